@@ -1,0 +1,93 @@
+//! What a node is told when it starts. Settings for the whole cluster are in the map.
+
+use std::time::Duration;
+
+use crate::map::{Address, Profile};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub profile: Profile,
+    /// Peer addresses at which to ask for a place in the cluster.
+    pub seeds: Vec<Address>,
+    pub timing: Timing,
+    pub limits: Limits,
+}
+
+/// Timing affects speed, never answers.
+#[derive(Clone, Debug)]
+pub struct Timing {
+    /// A peer that owes an answer and is silent this long is not waited for. Most retries and
+    /// recoveries start after a small multiple of it.
+    pub quiet: Duration,
+    /// The least time that a coordinator with a quorum waits for the last vote.
+    pub last_vote: Duration,
+    /// How long journal entries that nothing urgent waits for are held back, to share a sync.
+    pub lazy_sync: Duration,
+    /// How often a busy range raises its fence, and so how old an attempt is when it is fenced.
+    pub fence: Duration,
+    /// How long a closing generation still takes attempts, while the new map spreads.
+    pub grace: Duration,
+    /// How long a quorum waits for a live but slow replica before it forgets without it.
+    pub straggler: Duration,
+    /// How often an idle node greets one of its peers.
+    pub gossip: Duration,
+    /// How long a request is worked on before its outcome is reported unknown.
+    pub request: Duration,
+    /// How long a move waits for a silent newcomer before it is turned back.
+    pub newcomer: Duration,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        let ms = Duration::from_millis;
+        Self {
+            quiet: ms(40),
+            last_vote: ms(1),
+            lazy_sync: ms(2),
+            fence: ms(250),
+            grace: ms(100),
+            straggler: ms(1000),
+            gossip: ms(1000),
+            request: ms(5000),
+            newcomer: ms(10_000),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Limits {
+    /// Requests that a node coordinates at once.
+    pub requests: usize,
+    /// Their bytes.
+    pub request_bytes: usize,
+    /// Bytes of the attempts that a node's replicas remember. Beyond this they refuse to vote.
+    pub record_bytes: usize,
+    /// Bytes journaled but not yet in the store. Beyond this replicas refuse to vote.
+    pub unstored_bytes: usize,
+    /// Bytes of rows kept in memory after use.
+    pub cache_bytes: usize,
+    /// Bytes of journal between checkpoints.
+    pub checkpoint_bytes: usize,
+    /// Bytes in one piece of a copy.
+    pub chunk_bytes: usize,
+    /// Bytes of writes waiting to follow a copy before the range's writers are slowed.
+    pub tail_bytes: usize,
+    /// Buckets in the table of witnessed timestamps. Fewer mean more needless slow paths.
+    pub witness_buckets: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            requests: 4096,
+            request_bytes: 128 << 20,
+            record_bytes: 1 << 30,
+            unstored_bytes: 256 << 20,
+            cache_bytes: 64 << 20,
+            checkpoint_bytes: 256 << 20,
+            chunk_bytes: 1 << 20,
+            tail_bytes: 16 << 20,
+            witness_buckets: 1 << 16,
+        }
+    }
+}

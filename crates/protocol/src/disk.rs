@@ -1,0 +1,149 @@
+//! What the protocol asks of a disk, and what it hears back.
+//!
+//! A node has a *journal*, which is synced before promises leave; a *store*, which holds the rows
+//! and trails the journal; and a *backlog*, scratch space that is never synced.
+//!
+//! Any work that fails ends the process, except where a completion can say so.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Block, Cell, CopyId, Entry, Key, Opaque, Position, Row, Span, Timestamp, Value, Version};
+
+/// Work for the journal, done in order.
+#[derive(Debug)]
+pub enum JournalWork {
+    /// Write the batch as one record, which a crash keeps whole or not at all, and sync it.
+    /// Ends in [`Completion::Synced`].
+    Append(Position, Vec<Entry>),
+    /// From now on a replay may start at this batch. It must start exactly at this or an earlier
+    /// trim, or at the first batch ever written.
+    Trim(Position),
+}
+
+/// Work that changes the store, done in order.
+#[derive(Debug)]
+pub enum StoreWork {
+    /// Ends in [`Completion::Stored`] once reads see it.
+    Write(StoreBatch),
+    /// Make all earlier writes durable, without holding up later ones. Ends in
+    /// [`Completion::Flushed`] with this position.
+    Flush(Position),
+}
+
+/// The effects of the journal up to `position`, all of it already synced.
+///
+/// The store keeps the position of its last batch as its *mark*. After a crash it must hold every
+/// batch up to the mark that it reports. It may hold pieces of later ones, which are replayed.
+#[derive(Debug, Default)]
+pub struct StoreBatch {
+    pub position: Position,
+    pub edits: Vec<StoreEdit>,
+}
+
+#[derive(Debug)]
+pub enum StoreEdit {
+    Write(Writes),
+    /// Delete every cell of the span, and give the space back.
+    Clear(Span),
+    /// Replace every cell of the span by a sealed copy: its chunks, overlaid by its tail. This must
+    /// work again on replay, so the staged copy is kept until the mark is durably past it.
+    Install(CopyId, Span),
+    /// Outcomes of the span whose UUID is older than this may be dropped at leisure.
+    Expire(Span, Timestamp),
+}
+
+/// What one transaction wrote in one range. `None` deletes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Writes {
+    pub version: Version,
+    pub cells: Arc<[(Cell, Option<Value>)]>,
+}
+
+/// Tells apart reads that are under way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ReadId(pub u64);
+
+/// Reads, done in any order. Each sees at least the batches reported stored before it was asked.
+#[derive(Debug)]
+pub enum ReadWork {
+    /// Ends in [`Completion::Loaded`].
+    Load(Vec<(ReadId, Cell)>),
+    /// Ends in [`Completion::Scanned`], with one page for each scan.
+    Scan(ReadId, Vec<ScanRead>),
+    /// The next cells of the span, outcomes included, about `bytes` of them and at least one.
+    /// `cursor` is that of the previous chunk. Ends in [`Completion::Chunk`].
+    Chunk { copy: CopyId, span: Span, cursor: Option<Opaque>, bytes: usize },
+    /// Estimate the bytes that the span takes. Ends in [`Completion::Measured`].
+    Measure(Span),
+}
+
+/// Reads value cells until it has `rows_max` rows, or keys and values of `bytes_max` bytes or more,
+/// then up to `further_max` more keys. The pages of one [`ReadWork::Scan`] also share a budget:
+/// once they hold [`ScanRead::TOTAL_BYTES_MAX`], only further keys are read.
+#[derive(Clone, Debug)]
+pub struct ScanRead {
+    pub span: Span,
+    pub reverse: bool,
+    pub rows_max: usize,
+    pub bytes_max: usize,
+    pub further_max: usize,
+}
+
+impl ScanRead {
+    pub const TOTAL_BYTES_MAX: usize = 16 << 20;
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Page {
+    pub rows: Vec<(Key, Row)>,
+    pub further: Vec<Key>,
+}
+
+/// Work that no transaction waits for, done in order.
+#[derive(Debug)]
+pub enum BulkWork {
+    /// Set a chunk aside, unseen by reads. Chunks come in the order they were read.
+    /// Ends in [`Completion::Staged`].
+    StageChunk(CopyId, Opaque),
+    /// Set writes aside, oldest first. They win over every chunk of the copy, earlier or later.
+    /// Ends in [`Completion::Staged`].
+    StageTail(CopyId, Vec<Writes>),
+    /// Make all that was staged, which may be nothing, durable. Ends in [`Completion::Sealed`].
+    Seal(CopyId),
+    /// Drop a copy that will not be installed. Those left by a crash are dropped after replay.
+    Discard(CopyId),
+    /// Add to the backlog, which drops its oldest blocks to stay within its budget of bytes.
+    /// Numbers rise by one, from 0 at each start.
+    Spill(BlockId, Block),
+    /// Ends in [`Completion::Recalled`].
+    Recall(ReadId, BlockId),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct BlockId(pub u64);
+
+#[derive(Debug)]
+pub enum Completion {
+    /// Every batch up to here is durable.
+    Synced(Position),
+    Stored(Position),
+    Flushed(Position),
+    Loaded(Vec<(ReadId, Option<Row>)>),
+    Scanned(ReadId, Vec<Page>),
+    /// `cursor` is `None` if this chunk, which may be empty, is the last.
+    Chunk {
+        copy: CopyId,
+        rows: Opaque,
+        cursor: Option<Opaque>,
+    },
+    Measured {
+        span: Span,
+        bytes: u64,
+    },
+    Staged(CopyId),
+    Sealed(CopyId),
+    /// `None` if the block was dropped or cannot be read.
+    Recalled(ReadId, Option<Block>),
+}

@@ -1,0 +1,251 @@
+//! The map: which nodes there are, and which of them hold which keys.
+//!
+//! A map is complete in itself, so a node needs the newest and no history. It is persistent in the
+//! functional sense: cloning one is free, and a [`Delta`] costs only what it touches.
+
+mod change;
+mod member;
+mod range;
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+pub use self::change::{Change, Refusal};
+pub use self::member::{Address, Candidate, Member, Profile, Settings, Standing};
+pub use self::range::{Generation, Move, Nodes, Range, Reason, Step};
+pub(crate) use self::range::{majority, union};
+use crate::{ClusterId, Epoch, GenerationId, Key, NodeId, RangeId, Span, digest};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "Flat", into = "Flat")]
+pub struct Map {
+    header: Header,
+    members: OrdMap<NodeId, Arc<Member>>,
+    /// By first key. Together the ranges cover every key once.
+    ranges: OrdMap<Key, Arc<Range>>,
+    by_id: OrdMap<RangeId, Arc<Range>>,
+    by_generation: OrdMap<GenerationId, Arc<Range>>,
+    /// The first keys of the ranges that each node holds.
+    by_holder: imbl::OrdSet<(NodeId, Key)>,
+    /// The sum of the digests of all members and ranges.
+    contents: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Header {
+    cluster: ClusterId,
+    epoch: Epoch,
+    /// The hash of the map before.
+    parent: u64,
+    settings: Settings,
+    last_node: NodeId,
+    last_range: RangeId,
+    last_generation: GenerationId,
+}
+
+/// What makes one epoch's map into the next.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delta {
+    header: Header,
+    edits: Vec<Edit>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Edit {
+    PutMember(Arc<Member>),
+    RemoveMember(NodeId),
+    PutRange(Arc<Range>),
+    RemoveRange(RangeId),
+}
+
+impl Delta {
+    /// The epoch that it makes.
+    pub fn epoch(&self) -> Epoch {
+        self.header.epoch
+    }
+}
+
+impl Map {
+    /// Epoch 1. `layout` gives each range's span and replicas, and must cover [`Span::data`] and
+    /// [`Span::system`]. The candidates become nodes 1, 2 and so on.
+    pub fn found(
+        cluster: ClusterId,
+        settings: Settings,
+        founders: Vec<Candidate>,
+        layout: Vec<(Span, Nodes)>,
+    ) -> Self {
+        let header = Header {
+            cluster,
+            epoch: Epoch(1),
+            parent: 0,
+            settings,
+            last_node: NodeId(founders.len() as u32),
+            last_range: RangeId(layout.len() as u64),
+            last_generation: GenerationId(layout.len() as u64),
+        };
+        let members = (1..).zip(founders).map(|(id, Candidate { profile, token })| {
+            Arc::new(Member { id: NodeId(id), profile, token, standing: Standing::Active })
+        });
+        let ranges = (1..).zip(layout).map(|(id, (span, replicas))| {
+            let sets = vec![union(replicas)];
+            let first = Generation { id: GenerationId(id), span: span.clone(), sets, parents: vec![] };
+            Arc::new(Range { id: RangeId(id), span, current: vec![first], closing: vec![], movement: None })
+        });
+        Flat { header, members: members.collect(), ranges: ranges.collect() }.into()
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.header.cluster
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.header.epoch
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.header.settings
+    }
+
+    /// Covers the contents and, through the parent's hash, every earlier map.
+    pub fn hash(&self) -> u64 {
+        digest(&(&self.header, self.contents))
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = &Arc<Member>> {
+        self.members.values()
+    }
+
+    pub fn member(&self, id: NodeId) -> Option<&Arc<Member>> {
+        self.members.get(&id)
+    }
+
+    /// The member that has the name now.
+    pub fn member_named(&self, name: &str) -> Option<&Arc<Member>> {
+        self.members().find(|member| member.profile.name == name && member.standing != Standing::Lost)
+    }
+
+    /// Whether the node may still speak.
+    pub fn is_present(&self, id: NodeId) -> bool {
+        self.member(id).is_some_and(|member| member.standing != Standing::Lost)
+    }
+
+    /// No member has had a higher id.
+    pub fn last_node(&self) -> NodeId {
+        self.header.last_node
+    }
+
+    /// In key order, so the system range is last.
+    pub fn ranges(&self) -> impl DoubleEndedIterator<Item = &Arc<Range>> {
+        self.ranges.values()
+    }
+
+    pub fn range(&self, id: RangeId) -> Option<&Arc<Range>> {
+        self.by_id.get(&id)
+    }
+
+    pub fn range_of(&self, key: &Key) -> &Arc<Range> {
+        self.ranges.get_prev(key).expect("the first range starts at the empty key").1
+    }
+
+    pub fn system_range(&self) -> &Arc<Range> {
+        &self.ranges.get_max().expect("there is a system range").1
+    }
+
+    /// The ranges that overlap a span, which must not be empty, in key order.
+    pub fn ranges_over(&self, span: &Span) -> impl DoubleEndedIterator<Item = &Arc<Range>> + use<'_> {
+        let first = self.range_of(&span.start).span.start.clone();
+        self.ranges.range(first..span.end.clone()).map(|(_, range)| range)
+    }
+
+    /// The ranges of which the node is a holder, in key order.
+    pub fn held_by(&self, node: NodeId) -> impl Iterator<Item = &Arc<Range>> {
+        let starts = self.by_holder.range((node, Key::default())..(node.next(), Key::default()));
+        starts.map(|(_, start)| &self.ranges[start])
+    }
+
+    /// An open generation and its range. `None` means retired, for any id from this or an older map.
+    pub fn generation(&self, id: GenerationId) -> Option<(&Arc<Range>, &Generation)> {
+        let range = self.by_generation.get(&id)?;
+        Some((range, range.generation(id)?))
+    }
+
+    /// The next map, if the delta follows this one.
+    pub fn advance(&self, delta: &Delta) -> Option<Map> {
+        (delta.epoch() == self.epoch().next() && delta.header.parent == self.hash()).then(|| {
+            let mut next = Map { header: delta.header.clone(), ..self.clone() };
+            delta.edits.iter().for_each(|edit| next.edit(edit));
+            next
+        })
+    }
+
+    fn edit(&mut self, edit: &Edit) {
+        match edit {
+            Edit::PutMember(member) => {
+                self.edit(&Edit::RemoveMember(member.id));
+                self.contents = self.contents.wrapping_add(digest(member));
+                self.members.insert(member.id, member.clone());
+            }
+            Edit::RemoveMember(id) => {
+                let Some(member) = self.members.remove(id) else { return };
+                self.contents = self.contents.wrapping_sub(digest(&member));
+            }
+            Edit::PutRange(range) => {
+                self.edit(&Edit::RemoveRange(range.id));
+                self.contents = self.contents.wrapping_add(digest(range));
+                self.ranges.insert(range.span.start.clone(), range.clone());
+                self.by_id.insert(range.id, range.clone());
+                self.by_generation.extend(range.generations().map(|open| (open.id, range.clone())));
+                self.by_holder
+                    .extend(range.holders().into_iter().map(|node| (node, range.span.start.clone())));
+            }
+            Edit::RemoveRange(id) => {
+                let Some(range) = self.by_id.remove(id) else { return };
+                self.contents = self.contents.wrapping_sub(digest(&range));
+                self.ranges.remove(&range.span.start);
+                for generation in range.generations() {
+                    self.by_generation.remove(&generation.id);
+                }
+                for node in range.holders() {
+                    self.by_holder.remove(&(node, range.span.start.clone()));
+                }
+            }
+        }
+    }
+}
+
+/// A map without its indexes, for the wire and the disk.
+#[derive(Serialize, Deserialize)]
+struct Flat {
+    header: Header,
+    members: Vec<Arc<Member>>,
+    ranges: Vec<Arc<Range>>,
+}
+
+impl From<Map> for Flat {
+    fn from(map: Map) -> Self {
+        Self {
+            members: map.members().cloned().collect(),
+            ranges: map.ranges().cloned().collect(),
+            header: map.header,
+        }
+    }
+}
+
+impl From<Flat> for Map {
+    fn from(Flat { header, members, ranges }: Flat) -> Self {
+        let mut map = Map {
+            header,
+            members: OrdMap::new(),
+            ranges: OrdMap::new(),
+            by_id: OrdMap::new(),
+            by_generation: OrdMap::new(),
+            by_holder: imbl::OrdSet::new(),
+            contents: 0,
+        };
+        let edits = members.into_iter().map(Edit::PutMember).chain(ranges.into_iter().map(Edit::PutRange));
+        edits.for_each(|edit| map.edit(&edit));
+        map
+    }
+}

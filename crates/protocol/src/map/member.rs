@@ -1,0 +1,73 @@
+//! The nodes of a cluster, and the settings that they share.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::NodeId;
+
+/// `HOST:PORT`.
+pub type Address = Arc<str>;
+
+/// How a node describes itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    pub name: String,
+    pub zone: String,
+    pub peer_address: Address,
+    pub client_address: Address,
+    pub http_address: Address,
+}
+
+/// A process with an empty disk that wants a place in a cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Candidate {
+    pub profile: Profile,
+    /// Drawn when the process starts and never written down before it has a place, so that no
+    /// later process can take that place for its own.
+    pub token: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub id: NodeId,
+    pub profile: Profile,
+    pub token: u64,
+    pub standing: Standing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// Has joined, and has yet to take on its share of the ranges.
+    Joining,
+    Active,
+    /// Gives up its ranges, and takes no others.
+    Draining,
+    /// Its disk is gone, and a newer member has its name. It never speaks again, and is
+    /// forgotten once it holds nothing.
+    Lost,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// Replicas of a data range: three or five.
+    pub replicas: usize,
+    /// How long outcomes are kept. Fixed when the cluster is founded.
+    pub retention: Duration,
+    /// The most that one node sends for copies.
+    pub copy_bytes_per_second: u64,
+    /// Moves that the cluster starts by itself with one node as their newcomer, at once.
+    pub moves_per_node: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            replicas: 3,
+            retention: Duration::from_secs(24 * 60 * 60),
+            copy_bytes_per_second: 256 << 20,
+            moves_per_node: 4,
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! A range's entry in the map: who may vote on its keys, and how far its change has come.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{Epoch, GenerationId, NodeId, RangeId, Span};
+
+/// A few nodes, in rising order.
+pub type Nodes = SmallVec<[NodeId; 6]>;
+
+/// A span of keys with a fixed electorate. Every attempt is stamped with one for each key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Generation {
+    pub id: GenerationId,
+    pub span: Span,
+    /// One replica set, or two in the joint step of a move.
+    pub sets: Vec<Nodes>,
+    /// The generations that it follows on its keys. None for those of epoch 1.
+    pub parents: Vec<GenerationId>,
+}
+
+impl Generation {
+    pub fn voters(&self) -> Nodes {
+        union(self.sets.iter().flatten().copied())
+    }
+
+    pub fn has_voter(&self, node: NodeId) -> bool {
+        self.sets.iter().any(|set| set.contains(&node))
+    }
+
+    /// Whether the nodes that pass `test` are a majority of every set.
+    pub fn quorum(&self, test: impl Fn(NodeId) -> bool) -> bool {
+        self.sets.iter().all(|set| majority(set, &test))
+    }
+}
+
+pub(crate) fn majority(set: &Nodes, test: impl Fn(NodeId) -> bool) -> bool {
+    set.iter().filter(|&&node| test(node)).count() * 2 > set.len()
+}
+
+pub(crate) fn union(nodes: impl IntoIterator<Item = NodeId>) -> Nodes {
+    let mut nodes: Nodes = nodes.into_iter().collect();
+    nodes.sort_unstable();
+    nodes.dedup();
+    nodes
+}
+
+/// A range stays whole until its split is retired, and is whole from the start of its merge. So
+/// the open generations over any key always belong to one range, on the same nodes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Range {
+    pub id: RangeId,
+    pub span: Span,
+    /// What new attempts are stamped with: one generation, or during a split one for each half.
+    pub current: Vec<Generation>,
+    /// The generations before those, until they are settled: one, or during a merge two.
+    pub closing: Vec<Generation>,
+    pub movement: Option<Move>,
+}
+
+/// Replaces one replica by another. With only one end, it adds or removes a replica.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    pub from: Option<NodeId>,
+    pub to: Option<NodeId>,
+    /// The epoch that began it.
+    pub since: Epoch,
+    pub reason: Reason,
+    pub turned_back: bool,
+}
+
+/// Why a move was chosen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Reason {
+    Operator,
+    Drain,
+    LostDisk,
+    Damaged,
+    NodeDown,
+    NewNode,
+    Zones,
+    ReplicaCount,
+    Bytes,
+    Load,
+    Merge,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Step {
+    /// The newcomer is being filled. It does not vote.
+    Copying,
+    /// Both sets vote, and the old generation is closing.
+    Joint,
+    /// One set votes again, and the joint generation is closing.
+    New,
+    Splitting,
+    Merging,
+}
+
+impl Range {
+    pub fn is_system(&self) -> bool {
+        self.span.start.first() == Some(&0xFF)
+    }
+
+    /// `None` when the range is at rest.
+    pub fn step(&self) -> Option<Step> {
+        match (&self.closing[..], &self.current[..]) {
+            ([], _) => self.movement.as_ref().map(|_| Step::Copying),
+            ([_, _], _) => Some(Step::Merging),
+            (_, [_, _]) => Some(Step::Splitting),
+            (_, [current]) if current.sets.len() == 2 => Some(Step::Joint),
+            _ => Some(Step::New),
+        }
+    }
+
+    /// The open generations, oldest first.
+    pub fn generations(&self) -> impl Iterator<Item = &Generation> + Clone {
+        self.closing.iter().chain(&self.current)
+    }
+
+    pub fn generation(&self, id: GenerationId) -> Option<&Generation> {
+        self.generations().find(|generation| generation.id == id)
+    }
+
+    /// The replica set. In the joint step, the old one.
+    pub fn replicas(&self) -> &Nodes {
+        &self.current[0].sets[0]
+    }
+
+    /// The node being filled, which votes in no generation yet.
+    pub fn newcomer(&self) -> Option<NodeId> {
+        self.movement.as_ref().filter(|_| self.closing.is_empty())?.to
+    }
+
+    /// Every node that keeps the range's rows: the voters of all open generations, and the newcomer.
+    pub fn holders(&self) -> Nodes {
+        if self.step().is_none() {
+            return self.replicas().clone();
+        }
+        let voters = self.generations().flat_map(|generation| generation.sets.iter().flatten().copied());
+        union(voters.chain(self.newcomer()))
+    }
+}

@@ -1,0 +1,158 @@
+//! What a node can say about itself, to operators and to tests.
+
+use std::time::Duration;
+
+use strum::{EnumCount, EnumIter, IntoEnumIterator, IntoStaticStr};
+
+use crate::{AttemptId, GenerationId, Key, NodeId, RangeId, RequestId};
+
+/// Things that are counted. The simulator fails a campaign in which one of them never happens.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, EnumCount, EnumIter, IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum Event {
+    FastPath,
+    SlowPath,
+    Read,
+    Retried,
+    ScanWidened,
+    RefusedAtDoor,
+    VoteRefused,
+    RecoveryStarted,
+    RecoveredCommit,
+    InvalidByRefusal,
+    InvalidByBallot,
+    InvalidAsGone,
+    Applied,
+    BodyFetched,
+    StreamBroken,
+    FloorWithExceptions,
+    Forgotten,
+    FellBehind,
+    BlockSpilled,
+    BlockReplayed,
+    MissedGeneration,
+    CopyInstalled,
+    CopyAbandoned,
+    WritersSlowed,
+    GenerationRetired,
+    MoveTurnedBack,
+    MapLeapt,
+    Checkpoint,
+    RecordRewritten,
+    RollbackFound,
+}
+
+#[derive(Clone, Debug)]
+pub struct Counters([u64; Event::COUNT]);
+
+impl Default for Counters {
+    fn default() -> Self {
+        Self([0; Event::COUNT])
+    }
+}
+
+impl Counters {
+    pub(crate) fn count(&mut self, event: Event) {
+        self.0[event as usize] += 1;
+    }
+
+    pub fn get(&self, event: Event) -> u64 {
+        self.0[event as usize]
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Event, u64)> {
+        Event::iter().zip(self.0)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Report {
+    /// `None` until the node has a place in a cluster.
+    pub id: Option<NodeId>,
+    /// It takes requests, and its peers have vouched for its disk in every range that it holds.
+    pub serving: bool,
+    pub counters: Counters,
+    pub requests: usize,
+    pub records: usize,
+    pub record_bytes: usize,
+    /// Peers that owe an answer, and for how long they have.
+    pub quiet: Vec<(NodeId, Duration)>,
+    pub ranges: Vec<RangeReport>,
+}
+
+/// One replica's view of its range.
+#[derive(Clone, Debug)]
+pub struct RangeReport {
+    pub range: RangeId,
+    pub condition: Condition,
+    pub records: usize,
+    /// Attempts applied since the node started or the range took this shape.
+    pub applied: u64,
+    /// A copy that this node is taking.
+    pub copy: Option<CopyProgress>,
+    /// What keeps the range's move, split or merge from its next step.
+    pub waits_for: Option<Obstacle>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Condition {
+    /// Waiting for its peers to vouch for its disk. Neither votes nor answers.
+    Unvouched,
+    /// Needs a copy before it can execute.
+    Unfilled,
+    /// Replaying what its peers have forgotten.
+    Behind,
+    Current,
+}
+
+#[derive(Clone, Debug)]
+pub struct CopyProgress {
+    pub source: NodeId,
+    pub bytes: u64,
+    pub bytes_expected: u64,
+    pub elapsed: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Obstacle {
+    /// The newcomer is being filled.
+    Copy(NodeId),
+    /// Too few replicas of the generation answer. These do not.
+    Quorum(GenerationId, Vec<NodeId>),
+    /// An attempt is unfinished.
+    Attempt(AttemptId),
+    /// These replicas have yet to finish the closing generation.
+    Replicas(Vec<NodeId>),
+    /// The next step is being written to the system range.
+    Map,
+}
+
+/// An attempt that has been unfinished on a replica for some time.
+#[derive(Clone, Debug)]
+pub struct Stuck {
+    pub attempt: AttemptId,
+    pub request: Option<RequestId>,
+    pub range: RangeId,
+    pub keys: Vec<Key>,
+    pub age: Duration,
+    pub waits_for: Wait,
+    /// The nodes it needs that do not answer.
+    pub silent: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Wait {
+    /// A quorum of each of these ranges, to decide it.
+    Decision(Vec<RangeId>),
+    /// This replica, to be filled or to catch up.
+    CatchUp,
+    /// A quorum of its own range, to witness its timestamp.
+    Witnesses,
+    /// A conflicting attempt that may be ordered before it.
+    Attempt(AttemptId),
+    Disk,
+    /// The parts of these ranges.
+    Parts(Vec<RangeId>),
+    /// A quorum of each of these ranges, to apply it.
+    Applied(Vec<RangeId>),
+}

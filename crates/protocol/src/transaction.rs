@@ -1,0 +1,127 @@
+//! What clients ask, and what they are told. Requests arrive here already validated.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, Key, RangeId, RequestId, Row, Span, Value};
+
+pub const VALUE_BYTES_MAX: usize = 1 << 20;
+pub const ANSWER_BYTES_MAX: usize = 4 << 20;
+
+#[derive(Clone, Debug, Hash)]
+pub enum Request {
+    Transact(Transaction),
+    /// The outcome of an id. One that has none is closed as cancelled.
+    Close(RequestId),
+    /// The outcome of an id, if it has one.
+    Peek(RequestId),
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+pub struct Transaction {
+    /// Present if an operation writes, and only then.
+    pub id: Option<RequestId>,
+    pub guards: Vec<Guard>,
+    pub operations: Vec<Operation>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Guard {
+    pub key: Key,
+    pub test: Test,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Test {
+    Exists(bool),
+    Equals(Value),
+    AtLeast(i64),
+    AtMost(i64),
+    /// As from [`Version::to_bytes`](crate::Version::to_bytes), or empty for an absent key.
+    Version(Value),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Operation {
+    Get(Key),
+    Scan(Scan),
+    Put(Key, Value),
+    Delete(Key),
+    Add(Key, i64),
+    Append(Key, Value),
+}
+
+impl Operation {
+    /// The one key that it touches, unless it is a scan.
+    pub fn key(&self) -> Option<&Key> {
+        match self {
+            Self::Scan(_) => None,
+            Self::Get(key) | Self::Delete(key) | Self::Add(key, _) => Some(key),
+            Self::Put(key, _) | Self::Append(key, _) => Some(key),
+        }
+    }
+
+    pub fn writes(&self) -> bool {
+        !matches!(self, Self::Get(_) | Self::Scan(_))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Scan {
+    /// Within [`Span::data`]. May be empty.
+    pub span: Span,
+    pub limit: u32,
+    pub reverse: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Verdict {
+    Committed,
+    GuardFailed(u16),
+    OperationFailed(u16),
+    Cancelled,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Outcome {
+    pub verdict: Verdict,
+    pub epoch: Epoch,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct OperationResult {
+    pub entries: Vec<(Key, Row)>,
+    pub more: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Answer {
+    /// This call ran the transaction. If it committed, there is one result for each operation.
+    Ran { outcome: Outcome, results: Vec<OperationResult> },
+    /// The id's outcome: for [`Request::Transact`] a replay, else what was asked for.
+    Recorded(Outcome),
+    /// Only for [`Request::Peek`].
+    NotSeen,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+pub enum Failure {
+    #[error("the id was used with other guards or operations; give each transaction a new id")]
+    IdReused,
+    #[error("the id is older than the retention time, or over an hour ahead; check the client's clock")]
+    IdExpired,
+    /// This call applied nothing and never will.
+    #[error("the attempt was abandoned and applied nothing; send it again with the same id")]
+    Aborted,
+    /// This call applied nothing and never will.
+    #[error("range {0} has no reachable majority, so nothing was applied; send it again with the same id")]
+    Unreachable(RangeId),
+    /// This call applied nothing and never will.
+    #[error("the node is overloaded and applied nothing; wait, then send it again with the same id")]
+    Overloaded,
+    #[error("the node is not yet serving; send it to another node with the same id")]
+    NotServing,
+    #[error("the outcome is unknown; send it again with the same id, or ask for the outcome")]
+    Unknown,
+}
+
+pub type Reply = Result<Answer, Failure>;

@@ -1,0 +1,19 @@
+//! Tessera's gRPC contract, as written in `proto/`, and the border between it and the protocol.
+//!
+//! Whatever crosses inwards is validated here, so the protocol never sees a malformed request.
+
+pub mod limits;
+mod reply;
+mod request;
+
+/// The messages, clients and servers generated from `proto/`.
+#[allow(clippy::doc_overindented_list_items, clippy::large_enum_variant)]
+pub mod pb {
+    tonic::include_proto!("tessera.v1");
+
+    /// For gRPC reflection.
+    pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
+}
+
+pub use self::reply::{outcome_response, status_of, transact_response};
+pub use self::request::Invalid;

@@ -1,0 +1,16 @@
+//! The limits that the contract sets.
+
+pub use tessera_protocol::{ANSWER_BYTES_MAX, VALUE_BYTES_MAX};
+
+pub const KEY_BYTES_MAX: usize = 4096;
+/// Of one encoded [`TransactRequest`](crate::pb::TransactRequest).
+pub const REQUEST_BYTES_MAX: usize = 2 << 20;
+/// Guards and operations together.
+pub const STEPS_MAX: usize = 1000;
+pub const SCAN_ENTRIES_MAX: u32 = 10_000;
+/// Of one encoded [`RequestBatch`](crate::pb::RequestBatch).
+pub const REQUEST_BATCH_BYTES_MAX: usize = 4 << 20;
+/// Of one encoded [`ResponseBatch`](crate::pb::ResponseBatch).
+pub const RESPONSE_BATCH_BYTES_MAX: usize = 8 << 20;
+/// Of one message of the admin service, which may hold a whole map.
+pub const ADMIN_BYTES_MAX: usize = 64 << 20;

@@ -1,0 +1,117 @@
+//! How the rest of the process talks to a node.
+
+use std::sync::Arc;
+
+use tessera_protocol::map::{Candidate, Change, Map, Refusal};
+use tessera_protocol::report::{Report, Stuck};
+use tessera_protocol::{Epoch, Failure, Node, Reply, Request};
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+
+use crate::NotRunning;
+use crate::inbox::{Command, Inbox, Submission};
+
+/// Commands that may wait for the core thread, or for the system range, at once.
+const COMMANDS_MAX: usize = 1024;
+
+/// A cheap, cloneable way to reach a node. It works from the moment the node is started, and goes
+/// on working when the node sets its disk aside and takes a new identity.
+#[derive(Clone)]
+pub struct Handle {
+    inbox: Arc<Inbox>,
+    map: watch::Receiver<Option<Map>>,
+    commands: Arc<Semaphore>,
+}
+
+/// Chosen by whoever submits to a stream, and handed back with the reply.
+pub type Tag = u64;
+
+/// The replies of a stream, as many at a time as one turn produced. It ends once every
+/// [`Submitter`] is dropped and every request is answered.
+pub type Replies = mpsc::UnboundedReceiver<Vec<(Tag, Reply)>>;
+
+/// The sending half of a stream.
+#[derive(Clone)]
+pub struct Submitter {
+    inbox: Arc<Inbox>,
+    replies: Arc<mpsc::UnboundedSender<Vec<(Tag, Reply)>>>,
+}
+
+impl Submitter {
+    /// Never waits. Each request gets exactly one reply, so a caller bounds its [`Replies`] by
+    /// bounding the requests whose replies it has yet to take.
+    pub fn submit(&self, requests: Vec<(Tag, Request)>) {
+        self.inbox.submit(Submission::Batch(requests, self.replies.clone()));
+    }
+}
+
+impl Handle {
+    pub(crate) fn new(inbox: Arc<Inbox>, map: watch::Receiver<Option<Map>>) -> Self {
+        Self { inbox, map, commands: Arc::new(Semaphore::new(COMMANDS_MAX)) }
+    }
+
+    /// Dropping the future does not take the request back.
+    pub async fn submit(&self, request: Request) -> Reply {
+        let (sender, reply) = oneshot::channel();
+        self.inbox.submit(Submission::One(request, sender));
+        reply.await.unwrap_or(Err(Failure::Unknown))
+    }
+
+    /// Opens a way to submit many requests without a task or a wake-up for each.
+    pub fn stream(&self) -> (Submitter, Replies) {
+        let (sender, replies) = mpsc::unbounded_channel();
+        (Submitter { inbox: self.inbox.clone(), replies: Arc::new(sender) }, replies)
+    }
+
+    /// Asks for a change to the map, and returns the epoch that made it.
+    pub async fn propose(&self, change: Change) -> Result<Epoch, Refusal> {
+        let made = self.command(|sender| Command::Propose(change, sender)).await;
+        made.unwrap_or(Err(Refusal::Unknown))
+    }
+
+    /// Gives a candidate the map of epoch 1. False if the map does not name this candidate.
+    pub async fn found(&self, map: Map) -> Result<bool, NotRunning> {
+        self.call(|node| node.found(map)).await
+    }
+
+    /// `None` once the node has a place in a cluster.
+    pub async fn candidate(&self) -> Result<Option<Candidate>, NotRunning> {
+        self.call(|node| node.candidate()).await
+    }
+
+    /// The newest map, or `None` while the node has none.
+    pub fn map(&self) -> watch::Receiver<Option<Map>> {
+        self.map.clone()
+    }
+
+    /// Empty, and so not serving, while the node is not running.
+    pub async fn report(&self) -> Report {
+        let mut report = self.call(|node| node.report()).await.unwrap_or_default();
+        report.serving &= self.inbox.takes_requests();
+        report
+    }
+
+    /// The oldest unfinished attempts, at most `limit`.
+    pub async fn stuck(&self, limit: usize) -> Vec<Stuck> {
+        self.call(move |node| node.stuck(limit)).await.unwrap_or_default()
+    }
+
+    /// From now on new requests get [`Failure::NotServing`]. The node finishes those that it has,
+    /// flushes its store and stops, which [`Running::wait`](crate::Running::wait) tells.
+    pub fn shut_down(&self) {
+        self.inbox.stop();
+    }
+
+    async fn call<T: Send + 'static>(
+        &self,
+        function: impl FnOnce(&mut Node) -> T + Send + 'static,
+    ) -> Result<T, NotRunning> {
+        self.command(|sender| Command::Call(Box::new(|node| _ = sender.send(function(node))))).await
+    }
+
+    async fn command<T>(&self, make: impl FnOnce(oneshot::Sender<T>) -> Command) -> Result<T, NotRunning> {
+        let turn = self.commands.clone().acquire_owned().await.map_err(|_| NotRunning)?;
+        let (sender, answer) = oneshot::channel();
+        self.inbox.command(make(sender), turn);
+        answer.await.map_err(|_| NotRunning)
+    }
+}

@@ -1,0 +1,39 @@
+//! What a node is started with.
+
+use std::path::PathBuf;
+
+use tessera_protocol::Config;
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Created if it is missing.
+    pub data_dir: PathBuf,
+    pub config: Config,
+    /// `HOST:PORT` on which to listen for peers, who dial the profile's peer address.
+    pub peer_listen: String,
+    pub resources: Resources,
+}
+
+/// How much of the machine a node may use, beside the protocol's own limits.
+#[derive(Clone, Debug)]
+pub struct Resources {
+    /// Threads that encode, send, receive and decode envelopes.
+    pub network_threads: usize,
+    /// The most threads that load cells, and the most that scan. Each starts when first needed.
+    pub reader_threads: usize,
+    /// Bytes of envelopes that may wait for one peer.
+    pub peer_queue_bytes: usize,
+}
+
+impl Default for Resources {
+    fn default() -> Self {
+        Self { network_threads: 1, reader_threads: 4, peer_queue_bytes: 64 << 20 }
+    }
+}
+
+impl Resources {
+    /// For hundreds of nodes on one machine.
+    pub fn small() -> Self {
+        Self { network_threads: 1, reader_threads: 1, peer_queue_bytes: 16 << 20 }
+    }
+}

@@ -6,6 +6,7 @@ mod id;
 mod key;
 pub mod map;
 mod node;
+pub mod placement;
 pub mod report;
 mod transaction;
 

@@ -3,6 +3,7 @@
 //! A map is complete in itself, so a node needs the newest and no history. It is persistent in the
 //! functional sense: cloning one is free, and a [`Delta`] costs only what it touches.
 
+mod census;
 mod change;
 mod member;
 mod range;
@@ -12,10 +13,11 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
+use self::census::Census;
 pub use self::change::{Change, Refusal};
 pub use self::member::{Address, Candidate, Member, Profile, Settings, Standing};
 pub use self::range::{Generation, Move, Nodes, Range, Reason, Step};
-pub(crate) use self::range::{majority, union};
+pub(crate) use self::range::{majority, replace, union};
 use crate::{ClusterId, Epoch, GenerationId, Key, NodeId, RangeId, Span, digest};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,8 +29,9 @@ pub struct Map {
     ranges: OrdMap<Key, Arc<Range>>,
     by_id: OrdMap<RangeId, Arc<Range>>,
     by_generation: OrdMap<GenerationId, Arc<Range>>,
-    /// The first keys of the ranges that each node holds.
-    by_holder: imbl::OrdSet<(NodeId, Key)>,
+    /// By holder and first key.
+    by_holder: OrdMap<(NodeId, Key), Arc<Range>>,
+    census: Census,
     /// The sum of the digests of all members and ranges.
     contents: u64,
 }
@@ -161,8 +164,17 @@ impl Map {
 
     /// The ranges of which the node is a holder, in key order.
     pub fn held_by(&self, node: NodeId) -> impl Iterator<Item = &Arc<Range>> {
-        let starts = self.by_holder.range((node, Key::default())..(node.next(), Key::default()));
-        starts.map(|(_, start)| &self.ranges[start])
+        let held = self.by_holder.range((node, Key::default())..(node.next(), Key::default()));
+        held.map(|(_, range)| range)
+    }
+
+    /// The ranges that have a move under way, by id.
+    pub fn moving(&self) -> impl Iterator<Item = &Arc<Range>> {
+        self.census.moving.iter().map(|id| &self.by_id[id])
+    }
+
+    pub(crate) fn census(&self) -> &Census {
+        &self.census
     }
 
     /// An open generation and its range. `None` means retired, for any id from this or an older map.
@@ -197,13 +209,16 @@ impl Map {
                 self.ranges.insert(range.span.start.clone(), range.clone());
                 self.by_id.insert(range.id, range.clone());
                 self.by_generation.extend(range.generations().map(|open| (open.id, range.clone())));
-                self.by_holder
-                    .extend(range.holders().into_iter().map(|node| (node, range.span.start.clone())));
+                for node in range.holders() {
+                    self.by_holder.insert((node, range.span.start.clone()), range.clone());
+                }
+                self.census.add(range);
             }
             Edit::RemoveRange(id) => {
                 let Some(range) = self.by_id.remove(id) else { return };
                 self.contents = self.contents.wrapping_sub(digest(&range));
                 self.ranges.remove(&range.span.start);
+                self.census.remove(&range);
                 for generation in range.generations() {
                     self.by_generation.remove(&generation.id);
                 }
@@ -241,7 +256,8 @@ impl From<Flat> for Map {
             ranges: OrdMap::new(),
             by_id: OrdMap::new(),
             by_generation: OrdMap::new(),
-            by_holder: imbl::OrdSet::new(),
+            by_holder: OrdMap::new(),
+            census: Census::default(),
             contents: 0,
         };
         let edits = members.into_iter().map(Edit::PutMember).chain(ranges.into_iter().map(Edit::PutRange));

@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Candidate, Delta, Edit, Generation, Map, Member, Move, Nodes, Range, Reason, Settings, Standing, Step,
-    union,
 };
 use crate::{Epoch, GenerationId, Key, NodeId, RangeId, Span};
 
@@ -21,8 +20,10 @@ pub enum Change {
         candidate: Candidate,
         replaces: Option<NodeId>,
     },
-    /// A joining node has its share, or a drain is called off.
+    /// Calls off a drain.
     Activate(NodeId),
+    /// A joining node has its share. Unlike `Activate`, this cannot undo a drain by arriving late.
+    Joined(NodeId),
     Drain(NodeId),
     /// Declares a member's disk untrustworthy. Its process discards it and joins again.
     Disown(NodeId),
@@ -36,6 +37,9 @@ pub enum Change {
     },
     /// Turns a move back.
     Cancel(RangeId),
+    /// Drops the move that began in this epoch if it is still copying. Unlike `Cancel`, this cannot
+    /// hit a later move by arriving late.
+    Abandon(RangeId, Epoch),
     Split(Key),
     /// Merges a range with its right neighbour, which must be on the same nodes.
     Merge(RangeId),
@@ -110,6 +114,7 @@ impl Draft {
         match *change {
             Change::Join { ref candidate, replaces } => self.join(candidate, replaces),
             Change::Activate(node) => self.set_standing(node, Standing::Active),
+            Change::Joined(node) => self.joined(node),
             Change::Drain(node) => self.drain(node),
             Change::Disown(node) => self.set_standing(node, Standing::Lost),
             Change::Remove(node) => self.remove(node),
@@ -117,6 +122,7 @@ impl Draft {
                 self.begin_move(range, Move { from, to, since: self.map.epoch(), reason, turned_back: false })
             }
             Change::Cancel(range) => self.cancel(range),
+            Change::Abandon(range, since) => self.copying(range, since).and_then(|_| self.cancel(range)),
             Change::Split(ref key) => self.split(key),
             Change::Merge(range) => self.merge(range),
             Change::Configure(ref settings) => self.configure(settings),
@@ -156,9 +162,16 @@ impl Draft {
         Ok(())
     }
 
+    fn joined(&mut self, node: NodeId) -> Result<(), Refusal> {
+        if !self.stands(Some(node), Standing::Joining) {
+            return Err(Refusal::Outdated);
+        }
+        self.set_standing(node, Standing::Active)
+    }
+
     fn drain(&mut self, node: NodeId) -> Result<(), Refusal> {
-        let stays =
-            |m: &&Arc<Member>| m.id != node && matches!(m.standing, Standing::Joining | Standing::Active);
+        self.member(node)?;
+        let stays = |member: &&Arc<Member>| member.id != node && member.standing.stays();
         let replicas = self.map.settings().replicas;
         if self.map.members().filter(stays).count() < replicas {
             return Err(Refusal::TooFewReplicas(replicas));
@@ -183,6 +196,10 @@ impl Draft {
         {
             return Err(Refusal::BadSettings);
         }
+        let staying = self.map.members().filter(|member| member.standing.stays()).count();
+        if settings.replicas > self.map.settings().replicas.max(staying) {
+            return Err(Refusal::TooFewReplicas(settings.replicas));
+        }
         self.map.header.settings = settings.clone();
         Ok(())
     }
@@ -193,6 +210,14 @@ impl Draft {
             return Err(Refusal::NotAReplica(id, self.member(from)?.profile.name.clone()));
         }
         let (from, to) = (movement.from, movement.to);
+        let reason_holds = match movement.reason {
+            Reason::Drain => self.stands(from, Standing::Draining),
+            Reason::NewNode => self.stands(to, Standing::Joining),
+            _ => true,
+        };
+        if !reason_holds {
+            return Err(Refusal::Outdated);
+        }
         range.movement = Some(movement);
         match to.map(|to| self.member(to)).transpose()? {
             Some(to) if range.replicas().contains(&to.id) => {
@@ -224,20 +249,15 @@ impl Draft {
     }
 
     fn filled(&mut self, id: RangeId, since: Epoch) -> Result<(), Refusal> {
-        let mut range = self.range(id)?;
-        if range.step() != Some(Step::Copying) || range.movement.as_ref().is_none_or(|m| m.since != since) {
-            return Err(Refusal::Outdated);
-        }
+        let mut range = self.copying(id, since)?;
         self.go_joint(&mut range);
         self.put(range);
         Ok(())
     }
 
     fn go_joint(&mut self, range: &mut Range) {
-        let Move { from, to, .. } = *range.movement.as_ref().expect("the range is moving");
-        let old = range.replicas().clone();
-        let new = union(old.iter().copied().filter(|&node| Some(node) != from).chain(to));
-        self.succeed(range, vec![range.span.clone()], &[old, new]);
+        let sets = [range.replicas().clone(), range.destination()];
+        self.succeed(range, vec![range.span.clone()], &sets);
     }
 
     fn settled(&mut self, current: GenerationId) -> Result<(), Refusal> {
@@ -326,6 +346,16 @@ impl Draft {
 
     fn resting(&self, id: RangeId) -> Result<Range, Refusal> {
         Some(self.range(id)?).filter(|range| range.step().is_none()).ok_or(Refusal::Busy(id))
+    }
+
+    fn copying(&self, id: RangeId, since: Epoch) -> Result<Range, Refusal> {
+        let range = self.range(id)?;
+        let same = range.movement.as_ref().is_some_and(|movement| movement.since == since);
+        (same && range.step() == Some(Step::Copying)).then_some(range).ok_or(Refusal::Outdated)
+    }
+
+    fn stands(&self, node: Option<NodeId>, standing: Standing) -> bool {
+        node.and_then(|node| self.map.member(node)).is_some_and(|member| member.standing == standing)
     }
 
     fn put(&mut self, range: Range) {

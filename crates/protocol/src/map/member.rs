@@ -49,6 +49,13 @@ pub enum Standing {
     Lost,
 }
 
+impl Standing {
+    /// Whether a member in this standing keeps its ranges, and may be given more.
+    pub fn stays(self) -> bool {
+        matches!(self, Self::Joining | Self::Active)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
     /// Replicas of a data range: three or five.

@@ -45,6 +45,10 @@ pub(crate) fn union(nodes: impl IntoIterator<Item = NodeId>) -> Nodes {
     nodes
 }
 
+pub(crate) fn replace(set: &Nodes, from: Option<NodeId>, to: Option<NodeId>) -> Nodes {
+    union(set.iter().copied().filter(|&node| Some(node) != from).chain(to))
+}
+
 /// A range stays whole until its split is retired, and is whole from the start of its merge. So
 /// the open generations over any key always belong to one range, on the same nodes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,6 +131,14 @@ impl Range {
     /// The replica set. In the joint step, the old one.
     pub fn replicas(&self) -> &Nodes {
         &self.current[0].sets[0]
+    }
+
+    /// The replica set once the move, if there is one, has ended.
+    pub fn destination(&self) -> Nodes {
+        match &self.movement {
+            Some(Move { from, to, turned_back: false, .. }) => replace(self.replicas(), *from, *to),
+            _ => self.replicas().clone(),
+        }
     }
 
     /// The node being filled, which votes in no generation yet.

@@ -1,0 +1,117 @@
+//! Where ranges go: pure functions from a map to the changes that it calls for.
+//!
+//! Nothing is remembered between calls, so any node may plan at any time. A move is planned only
+//! for a cause that the map shows (a member that is lost, draining or joining, or a range with the
+//! wrong number of replicas) and each move lessens its cause. So plans end, and a steady cluster
+//! keeps its ranges wherever operators put them. A plan may also arrive late: [`Map::draft`]
+//! refuses whatever in it could undo a later decision.
+//!
+//! The work is in three layers. The `ledger` keeps the books while a plan grows, `target` chooses
+//! among nodes, and `repair` and `welcome` decide which replicas should move at all.
+
+mod founding;
+mod ledger;
+mod repair;
+mod target;
+mod welcome;
+mod zones;
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub use self::founding::founding_layout;
+use self::ledger::Ledger;
+use crate::map::{Change, Map, Move, Range, Reason, Refusal, Standing, Step};
+use crate::{NodeId, RangeId};
+
+/// Why a range that has to move has no move yet.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Obstacle {
+    #[error("the range is already changing, and moves when that has ended")]
+    Busy,
+    #[error("a majority of the range's replicas is not up; start them again")]
+    NoMajority,
+    #[error("{0} lost its disk, and is awaited with an empty one; start it again, or switch it off")]
+    AwaitsReturn(String),
+    #[error("no node that is up can take the range; add a node, or start those that are down")]
+    NoTarget,
+    #[error("the nodes that would keep the range's zones apart are down; start them again, or drain them")]
+    ZoneDown,
+    #[error("{0} has as many moves as it may have at once; wait, or raise the limit on moves per node")]
+    NoSlot(String),
+}
+
+/// What the cluster must do next by itself, most urgent first, to be proposed as one epoch.
+///
+/// `is_down` is a hint, and may say no of a node that is down. Only so much is planned at once:
+/// call again after each epoch.
+pub fn plan(map: &Map, is_down: &dyn Fn(NodeId) -> bool) -> Vec<Change> {
+    let mut changes: Vec<_> = map.moving().filter_map(|range| abandon(map, range)).collect();
+    let (mut staying, mut unsettled) = (0, !map.census().all_have(map.settings().replicas));
+    for member in map.members() {
+        staying += usize::from(member.standing.stays());
+        match member.standing {
+            Standing::Active => {}
+            Standing::Joining => unsettled = true,
+            _ if map.held_by(member.id).next().is_some() => unsettled = true,
+            Standing::Lost => changes.push(Change::Remove(member.id)),
+            Standing::Draining => {}
+        }
+    }
+    if unsettled || map.system_range().replicas().len() != system_replicas(staying) {
+        let mut ledger = Ledger::open(map, is_down);
+        ledger.repair();
+        ledger.welcome();
+        changes.extend(ledger.close());
+    }
+    changes
+}
+
+/// Where each of the node's ranges would go if it were drained now, in key order. `None` means that
+/// the range does without a replacement. The drain itself may choose other, equally good nodes.
+pub fn drain_plan(map: &Map, node: NodeId) -> Result<Vec<(RangeId, Option<NodeId>)>, Refusal> {
+    let (delta, results) = map.draft([&Change::Drain(node)]);
+    results.into_iter().collect::<Result<(), _>>()?;
+    let map = delta.and_then(|delta| map.advance(&delta)).expect("a draft follows the map it was made from");
+    let mut ledger = Ledger::open(&map, &|_| false).without_caps();
+    let destination = |range: &Range| {
+        if !range.destination().contains(&node) {
+            let movement = range.movement.as_ref().expect("only a move takes a range from its holder");
+            return Ok((range.id, movement.to.filter(|_| movement.from == Some(node))));
+        }
+        let short = Refusal::TooFewReplicas(map.settings().replicas);
+        let errand = ledger.replacement(range, node, Reason::Drain).map_err(|_| short)?;
+        ledger.start(errand);
+        Ok((range.id, errand.to))
+    };
+    map.held_by(node).map(|range| &**range).map(destination).collect()
+}
+
+/// What holds up each range of a draining or lost node, in key order. Ranges that are on their way
+/// from it, or that the next plan can start on, are left out.
+pub fn drain_obstacles(
+    map: &Map,
+    node: NodeId,
+    is_down: &dyn Fn(NodeId) -> bool,
+) -> Vec<(RangeId, Obstacle)> {
+    let ledger = Ledger::open(map, is_down);
+    let remaining = map.held_by(node).filter(|range| range.destination().contains(&node));
+    remaining.filter_map(|range| Some((range.id, ledger.remedy(range).err()?))).collect()
+}
+
+/// Drops a copy whose newcomer is itself leaving, or whose drain was called off.
+fn abandon(map: &Map, range: &Range) -> Option<Change> {
+    let Move { from, to, since, reason, .. } = *range.movement.as_ref()?;
+    let stays = |node: Option<NodeId>| node.and_then(|id| map.member(id)).is_some_and(|m| m.standing.stays());
+    let pointless = !stays(to) || (reason == Reason::Drain && stays(from));
+    (pointless && range.step() == Some(Step::Copying)).then_some(Change::Abandon(range.id, since))
+}
+
+/// How many replicas the system range has when it can choose among so many nodes.
+fn system_replicas(nodes: usize) -> usize {
+    if nodes >= 5 { 5 } else { nodes.min(3) }
+}
+
+/// Breaks ties: in the same way on every machine, and in another way for every seed.
+fn lot(seed: u64, item: u64) -> u64 {
+    xxh3_64_with_seed(&item.to_le_bytes(), seed)
+}

@@ -1,0 +1,177 @@
+//! A joining node's share.
+//!
+//! Shares are those of the cluster as it will be, with every joining node in and every leaver out.
+//! A joining node takes ranges from the nodes furthest above theirs until it has its own, so no
+//! replica moves twice. Last, it takes the replicas that crowd another zone and would not crowd its own.
+
+use std::cell::LazyCell;
+use std::cmp::Reverse;
+
+use super::ledger::{Account, Errand, Ledger, MOVES_PER_PLAN};
+use crate::map::{Change, Range, Reason, replace};
+use crate::{NodeId, RangeId};
+
+/// A joining node waits once it has found the ranges of this many donors busy.
+const DONORS_TRIED: usize = 4;
+
+enum Next<'a> {
+    Take(Errand<'a>),
+    Wait,
+    Nothing,
+}
+
+impl<'a> Ledger<'a> {
+    /// Gives the joining nodes a move each in turn, the emptiest first.
+    pub fn welcome(&mut self) {
+        let joining = self.accounts.iter().filter(|a| a.is_joining() && a.up && self.can_receive(a));
+        let mut joining: Vec<_> = joining.map(Account::id).collect();
+        joining.sort_by_cached_key(|&node| (self[node].surplus(), self.lot(RangeId(0), node)));
+        joining.truncate(MOVES_PER_PLAN);
+        let mut crowded = None;
+        while !joining.is_empty() {
+            joining.retain(|&node| {
+                if self.is_full() || !self.can_receive(&self[node]) {
+                    return false;
+                }
+                let next = match self.donation(&self[node]) {
+                    Next::Nothing => self.relief(&self[node], crowded.get_or_insert_with(|| self.crowded())),
+                    next => next,
+                };
+                match next {
+                    Next::Take(errand) => self.start(errand),
+                    Next::Nothing if !self.expects_more(&self[node]) => self.propose(Change::Joined(node)),
+                    Next::Nothing | Next::Wait => {}
+                }
+                matches!(next, Next::Take(_))
+            });
+        }
+    }
+
+    fn expects_more(&self, taker: &Account) -> bool {
+        let leavers_hold_ranges = || self.accounts.iter().any(|account| !account.stays() && account.load > 0);
+        taker.arriving > 0 || (taker.surplus() < 0 && leavers_hold_ranges())
+    }
+
+    /// A replica from a node that has more than its share.
+    fn donation(&self, taker: &Account) -> Next<'a> {
+        let donors = self.donors(taker);
+        let (ready, busy): (Vec<_>, Vec<_>) = donors.into_iter().partition(|donor| self.can_send(donor));
+        let mut tried = 0;
+        for donor in ready {
+            // Better to wait for a fuller donor than to leave it full.
+            if busy.first().is_some_and(|fuller| fuller.surplus() > donor.surplus() + self.slack + 1) {
+                return Next::Wait;
+            }
+            let offers =
+                self.map.held_by(donor.id()).filter_map(|range| self.offer(range, donor.id(), taker));
+            let mut offers = offers.peekable();
+            tried += usize::from(offers.peek().is_some());
+            let best = offers.filter(|errand| self.is_ready(errand.range)).min_by_key(|errand| {
+                let crowding = self.crowding(errand.range.replicas(), self.data_shape);
+                (Reverse(crowding), self.strangers(errand), self.lot(errand.range.id, taker.id()))
+            });
+            match best {
+                Some(best) => return Next::Take(self.familiar(taker, donor, &best).unwrap_or(best)),
+                None if tried == DONORS_TRIED => break,
+                None => {}
+            }
+        }
+        if tried > 0 || !busy.is_empty() { Next::Wait } else { Next::Nothing }
+    }
+
+    /// The nodes that should give to this one, the fullest first.
+    fn donors(&self, taker: &Account) -> Vec<&Account<'a>> {
+        if taker.load >= taker.share.most {
+            return vec![];
+        }
+        let staying = self.accounts.iter().filter(|account| account.stays());
+        let zone_load: usize = staying.clone().filter(|a| a.zone == taker.zone).map(|a| a.load).sum();
+        let zone_is_full = zone_load >= self.map.census().data_ranges() * self.data_shape.per_zone;
+        let pool = staying.filter(|account| !zone_is_full || account.zone == taker.zone);
+
+        // A share is rounded up only to take an excess that the other joining nodes have no room for.
+        let excess = |account: &Account| account.load.saturating_sub(account.share.most);
+        let room = |account: &Account| account.share.least.saturating_sub(account.load);
+        let mut donors: Vec<_> = if room(taker) > 0 {
+            pool.filter(|account| account.surplus() > 0).collect()
+        } else if pool.clone().map(excess).sum::<usize>()
+            > pool.clone().filter(|a| a.is_joining()).map(room).sum()
+        {
+            pool.filter(|account| excess(account) > 0).collect()
+        } else {
+            vec![]
+        };
+        donors.sort_by_cached_key(|donor| (Reverse(donor.surplus()), self.lot(RangeId(0), donor.id())));
+        donors
+    }
+
+    /// In place of `best`, a move that brings no two nodes together for the first time, from a donor
+    /// that is nearly as full.
+    fn familiar(&self, taker: &Account, fullest: &Account, best: &Errand) -> Option<Errand<'a>> {
+        if self.strangers(best) == 0 || self.crowding(best.range.replicas(), self.data_shape) > 0 {
+            return None;
+        }
+        let peers = self.peers(taker.id());
+        let gives =
+            |donor: &Account| !donor.is_joining() && donor.surplus() >= fullest.surplus() - self.slack;
+        let nearby = peers.iter().flat_map(|&peer| self.map.held_by(peer));
+        let replicas = nearby.flat_map(|range| range.replicas().iter().map(move |&donor| (range, donor)));
+        replicas
+            .filter(|&(range, donor)| {
+                gives(&self[donor]) && range.replicas().iter().all(|n| *n == donor || peers.contains(n))
+            })
+            .filter_map(|(range, donor)| self.offer(range, donor, taker))
+            .find(|errand| self.is_ready(errand.range))
+    }
+
+    /// The move of a data range from the donor to the taker, unless zones or repairs forbid it.
+    fn offer(&self, range: &'a Range, donor: NodeId, taker: &Account) -> Option<Errand<'a>> {
+        let replicas = range.destination();
+        let (from, to) = (Some(donor), Some(taker.id()));
+        let crowding = |set| self.crowding(set, self.data_shape);
+        let allowed = !range.is_system()
+            && replicas.contains(&donor)
+            && !replicas.contains(&taker.id())
+            && replicas.iter().all(|&node| self[node].stays())
+            && crowding(&replace(&replicas, from, to)) <= crowding(&replicas).saturating_sub(1);
+        allowed.then_some(Errand { range, from, to, reason: Reason::NewNode })
+    }
+
+    fn crowded(&self) -> Vec<&'a Range> {
+        let ranges = self.map.ranges().map(|range| &**range);
+        ranges.filter(|range| self.crowding(range.replicas(), self.shape(range)) > 0).collect()
+    }
+
+    /// A replica from a zone that has too many of its range's.
+    fn relief(&self, taker: &Account, crowded: &[&'a Range]) -> Next<'a> {
+        let is_emptier = |a: &Account| a.is_joining() && a.up && a.zone == taker.zone && a.load < taker.load;
+        let defers = LazyCell::new(|| taker.surplus() >= 0 && self.accounts.iter().any(is_emptier));
+        let mut next = Next::Nothing;
+        for &range in crowded {
+            let (replicas, per_zone) = (range.replicas(), self.shape(range).per_zone);
+            if replicas.contains(&taker.id()) || self.in_zone(replicas, taker.zone) >= per_zone {
+                continue;
+            }
+            let needs_repair = replicas.iter().any(|&node| !self[node].stays());
+            if self.is_ready(range) && !needs_repair && !*defers {
+                let (from, to) = (Some(self.spare(range)), Some(taker.id()));
+                return Next::Take(Errand { range, from, to, reason: Reason::Zones });
+            }
+            next = Next::Wait;
+        }
+        next
+    }
+
+    fn is_ready(&self, range: &Range) -> bool {
+        self.check_movable(range).is_ok()
+            && self.busy_source(range).is_none()
+            && range.replicas().len() == self.shape(range).replicas
+    }
+
+    /// How many of the replicas would share a range with the newcomer for the first time, where that matters.
+    fn strangers(&self, errand: &Errand) -> usize {
+        let Some(newcomer) = errand.to.filter(|_| self.slack > 0) else { return 0 };
+        let others = errand.range.replicas().iter().filter(|&&node| Some(node) != errand.from);
+        others.filter(|node| !self.peers(newcomer).contains(node)).count()
+    }
+}

@@ -1,0 +1,63 @@
+//! The arithmetic of zones: how many replicas of a range one zone may have, and what that makes
+//! each node's fair share. Zones come before evenness, so a small zone's nodes carry more.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+/// Numbers the zones, from 0.
+pub(super) type Zone = usize;
+
+#[derive(Default)]
+pub(super) struct Zones<'a> {
+    numbers: BTreeMap<&'a str, Zone>,
+    /// How many nodes in each zone can take ranges.
+    sizes: Vec<usize>,
+}
+
+/// A node's fair number of ranges, rounded down and up.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Share {
+    pub least: usize,
+    pub most: usize,
+}
+
+impl<'a> Zones<'a> {
+    /// Notes one node, and gives the number of its zone.
+    pub fn add(&mut self, name: &'a str, takes_ranges: bool) -> Zone {
+        let zone = *self.numbers.entry(name).or_insert(self.sizes.len());
+        self.sizes.resize(self.numbers.len(), 0);
+        self.sizes[zone] += usize::from(takes_ranges);
+        zone
+    }
+
+    pub fn count(&self) -> usize {
+        self.sizes.len()
+    }
+
+    /// The lowest limit on one zone's replicas under which a range still finds enough nodes.
+    pub fn limit(&self, replicas: usize) -> usize {
+        let enough = |limit: &usize| self.sizes.iter().map(|size| size.min(limit)).sum::<usize>() >= replicas;
+        (1..replicas).find(enough).unwrap_or(replicas)
+    }
+
+    /// The share of a node in each zone. What large zones may not take is divided among the rest.
+    pub fn shares(&self, ranges: usize, replicas: usize) -> Vec<Share> {
+        let limit = self.limit(replicas);
+        let mut largest_first: Vec<Zone> = (0..self.count()).filter(|&zone| self.sizes[zone] > 0).collect();
+        largest_first.sort_by_key(|&zone| Reverse(self.sizes[zone]));
+        let (mut slots, mut nodes) = (ranges * replicas, self.sizes.iter().sum::<usize>());
+        let divide = |slots: usize, nodes| Share { least: slots / nodes, most: slots.div_ceil(nodes) };
+        let mut shares = vec![Share::default(); self.count()];
+        for zone in largest_first {
+            let size = self.sizes[zone];
+            let room = ranges * limit.min(size);
+            if room * nodes <= slots * size {
+                shares[zone] = divide(room, size);
+                (slots, nodes) = (slots - room, nodes - size);
+            } else {
+                shares[zone] = divide(slots, nodes);
+            }
+        }
+        shares
+    }
+}

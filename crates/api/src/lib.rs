@@ -2,6 +2,7 @@
 //!
 //! Whatever crosses inwards is validated here, so the protocol never sees a malformed request.
 
+mod admin;
 pub mod limits;
 mod reply;
 mod request;
@@ -15,5 +16,6 @@ pub mod pb {
     pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
 }
 
+pub use self::admin::{decode_map, encode_map, is_moving, name_of, status_of_refusal};
 pub use self::reply::{outcome_response, status_of, transact_response};
-pub use self::request::Invalid;
+pub use self::request::{Invalid, checked_key};

@@ -78,20 +78,23 @@ fn guard(guard: &pb::Guard) -> Result<Guard, Invalid> {
         Some(Sent::Version(version)) => Test::Version(value("version", version)?),
         None => return Err(Invalid::new("test", "is missing; set one")),
     };
-    Ok(Guard { key: key("key", &guard.key)?, test })
+    Ok(Guard { key: checked_key("key", &guard.key)?, test })
 }
 
 fn operation(operation: &pb::Operation) -> Result<Operation, Invalid> {
     use pb::operation::Kind;
     Ok(match &operation.kind {
-        Some(Kind::Get(get)) => Operation::Get(key("get.key", &get.key)?),
+        Some(Kind::Get(get)) => Operation::Get(checked_key("get.key", &get.key)?),
         Some(Kind::Scan(sent)) => Operation::Scan(scan(sent)?),
-        Some(Kind::Put(put)) => Operation::Put(key("put.key", &put.key)?, value("put.value", &put.value)?),
-        Some(Kind::Delete(delete)) => Operation::Delete(key("delete.key", &delete.key)?),
-        Some(Kind::Add(add)) => Operation::Add(key("add.key", &add.key)?, add.delta),
-        Some(Kind::Append(append)) => {
-            Operation::Append(key("append.key", &append.key)?, value("append.suffix", &append.suffix)?)
+        Some(Kind::Put(put)) => {
+            Operation::Put(checked_key("put.key", &put.key)?, value("put.value", &put.value)?)
         }
+        Some(Kind::Delete(delete)) => Operation::Delete(checked_key("delete.key", &delete.key)?),
+        Some(Kind::Add(add)) => Operation::Add(checked_key("add.key", &add.key)?, add.delta),
+        Some(Kind::Append(append)) => Operation::Append(
+            checked_key("append.key", &append.key)?,
+            value("append.suffix", &append.suffix)?,
+        ),
         None => return Err(Invalid::new("kind", "is missing; set one")),
     })
 }
@@ -113,13 +116,14 @@ fn request_id(id: Option<&pb::RequestId>) -> Result<RequestId, Invalid> {
     let id = id.ok_or_else(|| Invalid::new("id", "is missing; a write or an outcome needs one"))?;
     match <[u8; 16]>::try_from(&id.uuid[..]) {
         Ok(uuid) if uuid[6] >> 4 == 7 => {
-            Ok(RequestId { home: key("id.home_key", &id.home_key)?, uuid: Uuid(uuid) })
+            Ok(RequestId { home: checked_key("id.home_key", &id.home_key)?, uuid: Uuid(uuid) })
         }
         _ => Err(Invalid::new("id.uuid", "must be the 16 bytes of a version 7 UUID")),
     }
 }
 
-pub(crate) fn key(field: &str, bytes: &[u8]) -> Result<Key, Invalid> {
+/// A key that a client may use. `field` names it in the error.
+pub fn checked_key(field: &str, bytes: &[u8]) -> Result<Key, Invalid> {
     match bytes.first() {
         None => Err(Invalid::new(field, "is empty; a key has at least one byte")),
         Some(0xFF) => Err(Invalid::new(field, "begins with the byte 0xFF, which is reserved")),

@@ -1,0 +1,63 @@
+//! What both ends of the admin service must read alike: maps, profiles and refusals.
+
+use bytes::Bytes;
+use tessera_protocol::NodeId;
+use tessera_protocol::map::{Map, Profile, Range, Refusal};
+use tonic::{Code, Status};
+
+use crate::{Invalid, pb};
+
+pub fn encode_map(map: &Map) -> Bytes {
+    postcard::to_stdvec(map).expect("a map can be encoded").into()
+}
+
+pub fn decode_map(bytes: &[u8]) -> Result<Map, Invalid> {
+    postcard::from_bytes(bytes).map_err(|error| {
+        Invalid::new("map", format!("cannot be read ({error}); use a command of the nodes' version"))
+    })
+}
+
+/// Whether the range has a change that is not yet retired, or a replica that has lost its disk.
+pub fn is_moving(map: &Map, range: &Range) -> bool {
+    range.step().is_some() || !range.replicas().iter().all(|&node| map.is_present(node))
+}
+
+/// A node that the map has forgotten goes by its number.
+pub fn name_of(map: &Map, node: NodeId) -> String {
+    map.member(node).map_or_else(|| format!("node {node}"), |member| member.profile.name.clone())
+}
+
+pub fn status_of_refusal(refusal: &Refusal) -> Status {
+    let code = match refusal {
+        Refusal::UnknownRange(_) | Refusal::UnknownNode(_) => Code::NotFound,
+        Refusal::BadSettings => Code::InvalidArgument,
+        Refusal::Outdated => Code::Aborted,
+        Refusal::Unknown => Code::Unavailable,
+        _ => Code::FailedPrecondition,
+    };
+    Status::new(code, refusal.to_string())
+}
+
+impl From<&Profile> for pb::Profile {
+    fn from(profile: &Profile) -> Self {
+        Self {
+            name: profile.name.clone(),
+            zone: profile.zone.clone(),
+            peer_address: profile.peer_address.to_string(),
+            client_address: profile.client_address.to_string(),
+            http_address: profile.http_address.to_string(),
+        }
+    }
+}
+
+impl From<pb::Profile> for Profile {
+    fn from(profile: pb::Profile) -> Self {
+        Self {
+            name: profile.name,
+            zone: profile.zone,
+            peer_address: profile.peer_address.into(),
+            client_address: profile.client_address.into(),
+            http_address: profile.http_address.into(),
+        }
+    }
+}

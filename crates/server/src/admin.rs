@@ -1,0 +1,132 @@
+//! The service that operators call, and from which clients learn where keys are.
+
+mod change;
+mod report;
+mod routing;
+
+use std::time::Duration;
+
+use tessera_api::{decode_map, encode_map, pb, status_of_refusal};
+use tessera_node::{Handle, NotRunning};
+use tessera_protocol::map::{Map, Profile};
+use tessera_protocol::{Epoch, Span};
+use tokio_util::sync::CancellationToken;
+use tonic::{Request, Response, Status};
+
+use self::report::Names;
+
+const WAIT_MAX: Duration = Duration::from_secs(10);
+const STUCK_MAX: u32 = 1000;
+
+type Answer<T> = Result<Response<T>, Status>;
+
+pub struct AdminService {
+    pub node: Handle,
+    pub profile: Profile,
+    pub stop: CancellationToken,
+}
+
+impl AdminService {
+    fn map(&self) -> Result<Map, Status> {
+        self.node.map().borrow().clone().ok_or_else(|| {
+            let name = &self.profile.name;
+            Status::unavailable(format!(
+                "{name} is starting or has no cluster yet; ask another node, or found one with `tessera init`"
+            ))
+        })
+    }
+}
+
+fn not_running(error: NotRunning) -> Status {
+    Status::unavailable(error.to_string())
+}
+
+#[tonic::async_trait]
+impl pb::admin_server::Admin for AdminService {
+    async fn identify(&self, _: Request<pb::IdentifyRequest>) -> Answer<pb::IdentifyResponse> {
+        use pb::identify_response::Place;
+        let place = match self.node.candidate().await.map_err(not_running)? {
+            Some(candidate) => Place::CandidateToken(candidate.token),
+            None => Place::Cluster(self.map()?.cluster().0),
+        };
+        Ok(Response::new(pb::IdentifyResponse {
+            profile: Some((&self.profile).into()),
+            place: Some(place),
+            serving: self.node.report().await.serving,
+            version: env!("CARGO_PKG_VERSION").into(),
+        }))
+    }
+
+    async fn found(&self, request: Request<pb::FoundRequest>) -> Answer<pb::FoundResponse> {
+        let map = decode_map(&request.get_ref().map)?;
+        if !is_founding(&map) {
+            return Err(Status::invalid_argument("map: must be of epoch 1, and give every key to founders"));
+        }
+        let cluster = map.cluster();
+        let founded = self.node.found(map).await.map_err(not_running)?;
+        if founded || self.map().is_ok_and(|map| map.cluster() == cluster) {
+            return Ok(Response::new(pb::FoundResponse {}));
+        }
+        Err(Status::failed_precondition(format!(
+            "{} has a cluster, or has restarted since it was asked; see `tessera status`",
+            self.profile.name
+        )))
+    }
+
+    async fn routing(&self, request: Request<pb::RoutingRequest>) -> Answer<pb::RoutingResponse> {
+        let map = self.map()?;
+        let epoch = map.epoch().0;
+        Ok(Response::new(if epoch > request.get_ref().known_epoch {
+            routing::of(&map)
+        } else {
+            pb::RoutingResponse { epoch, ..Default::default() }
+        }))
+    }
+
+    async fn status(&self, request: Request<pb::StatusRequest>) -> Answer<pb::StatusResponse> {
+        let pb::StatusRequest { known_epoch, wait_ms } = request.into_inner();
+        let is_news = |map: &Map| map.epoch().0 > known_epoch;
+        let mut maps = self.node.map();
+        tokio::select! {
+            _ = maps.wait_for(|map| map.as_ref().is_none_or(is_news)) => {}
+            () = tokio::time::sleep(Duration::from_millis(wait_ms.into()).min(WAIT_MAX)) => {}
+            () = self.stop.cancelled() => {}
+        }
+        let map = self.map()?;
+        let encoded = if is_news(&map) { encode_map(&map) } else { Default::default() };
+        Ok(Response::new(pb::StatusResponse { epoch: map.epoch().0, map: encoded }))
+    }
+
+    async fn report(&self, request: Request<pb::ReportRequest>) -> Answer<pb::ReportResponse> {
+        let mut report = self.node.report().await;
+        if request.get_ref().brief {
+            report.ranges.clear();
+        }
+        Ok(Response::new(Names(self.map().ok()).report(&self.profile.name, &report)))
+    }
+
+    async fn stuck(&self, request: Request<pb::StuckRequest>) -> Answer<pb::StuckResponse> {
+        let stuck = self.node.stuck(request.get_ref().limit.min(STUCK_MAX) as usize).await;
+        let names = Names(self.map().ok());
+        Ok(Response::new(pb::StuckResponse { attempts: stuck.iter().map(|one| names.stuck(one)).collect() }))
+    }
+
+    async fn change(&self, request: Request<pb::ChangeRequest>) -> Answer<pb::ChangeResponse> {
+        let change = change::resolve(&self.map()?, request.into_inner())?;
+        let epoch = self.node.propose(change).await.map_err(|refusal| status_of_refusal(&refusal))?;
+        Ok(Response::new(pb::ChangeResponse { epoch: epoch.0 }))
+    }
+}
+
+/// The protocol takes it for granted that a map's ranges cover every key once.
+fn is_founding(map: &Map) -> bool {
+    let mut covered = Span::data().start;
+    let sound = map.ranges().all(|range| {
+        let follows = std::mem::replace(&mut covered, range.span.end.clone()) == range.span.start;
+        let sets = range.current.iter().flat_map(|generation| &generation.sets);
+        let held = range.current.len() == 1
+            && sets.map(|set| !set.is_empty() && set.iter().all(|&node| map.is_present(node))).eq([true]);
+        follows && held && range.step().is_none()
+    });
+    sound && map.epoch() == Epoch(1) && map.ranges().last().is_some_and(|last| last.span == Span::system())
+}

@@ -1,0 +1,48 @@
+//! Operators name nodes, and the protocol numbers them.
+
+use tessera_api::{Invalid, checked_key, pb};
+use tessera_protocol::map::{Change, Map, Reason, Settings};
+use tessera_protocol::{NodeId, RangeId};
+use tonic::Status;
+
+pub fn resolve(map: &Map, request: pb::ChangeRequest) -> Result<Change, Status> {
+    use pb::change_request::Change as Asked;
+    Ok(match request.change.ok_or_else(|| Invalid::new("change", "is missing; set one"))? {
+        Asked::Move(pb::MoveRange { range, from, to, for_merge }) => {
+            let range = RangeId(range);
+            Change::Move {
+                range,
+                from: Some(replica(map, range, &from).map_or_else(|| node(map, &from), Ok)?),
+                to: Some(node(map, &to)?),
+                reason: if for_merge { Reason::Merge } else { Reason::Operator },
+            }
+        }
+        Asked::Cancel(range) => Change::Cancel(RangeId(range)),
+        Asked::Split(key) => Change::Split(checked_key("split", &key)?),
+        Asked::Merge(range) => Change::Merge(RangeId(range)),
+        Asked::Drain(name) => Change::Drain(node(map, &name)?),
+        Asked::Activate(name) => Change::Activate(node(map, &name)?),
+        Asked::Remove(name) => Change::Remove(node(map, &name)?),
+        Asked::Configure(change) => Change::Configure(settings(map.settings(), change)),
+    })
+}
+
+fn node(map: &Map, name: &str) -> Result<NodeId, Status> {
+    let unknown = || Status::not_found(format!("there is no node {name}; `tessera status` lists the nodes"));
+    map.member_named(name).map(|member| member.id).ok_or_else(unknown)
+}
+
+/// Finds a replica that lost its disk too, whose name a newer member has taken.
+fn replica(map: &Map, range: RangeId, name: &str) -> Option<NodeId> {
+    let has_name = |&node: &NodeId| map.member(node).is_some_and(|member| member.profile.name == name);
+    map.range(range)?.replicas().iter().copied().find(has_name)
+}
+
+fn settings(now: &Settings, change: pb::SettingsChange) -> Settings {
+    Settings {
+        replicas: change.replicas.map_or(now.replicas, |replicas| replicas as usize),
+        copy_bytes_per_second: change.copy_bytes_per_second.unwrap_or(now.copy_bytes_per_second),
+        moves_per_node: change.moves_per_node.map_or(now.moves_per_node, |moves| moves as usize),
+        ..now.clone()
+    }
+}

@@ -1,0 +1,105 @@
+//! What a node says about itself, put into words and names that an operator knows.
+
+use tessera_api::{name_of, pb};
+use tessera_protocol::map::Map;
+use tessera_protocol::report::{Condition, Obstacle, RangeReport, Report, Stuck, Wait};
+use tessera_protocol::{NodeId, RangeId};
+
+use crate::process;
+
+/// Without a map, a node has nobody to name.
+pub struct Names(pub Option<Map>);
+
+impl Names {
+    pub fn report(&self, name: &str, report: &Report) -> pb::ReportResponse {
+        let counters = report.counters.iter().map(|(event, count)| (<&str>::from(event).into(), count));
+        let quiet = report.quiet.iter().map(|(peer, quiet)| pb::QuietPeer {
+            name: self.node(*peer),
+            quiet_ms: quiet.as_millis() as u64,
+        });
+        pb::ReportResponse {
+            name: name.into(),
+            serving: report.serving,
+            epoch: self.0.as_ref().map_or(0, |map| map.epoch().0),
+            counters: counters.collect(),
+            cpu_us: process::cpu_time().as_micros() as u64,
+            resident_bytes: process::resident_bytes().unwrap_or(0),
+            requests: report.requests as u64,
+            records: report.records as u64,
+            record_bytes: report.record_bytes as u64,
+            quiet: quiet.collect(),
+            ranges: report.ranges.iter().map(|range| self.range(range)).collect(),
+        }
+    }
+
+    pub fn stuck(&self, stuck: &Stuck) -> pb::StuckAttempt {
+        let request = stuck.request.as_ref();
+        pb::StuckAttempt {
+            attempt: format!("{:?}", stuck.attempt),
+            home_key: request.map(|id| id.home.to_vec()).unwrap_or_default().into(),
+            uuid: request.map(|id| id.uuid.0.to_vec()).unwrap_or_default().into(),
+            range: stuck.range.0,
+            keys: stuck.keys.iter().map(|key| key.to_vec().into()).collect(),
+            age_ms: stuck.age.as_millis() as u64,
+            waits_for: wait(&stuck.waits_for),
+            silent: stuck.silent.iter().map(|&node| self.node(node)).collect(),
+        }
+    }
+
+    fn range(&self, report: &RangeReport) -> pb::RangeReport {
+        let condition = match report.condition {
+            Condition::Unvouched => pb::Condition::Unvouched,
+            Condition::Unfilled => pb::Condition::Unfilled,
+            Condition::Behind => pb::Condition::Behind,
+            Condition::Current => pb::Condition::Current,
+        };
+        pb::RangeReport {
+            range: report.range.0,
+            condition: condition.into(),
+            records: report.records as u64,
+            applied: report.applied,
+            copy: report.copy.as_ref().map(|copy| pb::CopyProgress {
+                source: self.node(copy.source),
+                bytes: copy.bytes,
+                bytes_expected: copy.bytes_expected,
+                elapsed_ms: copy.elapsed.as_millis() as u64,
+            }),
+            waits_for: report.waits_for.as_ref().map(|obstacle| self.obstacle(obstacle)).unwrap_or_default(),
+        }
+    }
+
+    fn obstacle(&self, obstacle: &Obstacle) -> String {
+        match obstacle {
+            Obstacle::Copy(node) => format!("{} to be filled", self.node(*node)),
+            Obstacle::Quorum(generation, silent) => {
+                format!("a majority of generation {generation}, with no answer from {}", self.nodes(silent))
+            }
+            Obstacle::Attempt(attempt) => format!("attempt {attempt:?} to finish"),
+            Obstacle::Replicas(nodes) => format!("{} to finish the closing generation", self.nodes(nodes)),
+            Obstacle::Map => "the system range to record the next step".into(),
+        }
+    }
+
+    fn node(&self, node: NodeId) -> String {
+        self.0.as_ref().map_or_else(|| format!("node {node}"), |map| name_of(map, node))
+    }
+
+    fn nodes(&self, nodes: &[NodeId]) -> String {
+        nodes.iter().map(|&node| self.node(node)).collect::<Vec<_>>().join(", ")
+    }
+}
+
+fn wait(wait: &Wait) -> String {
+    let list = |ranges: &[RangeId]| {
+        ranges.iter().map(|range| format!("range {range}")).collect::<Vec<_>>().join(" and ")
+    };
+    match wait {
+        Wait::Decision(ranges) => format!("a majority of {} to decide it", list(ranges)),
+        Wait::CatchUp => "this replica to catch up".into(),
+        Wait::Witnesses => "a majority of this range to witness its timestamp".into(),
+        Wait::Attempt(attempt) => format!("attempt {attempt:?}, which may be ordered before it"),
+        Wait::Disk => "this node's disk".into(),
+        Wait::Parts(ranges) => format!("{} to evaluate it", list(ranges)),
+        Wait::Applied(ranges) => format!("a majority of {} to apply it", list(ranges)),
+    }
+}

@@ -1,0 +1,150 @@
+//! The handle that applications hold.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use prost::Message;
+use tessera_api::limits::REQUEST_BYTES_MAX;
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+use tonic::Code;
+
+use crate::cluster::Cluster;
+use crate::dispatch::{Request, Undecided};
+use crate::{
+    Cause, Counters, Entry, Error, Outcome, Pages, Receipt, RequestId, Routing, Scan, Transaction, driver,
+    receipt,
+};
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// How long a call is tried, resends included.
+    pub timeout: Duration,
+    /// The least time after which a node counts as slow. The client adds to it from the waits that
+    /// it sees. Raise it for a client that does bulk work.
+    pub slow: Duration,
+    /// Transactions open at once. Further ones fail with [`Cause::Busy`].
+    pub open_max: usize,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { timeout: Duration::from_secs(10), slow: Duration::from_millis(30), open_max: 1 << 16 }
+    }
+}
+
+/// Cheap to clone. Clones share one stream to each node, and one task that feeds them. To use
+/// several cores, connect one client on each.
+#[derive(Clone)]
+pub struct Client(Arc<Shared>);
+
+struct Shared {
+    cluster: Arc<Cluster>,
+    requests: mpsc::Sender<Request>,
+    room: Semaphore,
+    counters: watch::Receiver<Counters>,
+}
+
+impl Client {
+    /// Learns the map from any one of these `HOST:PORT` addresses.
+    pub async fn connect(addresses: impl IntoIterator<Item: AsRef<str>>) -> Result<Self, Error> {
+        Self::connect_with(addresses, Options::default()).await
+    }
+
+    pub async fn connect_with(
+        addresses: impl IntoIterator<Item: AsRef<str>>,
+        options: Options,
+    ) -> Result<Self, Error> {
+        let seeds = addresses.into_iter().map(|address| address.as_ref().into()).collect();
+        let open_max = options.open_max.clamp(1, Semaphore::MAX_PERMITS);
+        let cluster = Arc::new(Cluster::new(seeds, options));
+        cluster.refresh(None).await?;
+        if cluster.routing().ranges.is_empty() {
+            let message = "the node has no map; run `tessera init`, or ask another".into();
+            return Err(Error::NotApplied(Cause::Refused { code: Code::Unavailable, message }));
+        }
+        let (requests, queue) = mpsc::channel(open_max);
+        let counters = driver::spawn(&cluster, queue);
+        Ok(Self(Arc::new(Shared { cluster, requests, room: Semaphore::new(open_max), counters })))
+    }
+
+    /// Runs a transaction. A failed guard is a verdict, not an error. Dropping the future stops
+    /// the resends, but the transaction may still be applied.
+    pub async fn transact(&self, transaction: Transaction) -> Result<Receipt, Error> {
+        let _room = self.0.room.try_acquire().map_err(|_| Error::NotApplied(Cause::Busy))?;
+        let deadline = transaction.deadline.unwrap_or_else(|| Instant::now() + self.options().timeout);
+        let (id, home, body) = encode(transaction)?;
+        let (reply, answer) = oneshot::channel();
+        let request = Request { home, body, deadline, reply };
+        self.0.requests.try_send(request).map_err(|refused| match refused {
+            mpsc::error::TrySendError::Full(_) => Error::NotApplied(Cause::Busy),
+            mpsc::error::TrySendError::Closed(_) => Error::NotApplied(Cause::Stopped),
+        })?;
+        match answer.await.unwrap_or(Err(Undecided { in_doubt: true, cause: Cause::Stopped })) {
+            Ok((Outcome { verdict, epoch }, response)) => {
+                Ok(Receipt { id, verdict, epoch, replayed: response.replayed, results: response.results })
+            }
+            Err(undecided) => Err(undecided.into_error(id)),
+        }
+    }
+
+    pub async fn get(&self, key: impl AsRef<[u8]>) -> Result<Option<Entry>, Error> {
+        Ok(self.transact(Transaction::new().get(key)).await?.into_only_result()?.entries.pop())
+    }
+
+    pub async fn put(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Result<(), Error> {
+        self.transact(Transaction::new().put(key, value)).await?.into_only_result().map(drop)
+    }
+
+    pub async fn delete(&self, key: impl AsRef<[u8]>) -> Result<(), Error> {
+        self.transact(Transaction::new().delete(key)).await?.into_only_result().map(drop)
+    }
+
+    /// Reads a whole span, in pages of the scan's limit.
+    pub fn scan(&self, scan: Scan) -> Pages {
+        Pages { client: self.clone(), rest: Some(scan) }
+    }
+
+    /// What became of a transaction. One that has not run is cancelled, so the answer is final.
+    pub async fn outcome(&self, id: &RequestId) -> Result<Outcome, Error> {
+        receipt::outcome(self.0.cluster.outcome(id, false).await?).ok_or_else(|| {
+            let message = "the node's verdict is not known to this client; upgrade the client".into();
+            Error::Rejected { code: Code::Unimplemented, message }
+        })
+    }
+
+    /// The outcome of a transaction, if it has one so far. If not, it may still commit.
+    pub async fn peek(&self, id: &RequestId) -> Result<Option<Outcome>, Error> {
+        self.0.cluster.outcome(id, true).await.map(receipt::outcome)
+    }
+
+    /// The newest map that the client has heard of. It follows the cluster's while requests flow.
+    pub fn routing(&self) -> Arc<Routing> {
+        self.0.cluster.routing()
+    }
+
+    /// Asks a node whether there is a newer map.
+    pub async fn refresh(&self) -> Result<Arc<Routing>, Error> {
+        self.0.cluster.refresh(None).await.map(|()| self.routing())
+    }
+
+    pub fn counters(&self) -> Counters {
+        *self.0.counters.borrow()
+    }
+
+    pub fn options(&self) -> &Options {
+        &self.0.cluster.options
+    }
+}
+
+/// Encodes once, on the caller's thread, however often the request is sent.
+fn encode(transaction: Transaction) -> Result<(Option<RequestId>, Bytes, Bytes), Error> {
+    let (id, home, request) = transaction.seal();
+    let body = request.encode_to_vec();
+    if body.len() > REQUEST_BYTES_MAX {
+        let message =
+            format!("the request has {} bytes, over the limit of {REQUEST_BYTES_MAX}; split it", body.len());
+        return Err(Error::Rejected { code: Code::InvalidArgument, message });
+    }
+    Ok((id, home, body.into()))
+}

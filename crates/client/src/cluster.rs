@@ -1,0 +1,131 @@
+//! The rare calls, for maps and outcomes. They are unary, and raced across nodes one after another.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tessera_api::pb;
+use tessera_api::pb::store_client::StoreClient;
+use tokio::sync::{mpsc, watch};
+use tokio::time::sleep;
+use tonic::transport::Channel;
+use tonic::{Response, Status};
+
+use crate::{Cause, Error, Options, RequestId, Routing, connect};
+
+/// How many nodes of the map are asked for the next one, besides the seeds.
+const INFORMANTS: usize = 4;
+const CHANNELS_MAX: usize = 2048;
+const REFRESH_PAUSE_MIN: Duration = Duration::from_millis(20);
+const REFRESH_PAUSE_MAX: Duration = Duration::from_secs(1);
+const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
+
+pub(crate) struct Cluster {
+    pub seeds: Vec<Arc<str>>,
+    pub options: Options,
+    pub routing: watch::Sender<Arc<Routing>>,
+    channels: Mutex<HashMap<Arc<str>, Channel>>,
+}
+
+impl Cluster {
+    pub fn new(seeds: Vec<Arc<str>>, options: Options) -> Self {
+        Self { seeds, options, routing: watch::Sender::default(), channels: Mutex::default() }
+    }
+
+    pub fn routing(&self) -> Arc<Routing> {
+        self.routing.borrow().clone()
+    }
+
+    /// Asks for a newer map, first from the node that is said to have one.
+    pub async fn refresh(&self, hint: Option<Arc<str>>) -> Result<(), Error> {
+        let known = self.routing();
+        let mut informants: Vec<_> =
+            known.nodes.iter().take(INFORMANTS).map(|node| node.address.clone()).collect();
+        fastrand::shuffle(&mut informants);
+        let addresses: Vec<_> = hint.into_iter().chain(informants).chain(self.seeds.clone()).collect();
+        let request = pb::RoutingRequest { known_epoch: known.epoch.0 };
+        let ask = |channel| async move { connect::admin_over(channel).routing(request).await };
+        let response = self.race(&addresses, Instant::now() + self.options.timeout, ask).await?;
+        if let Some(routing) = Routing::new(response) {
+            self.routing.send_if_modified(|known| {
+                let newer = routing.epoch > known.epoch;
+                if newer {
+                    *known = Arc::new(routing);
+                }
+                newer
+            });
+        }
+        Ok(())
+    }
+
+    /// Refreshes on each hint, and rests for longer the larger the map is.
+    pub async fn follow(self: Arc<Self>, mut hints: mpsc::Receiver<Option<Arc<str>>>) {
+        while let Some(hint) = hints.recv().await {
+            let began = Instant::now();
+            // A stale map costs only time, and the next answer brings another hint.
+            let _ = self.refresh(hint).await;
+            sleep((10 * began.elapsed()).clamp(REFRESH_PAUSE_MIN, REFRESH_PAUSE_MAX)).await;
+        }
+    }
+
+    pub async fn outcome(&self, id: &RequestId, peek: bool) -> Result<Option<pb::Outcome>, Error> {
+        let deadline = Instant::now() + self.options.timeout;
+        let request = &pb::GetOutcomeRequest { id: Some(id.into()), peek };
+        let ask = |channel| async move { StoreClient::new(channel).get_outcome(request.clone()).await };
+        let mut pause = self.options.slow;
+        loop {
+            let routing = self.routing();
+            let replicas = &routing.ranges[routing.range_of(&id.home_key)].replicas;
+            let replicas = replicas.iter().map(|&node| routing.nodes[node].address.clone());
+            let addresses: Vec<_> = replicas.chain(self.seeds.first().cloned()).collect();
+            match self.race(&addresses, deadline, ask).await {
+                Err(Error::NotApplied(_)) if Instant::now() + pause < deadline => sleep(pause).await,
+                answer => return answer.map(|response| response.outcome),
+            }
+            pause = RETRY_PAUSE_MAX.min(2 * pause);
+        }
+    }
+
+    /// Asks each node once, going on to the next when one fails or is slow. The first answer wins.
+    async fn race<T, F>(
+        &self,
+        addresses: &[Arc<str>],
+        deadline: Instant,
+        ask: impl Fn(Channel) -> F,
+    ) -> Result<T, Error>
+    where
+        F: Future<Output = Result<Response<T>, Status>>,
+    {
+        let mut addresses = addresses.iter();
+        let mut open = FuturesUnordered::new();
+        let mut error = Error::NotApplied(Cause::Silence);
+        while Instant::now() < deadline {
+            if let Some(address) = addresses.next() {
+                let call = ask(self.channel(address)?);
+                open.push(async move { call.await.map_err(|status| Error::from_status(address, &status)) });
+            }
+            match tokio::time::timeout(2 * self.options.slow, open.next()).await {
+                Ok(Some(Ok(response))) => return Ok(response.into_inner()),
+                Ok(Some(Err(rejected @ Error::Rejected { .. }))) => return Err(rejected),
+                Ok(Some(Err(latest))) => error = latest,
+                Ok(None) => break,
+                Err(_slow) => {}
+            }
+        }
+        Err(error)
+    }
+
+    fn channel(&self, address: &Arc<str>) -> Result<Channel, Error> {
+        let mut channels = self.channels.lock();
+        if let Some(channel) = channels.get(address) {
+            return Ok(channel.clone());
+        }
+        if channels.len() >= CHANNELS_MAX {
+            channels.clear();
+        }
+        Ok(channels.entry(address.clone()).or_insert(connect::channel(address)?).clone())
+    }
+}

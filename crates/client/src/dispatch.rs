@@ -1,0 +1,338 @@
+//! Decides which node gets each request, and when another gets it too. It has no sockets or clocks.
+//!
+//! A request has no task and no timer: one sweep of the open calls at each tick finds what is due.
+//! There are three reasons to send again, and only the first is free:
+//!
+//! - *Failover*: every node that has the call is shunned, and a lively one is at hand. This moves
+//!   load without adding to it. So does the first retry after a node fails a call.
+//! - *Hedge*: the answer is late, though the node answers others.
+//! - *Retry*: the node was overloaded, or the call has failed before. It backs off first.
+
+mod health;
+mod links;
+mod pace;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use slotmap::{DenseSlotMap, Key, KeyData};
+use smallvec::SmallVec;
+use tessera_api::pb;
+use tokio::sync::oneshot;
+use tonic::Code;
+
+use self::health::Standing;
+pub(crate) use self::links::LinkId;
+use self::links::Links;
+use self::pace::{Pace, backoff};
+use crate::error::is_rejection;
+use crate::wire::{Batch, Tagged};
+use crate::{Cause, Epoch, Error, Outcome, RequestId, Routing, receipt};
+
+pub(crate) const TICK: Duration = Duration::from_millis(5);
+/// A batch ends with the request that takes it past this, which keeps it within the contract's limit.
+const BATCH_BYTES: usize = 256 << 10;
+/// The most that a request's tag and lengths add to it.
+const FRAMING_BYTES: usize = 20;
+const IDLE: Duration = Duration::from_secs(60);
+
+/// What a client has done beyond sending each request once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters {
+    /// Sendings after a request's first, for any reason.
+    pub resends: u64,
+    /// Answers that said ABORTED.
+    pub aborts: u64,
+    /// Answers that said RESOURCE_EXHAUSTED.
+    pub overloads: u64,
+}
+
+pub(crate) struct Request {
+    pub home: Bytes,
+    pub body: Bytes,
+    pub deadline: Instant,
+    pub reply: oneshot::Sender<Result<(Outcome, pb::TransactResponse), Undecided>>,
+}
+
+#[derive(Debug, PartialEq)]
+pub(crate) struct Undecided {
+    /// Some sending may have run.
+    pub in_doubt: bool,
+    pub cause: Cause,
+}
+
+impl Undecided {
+    pub fn into_error(self, id: Option<RequestId>) -> Error {
+        match (id.filter(|_| self.in_doubt), self.cause) {
+            (Some(id), cause) => Error::Unknown { id, cause },
+            (None, Cause::Refused { code, message }) if is_rejection(code) => {
+                Error::Rejected { code, message }
+            }
+            (None, cause) => Error::NotApplied(cause),
+        }
+    }
+}
+
+slotmap::new_key_type! {
+    /// Doubles as the tag on the wire. Its upper half is never zero, which leaves those tags to probes.
+    struct CallId;
+}
+
+struct Call {
+    request: Request,
+    /// The sendings that have not been answered.
+    open: SmallVec<[(LinkId, Instant); 2]>,
+    /// When to hedge or retry.
+    due: Instant,
+    /// A sending ended in a way that leaves its fate unknown.
+    in_doubt: bool,
+    failures: u32,
+    last_failure: Option<Box<(LinkId, Cause)>>,
+}
+
+pub(crate) struct Dispatcher {
+    calls: DenseSlotMap<CallId, Call>,
+    links: Links,
+    pace: Pace,
+    counters: Counters,
+    now: Instant,
+    ticked: Instant,
+}
+
+impl Dispatcher {
+    pub fn new(seeds: &[Arc<str>], routing: Arc<Routing>, slow: Duration, now: Instant) -> Self {
+        Self {
+            calls: DenseSlotMap::default(),
+            links: Links::new(seeds, routing, now),
+            pace: Pace::new(slow),
+            counters: Counters::default(),
+            now,
+            ticked: now,
+        }
+    }
+
+    pub fn set_time(&mut self, now: Instant) {
+        self.now = now;
+    }
+
+    pub fn set_routing(&mut self, routing: Arc<Routing>) {
+        self.links.set_routing(routing, self.now);
+    }
+
+    pub fn submit(&mut self, request: Request) {
+        let expired = request.deadline <= self.now;
+        let open = SmallVec::new();
+        let call = Call { request, open, due: self.now, in_doubt: false, failures: 0, last_failure: None };
+        let id = self.calls.insert(call);
+        if expired {
+            self.give_up(id);
+        } else if let Some(link) = self.choose(id) {
+            self.send(id, link);
+        }
+    }
+
+    pub fn receive(&mut self, link: LinkId, response: pb::TaggedResponse) {
+        use pb::tagged_response::Result::{Failure, Response};
+        if let Ok(number) = u32::try_from(response.tag) {
+            let succeeded = matches!(response.result, Some(Response(_)));
+            return self.links[link].health.probe_answered(number, succeeded, self.pace.quiet(), self.now);
+        }
+        let id = CallId::from(KeyData::from_ffi(response.tag));
+        let (code, message) = match response.result {
+            Some(Response(response)) if let Some(outcome) = receipt::outcome(response.outcome) => {
+                return self.decided(id, link, outcome, response);
+            }
+            Some(Failure(failure)) => (Code::from_i32(failure.code), failure.message),
+            _ => (Code::Unknown, "the node's answer is not known to this client; upgrade the client".into()),
+        };
+        let overloaded = code == Code::ResourceExhausted;
+        self.counters.overloads += u64::from(overloaded);
+        self.counters.aborts += u64::from(code == Code::Aborted);
+        if overloaded || is_rejection(code) {
+            self.links[link].health.heard();
+        } else {
+            self.links[link].health.served(false, self.now);
+        }
+        let in_doubt = !(overloaded || code == Code::Aborted || is_rejection(code));
+        self.failed(id, link, in_doubt, Cause::Refused { code, message });
+    }
+
+    pub fn broken(&mut self, link: LinkId, connected: bool, reason: String) {
+        self.links[link].health.broke(self.now);
+        self.links[link].outbox.clear();
+        self.links[link].probe = None;
+        let cause = Cause::Connection { address: self.links[link].address.to_string(), reason };
+        let calls = self.calls.iter().filter(|(_, call)| call.is_open_on(link));
+        for id in calls.map(|(id, _)| id).collect::<Vec<_>>() {
+            self.failed(id, link, connected, cause.clone());
+        }
+    }
+
+    /// To be called every [`TICK`] while there are calls.
+    pub fn tick(&mut self) {
+        let elapsed = self.now - std::mem::replace(&mut self.ticked, self.now);
+        self.pace.pass(elapsed);
+        for call in self.calls.values() {
+            call.open.iter().for_each(|&(link, _)| self.links[link].health.owes = true);
+        }
+        // A longer gap means that this process stood still, which is no fault of the nodes.
+        let elapsed = elapsed.min(2 * TICK);
+        for link in &mut self.links.all {
+            if let Some(number) = link.health.tick(elapsed, self.pace.quiet(), self.now) {
+                let request = link.probe_body(&self.links.routing, number);
+                link.probe = Some(Tagged { tag: number.into(), request });
+            }
+            link.outbox.retain(|&id| self.calls.contains_key(id));
+        }
+        let needs_care = |call: &Call| {
+            call.request.deadline <= self.now || call.due <= self.now || call.is_stranded(&self.links)
+        };
+        let calls = self.calls.iter().filter(|(_, call)| needs_care(call));
+        for id in calls.map(|(id, _)| id).collect::<Vec<_>>() {
+            self.attend(id);
+        }
+    }
+
+    fn attend(&mut self, id: CallId) {
+        let call = &self.calls[id];
+        if call.request.deadline <= self.now || call.request.reply.is_closed() {
+            return self.give_up(id);
+        }
+        let stranded = call.is_stranded(&self.links);
+        let affordable = call.due <= self.now && self.pace.can_resend();
+        if !stranded && !affordable {
+            return;
+        }
+        let Some(link) = self.choose(id) else { return };
+        let health = &self.links[link].health;
+        if stranded && health.is_lively(self.pace.quiet()) {
+            self.resend(id, link);
+        } else if affordable && (health.standing == Standing::Trusted || !self.has_trusted_sending(id)) {
+            self.pace.spend();
+            self.resend(id, link);
+        }
+    }
+
+    fn has_trusted_sending(&self, id: CallId) -> bool {
+        self.calls[id].open.iter().any(|&(link, _)| self.links[link].health.standing == Standing::Trusted)
+    }
+
+    fn decided(&mut self, id: CallId, link: LinkId, outcome: Outcome, response: pb::TransactResponse) {
+        self.links[link].health.heard();
+        let Some(call) = self.calls.remove(id) else { return };
+        for &(asked, sent) in &call.open {
+            let wait = self.now - sent;
+            let late = wait > self.pace.hedge();
+            if asked == link {
+                self.pace.verdict(wait);
+            }
+            if asked == link || late {
+                self.links[asked].health.served(!late, self.now);
+            }
+        }
+        let _ = call.request.reply.send(Ok((outcome, response)));
+    }
+
+    fn failed(&mut self, id: CallId, link: LinkId, in_doubt: bool, cause: Cause) {
+        let Some(call) = self.calls.get_mut(id).filter(|call| call.is_open_on(link)) else { return };
+        let code = if let Cause::Refused { code, .. } = cause { code } else { Code::Unavailable };
+        call.open.retain(|&mut (asked, _)| asked != link);
+        call.in_doubt |= in_doubt;
+        call.failures += 1;
+        call.last_failure = Some(Box::new((link, cause)));
+        if is_rejection(code) {
+            return self.give_up(id);
+        }
+        call.due = self.now + backoff(call.failures);
+        if call.open.is_empty()
+            && call.failures == 1
+            && code != Code::ResourceExhausted
+            && let Some(link) = self.choose(id)
+        {
+            self.resend(id, link);
+        }
+    }
+
+    fn give_up(&mut self, id: CallId) {
+        let Some(call) = self.calls.remove(id) else { return };
+        let in_doubt = call.in_doubt || !call.open.is_empty();
+        let cause = call.last_failure.map_or(Cause::Silence, |failure| failure.1);
+        let _ = call.request.reply.send(Err(Undecided { in_doubt, cause }));
+    }
+
+    fn choose(&mut self, id: CallId) -> Option<LinkId> {
+        let call = &self.calls[id];
+        let failed = call.last_failure.as_ref().map(|failure| failure.0);
+        self.links.choose(&call.request.home, |link| call.is_open_on(link), failed)
+    }
+
+    fn resend(&mut self, id: CallId, link: LinkId) {
+        self.counters.resends += 1;
+        self.send(id, link);
+    }
+
+    fn send(&mut self, id: CallId, link: LinkId) {
+        let call = &mut self.calls[id];
+        call.due = self.now + self.pace.hedge() * (1 << (2 * call.open.len().min(3)));
+        call.open.push((link, self.now));
+        self.links[link].outbox.push_back(id);
+    }
+
+    pub fn links_with_output(&self) -> SmallVec<[LinkId; 16]> {
+        let links = (0..).map(LinkId).zip(&self.links.all);
+        links.filter(|(_, link)| !link.outbox.is_empty() || link.probe.is_some()).map(|(id, _)| id).collect()
+    }
+
+    pub fn poll_batch(&mut self, link: LinkId) -> Option<Batch> {
+        let link = &mut self.links[link];
+        link.used = self.now;
+        let mut requests = Vec::with_capacity(link.outbox.len().min(1024));
+        requests.extend(link.probe.take());
+        let mut bytes = 0;
+        while bytes < BATCH_BYTES
+            && let Some(id) = link.outbox.pop_front()
+        {
+            let Some(call) = self.calls.get(id) else { continue };
+            bytes += call.request.body.len() + FRAMING_BYTES;
+            requests.push(Tagged { tag: id.data().as_ffi(), request: call.request.body.clone() });
+        }
+        (!requests.is_empty()).then_some(Batch { requests })
+    }
+
+    pub fn is_busy(&self) -> bool {
+        !self.calls.is_empty()
+    }
+
+    /// Whether the link's stream may be closed.
+    pub fn is_idle(&self, link: LinkId) -> bool {
+        self.now - self.links[link].used > IDLE && !self.calls.values().any(|call| call.is_open_on(link))
+    }
+
+    pub fn address(&self, link: LinkId) -> &Arc<str> {
+        &self.links[link].address
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.links.routing.epoch
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.counters
+    }
+}
+
+impl Call {
+    fn is_open_on(&self, link: LinkId) -> bool {
+        self.open.iter().any(|&(asked, _)| asked == link)
+    }
+
+    /// It waits only for shunned nodes, and has not been failing elsewhere too.
+    fn is_stranded(&self, links: &Links) -> bool {
+        !self.open.is_empty()
+            && self.failures <= 1
+            && self.open.iter().all(|&(link, _)| links[link].health.standing != Standing::Trusted)
+    }
+}

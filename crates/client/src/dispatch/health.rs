@@ -1,0 +1,132 @@
+//! What the client thinks of one node.
+//!
+//! A node is shunned when it goes quiet, breaks, or fails most of what it is given. It is trusted
+//! again once it answers several probes promptly. A probe is a real read, so it also fails on a
+//! node that is cut off from its peers or far behind them.
+
+use std::time::{Duration, Instant};
+
+/// The weight of one answer in the running share of failures.
+const FAILURE_WEIGHT: f32 = 1.0 / 32.0;
+const PROMPT_PROBES_NEEDED: u32 = 3;
+const PROBE_PAUSE: Duration = Duration::from_millis(50);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+const PENALTY_MIN: Duration = Duration::from_millis(100);
+const PENALTY_MAX: Duration = Duration::from_secs(4);
+
+/// From best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Standing {
+    Trusted,
+    Shunned,
+    Broken,
+}
+
+pub(super) struct Health {
+    pub standing: Standing,
+    /// A request is waiting for it, as of this tick.
+    pub owes: bool,
+    /// A request would have gone to it since the last probe.
+    pub wanted: bool,
+    /// How long it has owed answers and given none.
+    silence: Duration,
+    failure_share: f32,
+    /// Doubles with each relapse, so that a node that passes probes but fails work is tried rarely.
+    penalty: Duration,
+    penalty_ends: Instant,
+    prompt_probes: u32,
+    probe: Probe,
+}
+
+struct Probe {
+    number: u32,
+    sent: Instant,
+    open: bool,
+}
+
+impl Health {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            standing: Standing::Trusted,
+            owes: false,
+            wanted: false,
+            silence: Duration::ZERO,
+            failure_share: 0.0,
+            penalty: PENALTY_MIN,
+            penalty_ends: now,
+            prompt_probes: 0,
+            probe: Probe { number: 0, sent: now, open: false },
+        }
+    }
+
+    /// Trusted, and not on its way to being found quiet.
+    pub fn is_lively(&self, quiet: Duration) -> bool {
+        self.standing == Standing::Trusted && self.silence < quiet / 2
+    }
+
+    pub fn heard(&mut self) {
+        self.silence = Duration::ZERO;
+        self.standing = self.standing.min(Standing::Shunned);
+    }
+
+    /// Counts one request as served in good time, or not.
+    pub fn served(&mut self, well: bool, now: Instant) {
+        self.failure_share += FAILURE_WEIGHT * (f32::from(!well) - self.failure_share);
+        if self.failure_share > 0.5 {
+            self.shun(now);
+        }
+    }
+
+    pub fn broke(&mut self, now: Instant) {
+        self.shun(now);
+        self.standing = Standing::Broken;
+        self.prompt_probes = 0;
+    }
+
+    fn shun(&mut self, now: Instant) {
+        if self.standing == Standing::Trusted {
+            let relapse = now < self.penalty_ends + PENALTY_MAX;
+            self.penalty = if relapse { PENALTY_MAX.min(2 * self.penalty) } else { PENALTY_MIN };
+            self.penalty_ends = now + self.penalty;
+            self.standing = Standing::Shunned;
+            self.prompt_probes = 0;
+        }
+    }
+
+    /// Returns the number of a probe, if one is to be sent now.
+    pub fn tick(&mut self, elapsed: Duration, quiet: Duration, now: Instant) -> Option<u32> {
+        self.silence = if std::mem::take(&mut self.owes) { self.silence + elapsed } else { Duration::ZERO };
+        if self.silence >= quiet {
+            self.shun(now);
+        }
+        let since = now - self.probe.sent;
+        let due = match self.standing {
+            Standing::Trusted => self.silence >= quiet / 3 && since >= quiet / 3,
+            _ => self.wanted && since >= if self.probe.open { PROBE_TIMEOUT.max(quiet) } else { PROBE_PAUSE },
+        };
+        due.then(|| {
+            self.wanted = false;
+            self.probe = Probe { number: self.probe.number.wrapping_add(1), sent: now, open: true };
+            self.probe.number
+        })
+    }
+
+    pub fn probe_answered(&mut self, number: u32, succeeded: bool, quiet: Duration, now: Instant) {
+        if succeeded {
+            self.heard();
+        }
+        if number != self.probe.number {
+            return;
+        }
+        self.probe.open = false;
+        let prompt = succeeded && now - self.probe.sent < quiet;
+        self.prompt_probes = if prompt { self.prompt_probes.saturating_add(1) } else { 0 };
+        if self.standing != Standing::Trusted
+            && self.prompt_probes >= PROMPT_PROBES_NEEDED
+            && now >= self.penalty_ends
+        {
+            self.standing = Standing::Trusted;
+            self.failure_share = 0.0;
+        }
+    }
+}

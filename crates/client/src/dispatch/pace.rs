@@ -1,0 +1,72 @@
+//! How long to wait for a node, and how many extra sendings the cluster can be asked to bear.
+
+use std::time::Duration;
+
+const HEDGE_MAX: Duration = Duration::from_secs(2);
+const BACKOFF_MIN: Duration = Duration::from_millis(5);
+const BACKOFF_MAX: Duration = Duration::from_millis(500);
+/// The median moves by one part in this many with each answer.
+const MEDIAN_INERTIA: u32 = 512;
+
+/// Resends are earned by verdicts, so they are a bounded share of the work that gets done.
+const RESENDS_PER_VERDICT: f64 = 0.1;
+/// Lets a client that gets no verdicts find out that the cluster is back.
+const RESENDS_PER_SECOND: f64 = 100.0;
+pub(super) const RESENDS_SAVED_MAX: f64 = 1000.0;
+
+pub(super) struct Pace {
+    slow: Duration,
+    /// The median, unlike a mean or a high percentile, is not dragged up by the one slow node
+    /// that it is there to expose.
+    median: Duration,
+    answers: u32,
+    resends: f64,
+}
+
+impl Pace {
+    pub fn new(slow: Duration) -> Self {
+        Self { slow, median: Duration::ZERO, answers: 0, resends: RESENDS_SAVED_MAX }
+    }
+
+    pub fn verdict(&mut self, wait: Duration) {
+        self.answers = MEDIAN_INERTIA.min(self.answers + 1);
+        let step = self.median / self.answers + Duration::from_nanos(1);
+        self.median = match self.answers {
+            1 => wait,
+            _ if wait > self.median => self.median + step,
+            _ => self.median.saturating_sub(step),
+        };
+        self.earn(RESENDS_PER_VERDICT);
+    }
+
+    pub fn pass(&mut self, elapsed: Duration) {
+        self.earn(RESENDS_PER_SECOND * elapsed.as_secs_f64());
+    }
+
+    fn earn(&mut self, resends: f64) {
+        self.resends = RESENDS_SAVED_MAX.min(self.resends + resends);
+    }
+
+    pub fn can_resend(&self) -> bool {
+        self.resends >= 1.0
+    }
+
+    pub fn spend(&mut self) {
+        self.resends -= 1.0;
+    }
+
+    /// One answer that takes longer than this is late.
+    pub fn hedge(&self) -> Duration {
+        (4 * self.median).min(HEDGE_MAX).max(self.slow)
+    }
+
+    /// A node that answers nothing at all for this long has gone quiet.
+    pub fn quiet(&self) -> Duration {
+        self.slow + self.median.min(HEDGE_MAX)
+    }
+}
+
+/// The pause after a request's `failures`-th failure.
+pub(super) fn backoff(failures: u32) -> Duration {
+    BACKOFF_MAX.min(BACKOFF_MIN * (1 << failures.min(10))).mul_f64(0.5 + fastrand::f64() / 2.0)
+}

@@ -1,0 +1,105 @@
+//! The task around the [`Dispatcher`]. Each turn takes all input that is ready, then writes one
+//! batch to each node, so batches grow with the load and an idle client adds no delay.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use tokio::sync::{mpsc, watch};
+use tokio::time::{MissedTickBehavior, interval};
+
+use crate::cluster::Cluster;
+use crate::dispatch::{Dispatcher, LinkId, Request, TICK};
+use crate::wire::{Event, Wire};
+use crate::{Counters, Routing};
+
+const REQUESTS_PER_TURN_MAX: usize = 4096;
+const EVENTS_QUEUED_MAX: usize = 256;
+
+struct Driver {
+    dispatcher: Dispatcher,
+    wires: HashMap<LinkId, Wire>,
+    events: mpsc::Sender<(LinkId, Event)>,
+    hints: mpsc::Sender<Option<Arc<str>>>,
+    counters: watch::Sender<Counters>,
+}
+
+/// The tasks end when the last sender of `requests` is dropped.
+pub(crate) fn spawn(cluster: &Arc<Cluster>, requests: mpsc::Receiver<Request>) -> watch::Receiver<Counters> {
+    let (events, event_queue) = mpsc::channel(EVENTS_QUEUED_MAX);
+    let (hints, hint_queue) = mpsc::channel(1);
+    let (counters, published) = watch::channel(Counters::default());
+    let routing = cluster.routing.subscribe();
+    let dispatcher = Dispatcher::new(&cluster.seeds, cluster.routing(), cluster.options.slow, Instant::now());
+    let driver = Driver { dispatcher, wires: HashMap::new(), events, hints, counters };
+    tokio::spawn(driver.run(requests, event_queue, routing));
+    tokio::spawn(cluster.clone().follow(hint_queue));
+    published
+}
+
+impl Driver {
+    async fn run(
+        mut self,
+        mut request_queue: mpsc::Receiver<Request>,
+        mut event_queue: mpsc::Receiver<(LinkId, Event)>,
+        mut routing: watch::Receiver<Arc<Routing>>,
+    ) {
+        let (mut requests, mut events) = (vec![], vec![]);
+        let mut ticks = interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let mut tick = false;
+            tokio::select! {
+                taken = request_queue.recv_many(&mut requests, REQUESTS_PER_TURN_MAX) => {
+                    if taken == 0 {
+                        return;
+                    }
+                }
+                _ = event_queue.recv_many(&mut events, EVENTS_QUEUED_MAX) => {}
+                _ = ticks.tick(), if self.dispatcher.is_busy() => tick = true,
+            }
+            if routing.has_changed().unwrap_or(false) {
+                self.dispatcher.set_routing(routing.borrow_and_update().clone());
+            }
+            self.dispatcher.set_time(Instant::now());
+            events.extend(std::iter::from_fn(|| event_queue.try_recv().ok()).take(EVENTS_QUEUED_MAX));
+            events.drain(..).for_each(|(link, event)| self.handle(link, event));
+            requests.drain(..).for_each(|request| self.dispatcher.submit(request));
+            if tick {
+                self.dispatcher.tick();
+                self.wires.retain(|&link, _| !self.dispatcher.is_idle(link));
+            }
+            self.flush();
+            self.counters.send_replace(self.dispatcher.counters());
+        }
+    }
+
+    fn handle(&mut self, link: LinkId, event: Event) {
+        match event {
+            Event::Answers(batch) => {
+                if batch.epoch > self.dispatcher.epoch().0 {
+                    let _ = self.hints.try_send(Some(self.dispatcher.address(link).clone()));
+                }
+                batch.responses.into_iter().for_each(|response| self.dispatcher.receive(link, response));
+            }
+            Event::Broken { connected, reason } => {
+                self.wires.remove(&link);
+                self.dispatcher.broken(link, connected, reason);
+                let _ = self.hints.try_send(None);
+            }
+        }
+    }
+
+    fn flush(&mut self) {
+        for link in self.dispatcher.links_with_output() {
+            let address = self.dispatcher.address(link);
+            let open = || Wire::open(link, address.to_string(), self.events.clone());
+            let wire = self.wires.entry(link).or_insert_with(open);
+            while let Ok(room) = wire.batches.try_reserve()
+                && let Some(batch) = self.dispatcher.poll_batch(link)
+            {
+                room.send(batch);
+            }
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! The Rust client of Tessera.
+//!
+//! ```no_run
+//! use tessera_client::{Client, Transaction, Verdict};
+//!
+//! # async fn example() -> Result<(), tessera_client::Error> {
+//! let client = Client::connect(["127.0.0.1:7401"]).await?;
+//! client.put("alice", "100").await?;
+//!
+//! let transfer = Transaction::new().if_at_least("alice", 30).add("alice", -30).add("bob", 30);
+//! match client.transact(transfer).await?.verdict {
+//!     Verdict::Committed => println!("paid"),
+//!     _ => println!("declined"),
+//! }
+//! # Ok(()) }
+//! ```
+//!
+//! A transaction goes to a replica of its home key. If that node is slow, broken or refuses, it goes
+//! to another under the same id, so it still runs at most once. An [`Error`] says whether it may have.
+
+mod client;
+mod cluster;
+mod connect;
+mod dispatch;
+mod driver;
+mod error;
+mod optimistic;
+mod receipt;
+mod routing;
+mod scan;
+mod transaction;
+mod wire;
+
+pub use tessera_protocol::{Epoch, Outcome, RangeId, Verdict};
+pub use uuid::Uuid;
+
+pub use self::client::{Client, Options};
+pub use self::connect::{admin, channel};
+pub use self::dispatch::Counters;
+pub use self::error::{Cause, Error};
+pub use self::optimistic::Reads;
+pub use self::receipt::{Entry, OperationResult, Receipt};
+pub use self::routing::{Node, Range, Routing};
+pub use self::scan::{Pages, Scan};
+pub use self::transaction::{RequestId, Transaction};

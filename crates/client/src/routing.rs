@@ -1,0 +1,133 @@
+//! The client's copy of the map, and its choice of a coordinator for each range.
+//!
+//! Transactions on one key that meet at one coordinator get their timestamps in order, and so keep
+//! to the fast path. The choice therefore depends on the map alone, and all clients make the same.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+use tessera_api::pb;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{Epoch, RangeId};
+
+#[derive(Clone, Debug, Default)]
+pub struct Routing {
+    pub epoch: Epoch,
+    pub nodes: Vec<Node>,
+    /// In key order, without the system range.
+    pub ranges: Vec<Range>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Node {
+    pub name: String,
+    pub address: Arc<str>,
+    pub draining: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Range {
+    pub id: RangeId,
+    pub start: Bytes,
+    pub end: Bytes,
+    /// Indexes into the nodes, in the order in which to ask them.
+    pub replicas: SmallVec<[usize; 5]>,
+    pub moving: bool,
+}
+
+impl Routing {
+    /// The index of the range that holds a key. A reserved key counts as in the last one.
+    pub fn range_of(&self, key: &[u8]) -> usize {
+        self.ranges.partition_point(|range| *range.start <= *key).saturating_sub(1)
+    }
+
+    /// `None` if the answer holds no map, or one that makes no sense.
+    pub(crate) fn new(response: pb::RoutingResponse) -> Option<Self> {
+        let nodes: Vec<_> = (response.nodes.into_iter())
+            .map(|node| Node {
+                name: node.name,
+                address: node.client_address.into(),
+                draining: node.draining,
+            })
+            .collect();
+        let known = |range: &pb::RangeRoute| range.replicas.iter().all(|&node| (node as usize) < nodes.len());
+        let routes: Vec<_> = response.ranges.into_iter().filter(|range| !range.system).collect();
+        (!routes.is_empty() && routes.iter().all(known)).then(|| Self {
+            epoch: Epoch(response.epoch),
+            ranges: rank(routes, &nodes),
+            nodes,
+        })
+    }
+}
+
+/// Rendezvous hashing keeps the choices stable as the map changes, and a cap keeps them even.
+fn rank(routes: Vec<pb::RangeRoute>, nodes: &[Node]) -> Vec<Range> {
+    let mut held = vec![0.0; nodes.len()];
+    for route in &routes {
+        route.replicas.iter().for_each(|&node| held[node as usize] += 1.0 / route.replicas.len() as f64);
+    }
+    let mut chosen = vec![0.0; nodes.len()];
+    let ranked = routes.into_iter().map(|route| {
+        let mut replicas: SmallVec<[usize; 5]> = route.replicas.iter().map(|&node| node as usize).collect();
+        replicas.sort_by_key(|&node| {
+            let leaving = route.leaving == Some(node as u32);
+            let full = chosen[node] + 0.5 > held[node];
+            (leaving, nodes[node].draining, full, xxh3_64_with_seed(nodes[node].name.as_bytes(), route.id))
+        });
+        if let Some(&first) = replicas.first() {
+            chosen[first] += 1.0;
+        }
+        Range { id: RangeId(route.id), start: route.start, end: route.end, replicas, moving: route.moving }
+    });
+    ranked.collect()
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+
+    /// Nodes `n0`, `n1` and so on, with range `r` starting at `r` in four digits, on three in a row.
+    pub(crate) fn response(nodes: u32, ranges: u32) -> pb::RoutingResponse {
+        let node = |node| pb::NodeRoute {
+            name: format!("n{node}"),
+            client_address: format!("n{node}:1"),
+            ..Default::default()
+        };
+        let range = |range: u32| pb::RangeRoute {
+            id: range.into(),
+            start: format!("{range:04}").into(),
+            replicas: (range..range + 3).map(|node| node % nodes).collect(),
+            ..Default::default()
+        };
+        pb::RoutingResponse {
+            epoch: 1,
+            nodes: (0..nodes).map(node).collect(),
+            ranges: (0..ranges).map(range).collect(),
+        }
+    }
+
+    fn choices(response: pb::RoutingResponse) -> Vec<usize> {
+        Routing::new(response).unwrap().ranges.iter().map(|range| range.replicas[0]).collect()
+    }
+
+    #[test]
+    fn choices_are_even() {
+        let choices = choices(response(6, 600));
+        for node in 0..6 {
+            let share = choices.iter().filter(|&&choice| choice == node).count();
+            assert!((90..=105).contains(&share), "n{node} coordinates {share} of 600 ranges");
+        }
+    }
+
+    #[test]
+    fn a_move_shifts_its_own_range_and_few_others() {
+        let mut response = response(6, 600);
+        let before = choices(response.clone());
+        response.ranges[7].leaving = Some(before[7] as u32);
+        let after = choices(response);
+        assert_ne!(before[7], after[7]);
+        assert!(before.iter().zip(&after).filter(|(before, after)| before != after).count() < 10);
+    }
+}

@@ -1,0 +1,166 @@
+//! Building a transaction: guards, which must all hold, and operations, which then run in order.
+
+use std::fmt;
+use std::time::Instant;
+
+use bytes::Bytes;
+use tessera_api::pb;
+use tessera_api::pb::guard::Test;
+use tessera_api::pb::operation::Kind;
+use uuid::{NoContext, Timestamp, Uuid};
+
+use crate::Scan;
+
+/// The name of a transaction that writes. However often it is sent, it runs at most once.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct RequestId {
+    /// The outcome is kept beside this key. Fastest if the transaction writes it.
+    pub home_key: Bytes,
+    pub uuid: Uuid,
+}
+
+impl RequestId {
+    pub fn new(home_key: impl AsRef<[u8]>) -> Self {
+        Self { home_key: copy(home_key), uuid: Uuid::new_v7(Timestamp::now(NoContext)) }
+    }
+}
+
+impl fmt::Display for RequestId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{} at {}", self.uuid, self.home_key.escape_ascii())
+    }
+}
+
+impl From<&RequestId> for pb::RequestId {
+    fn from(id: &RequestId) -> Self {
+        Self { home_key: id.home_key.clone(), uuid: copy(id.uuid) }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+#[must_use = "a transaction does nothing until it is given to `Client::transact`"]
+pub struct Transaction {
+    pub(crate) id: Option<RequestId>,
+    pub(crate) guards: Vec<pb::Guard>,
+    pub(crate) operations: Vec<pb::Operation>,
+    pub(crate) deadline: Option<Instant>,
+}
+
+impl Transaction {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Takes guards and operations in the form that they have in the contract.
+    pub fn from_parts(guards: Vec<pb::Guard>, operations: Vec<pb::Operation>) -> Self {
+        Self { guards, operations, ..Self::default() }
+    }
+
+    /// Without this it gets a fresh id, at home on the first key that it writes. Choose the id
+    /// beforehand to be able to ask for the outcome after a crash.
+    pub fn id(self, id: RequestId) -> Self {
+        Self { id: Some(id), ..self }
+    }
+
+    /// Replaces the client's [timeout](crate::Options::timeout).
+    pub fn deadline(self, deadline: Instant) -> Self {
+        Self { deadline: Some(deadline), ..self }
+    }
+
+    pub fn if_exists(self, key: impl AsRef<[u8]>) -> Self {
+        self.guard(key, Test::Exists(true))
+    }
+
+    pub fn if_absent(self, key: impl AsRef<[u8]>) -> Self {
+        self.guard(key, Test::Exists(false))
+    }
+
+    pub fn if_equals(self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Self {
+        self.guard(key, Test::Equals(copy(value)))
+    }
+
+    /// An absent key counts as 0.
+    pub fn if_at_least(self, key: impl AsRef<[u8]>, bound: i64) -> Self {
+        self.guard(key, Test::AtLeast(bound))
+    }
+
+    /// An absent key counts as 0.
+    pub fn if_at_most(self, key: impl AsRef<[u8]>, bound: i64) -> Self {
+        self.guard(key, Test::AtMost(bound))
+    }
+
+    /// The key still has the version that a read returned. An empty version means that it is absent.
+    pub fn if_version(self, key: impl AsRef<[u8]>, version: impl AsRef<[u8]>) -> Self {
+        self.guard(key, Test::Version(copy(version)))
+    }
+
+    pub fn get(self, key: impl AsRef<[u8]>) -> Self {
+        self.operation(Kind::Get(pb::Get { key: copy(key) }))
+    }
+
+    pub fn scan(self, scan: Scan) -> Self {
+        self.operation(Kind::Scan(scan.0))
+    }
+
+    pub fn put(self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Self {
+        self.operation(Kind::Put(pb::Put { key: copy(key), value: copy(value) }))
+    }
+
+    pub fn delete(self, key: impl AsRef<[u8]>) -> Self {
+        self.operation(Kind::Delete(pb::Delete { key: copy(key) }))
+    }
+
+    /// Adds to an integer, and returns the sum. An absent key counts as 0.
+    pub fn add(self, key: impl AsRef<[u8]>, delta: i64) -> Self {
+        self.operation(Kind::Add(pb::Add { key: copy(key), delta }))
+    }
+
+    pub fn append(self, key: impl AsRef<[u8]>, suffix: impl AsRef<[u8]>) -> Self {
+        self.operation(Kind::Append(pb::Append { key: copy(key), suffix: copy(suffix) }))
+    }
+
+    fn guard(mut self, key: impl AsRef<[u8]>, test: Test) -> Self {
+        self.guards.push(pb::Guard { key: copy(key), test: Some(test) });
+        self
+    }
+
+    fn operation(mut self, kind: Kind) -> Self {
+        self.operations.push(pb::Operation { kind: Some(kind) });
+        self
+    }
+
+    /// Gives it an id if it writes, and none if not. Returns that id, the key whose replicas
+    /// should coordinate, and the request.
+    pub(crate) fn seal(self) -> (Option<RequestId>, Bytes, pb::TransactRequest) {
+        let mut keys = self.operations.iter().filter_map(|operation| operation.kind.as_ref()).map(key_of);
+        let written = keys.clone().find_map(|(key, writes)| writes.then_some(key));
+        let id = written.map(|key| self.id.unwrap_or_else(|| RequestId::new(key)));
+        let home = (id.as_ref().map(|id| &id.home_key))
+            .or_else(|| keys.next().map(|(key, _)| key))
+            .or_else(|| self.guards.first().map(|guard| &guard.key))
+            .cloned()
+            .unwrap_or_default();
+        let request = pb::TransactRequest {
+            id: id.as_ref().map(Into::into),
+            guards: self.guards,
+            operations: self.operations,
+        };
+        (id, home, request)
+    }
+}
+
+/// Where an operation starts, and whether it writes.
+fn key_of(kind: &Kind) -> (&Bytes, bool) {
+    match kind {
+        Kind::Scan(scan) if scan.reverse && !scan.end.is_empty() => (&scan.end, false),
+        Kind::Scan(pb::Scan { start: key, .. }) | Kind::Get(pb::Get { key }) => (key, false),
+        Kind::Put(pb::Put { key, .. })
+        | Kind::Delete(pb::Delete { key })
+        | Kind::Add(pb::Add { key, .. })
+        | Kind::Append(pb::Append { key, .. }) => (key, true),
+    }
+}
+
+pub(crate) fn copy(bytes: impl AsRef<[u8]>) -> Bytes {
+    Bytes::copy_from_slice(bytes.as_ref())
+}

@@ -1,0 +1,96 @@
+//! One stream to one node, from its opening until it breaks.
+
+use bytes::Bytes;
+use futures_util::stream;
+use tessera_api::limits::RESPONSE_BATCH_BYTES_MAX;
+use tessera_api::pb;
+use tokio::sync::mpsc;
+use tokio::task::AbortHandle;
+use tonic::Status;
+use tonic::client::Grpc;
+use tonic::codegen::http::uri::PathAndQuery;
+use tonic::transport::Channel;
+use tonic_prost::ProstCodec;
+
+use crate::connect;
+use crate::dispatch::LinkId;
+use crate::error::root_cause;
+
+const BATCHES_QUEUED_MAX: usize = 64;
+
+/// The same bytes on the wire as [`pb::RequestBatch`], from requests that are already encoded.
+#[derive(prost::Message)]
+pub(crate) struct Batch {
+    #[prost(message, repeated, tag = "1")]
+    pub requests: Vec<Tagged>,
+}
+
+#[derive(prost::Message)]
+pub(crate) struct Tagged {
+    #[prost(uint64, tag = "1")]
+    pub tag: u64,
+    #[prost(bytes = "bytes", tag = "2")]
+    pub request: Bytes,
+}
+
+pub(crate) enum Event {
+    Answers(pb::ResponseBatch),
+    /// The stream's last event. If it never `connected`, nothing that it was given has left.
+    Broken {
+        connected: bool,
+        reason: String,
+    },
+}
+
+/// Dropping it closes the stream.
+pub(crate) struct Wire {
+    pub batches: mpsc::Sender<Batch>,
+    task: AbortHandle,
+}
+
+impl Wire {
+    pub fn open(link: LinkId, address: String, events: mpsc::Sender<(LinkId, Event)>) -> Self {
+        let (batches, queue) = mpsc::channel(BATCHES_QUEUED_MAX);
+        let task = tokio::spawn(async move {
+            let (connected, reason) = match dial(&address).await {
+                Err(reason) => (false, reason),
+                Ok(channel) => match exchange(channel, queue, link, &events).await {
+                    Ok(()) => (true, "the node closed the stream".into()),
+                    Err(status) => (true, root_cause(&status)),
+                },
+            };
+            let _ = events.send((link, Event::Broken { connected, reason })).await;
+        });
+        Self { batches, task: task.abort_handle() }
+    }
+}
+
+impl Drop for Wire {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+async fn dial(address: &str) -> Result<Channel, String> {
+    let endpoint = connect::endpoint(address).map_err(|error| error.to_string())?;
+    endpoint.connect().await.map_err(|error| root_cause(&error))
+}
+
+async fn exchange(
+    channel: Channel,
+    mut queue: mpsc::Receiver<Batch>,
+    link: LinkId,
+    events: &mpsc::Sender<(LinkId, Event)>,
+) -> Result<(), Status> {
+    let mut grpc = Grpc::new(channel).max_decoding_message_size(RESPONSE_BATCH_BYTES_MAX);
+    grpc.ready().await.map_err(|error| Status::from_error(error.into()))?;
+    let batches = tonic::Request::new(stream::poll_fn(move |context| queue.poll_recv(context)));
+    let path = PathAndQuery::from_static("/tessera.v1.Store/TransactStream");
+    let mut answers = grpc.streaming(batches, path, ProstCodec::default()).await?.into_inner();
+    while let Some(batch) = answers.message().await? {
+        if events.send((link, Event::Answers(batch))).await.is_err() {
+            break;
+        }
+    }
+    Ok(())
+}

@@ -7,22 +7,22 @@ use tessera_protocol::Exit;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    #[error("another process is using the data folder {0}; stop it, or give this node a folder of its own")]
+    #[error("another process is using {0}; stop it, or give this node a data folder of its own")]
     Locked(PathBuf),
     #[error("{0} holds files that are not Tessera's, and was left as it is; give the node an empty folder")]
     NotOurs(PathBuf),
     #[error(
-        "the data folder {folder} is in a format that this version cannot read ({format:?}); \
-         start it with the version that wrote it, or a later one"
+        "the data folder is in a format that this version cannot read ({0}); \
+         start the node with the version that wrote it, or a later one"
     )]
-    UnknownFormat { folder: PathBuf, format: String },
+    UnknownFormat(String),
     #[error("cannot listen for peers on {address}: {cause}; free that port, or choose another")]
     Listen { address: String, cause: io::Error },
     #[error(
-        "the disk failed while {action}: {cause}; nothing acknowledged is lost, \
-         so free some space or repair the disk, and start the node again"
+        "the disk failed while {action}: {cause}; free some space, correct the folder's permissions \
+         or replace the disk, and start the node again"
     )]
-    Disk { action: &'static str, cause: Box<dyn std::error::Error + Send + Sync> },
+    Disk { action: &'static str, cause: String },
     #[error("cannot start a thread: {0}; raise the limits on processes and open files")]
     Thread(io::Error),
     #[error(transparent)]
@@ -33,7 +33,7 @@ impl Error {
     /// What the process should exit with, numbered as in `sysexits.h`.
     pub fn exit_code(&self) -> u8 {
         match self {
-            Self::NotOurs(_) | Self::UnknownFormat { .. } | Self::Exit(Exit::Foreign(_)) => 65,
+            Self::NotOurs(_) | Self::UnknownFormat(_) | Self::Exit(Exit::Foreign(_)) => 65,
             Self::Listen { .. } => 69,
             Self::Thread(_) => 71,
             Self::Disk { .. } => 74,
@@ -47,3 +47,47 @@ impl Error {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the node is starting or stopping; ask again in a moment, or ask another node")]
 pub struct NotRunning;
+
+/// What ends a node's life under one identity.
+#[derive(Debug)]
+pub(crate) enum Fault {
+    /// The disk may have lost a promise, for this reason. The node starts again as a candidate.
+    Untrusted(String),
+    Fatal(Error),
+}
+
+impl Fault {
+    pub fn of_journal(action: &'static str, error: tessera_journal::Error) -> Self {
+        use tessera_journal::Error::*;
+        match error {
+            Corrupt(_) => Self::Untrusted(error.to_string()),
+            UnknownFormat(format) => Error::UnknownFormat(format).into(),
+            Io(cause) => Error::Disk { action, cause: cause.to_string() }.into(),
+        }
+    }
+
+    pub fn of_store(action: &'static str, error: tessera_store::Error) -> Self {
+        use tessera_store::Error::*;
+        match error {
+            Corrupt(_) => Self::Untrusted(error.to_string()),
+            Locked(path) => Error::Locked(path.into()).into(),
+            UnknownFormat(format) => Error::UnknownFormat(format).into(),
+            Io(cause) => Error::Disk { action, cause }.into(),
+        }
+    }
+}
+
+impl From<Error> for Fault {
+    fn from(error: Error) -> Self {
+        Self::Fatal(error)
+    }
+}
+
+impl From<Exit> for Fault {
+    fn from(exit: Exit) -> Self {
+        match exit {
+            Exit::RolledBack { .. } | Exit::Disowned => Self::Untrusted(exit.to_string()),
+            Exit::Removed | Exit::Refused(_) | Exit::Foreign(_) => Error::Exit(exit).into(),
+        }
+    }
+}

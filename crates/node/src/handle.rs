@@ -7,8 +7,9 @@ use tessera_protocol::report::{Report, Stuck};
 use tessera_protocol::{Epoch, Failure, Node, Reply, Request};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
-use crate::NotRunning;
-use crate::inbox::{Command, Inbox, Submission};
+use crate::inbox::{Command, Inbox};
+use crate::requests::{Stream, Submission};
+use crate::{Meters, NotRunning};
 
 /// Commands that may wait for the core thread, or for the system range, at once.
 const COMMANDS_MAX: usize = 1024;
@@ -19,6 +20,7 @@ const COMMANDS_MAX: usize = 1024;
 pub struct Handle {
     inbox: Arc<Inbox>,
     map: watch::Receiver<Option<Map>>,
+    meters: Arc<Meters>,
     commands: Arc<Semaphore>,
 }
 
@@ -33,7 +35,7 @@ pub type Replies = mpsc::UnboundedReceiver<Vec<(Tag, Reply)>>;
 #[derive(Clone)]
 pub struct Submitter {
     inbox: Arc<Inbox>,
-    replies: Arc<mpsc::UnboundedSender<Vec<(Tag, Reply)>>>,
+    replies: Stream,
 }
 
 impl Submitter {
@@ -45,8 +47,8 @@ impl Submitter {
 }
 
 impl Handle {
-    pub(crate) fn new(inbox: Arc<Inbox>, map: watch::Receiver<Option<Map>>) -> Self {
-        Self { inbox, map, commands: Arc::new(Semaphore::new(COMMANDS_MAX)) }
+    pub(crate) fn new(inbox: Arc<Inbox>, map: watch::Receiver<Option<Map>>, meters: Arc<Meters>) -> Self {
+        Self { inbox, map, meters, commands: Arc::new(Semaphore::new(COMMANDS_MAX)) }
     }
 
     /// Dropping the future does not take the request back.
@@ -93,6 +95,10 @@ impl Handle {
     /// The oldest unfinished attempts, at most `limit`.
     pub async fn stuck(&self, limit: usize) -> Vec<Stuck> {
         self.call(move |node| node.stuck(limit)).await.unwrap_or_default()
+    }
+
+    pub fn meters(&self) -> &Meters {
+        &self.meters
     }
 
     /// From now on new requests get [`Failure::NotServing`]. The node finishes those that it has,

@@ -1,27 +1,273 @@
-#![allow(dead_code)]
+//! Everything that waits for the core thread.
+//!
+//! Each kind of input has a queue, a bound and a share of every turn to itself, so that none can
+//! crowd out another. Requests past their bound are refused; peers and commands are made to wait;
+//! completions are bounded by the work that the protocol asked for, and are never turned away.
+
+use std::collections::VecDeque;
+use std::mem;
 use std::sync::Arc;
+use std::time::Instant;
 
-use tessera_protocol::map::{Change, Refusal};
-use tessera_protocol::{Epoch, Node, Reply, Request};
-use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use tessera_protocol::disk::Completion;
+use tessera_protocol::map::{Address, Change, Refusal};
+use tessera_protocol::{Envelope, Epoch, Failure, Limits, Node};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-pub enum Submission {
-    One(Request, oneshot::Sender<Reply>),
-    Batch(Vec<(u64, Request)>, Arc<mpsc::UnboundedSender<Vec<(u64, Reply)>>>),
-}
+use crate::error::Fault;
+use crate::peers::Recipient;
+use crate::requests::Submission;
+
+const PEER_BYTES_MAX: usize = 32 << 20;
+/// A turn takes no more once it has this much.
+const TURN_PEER_BYTES: usize = 1 << 20;
+const TURN_REQUESTS: usize = 512;
 
 pub enum Command {
     Propose(Change, oneshot::Sender<Result<Epoch, Refusal>>),
     Call(Box<dyn FnOnce(&mut Node) + Send>),
 }
 
-pub struct Inbox;
+/// The input of one turn.
+#[derive(Default)]
+pub struct Input {
+    pub fault: Option<Fault>,
+    pub completions: Vec<Completion>,
+    pub envelopes: Vec<Envelope>,
+    pub unreachable: Vec<Address>,
+    pub submissions: Vec<Submission>,
+    pub commands: Vec<(Command, OwnedSemaphorePermit)>,
+    /// The node is to stop, and has now been given its last request.
+    pub stop: bool,
+    /// There was more than one turn may take.
+    pub more: bool,
+}
+
+pub struct Inbox {
+    state: Mutex<State>,
+    arrival: Condvar,
+    peer_bytes: Arc<Semaphore>,
+    requests_max: usize,
+    request_bytes_max: usize,
+}
+
+#[derive(Default)]
+struct State {
+    /// Whether there is a node to take input.
+    open: bool,
+    stopping: bool,
+    /// Whether anything has come, or was left, since the last turn.
+    news: bool,
+    queues: Queues,
+}
+
+#[derive(Default)]
+struct Queues {
+    /// What the next turn takes whole.
+    next: Input,
+    deliveries: VecDeque<(Vec<Envelope>, OwnedSemaphorePermit)>,
+    /// Each with its bytes.
+    submissions: VecDeque<(Submission, usize)>,
+    requests: usize,
+    request_bytes: usize,
+}
 
 impl Inbox {
-    pub fn submit(&self, _: Submission) {}
-    pub fn command(&self, _: Command, _: OwnedSemaphorePermit) {}
-    pub fn stop(&self) {}
+    pub fn new(limits: &Limits) -> Self {
+        Self {
+            state: Mutex::default(),
+            arrival: Condvar::new(),
+            peer_bytes: Arc::new(Semaphore::new(PEER_BYTES_MAX)),
+            requests_max: limits.requests,
+            request_bytes_max: limits.request_bytes,
+        }
+    }
+
+    /// Begins a life. The threads that worked for the last one must have ended.
+    pub fn open(&self) {
+        let mut state = self.state.lock();
+        (state.open, state.news) = (true, true);
+    }
+
+    /// Ends a life, and turns away all that it did not take.
+    pub fn close(&self) {
+        let queues = {
+            let mut state = self.state.lock();
+            state.open = false;
+            mem::take(&mut state.queues)
+        };
+        queues.submissions.into_iter().for_each(|(submission, _)| submission.refuse(Failure::NotServing));
+    }
+
+    pub fn stop(&self) {
+        let mut state = self.state.lock();
+        state.stopping = true;
+        self.announce(state);
+    }
+
     pub fn takes_requests(&self) -> bool {
-        false
+        self.state.lock().takes_requests()
+    }
+
+    pub fn submit(&self, submission: Submission) {
+        let bytes = submission.bytes();
+        let mut state = self.state.lock();
+        let failure = if !state.takes_requests() {
+            Failure::NotServing
+        } else if state.queues.requests >= self.requests_max
+            || state.queues.request_bytes >= self.request_bytes_max
+        {
+            Failure::Overloaded
+        } else {
+            state.queues.requests += submission.count();
+            state.queues.request_bytes += bytes;
+            state.queues.submissions.push_back((submission, bytes));
+            return self.announce(state);
+        };
+        drop(state);
+        submission.refuse(failure);
+    }
+
+    pub fn command(&self, command: Command, permit: OwnedSemaphorePermit) {
+        self.put(|queues| queues.next.commands.push((command, permit)));
+    }
+
+    pub fn complete(&self, completions: impl IntoIterator<Item = Completion>) {
+        self.put(|queues| queues.next.completions.extend(completions));
+    }
+
+    pub fn fail(&self, fault: Fault) {
+        self.put(|queues| _ = queues.next.fault.get_or_insert(fault));
+    }
+
+    /// Waits until there is input, or until the deadline.
+    pub fn take(&self, deadline: Instant) -> Input {
+        let mut guard = self.state.lock();
+        self.arrival.wait_while_until(&mut guard, |state| !state.news, deadline);
+        let State { stopping, news, queues, .. } = &mut *guard;
+        let mut input = mem::take(&mut queues.next);
+
+        let mut room: Option<OwnedSemaphorePermit> = None;
+        while room.as_ref().is_none_or(|room| room.num_permits() < TURN_PEER_BYTES)
+            && let Some((envelopes, permit)) = queues.deliveries.pop_front()
+        {
+            input.envelopes.extend(envelopes);
+            match &mut room {
+                Some(room) => room.merge(permit),
+                None => room = Some(permit),
+            }
+        }
+
+        let requests_left = queues.requests.saturating_sub(TURN_REQUESTS);
+        while let Some((submission, bytes)) = queues.submissions.pop_front() {
+            queues.requests -= submission.count();
+            queues.request_bytes -= bytes;
+            input.submissions.push(submission);
+            if queues.requests <= requests_left {
+                break;
+            }
+        }
+
+        input.stop = *stopping && queues.submissions.is_empty();
+        input.more = !queues.deliveries.is_empty() || !queues.submissions.is_empty();
+        *news = input.more;
+        drop(guard);
+        input
+    }
+
+    fn put(&self, add: impl FnOnce(&mut Queues)) {
+        let mut state = self.state.lock();
+        if state.open {
+            add(&mut state.queues);
+            self.announce(state);
+        }
+    }
+
+    /// Makes a system call only if the core thread is asleep.
+    fn announce(&self, mut state: MutexGuard<State>) {
+        state.news = true;
+        drop(state);
+        self.arrival.notify_one();
+    }
+}
+
+impl State {
+    fn takes_requests(&self) -> bool {
+        self.open && !self.stopping
+    }
+}
+
+impl Recipient for Inbox {
+    type Message = Envelope;
+
+    fn weight(envelope: &Envelope) -> usize {
+        envelope.weight()
+    }
+
+    async fn deliver(&self, envelopes: Vec<Envelope>, bytes: usize) {
+        let room = self.peer_bytes.clone().acquire_many_owned(bytes.min(PEER_BYTES_MAX) as u32);
+        let room = room.await.expect("the semaphore is never closed");
+        self.put(|queues| queues.deliveries.push_back((envelopes, room)));
+    }
+
+    fn unreachable(&self, address: &Address) {
+        self.put(|queues| {
+            if !queues.next.unreachable.contains(address) {
+                queues.next.unreachable.push(address.clone());
+            }
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tessera_protocol::{Position, Request, Transaction};
+    use tokio::sync::mpsc;
+
+    use super::*;
+
+    /// Submits a batch, and returns the failure that it met at the door, if any.
+    fn submit(inbox: &Inbox, count: u64) -> Option<Failure> {
+        let (sender, mut replies) = mpsc::unbounded_channel();
+        let requests = (0..count).map(|tag| (tag, Request::Transact(Transaction::default())));
+        inbox.submit(Submission::Batch(requests.collect(), Arc::new(sender)));
+        replies.try_recv().ok()?.pop()?.1.err()
+    }
+
+    #[test]
+    fn a_flood_of_requests_is_refused_and_holds_up_no_completion() {
+        let inbox = Inbox::new(&Limits { requests: 1000, ..Limits::default() });
+        inbox.open();
+        (0..10).for_each(|_| assert_eq!(submit(&inbox, 100), None));
+        assert_eq!(submit(&inbox, 1), Some(Failure::Overloaded));
+        inbox.complete([Completion::Synced(Position(1))]);
+
+        let input = inbox.take(Instant::now());
+        assert_eq!((input.completions.len(), input.submissions.len(), input.more), (1, 6, true));
+        assert_eq!(submit(&inbox, 1), None);
+    }
+
+    #[test]
+    fn requests_are_taken_only_while_a_node_runs() {
+        let inbox = Inbox::new(&Limits::default());
+        assert_eq!(submit(&inbox, 1), Some(Failure::NotServing));
+        inbox.open();
+        assert_eq!(submit(&inbox, 1), None);
+        inbox.stop();
+        assert_eq!(submit(&inbox, 1), Some(Failure::NotServing));
+        let input = inbox.take(Instant::now());
+        assert_eq!((input.submissions.len(), input.stop), (1, true));
+    }
+
+    #[test]
+    fn one_life_never_hears_from_the_disk_of_another() {
+        let inbox = Inbox::new(&Limits::default());
+        inbox.open();
+        inbox.complete([Completion::Synced(Position(1))]);
+        inbox.close();
+        inbox.complete([Completion::Synced(Position(2))]);
+        inbox.open();
+        assert!(inbox.take(Instant::now()).completions.is_empty());
     }
 }

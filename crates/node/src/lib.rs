@@ -1,28 +1,77 @@
 //! The threads, sockets and disks around [`tessera_protocol::Node`].
+//!
+//! One *core thread* owns the state machine and does nothing but turns (`driver`). Everything that
+//! it hears comes through the `inbox`, and everything that can block or takes encoding is handed to
+//! other threads, a turn's worth at a time: `peers` for envelopes, `disk` for the journal and store.
+//!
+//! A *life* is the time that a process spends on one disk. When the disk can no longer be trusted,
+//! it is set aside (`folder`) and the next life begins as a candidate, behind the same [`Handle`]
+//! and on the same sockets.
 
+mod clock;
+mod disk;
+mod driver;
 mod error;
+mod folder;
 mod handle;
 mod inbox;
+mod life;
+mod meters;
 mod options;
+mod pace;
+mod peers;
+mod replay;
+mod requests;
+mod workers;
+
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::thread;
 
 use tokio::sync::{oneshot, watch};
 
 pub use error::{Error, NotRunning};
 pub use handle::{Handle, Replies, Submitter, Tag};
+pub use meters::{Meter, Meters};
 pub use options::{Options, Resources};
+
+use crate::folder::DataFolder;
+use crate::inbox::Inbox;
+use crate::life::Process;
+use crate::peers::Peers;
 
 /// Locks the data folder, listens for peers, and returns while the node reads its disk.
 /// The node has threads of its own, so it runs whatever the caller's runtime is doing.
-pub fn start(_options: Options) -> Result<(Handle, Running), Error> {
-    let handle = Handle::new(inbox::Inbox.into(), watch::channel(None).1);
-    Ok((handle, Running(oneshot::channel().1)))
+pub fn start(options: Options) -> Result<(Handle, Running), Error> {
+    let folder = DataFolder::lock(&options.data_dir)?;
+    let listener = TcpListener::bind(&options.peer_listen)
+        .map_err(|cause| Error::Listen { address: options.peer_listen.clone(), cause })?;
+    tracing::info!(
+        name = options.config.profile.name,
+        data = %options.data_dir.display(),
+        peers = options.peer_listen,
+        "starting"
+    );
+
+    let inbox = Arc::new(Inbox::new(&options.config.limits));
+    let meters = Arc::new(Meters::default());
+    let (map, map_receiver) = watch::channel(None);
+    let handle = Handle::new(inbox.clone(), map_receiver, meters.clone());
+    let run = move || {
+        let peers = Peers::start(listener, &options.resources, inbox.clone(), meters.clone())?;
+        Process { options, folder, inbox, peers, map, meters }.run()
+    };
+    let (ended, end) = oneshot::channel();
+    thread::Builder::new().name("core".into()).spawn(|| ended.send(run())).map_err(Error::Thread)?;
+    Ok((handle, Running(end)))
 }
 
 /// The end of a node that was started.
 pub struct Running(oneshot::Receiver<Result<(), Error>>);
 
 impl Running {
-    /// `Ok` after [`Handle::shut_down`]. On an error, the process should print it and exit with
+    /// Returns once the data folder and the port are free again: with `Ok` after
+    /// [`Handle::shut_down`], else with what the process should print before it exits with
     /// [`Error::exit_code`].
     pub async fn wait(self) -> Result<(), Error> {
         self.0.await.expect("the core thread says why it ends")

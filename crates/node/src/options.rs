@@ -1,6 +1,7 @@
 //! What a node is started with.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use tessera_protocol::Config;
 
@@ -23,17 +24,33 @@ pub struct Resources {
     pub reader_threads: usize,
     /// Bytes of envelopes that may wait for one peer.
     pub peer_queue_bytes: usize,
+    /// The longest that a busy node lets input gather between turns. A quiet node never does.
+    pub gather_max: Duration,
+    pub journal: tessera_journal::Options,
+    pub store: tessera_store::Options,
 }
 
 impl Default for Resources {
     fn default() -> Self {
-        Self { network_threads: 1, reader_threads: 4, peer_queue_bytes: 64 << 20 }
+        Self {
+            network_threads: 1,
+            reader_threads: 4,
+            peer_queue_bytes: 64 << 20,
+            gather_max: Duration::from_micros(500),
+            journal: Default::default(),
+            store: Default::default(),
+        }
     }
 }
 
 impl Resources {
     /// For hundreds of nodes on one machine.
     pub fn small() -> Self {
-        Self { network_threads: 1, reader_threads: 1, peer_queue_bytes: 16 << 20 }
+        Self {
+            reader_threads: 1,
+            peer_queue_bytes: 16 << 20,
+            store: tessera_store::Options::small(),
+            ..Self::default()
+        }
     }
 }

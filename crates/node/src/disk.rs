@@ -1,0 +1,174 @@
+//! The threads that carry out the protocol's work on the journal and the store.
+//!
+//! Work is divided by how long it may take and by who waits for it, so that nothing that a
+//! transaction needs ever stands in line behind something slow: a sync not behind the filling of a
+//! spare segment, a write not behind a flush, a load not behind a scan or a copy.
+
+use std::mem;
+use std::thread::Scope;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use tessera_journal::{Chore, DiskFolder, Journal};
+use tessera_protocol::disk::{BulkWork, Completion, JournalWork, ReadWork, StoreWork};
+use tessera_protocol::{Output, Position};
+use tessera_store::Store;
+
+use crate::error::Fault;
+use crate::inbox::Inbox;
+use crate::workers::Workers;
+use crate::{Error, Meter, Meters, Resources};
+
+/// Batches merged into one write, so that a store that has fallen behind reports as it catches up.
+const STORE_BATCHES_MAX: usize = 64;
+const COPY_THREADS_MAX: usize = 2;
+
+pub struct Disk {
+    /// Used by one thread at a time, but not always by the same.
+    pub journal: Mutex<Journal<DiskFolder>>,
+    pub store: Store,
+}
+
+pub struct DiskThreads<'scope, 'env> {
+    journal: Workers<'scope, 'env, JournalWork>,
+    store: Workers<'scope, 'env, StoreWork>,
+    loads: Workers<'scope, 'env, ReadWork>,
+    scans: Workers<'scope, 'env, ReadWork>,
+    copies: Workers<'scope, 'env, ReadWork>,
+    bulk: Workers<'scope, 'env, BulkWork>,
+}
+
+impl<'scope, 'env> DiskThreads<'scope, 'env> {
+    pub fn new(
+        scope: &'scope Scope<'scope, 'env>,
+        disk: &'env Disk,
+        resources: &Resources,
+        inbox: &'env Inbox,
+        meters: &'env Meters,
+    ) -> Self {
+        let chores = Workers::pool(scope, "journal-chore", 1, Chore::run);
+        let append = until_fault(inbox, move |work| {
+            disk.append(work, inbox, meters)?;
+            Ok(chores.give(disk.journal.lock().chore())?)
+        });
+
+        let flush = until_fault(inbox, |positions| {
+            disk.flush()?;
+            inbox.complete(positions.into_iter().map(Completion::Flushed));
+            Ok(())
+        });
+        let flushes = Workers::in_order(scope, "store-flush", usize::MAX, flush);
+        let write = until_fault(inbox, move |work| Ok(flushes.give(disk.write(work, inbox, meters)?)?));
+        let bulk = until_fault(inbox, |work| disk.bulk(work, inbox));
+        let read = |work| match disk.store.read(work) {
+            Ok(completion) => inbox.complete([completion]),
+            Err(error) => inbox.fail(Fault::of_store("reading rows", error)),
+        };
+
+        let readers = resources.reader_threads;
+        Self {
+            journal: Workers::in_order(scope, "journal", usize::MAX, append),
+            store: Workers::in_order(scope, "store-write", STORE_BATCHES_MAX, write),
+            loads: Workers::pool(scope, "store-load", readers, read),
+            scans: Workers::pool(scope, "store-scan", readers, read),
+            copies: Workers::pool(scope, "store-copy", readers.min(COPY_THREADS_MAX), read),
+            bulk: Workers::in_order(scope, "store-bulk", 1, bulk),
+        }
+    }
+
+    /// Takes the work on the disk out of a turn's output.
+    pub fn take_from(&self, output: &mut Output) -> Result<(), Error> {
+        self.journal.give(mem::take(&mut output.journal))?;
+        for work in output.reads.drain(..) {
+            let workers = match work {
+                ReadWork::Load(_) => &self.loads,
+                ReadWork::Scan(..) => &self.scans,
+                ReadWork::Chunk { .. } | ReadWork::Measure(_) => &self.copies,
+            };
+            workers.give([work])?;
+        }
+        self.store.give(mem::take(&mut output.store))?;
+        self.bulk.give(mem::take(&mut output.bulk))
+    }
+}
+
+/// Ordered work must not go on past a failure: a later write that succeeded would hide the gap.
+fn until_fault<Job>(
+    inbox: &Inbox,
+    work: impl Fn(Vec<Job>) -> Result<(), Fault> + Send + Sync,
+) -> impl Fn(Vec<Job>) + Send + Sync {
+    let failed = Mutex::new(false);
+    move |jobs| {
+        let mut failed = failed.lock();
+        if !*failed && let Err(fault) = work(jobs) {
+            *failed = true;
+            inbox.fail(fault);
+        }
+    }
+}
+
+impl Disk {
+    /// Leaves as little as possible for the next start to replay.
+    pub fn close(self) -> Result<(), Fault> {
+        self.flush()?;
+        self.journal.into_inner().seal().map_err(|error| Fault::of_journal("closing the journal", error))
+    }
+
+    /// Group commit: whatever gathered during the last sync shares the next.
+    fn append(&self, work: Vec<JournalWork>, inbox: &Inbox, meters: &Meters) -> Result<(), Fault> {
+        let mut journal = self.journal.lock();
+        let before = journal.last();
+        let mut record = Vec::new();
+        for work in &work {
+            match work {
+                JournalWork::Append(position, entries) => {
+                    record.clear();
+                    record = postcard::to_extend(entries, record).expect("entries can be encoded");
+                    journal.append(*position, &record);
+                    meters.add(Meter::JournalBytes, record.len());
+                }
+                JournalWork::Trim(position) => journal.trim(*position),
+            }
+        }
+        let start = Instant::now();
+        let synced = journal.sync().map_err(|error| Fault::of_journal("syncing the journal", error))?;
+        if synced > before {
+            inbox.complete([Completion::Synced(synced)]);
+        }
+        meters.add(Meter::JournalSyncs, 1);
+        meters.add(Meter::JournalSyncMicroseconds, start.elapsed().as_micros());
+        Ok(())
+    }
+
+    /// Returns the flushes that may now begin.
+    fn write(&self, work: Vec<StoreWork>, inbox: &Inbox, meters: &Meters) -> Result<Vec<Position>, Fault> {
+        let (mut batches, mut flushes) = (Vec::new(), Vec::new());
+        for work in work {
+            match work {
+                StoreWork::Write(batch) => batches.push(batch),
+                StoreWork::Flush(position) => flushes.push(position),
+            }
+        }
+        if !batches.is_empty() {
+            let start = Instant::now();
+            self.store.write(&batches).map_err(|error| Fault::of_store("writing rows", error))?;
+            inbox.complete(batches.iter().map(|batch| Completion::Stored(batch.position)));
+            meters.add(Meter::StoreWriteMicroseconds, start.elapsed().as_micros());
+        }
+        Ok(flushes)
+    }
+
+    fn flush(&self) -> Result<(), Fault> {
+        self.store.flush().map_err(|error| Fault::of_store("flushing the store", error))
+    }
+
+    fn bulk(&self, work: Vec<BulkWork>, inbox: &Inbox) -> Result<(), Fault> {
+        for work in work {
+            let done = self.store.bulk(work).map_err(|error| Fault::of_store("setting rows aside", error))?;
+            if let Some(completion) = done {
+                inbox.complete([completion]);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,115 @@
+//! The core thread's loop: wait for input, run one turn, hand its output to the other threads.
+
+use std::time::{Duration, Instant};
+use std::{mem, thread};
+
+use foldhash::HashMap;
+use tessera_protocol::map::Refusal;
+use tessera_protocol::{Epoch, Failure, Node, Output, Ticket};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+
+use crate::Meter;
+use crate::clock::Clock;
+use crate::disk::DiskThreads;
+use crate::error::Fault;
+use crate::inbox::{Command, Input};
+use crate::life::Process;
+use crate::pace::{self, Pace};
+use crate::requests::Callers;
+
+/// How long a stopping node goes on after its last reply, so that the replicas hear how its last
+/// attempts ended and need not recover them.
+const FAREWELL: Duration = Duration::from_millis(50);
+
+pub struct Driver<'scope, 'env> {
+    process: &'env Process,
+    disk: DiskThreads<'scope, 'env>,
+    node: Node,
+    clock: Clock,
+    callers: Callers,
+    proposers: HashMap<Ticket, (oneshot::Sender<Result<Epoch, Refusal>>, OwnedSemaphorePermit)>,
+    /// Of the map last published.
+    epoch: Option<Epoch>,
+}
+
+impl<'scope, 'env> Driver<'scope, 'env> {
+    pub fn new(process: &'env Process, disk: DiskThreads<'scope, 'env>, node: Node, clock: Clock) -> Self {
+        let (callers, proposers) = Default::default();
+        Self { process, disk, node, clock, callers, proposers, epoch: None }
+    }
+
+    /// Returns `Ok` when the node was asked to stop, and has.
+    pub fn run(mut self) -> Result<(), Fault> {
+        let Process { options, inbox, meters, .. } = self.process;
+        let mut pace = Pace::new(options.resources.gather_max, Instant::now());
+        let mut due = Instant::now();
+        let mut stop_at: Option<Instant> = None;
+        loop {
+            let input = inbox.take(due);
+            let (stop, more) = (input.stop, input.more);
+            let start = Instant::now();
+            let output = self.turn(input)?;
+            let earliest = pace.after_turn(start, pace::work_in(&output));
+            self.hand_off(output)?;
+            let end = Instant::now();
+            meters.add(Meter::Turns, 1);
+            meters.add(Meter::TurnMicroseconds, (end - start).as_micros());
+
+            due = self.clock.deadline(self.node.wake_at());
+            if stop {
+                let finished = self.callers.is_empty() && self.proposers.is_empty();
+                let limit = end + if finished { FAREWELL } else { options.config.timing.request };
+                let limit = *stop_at.insert(stop_at.map_or(limit, |earlier| earlier.min(limit)));
+                if end >= limit {
+                    return Ok(());
+                }
+                due = due.min(limit);
+            }
+            if !more {
+                thread::sleep(earliest - end);
+            }
+        }
+    }
+
+    fn turn(&mut self, input: Input) -> Result<Output, Fault> {
+        if let Some(fault) = input.fault {
+            input.submissions.into_iter().for_each(|submission| submission.refuse(Failure::NotServing));
+            return Err(fault);
+        }
+        let node = &mut self.node;
+        node.set_time(self.clock.now());
+        input.completions.into_iter().for_each(|completion| node.complete(completion));
+        input.envelopes.into_iter().for_each(|envelope| node.receive(envelope));
+        input.unreachable.iter().for_each(|address| node.unreachable(address));
+        input.submissions.into_iter().for_each(|submission| self.callers.submit(submission, node));
+        for (command, permit) in input.commands {
+            match command {
+                Command::Call(call) => call(node),
+                Command::Propose(change, sender) => {
+                    let ticket = self.callers.new_ticket();
+                    self.proposers.insert(ticket, (sender, permit));
+                    node.propose(ticket, change);
+                }
+            }
+        }
+        Ok(node.poll())
+    }
+
+    fn hand_off(&mut self, mut output: Output) -> Result<(), Fault> {
+        // The map goes first, so that whoever hears of an epoch finds it there.
+        if let Some(map) = self.node.map()
+            && self.epoch != Some(map.epoch())
+        {
+            self.epoch = Some(map.epoch());
+            self.process.publish(Some(map));
+        }
+        self.process.peers.send(mem::take(&mut output.envelopes));
+        self.disk.take_from(&mut output)?;
+        self.callers.answer(output.replies);
+        for (ticket, result) in output.changes {
+            let (sender, _) = self.proposers.remove(&ticket).expect("a proposal gets one answer");
+            _ = sender.send(result);
+        }
+        output.exit.map_or(Ok(()), |exit| Err(exit.into()))
+    }
+}

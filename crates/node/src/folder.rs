@@ -1,0 +1,188 @@
+//! The data folder.
+//!
+//! ```text
+//! FORMAT             says that the folder is Tessera's, and in which format
+//! current/journal/
+//! current/store/
+//! set-aside/1/ ...   what was `current` in earlier lives
+//! ```
+//!
+//! The journal and the store share a parent so that one rename makes both, or sets both aside, and
+//! no crash can leave a half. The lock is on the folder itself, so a refusal touches nothing.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+
+use tracing::{info, warn};
+
+use crate::Error;
+use crate::error::Fault;
+
+const FORMAT: &str = "tessera data folder, format 1";
+/// What a folder may hold and still count as empty.
+const HARMLESS: [&str; 2] = ["lost+found", "FORMAT.new"];
+const SET_ASIDE_KEPT: usize = 3;
+
+pub struct DataFolder {
+    path: PathBuf,
+    /// Holds the lock.
+    directory: File,
+    may_prune: AtomicBool,
+}
+
+/// Where the two halves of a node's disk are.
+pub struct Halves {
+    pub journal: PathBuf,
+    pub store: PathBuf,
+}
+
+impl Halves {
+    fn under(parent: &Path) -> Self {
+        Self { journal: parent.join("journal"), store: parent.join("store") }
+    }
+}
+
+impl DataFolder {
+    pub fn lock(path: &Path) -> Result<Self, Error> {
+        let failed = failure("opening the data folder", path);
+        fs::create_dir_all(path).map_err(&failed)?;
+        let directory = File::open(path).map_err(&failed)?;
+        directory.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => Error::Locked(path.into()),
+            TryLockError::Error(error) => failed(error),
+        })?;
+        let folder = Self { path: path.into(), directory, may_prune: true.into() };
+
+        match fs::read(path.join("FORMAT")) {
+            Ok(text) => match String::from_utf8_lossy(&text).trim_end() {
+                FORMAT => {}
+                other if other.starts_with("tessera") => return Err(Error::UnknownFormat(other.into())),
+                _ => return Err(Error::NotOurs(path.into())),
+            },
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                if !names_in(path).map_err(&failed)?.iter().all(|name| HARMLESS.contains(&name.as_str())) {
+                    return Err(Error::NotOurs(path.into()));
+                }
+                folder.claim().map_err(&failed)?;
+            }
+            Err(error) => return Err(failed(error)),
+        }
+        Ok(folder)
+    }
+
+    fn claim(&self) -> io::Result<()> {
+        let draft = self.path.join("FORMAT.new");
+        let mut file = File::create(&draft)?;
+        writeln!(file, "{FORMAT}")?;
+        file.sync_all()?;
+        fs::rename(draft, self.path.join("FORMAT"))?;
+        self.directory.sync_all()?;
+        sync(&self.path.join(".."))
+    }
+
+    pub fn has_current(&self) -> bool {
+        self.path.join("current").exists()
+    }
+
+    /// The disk of this life: the one that the last left, or else an empty one.
+    pub fn current(&self) -> Result<Halves, Fault> {
+        let current = self.path.join("current");
+        let failed = failure("preparing the data folder", &self.path);
+        if !current.try_exists().map_err(&failed)? {
+            self.create(&current).map_err(&failed)?;
+        }
+        let halves = Halves::under(&current);
+        for half in [&halves.journal, &halves.store] {
+            if !half.try_exists().map_err(&failed)? {
+                return Err(Fault::Untrusted(format!("{} is missing", half.display())));
+            }
+        }
+        Ok(halves)
+    }
+
+    fn create(&self, current: &Path) -> io::Result<()> {
+        let draft = current.with_extension("new");
+        let Halves { journal, store } = Halves::under(&draft);
+        fs::create_dir_all(journal)?;
+        fs::create_dir_all(store)?;
+        sync(&draft)?;
+        fs::rename(draft, current)?;
+        self.directory.sync_all()
+    }
+
+    /// Returns where the data now is.
+    pub fn set_aside(&self) -> Result<PathBuf, Error> {
+        let shelf = self.path.join("set-aside");
+        let shelve = || {
+            fs::create_dir_all(&shelf)?;
+            self.directory.sync_all()?;
+            let number = numbers_in(&shelf)?.last().map_or(1, |last| last + 1);
+            let place = shelf.join(number.to_string());
+            fs::rename(self.path.join("current"), &place)?;
+            sync(&shelf)?;
+            self.directory.sync_all()?;
+            Ok(place)
+        };
+        self.may_prune.store(true, Ordering::Relaxed);
+        shelve().map_err(failure("setting damaged data aside", &self.path))
+    }
+
+    /// Deletes all but the newest few disks that were set aside, in the background, the first time
+    /// that the cluster is known to have `replaced` all that they held.
+    pub fn prune_if(&self, replaced: impl FnOnce() -> bool) {
+        if self.may_prune.load(Ordering::Relaxed) && replaced() {
+            let shelf = self.path.join("set-aside");
+            let started = thread::Builder::new().name("prune".into()).spawn(move || prune(&shelf));
+            self.may_prune.store(started.is_err(), Ordering::Relaxed);
+        }
+    }
+}
+
+fn prune(shelf: &Path) {
+    for number in numbers_in(shelf).unwrap_or_default().iter().rev().skip(SET_ASIDE_KEPT) {
+        let place = shelf.join(number.to_string());
+        match fs::remove_dir_all(&place) {
+            Ok(()) => info!("deleted {}, whose ranges are whole again", place.display()),
+            Err(error) => warn!("could not delete {}, which is no longer needed: {error}", place.display()),
+        }
+    }
+}
+
+fn names_in(path: &Path) -> io::Result<Vec<String>> {
+    fs::read_dir(path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+}
+
+fn numbers_in(path: &Path) -> io::Result<Vec<u64>> {
+    let mut numbers: Vec<u64> = names_in(path)?.iter().filter_map(|name| name.parse().ok()).collect();
+    numbers.sort_unstable();
+    Ok(numbers)
+}
+
+fn sync(directory: &Path) -> io::Result<()> {
+    File::open(directory)?.sync_all()
+}
+
+fn failure(action: &'static str, path: &Path) -> impl Fn(io::Error) -> Error {
+    move |error| Error::Disk { action, cause: format!("{}: {error}", path.display()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pruning_keeps_the_newest() {
+        let temporary = tempfile::tempdir().unwrap();
+        let folder = DataFolder::lock(temporary.path()).unwrap();
+        for _ in 0..11 {
+            folder.current().unwrap();
+            folder.set_aside().unwrap();
+        }
+        let shelf = temporary.path().join("set-aside");
+        prune(&shelf);
+        assert_eq!(numbers_in(&shelf).unwrap(), [9, 10, 11]);
+    }
+}

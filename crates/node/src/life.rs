@@ -1,0 +1,105 @@
+//! One life after another: open the disk, run the node, and begin again if the disk is untrusted.
+
+use std::hash::{BuildHasher, RandomState};
+use std::sync::Arc;
+use std::thread;
+
+use tessera_protocol::Replay;
+use tessera_protocol::map::{Map, Member, Standing};
+use tokio::sync::watch;
+use tracing::{debug, error, info};
+
+use crate::clock::Clock;
+use crate::disk::{Disk, DiskThreads};
+use crate::driver::Driver;
+use crate::error::Fault;
+use crate::folder::DataFolder;
+use crate::inbox::Inbox;
+use crate::peers::Peers;
+use crate::{Error, Meter, Meters, Options, replay};
+
+/// What lasts from one life to the next.
+pub struct Process {
+    pub options: Options,
+    pub folder: DataFolder,
+    pub inbox: Arc<Inbox>,
+    pub peers: Peers<Inbox>,
+    pub map: watch::Sender<Option<Map>>,
+    pub meters: Arc<Meters>,
+}
+
+impl Process {
+    pub fn run(self) -> Result<(), Error> {
+        loop {
+            match self.live() {
+                Ok(()) => {
+                    info!("stopped");
+                    return Ok(());
+                }
+                Err(Fault::Fatal(error)) => return Err(error),
+                Err(Fault::Untrusted(reason)) => {
+                    self.publish(None);
+                    let place = self.folder.set_aside()?;
+                    self.meters.add(Meter::DisksSetAside, 1);
+                    error!(
+                        "this node's data cannot be trusted: {reason}. It was moved to {}, and the node \
+                         joins again with an empty disk. Delete that folder once `tessera status` shows \
+                         every range whole",
+                        place.display()
+                    );
+                }
+            }
+        }
+    }
+
+    fn live(&self) -> Result<(), Fault> {
+        let Options { config, resources, .. } = &self.options;
+        let clock = Clock::start();
+        let seed = RandomState::new().hash_one(clock.now().wall);
+        let mut state = Replay::new(config.clone(), seed, clock.now());
+        let disk = self.open_disk(&mut state)?;
+        let node = state.finish(clock.now());
+        if node.candidate().is_some() {
+            info!(seeds = ?config.seeds, "waiting for a place in a cluster, or for `tessera init`");
+        }
+
+        thread::scope(|scope| {
+            let threads = DiskThreads::new(scope, &disk, resources, &self.inbox, &self.meters);
+            self.inbox.open();
+            let end = Driver::new(self, threads, node, clock).run();
+            self.inbox.close();
+            end
+        })?;
+        disk.close()
+    }
+
+    fn open_disk(&self, state: &mut Replay) -> Result<Disk, Fault> {
+        let is_new = !self.folder.has_current();
+        let opened = self.folder.current().and_then(|at| replay::open(&at, &self.options.resources, state));
+        match opened {
+            // Setting it aside and trying again would never end.
+            Err(Fault::Untrusted(cause)) if is_new => {
+                Err(Error::Disk { action: "creating the journal and the store", cause }.into())
+            }
+            opened => opened,
+        }
+    }
+
+    /// Tells the rest of the process of a new map, or that there is none any more.
+    pub fn publish(&self, map: Option<&Map>) {
+        self.peers.set_cluster(map.map(Map::cluster));
+        let previous = self.map.send_replace(map.cloned());
+        let Some(map) = map else { return };
+        let name = &self.options.config.profile.name;
+        if previous.is_some() {
+            debug!(epoch = %map.epoch(), "new map");
+        } else if let Some(member) = map.member_named(name) {
+            info!(cluster = %map.cluster(), id = %member.id, epoch = %map.epoch(), "a member of the cluster");
+        }
+
+        // A lost member is forgotten only when each range that it held has been filled elsewhere.
+        let is_former_self =
+            |member: &Arc<Member>| member.profile.name == *name && member.standing == Standing::Lost;
+        self.folder.prune_if(|| map.member_named(name).is_some() && !map.members().any(is_former_self));
+    }
+}

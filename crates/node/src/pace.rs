@@ -1,0 +1,74 @@
+//! How long to let input gather before the next turn.
+//!
+//! Each turn wakes the journal, the store, the readers, the network and then every peer, and those
+//! wake-ups cost the same whether the turn holds one transaction or a hundred. So a busy node spaces
+//! its turns out. A lone client cannot keep a node that busy, and so never waits.
+
+use std::time::{Duration, Instant};
+
+use tessera_protocol::Output;
+use tessera_protocol::disk::{JournalWork, ReadWork};
+
+/// Pieces of work a second up to which turns are not spaced, and from which they are spaced most.
+const RATE_QUIET: f64 = 20_000.0;
+const RATE_BUSY: f64 = 100_000.0;
+/// The rate is measured afresh this often.
+const WINDOW: Duration = Duration::from_millis(20);
+
+pub struct Pace {
+    spacing_max: Duration,
+    spacing: Duration,
+    window_start: Instant,
+    work: usize,
+}
+
+impl Pace {
+    pub fn new(spacing_max: Duration, now: Instant) -> Self {
+        Self { spacing_max, spacing: Duration::ZERO, window_start: now, work: 0 }
+    }
+
+    /// Takes note of a turn, and returns the earliest start of the next.
+    pub fn after_turn(&mut self, start: Instant, work: usize) -> Instant {
+        self.work += work;
+        let elapsed = start - self.window_start;
+        if elapsed >= WINDOW {
+            let rate = self.work as f64 / elapsed.as_secs_f64();
+            let busyness = ((rate - RATE_QUIET) / (RATE_BUSY - RATE_QUIET)).clamp(0.0, 1.0);
+            self.spacing = self.spacing_max.mul_f64(busyness);
+            (self.window_start, self.work) = (start, 0);
+        }
+        start + self.spacing
+    }
+}
+
+/// Counts what grows with the number of transactions, and not with their size or with copies.
+pub fn work_in(output: &Output) -> usize {
+    let entries = output.journal.iter().map(|work| match work {
+        JournalWork::Append(_, entries) => entries.len(),
+        JournalWork::Trim(_) => 0,
+    });
+    let loads = output.reads.iter().map(|work| match work {
+        ReadWork::Load(cells) => cells.len(),
+        _ => 0,
+    });
+    output.replies.len() + entries.chain(loads).sum::<usize>()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_busy_node_spaces_its_turns() {
+        let spacing_max = Duration::from_millis(1);
+        let mut now = Instant::now();
+        let mut pace = Pace::new(spacing_max, now);
+        let mut spacing_after = |elapsed: Duration, work| {
+            now += elapsed;
+            pace.after_turn(now, work) - now
+        };
+        assert_eq!(spacing_after(WINDOW, 100), Duration::ZERO);
+        assert_eq!(spacing_after(WINDOW, 10_000), spacing_max);
+        assert_eq!(spacing_after(Duration::from_secs(1), 1), Duration::ZERO);
+    }
+}

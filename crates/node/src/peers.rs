@@ -1,0 +1,126 @@
+//! Carries messages between nodes, in order and without promises.
+//!
+//! A connection carries messages one way, from the node that dialled it, so two nodes never have to
+//! agree on who dials. The protocol repairs any loss, so whatever is stale or in excess is dropped,
+//! and a sender never waits for a peer.
+//!
+//! TCP takes minutes to give up on a silent peer, and never gives up on a frozen one. So a receiver
+//! sends back one byte, a *receipt*, soon after it has read anything, and a sender that is owed a
+//! receipt for too long hangs up and dials again. An idle connection costs nothing, and is closed.
+
+mod incoming;
+mod outbox;
+mod outgoing;
+#[cfg(test)]
+mod tests;
+mod wire;
+
+use std::io;
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tessera_protocol::ClusterId;
+use tessera_protocol::map::Address;
+use tokio::runtime::{self, Runtime};
+
+use self::outbox::Outbox;
+use crate::{Error, Meters, Resources};
+
+/// How long a greeting or a receipt is waited for, and a message kept.
+const PATIENCE: Duration = Duration::from_secs(3);
+const RECEIPT_DELAY: Duration = Duration::from_millis(500);
+/// After this long without a message, the sender closes a connection.
+const IDLE_MAX: Duration = Duration::from_secs(30);
+/// A connection gives back a buffer that has grown past this.
+const BUFFER_BYTES_KEPT: usize = 4 << 20;
+
+/// Whoever the messages are for.
+pub trait Recipient: Send + Sync + 'static {
+    type Message: Serialize + DeserializeOwned + Send + 'static;
+
+    /// About how many bytes it takes when encoded.
+    fn weight(message: &Self::Message) -> usize;
+
+    /// The connection is not read until this returns.
+    fn deliver(&self, messages: Vec<Self::Message>, bytes: usize) -> impl Future<Output = ()> + Send;
+
+    fn unreachable(&self, address: &Address);
+}
+
+pub struct Peers<R: Recipient> {
+    runtime: Runtime,
+    shared: Arc<Shared<R>>,
+}
+
+struct Shared<R: Recipient> {
+    recipient: Arc<R>,
+    outbox: Outbox<R::Message>,
+    cluster: Mutex<Option<ClusterId>>,
+    meters: Arc<Meters>,
+}
+
+/// Why a connection ended.
+#[derive(Debug, thiserror::Error)]
+enum Break {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("it closed the connection")]
+    Closed,
+    #[error("it has not answered for {PATIENCE:?}")]
+    Silent,
+    #[error(transparent)]
+    Wire(#[from] wire::Error),
+}
+
+impl<R: Recipient> Peers<R> {
+    pub fn start(
+        listener: TcpListener,
+        resources: &Resources,
+        recipient: Arc<R>,
+        meters: Arc<Meters>,
+    ) -> Result<Self, Error> {
+        let runtime = runtime::Builder::new_multi_thread()
+            .worker_threads(resources.network_threads.max(1))
+            .thread_name("peers")
+            .enable_all()
+            .build()
+            .map_err(Error::Thread)?;
+        let listener = {
+            let _context = runtime.enter();
+            listener.set_nonblocking(true).and_then(|()| listener.try_into()).map_err(Error::Thread)?
+        };
+        let shared = Arc::new(Shared::new(recipient, resources.peer_queue_bytes, meters));
+        runtime.spawn(incoming::listen(listener, shared.clone()));
+        Ok(Self { runtime, shared })
+    }
+
+    /// From now on, connections with nodes of any other cluster are refused.
+    pub fn set_cluster(&self, cluster: Option<ClusterId>) {
+        *self.shared.cluster.lock() = cluster;
+    }
+
+    /// Never waits.
+    pub fn send(&self, messages: Vec<(Address, R::Message)>) {
+        for (address, message) in messages {
+            let weight = R::weight(&message);
+            if let Some(link) = self.shared.outbox.push(address, message, weight) {
+                self.runtime.spawn(outgoing::serve(link, self.shared.clone()));
+            }
+        }
+    }
+}
+
+impl<R: Recipient> Shared<R> {
+    fn new(recipient: Arc<R>, queue_bytes_max: usize, meters: Arc<Meters>) -> Self {
+        let outbox = Outbox::new(queue_bytes_max, meters.clone());
+        Self { recipient, outbox, cluster: Mutex::new(None), meters }
+    }
+
+    fn cluster(&self) -> Option<ClusterId> {
+        *self.cluster.lock()
+    }
+}

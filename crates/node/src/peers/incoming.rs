@@ -1,0 +1,104 @@
+//! One task for each connection that a peer has dialled. Whatever goes wrong ends that one alone.
+
+use std::convert::Infallible;
+use std::iter;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, timeout};
+use tracing::{debug, warn};
+
+use super::wire::{self, Stream};
+use super::{BUFFER_BYTES_KEPT, Break, IDLE_MAX, PATIENCE, RECEIPT_DELAY, Recipient, Shared};
+use crate::Meter;
+
+const CONNECTIONS_MAX: usize = 8192;
+const ACCEPT_RETRY: Duration = Duration::from_millis(200);
+/// A buffer starts small, and doubles up to the larger size as long as reads fill it.
+const READ_BYTES_MIN: usize = 2 << 10;
+const READ_BYTES_MAX: usize = 256 << 10;
+
+pub async fn listen<R: Recipient>(listener: TcpListener, shared: Arc<Shared<R>>) {
+    let places = Arc::new(Semaphore::new(CONNECTIONS_MAX));
+    while let Ok(place) = places.clone().acquire_owned().await {
+        let (stream, peer) = match listener.accept().await {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                warn!("cannot accept a peer's connection: {error}; check the limit on open files");
+                sleep(ACCEPT_RETRY).await;
+                continue;
+            }
+        };
+        let shared = shared.clone();
+        tokio::spawn(async move {
+            match receive(stream, &shared).await {
+                Break::Wire(reason) => warn!(%peer, "closed a connection: {reason}"),
+                reason => debug!(%peer, "a connection ended: {reason}"),
+            }
+            drop(place);
+        });
+    }
+}
+
+pub async fn receive<R: Recipient>(mut stream: impl Stream, shared: &Shared<R>) -> Break {
+    let conversation = async {
+        timeout(PATIENCE, wire::greet(&mut stream, shared.cluster())).await.map_err(|_| Break::Silent)??;
+        read_frames(stream, shared).await
+    };
+    let Err(reason) = conversation.await;
+    reason
+}
+
+async fn read_frames<R: Recipient>(mut stream: impl Stream, shared: &Shared<R>) -> Result<Infallible, Break> {
+    // Longer than the sender's limit, so that this side closes only what the other has abandoned.
+    let abandoned = 2 * IDLE_MAX;
+    let mut buffer = Vec::new();
+    let mut owes_receipt = false;
+    let mut timer = pin!(sleep(abandoned));
+    loop {
+        buffer.reserve(READ_BYTES_MIN);
+        tokio::select! {
+            biased;
+            () = &mut timer => {
+                if !owes_receipt {
+                    return Err(Break::Silent);
+                }
+                stream.write_u8(0).await?;
+                stream.flush().await?;
+                owes_receipt = false;
+                timer.as_mut().reset(Instant::now() + abandoned);
+            }
+            read = stream.read_buf(&mut buffer) => {
+                if read? == 0 {
+                    return Err(Break::Closed);
+                }
+                if !owes_receipt {
+                    owes_receipt = true;
+                    timer.as_mut().reset(Instant::now() + RECEIPT_DELAY);
+                }
+                if buffer.len() == buffer.capacity() && buffer.len() < READ_BYTES_MAX {
+                    buffer.reserve(buffer.len());
+                }
+                deliver(&mut buffer, shared).await?;
+            }
+        }
+    }
+}
+
+/// Passes on the whole frames, and leaves the rest in the buffer.
+async fn deliver<R: Recipient>(buffer: &mut Vec<u8>, shared: &Shared<R>) -> Result<(), wire::Error> {
+    let mut rest = &buffer[..];
+    let messages: Vec<_> = iter::from_fn(|| wire::decode(&mut rest).transpose()).collect::<Result<_, _>>()?;
+    let bytes = buffer.len() - rest.len();
+    if bytes > 0 {
+        buffer.drain(..bytes);
+        buffer.shrink_to(BUFFER_BYTES_KEPT);
+        shared.meters.add(Meter::PeerBytesReceived, bytes);
+        shared.recipient.deliver(messages, bytes).await;
+    }
+    Ok(())
+}

@@ -1,0 +1,115 @@
+//! One task for each peer that has recently been sent something: it dials, writes, and dials again.
+
+use std::io::Cursor;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep, timeout};
+use tracing::{error, info, warn};
+
+use super::outbox::Link;
+use super::wire::{self, Stream};
+use super::{BUFFER_BYTES_KEPT, Break, IDLE_MAX, PATIENCE, Recipient, Shared};
+use crate::Meter;
+
+const BACKOFF_MIN: Duration = Duration::from_millis(5);
+const BACKOFF_MAX: Duration = Duration::from_millis(200);
+/// One write takes no more messages once it has this much, so that the rest can still be dropped.
+const WRITE_BYTES: usize = 1 << 20;
+
+pub async fn serve<R: Recipient>(link: Link, shared: Arc<Shared<R>>) {
+    let peer = &*link.address;
+    // `None` while the peer is thought to be reachable.
+    let mut backoff: Option<Duration> = None;
+    loop {
+        let end = match timeout(PATIENCE, dial(peer, &shared)).await.unwrap_or(Err(Break::Silent)) {
+            Ok(stream) => {
+                shared.meters.add(Meter::ConnectionsOpened, 1);
+                if backoff.take().is_some() {
+                    info!(peer, "reached a peer again");
+                }
+                pump(stream, &link, &shared).await
+            }
+            Err(reason) => {
+                shared.outbox.discard(&link);
+                Err(reason)
+            }
+        };
+        if let Err(reason) = end {
+            shared.recipient.unreachable(&link.address);
+            if backoff.is_none() {
+                warn!(peer, "cannot reach a peer: {reason}");
+            }
+            sleep(*backoff.insert(backoff.map_or(BACKOFF_MIN, |last| BACKOFF_MAX.min(last * 2)))).await;
+            let next_message = async {
+                while shared.outbox.is_empty(&link) {
+                    link.arrival.notified().await;
+                }
+            };
+            _ = timeout(IDLE_MAX, next_message).await;
+        }
+        if shared.outbox.retire(&link) {
+            return;
+        }
+    }
+}
+
+async fn dial<R: Recipient>(peer: &str, shared: &Shared<R>) -> Result<impl Stream + use<R>, Break> {
+    let mut stream = TcpStream::connect(peer).await?;
+    stream.set_nodelay(true)?;
+    // Hanging up then drops what the kernel still holds, which would otherwise arrive stale.
+    stream.set_zero_linger()?;
+    wire::greet(&mut stream, shared.cluster()).await?;
+    Ok(stream)
+}
+
+/// Writes messages as they come. Returns `Ok` when none has come for a long time.
+pub async fn pump<R: Recipient>(stream: impl Stream, link: &Link, shared: &Shared<R>) -> Result<(), Break> {
+    let (mut reader, mut writer) = tokio::io::split(stream);
+    let mut frames = Cursor::new(Vec::new());
+    let mut receipts = [0; 16];
+    let mut owed_receipt = false;
+    let mut timer = pin!(sleep(IDLE_MAX));
+    loop {
+        if frames.get_ref().is_empty() {
+            fill(frames.get_mut(), link, shared);
+        }
+        let writing = !frames.get_ref().is_empty();
+        if writing && !owed_receipt {
+            owed_receipt = true;
+            timer.as_mut().reset(Instant::now() + PATIENCE);
+        }
+        tokio::select! {
+            biased;
+            read = reader.read(&mut receipts) => {
+                if read? == 0 {
+                    return Err(Break::Closed);
+                }
+                owed_receipt = false;
+                timer.as_mut().reset(Instant::now() + IDLE_MAX);
+            }
+            () = &mut timer => return if owed_receipt { Err(Break::Silent) } else { Ok(()) },
+            written = async { writer.write_all_buf(&mut frames).await?; writer.flush().await }, if writing => {
+                written?;
+                frames.set_position(0);
+                frames.get_mut().clear();
+                frames.get_mut().shrink_to(BUFFER_BYTES_KEPT);
+            }
+            () = link.arrival.notified(), if !writing => {}
+        }
+    }
+}
+
+fn fill<R: Recipient>(frames: &mut Vec<u8>, link: &Link, shared: &Shared<R>) {
+    let messages = shared.outbox.take(link, WRITE_BYTES);
+    shared.meters.add(Meter::EnvelopesSent, messages.len());
+    for message in messages {
+        if let Err(reason) = wire::encode(&message, frames) {
+            error!(peer = &*link.address, "dropped an envelope: {reason}");
+        }
+    }
+    shared.meters.add(Meter::PeerBytesSent, frames.len());
+}

@@ -1,0 +1,208 @@
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::sync::mpsc;
+
+use tokio::io::duplex;
+use tokio::time::{Instant, advance};
+
+use super::wire::Error as WireError;
+use super::*;
+
+#[derive(Debug, PartialEq)]
+enum Heard {
+    Message(String),
+    Unreachable,
+}
+
+struct Ear(mpsc::Sender<Heard>);
+
+impl Recipient for Ear {
+    type Message = String;
+
+    fn weight(message: &String) -> usize {
+        message.len()
+    }
+
+    async fn deliver(&self, messages: Vec<String>, _: usize) {
+        messages.into_iter().for_each(|message| _ = self.0.send(Heard::Message(message)));
+    }
+
+    fn unreachable(&self, _: &Address) {
+        _ = self.0.send(Heard::Unreachable);
+    }
+}
+
+struct End {
+    peers: Peers<Ear>,
+    address: Address,
+    heard: mpsc::Receiver<Heard>,
+}
+
+impl End {
+    fn on(address: &str) -> Self {
+        let listener = TcpListener::bind(address).unwrap();
+        let address = listener.local_addr().unwrap().to_string().into();
+        let (ear, heard) = mpsc::channel();
+        let peers = Peers::start(listener, &Resources::default(), Arc::new(Ear(ear)), Arc::default());
+        Self { peers: peers.unwrap(), address, heard }
+    }
+
+    fn new() -> Self {
+        Self::on("127.0.0.1:0")
+    }
+
+    fn send(&self, to: &Address, message: &str) {
+        self.peers.send(vec![(to.clone(), message.into())]);
+    }
+
+    #[track_caller]
+    fn hears(&self, message: &str) {
+        assert!(self.next() == Heard::Message(message.into()));
+    }
+
+    #[track_caller]
+    fn next(&self) -> Heard {
+        self.heard.recv_timeout(Duration::from_secs(60)).unwrap()
+    }
+}
+
+fn shared(queue_bytes_max: usize) -> Shared<Ear> {
+    Shared::new(Arc::new(Ear(mpsc::channel().0)), queue_bytes_max, Arc::default())
+}
+
+fn frame(message: &impl Serialize) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    wire::encode(message, &mut bytes).unwrap();
+    bytes
+}
+
+fn greeting(version: u32) -> Vec<u8> {
+    [&b"tessera\n"[..], &version.to_le_bytes(), &[0; 9]].concat()
+}
+
+#[test]
+fn a_frame_is_decoded_only_when_whole() {
+    let bytes = [frame(&"one"), frame(&"two")].concat();
+    for length in 0..bytes.len() / 2 {
+        assert_eq!(wire::decode::<String>(&mut &bytes[..length]), Ok(None));
+    }
+    let mut rest = &bytes[..];
+    assert_eq!(wire::decode(&mut rest), Ok(Some("one".to_string())));
+    assert_eq!(rest, frame(&"two"));
+}
+
+#[test]
+fn no_flipped_bit_yields_a_message() {
+    for bit in 0..frame(&"message").len() * 8 {
+        let mut bytes = frame(&"message");
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        assert!(!matches!(wire::decode::<String>(&mut &bytes[..]), Ok(Some(_))), "bit {bit}");
+    }
+}
+
+#[test]
+fn a_bad_frame_says_what_is_wrong() {
+    let decode = |bytes: Vec<u8>| wire::decode::<String>(&mut &bytes[..]).unwrap_err();
+    assert_eq!(decode(vec![0xFF; 4]), WireError::Oversized(u32::MAX as usize));
+    assert_eq!(decode(vec![0; 12]), WireError::Checksum);
+    assert_eq!(decode(frame(&u64::MAX)), WireError::Malformed);
+    assert_eq!(decode(frame(&("message", "and more"))), WireError::Malformed);
+}
+
+#[test]
+fn messages_of_any_size_arrive_in_order() {
+    let (sender, receiver) = (End::new(), End::new());
+    let message = |number: usize| number.to_string().repeat(if number == 500 { 10 << 20 } else { number });
+    (0..1000).for_each(|number| sender.send(&receiver.address, &message(number)));
+    (0..1000).for_each(|number| receiver.hears(&message(number)));
+}
+
+#[test]
+fn bad_bytes_close_their_connection_and_no_other() {
+    let (sender, receiver) = (End::new(), End::new());
+    let bad_frames = [vec![0xFF; 4], vec![0; 12], frame(&u64::MAX)];
+    let bad_greetings = [b"GET / HTTP/1.1\r\n\r\n".to_vec(), [greeting(2), frame(&"unheard")].concat()];
+    for bytes in bad_frames.map(|frame| [greeting(1), frame].concat()).into_iter().chain(bad_greetings) {
+        let mut stream = TcpStream::connect(&*receiver.address).unwrap();
+        stream.write_all(&bytes).unwrap();
+        let mut answer = Vec::new();
+        _ = stream.read_to_end(&mut answer);
+        assert!(greeting(1).starts_with(&answer), "a receipt means that the connection lived on");
+
+        sender.send(&receiver.address, "still here");
+        receiver.hears("still here");
+    }
+}
+
+#[test]
+fn only_another_cluster_is_refused() {
+    let check = |ours: Option<u64>, theirs: Option<u64>, welcome| {
+        let (sender, receiver) = (End::new(), End::new());
+        sender.peers.set_cluster(ours.map(ClusterId));
+        receiver.peers.set_cluster(theirs.map(ClusterId));
+        sender.send(&receiver.address, "hello");
+        if welcome { receiver.hears("hello") } else { assert_eq!(sender.next(), Heard::Unreachable) }
+    };
+    check(Some(1), Some(1), true);
+    check(None, Some(1), true);
+    check(Some(1), None, true);
+    check(Some(0), Some(1), false);
+}
+
+#[test]
+fn a_peer_that_dies_is_reported_and_reached_when_it_is_back() {
+    let (sender, receiver) = (End::new(), End::new());
+    let address = receiver.address.clone();
+    sender.send(&address, "first");
+    receiver.hears("first");
+    drop(receiver);
+    assert_eq!(sender.next(), Heard::Unreachable);
+
+    let receiver = End::on(&address);
+    sender.send(&address, "second");
+    receiver.hears("second");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_frozen_peer_is_given_up_whether_or_not_writes_block() {
+    for bytes in [10, 10_000] {
+        let shared = shared(1 << 20);
+        let link = shared.outbox.push("peer".into(), "x".repeat(bytes), bytes).unwrap();
+        let (near, _frozen) = duplex(1000);
+        let start = Instant::now();
+        assert!(matches!(outgoing::pump(near, &link, &shared).await, Err(Break::Silent)));
+        assert!(start.elapsed() < 2 * PATIENCE);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn receipts_keep_a_connection_until_it_is_idle() {
+    let shared = shared(1 << 20);
+    let link = shared.outbox.push("peer".into(), "hello".into(), 5).unwrap();
+    let (mut near, far) = duplex(1000);
+    let sending = async {
+        wire::greet(&mut near, None).await?;
+        outgoing::pump(near, &link, &shared).await
+    };
+    let (sent, received) = tokio::join!(sending, incoming::receive(far, &shared));
+    assert!(matches!((sent, received), (Ok(()), Break::Closed)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_queue_drops_its_oldest_when_full_or_stale() {
+    let outbox = shared(10).outbox;
+    let push = |message: &str| outbox.push("peer".into(), message.into(), message.len());
+    let link = push("first").unwrap();
+    push("2nd");
+    push("third");
+    assert_eq!(outbox.take(&link, usize::MAX), ["2nd", "third"]);
+
+    push("small");
+    push("larger than the bound");
+    assert_eq!(outbox.take(&link, usize::MAX), ["larger than the bound"]);
+
+    push("stale");
+    advance(2 * PATIENCE).await;
+    push("fresh");
+    assert_eq!(outbox.take(&link, usize::MAX), ["fresh"]);
+}

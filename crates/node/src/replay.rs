@@ -1,0 +1,95 @@
+//! Opens a disk, checks that its journal and store belong together, and replays the journal.
+//!
+//! A restart is as slow as its slowest stage, since the three run side by side: one thread reads and
+//! decodes, the caller's rebuilds the node, and a third writes what the store had not yet flushed.
+
+use std::iter;
+use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::thread;
+use std::time::Instant;
+
+use tessera_journal::{DiskFolder, Journal};
+use tessera_protocol::disk::StoreBatch;
+use tessera_protocol::{Entry, Position, Replay};
+use tessera_store::Store;
+
+use crate::disk::Disk;
+use crate::error::Fault;
+use crate::folder::Halves;
+use crate::{Error, Resources};
+
+/// Batches that may wait between two stages, and that are merged into one write.
+const BATCHES_MAX: usize = 64;
+
+pub fn open(halves: &Halves, resources: &Resources, state: &mut Replay) -> Result<Disk, Fault> {
+    let start = Instant::now();
+    let store = Store::open(&halves.store, &resources.store)
+        .map_err(|error| Fault::of_store("opening the store", error))?;
+    let mark = store.mark();
+
+    let journal = thread::scope(|scope| {
+        let (decoded, batches) = mpsc::sync_channel(BATCHES_MAX);
+        let (replayed, effects) = mpsc::sync_channel(BATCHES_MAX);
+        let stage = || thread::Builder::new().name("replay".into());
+        let reader = stage().spawn_scoped(scope, || read(halves, resources, mark, decoded));
+        let writer = stage().spawn_scoped(scope, || write(&store, effects));
+        let (reader, writer) = (reader.map_err(Error::Thread)?, writer.map_err(Error::Thread)?);
+        for (position, entries) in batches {
+            let batch = state.batch(position, entries);
+            if position > mark && replayed.send(batch).is_err() {
+                break;
+            }
+        }
+        drop(replayed);
+        writer.join().expect("a panic ends the process")?;
+        reader.join().expect("a panic ends the process")
+    })?;
+
+    let last = journal.last();
+    if mark > last {
+        return Err(Fault::Untrusted(format!(
+            "the store holds batch {mark}, but the journal ends at {last}"
+        )));
+    }
+    store.finish_replay().map_err(store_fault)?;
+    if last > Position(0) {
+        tracing::info!(%mark, %last, took = ?start.elapsed(), "replayed the journal");
+    }
+    Ok(Disk { journal: journal.into(), store })
+}
+
+fn read(
+    halves: &Halves,
+    resources: &Resources,
+    mark: Position,
+    decoded: SyncSender<(Position, Vec<Entry>)>,
+) -> Result<Journal<DiskFolder>, Fault> {
+    let fault = |error| Fault::of_journal("reading the journal", error);
+    let folder = DiskFolder::open(&halves.journal).map_err(|error| fault(error.into()))?;
+    let mut records = Journal::open(folder, resources.journal.clone()).map_err(fault)?;
+    for (index, record) in records.by_ref().enumerate() {
+        let (position, bytes) = record.map_err(fault)?;
+        if index == 0 && position > mark.next() {
+            let gap = format!("the store ends at batch {mark}, but the journal starts at {position}");
+            return Err(Fault::Untrusted(gap));
+        }
+        // The checksum held, so this is no damage: every node would meet it, and must keep its data.
+        let entries = postcard::from_bytes(&bytes)
+            .map_err(|error| Error::UnknownFormat(format!("batch {position} of the journal: {error}")))?;
+        // The next stage goes away only after a fault of its own, which is reported instead.
+        _ = decoded.send((position, entries));
+    }
+    records.finish().map_err(fault)
+}
+
+fn write(store: &Store, effects: Receiver<StoreBatch>) -> Result<(), Fault> {
+    for first in &effects {
+        let batches: Vec<_> = iter::once(first).chain(effects.try_iter()).take(BATCHES_MAX).collect();
+        store.write(&batches).map_err(store_fault)?;
+    }
+    Ok(())
+}
+
+fn store_fault(error: tessera_store::Error) -> Fault {
+    Fault::of_store("replaying the journal into the store", error)
+}

@@ -1,0 +1,120 @@
+//! Requests on their way to the protocol, and the way back for their replies.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use tessera_protocol::{Failure, Node, Operation, Reply, Request, Test, Ticket};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::Tag;
+
+/// Shared by the requests of one stream, which its address tells apart from other streams.
+pub type Stream = Arc<mpsc::UnboundedSender<Vec<(Tag, Reply)>>>;
+
+pub enum Submission {
+    One(Request, oneshot::Sender<Reply>),
+    Batch(Vec<(Tag, Request)>, Stream),
+}
+
+impl Submission {
+    pub fn count(&self) -> usize {
+        match self {
+            Self::One(..) => 1,
+            Self::Batch(requests, _) => requests.len(),
+        }
+    }
+
+    /// About how much memory it holds.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::One(request, _) => bytes_of(request),
+            Self::Batch(requests, _) => requests.iter().map(|(_, request)| bytes_of(request)).sum(),
+        }
+    }
+
+    pub fn refuse(self, failure: Failure) {
+        match self {
+            Self::One(_, sender) => _ = sender.send(Err(failure)),
+            Self::Batch(requests, stream) => {
+                _ = stream.send(requests.into_iter().map(|(tag, _)| (tag, Err(failure.clone()))).collect());
+            }
+        }
+    }
+}
+
+fn bytes_of(request: &Request) -> usize {
+    let Request::Transact(transaction) = request else { return 0 };
+    let guards = transaction.guards.iter().map(|guard| match &guard.test {
+        Test::Equals(value) | Test::Version(value) => guard.key.len() + value.len(),
+        _ => guard.key.len(),
+    });
+    let operations = transaction.operations.iter().map(|operation| match operation {
+        Operation::Put(key, value) | Operation::Append(key, value) => key.len() + value.len(),
+        Operation::Get(key) | Operation::Delete(key) | Operation::Add(key, _) => key.len(),
+        Operation::Scan(scan) => scan.span.start.len() + scan.span.end.len(),
+    });
+    guards.chain(operations).map(|bytes| bytes + size_of::<Operation>()).sum()
+}
+
+enum Caller {
+    One(oneshot::Sender<Reply>),
+    Stream(Tag, Stream),
+}
+
+/// Who waits for each request that the protocol holds. Dropping it tells them all that the outcome
+/// is unknown.
+#[derive(Default)]
+pub struct Callers {
+    waiting: HashMap<Ticket, Caller>,
+    last_ticket: Ticket,
+}
+
+impl Callers {
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    pub fn new_ticket(&mut self) -> Ticket {
+        self.last_ticket = self.last_ticket.next();
+        self.last_ticket
+    }
+
+    pub fn submit(&mut self, submission: Submission, node: &mut Node) {
+        match submission {
+            Submission::One(request, sender) => node.submit(self.enrol(Caller::One(sender)), request),
+            Submission::Batch(requests, stream) => {
+                for (tag, request) in requests {
+                    node.submit(self.enrol(Caller::Stream(tag, stream.clone())), request);
+                }
+            }
+        }
+    }
+
+    /// Wakes each stream once.
+    pub fn answer(&mut self, replies: Vec<(Ticket, Reply)>) {
+        let mut batches = HashMap::default();
+        for (ticket, reply) in replies {
+            match self.waiting.remove(&ticket).expect("a request gets one reply") {
+                Caller::One(sender) => _ = sender.send(reply),
+                Caller::Stream(tag, stream) => {
+                    batches.entry(Arc::as_ptr(&stream)).or_insert((stream, Vec::new())).1.push((tag, reply));
+                }
+            }
+        }
+        for (stream, batch) in batches.into_values() {
+            _ = stream.send(batch);
+        }
+    }
+
+    fn enrol(&mut self, caller: Caller) -> Ticket {
+        let ticket = self.new_ticket();
+        self.waiting.insert(ticket, caller);
+        ticket
+    }
+}
+
+impl Drop for Callers {
+    fn drop(&mut self) {
+        self.answer(self.waiting.keys().map(|&ticket| (ticket, Err(Failure::Unknown))).collect());
+    }
+}

@@ -1,0 +1,156 @@
+//! What guards and operations mean, written from the API's contract and not from the store's code.
+
+use std::borrow::Cow;
+use std::ops::{Bound, RangeBounds};
+
+use foldhash::HashMap;
+use tessera_protocol::{Guard, Operation, OperationResult, Scan, Test, VALUE_BYTES_MAX, Verdict, Version};
+
+use crate::group::{Group, list_of};
+use crate::outcome::Run;
+
+/// What a key holds, if it exists.
+pub type Content<'a> = Option<Cow<'a, [u8]>>;
+
+/// What the key holds after the operation, or `None` if the operation fails.
+pub fn apply<'a>(operation: &'a Operation, before: Content<'a>) -> Option<Content<'a>> {
+    Some(match operation {
+        Operation::Get(_) | Operation::Scan(_) => before,
+        Operation::Put(_, value) => Some(Cow::Borrowed(value)),
+        Operation::Delete(_) => None,
+        Operation::Add(_, delta) => {
+            Some(integer(before.as_deref())?.checked_add(*delta)?.to_string().into_bytes().into())
+        }
+        Operation::Append(_, suffix) => {
+            let after = [before.as_deref().unwrap_or_default(), suffix].concat();
+            Some(Some(after).filter(|after| after.len() <= VALUE_BYTES_MAX)?.into())
+        }
+    })
+}
+
+fn integer(content: Option<&[u8]>) -> Option<i64> {
+    let Some(bytes) = content else { return Some(0) };
+    str::from_utf8(bytes).ok()?.parse().ok().filter(|number: &i64| number.to_string().as_bytes() == bytes)
+}
+
+pub type Bounds<'a> = (Bound<&'a [u8]>, Bound<&'a [u8]>);
+
+/// The keys that a scan claims to have listed in full, and those among which it claims there are more.
+pub fn coverage<'a>(scan: &'a Scan, result: &'a OperationResult) -> [Option<Bounds<'a>>; 2] {
+    use Bound::{Excluded, Included};
+    let (start, end) = (Included(&*scan.span.start), Excluded(&*scan.span.end));
+    match result.entries.last().map(|(key, _)| &**key) {
+        _ if scan.span.is_empty() => [None, None],
+        _ if !result.more => [Some((start, end)), None],
+        None => [None, Some((start, end))],
+        Some(last) if scan.reverse => [Some((Included(last), end)), Some((start, Excluded(last)))],
+        Some(last) => [Some((start, Included(last))), Some((Excluded(last), end))],
+    }
+}
+
+/// What the operation reported of the key, if it looked at it.
+pub fn sighting<'a>(
+    operation: &Operation,
+    result: &'a OperationResult,
+    key: &[u8],
+) -> Option<Option<&'a [u8]>> {
+    let reverse = match operation {
+        Operation::Get(own) | Operation::Add(own, _) if **own == *key => false,
+        Operation::Scan(scan) if RangeBounds::<[u8]>::contains(&coverage(scan, result)[0]?, key) => {
+            scan.reverse
+        }
+        _ => return None,
+    };
+    let place =
+        result.entries.binary_search_by(|(own, _)| if reverse { key.cmp(own) } else { (**own).cmp(key) });
+    Some(place.ok().map(|place| &*result.entries[place].1.value))
+}
+
+/// The values that were read with the versions that guards name. Versions are opaque, but a
+/// workload names only those of keys that never hold the same value twice.
+pub struct Versions<'a>(HashMap<VersionOf<'a>, Option<&'a [u8]>>);
+
+type VersionOf<'a> = (&'a [u8], [u8; Version::BYTES]);
+
+impl<'a> Versions<'a> {
+    pub fn gather(runs: &[Run<'a>]) -> Self {
+        let guards = runs.iter().flat_map(|run| &run.transaction.guards);
+        let named = guards.filter_map(|Guard { key, test }| match test {
+            Test::Version(version) => Some(((&**key, (**version).try_into().ok()?), None)),
+            _ => None,
+        });
+        let mut values: HashMap<VersionOf, _> = named.collect();
+        let reads = runs.iter().filter(|run| run.transaction.id.is_none());
+        for (key, row) in reads.flat_map(|run| run.results).flat_map(|result| &result.entries) {
+            if let Some(value) = values.get_mut(&(&**key, row.version.to_bytes())) {
+                *value = Some(&*row.value);
+            }
+        }
+        Self(values)
+    }
+
+    /// `None` for a version that no read returned.
+    fn holds(&self, guard: &'a Guard, content: Option<&[u8]>) -> Option<bool> {
+        Some(match &guard.test {
+            Test::Exists(exists) => content.is_some() == *exists,
+            Test::Equals(value) => content == Some(value),
+            Test::AtLeast(bound) => integer(content).is_some_and(|number| number >= *bound),
+            Test::AtMost(bound) => integer(content).is_some_and(|number| number <= *bound),
+            Test::Version(version) if version.is_empty() => content.is_none(),
+            Test::Version(version) => content == Some(self.0[&(&*guard.key, (**version).try_into().ok()?)]?),
+        })
+    }
+}
+
+/// The first thing in a run that would have gone otherwise.
+#[derive(Clone, Copy, Debug)]
+pub enum Misfit {
+    Guard(usize),
+    Operation(usize),
+}
+
+/// Runs the transaction on the group as its first `writers` writers left it, and compares.
+pub fn fit<'a>(
+    run: &Run<'a>,
+    group: &Group<'a>,
+    writers: usize,
+    versions: &Versions<'a>,
+) -> Result<(), Misfit> {
+    let ours = |key: &[u8]| list_of(key) == group.list;
+    for (index, guard) in run.transaction.guards.iter().enumerate() {
+        let failed = run.verdict == Some(Verdict::GuardFailed(index as u16));
+        if ours(&guard.key) && versions.holds(guard, group.content(&guard.key, writers)) == Some(failed) {
+            return Err(Misfit::Guard(index));
+        }
+        if failed {
+            return Ok(());
+        }
+    }
+    let mut written: Vec<(&[u8], Content)> = vec![];
+    for (index, operation) in run.transaction.operations.iter().enumerate() {
+        let failed = run.verdict == Some(Verdict::OperationFailed(index as u16));
+        if let Some(key) = operation.key().filter(|key| ours(key)) {
+            let before = match written.iter().position(|(own, _)| *own == &**key) {
+                Some(place) => written.swap_remove(place).1,
+                None => group.content(key, writers).map(Cow::Borrowed),
+            };
+            match apply(operation, before) {
+                Some(after) if !failed => written.push((key, after)),
+                None if failed => {}
+                _ => return Err(Misfit::Operation(index)),
+            }
+        }
+        if failed {
+            break;
+        }
+        let Some(result) = run.results.get(index) else { continue };
+        let content = |key: &[u8]| match written.iter().find(|(own, _)| *own == key) {
+            Some((_, content)) => content.as_deref(),
+            None => group.content(key, writers),
+        };
+        if group.keys().any(|key| sighting(operation, result, key).is_some_and(|seen| seen != content(key))) {
+            return Err(Misfit::Operation(index));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,192 @@
+//! Each anomaly in the smallest history that shows it.
+
+use std::time::Duration;
+
+use tessera_check::{Call, History, Kind, check};
+use tessera_protocol::*;
+
+fn id(number: u8) -> RequestId {
+    RequestId { home: Key::new("x"), uuid: Uuid([number; 16]) }
+}
+
+fn operation(text: &str) -> Operation {
+    match text.split(' ').collect::<Vec<_>>()[..] {
+        ["get", key] => Operation::Get(Key::new(key)),
+        ["put", key, value] => Operation::Put(Key::new(key), Value::new(value)),
+        ["delete", key] => Operation::Delete(Key::new(key)),
+        ["add", key, delta] => Operation::Add(Key::new(key), delta.parse().unwrap()),
+        ["append", key, word] => Operation::Append(Key::new(key), Value::new(word)),
+        ["scan", limit] => {
+            Operation::Scan(Scan { span: Span::data(), limit: limit.parse().unwrap(), reverse: false })
+        }
+        _ => panic!("no such operation: {text}"),
+    }
+}
+
+fn guarded(number: u8, guards: &[(&str, Test)], operations: &str) -> Request {
+    let guards = guards.iter().map(|(key, test)| Guard { key: Key::new(key), test: test.clone() }).collect();
+    let operations = operations.split("; ").map(operation).collect();
+    Request::Transact(Transaction { id: (number > 0).then(|| id(number)), guards, operations })
+}
+
+fn write(number: u8, operations: &str) -> Request {
+    guarded(number, &[], operations)
+}
+
+fn read(operations: &str) -> Request {
+    write(0, operations)
+}
+
+fn outcome(verdict: Verdict) -> Outcome {
+    Outcome { verdict, epoch: Epoch(1) }
+}
+
+/// Results are separated by `;`, and hold `key=value` entries and perhaps `more`.
+fn ran(results: &str) -> Reply {
+    let entry = |text: &str| {
+        let (key, value) = text.split_once('=')?;
+        Some((Key::new(key), Row { value: Value::new(value), version: Version::default() }))
+    };
+    let result = |text: &str| OperationResult {
+        entries: text.split(' ').filter_map(entry).collect(),
+        more: text.ends_with("more"),
+    };
+    Ok(Answer::Ran {
+        outcome: outcome(Verdict::Committed),
+        results: results.split(';').map(result).collect(),
+    })
+}
+
+fn failed(verdict: Verdict) -> Reply {
+    Ok(Answer::Ran { outcome: outcome(verdict), results: vec![] })
+}
+
+fn recorded(verdict: Verdict) -> Reply {
+    Ok(Answer::Recorded(outcome(verdict)))
+}
+
+const UNKNOWN: Reply = Err(Failure::Unknown);
+
+fn history<const N: usize>(calls: [(u64, u64, Request, Reply); N]) -> History {
+    let ms = Duration::from_millis;
+    let call =
+        |(start, end, request, reply)| Call { node: 1, start: ms(start), end: ms(end), request, reply };
+    History { calls: calls.map(call).into() }
+}
+
+#[track_caller]
+fn finds<const N: usize>(kind: Kind, calls: [(u64, u64, Request, Reply); N]) {
+    let anomaly = check(&history(calls)).expect_err("the history should be rejected");
+    assert_eq!(anomaly.kind, kind, "{anomaly}");
+}
+
+#[test]
+fn a_write_without_an_answer_may_land_late_or_never() {
+    let summary = check(&history([
+        (0, 1, write(1, "append x 1,"), UNKNOWN),
+        (0, 1, write(2, "append x 2,"), UNKNOWN),
+        (2, 3, read("get x"), ran("")),
+        (4, 5, read("get x"), ran("x=1,")),
+    ]));
+    assert_eq!(summary.map(|summary| (summary.committed, summary.undecided)).unwrap(), (1, 1));
+}
+
+#[test]
+fn writes_that_are_lost_split_or_repeated() {
+    let both = || write(1, "append x 1,; append y 1,");
+    finds(Kind::LostWrite, [(0, 1, both(), ran(";")), (2, 3, read("scan 9"), ran(""))]);
+    finds(Kind::PartialWrite, [(0, 1, both(), ran(";")), (2, 3, read("scan 9"), ran("x=1,"))]);
+    finds(
+        Kind::PartialWrite,
+        [(0, 1, both(), UNKNOWN), (2, 3, read("get x"), ran("x=1,")), (4, 5, read("get y"), ran(""))],
+    );
+    finds(Kind::DuplicatedWrite, [(0, 1, both(), ran(";")), (2, 3, read("get x"), ran("x=1,1,"))]);
+    finds(Kind::Garbage, [(0, 1, both(), ran(";")), (2, 3, read("get x"), ran("x=1,7,"))]);
+    finds(Kind::Garbage, [(2, 3, read("scan 9"), ran("z=1,"))]);
+}
+
+#[test]
+fn writes_that_should_not_have_applied() {
+    let append = || guarded(1, &[("y", Test::Exists(true))], "append x 1,");
+    let seen = || (4, 5, read("get x"), ran("x=1,"));
+    finds(Kind::AbortedWrite, [(0, 1, append(), failed(Verdict::GuardFailed(0))), seen()]);
+    finds(Kind::RefusedWrite, [(0, 1, append(), Err(Failure::Aborted)), seen()]);
+    let close = (2, 3, Request::Close(id(1)), recorded(Verdict::Cancelled));
+    finds(Kind::AbortedWrite, [(0, 1, append(), UNKNOWN), close, seen()]);
+    finds(Kind::WrongResult, [(0, 1, append(), UNKNOWN), seen()]);
+}
+
+#[test]
+fn outcomes_that_are_untrue() {
+    let append = || write(1, "append x 1,");
+    let first = || (0, 1, append(), ran(""));
+    finds(Kind::RanTwice, [first(), (2, 3, append(), ran(""))]);
+    finds(Kind::OutcomeChanged, [first(), (2, 3, Request::Close(id(1)), recorded(Verdict::Cancelled))]);
+    finds(Kind::OutcomeChanged, [first(), (2, 3, Request::Peek(id(1)), Ok(Answer::NotSeen))]);
+    finds(Kind::IdReuse, [first(), (2, 3, write(1, "append x 2,"), recorded(Verdict::Committed))]);
+    finds(Kind::IdReuse, [first(), (2, 3, append(), Err(Failure::IdReused))]);
+    finds(Kind::OutcomeFromNowhere, [(0, 1, append(), recorded(Verdict::Cancelled))]);
+    let refused = || (0, 1, append(), Err(Failure::Overloaded));
+    finds(Kind::OutcomeFromNowhere, [refused(), (2, 3, Request::Peek(id(1)), recorded(Verdict::Committed))]);
+    finds(Kind::FalseReplay, [refused(), (2, 3, append(), recorded(Verdict::Committed))]);
+}
+
+#[test]
+fn reads_out_of_their_time() {
+    let (one, two) = (|| write(1, "append x 1,"), || write(2, "append x 2,"));
+    let get = |start, seen| (start, start + 1, read("get x"), ran(seen));
+    finds(Kind::StaleRead, [(0, 1, one(), ran("")), get(2, ""), get(4, "x=1,")]);
+    finds(Kind::FutureRead, [get(0, "x=1,"), (2, 3, one(), ran(""))]);
+    finds(Kind::Cycle, [(0, 9, one(), ran("")), get(1, "x=1,"), get(3, ""), get(5, "x=1,")]);
+    finds(Kind::Cycle, [(0, 1, one(), ran("")), (2, 3, two(), ran("")), get(4, "x=2,1,")]);
+    finds(Kind::Fork, [(0, 9, one(), ran("")), (0, 9, two(), ran("")), get(1, "x=1,"), get(1, "x=2,")]);
+}
+
+#[test]
+fn write_skew_is_explained() {
+    let anomaly = check(&history([
+        (0, 2, guarded(1, &[("y", Test::Exists(false))], "append x 1,"), ran("")),
+        (1, 3, write(2, "get x; append y 2,"), ran(";")),
+        (4, 5, read("scan 9"), ran("x=1, y=2,")),
+    ]));
+    let expected = "cycle: each of these must precede the next:
+  #0 saw y without #1's write
+  #1 saw x without #0's write
+  #0 0.000..2.000 ms n1 t16843009@x { if y is absent; append x 1,; } => Committed e1 []
+  #1 1.000..3.000 ms n1 t33686018@x { get x; append y 2,; } => Committed e1 [] []";
+    let sorted = |text: &str| text.lines().map(String::from).collect::<std::collections::BTreeSet<_>>();
+    assert_eq!(sorted(&anomaly.unwrap_err().to_string()), sorted(expected));
+}
+
+#[test]
+fn scans_with_phantoms_or_false_claims() {
+    let (x, y) = (|| (0, 9, write(1, "append x 1,"), ran("")), || (0, 9, write(2, "append y 2,"), ran("")));
+    let scan = |limit, seen| (1, 2, read(limit), ran(seen));
+    finds(Kind::Cycle, [x(), y(), scan("scan 9", "x=1,"), scan("scan 9", "y=2,")]);
+    assert!(check(&history([x(), y(), scan("scan 1", "x=1, more"), scan("scan 9", "y=2,")])).is_ok());
+    finds(Kind::WrongResult, [x(), scan("scan 1", "x=1, more")]);
+    finds(Kind::MalformedReply, [x(), y(), scan("scan 9", "y=2, x=1,")]);
+    finds(Kind::MalformedReply, [x(), y(), scan("scan 9", "x=1, more")]);
+}
+
+#[test]
+fn registers_and_accounts() {
+    let put = || (0, 1, write(1, "append x 1,; put x/r a; add x/a 5"), ran(";;x/a=5"));
+    let last = || (8, 9, read("get x"), ran("x=1,2,"));
+    let delete = || (2, 3, write(2, "append x 2,; delete x/r"), ran(";"));
+    finds(Kind::StaleRead, [put(), delete(), (4, 5, read("get x/r"), ran("x/r=a")), last()]);
+    finds(Kind::WrongResult, [put(), (2, 3, write(2, "append x 2,; add x/a 1"), ran(";x/a=1")), last()]);
+    let pay = |amount| guarded(2, &[("x/a", Test::AtLeast(amount))], "append x 2,; add x/a -6");
+    finds(Kind::WrongResult, [put(), (2, 3, pay(6), ran(";x/a=-1")), last()]);
+    let refusal = (2, 3, pay(5), failed(Verdict::GuardFailed(0)));
+    finds(Kind::StaleRead, [put(), refusal, (8, 9, read("get x"), ran("x=1,"))]);
+}
+
+#[test]
+fn a_history_survives_a_file() {
+    let before = history([(0, 1, write(1, "append x 1,"), UNKNOWN), (2, 3, read("scan 1"), ran("x=1,"))]);
+    let mut bytes = vec![];
+    before.write_to(&mut bytes).unwrap();
+    assert_eq!(format!("{:?}", History::from_bytes(&bytes).unwrap()), format!("{before:?}"));
+    assert!(History::from_bytes(&bytes[..bytes.len() - 1]).is_err());
+}

@@ -6,7 +6,7 @@
 
 use std::mem;
 use std::thread::Scope;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tessera_journal::{Chore, DiskFolder, Journal};
@@ -22,6 +22,8 @@ use crate::{Error, Meter, Meters, Resources};
 /// Batches merged into one write, so that a store that has fallen behind reports as it catches up.
 const STORE_BATCHES_MAX: usize = 64;
 const COPY_THREADS_MAX: usize = 2;
+/// Until the journal is sealed, damage to its last group would pass for a torn write.
+const SEAL_AFTER: Duration = Duration::from_millis(500);
 
 pub struct Disk {
     /// Used by one thread at a time, but not always by the same.
@@ -29,8 +31,15 @@ pub struct Disk {
     pub store: Store,
 }
 
+enum JournalJob {
+    Work(JournalWork),
+    Seal,
+}
+
 pub struct DiskThreads<'scope, 'env> {
-    journal: Workers<'scope, 'env, JournalWork>,
+    journal: Workers<'scope, 'env, JournalJob>,
+    /// When the journal was last given work, unless it has been sealed since.
+    unsealed_since: Option<Instant>,
     store: Workers<'scope, 'env, StoreWork>,
     loads: Workers<'scope, 'env, ReadWork>,
     scans: Workers<'scope, 'env, ReadWork>,
@@ -47,8 +56,8 @@ impl<'scope, 'env> DiskThreads<'scope, 'env> {
         meters: &'env Meters,
     ) -> Self {
         let chores = Workers::pool(scope, "journal-chore", 1, Chore::run);
-        let append = until_fault(inbox, move |work| {
-            disk.append(work, inbox, meters)?;
+        let append = until_fault(inbox, move |jobs| {
+            disk.append(jobs, inbox, meters)?;
             Ok(chores.give(disk.journal.lock().chore())?)
         });
 
@@ -68,6 +77,7 @@ impl<'scope, 'env> DiskThreads<'scope, 'env> {
         let readers = resources.reader_threads;
         Self {
             journal: Workers::in_order(scope, "journal", usize::MAX, append),
+            unsealed_since: None,
             store: Workers::in_order(scope, "store-write", STORE_BATCHES_MAX, write),
             loads: Workers::pool(scope, "store-load", readers, read),
             scans: Workers::pool(scope, "store-scan", readers, read),
@@ -77,8 +87,13 @@ impl<'scope, 'env> DiskThreads<'scope, 'env> {
     }
 
     /// Takes the work on the disk out of a turn's output.
-    pub fn take_from(&self, output: &mut Output) -> Result<(), Error> {
-        self.journal.give(mem::take(&mut output.journal))?;
+    pub fn take_from(&mut self, output: &mut Output) -> Result<(), Error> {
+        if !output.journal.is_empty() {
+            self.journal.give(output.journal.drain(..).map(JournalJob::Work))?;
+            self.unsealed_since = Some(Instant::now());
+        } else if self.unsealed_since.take_if(|since| since.elapsed() >= SEAL_AFTER).is_some() {
+            self.journal.give([JournalJob::Seal])?;
+        }
         for work in output.reads.drain(..) {
             let workers = match work {
                 ReadWork::Load(_) => &self.loads,
@@ -115,23 +130,25 @@ impl Disk {
     }
 
     /// Group commit: whatever gathered during the last sync shares the next.
-    fn append(&self, work: Vec<JournalWork>, inbox: &Inbox, meters: &Meters) -> Result<(), Fault> {
+    fn append(&self, jobs: Vec<JournalJob>, inbox: &Inbox, meters: &Meters) -> Result<(), Fault> {
+        let fault = |error| Fault::of_journal("syncing the journal", error);
         let mut journal = self.journal.lock();
         let before = journal.last();
         let mut record = Vec::new();
-        for work in &work {
-            match work {
-                JournalWork::Append(position, entries) => {
+        for job in &jobs {
+            match job {
+                JournalJob::Work(JournalWork::Append(position, entries)) => {
                     record.clear();
                     record = postcard::to_extend(entries, record).expect("entries can be encoded");
                     journal.append(*position, &record);
                     meters.add(Meter::JournalBytes, record.len());
                 }
-                JournalWork::Trim(position) => journal.trim(*position),
+                JournalJob::Work(JournalWork::Trim(position)) => journal.trim(*position),
+                JournalJob::Seal => journal.seal().map_err(fault)?,
             }
         }
         let start = Instant::now();
-        let synced = journal.sync().map_err(|error| Fault::of_journal("syncing the journal", error))?;
+        let synced = journal.sync().map_err(fault)?;
         if synced > before {
             inbox.complete([Completion::Synced(synced)]);
         }

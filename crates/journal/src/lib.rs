@@ -1,132 +1,70 @@
 //! One node's journal: numbered records, appended in groups and synced once for each group.
-#![allow(unused_variables)]
+//!
+//! The journal is an endless row of numbered, checksummed *pages*. A *group* is what one sync
+//! writes: whole pages that nothing else shares, so a torn write cannot reach what was synced.
+//! Pages live in *segments*, files that are written once in advance and then used again and again,
+//! so that a sync never waits for the file system's own bookkeeping.
+//!
+//! ```
+//! use tessera_journal::{Journal, MemoryFolder, Options};
+//! use tessera_protocol::Position;
+//!
+//! let folder = MemoryFolder::new(7);
+//! let mut journal = Journal::open(folder.clone(), Options::tiny())?.finish()?;
+//! journal.append(Position(1), b"a vote");
+//! journal.sync()?;
+//!
+//! folder.crash();
+//! let mut replay = Journal::open(folder, Options::tiny())?;
+//! assert_eq!(replay.next().transpose()?, Some((Position(1), b"a vote".to_vec())));
+//! # Ok::<(), tessera_journal::Error>(())
+//! ```
 
-use std::io;
-use std::marker::PhantomData;
-use std::path::PathBuf;
+mod folder;
+mod memory;
+mod page;
+mod replay;
+mod segment;
+mod spares;
+mod writer;
 
-use tessera_protocol::Position;
+pub use folder::{DiskFolder, File, Folder};
+pub use memory::{MemoryFile, MemoryFolder};
+pub use replay::Replay;
+pub use spares::Chore;
+pub use writer::Journal;
 
-pub trait Folder: Clone {}
-
-/// A folder on a real disk.
-#[derive(Clone)]
-pub struct DiskFolder;
-impl Folder for DiskFolder {}
-impl DiskFolder {
-    /// Creates the folder if it is missing.
-    pub fn open(path: impl Into<PathBuf>) -> io::Result<Self> {
-        unimplemented!()
-    }
-}
-
-/// A folder in memory. Clones are handles on the same folder.
-#[derive(Clone)]
-pub struct MemoryFolder;
-impl Folder for MemoryFolder {}
-impl MemoryFolder {
-    pub fn new(seed: u64) -> Self {
-        unimplemented!()
-    }
-    /// An independent copy, to roll back to.
-    pub fn fork(&self) -> Self {
-        unimplemented!()
-    }
-    /// Lets this many more changes or syncs succeed and fails the rest, until `crash` or `mend`.
-    /// `fail_after(1)`, `Journal::sync`, `crash` is a power cut in the middle of a sync.
-    pub fn fail_after(&self, operations: usize) {
-        unimplemented!()
-    }
-    /// Ends the failures and loses nothing, as when only the process died.
-    pub fn mend(&self) {
-        unimplemented!()
-    }
-    /// Cuts the power: each unsynced sector, creation and removal is kept or lost.
-    pub fn crash(&self) {
-        unimplemented!()
-    }
-    /// Flips one bit of one file.
-    pub fn flip_bit(&self) {
-        unimplemented!()
-    }
-}
-
-#[derive(Clone, Debug, Default)]
+/// A new segment is as large as what was written between two trims, within these bounds.
+#[derive(Clone, Debug)]
 pub struct Options {
     pub segment_bytes_min: u64,
     pub segment_bytes_max: u64,
+    /// How much of what a trim frees may be kept for reuse.
     pub spare_bytes_max: u64,
 }
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { segment_bytes_min: 128 << 10, segment_bytes_max: 32 << 20, spare_bytes_max: 1 << 30 }
+    }
+}
+
 impl Options {
-    /// Segments of a few pages of a `MemoryFolder`.
+    /// Segments of a few pages of a [`MemoryFolder`].
     pub fn tiny() -> Self {
-        unimplemented!()
+        Self { segment_bytes_min: 1 << 10, segment_bytes_max: 8 << 10, spare_bytes_max: 32 << 10 }
     }
 }
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    #[error("the journal is damaged: {0}")]
+    /// Something that was synced is damaged or missing.
+    #[error("the journal is damaged: {0}; this node's data must be replaced from its peers")]
     Corrupt(String),
-    #[error("unknown format: {0}")]
+    #[error(
+        "the journal file {0} has a format that this version does not know; run the version that wrote it"
+    )]
     UnknownFormat(String),
-    #[error(transparent)]
-    Io(#[from] io::Error),
-}
-
-/// Yields the records, all of them durable, from the last trim on.
-pub struct Replay<F>(PhantomData<F>);
-impl<F: Folder> Iterator for Replay<F> {
-    type Item = Result<(Position, Vec<u8>), Error>;
-    fn next(&mut self) -> Option<Self::Item> {
-        unimplemented!()
-    }
-}
-impl<F: Folder> Replay<F> {
-    pub fn finish(self) -> Result<Journal<F>, Error> {
-        unimplemented!()
-    }
-}
-
-pub struct Journal<F>(PhantomData<F>);
-impl<F: Folder> Journal<F> {
-    pub fn open(folder: F, options: Options) -> Result<Replay<F>, Error> {
-        unimplemented!()
-    }
-    /// The last record appended, or 0.
-    pub fn last(&self) -> Position {
-        unimplemented!()
-    }
-    /// Only buffers.
-    pub fn append(&mut self, position: Position, record: &[u8]) {
-        unimplemented!()
-    }
-    /// Takes effect with the next sync.
-    pub fn trim(&mut self, position: Position) {
-        unimplemented!()
-    }
-    /// Makes appends and trims durable, and returns the last position. An error is fatal.
-    pub fn sync(&mut self) -> Result<Position, Error> {
-        unimplemented!()
-    }
-    /// Lets a replay tell damage to the last group from a torn write. Call it before a clean exit.
-    pub fn seal(&mut self) -> Result<(), Error> {
-        unimplemented!()
-    }
-    /// Slow work on spare segments. Ask after each sync, and run it on another thread.
-    /// If nobody does, `sync` does the work itself when it must.
-    pub fn chore(&mut self) -> Option<Chore<F>> {
-        unimplemented!()
-    }
-    pub fn bytes_on_disk(&self) -> u64 {
-        unimplemented!()
-    }
-}
-
-pub struct Chore<F>(PhantomData<F>);
-impl<F: Folder> Chore<F> {
-    /// A failure is reported by a later `Journal::sync`.
-    pub fn run(self) {
-        unimplemented!()
-    }
+    #[error("the journal's disk failed: {0}; check its health and free space, then start the node again")]
+    Io(#[from] std::io::Error),
 }

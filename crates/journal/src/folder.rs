@@ -1,0 +1,109 @@
+//! The little that the journal needs of a file system, and the real one.
+
+use std::fs::{self, OpenOptions};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+/// Creations and removals may be lost in a crash, each by itself, until the folder is synced.
+pub trait Folder: Clone {
+    type File: File;
+
+    /// Writing a page never disturbs another. Buffers, offsets and lengths are multiples of this.
+    const PAGE_BYTES: usize;
+
+    fn list(&self) -> io::Result<Vec<String>>;
+    fn create(&self, name: &str) -> io::Result<Self::File>;
+    fn open_file(&self, name: &str) -> io::Result<Self::File>;
+    fn remove(&self, name: &str) -> io::Result<()>;
+    fn sync(&self) -> io::Result<()>;
+}
+
+/// Any sector of a write may be lost in a crash until the file is synced.
+pub trait File {
+    fn size(&self) -> io::Result<u64>;
+    fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()>;
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    fn sync(&self) -> io::Result<()>;
+}
+
+/// A folder on a real disk.
+#[derive(Clone, Debug)]
+pub struct DiskFolder {
+    path: PathBuf,
+}
+
+impl DiskFolder {
+    /// Creates the folder if it is missing.
+    pub fn open(path: impl Into<PathBuf>) -> io::Result<Self> {
+        let path = std::path::absolute(path.into())?;
+        create_durably(&path)?;
+        Ok(Self { path })
+    }
+}
+
+fn create_durably(folder: &Path) -> io::Result<()> {
+    let Some(parent) = folder.parent() else { return Ok(()) };
+    if !parent.exists() {
+        create_durably(parent)?;
+    }
+    fs::create_dir_all(folder)?;
+    fs::File::open(parent)?.sync_all()
+}
+
+impl Folder for DiskFolder {
+    type File = fs::File;
+
+    const PAGE_BYTES: usize = 4096;
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    fn create(&self, name: &str) -> io::Result<fs::File> {
+        fs::File::create_new(self.path.join(name))?;
+        self.open_file(name)
+    }
+
+    /// Bypasses the page cache where the file system allows. That is faster, and after a failed sync
+    /// it keeps a replay from reading bytes that never reached the disk.
+    fn open_file(&self, name: &str) -> io::Result<fs::File> {
+        let path = self.path.join(name);
+        let mut options = OpenOptions::new();
+        options.read(true).write(true);
+        #[cfg(target_os = "linux")]
+        match std::os::unix::fs::OpenOptionsExt::custom_flags(&mut options.clone(), libc::O_DIRECT)
+            .open(&path)
+        {
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}
+            direct => return direct,
+        }
+        options.open(path)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        fs::File::open(&self.path)?.sync_all()
+    }
+}
+
+impl File for fs::File {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        self.read_exact_at(bytes, offset)
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+}

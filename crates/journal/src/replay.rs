@@ -1,0 +1,179 @@
+//! Finding the end of a journal, reading it, and making it fit to continue.
+//!
+//! The newest whole page names the last group that was begun. Only that group can be torn, and it
+//! is cut unless all its pages are whole. Every page from the start up to there was synced, so a
+//! flaw in one of them is corruption.
+
+use std::ops::Range;
+
+use tessera_protocol::Position;
+
+use crate::page::{self, Buffer, Header, Start};
+use crate::segment::{Segment, index_of, note_group};
+use crate::spares::Spares;
+use crate::{Error, Folder, Journal, Options};
+
+/// Yields the records, all of them durable, from the last trim on. It holds one group in memory.
+/// Damage is reported when it is reached, and nothing on disk changes before [`Replay::finish`].
+pub struct Replay<F: Folder> {
+    folder: F,
+    options: Options,
+    reader: Reader<F>,
+    /// Segments without a whole page.
+    blank: Vec<Segment<F>>,
+    start: Start,
+    unread_pages: Range<u64>,
+    group: Vec<u8>,
+    group_bytes_read: usize,
+    next_position: Position,
+    failed: bool,
+}
+
+impl<F: Folder> Replay<F> {
+    pub(crate) fn new(folder: F, options: Options) -> Result<Self, Error> {
+        let (mut segments, mut blank, mut buffer) = (Vec::new(), Vec::new(), Buffer::default());
+        let mut newest: Option<Header> = None;
+        // A process that died may have left writes that are visible but not yet durable.
+        folder.sync()?;
+        for mut segment in Segment::open_all(&folder)? {
+            segment.sync()?;
+            let found = segment.survey(&mut buffer)?;
+            if found.is_some() { &mut segments } else { &mut blank }.push(segment);
+            newest = newest.into_iter().chain(found).max_by_key(|header| header.number);
+        }
+        segments.sort_by_key(|segment| segment.pages.start);
+
+        let mut reader = Reader { segments, buffer, buffered: 0..0 };
+        let (start, end) = match reader.last_whole_group(newest)? {
+            Some(header) => (header.start, header.group.end),
+            None => (Start::FIRST, 0),
+        };
+        Ok(Self {
+            folder,
+            options,
+            reader,
+            blank,
+            start,
+            unread_pages: start.page..end,
+            group: Vec::new(),
+            group_bytes_read: 0,
+            next_position: start.position,
+            failed: false,
+        })
+    }
+
+    /// Skips the records that are left, and erases all that lies beyond them: a later torn write
+    /// could otherwise complete the remains of this one.
+    pub fn finish(mut self) -> Result<Journal<F>, Error> {
+        if self.failed {
+            return Err(Error::Corrupt("its replay failed".into()));
+        }
+        while self.next_record()?.is_some() {}
+
+        let Self { folder, options, reader, blank, start, unread_pages: Range { end, .. }, .. } = self;
+        let next_id = reader.segments.iter().chain(&blank).map(|segment| segment.id + 1).max().unwrap_or(0);
+        let (live, idle): (Vec<_>, Vec<_>) = reader
+            .segments
+            .into_iter()
+            .partition(|segment| start.page < segment.pages.end && segment.pages.start < end);
+        idle.into_iter().chain(blank).try_for_each(|segment| segment.remove(&folder))?;
+        folder.sync()?;
+        if let Some(segment) = live.last() {
+            segment.erase_from(end)?;
+        }
+
+        let last = Position(self.next_position.0 - 1);
+        let mut journal = Journal::resume(live, Spares::new(folder, options, next_id), start, end, last);
+        journal.seal()?;
+        Ok(journal)
+    }
+
+    fn next_record(&mut self) -> Result<Option<(Position, Vec<u8>)>, Error> {
+        loop {
+            let unread = &self.group[self.group_bytes_read..];
+            if unread.is_empty() {
+                if self.unread_pages.is_empty() {
+                    return Ok(None);
+                }
+                self.read_group()?;
+                continue;
+            }
+            let missing = || Error::Corrupt(format!("record {} is missing", self.next_position));
+            let (position, record, rest) = page::split_record(unread).ok_or_else(missing)?;
+            self.group_bytes_read = self.group.len() - rest.len();
+            if position == self.next_position {
+                self.next_position = position.next();
+                return Ok(Some((position, record.to_vec())));
+            } else if position >= self.start.position {
+                return Err(missing());
+            }
+        }
+    }
+
+    fn read_group(&mut self) -> Result<(), Error> {
+        self.group.clear();
+        self.group_bytes_read = 0;
+        let first = self.unread_pages.start;
+        for number in self.unread_pages.by_ref() {
+            let (header, payload) = self.reader.synced_page(number)?;
+            self.group.extend_from_slice(payload);
+            if header.group.end == number + 1 {
+                break;
+            }
+        }
+        let position = page::split_record(&self.group).map_or(self.next_position, |(position, ..)| position);
+        note_group(&mut self.reader.segments, Start { page: first, position });
+        Ok(())
+    }
+}
+
+impl<F: Folder> Iterator for Replay<F> {
+    type Item = Result<(Position, Vec<u8>), Error>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        if self.failed {
+            return None;
+        }
+        let record = self.next_record();
+        self.failed = record.is_err();
+        record.transpose()
+    }
+}
+
+/// Finds pages by number, and reads ahead.
+struct Reader<F: Folder> {
+    segments: Vec<Segment<F>>,
+    buffer: Buffer,
+    buffered: Range<u64>,
+}
+
+impl<F: Folder> Reader<F> {
+    fn last_whole_group(&mut self, newest: Option<Header>) -> Result<Option<Header>, Error> {
+        let Some(newest) = newest else { return Ok(None) };
+        for number in newest.group.clone() {
+            if self.page(number)?.is_none() {
+                let before = newest.group.start.checked_sub(1);
+                return before.map(|number| Ok(self.synced_page(number)?.0)).transpose();
+            }
+        }
+        Ok(Some(newest))
+    }
+
+    fn synced_page(&mut self, number: u64) -> Result<(Header, &[u8]), Error> {
+        self.page(number)?.ok_or_else(|| Error::Corrupt(format!("page {number} was synced but is lost")))
+    }
+
+    fn page(&mut self, number: u64) -> Result<Option<(Header, &[u8])>, Error> {
+        if !self.buffered.contains(&number) {
+            let segment = self.segments.get(index_of(&self.segments, number));
+            let Some(segment) = segment.filter(|segment| segment.pages.contains(&number)) else {
+                return Ok(None);
+            };
+            self.buffered = number..segment.pages.end.min(number.saturating_add(Buffer::PAGES_MAX));
+            segment.read(self.buffered.clone(), &mut self.buffer)?;
+        }
+        let index = number - self.buffered.start;
+        let page = &self.buffer.pages(index + 1, F::PAGE_BYTES)[index as usize * F::PAGE_BYTES..];
+        Ok(page::decode(page).filter(|(header, _)| header.number == number))
+    }
+}

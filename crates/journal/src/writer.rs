@@ -1,0 +1,170 @@
+//! Appending, syncing and trimming.
+//!
+//! A group is begun only once the one before it is synced. That is what lets a replay tell a torn
+//! tail from damage.
+
+use std::io;
+
+use tessera_protocol::Position;
+
+use crate::page::{self, Buffer, Header, Start};
+use crate::segment::{Segment, index_of, note_group};
+use crate::spares::Spares;
+use crate::{Chore, Error, Folder, Options, Replay};
+
+/// The memory that one large group may leave behind.
+const GROUP_CAPACITY_MAX: usize = 4 << 20;
+
+pub struct Journal<F: Folder> {
+    /// In order, and without gaps from `start` to `next_page`.
+    segments: Vec<Segment<F>>,
+    spares: Spares<F>,
+    start: Start,
+    next_page: u64,
+    last_synced: Position,
+    last: Position,
+    trim_wanted: Position,
+    /// The records appended since the last sync.
+    group: Vec<u8>,
+    buffer: Buffer,
+    sealed: bool,
+    failed: bool,
+}
+
+impl<F: Folder> Journal<F> {
+    /// Only one journal at a time may use a folder; locking it is up to the caller.
+    pub fn open(folder: F, options: Options) -> Result<Replay<F>, Error> {
+        Replay::new(folder, options)
+    }
+
+    pub(crate) fn resume(
+        segments: Vec<Segment<F>>,
+        spares: Spares<F>,
+        start: Start,
+        next_page: u64,
+        last: Position,
+    ) -> Self {
+        Self {
+            segments,
+            spares,
+            start,
+            next_page,
+            last_synced: last,
+            last,
+            trim_wanted: start.position,
+            group: Vec::new(),
+            buffer: Buffer::default(),
+            sealed: false,
+            failed: false,
+        }
+    }
+
+    /// The last record appended, or 0.
+    pub fn last(&self) -> Position {
+        self.last
+    }
+
+    /// Only buffers. `position` must follow [`Journal::last`].
+    pub fn append(&mut self, position: Position, record: &[u8]) {
+        assert_eq!(position, self.last.next(), "positions have no gaps");
+        page::push_record(&mut self.group, position, record);
+        self.last = position;
+    }
+
+    /// Makes replays start exactly at this record, from the first sync that finds it appended.
+    pub fn trim(&mut self, position: Position) {
+        self.trim_wanted = self.trim_wanted.max(position);
+    }
+
+    /// Makes appends and trims durable, and returns the last position. An error is fatal: nobody
+    /// knows what reached the disk, so every later sync fails too.
+    pub fn sync(&mut self) -> Result<Position, Error> {
+        if self.failed || self.last > self.last_synced || self.trim_due() {
+            self.commit()?;
+        }
+        Ok(self.last)
+    }
+
+    /// Syncs, then writes an empty group. Until some group follows the last records, a replay takes
+    /// damage to them for a torn write. Worth calling when the node falls idle, and before it exits.
+    pub fn seal(&mut self) -> Result<(), Error> {
+        self.sync()?;
+        if self.sealed { Ok(()) } else { self.commit() }
+    }
+
+    /// Slow work on spare segments. Ask after each sync, and run it on another thread. If nobody
+    /// asks, [`Journal::sync`] does the work itself when it must.
+    pub fn chore(&mut self) -> Option<Chore<F>> {
+        self.spares.chore((self.end_page() - self.next_page) * F::PAGE_BYTES as u64)
+    }
+
+    /// Spare segments included.
+    pub fn bytes_on_disk(&self) -> u64 {
+        self.segments.iter().map(Segment::bytes).sum::<u64>() + self.spares.bytes()
+    }
+
+    fn trim_due(&self) -> bool {
+        self.start.position < self.trim_wanted && self.trim_wanted <= self.last
+    }
+
+    fn end_page(&self) -> u64 {
+        self.segments.last().map_or(self.next_page, |segment| segment.pages.end)
+    }
+
+    fn commit(&mut self) -> Result<(), Error> {
+        if std::mem::replace(&mut self.failed, true) {
+            return Err(io::Error::other("an earlier sync failed").into());
+        }
+        let pages = self.group.len().div_ceil(F::PAGE_BYTES - page::HEADER_BYTES).max(1) as u64;
+        self.make_room(pages)?;
+        note_group(&mut self.segments, Start { page: self.next_page, position: self.last_synced.next() });
+        let trimming = self.trim_due();
+        if trimming {
+            let groups = self.segments.iter().filter_map(|segment| segment.first_group);
+            let usable = groups.filter(|group| group.position <= self.trim_wanted);
+            let page = usable.map(|group| group.page).fold(self.start.page, u64::max);
+            self.start = Start { page, position: self.trim_wanted };
+        }
+        self.write_group(pages)?;
+        if trimming {
+            let freed = index_of(&self.segments, self.start.page);
+            self.spares.recycle(self.segments.drain(..freed))?;
+        }
+
+        self.sealed = self.group.is_empty();
+        self.group.clear();
+        self.group.shrink_to(GROUP_CAPACITY_MAX);
+        self.next_page += pages;
+        self.last_synced = self.last;
+        self.failed = false;
+        Ok(())
+    }
+
+    fn make_room(&mut self, pages: u64) -> io::Result<()> {
+        self.spares.expect_write(pages * F::PAGE_BYTES as u64)?;
+        while let missing @ 1.. = (self.next_page + pages).saturating_sub(self.end_page()) {
+            let mut segment = self.spares.take(missing * F::PAGE_BYTES as u64)?;
+            segment.renumber(self.end_page());
+            self.segments.push(segment);
+        }
+        Ok(())
+    }
+
+    fn write_group(&mut self, pages: u64) -> io::Result<()> {
+        let group = self.next_page..self.next_page + pages;
+        let mut header = Header { number: group.start, group: group.clone(), start: self.start };
+        let mut payloads = self.group.chunks(F::PAGE_BYTES - page::HEADER_BYTES);
+        let segments = &self.segments[index_of(&self.segments, group.start)..];
+        for segment in segments {
+            for stride in page::strides(header.number..group.end.min(segment.pages.end)) {
+                let bytes = self.buffer.pages(stride.end - stride.start, F::PAGE_BYTES);
+                for page in bytes.chunks_mut(F::PAGE_BYTES) {
+                    page::encode(page, &header, payloads.next().unwrap_or_default());
+                    header.number += 1;
+                }
+                segment.write(stride.start, bytes)?;
+            }
+        }
+        segments.iter().try_for_each(Segment::sync)
+    }
+}

@@ -1,0 +1,172 @@
+//! The journal against a model of what it has promised, on a disk that fails at random.
+
+use std::collections::BTreeSet;
+
+use fastrand::Rng;
+use tessera_journal::{DiskFolder, Error, File, Folder, Journal, MemoryFolder, Options};
+use tessera_protocol::Position;
+
+type Records = Vec<(Position, Vec<u8>)>;
+
+fn replay<F: Folder>(folder: &F, options: Options) -> Result<(Records, Journal<F>), Error> {
+    let mut replay = Journal::open(folder.clone(), options)?;
+    Ok((replay.by_ref().collect::<Result<_, _>>()?, replay.finish()?))
+}
+
+/// Everything ever appended and not cut, and what a replay must and may do.
+#[derive(Default)]
+struct Model {
+    records: Records,
+    synced: usize,
+    trims: BTreeSet<Position>,
+    trim_synced: Position,
+}
+
+impl Model {
+    /// Lives one life of a process, until the disk fails or the steps run out.
+    fn live(&mut self, folder: &MemoryFolder, random: &mut Rng) -> Result<Journal<MemoryFolder>, Error> {
+        let (replayed, mut journal) = replay(folder, Options::tiny())?;
+        self.check(&replayed);
+        self.records.truncate(journal.last().0 as usize);
+        self.synced = self.records.len();
+        self.trim_synced = replayed.first().map_or(Position(0), |(position, _)| *position);
+        self.trims.retain(|trim| *trim <= self.trim_synced);
+
+        let mut chore = None;
+        for _ in 0..random.usize(..60) {
+            match random.u8(..12) {
+                0..5 => {
+                    // Runs of zeros make it likely that two torn writes add up to a whole page.
+                    let bytes =
+                        if random.u8(..20) == 0 { random.usize(..12_000) } else { random.usize(..200) };
+                    let mut record = vec![0; bytes];
+                    random.fill(&mut record[..bytes.min(random.clone().usize(..2 * bytes + 1))]);
+                    let position = journal.last().next();
+                    journal.append(position, &record);
+                    self.records.push((position, record));
+                }
+                5..9 => {
+                    self.synced = journal.sync()?.0 as usize;
+                    self.trim_synced = self.trims.last().copied().unwrap_or_default();
+                }
+                9 if journal.last().0 > 0 => {
+                    let position = Position(journal.last().0.saturating_sub(random.u64(..8)).max(1));
+                    journal.trim(position);
+                    self.trims.insert(position);
+                }
+                _ => match chore.take() {
+                    None => chore = journal.chore(),
+                    Some(chore) => chore.run(),
+                },
+            }
+        }
+        Ok(journal)
+    }
+
+    fn check(&self, replayed: &Records) {
+        let start = replayed.first().map_or(Position(1), |(position, _)| *position);
+        assert!(start == Position(1) || self.trims.contains(&start), "starts at {start}, which is no trim");
+        assert!(start >= self.trim_synced, "a synced trim was lost");
+        let end = start.0 as usize - 1 + replayed.len();
+        assert!(end >= self.synced, "synced records were lost");
+        assert_eq!(Some(&replayed[..]), self.records.get(start.0 as usize - 1..end));
+    }
+}
+
+#[test]
+fn crashes_keep_what_was_synced_and_revive_nothing() {
+    for seed in 0..20_000 {
+        let (folder, mut random, mut model) =
+            (MemoryFolder::new(seed), Rng::with_seed(seed), Model::default());
+        for _ in 0..12 {
+            folder.fail_after(random.usize(..80));
+            if let Err(error) = model.live(&folder, &mut random) {
+                assert!(matches!(error, Error::Io(_)), "seed {seed}: {error}");
+            }
+            if random.u8(..4) == 0 { folder.mend() } else { folder.crash() }
+        }
+    }
+}
+
+#[test]
+fn a_flipped_bit_is_reported_or_harmless() {
+    let mut reported = 0;
+    for seed in 0..10_000 {
+        let (folder, mut random, mut model) =
+            (MemoryFolder::new(seed), Rng::with_seed(seed), Model::default());
+        model.live(&folder, &mut random).unwrap().seal().unwrap();
+        model.synced = model.records.len();
+        folder.flip_bit();
+        match replay(&folder, Options::tiny()) {
+            Ok((replayed, _)) => model.check(&replayed),
+            Err(Error::Corrupt(_)) => reported += 1,
+            Err(error) => panic!("seed {seed}: {error}"),
+        }
+    }
+    assert!(reported > 1_000);
+}
+
+#[test]
+fn one_page_of_a_torn_group_exposes_damage_before_it() {
+    const PAGE_BYTES: usize = MemoryFolder::PAGE_BYTES;
+    let folder = MemoryFolder::new(0);
+    let (_, mut journal) = replay(&folder, Options::default()).unwrap();
+    for (position, bytes) in [(1, 10), (2, PAGE_BYTES)] {
+        journal.append(Position(position), &vec![1; bytes]);
+        journal.sync().unwrap();
+    }
+    let file = folder.open_file(&folder.list().unwrap()[0]).unwrap();
+    file.write(PAGE_BYTES as u64, &[0; 2 * PAGE_BYTES]).unwrap();
+    assert!(matches!(replay(&folder, Options::default()), Err(Error::Corrupt(_))));
+}
+
+#[test]
+fn a_failed_sync_is_final() {
+    let folder = MemoryFolder::new(0);
+    let (_, mut journal) = replay(&folder, Options::tiny()).unwrap();
+    journal.append(Position(1), b"a vote");
+    folder.fail_after(1);
+    assert!(journal.sync().is_err());
+    folder.mend();
+    assert!(journal.sync().is_err());
+}
+
+#[test]
+fn an_unknown_format_is_refused() {
+    let folder = MemoryFolder::new(0);
+    folder.create("v2-00000000.segment").unwrap();
+    assert!(matches!(replay(&folder, Options::tiny()), Err(Error::UnknownFormat(_))));
+}
+
+#[test]
+fn space_follows_the_load() {
+    let (_, mut journal) = replay(&MemoryFolder::new(0), Options::tiny()).unwrap();
+    let mut bytes_after = |record_bytes| {
+        for step in 0..1_000 {
+            journal.append(journal.last().next(), &vec![1; record_bytes]);
+            if step % (record_bytes / 50) == 0 {
+                journal.trim(journal.last());
+            }
+            journal.sync().unwrap();
+            journal.chore().into_iter().for_each(|chore| chore.run());
+        }
+        journal.bytes_on_disk()
+    };
+    assert!((16_000..80_000).contains(&bytes_after(1_000)));
+    assert!(bytes_after(50) < 8_000);
+}
+
+#[test]
+fn a_real_disk_keeps_large_records() {
+    let directory = tempfile::tempdir().unwrap();
+    let folder = DiskFolder::open(directory.path().join("node/journal")).unwrap();
+    let records: Records =
+        (1..).map(Position).zip([5, 40 << 20, 0, 5_000].map(|bytes| vec![7; bytes])).collect();
+    let (_, mut journal) = replay(&folder, Options::default()).unwrap();
+    for (position, record) in &records {
+        journal.append(*position, record);
+        journal.trim(Position(2));
+        journal.sync().unwrap();
+    }
+    assert!(replay(&folder, Options::default()).unwrap().0 == records[1..]);
+}

@@ -94,7 +94,7 @@ impl Map {
         &self,
         changes: impl IntoIterator<Item = &'a Change>,
     ) -> (Option<Delta>, Vec<Result<(), Refusal>>) {
-        let mut draft = Draft { map: self.clone(), edits: vec![] };
+        let mut draft = Draft { map: self.clone(), edits: vec![], published: self.header.last_generation };
         draft.map.header.epoch = self.epoch().next();
         draft.map.header.parent = self.hash();
         let results: Vec<_> = changes.into_iter().map(|change| draft.make(change)).collect();
@@ -107,6 +107,8 @@ impl Map {
 struct Draft {
     map: Map,
     edits: Vec<Edit>,
+    /// Nobody has heard of a later generation, so nobody can have settled those before it.
+    published: GenerationId,
 }
 
 impl Draft {
@@ -262,7 +264,7 @@ impl Draft {
 
     fn settled(&mut self, current: GenerationId) -> Result<(), Refusal> {
         let mut range = Range::clone(self.map.generation(current).ok_or(Refusal::Outdated)?.0);
-        if range.closing.is_empty() || range.current[0].id != current {
+        if range.closing.is_empty() || range.current[0].id != current || current > self.published {
             return Err(Refusal::Outdated);
         }
         if range.step() == Some(Step::Joint) {

@@ -13,7 +13,7 @@ use crate::map::{Change, Map, Member, Nodes, Range, Reason, Standing, Step, majo
 use crate::{NodeId, RangeId};
 
 /// Bounds the size of an epoch, and the time that one plan takes.
-pub(super) const MOVES_PER_PLAN: usize = 64;
+pub(super) const MOVES_PER_PLAN: usize = 32;
 
 /// Any one of a range's live replicas may be the source of its copy, and there are at least two. So
 /// a node may be a possible source this many times as often as it may be a newcomer.
@@ -23,7 +23,7 @@ const SOURCES_PER_COPY: usize = 2;
 const SMALL_CLUSTER: usize = 16;
 
 /// In a larger cluster, loads may differ by one part in this many for the sake of fewer replica sets.
-const SLACK_DIVISOR: usize = 12;
+const SLACK_DIVISOR: usize = 24;
 
 /// A move that is being considered.
 #[derive(Clone, Copy)]

@@ -11,7 +11,7 @@ use crate::NodeId;
 use crate::map::{Range, Reason, replace};
 
 /// The best target may be down without the planner knowing, and would then be chosen for ever. So
-/// each target is passed over once in this many times.
+/// a target that could start at once is passed over one time in this many.
 const PASS_OVER: u64 = 8;
 
 impl Ledger<'_> {
@@ -74,7 +74,9 @@ impl Ledger<'_> {
             };
             let close = (0..targets.len()).filter(|&index| targets[index].surplus() <= acceptable);
             let best = targets.swap_remove(close.min_by_key(|&index| rank(targets[index]))?);
-            if targets.is_empty() || !self.lot(range.id, best.id()).is_multiple_of(PASS_OVER) {
+            let passed_over =
+                self.can_receive(best) && self.lot(range.id, best.id()).is_multiple_of(PASS_OVER);
+            if !passed_over || targets.is_empty() {
                 return Some(best);
             }
         }

@@ -1,8 +1,9 @@
 //! A joining node's share.
 //!
 //! Shares are those of the cluster as it will be, with every joining node in and every leaver out.
-//! A joining node takes ranges from the nodes furthest above theirs until it has its own, so no
-//! replica moves twice. Last, it takes the replicas that crowd another zone and would not crowd its own.
+//! A joining node takes ranges from the nodes furthest above theirs until it has its own, so hardly
+//! any replica moves twice. Last, it takes the replicas that crowd another zone and would not crowd
+//! its own.
 
 use std::cell::LazyCell;
 use std::cmp::Reverse;
@@ -142,22 +143,32 @@ impl<'a> Ledger<'a> {
         ranges.filter(|range| self.crowding(range.replicas(), self.shape(range)) > 0).collect()
     }
 
-    /// A replica from a zone that has too many of its range's.
+    /// A replica from a zone that has too many of its range's. A new zone lowers the limit on all
+    /// others, so a range may be crowded even with the taker in it. Then another node helps out.
     fn relief(&self, taker: &Account, crowded: &[&'a Range]) -> Next<'a> {
         let is_emptier = |a: &Account| a.is_joining() && a.up && a.zone == taker.zone && a.load < taker.load;
         let defers = LazyCell::new(|| taker.surplus() >= 0 && self.accounts.iter().any(is_emptier));
         let mut next = Next::Nothing;
         for &range in crowded {
-            let (replicas, per_zone) = (range.replicas(), self.shape(range).per_zone);
-            if replicas.contains(&taker.id()) || self.in_zone(replicas, taker.zone) >= per_zone {
+            let replicas = range.replicas();
+            let has_it = replicas.contains(&taker.id());
+            if !has_it && self.in_zone(replicas, taker.zone) >= self.shape(range).per_zone {
                 continue;
             }
-            let needs_repair = replicas.iter().any(|&node| !self[node].stays());
-            if self.is_ready(range) && !needs_repair && !*defers {
-                let (from, to) = (Some(self.spare(range)), Some(taker.id()));
+            next = Next::Wait;
+            if !self.is_ready(range) || replicas.iter().any(|&node| !self[node].stays()) {
+                continue;
+            }
+            let from = Some(self.spare(range));
+            let to = if has_it {
+                self.target(range, from, Reason::Zones).ok()
+            } else {
+                (!*defers).then(|| taker.id())
+            };
+            let crowding = |set| self.crowding(set, self.shape(range));
+            if to.is_some() && crowding(&replace(replicas, from, to)) < crowding(replicas) {
                 return Next::Take(Errand { range, from, to, reason: Reason::Zones });
             }
-            next = Next::Wait;
         }
         next
     }

@@ -1,0 +1,7 @@
+//! The map and the plans made from it, driven through nothing but epochs.
+
+mod changes;
+mod cluster;
+mod founding;
+mod random;
+mod stories;

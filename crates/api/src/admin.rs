@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tessera_protocol::NodeId;
-use tessera_protocol::map::{Map, Profile, Range, Refusal};
+use tessera_protocol::map::{Map, Profile, Range, Refusal, Settings};
 use tonic::{Code, Status};
 
 use crate::{Invalid, pb};
@@ -36,6 +36,17 @@ pub fn status_of_refusal(refusal: &Refusal) -> Status {
         _ => Code::FailedPrecondition,
     };
     Status::new(code, refusal.to_string())
+}
+
+impl pb::SettingsChange {
+    pub fn applied_to(&self, now: &Settings) -> Settings {
+        Settings {
+            replicas: self.replicas.map_or(now.replicas, |replicas| replicas as usize),
+            copy_bytes_per_second: self.copy_bytes_per_second.unwrap_or(now.copy_bytes_per_second),
+            moves_per_node: self.moves_per_node.map_or(now.moves_per_node, |moves| moves as usize),
+            ..now.clone()
+        }
+    }
 }
 
 impl From<&Profile> for pb::Profile {

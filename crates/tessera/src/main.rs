@@ -1,30 +1,115 @@
 //! The `tessera` command. Each subcommand has a module with its `Args` and its `run`.
 
+mod cluster;
+mod dev;
+mod exit;
+mod explain;
+mod init;
+mod node;
+mod output;
+mod progress;
+mod range;
+mod roll_call;
+mod serve;
+mod settings;
+mod signals;
+mod status;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
 use clap::Parser;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// A leaderless, strictly serializable key-value store whose ranges move under load.
+const EXAMPLES: &str = "\
+Examples:
+  tessera dev &                             start five nodes on this machine
+  tessera put greeting hello                write a key
+  tessera bench transfer --seconds 10       run audited transfers
+  tessera range move 1 --from n1 --to n4    move a replica, under load or not
+  tessera status                            see the nodes, ranges and moves";
+
+/// A leaderless, strictly serializable key-value store whose ranges move under load
 #[derive(Parser)]
-#[command(name = "tessera", version)]
+#[command(name = "tessera", version, after_help = EXAMPLES)]
+#[command(after_long_help = format!("{EXAMPLES}\n\n{}", exit::HELP))]
 struct Cli {
+    #[command(subcommand)]
+    command: Command,
     #[command(flatten)]
     common: Common,
 }
 
 /// The flags that every command takes.
 #[derive(clap::Args)]
+#[command(next_help_heading = "Common options")]
 struct Common {
-    /// Client addresses of nodes of the cluster
+    /// Client addresses of nodes of the cluster [default: those of `tessera dev`]
     #[arg(long, global = true, env = "TESSERA_ADDR", value_name = "HOST:PORT", value_delimiter = ',')]
-    #[arg(default_value = "127.0.0.1:7401,127.0.0.1:7404,127.0.0.1:7407")]
+    #[arg(default_value = "127.0.0.1:7401,127.0.0.1:7404,127.0.0.1:7407", hide_default_value = true)]
     addr: Vec<String>,
     /// Print one JSON object on stdout, and progress on stderr
     #[arg(long, global = true)]
     json: bool,
 }
 
-fn main() {
-    Cli::parse();
+#[derive(clap::Subcommand)]
+enum Command {
+    Dev(dev::Args),
+    Serve(Box<serve::Args>),
+    Init(init::Args),
+    Status(status::Args),
+    Explain(explain::Args),
+    #[command(subcommand)]
+    Range(range::Command),
+    #[command(subcommand)]
+    Node(node::Command),
+    Settings(settings::Args),
+}
+
+fn main() -> ExitCode {
+    match run(Cli::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            output::note(format_args!("error: {error:#}"));
+            exit::code(&error)
+        }
+    }
+}
+
+fn run(Cli { command, common }: Cli) -> Result<()> {
+    allow_many_files();
+    let threads = match &command {
+        Command::Serve(args) => args.client_threads(),
+        _ => 1,
+    };
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    if threads > 1 {
+        runtime = tokio::runtime::Builder::new_multi_thread();
+        runtime.worker_threads(threads).thread_name("clients");
+    }
+    let runtime = runtime.enable_all().build()?;
+    let result = runtime.block_on(async {
+        match command {
+            Command::Dev(args) => dev::run(args, &common).await,
+            Command::Serve(args) => serve::run(*args, &common).await,
+            Command::Init(args) => init::run(args, &common).await,
+            Command::Status(args) => status::run(args, &common).await,
+            Command::Explain(args) => explain::run(args, &common).await,
+            Command::Range(command) => range::run(command, &common).await,
+            Command::Node(command) => node::run(command, &common).await,
+            Command::Settings(args) => settings::run(args, &common).await,
+        }
+    });
+    runtime.shutdown_background();
+    result
+}
+
+/// The usual soft limit of 1,024 is too low for a node's tables, or for one connection to each node.
+fn allow_many_files() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }

@@ -1,7 +1,7 @@
 //! Operators name nodes, and the protocol numbers them.
 
 use tessera_api::{Invalid, checked_key, pb};
-use tessera_protocol::map::{Change, Map, Reason, Settings};
+use tessera_protocol::map::{Change, Map, Reason};
 use tessera_protocol::{NodeId, RangeId};
 use tonic::Status;
 
@@ -23,7 +23,7 @@ pub fn resolve(map: &Map, request: pb::ChangeRequest) -> Result<Change, Status> 
         Asked::Drain(name) => Change::Drain(node(map, &name)?),
         Asked::Activate(name) => Change::Activate(node(map, &name)?),
         Asked::Remove(name) => Change::Remove(node(map, &name)?),
-        Asked::Configure(change) => Change::Configure(settings(map.settings(), change)),
+        Asked::Configure(change) => Change::Configure(change.applied_to(map.settings())),
     })
 }
 
@@ -36,13 +36,4 @@ fn node(map: &Map, name: &str) -> Result<NodeId, Status> {
 fn replica(map: &Map, range: RangeId, name: &str) -> Option<NodeId> {
     let has_name = |&node: &NodeId| map.member(node).is_some_and(|member| member.profile.name == name);
     map.range(range)?.replicas().iter().copied().find(has_name)
-}
-
-fn settings(now: &Settings, change: pb::SettingsChange) -> Settings {
-    Settings {
-        replicas: change.replicas.map_or(now.replicas, |replicas| replicas as usize),
-        copy_bytes_per_second: change.copy_bytes_per_second.unwrap_or(now.copy_bytes_per_second),
-        moves_per_node: change.moves_per_node.map_or(now.moves_per_node, |moves| moves as usize),
-        ..now.clone()
-    }
 }

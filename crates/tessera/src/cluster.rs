@@ -1,0 +1,177 @@
+//! A command's view of a cluster: one node's map, followed as it changes.
+//!
+//! Any node will do, and any may be dead or frozen, so every call has a short limit and a command
+//! that waits carries on through another node.
+
+use std::collections::BTreeMap;
+use std::error::Error;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use futures_util::StreamExt;
+use futures_util::stream::{self, FuturesUnordered};
+use tessera_api::limits::ADMIN_BYTES_MAX;
+use tessera_api::pb::admin_client::AdminClient;
+use tessera_api::pb::change_request::Change;
+use tessera_api::{decode_map, pb};
+use tessera_protocol::map::{Map, Member, Range, Refusal, Standing};
+use tessera_protocol::{Epoch, NodeId, RangeId};
+use tokio::time::{sleep, timeout};
+use tonic::transport::{Channel, Endpoint};
+use tonic::{Code, Response, Status};
+
+use crate::exit::Exit;
+use crate::output::{note, some_of};
+
+/// How long a node has for what it can answer from memory.
+pub const PATIENCE: Duration = Duration::from_secs(5);
+/// How long a node has when the command can do without its answer.
+const GLANCE: Duration = Duration::from_millis(750);
+/// How long one address is tried alone before the next is tried beside it.
+const HEAD_START: Duration = Duration::from_millis(200);
+/// How long one wait for a newer map lasts.
+const FOLLOW: Duration = Duration::from_millis(500);
+/// How long a change may take, and how long the map is watched for one whose fate is unknown.
+const CHANGE: Duration = Duration::from_secs(10);
+const CALLS_AT_ONCE: usize = 256;
+
+pub type Admin = AdminClient<Channel>;
+/// By node. A node that did not answer is missing.
+pub type Reports = BTreeMap<NodeId, pb::ReportResponse>;
+
+/// Makes one call on a connection of its own.
+pub async fn ask<T>(
+    address: &str,
+    limit: Duration,
+    call: impl AsyncFnOnce(&mut Admin) -> Result<Response<T>, Status>,
+) -> Result<T, Status> {
+    let answer = timeout(limit, async { call(&mut connect(address).await?).await }).await;
+    answer.unwrap_or_else(|_| Err(Status::deadline_exceeded("no answer in time"))).map(Response::into_inner)
+}
+
+async fn connect(address: &str) -> Result<Admin, Status> {
+    let endpoint = Endpoint::from_shared(format!("http://{address}"))
+        .map_err(|_| Status::invalid_argument("not an address of the form HOST:PORT"))?;
+    let channel = endpoint.connect().await.map_err(|error| {
+        let causes = std::iter::successors(Some(&error as &dyn Error), |&error| error.source());
+        Status::unavailable(causes.last().unwrap_or(&error).to_string())
+    })?;
+    Ok(Admin::new(channel).max_decoding_message_size(ADMIN_BYTES_MAX))
+}
+
+/// Makes the same call to many nodes at once. The answers are in the order of the addresses.
+pub async fn ask_each<T>(
+    addresses: impl IntoIterator<Item = impl AsRef<str>>,
+    limit: Duration,
+    call: impl AsyncFn(&mut Admin) -> Result<Response<T>, Status>,
+) -> Vec<Result<T, Status>> {
+    let calls = stream::iter(addresses).map(async |address| ask(address.as_ref(), limit, &call).await);
+    calls.buffered(CALLS_AT_ONCE).collect().await
+}
+
+pub struct Cluster {
+    /// The client address of the node that is being followed.
+    address: String,
+    pub map: Map,
+}
+
+impl Cluster {
+    /// Takes the map of the first of these nodes to answer.
+    pub async fn open(addresses: &[String]) -> Result<Self> {
+        let mut untried = addresses.iter();
+        let mut trying = FuturesUnordered::new();
+        let mut reasons = vec![];
+        loop {
+            trying.extend(untried.next().map(async |address| (address, newer_map(address, Epoch(0)).await)));
+            match timeout(HEAD_START, trying.next()).await {
+                Ok(Some((address, Ok(Some(map))))) => return Ok(Self { address: address.clone(), map }),
+                Ok(Some((address, Err(status)))) => reasons.push(format!("{address}: {}", status.message())),
+                Ok(Some((_, Ok(None)))) | Err(_) => {}
+                Ok(None) => break,
+            }
+        }
+        Err(Exit::Unreachable.because(format!(
+            "no node gave its map ({}); name running nodes with --addr, or start some with `tessera dev`",
+            some_of(reasons)
+        )))
+    }
+
+    /// Waits a moment for a newer map. A node that has none may be cut off, so the next wait is on another.
+    pub async fn follow(&mut self) {
+        let asked = timeout(FOLLOW + GLANCE, newer_map(&self.address, self.map.epoch()));
+        match asked.await {
+            Ok(Ok(Some(map))) if map.cluster() == self.map.cluster() => return self.map = map,
+            Ok(Ok(None)) | Err(_) => {}
+            Ok(_) => sleep(HEAD_START).await,
+        }
+        let members: Vec<_> = self.present().collect();
+        self.address = members[fastrand::usize(..members.len())].profile.client_address.to_string();
+    }
+
+    /// Returns with a map that has the change. If the answer is lost, the change is not sent again,
+    /// since a second merge would take a second neighbour: the map is watched until `made` holds.
+    pub async fn change(&mut self, change: Change, made: impl Fn(&Map) -> bool) -> Result<()> {
+        let request = pb::ChangeRequest { change: Some(change) };
+        let status = match ask(&self.address, CHANGE, async |admin| admin.change(request).await).await {
+            Ok(pb::ChangeResponse { epoch }) => {
+                while self.map.epoch() < Epoch(epoch) {
+                    self.follow().await;
+                }
+                return Ok(());
+            }
+            Err(status) => status,
+        };
+        match status.code() {
+            Code::InvalidArgument => return Err(Exit::Invalid.because(status.message())),
+            Code::NotFound | Code::FailedPrecondition | Code::Aborted => {
+                return Err(Exit::Refused.because(status.message()));
+            }
+            _ => note("the change was not confirmed; looking for it in the map"),
+        }
+        let (asked, before) = (Instant::now(), self.map.epoch());
+        while self.map.epoch() == before || !made(&self.map) {
+            if asked.elapsed() > CHANGE {
+                return Err(Exit::Unknown.because(Refusal::Unknown));
+            }
+            self.follow().await;
+        }
+        Ok(())
+    }
+
+    /// The members that operators know by name: all but the former selves of nodes that lost a disk.
+    pub fn present(&self) -> impl Iterator<Item = &Member> {
+        self.map.members().map(|member| &**member).filter(|member| member.standing != Standing::Lost)
+    }
+
+    pub fn node(&self, name: &str) -> Result<&Member> {
+        let unknown = || format!("there is no node {name}; `tessera status` lists the nodes");
+        self.map.member_named(name).map(|member| &**member).ok_or_else(|| Exit::Refused.because(unknown()))
+    }
+
+    pub fn range(&self, id: RangeId) -> Result<Range> {
+        let range = self.map.range(id).ok_or_else(|| Exit::Refused.because(Refusal::UnknownRange(id)))?;
+        Ok(Range::clone(range))
+    }
+
+    pub async fn reports(&self, wanted: impl Fn(NodeId) -> bool) -> Reports {
+        self.survey(wanted, async |admin| admin.report(pb::ReportRequest { brief: false }).await).await
+    }
+
+    /// The answers of those wanted nodes that answer promptly.
+    pub async fn survey<T>(
+        &self,
+        wanted: impl Fn(NodeId) -> bool,
+        call: impl AsyncFn(&mut Admin) -> Result<Response<T>, Status>,
+    ) -> BTreeMap<NodeId, T> {
+        let members: Vec<_> = self.present().filter(|member| wanted(member.id)).collect();
+        let addresses = members.iter().map(|member| &member.profile.client_address);
+        let answers = ask_each(addresses, GLANCE, call).await;
+        members.iter().zip(answers).filter_map(|(member, answer)| Some((member.id, answer.ok()?))).collect()
+    }
+}
+
+async fn newer_map(address: &str, known: Epoch) -> Result<Option<Map>, Status> {
+    let request = pb::StatusRequest { known_epoch: known.0, wait_ms: FOLLOW.as_millis() as u32 };
+    let status = ask(address, PATIENCE, async |admin| admin.status(request).await).await?;
+    Ok((status.epoch > known.0).then(|| decode_map(&status.map)).transpose()?)
+}

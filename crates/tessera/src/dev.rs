@@ -1,0 +1,141 @@
+//! `tessera dev`: a cluster of real processes on one machine.
+//!
+//! It does nothing that an operator could not: it runs `tessera serve` for each node, and founds the
+//! cluster as `tessera init` does. After that it only starts added nodes, and stops them all.
+
+mod fleet;
+mod folder;
+
+use std::time::Duration;
+
+use anyhow::Result;
+
+use self::fleet::Fleet;
+pub use self::folder::Folder;
+use self::folder::Plan;
+use crate::exit::Exit;
+use crate::init::{Founding, is_candidate};
+use crate::output::{count, note};
+use crate::roll_call::RollCall;
+use crate::{Common, signals};
+
+/// How often the nodes and the folder are looked at.
+const TICK: Duration = Duration::from_millis(250);
+
+/// Run a cluster on this machine, or resume the one in --dir
+///
+/// Stays in the foreground until SIGINT or SIGTERM, which stop every node. A node that dies is not
+/// restarted. Once all serve, DIR/cluster.json lists their addresses, process ids and command lines.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  tessera dev
+  tessera dev --nodes 1000 --ranges 3000 --dir /tmp/large
+  tessera dev --nodes 7 -- --client-threads 2")]
+pub struct Args {
+    /// Nodes of a new cluster
+    #[arg(long, default_value_t = 5)]
+    nodes: usize,
+    /// Zones over which they are dealt
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..))]
+    zones: u16,
+    /// The client port of n1. Each node takes three ports: for clients, peers and HTTP
+    #[arg(long, default_value_t = 7401, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
+    base_port: u16,
+    #[command(flatten)]
+    folder: Folder,
+    #[command(flatten)]
+    founding: Founding,
+    /// Further options for each `tessera serve`
+    #[arg(last = true, value_name = "SERVE OPTIONS")]
+    serve_options: Vec<String>,
+}
+
+pub async fn run(args: Args, common: &Common) -> Result<()> {
+    let stop_requested = signals::stop_requested()?;
+    let Args { nodes, zones, base_port, folder, founding, serve_options } = args;
+    founding.check(nodes)?;
+    let (folder, _lock) = folder.claim()?;
+    let plan = match folder.plan()? {
+        Some(plan) => {
+            note(format_args!("resuming the cluster in {folder}, with its own nodes, ranges and ports"));
+            plan
+        }
+        None => Plan { nodes, zones: zones.into(), base_port },
+    };
+    let mut fleet = Fleet::new(folder, plan, serve_options)?;
+    let result = tokio::select! {
+        result = tend(&mut fleet, &founding, common) => result,
+        () = stop_requested => Ok(()),
+    };
+    fleet.stop().await;
+    result
+}
+
+async fn tend(fleet: &mut Fleet, founding: &Founding, common: &Common) -> Result<()> {
+    let addresses = fleet.start_all().await?;
+    let identities = attend(fleet, RollCall::answering(&addresses)).await?.into_answers();
+    if identities.iter().all(is_candidate) {
+        founding.check(identities.len())?;
+        founding.found(identities).await?;
+    }
+    attend(fleet, RollCall::serving(&fleet.addresses())).await?;
+    let listing = fleet.publish()?;
+    common.print(serde_json::to_value(&listing)?, welcome(fleet, common));
+
+    let mut newcomers: Option<RollCall> = None;
+    loop {
+        tokio::time::sleep(TICK).await;
+        for ended in fleet.reap() {
+            note(&ended);
+            if newcomers.take_if(|roll| roll.misses(&ended.address)).is_some() {
+                fleet.forget(&ended.address);
+            }
+        }
+        if let Some(roll) = &mut newcomers {
+            if roll.round().await {
+                newcomers = None;
+                fleet.publish()?;
+            }
+        } else {
+            let added = fleet.start_added().unwrap_or_else(|error| {
+                note(format_args!("{error:#}"));
+                None
+            });
+            newcomers = added.map(|address| RollCall::serving(&[address]));
+        }
+    }
+}
+
+/// Fails if a node ends meanwhile, unless that is because it has been removed from the cluster.
+async fn attend(fleet: &mut Fleet, mut roll: RollCall) -> Result<RollCall> {
+    loop {
+        let complete = roll.round().await;
+        for ended in fleet.reap() {
+            if !ended.was_turned_away() {
+                return Err(Exit::Unreachable.because(ended));
+            }
+            note(&ended);
+            roll.excuse(&ended.address);
+            fleet.forget(&ended.address);
+        }
+        if complete {
+            return Ok(roll);
+        }
+    }
+}
+
+fn welcome(fleet: &Fleet, common: &Common) -> String {
+    let addresses = fleet.addresses();
+    let first = &addresses[..addresses.len().min(3)];
+    let export = match first == common.addr {
+        true => String::new(),
+        false => format!("  export TESSERA_ADDR={}\n", first.join(",")),
+    };
+    format!(
+        "{} serving, with data and logs in {}. Ctrl-C stops them. Try:\n{export}  \
+         tessera status\n  tessera put greeting hello\n  tessera bench transfer --seconds 10",
+        count(addresses.len(), "node"),
+        fleet.folder(),
+    )
+}

@@ -1,0 +1,42 @@
+//! How a command ends. A script can tell "nothing changed" from "unknown" by the exit code alone.
+
+use std::process::ExitCode;
+
+pub const HELP: &str = "\
+Exit codes:
+  0      done
+  1      failed in another way
+  2      bad arguments; nothing changed
+  3      no node answered; nothing changed
+  4      refused, for the reason given; nothing changed
+  5      unknown whether it took effect
+  6      a transaction did not commit, or a move or drain was called off
+  7      no such key
+  65-77  `serve` could not go on: 65 foreign data folder, 69 port taken, 71 out of threads,
+         74 disk failed, 75 data folder in use, 77 removed or refused by the cluster";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    Invalid = 2,
+    Unreachable = 3,
+    Refused = 4,
+    Unknown = 5,
+    Declined = 6,
+    Absent = 7,
+    PortTaken = 69,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{1}")]
+struct Failure(Exit, String);
+
+impl Exit {
+    pub fn because(self, message: impl ToString) -> anyhow::Error {
+        Failure(self, message.to_string()).into()
+    }
+}
+
+pub fn code(error: &anyhow::Error) -> ExitCode {
+    let ours = error.downcast_ref().map(|Failure(exit, _)| *exit as u8);
+    ours.or_else(|| error.downcast_ref().map(tessera_node::Error::exit_code)).unwrap_or(1).into()
+}

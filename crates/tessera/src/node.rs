@@ -1,0 +1,178 @@
+//! `tessera node`: nodes come and go.
+//!
+//! A command only changes a node's standing in the map. The cluster chooses and makes the moves that
+//! follow, and the command watches them.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use serde_json::json;
+use tessera_api::name_of;
+use tessera_api::pb::change_request::Change;
+use tessera_protocol::map::{Map, Range, Standing};
+use tessera_protocol::placement::drain_plan;
+use tessera_protocol::{NodeId, RangeId};
+
+use crate::Common;
+use crate::cluster::Cluster;
+use crate::dev::Folder;
+use crate::exit::Exit;
+use crate::output::{count, note, roughly};
+use crate::progress::{Pending, wait};
+
+/// How long `tessera dev` has to get an added node serving.
+const START_WITHIN: Duration = Duration::from_secs(60);
+
+/// Add, drain and remove nodes
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Add a node to the `tessera dev` cluster, and wait until it has its share of the ranges
+    ///
+    /// To add a node to any other cluster, start it with `tessera serve --join`.
+    Add(Folder),
+    /// Move every range off a node, whether it is up or not
+    ///
+    /// Returns once the node holds nothing. Interrupting the command does not stop the drain.
+    #[command(after_help = "Examples:\n  tessera node drain n2 --dry-run\n  tessera node drain n2")]
+    Drain {
+        name: String,
+        /// Only show where its ranges would go
+        #[arg(long)]
+        dry_run: bool,
+        /// Call the drain off; ranges that have moved stay where they are
+        #[arg(long, conflicts_with = "dry_run")]
+        cancel: bool,
+    },
+    /// Forget a drained node; its process ends when it hears of that
+    Remove { name: String },
+}
+
+pub async fn run(command: Command, common: &Common) -> Result<()> {
+    let open = || Cluster::open(&common.addr);
+    match command {
+        Command::Add(folder) => add(&folder, common).await,
+        Command::Drain { name, dry_run: true, .. } => rehearse(&open().await?, &name, common),
+        Command::Drain { name, cancel: true, .. } => call_off(&mut open().await?, &name, common).await,
+        Command::Drain { name, .. } => drain(&mut open().await?, &name, common).await,
+        Command::Remove { name } => remove(&mut open().await?, &name, common).await,
+    }
+}
+
+fn standing(map: &Map, name: &str) -> Option<Standing> {
+    map.member_named(name).map(|member| member.standing)
+}
+
+/// The member with this name, and its former selves whose lost replicas are not yet replaced.
+fn selves<'a>(map: &'a Map, name: &'a str) -> impl Iterator<Item = NodeId> {
+    map.members().filter(move |member| member.profile.name == name).map(|member| member.id)
+}
+
+fn held<'a>(map: &'a Map, name: &'a str) -> impl Iterator<Item = &'a Range> {
+    selves(map, name).flat_map(|node| map.held_by(node)).map(|range| &**range)
+}
+
+async fn add(folder: &Folder, common: &Common) -> Result<()> {
+    let number = folder.add_node()?;
+    let (name, began) = (Folder::node_name(number), Instant::now());
+    let node = loop {
+        let listed =
+            folder.listing()?.into_iter().flat_map(|listing| listing.nodes).find(|node| node.name == name);
+        match listed {
+            Some(node) => break node,
+            None if began.elapsed() < START_WITHIN => tokio::time::sleep(Duration::from_millis(50)).await,
+            None => {
+                let log = folder.node(number).join("log");
+                return Err(Exit::Unknown.because(format!("{name} does not serve; read {}", log.display())));
+            }
+        }
+    };
+    note(format_args!("{name} has joined in zone {}, and serves on {}", node.zone, node.addr));
+    let cluster = &mut Cluster::open(std::slice::from_ref(&node.addr)).await?;
+    wait(cluster, |map| {
+        let (arriving, arrived): (Vec<_>, Vec<_>) =
+            held(map, &name).partition(|range| range.movement.is_some());
+        (standing(map, &name) == Some(Standing::Joining) || !arriving.is_empty()).then(|| Pending {
+            summary: Some(format!("{name} has {}, and is taking its share", count(arrived.len(), "range"))),
+            ranges: arriving.iter().map(|range| range.id).collect(),
+            ..Pending::default()
+        })
+    })
+    .await;
+    let (ranges, took) = (held(&cluster.map, &name).count(), roughly(began.elapsed()));
+    common.print(
+        json!({"name": name, "addr": node.addr, "pid": node.pid, "ranges": ranges, "epoch": cluster.map.epoch()}),
+        format_args!("{name} was added in {took}, and holds {}", count(ranges, "range")),
+    );
+    Ok(())
+}
+
+fn rehearse(cluster: &Cluster, name: &str, common: &Common) -> Result<()> {
+    let map = &cluster.map;
+    let plan = drain_plan(map, cluster.node(name)?.id).map_err(|refusal| Exit::Refused.because(refusal))?;
+    let plan: Vec<(RangeId, _)> =
+        plan.into_iter().map(|(id, to)| (id, to.map(|to| name_of(map, to)))).collect();
+    let mut text = format!("draining {name} would move {}; nothing was changed", count(plan.len(), "range"));
+    for (id, to) in &plan {
+        text += &to.as_ref().map_or_else(
+            || format!("\n  range {id}\tneeds no replacement"),
+            |to| format!("\n  range {id}\tto {to}"),
+        );
+    }
+    let moves: Vec<_> = plan.iter().map(|(id, to)| json!({"range": id, "to": to})).collect();
+    common.print(json!({"name": name, "dry_run": true, "moves": moves, "epoch": map.epoch()}), text);
+    Ok(())
+}
+
+async fn drain(cluster: &mut Cluster, name: &str, common: &Common) -> Result<()> {
+    let (ranges, began) = (held(&cluster.map, name).count(), Instant::now());
+    let draining = |map: &Map| standing(map, name) == Some(Standing::Draining);
+    cluster.change(Change::Drain(name.into()), draining).await?;
+    wait(cluster, |map| {
+        let left: Vec<_> = held(map, name).map(|range| range.id).collect();
+        (draining(map) && !left.is_empty()).then(|| Pending {
+            summary: Some(format!("{name} still holds {}", count(left.len(), "range"))),
+            ranges: left,
+            leaving: selves(map, name).collect(),
+        })
+    })
+    .await;
+    if held(&cluster.map, name).next().is_some() {
+        return Err(
+            Exit::Declined.because(format!("the drain of {name} was called off; see `tessera status`"))
+        );
+    }
+    let took = began.elapsed();
+    common.print(
+        json!({"name": name, "ranges": ranges, "epoch": cluster.map.epoch(), "seconds": took.as_secs_f64()}),
+        format_args!(
+            "{name} gave up {} in {}, and holds nothing; `tessera node remove {name}` forgets it",
+            count(ranges, "range"),
+            roughly(took)
+        ),
+    );
+    Ok(())
+}
+
+async fn call_off(cluster: &mut Cluster, name: &str, common: &Common) -> Result<()> {
+    if cluster.node(name)?.standing != Standing::Draining {
+        return Err(Exit::Refused.because(format!("{name} is not being drained; see `tessera status`")));
+    }
+    cluster
+        .change(Change::Activate(name.into()), |map| standing(map, name) == Some(Standing::Active))
+        .await?;
+    common.print(
+        json!({"name": name, "state": "active", "epoch": cluster.map.epoch()}),
+        format_args!("{name} is no longer being drained"),
+    );
+    Ok(())
+}
+
+async fn remove(cluster: &mut Cluster, name: &str, common: &Common) -> Result<()> {
+    cluster.node(name)?;
+    cluster.change(Change::Remove(name.into()), |map| standing(map, name).is_none()).await?;
+    common.print(
+        json!({"name": name, "state": "removed", "epoch": cluster.map.epoch()}),
+        format_args!("{name} was removed, and its data folder can be deleted"),
+    );
+    Ok(())
+}

@@ -1,0 +1,198 @@
+//! How far a range's change has come, and what it waits for.
+//!
+//! The map gives the step and the reason. The rest is known only to the holders, who are asked directly.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::time::{Duration, Instant};
+
+use bytesize::ByteSize;
+use serde::Serialize;
+use tessera_api::{is_moving, name_of, pb};
+use tessera_protocol::map::{Map, Range, Standing};
+use tessera_protocol::placement::drain_obstacles;
+use tessera_protocol::{NodeId, RangeId};
+
+use crate::cluster::{Cluster, Reports};
+use crate::output::{note, roughly, some_of};
+
+const SHOWN_EVERY: Duration = Duration::from_secs(1);
+/// How often a wait that has not changed is shown again.
+const REPEATED_EVERY: Duration = Duration::from_secs(15);
+const RANGES_SHOWN_MAX: usize = 12;
+
+#[derive(Serialize)]
+pub struct Progress {
+    range: RangeId,
+    step: String,
+    from: Option<String>,
+    to: Option<String>,
+    reason: Option<String>,
+    turned_back: bool,
+    copy: Option<Copy>,
+    waits_for: BTreeSet<String>,
+    /// Holders that did not answer this command.
+    silent: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct Copy {
+    source: String,
+    bytes: u64,
+    bytes_expected: u64,
+    bytes_per_second: u64,
+    seconds_left: Option<u64>,
+}
+
+impl Progress {
+    /// `None` for a range at rest. Without reports, it says what the map says.
+    pub fn of(map: &Map, range: &Range, reports: Option<&Reports>) -> Option<Self> {
+        if !is_moving(map, range) {
+            return None;
+        }
+        let movement = range.movement.as_ref();
+        let lost = range.replicas().iter().copied().find(|&node| !map.is_present(node));
+        let mut progress = Self {
+            range: range.id,
+            step: range.step().map_or("queued".into(), |step| step.to_string()),
+            from: movement.map_or(lost, |movement| movement.from).map(|node| holder_name(map, node)),
+            to: movement.and_then(|movement| movement.to).map(|node| holder_name(map, node)),
+            reason: movement.map(|movement| movement.reason.to_string()),
+            turned_back: movement.is_some_and(|movement| movement.turned_back),
+            copy: None,
+            waits_for: BTreeSet::new(),
+            silent: vec![],
+        };
+        if let Some(reports) = reports {
+            for holder in range.holders().into_iter().filter(|&holder| map.is_present(holder)) {
+                progress.hear(name_of(map, holder), reports.get(&holder));
+            }
+        }
+        Some(progress)
+    }
+
+    fn hear(&mut self, holder: String, report: Option<&pb::ReportResponse>) {
+        let Some(report) = report else { return self.silent.push(holder) };
+        let Some(replica) = report.ranges.iter().find(|replica| replica.range == self.range.0) else {
+            return;
+        };
+        if self.to.as_ref() == Some(&holder) || self.copy.is_none() {
+            self.copy = replica.copy.as_ref().map(Copy::from).or(self.copy.take());
+        }
+        if !replica.waits_for.is_empty() {
+            self.waits_for.insert(replica.waits_for.clone());
+        }
+    }
+}
+
+fn holder_name(map: &Map, node: NodeId) -> String {
+    match map.member(node) {
+        Some(member) if member.standing == Standing::Lost => format!("{}'s lost disk", member.profile.name),
+        _ => name_of(map, node),
+    }
+}
+
+impl From<&pb::CopyProgress> for Copy {
+    fn from(copy: &pb::CopyProgress) -> Self {
+        let bytes_per_second = copy.bytes.saturating_mul(1000) / copy.elapsed_ms.max(1);
+        // The expected size is an estimate, and writes that follow the copy add to it.
+        let bytes_left = copy.bytes_expected.checked_sub(copy.bytes);
+        Self {
+            source: copy.source.clone(),
+            bytes: copy.bytes,
+            bytes_expected: copy.bytes_expected,
+            bytes_per_second,
+            seconds_left: bytes_left
+                .filter(|_| bytes_per_second > 0)
+                .map(|left| left.div_ceil(bytes_per_second)),
+        }
+    }
+}
+
+impl fmt::Display for Progress {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "range {}", self.range)?;
+        for (word, node) in [("from", &self.from), ("to", &self.to)] {
+            node.iter().try_for_each(|node| write!(f, " {word} {node}"))?;
+        }
+        self.reason.iter().try_for_each(|reason| write!(f, " ({reason})"))?;
+        write!(f, ": {}{}", self.step, if self.turned_back { ", turning back" } else { "" })?;
+        if let Some(copy) = &self.copy {
+            let [bytes, expected, rate] =
+                [copy.bytes, copy.bytes_expected, copy.bytes_per_second].map(ByteSize);
+            write!(f, ", {bytes} of about {expected} from {} at {rate}/s", copy.source)?;
+            if let Some(seconds) = copy.seconds_left {
+                write!(f, ", {} left", roughly(Duration::from_secs(seconds)))?;
+            }
+        }
+        self.waits_for.iter().try_for_each(|obstacle| write!(f, "; waits for {obstacle}"))?;
+        if !self.silent.is_empty() {
+            write!(f, "; no answer from {}", some_of(&self.silent))?;
+        }
+        Ok(())
+    }
+}
+
+/// What a command is still waiting for.
+#[derive(Default)]
+pub struct Pending {
+    pub summary: Option<String>,
+    pub ranges: Vec<RangeId>,
+    /// Nodes that have to give these ranges up.
+    pub leaving: Vec<NodeId>,
+}
+
+impl Pending {
+    pub fn range(id: RangeId) -> Self {
+        Self { ranges: vec![id], ..Self::default() }
+    }
+}
+
+/// Follows the map until nothing is pending, and shows progress meanwhile.
+pub async fn wait(cluster: &mut Cluster, pending: impl Fn(&Map) -> Option<Pending>) {
+    let mut looked = Instant::now();
+    let mut shown = (String::new(), looked);
+    while let Some(pending) = pending(&cluster.map) {
+        if looked.elapsed() >= SHOWN_EVERY {
+            let text = describe(cluster, pending).await;
+            looked = Instant::now();
+            if text != shown.0 || shown.1.elapsed() >= REPEATED_EVERY {
+                note(&text);
+                shown = (text, looked);
+            }
+        }
+        cluster.follow().await;
+    }
+}
+
+async fn describe(cluster: &Cluster, pending: Pending) -> String {
+    let map = &cluster.map;
+    let ranges: Vec<_> = pending.ranges.iter().filter_map(|&id| map.range(id)).collect();
+    let holders: BTreeSet<_> = ranges.iter().flat_map(|range| range.holders()).collect();
+    // Any node may be the one that a range of a leaving node should go to.
+    let asked = |node| holders.contains(&node) || !pending.leaving.is_empty();
+    let reports = cluster.reports(asked).await;
+    let moves = ranges.iter().filter_map(|range| Progress::of(map, range, Some(&reports)));
+    let mut lines: Vec<_> = moves.take(RANGES_SHOWN_MAX).map(|progress| progress.to_string()).collect();
+    lines.extend(held_up(map, &reports, |node| pending.leaving.contains(&node)));
+    match pending.summary {
+        Some(summary) => lines.iter().fold(summary, |text, line| format!("{text}\n  {line}")),
+        None => lines.join("\n"),
+    }
+}
+
+/// Why ranges of draining or lost nodes have no move yet, with one line for each reason.
+pub fn held_up(map: &Map, reports: &Reports, wanted: impl Fn(NodeId) -> bool) -> Vec<String> {
+    let mut reasons = BTreeMap::<_, Vec<_>>::new();
+    let leaving = map.members().filter(|member| !member.standing.stays()).map(|member| member.id);
+    for node in leaving.filter(|&node| wanted(node)) {
+        for (range, obstacle) in drain_obstacles(map, node, &|node| !reports.contains_key(&node)) {
+            reasons.entry((holder_name(map, node), obstacle.to_string())).or_default().push(range);
+        }
+    }
+    let line = |((node, obstacle), ranges): (_, Vec<_>)| {
+        let noun = if ranges.len() == 1 { "range" } else { "ranges" };
+        format!("{noun} {} cannot leave {node} yet: {obstacle}", some_of(ranges))
+    };
+    reasons.into_iter().map(line).collect()
+}

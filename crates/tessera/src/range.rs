@@ -1,0 +1,175 @@
+//! `tessera range`: moves, splits and merges.
+//!
+//! A command only writes the first step to the map. The replicas take the change from there, so
+//! interrupting the command interrupts nothing.
+
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use serde_json::json;
+use tessera_api::pb::change_request::Change;
+use tessera_api::{name_of, pb};
+use tessera_protocol::map::{self, Map, Range, Reason, Refusal, Step};
+use tessera_protocol::{Key, NodeId, RangeId};
+
+use crate::Common;
+use crate::cluster::Cluster;
+use crate::exit::Exit;
+use crate::output::{escape, note, roughly, unescape};
+use crate::progress::{Pending, wait};
+
+/// Move, split and merge ranges while they serve
+///
+/// Each returns once its change is retired. Interrupting the command does not stop the change.
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Replace one replica of a range by another
+    #[command(after_help = "Example:\n  tessera range move 3 --from n1 --to n4")]
+    Move {
+        id: u64,
+        /// The node that gives up its replica
+        #[arg(long, value_name = "NAME")]
+        from: String,
+        /// The node that takes it
+        #[arg(long, value_name = "NAME")]
+        to: String,
+    },
+    /// Start a new range at a key
+    #[command(after_help = "Example:\n  tessera range split acct/00420000")]
+    Split {
+        #[arg(value_parser = unescape)]
+        key: Bytes,
+    },
+    /// Join a range and its right neighbour, which is first moved onto the same nodes
+    Merge { id: u64 },
+    /// Turn a range's move back
+    Cancel { id: u64 },
+}
+
+pub async fn run(command: Command, common: &Common) -> Result<()> {
+    let cluster = &mut Cluster::open(&common.addr).await?;
+    let began = Instant::now();
+    let (key, done) = match command {
+        Command::Move { id, from, to } => {
+            let range = cluster.range(RangeId(id))?;
+            relocate(cluster, &range, &from, &to, false).await?;
+            (range.span.start, format!("moved from {from} to {to}"))
+        }
+        Command::Split { key } => {
+            split(cluster, key.clone()).await?;
+            (Key::new(&key), format!("split off at {}", escape(&key)))
+        }
+        Command::Merge { id } => {
+            let range = cluster.range(RangeId(id))?;
+            let absorbed = merge(cluster, &range).await?;
+            (range.span.start, format!("merged with range {absorbed}"))
+        }
+        Command::Cancel { id } => {
+            let range = cluster.range(RangeId(id))?;
+            cancel(cluster, &range).await?;
+            (range.span.start, "turned back".into())
+        }
+    };
+    let (map, took) = (&cluster.map, began.elapsed());
+    let range = map.range_of(&key);
+    let replicas = replica_names(map, range);
+    common.print(
+        json!({"range": range.id, "replicas": replicas, "epoch": map.epoch(), "seconds": took.as_secs_f64()}),
+        format_args!("range {} {done} in {}, and is on {}", range.id, roughly(took), replicas.join(" ")),
+    );
+    Ok(())
+}
+
+fn replica_names(map: &Map, range: &Range) -> Vec<String> {
+    range.replicas().iter().map(|&node| name_of(map, node)).collect()
+}
+
+async fn relocate(cluster: &mut Cluster, range: &Range, from: &str, to: &str, for_merge: bool) -> Result<()> {
+    let (id, start) = (range.id, &range.span.start);
+    let under_way = |map: &Map| {
+        let movement = map.range(id).and_then(|range| range.movement.as_ref());
+        let ends = movement.and_then(|movement| movement.from.zip(movement.to));
+        ends.is_some_and(|ends| name_of(map, ends.0) == from && name_of(map, ends.1) == to)
+    };
+    let arrived = |map: &Map| {
+        let replicas = replica_names(map, map.range_of(start));
+        replicas.iter().any(|name| name == to) && (from == to || replicas.iter().all(|name| name != from))
+    };
+    let change = Change::Move(pb::MoveRange { range: id.0, from: from.into(), to: to.into(), for_merge });
+    cluster.change(change, |map| under_way(map) || arrived(map)).await?;
+    wait(cluster, |map| under_way(map).then(|| Pending::range(id))).await;
+    if !arrived(&cluster.map) {
+        return Err(Exit::Declined.because(format!(
+            "the move of range {id} was turned back, by `tessera range cancel` or because {to} did not \
+             answer; see `tessera status`"
+        )));
+    }
+    Ok(())
+}
+
+async fn split(cluster: &mut Cluster, at: Bytes) -> Result<()> {
+    let key = tessera_api::checked_key("key", &at).map_err(|invalid| Exit::Invalid.because(invalid))?;
+    let begun = |map: &Map| map.range_of(&key).current.iter().any(|half| half.span.start == key);
+    cluster.change(Change::Split(at), begun).await?;
+    wait(cluster, |map| {
+        let range = map.range_of(&key);
+        (begun(map) && range.span.start != key).then(|| Pending::range(range.id))
+    })
+    .await;
+    Ok(())
+}
+
+/// Returns the id of the neighbour.
+async fn merge(cluster: &mut Cluster, left: &Range) -> Result<RangeId> {
+    let seam = &left.span.end;
+    let right = Range::clone(cluster.map.range_of(seam));
+    for (from, to) in reunion(&cluster.map, left, &right).map_err(|refusal| Exit::Refused.because(refusal))? {
+        let (from, to) = (name_of(&cluster.map, from), name_of(&cluster.map, to));
+        note(format_args!("first moving range {} from {from} to {to}", right.id));
+        let moved = relocate(cluster, &right, &from, &to, true).await;
+        moved.with_context(|| format!("range {} was not merged", left.id))?;
+    }
+    cluster.change(Change::Merge(left.id.0), |map| map.range_of(seam).span.start != *seam).await?;
+    wait(cluster, |map| {
+        let range = map.range_of(seam);
+        let merging = range.step() == Some(Step::Merging) && range.closing[1].span.start == *seam;
+        merging.then(|| Pending::range(range.id))
+    })
+    .await;
+    Ok(right.id)
+}
+
+/// The moves that put `right` on the nodes of `left`, each within a zone where it can be.
+/// All are checked before the first is made, so that a refusal changes nothing.
+fn reunion(map: &Map, left: &Range, right: &Range) -> Result<Vec<(NodeId, NodeId)>, Refusal> {
+    let check = |change: map::Change| map.draft([&change]).1.remove(0);
+    match check(map::Change::Merge(left.id)) {
+        Err(Refusal::Apart(_)) if left.replicas().len() == right.replicas().len() => {}
+        verdict => return verdict.map(|()| vec![]),
+    }
+    let only_in = |range: &Range, other: &Range| -> Vec<NodeId> {
+        range.replicas().iter().copied().filter(|node| !other.replicas().contains(node)).collect()
+    };
+    let zone = |node: NodeId| map.member(node).map(|member| &member.profile.zone);
+    let mut targets = only_in(left, right);
+    let moves = only_in(right, left).into_iter().map(|from| {
+        let to = targets.remove(targets.iter().position(|&to| zone(to) == zone(from)).unwrap_or(0));
+        check(map::Change::Move { range: right.id, from: Some(from), to: Some(to), reason: Reason::Merge })?;
+        Ok((from, to))
+    });
+    moves.collect()
+}
+
+async fn cancel(cluster: &mut Cluster, range: &Range) -> Result<()> {
+    let id = range.id;
+    let Some(cancelled) = &range.movement else {
+        return Err(Exit::Refused.because(Refusal::NothingToCancel(id)));
+    };
+    let movement = |map: &Map| map.range(id)?.movement.clone().filter(|now| now.since == cancelled.since);
+    let unmoved = |map: &Map| map.range_of(&range.span.start).replicas() == range.replicas();
+    let turned = |map: &Map| movement(map).map_or_else(|| unmoved(map), |movement| movement.turned_back);
+    cluster.change(Change::Cancel(id.0), turned).await?;
+    wait(cluster, |map| movement(map).map(|_| Pending::range(id))).await;
+    Ok(())
+}

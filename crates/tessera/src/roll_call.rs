@@ -1,0 +1,77 @@
+//! Waiting for nodes to come up, one round of questions at a time, so that the caller can give up between.
+
+use std::fmt;
+use std::time::{Duration, Instant};
+
+use tessera_api::pb;
+
+use crate::cluster::{PATIENCE, ask_each};
+use crate::init::Identity;
+use crate::output::{note, some_of};
+
+const PAUSE: Duration = Duration::from_millis(50);
+const NOTED_EVERY: Duration = Duration::from_secs(5);
+
+pub struct RollCall {
+    must_serve: bool,
+    missing: Vec<String>,
+    answers: Vec<Identity>,
+    noted: Instant,
+}
+
+impl RollCall {
+    pub fn answering(addresses: &[String]) -> Self {
+        Self { must_serve: false, missing: addresses.to_vec(), answers: vec![], noted: Instant::now() }
+    }
+
+    pub fn serving(addresses: &[String]) -> Self {
+        Self { must_serve: true, ..Self::answering(addresses) }
+    }
+
+    /// Asks those who are still missing. True once none is.
+    pub async fn round(&mut self) -> bool {
+        let answers =
+            ask_each(&self.missing, PATIENCE, async |admin| admin.identify(pb::IdentifyRequest {}).await)
+                .await;
+        for (address, answer) in std::mem::take(&mut self.missing).into_iter().zip(answers) {
+            match answer {
+                Ok(identity) if identity.serving || !self.must_serve => {
+                    self.answers.push((address, identity))
+                }
+                _ => self.missing.push(address),
+            }
+        }
+        if self.missing.is_empty() {
+            return true;
+        }
+        if self.noted.elapsed() > NOTED_EVERY {
+            self.noted = Instant::now();
+            note(&*self);
+        }
+        tokio::time::sleep(PAUSE).await;
+        false
+    }
+
+    pub fn misses(&self, address: &str) -> bool {
+        self.missing.iter().any(|missing| missing == address)
+    }
+
+    pub fn excuse(&mut self, address: &str) {
+        self.missing.retain(|missing| missing != address);
+    }
+
+    pub fn into_answers(self) -> Vec<Identity> {
+        self.answers
+    }
+}
+
+impl fmt::Display for RollCall {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(
+            f,
+            "waiting for {} to {}",
+            some_of(&self.missing),
+            if self.must_serve { "serve" } else { "answer" }
+        )
+    }
+}

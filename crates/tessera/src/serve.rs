@@ -1,0 +1,292 @@
+//! `tessera serve`: one node, with its services in front of it.
+
+use std::io::IsTerminal;
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use humantime::parse_duration;
+use tessera_node::{Options, Resources};
+use tessera_protocol::map::{Address, Profile};
+use tessera_protocol::{Config, Limits, Timing};
+use tessera_server::Listeners;
+use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
+use tracing_subscriber::EnvFilter;
+
+use crate::exit::Exit;
+use crate::{Common, signals};
+
+/// How long the last answers may take to leave, once the node has stopped.
+const LAST_ANSWERS: Duration = Duration::from_secs(1);
+
+/// Run one node
+///
+/// A node with an empty data folder asks the --join addresses for a place in their cluster, or waits
+/// for `tessera init`. Whatever has become of its disk, start it again with the same command line.
+/// SIGTERM lets it finish the requests that it has.
+#[derive(clap::Args)]
+#[command(
+    args_override_self = true,
+    after_help = "\
+Examples:
+  tessera serve --name n1 --data-dir n1 --listen 127.0.0.1:7401 --join 127.0.0.1:7405,127.0.0.1:7408
+  tessera serve --name db7 --zone west --data-dir /var/lib/tessera --listen 0.0.0.0:7401 \\
+      --advertise db7.internal --join db1.internal:7402,db2.internal:7402 --insecure"
+)]
+pub struct Args {
+    /// The node's name, unique in the cluster
+    #[arg(long, env = "TESSERA_NAME", value_parser = label)]
+    name: String,
+    /// Replicas of a range are kept in different zones
+    #[arg(long, env = "TESSERA_ZONE", default_value = "default", value_parser = label)]
+    zone: String,
+    /// A folder for this node alone
+    #[arg(long, env = "TESSERA_DATA_DIR", value_name = "DIR")]
+    data_dir: PathBuf,
+    /// Peer addresses of some other nodes
+    #[arg(long, env = "TESSERA_JOIN", value_name = "HOST:PORT", value_delimiter = ',', value_parser = address)]
+    join: Vec<Address>,
+    #[command(flatten)]
+    network: Network,
+    #[command(flatten)]
+    size: Size,
+    #[command(flatten)]
+    pace: Pace,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Addresses")]
+struct Network {
+    /// Where to listen for clients
+    #[arg(long, env = "TESSERA_LISTEN", value_name = "IP:PORT", default_value = "127.0.0.1:7401")]
+    listen: SocketAddr,
+    /// Where to listen for peers [default: the port after --listen]
+    #[arg(long, env = "TESSERA_PEER_LISTEN", value_name = "IP:PORT")]
+    peer_listen: Option<SocketAddr>,
+    /// Where to listen for HTTP [default: the second port after --listen]
+    #[arg(long, env = "TESSERA_HTTP_LISTEN", value_name = "IP:PORT")]
+    http_listen: Option<SocketAddr>,
+    /// The host at which others reach those three ports [default: as listened on]
+    #[arg(long, env = "TESSERA_ADVERTISE", value_name = "HOST")]
+    advertise: Option<String>,
+    /// Where clients reach this node, if at another host or port
+    #[arg(long, env = "TESSERA_CLIENT_ADVERTISE", value_name = "HOST:PORT", value_parser = address)]
+    client_advertise: Option<Address>,
+    /// Where peers reach this node, if at another host or port
+    #[arg(long, env = "TESSERA_PEER_ADVERTISE", value_name = "HOST:PORT", value_parser = address)]
+    peer_advertise: Option<Address>,
+    /// Where HTTP reaches this node, if at another host or port
+    #[arg(long, env = "TESSERA_HTTP_ADVERTISE", value_name = "HOST:PORT", value_parser = address)]
+    http_advertise: Option<Address>,
+    /// Listen beyond loopback without TLS: whoever reaches a port can read and change everything
+    #[arg(long, env = "TESSERA_INSECURE")]
+    insecure: bool,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Resources")]
+struct Size {
+    /// Start from the least memory and threads, for hundreds of nodes on one machine
+    #[arg(long, env = "TESSERA_SMALL")]
+    small: bool,
+    /// Threads that talk to clients
+    #[arg(long, env = "TESSERA_CLIENT_THREADS", value_name = "THREADS", default_value = "1")]
+    client_threads: NonZeroUsize,
+    /// Threads that talk to peers
+    #[arg(long, env = "TESSERA_NETWORK_THREADS", value_name = "THREADS")]
+    network_threads: Option<NonZeroUsize>,
+    /// The most threads that read the store
+    #[arg(long, env = "TESSERA_READER_THREADS", value_name = "THREADS")]
+    reader_threads: Option<NonZeroUsize>,
+    /// Memory for rows that were used lately
+    #[arg(long, env = "TESSERA_ROW_CACHE", value_name = "BYTES")]
+    row_cache: Option<ByteSize>,
+    /// Requests to work on at once; further ones get RESOURCE_EXHAUSTED
+    #[arg(long, env = "TESSERA_REQUESTS_MAX", value_name = "REQUESTS")]
+    requests_max: Option<NonZeroUsize>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Timing (affects speed, never answers)")]
+struct Pace {
+    /// How long a peer may owe an answer before it is no longer waited for
+    #[arg(long, env = "TESSERA_QUIET", value_name = "DURATION", value_parser = positive)]
+    #[arg(default_value = shown(Timing::default().quiet))]
+    quiet: Duration,
+    /// The least time that a coordinator with a quorum waits for the last vote
+    #[arg(long, env = "TESSERA_LAST_VOTE", value_name = "DURATION", value_parser = parse_duration)]
+    #[arg(default_value = shown(Timing::default().last_vote))]
+    last_vote: Duration,
+    /// How often a busy range forgets its finished attempts
+    #[arg(long, env = "TESSERA_FENCE", value_name = "DURATION", value_parser = positive)]
+    #[arg(default_value = shown(Timing::default().fence))]
+    fence: Duration,
+    /// How often an idle node greets one of its peers
+    #[arg(long, env = "TESSERA_GOSSIP", value_name = "DURATION", value_parser = positive)]
+    #[arg(default_value = shown(Timing::default().gossip))]
+    gossip: Duration,
+    /// How long a request is worked on before its outcome is reported unknown
+    #[arg(long, env = "TESSERA_REQUEST_TIMEOUT", value_name = "DURATION", value_parser = positive)]
+    #[arg(default_value = shown(Timing::default().request))]
+    request_timeout: Duration,
+    /// How long a move waits for a silent newcomer before it is turned back
+    #[arg(long, env = "TESSERA_NEWCOMER_TIMEOUT", value_name = "DURATION", value_parser = positive)]
+    #[arg(default_value = shown(Timing::default().newcomer))]
+    newcomer_timeout: Duration,
+}
+
+pub async fn run(args: Args, common: &Common) -> Result<()> {
+    start_logging(common.json);
+    signals::end_with_dev();
+    let stop_requested = signals::stop_requested()?;
+    let Args { name, zone, data_dir, join, network, size, pace } = args;
+    let [client, peer, http] = network.ports()?;
+    let profile = Profile {
+        name,
+        zone,
+        peer_address: peer.advertised,
+        client_address: client.advertised,
+        http_address: http.advertised,
+    };
+    let listeners =
+        Listeners { client: bind(client.local, "clients").await?, http: bind(http.local, "HTTP").await? };
+    let (resources, limits) = size.budget();
+    let config = Config { profile: profile.clone(), seeds: join, timing: pace.timing(), limits };
+    let (node, running) =
+        tessera_node::start(Options { data_dir, config, peer_listen: peer.local.to_string(), resources })?;
+    tracing::info!(name = profile.name, clients = %client.local, peers = %peer.local, http = %http.local, "listening");
+
+    let stopped = CancellationToken::new();
+    let mut services = tokio::spawn(tessera_server::serve(node.clone(), profile, listeners, stopped.clone()));
+    tokio::spawn(async move {
+        stop_requested.await;
+        tracing::info!("stopping once the requests under way are answered");
+        node.shut_down();
+    });
+    tokio::select! {
+        ended = running.wait() => {
+            stopped.cancel();
+            _ = tokio::time::timeout(LAST_ANSWERS, services).await;
+            Ok(ended?)
+        }
+        failed = &mut services => failed?.context("the node can no longer serve clients; start it again"),
+    }
+}
+
+impl Args {
+    pub fn client_threads(&self) -> usize {
+        self.size.client_threads.get()
+    }
+}
+
+struct Port {
+    local: SocketAddr,
+    advertised: Address,
+}
+
+impl Network {
+    /// For clients, peers and HTTP.
+    fn ports(&self) -> Result<[Port; 3]> {
+        let after = |ports| SocketAddr::new(self.listen.ip(), self.listen.port().saturating_add(ports));
+        Ok([
+            self.port(self.listen, &self.client_advertise)?,
+            self.port(self.peer_listen.unwrap_or(after(1)), &self.peer_advertise)?,
+            self.port(self.http_listen.unwrap_or(after(2)), &self.http_advertise)?,
+        ])
+    }
+
+    fn port(&self, local: SocketAddr, advertised: &Option<Address>) -> Result<Port> {
+        let refuse = |problem| Err(Exit::Invalid.because(format!("{local} {problem}")));
+        let advertised = match (advertised, &self.advertise) {
+            _ if local.port() == 0 => return refuse("has no fixed port, which others need to find the node"),
+            _ if !local.ip().is_loopback() && !self.insecure => {
+                return refuse("is open to other machines without TLS; if they are trusted, add --insecure");
+            }
+            (Some(advertised), _) => advertised.clone(),
+            (None, Some(host)) => address(&format!("{host}:{}", local.port()))
+                .map_err(|_| Exit::Invalid.because("--advertise takes a host without a port"))?,
+            _ if local.ip().is_unspecified() => return refuse("cannot be dialled; add --advertise HOST"),
+            _ => local.to_string().into(),
+        };
+        Ok(Port { local, advertised })
+    }
+}
+
+impl Size {
+    fn budget(&self) -> (Resources, Limits) {
+        let (mut resources, mut limits) = (Resources::default(), Limits::default());
+        if self.small {
+            resources = Resources::small();
+            limits = Limits {
+                requests: 1024,
+                request_bytes: 16 << 20,
+                record_bytes: 64 << 20,
+                unstored_bytes: 32 << 20,
+                cache_bytes: 2 << 20,
+                checkpoint_bytes: 8 << 20,
+                chunk_bytes: 256 << 10,
+                tail_bytes: 4 << 20,
+                witness_buckets: 1 << 12,
+            };
+        }
+        let chosen = |flag: Option<NonZeroUsize>, default| flag.map_or(default, NonZeroUsize::get);
+        resources.network_threads = chosen(self.network_threads, resources.network_threads);
+        resources.reader_threads = chosen(self.reader_threads, resources.reader_threads);
+        limits.requests = chosen(self.requests_max, limits.requests);
+        limits.cache_bytes = self.row_cache.map_or(limits.cache_bytes, |bytes| bytes.as_u64() as usize);
+        (resources, limits)
+    }
+}
+
+impl Pace {
+    fn timing(&self) -> Timing {
+        let Self { quiet, last_vote, fence, gossip, request_timeout, newcomer_timeout } = *self;
+        Timing {
+            quiet,
+            last_vote,
+            fence,
+            gossip,
+            request: request_timeout,
+            newcomer: newcomer_timeout,
+            ..Timing::default()
+        }
+    }
+}
+
+async fn bind(local: SocketAddr, purpose: &str) -> Result<TcpListener> {
+    TcpListener::bind(local).await.map_err(|cause| {
+        let advice = "free that port, or choose another";
+        Exit::PortTaken.because(format!("cannot listen for {purpose} on {local}: {cause}; {advice}"))
+    })
+}
+
+fn start_logging(json: bool) {
+    let filter = EnvFilter::try_from_env("TESSERA_LOG").unwrap_or_else(|_| "info".into());
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    if json { log.json().init() } else { log.with_ansi(std::io::stderr().is_terminal()).init() }
+}
+
+fn label(text: &str) -> Result<String, &'static str> {
+    let allowed = |character: char| character.is_ascii_alphanumeric() || "-_.".contains(character);
+    let valid = (1..=63).contains(&text.len()) && text.chars().all(allowed);
+    valid.then(|| text.into()).ok_or("use 1 to 63 letters, digits, dashes, underscores and dots")
+}
+
+fn address(text: &str) -> Result<Address, &'static str> {
+    let named =
+        |(host, port): (&str, &str)| !host.is_empty() && !host.contains(':') && port.parse::<u16>().is_ok();
+    let valid = text.parse::<SocketAddr>().is_ok() || text.rsplit_once(':').is_some_and(named);
+    valid.then(|| text.into()).ok_or("write it as HOST:PORT")
+}
+
+fn positive(text: &str) -> Result<Duration> {
+    Some(parse_duration(text)?).filter(|duration| !duration.is_zero()).context("it must be more than zero")
+}
+
+fn shown(duration: Duration) -> String {
+    humantime::format_duration(duration).to_string()
+}

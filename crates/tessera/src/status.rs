@@ -1,0 +1,177 @@
+//! `tessera status`: one node's map, and what the other nodes add to it.
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use serde::Serialize;
+use tessera_api::{is_moving, name_of};
+use tessera_protocol::map::{Map, Member, Range, Standing};
+use tessera_protocol::{Epoch, RangeId};
+
+use crate::Common;
+use crate::cluster::{Cluster, Reports};
+use crate::output::{count, escape};
+use crate::progress::{Progress, held_up};
+
+/// Rows of a table that are shown without `--all`.
+const ROWS_MAX: usize = 40;
+
+/// Show the nodes, the ranges and the moves under way
+///
+/// The map is that of the node asked. With --json no other node is asked, unless --probe is given,
+/// so the answer is quick whatever state they are in.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Add each node's health and each move's progress to the JSON
+    #[arg(long)]
+    probe: bool,
+    /// List every node and range, even of a large cluster
+    #[arg(long)]
+    all: bool,
+}
+
+#[derive(Serialize)]
+struct Status {
+    cluster: String,
+    epoch: Epoch,
+    map_hash: String,
+    nodes: Vec<NodeStatus>,
+    ranges: Vec<RangeStatus>,
+    moves: Vec<Progress>,
+    /// Why ranges that have to move do not.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    held_up: Vec<String>,
+    open_generations: usize,
+}
+
+#[derive(Serialize)]
+struct NodeStatus {
+    name: String,
+    state: &'static str,
+    zone: String,
+    addr: String,
+    ranges: usize,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    health: Option<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    resident_bytes: Option<u64>,
+}
+
+#[derive(Serialize)]
+struct RangeStatus {
+    id: RangeId,
+    start: String,
+    end: String,
+    replicas: Vec<String>,
+    moving: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    system: bool,
+}
+
+pub async fn run(args: Args, common: &Common) -> Result<()> {
+    let cluster = Cluster::open(&common.addr).await?;
+    let reports = if args.probe || !common.json { Some(cluster.reports(|_| true).await) } else { None };
+    let (map, reports) = (&cluster.map, reports.as_ref());
+    let mut status = Status {
+        cluster: format!("{:016x}", map.cluster().0),
+        epoch: map.epoch(),
+        map_hash: format!("{:016x}", map.hash()),
+        nodes: cluster.present().map(|member| NodeStatus::of(map, member, reports)).collect(),
+        ranges: map.ranges().map(|range| RangeStatus::of(map, range)).collect(),
+        moves: map.ranges().filter_map(|range| Progress::of(map, range, reports)).collect(),
+        held_up: reports.map(|reports| held_up(map, reports, |_| true)).unwrap_or_default(),
+        open_generations: map.ranges().map(|range| range.generations().count()).sum(),
+    };
+    status.nodes.sort_by_cached_key(|node| (node.name.len(), node.name.clone()));
+    common.print(serde_json::to_value(&status)?, status.text(args.all));
+    Ok(())
+}
+
+impl NodeStatus {
+    fn of(map: &Map, member: &Member, reports: Option<&Reports>) -> Self {
+        let report = reports.map(|reports| reports.get(&member.id));
+        let ranges = map.held_by(member.id).count();
+        Self {
+            name: member.profile.name.clone(),
+            state: match member.standing {
+                Standing::Joining => "joining",
+                Standing::Active => "active",
+                Standing::Draining if ranges == 0 => "drained",
+                Standing::Draining => "draining",
+                Standing::Lost => "lost",
+            },
+            zone: member.profile.zone.clone(),
+            addr: member.profile.client_address.to_string(),
+            ranges,
+            health: report.map(|report| match report {
+                Some(report) if report.serving => "serving",
+                Some(_) => "starting",
+                None => "silent",
+            }),
+            resident_bytes: report.flatten().map(|report| report.resident_bytes),
+        }
+    }
+}
+
+impl RangeStatus {
+    fn of(map: &Map, range: &Range) -> Self {
+        Self {
+            id: range.id,
+            start: escape(&range.span.start),
+            end: escape(&range.span.end),
+            replicas: range.replicas().iter().map(|&node| name_of(map, node)).collect(),
+            moving: is_moving(map, range),
+            system: range.is_system(),
+        }
+    }
+}
+
+impl Status {
+    fn text(&self, all: bool) -> String {
+        let serving = self.nodes.iter().filter(|node| node.health == Some("serving")).count();
+        let summary = format!(
+            "cluster {}, epoch {}: {serving} of {} serving, {}, {} moving",
+            self.cluster,
+            self.epoch,
+            count(self.nodes.len(), "node"),
+            count(self.ranges.len(), "range"),
+            self.moves.len(),
+        );
+        let nodes = self.nodes.iter().map(|node| {
+            let NodeStatus { name, state, zone, addr, ranges, .. } = node;
+            let health = node.health.unwrap_or("-");
+            let memory = node.resident_bytes.map_or("-".into(), |bytes| ByteSize(bytes).to_string());
+            let row = format!("{name}\t{zone}\t{addr}\t{state}\t{health}\t{ranges}\t{memory}");
+            (row, (*state, health) != ("active", "serving"))
+        });
+        let ranges = self.ranges.iter().map(|range| {
+            let start = match range.start.as_str() {
+                _ if range.system => "(the map)",
+                "" => "(the lowest)",
+                start => start,
+            };
+            let moving = if range.moving { "  moving" } else { "" };
+            (format!("{}\t{start}\t{}{moving}", range.id, range.replicas.join(" ")), range.moving)
+        });
+        let mut sections = vec![
+            summary,
+            table("NODE\tZONE\tADDRESS\tSTATE\tHEALTH\tRANGES\tMEMORY", nodes, all),
+            table("RANGE\tFIRST KEY\tREPLICAS", ranges, all),
+        ];
+        let moves: Vec<_> = self.moves.iter().map(Progress::to_string).chain(self.held_up.clone()).collect();
+        if !moves.is_empty() {
+            sections.push(format!("MOVES\n{}", moves.join("\n")));
+        }
+        sections.join("\n\n")
+    }
+}
+
+/// Each row comes with whether it needs attention. A long table keeps only such rows.
+fn table(heading: &str, rows: impl ExactSizeIterator<Item = (String, bool)>, all: bool) -> String {
+    let total = rows.len();
+    let kept = rows.filter(|(_, notable)| *notable || all || total <= ROWS_MAX).map(|(row, _)| row);
+    let mut lines: Vec<_> = kept.collect();
+    if lines.len() < total {
+        lines.push(format!("({} with nothing to report; --all lists them)", total - lines.len()));
+    }
+    format!("{heading}\n{}", lines.join("\n"))
+}

@@ -131,7 +131,7 @@ impl<F: Folder> Journal<F> {
             self.spares.recycle(self.segments.drain(..freed))?;
         }
 
-        self.sealed = self.group.is_empty();
+        self.sealed = self.group.is_empty() && !trimming;
         self.group.clear();
         self.group.shrink_to(GROUP_CAPACITY_MAX);
         self.next_page += pages;

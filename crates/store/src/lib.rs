@@ -1,76 +1,191 @@
 //! One node's rows, staged copies and backlog. Every call blocks, and any thread may make it.
-#![allow(unused_variables)]
+//!
+//! This carries out [`tessera_protocol::disk`] on RocksDB. RocksDB's own log is off, because the
+//! journal already holds every write. What a crash leaves is one atomic flush, with its mark.
+//!
+//! ```text
+//! lock        held while the store is open
+//! rows-v1/    RocksDB: values, outcomes, and notes such as the mark
+//! staged/     a folder of table files for each copy
+//! backlog/    scratch files
+//! ```
 
+mod backlog;
+mod cell;
+mod checksum;
+mod chunk;
+mod draft;
+mod error;
+mod expiry;
+mod read;
+mod reclaim;
+mod rows;
+mod staging;
+mod tuning;
+mod write;
+
+use std::fs::{self, File, TryLockError};
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use tessera_protocol::Position;
-use tessera_protocol::disk::{BulkWork, Completion, ReadWork, StoreBatch};
+use tessera_protocol::disk::{BulkWork, Completion, ReadWork, StoreBatch, StoreEdit};
 
-#[derive(Clone, Debug, Default)]
-pub struct Options {
-    pub cache_bytes: usize,
-    pub write_buffer_bytes: usize,
-    pub background_threads: usize,
-    pub backlog_bytes: u64,
-}
-impl Options {
-    /// For many nodes on one machine. The default is for a busy node.
-    pub fn small() -> Self {
-        unimplemented!()
-    }
-}
+use crate::backlog::Backlog;
+pub use crate::error::Error;
+use crate::reclaim::Reclaimer;
+use crate::rows::Rows;
+use crate::staging::Staging;
+pub use crate::tuning::Options;
+use crate::write::Pending;
 
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    /// Another process has the folder open.
-    #[error("{0} is in use")]
-    Locked(String),
-    #[error("the store is damaged: {0}")]
-    Corrupt(String),
-    #[error("unknown format: {0}")]
-    UnknownFormat(String),
-    #[error("{0}")]
-    Io(String),
-}
-
+/// For metrics.
 #[derive(Clone, Debug, Default)]
 pub struct Usage {
     pub table_bytes: u64,
     pub memory_bytes: u64,
+    /// What compaction still has to rewrite.
     pub compaction_debt_bytes: u64,
     pub backlog_bytes: u64,
 }
 
-pub struct Store;
+pub struct Store {
+    reclaimer: Reclaimer,
+    rows: Arc<Rows>,
+    staging: Staging,
+    backlog: Mutex<Backlog>,
+    mark: AtomicU64,
+    /// Last, so that it is released last.
+    _lock: File,
+}
+
 impl Store {
     /// Creates the folder if it is missing, and locks it: open the store before the journal.
     pub fn open(folder: &Path, options: &Options) -> Result<Self, Error> {
-        unimplemented!()
+        let folder = &std::path::absolute(folder)?;
+        fs::create_dir_all(folder)?;
+        let lock = File::create(folder.join("lock"))?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => Error::Locked(folder.display().to_string()),
+            TryLockError::Error(error) => error.into(),
+        })?;
+        let rows = Arc::new(Rows::open(folder, options)?);
+        let staging = Staging::open(folder.join("staged"))?;
+        folder.ancestors().take(2).try_for_each(sync_folder)?;
+        Ok(Self {
+            mark: rows.mark()?.0.into(),
+            reclaimer: Reclaimer::start(rows.clone())?,
+            backlog: Backlog::open(folder.join("backlog"), options.backlog_bytes)?.into(),
+            rows,
+            staging,
+            _lock: lock,
+        })
     }
+
     /// The position of the last batch held, or 0.
     pub fn mark(&self) -> Position {
-        unimplemented!()
+        Position(self.mark.load(Ordering::Acquire))
     }
+
     /// Drops the staged copies that a crash left. Call it once the replayed batches are written.
     pub fn finish_replay(&self) -> Result<(), Error> {
-        unimplemented!()
+        self.staging.discard_all()
     }
+
     /// One thread at a time. The more batches at once, the cheaper each is.
     pub fn write(&self, batches: &[StoreBatch]) -> Result<(), Error> {
-        unimplemented!()
+        let mut pending = Pending::new(&self.rows, self.mark());
+        for batch in batches {
+            for edit in &batch.edits {
+                match edit {
+                    StoreEdit::Write(writes) => pending.push(writes),
+                    StoreEdit::Expire(span, before) => self.rows.expiry.set(span, *before),
+                    StoreEdit::Clear(span) => {
+                        pending.commit()?;
+                        self.rows.expiry.unset(span);
+                        self.reclaimer.clear(span, batch.position)?;
+                    }
+                    StoreEdit::Install(copy, span) => {
+                        pending.commit()?;
+                        self.rows.expiry.unset(span);
+                        self.staging.install(&self.rows, *copy, span, batch.position)?;
+                    }
+                }
+            }
+            pending.mark = batch.position;
+        }
+        pending.commit()?;
+        self.mark.store(pending.mark.0, Ordering::Release);
+        Ok(())
     }
+
     /// Returns once all earlier writes are durable. Other threads may go on writing.
     pub fn flush(&self) -> Result<(), Error> {
-        unimplemented!()
+        let mark = self.mark();
+        self.rows.flush()?;
+        self.staging.release(mark)
     }
+
     pub fn read(&self, work: ReadWork) -> Result<Completion, Error> {
-        unimplemented!()
+        Ok(match work {
+            ReadWork::Load(cells) => Completion::Loaded(read::load(&self.rows, &cells)?),
+            ReadWork::Scan(id, scans) => Completion::Scanned(id, read::scan(&self.rows, &scans)?),
+            ReadWork::Measure(span) => {
+                Completion::Measured { bytes: read::measure(&self.rows, &span)?, span }
+            }
+            ReadWork::Chunk { copy, span, cursor, bytes } => {
+                let (rows, cursor) = chunk::read(&self.rows, &span, cursor.as_deref(), bytes)?;
+                Completion::Chunk { copy, rows, cursor }
+            }
+        })
     }
+
     /// One thread at a time.
     pub fn bulk(&self, work: BulkWork) -> Result<Option<Completion>, Error> {
-        unimplemented!()
+        Ok(match work {
+            BulkWork::StageChunk(copy, chunk) => {
+                self.staging.with_draft(copy, |draft| draft.add_chunk(&chunk))?;
+                Some(Completion::Staged(copy))
+            }
+            BulkWork::StageTail(copy, writes) => {
+                self.staging.with_draft(copy, |draft| draft.add_tail(&writes))?;
+                Some(Completion::Staged(copy))
+            }
+            BulkWork::Seal(copy) => {
+                self.staging.seal(&self.rows, copy)?;
+                Some(Completion::Sealed(copy))
+            }
+            BulkWork::Discard(copy) => {
+                self.staging.discard(copy)?;
+                None
+            }
+            BulkWork::Spill(id, block) => {
+                lock(&self.backlog).spill(id, &block);
+                None
+            }
+            BulkWork::Recall(read, id) => Some(Completion::Recalled(read, lock(&self.backlog).recall(id))),
+        })
     }
+
     pub fn usage(&self) -> Usage {
-        unimplemented!()
+        Usage {
+            table_bytes: self.rows.total("rocksdb.total-sst-files-size"),
+            memory_bytes: self.rows.memory_bytes(),
+            compaction_debt_bytes: self.rows.total("rocksdb.estimate-pending-compaction-bytes"),
+            backlog_bytes: lock(&self.backlog).bytes(),
+        }
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic ends the process")
+}
+
+fn sync_folder(folder: &Path) -> std::io::Result<()> {
+    File::open(folder)?.sync_all()
+}
+
+fn remove_folder(folder: &Path) -> std::io::Result<()> {
+    if folder.try_exists()? { fs::remove_dir_all(folder) } else { Ok(()) }
 }

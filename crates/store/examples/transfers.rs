@@ -1,0 +1,150 @@
+//! What one replica's store does for standard transfers, at a steady rate; then a copy of it all.
+//!
+//!     cargo run --release -p tessera-store --example transfers -- [PER_SECOND] [SECONDS] [ACCOUNTS]
+
+use std::error::Error;
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use fastrand::Rng;
+use tessera_protocol::disk::{BulkWork, Completion, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
+use tessera_protocol::{Cell, CopyId, Key, Position, RequestId, Span, Timestamp, Uuid, Value, Version};
+use tessera_store::{Options, Store};
+
+const TURNS_PER_SECOND: u64 = 1_000;
+
+type Outcome<T = ()> = Result<T, Box<dyn Error>>;
+
+fn main() -> Outcome {
+    let argument =
+        |index, default| std::env::args().nth(index).map_or(Ok(default), |text| text.parse::<u64>());
+    let (rate, seconds, accounts) = (argument(1, 90_000)?, argument(2, 30)?, argument(3, 40_000_000)?);
+    let directory = tempfile::tempdir()?;
+    let store = Store::open(&directory.path().join("source"), &Options::default())?;
+    for first in (0..accounts).step_by(1_000) {
+        let balances =
+            (first..first + 1_000).map(|account| (Cell::Value(balance(account)), Some(10_000.into())));
+        let writes = Writes { version: Version::default(), cells: balances.collect() };
+        store
+            .write(&[StoreBatch { position: store.mark().next(), edits: vec![StoreEdit::Write(writes)] }])?;
+    }
+    store.flush()?;
+    transfer(&store, rate, seconds, accounts)?;
+    copy(&store, &Store::open(&directory.path().join("taker"), &Options::default())?)
+}
+
+fn balance(account: u64) -> Key {
+    Key::new(format!("acct/{account:08}"))
+}
+
+/// Zipf with exponent 0.99, by inverting its integral; hot accounts are scattered.
+fn draw_account(random: &mut Rng, accounts: u64) -> u64 {
+    let rank = (1.0 + random.f64() * ((accounts as f64).powf(0.01) - 1.0)).powi(100);
+    rank as u64 * 2_654_435_761 % accounts
+}
+
+/// The loads and the writes of one transfer.
+fn draw_transfer(random: &mut Rng, accounts: u64, now: Timestamp) -> ([Cell; 3], StoreEdit) {
+    let uuid = (u128::from(now.0 / 1_000_000) << 80) | (random.u128(..) >> 48);
+    let [payer, payee] = [(); 2].map(|()| balance(draw_account(random, accounts)));
+    let suffix = format!("/{uuid:032x}");
+    let ledger = |key: &Key| Cell::Value(Key::new([key, suffix.as_bytes()].concat()));
+    let rows = [ledger(&payer), ledger(&payee)];
+    let outcome = Cell::Outcome(RequestId { home: payer.clone(), uuid: Uuid(uuid.to_be_bytes()) });
+    let loads = [Cell::Value(payer), Cell::Value(payee), outcome];
+    let cells = loads.iter().cloned().chain(rows).zip([5, 5, 48, 100, 100]).map(|(cell, bytes)| {
+        let value = &mut [0; 100][..bytes];
+        random.fill(value);
+        (cell, Some(Value::new(value)))
+    });
+    let writes = Writes { version: Version { at: now, ..Version::default() }, cells: cells.collect() };
+    (loads, StoreEdit::Write(writes))
+}
+
+fn transfer(store: &Store, rate: u64, seconds: u64, accounts: u64) -> Outcome {
+    let (began, cpu_before, mut random) = (Instant::now(), cpu_time()?, Rng::with_seed(1));
+    let (mut drawing, mut loading) = (Duration::ZERO, Duration::ZERO);
+    let (sender, receiver) = mpsc::sync_channel::<(Instant, StoreBatch)>(64);
+    let (writing, mut delays) = thread::scope(|scope| -> Outcome<_> {
+        let writer = scope.spawn(move || {
+            let (mut writing, mut delays) = (Duration::ZERO, Vec::new());
+            while let Ok(first) = receiver.recv() {
+                let (sent, batches): (Vec<_>, Vec<_>) =
+                    [first].into_iter().chain(receiver.try_iter()).unzip();
+                timed(&mut writing, || store.write(&batches))?;
+                delays.extend(sent.iter().map(Instant::elapsed));
+            }
+            Ok::<_, tessera_store::Error>((writing, delays))
+        });
+        let first = store.mark().next();
+        for turn in 0..seconds * TURNS_PER_SECOND {
+            let due = Duration::from_secs(turn) / TURNS_PER_SECOND as u32;
+            thread::sleep(due.saturating_sub(began.elapsed()));
+            let draw = |_| draw_transfer(&mut random, accounts, Timestamp(0) + due);
+            let (loads, edits): (Vec<_>, Vec<_>) =
+                timed(&mut drawing, || (0..rate / TURNS_PER_SECOND).map(draw).unzip());
+            let loads = (0..).map(ReadId).zip(loads.into_iter().flatten()).collect();
+            timed(&mut loading, || store.read(ReadWork::Load(loads)))?;
+            sender.send((Instant::now(), StoreBatch { position: Position(first.0 + turn), edits }))?;
+        }
+        drop(sender);
+        Ok(writer.join().expect("the writer does not panic")?)
+    })?;
+
+    let transfers = (rate * seconds) as u32;
+    let [cpu, loading, writing] =
+        [cpu_time()? - cpu_before - drawing, loading, writing].map(|time| time / transfers);
+    delays.sort();
+    let (p99, max, usage) = (delays[delays.len() * 99 / 100], delays[delays.len() - 1], store.usage());
+    println!(
+        "{:.0}/s; each: CPU {cpu:.1?}, loading {loading:.1?}, writing {writing:.1?}; stored after p99 {p99:.1?}, \
+         max {max:.1?}; {} MB of tables, {} MB to compact",
+        f64::from(transfers) / began.elapsed().as_secs_f64(),
+        usage.table_bytes / 1_000_000,
+        usage.compaction_debt_bytes / 1_000_000,
+    );
+    Ok(())
+}
+
+fn copy(source: &Store, taker: &Store) -> Outcome {
+    let [mut reading, mut staging, mut installing, mut clearing] = [Duration::ZERO; 4];
+    let (copy, mut position, mut bytes) = (CopyId(1), None, 0);
+    loop {
+        let work = ReadWork::Chunk { copy, span: Span::data(), cursor: position, bytes: 1 << 20 };
+        let Completion::Chunk { rows, cursor, .. } = timed(&mut reading, || source.read(work))? else {
+            unreachable!()
+        };
+        bytes += rows.len();
+        timed(&mut staging, || taker.bulk(BulkWork::StageChunk(copy, rows)))?;
+        position = cursor;
+        if position.is_none() {
+            break;
+        }
+    }
+    timed(&mut staging, || taker.bulk(BulkWork::Seal(copy)))?;
+    let edit =
+        |store: &Store, edit| store.write(&[StoreBatch { position: store.mark().next(), edits: vec![edit] }]);
+    timed(&mut installing, || edit(taker, StoreEdit::Install(copy, Span::data())))?;
+    timed(&mut clearing, || edit(source, StoreEdit::Clear(Span::data())))?;
+    let [read, staged] = [reading, staging].map(|time| bytes as u128 / time.as_micros());
+    println!(
+        "copied {} MB: read at {read} MB/s, staged at {staged} MB/s, installed in {installing:.1?}, cleared in {clearing:.1?}",
+        bytes / 1_000_000
+    );
+    Ok(())
+}
+
+fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
+    let began = Instant::now();
+    let result = work();
+    *total += began.elapsed();
+    result
+}
+
+/// Of all threads, RocksDB's included. Linux counts it in hundredths of a second.
+fn cpu_time() -> Outcome<Duration> {
+    let stat = std::fs::read_to_string("/proc/self/stat")?;
+    let ticks: Result<u64, _> = stat.split(' ').skip(13).take(2).map(str::parse::<u64>).sum();
+    Ok(Duration::from_millis(10 * ticks?))
+}

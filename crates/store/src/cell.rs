@@ -1,0 +1,112 @@
+//! How cells are laid out as RocksDB keys and values.
+//!
+//! ```text
+//! values     key                              -> version, value
+//! outcomes   escaped home key, 00 00, UUID    -> value
+//! ```
+//!
+//! Escaping turns each 00 into 00 FF. Outcomes then sort by home key even when one home key is a
+//! prefix of another, so the escaped ends of a span select exactly its outcomes.
+
+use std::borrow::Cow;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tessera_protocol::{AttemptId, BootId, Cell, NodeId, Row, Span, Timestamp, Uuid, Value, Version};
+
+use crate::Error;
+
+/// A column family that holds cells.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Family {
+    Values,
+    Outcomes,
+}
+
+/// RocksDB keys within one family.
+pub type Bounds = Range<Vec<u8>>;
+
+impl Family {
+    pub const ALL: [Self; 2] = [Self::Values, Self::Outcomes];
+
+    pub fn of(cell: &Cell) -> Self {
+        match cell {
+            Cell::Value(_) => Self::Values,
+            Cell::Outcome(_) => Self::Outcomes,
+        }
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Values => "values",
+            Self::Outcomes => "outcomes",
+        }
+    }
+
+    pub fn bounds(self, span: &Span) -> Bounds {
+        let end = (&span.end).max(&span.start);
+        match self {
+            Self::Values => span.start.to_vec()..end.to_vec(),
+            Self::Outcomes => escape(&span.start)..escape(end),
+        }
+    }
+
+    /// Replaces the contents of `stored`.
+    pub fn encode_row(self, version: Version, value: &Value, stored: &mut Vec<u8>) {
+        stored.clear();
+        if self == Self::Values {
+            stored.extend_from_slice(&version.to_bytes());
+        }
+        stored.extend_from_slice(value);
+    }
+
+    pub fn decode_row(self, stored: &[u8]) -> Result<Row, Error> {
+        let (version, value) = match self {
+            Self::Values => {
+                split_version(stored).ok_or_else(|| Error::Corrupt("a row has no version".into()))?
+            }
+            Self::Outcomes => (Version::default(), stored),
+        };
+        Ok(Row { value: Value::new(value), version })
+    }
+}
+
+pub fn key(cell: &Cell) -> Cow<'_, [u8]> {
+    match cell {
+        Cell::Value(key) => Cow::Borrowed(key),
+        Cell::Outcome(id) => {
+            let mut key = escape(&id.home);
+            key.extend_from_slice(&[0, 0]);
+            key.extend_from_slice(&id.uuid.0);
+            Cow::Owned(key)
+        }
+    }
+}
+
+pub fn outcome_uuid(key: &[u8]) -> Option<Uuid> {
+    key.last_chunk().copied().map(Uuid)
+}
+
+fn escape(home: &[u8]) -> Vec<u8> {
+    let mut escaped = Vec::with_capacity(home.len() + 2 + size_of::<Uuid>());
+    for &byte in home {
+        escaped.push(byte);
+        if byte == 0 {
+            escaped.push(0xFF);
+        }
+    }
+    escaped
+}
+
+fn split_version(stored: &[u8]) -> Option<(Version, &[u8])> {
+    let (at, rest) = stored.split_first_chunk()?;
+    let (time, rest) = rest.split_first_chunk()?;
+    let (coordinator, rest) = rest.split_first_chunk()?;
+    let (boot, rest) = rest.split_first_chunk()?;
+    let attempt = AttemptId {
+        time: Timestamp(u64::from_be_bytes(*time)),
+        coordinator: NodeId(u32::from_be_bytes(*coordinator)),
+        boot: BootId(u32::from_be_bytes(*boot)),
+    };
+    Some((Version { at: Timestamp(u64::from_be_bytes(*at)), attempt }, rest))
+}

@@ -1,0 +1,87 @@
+//! The pieces in which a span travels from one store to another: values first, then outcomes.
+//!
+//! Rows travel as they are stored, so neither end decodes them. Each chunk is read afresh and no
+//! snapshot is held: the copy's tail makes up for whatever changes meanwhile.
+//!
+//! ```text
+//! chunk    format, rows, checksum
+//! row      family, key length (u32), value length (u32), key, value
+//! cursor   family, the next key
+//! ```
+
+use rocksdb::ReadOptions;
+use tessera_protocol::{Opaque, Span};
+
+use crate::cell::Family;
+use crate::rows::Rows;
+use crate::{Error, checksum};
+
+const FORMAT: u8 = 1;
+const DAMAGED: Error = Error::BadCopy("arrived damaged");
+
+pub type StoredRow<'a> = (Family, &'a [u8], &'a [u8]);
+
+/// Returns a chunk, and the cursor for the next one.
+pub fn read(
+    rows: &Rows,
+    span: &Span,
+    cursor: Option<&[u8]>,
+    bytes: usize,
+) -> Result<(Opaque, Option<Opaque>), Error> {
+    let resume = cursor.map(|cursor| split_family(cursor).ok_or(DAMAGED)).transpose()?;
+    let mut chunk = Vec::with_capacity(bytes.min(16 << 20) + 4096);
+    chunk.push(FORMAT);
+    for family in Family::ALL {
+        let mut options = ReadOptions::default();
+        options.fill_cache(false);
+        let mut iterator = rows.iterator(family, family.bounds(span), options);
+        match resume {
+            Some((resumed, _)) if resumed > family => continue,
+            Some((resumed, key)) if resumed == family => iterator.seek(key),
+            _ => iterator.seek_to_first(),
+        }
+        while let Some((key, stored)) = iterator.item() {
+            if chunk.len() > bytes.max(size_of_val(&FORMAT)) {
+                let cursor = Opaque::new([&[family as u8], key].concat());
+                return Ok((Opaque::new(checksum::append(chunk)), Some(cursor)));
+            }
+            chunk.push(family as u8);
+            chunk.extend_from_slice(
+                [key, stored].map(|part| (part.len() as u32).to_le_bytes()).as_flattened(),
+            );
+            chunk.extend_from_slice(key);
+            chunk.extend_from_slice(stored);
+            iterator.next();
+        }
+        iterator.status()?;
+    }
+    Ok((Opaque::new(checksum::append(chunk)), None))
+}
+
+pub fn for_each_row(
+    chunk: &[u8],
+    mut visit: impl FnMut(StoredRow) -> Result<(), Error>,
+) -> Result<(), Error> {
+    let chunk = checksum::strip(chunk).ok_or(DAMAGED)?;
+    let mut unread = chunk.strip_prefix(&[FORMAT]).ok_or(Error::BadCopy("came in an unknown format"))?;
+    while !unread.is_empty() {
+        let (row, rest) = split_row(unread).ok_or(DAMAGED)?;
+        visit(row)?;
+        unread = rest;
+    }
+    Ok(())
+}
+
+fn split_family(bytes: &[u8]) -> Option<(Family, &[u8])> {
+    let (family, rest) = bytes.split_first()?;
+    Some((*Family::ALL.get(usize::from(*family))?, rest))
+}
+
+fn split_row(bytes: &[u8]) -> Option<(StoredRow<'_>, &[u8])> {
+    let (family, rest) = split_family(bytes)?;
+    let (key_length, rest) = rest.split_first_chunk()?;
+    let (value_length, rest) = rest.split_first_chunk()?;
+    let (key, rest) = rest.split_at_checked(u32::from_le_bytes(*key_length) as usize)?;
+    let (stored, rest) = rest.split_at_checked(u32::from_le_bytes(*value_length) as usize)?;
+    Some(((family, key, stored), rest))
+}

@@ -1,0 +1,158 @@
+//! A copy on its way in, written straight into table files that RocksDB can adopt.
+//!
+//! Chunks come sorted and are streamed out. The tail comes in any order, so it is sorted in memory
+//! and written as one overlay each time enough has gathered.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
+
+use rocksdb::SstFileWriter;
+use serde::{Deserialize, Serialize};
+use tessera_protocol::disk::Writes;
+
+use crate::cell::{self, Bounds, Family};
+use crate::{Error, chunk, tuning};
+
+/// Large, because adopted files may all land in level 0, where their number slows writers.
+const TABLE_BYTES_MAX: u64 = 256 << 20;
+const TAIL_BYTES_MAX: usize = 32 << 20;
+/// About what the map and the allocator add to each row of the tail.
+const TAIL_ROW_OVERHEAD_BYTES: usize = 100;
+
+/// A finished, synced file.
+#[derive(Serialize, Deserialize)]
+pub struct Table {
+    pub name: String,
+    pub family: Family,
+    pub keys: Bounds,
+}
+
+pub struct Draft {
+    files: Files,
+    open_table: Option<TableWriter>,
+    chunk_tables: Vec<Table>,
+    tail: BTreeMap<(Family, Vec<u8>), Option<Vec<u8>>>,
+    tail_bytes: usize,
+    tail_tables: Vec<Table>,
+}
+
+impl Draft {
+    pub fn new(folder: PathBuf) -> Self {
+        Self {
+            files: Files { folder, count: 0 },
+            open_table: None,
+            chunk_tables: Vec::new(),
+            tail: BTreeMap::new(),
+            tail_bytes: 0,
+            tail_tables: Vec::new(),
+        }
+    }
+
+    pub fn add_chunk(&mut self, chunk: &[u8]) -> Result<(), Error> {
+        if let Some(full) = self.open_table.take_if(|open| open.file.file_size() >= TABLE_BYTES_MAX) {
+            self.chunk_tables.push(full.finish()?);
+        }
+        chunk::for_each_row(chunk, |(family, key, stored)| {
+            self.files
+                .table_for(family, key, &mut self.open_table, &mut self.chunk_tables)?
+                .add(key, Some(stored))
+        })
+    }
+
+    pub fn add_tail(&mut self, tail: &[Writes]) -> Result<(), Error> {
+        for writes in tail {
+            for (cell, value) in writes.cells.iter() {
+                let (family, key) = (Family::of(cell), cell::key(cell).into_owned());
+                let stored = value.as_ref().map(|value| {
+                    let mut stored = Vec::new();
+                    family.encode_row(writes.version, value, &mut stored);
+                    stored
+                });
+                let fixed_bytes = key.len() + TAIL_ROW_OVERHEAD_BYTES;
+                let weight = |stored: &Option<Vec<u8>>| fixed_bytes + stored.as_ref().map_or(0, Vec::len);
+                self.tail_bytes += weight(&stored);
+                self.tail_bytes -= self.tail.insert((family, key), stored).as_ref().map_or(0, weight);
+            }
+            if self.tail_bytes >= TAIL_BYTES_MAX {
+                self.write_overlay()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The tables, in an order in which the later wins.
+    pub fn finish(mut self) -> Result<Vec<Table>, Error> {
+        self.write_overlay()?;
+        self.chunk_tables.extend(self.open_table.map(TableWriter::finish).transpose()?);
+        self.chunk_tables.append(&mut self.tail_tables);
+        Ok(self.chunk_tables)
+    }
+
+    fn write_overlay(&mut self) -> Result<(), Error> {
+        let mut open = None;
+        for ((family, key), stored) in std::mem::take(&mut self.tail) {
+            self.files
+                .table_for(family, &key, &mut open, &mut self.tail_tables)?
+                .add(&key, stored.as_deref())?;
+        }
+        self.tail_tables.extend(open.map(TableWriter::finish).transpose()?);
+        self.tail_bytes = 0;
+        Ok(())
+    }
+}
+
+struct Files {
+    folder: PathBuf,
+    count: usize,
+}
+
+impl Files {
+    /// The open table if it is of this family, or else a new one that begins at this key.
+    fn table_for<'a>(
+        &mut self,
+        family: Family,
+        key: &[u8],
+        open: &'a mut Option<TableWriter>,
+        finished: &mut Vec<Table>,
+    ) -> Result<&'a mut TableWriter, Error> {
+        if let Some(other) = open.take_if(|open| open.table.family != family) {
+            finished.push(other.finish()?);
+        }
+        if let Some(open) = open {
+            return Ok(open);
+        }
+        self.count += 1;
+        let table = Table { name: format!("{}.sst", self.count), family, keys: key.to_vec()..key.to_vec() };
+        Ok(open.insert(TableWriter { file: create_table(&self.folder.join(&table.name))?, table }))
+    }
+}
+
+struct TableWriter {
+    file: SstFileWriter<'static>,
+    /// Until it is finished, its keys end *at* the last one added.
+    table: Table,
+}
+
+impl TableWriter {
+    fn add(&mut self, key: &[u8], stored: Option<&[u8]>) -> Result<(), Error> {
+        key.clone_into(&mut self.table.keys.end);
+        match stored {
+            Some(stored) => Ok(self.file.put(key, stored)?),
+            None => Ok(self.file.delete(key)?),
+        }
+    }
+
+    fn finish(mut self) -> Result<Table, Error> {
+        self.file.finish()?;
+        self.table.keys.end.push(0);
+        Ok(self.table)
+    }
+}
+
+pub fn create_table(path: &Path) -> Result<SstFileWriter<'static>, Error> {
+    static OPTIONS: LazyLock<rocksdb::Options> = LazyLock::new(tuning::staged_tables);
+    let file = SstFileWriter::create(&OPTIONS);
+    file.open(path)?;
+    Ok(file)
+}

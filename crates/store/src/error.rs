@@ -1,0 +1,33 @@
+//! What can go wrong, sorted by what must be done about it.
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{0} is in use by another process; stop that process, or give this node a folder of its own")]
+    Locked(String),
+    /// Something that was durable is damaged or missing.
+    #[error("the store is damaged: {0}; this node's data must be replaced from its peers")]
+    Corrupt(String),
+    #[error("{0} has a format that this version does not know; run the version that wrote it")]
+    UnknownFormat(String),
+    /// What is on disk can still be trusted, and a restart carries on from it.
+    #[error("the store failed: {0}; check the disk's health and free space, then start the node again")]
+    Io(String),
+    /// As with [`Error::Io`], what is on disk can still be trusted.
+    #[error("a copy of a range {0}; start the node again, and check the memory and network of both ends")]
+    BadCopy(&'static str),
+}
+
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Self {
+        Self::Io(error.to_string())
+    }
+}
+
+impl From<rocksdb::Error> for Error {
+    fn from(error: rocksdb::Error) -> Self {
+        match error.kind() {
+            rocksdb::ErrorKind::Corruption => Self::Corrupt(error.into_string()),
+            _ => Self::Io(error.into_string()),
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! Clears spans, and gives their space back.
+//!
+//! A tombstone hides the rows and the files that lie wholly inside are dropped, both at once. What
+//! shares a file with other spans needs a compaction, which RocksDB would put off for ever on a
+//! quiet node, and which blocks whoever asks for it. So a note is stored with the tombstone, and one
+//! more background thread works through the notes, after a restart too.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
+use std::thread::{self, JoinHandle};
+use std::time::Instant;
+
+use rocksdb::{BottommostLevelCompaction, CompactOptions, WriteBatch};
+use serde::{Deserialize, Serialize};
+use tessera_protocol::{Position, Span};
+
+use crate::Error;
+use crate::cell::{Bounds, Family};
+use crate::rows::Rows;
+
+const NOTE_PREFIX: &[u8] = b"reclaim/";
+/// The thread rests this many times as long as it has worked, so that many moves share one round.
+const REST_RATIO: u32 = 9;
+
+#[derive(Serialize, Deserialize)]
+struct Note {
+    /// Keeps the notes of two clears of one span apart.
+    position: Position,
+    family: Family,
+    keys: Bounds,
+}
+
+impl Note {
+    fn key(&self) -> Vec<u8> {
+        postcard::to_extend(self, NOTE_PREFIX.to_vec()).expect("notes can be encoded")
+    }
+}
+
+pub struct Reclaimer {
+    rows: Arc<Rows>,
+    thread: Option<(SyncSender<()>, JoinHandle<()>)>,
+}
+
+impl Reclaimer {
+    pub fn start(rows: Arc<Rows>) -> io::Result<Self> {
+        let (wake, woken) = mpsc::sync_channel(1);
+        let shared = rows.clone();
+        let thread = thread::Builder::new().name("reclaim".into()).spawn(move || run(&shared, &woken))?;
+        Ok(Self { rows, thread: Some((wake, thread)) })
+    }
+
+    pub fn clear(&self, span: &Span, position: Position) -> Result<(), Error> {
+        if span.is_empty() {
+            return Ok(());
+        }
+        for family in Family::ALL {
+            let (handle, keys) = (self.rows.family(family), family.bounds(span));
+            let last = self.rows.last_key(family, keys.clone())?;
+            let mut batch = WriteBatch::default();
+            batch.delete_range_cf(handle, &keys.start, &keys.end);
+            batch.put(Note { position, family, keys: keys.clone() }.key(), []);
+            self.rows.write(batch)?;
+            // This call includes its upper end, so the span's own end would take a neighbour's row.
+            if let Some(last) = last {
+                self.rows.db.delete_file_in_range_cf(handle, keys.start, last)?;
+            }
+        }
+        if let Some((wake, _)) = &self.thread {
+            wake.try_send(()).ok();
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Reclaimer {
+    fn drop(&mut self) {
+        if let Some((wake, thread)) = self.thread.take() {
+            drop(wake);
+            self.rows.db.cancel_all_background_work(false);
+            thread.join().ok();
+        }
+    }
+}
+
+/// Whether any of these keys were cleared so lately that their tombstone may be unflushed.
+pub fn is_pending(rows: &Rows, family: Family, keys: &Bounds) -> Result<bool, Error> {
+    let overlaps =
+        |note: &Note| note.family == family && note.keys.start < keys.end && keys.start < note.keys.end;
+    Ok(notes(rows)?.iter().any(overlaps))
+}
+
+fn notes(rows: &Rows) -> Result<Vec<Note>, Error> {
+    let mut iterator = rows.db.raw_iterator();
+    iterator.seek(NOTE_PREFIX);
+    let mut notes = Vec::new();
+    while let Some(note) = iterator.key().and_then(|key| key.strip_prefix(NOTE_PREFIX)) {
+        notes.push(postcard::from_bytes(note).map_err(|_| Error::Corrupt("a note is unreadable".into()))?);
+        iterator.next();
+    }
+    iterator.status()?;
+    Ok(notes)
+}
+
+fn run(rows: &Rows, woken: &Receiver<()>) {
+    loop {
+        let began = Instant::now();
+        // Whatever fails here also fails the store's next write or flush, which reports it.
+        reclaim(rows).ok();
+        let rested = Instant::now() + began.elapsed() * REST_RATIO;
+        let mut wanted = false;
+        loop {
+            match woken.recv_timeout(rested.saturating_duration_since(Instant::now())) {
+                Ok(()) => wanted = true,
+                Err(RecvTimeoutError::Timeout) => break,
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+        }
+        if !wanted && woken.recv().is_err() {
+            return;
+        }
+    }
+}
+
+fn reclaim(rows: &Rows) -> Result<(), Error> {
+    let notes = notes(rows)?;
+    if !notes.is_empty() {
+        rows.flush()?;
+    }
+    let mut options = CompactOptions::default();
+    options.set_exclusive_manual_compaction(false);
+    options.set_bottommost_level_compaction(BottommostLevelCompaction::Skip);
+    for note in notes {
+        let Bounds { start, end } = &note.keys;
+        rows.db.compact_range_cf_opt(rows.family(note.family), Some(start), Some(end), &options);
+        let mut batch = WriteBatch::default();
+        batch.delete(note.key());
+        rows.write(batch)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,147 @@
+//! The life of a copy on the taker's disk: drafted, sealed, installed, released.
+//!
+//! An install is durable at once, ahead of earlier writes that are not yet flushed. After a crash
+//! those are replayed on top of it, and then so is the install, which puts the span right again.
+//! RocksDB therefore gets hard links, and the files stay here until a flush has passed the install.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
+use std::path::PathBuf;
+use std::sync::Mutex;
+
+use rocksdb::IngestExternalFileOptions;
+use tessera_protocol::{CopyId, Position, Span};
+
+use crate::cell::Family;
+use crate::draft::{self, Draft, Table};
+use crate::rows::Rows;
+use crate::{Error, checksum, lock, reclaim, remove_folder, sync_folder};
+
+/// The file that lists the tables of a sealed copy.
+const SEAL: &str = "seal";
+
+pub struct Staging {
+    folder: PathBuf,
+    drafts: Mutex<BTreeMap<CopyId, Draft>>,
+    /// The copies that a replay might install again.
+    installed: Mutex<BTreeMap<CopyId, Position>>,
+}
+
+impl Staging {
+    pub fn open(folder: PathBuf) -> Result<Self, Error> {
+        fs::create_dir_all(&folder)?;
+        Ok(Self { folder, drafts: Mutex::default(), installed: Mutex::default() })
+    }
+
+    pub fn with_draft(
+        &self,
+        copy: CopyId,
+        add: impl FnOnce(&mut Draft) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        match lock(&self.drafts).entry(copy) {
+            Entry::Occupied(draft) => add(draft.into_mut()),
+            Entry::Vacant(place) => add(place.insert(self.begin(copy)?)),
+        }
+    }
+
+    pub fn seal(&self, rows: &Rows, copy: CopyId) -> Result<(), Error> {
+        let draft = lock(&self.drafts).remove(&copy);
+        let tables = draft.map_or_else(|| self.begin(copy), Ok)?.finish()?;
+        let mut seal = File::create(self.folder_of(copy).join(SEAL))?;
+        seal.write_all(&checksum::append(postcard::to_stdvec(&tables).expect("tables can be encoded")))?;
+        seal.sync_all()?;
+        sync_folder(&self.folder_of(copy))?;
+        sync_folder(&self.folder)?;
+
+        // An install has to flush a memtable that overlaps it, and all writes would wait for that.
+        for Table { family, keys, .. } in tables {
+            if reclaim::is_pending(rows, family, &keys)? || !rows.is_empty(family, keys)? {
+                return rows.flush();
+            }
+        }
+        Ok(())
+    }
+
+    pub fn install(&self, rows: &Rows, copy: CopyId, span: &Span, position: Position) -> Result<(), Error> {
+        let folder = self.folder_of(copy);
+        let tables = self.sealed_tables(copy)?;
+        lock(&self.installed).insert(copy, position);
+        let offered = folder.join("offered");
+        remove_folder(&offered)?;
+        fs::create_dir(&offered)?;
+
+        for family in Family::ALL {
+            let bounds = family.bounds(span);
+            let mut paths = Vec::new();
+            if !rows.is_empty(family, bounds.clone())? {
+                let path = offered.join(format!("old-{}.sst", family.name()));
+                let mut tombstone = draft::create_table(&path)?;
+                tombstone.delete_range(&bounds.start, &bounds.end)?;
+                tombstone.finish()?;
+                paths.push(path);
+            }
+            for table in tables.iter().filter(|table| table.family == family) {
+                if table.keys.start < bounds.start || table.keys.end > bounds.end {
+                    return Err(Error::BadCopy("holds rows of another range"));
+                }
+                let path = offered.join(&table.name);
+                fs::hard_link(folder.join(&table.name), &path).map_err(|error| unreadable(copy, error))?;
+                paths.push(path);
+            }
+            if !paths.is_empty() {
+                let mut options = IngestExternalFileOptions::default();
+                options.set_move_files(true);
+                rows.db.ingest_external_file_cf_opts(rows.family(family), &options, paths)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Drops the copies that were installed up to this durable mark.
+    pub fn release(&self, mark: Position) -> Result<(), Error> {
+        let passed: Vec<_> = lock(&self.installed).extract_if(.., |_, position| *position <= mark).collect();
+        Ok(passed.into_iter().try_for_each(|(copy, _)| remove_folder(&self.folder_of(copy)))?)
+    }
+
+    /// Spares a copy that a replay might need.
+    pub fn discard(&self, copy: CopyId) -> Result<(), Error> {
+        lock(&self.drafts).remove(&copy);
+        if !lock(&self.installed).contains_key(&copy) {
+            remove_folder(&self.folder_of(copy))?;
+        }
+        Ok(())
+    }
+
+    pub fn discard_all(&self) -> Result<(), Error> {
+        for entry in fs::read_dir(&self.folder)? {
+            if let Ok(number) = entry?.file_name().to_string_lossy().parse() {
+                self.discard(CopyId(number))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn begin(&self, copy: CopyId) -> Result<Draft, Error> {
+        fs::create_dir(self.folder_of(copy))?;
+        Ok(Draft::new(self.folder_of(copy)))
+    }
+
+    fn sealed_tables(&self, copy: CopyId) -> Result<Vec<Table>, Error> {
+        let seal = fs::read(self.folder_of(copy).join(SEAL)).map_err(|error| unreadable(copy, error))?;
+        let tables = checksum::strip(&seal).and_then(|seal| postcard::from_bytes(seal).ok());
+        tables.ok_or_else(|| Error::Corrupt(format!("the seal of copy {copy} is unreadable")))
+    }
+
+    fn folder_of(&self, copy: CopyId) -> PathBuf {
+        self.folder.join(copy.to_string())
+    }
+}
+
+fn unreadable(copy: CopyId, error: std::io::Error) -> Error {
+    match error.kind() {
+        ErrorKind::NotFound => Error::Corrupt(format!("a file of the sealed copy {copy} is missing")),
+        _ => error.into(),
+    }
+}

@@ -1,0 +1,100 @@
+//! How RocksDB is set up. `journal/store-tuning.md` has the measurements behind each choice.
+
+use rocksdb::{BlockBasedOptions, Cache, DBCompressionType, LogLevel};
+
+/// Memory is taken only as it is used.
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub cache_bytes: usize,
+    /// The size of one memtable. Values and outcomes each fill one while up to three more are flushed.
+    pub write_buffer_bytes: usize,
+    /// For flushes and compactions together; at least two are used.
+    pub background_threads: usize,
+    pub backlog_bytes: u64,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            cache_bytes: 512 << 20,
+            write_buffer_bytes: 64 << 20,
+            background_threads: 4,
+            backlog_bytes: 1 << 30,
+        }
+    }
+}
+
+impl Options {
+    /// For many nodes on one machine. The default is for a busy node.
+    pub fn small() -> Self {
+        Self {
+            cache_bytes: 2 << 20,
+            write_buffer_bytes: 2 << 20,
+            background_threads: 2,
+            backlog_bytes: 8 << 20,
+        }
+    }
+}
+
+pub fn cache(options: &Options) -> Cache {
+    Cache::new_hyper_clock_cache(options.cache_bytes, 0)
+}
+
+pub fn database(options: &Options) -> rocksdb::Options {
+    let mut database = rocksdb::Options::default();
+    database.create_if_missing(true);
+    database.create_missing_column_families(true);
+    database.set_atomic_flush(true);
+    database.set_allow_concurrent_memtable_write(false);
+    database.set_max_background_jobs(options.background_threads.max(2) as i32);
+    database.set_max_file_opening_threads(options.background_threads.max(1) as i32);
+    database.set_avoid_unnecessary_blocking_io(true);
+    // A trickle of writeback, where one burst at the end of each file would hold up journal syncs.
+    database.set_bytes_per_sync(1 << 20);
+    database.set_manifest_preallocation_size(64 << 10);
+    database.set_log_level(LogLevel::Warn);
+    database.set_keep_log_file_num(2);
+    database.set_max_log_file_size(4 << 20);
+    database.set_stats_dump_period_sec(0);
+    database.set_stats_persist_period_sec(0);
+    database
+}
+
+pub fn notes(options: &Options, cache: &Cache) -> rocksdb::Options {
+    let mut tables = tables();
+    tables.set_block_cache(cache);
+    let mut notes = rocksdb::Options::default();
+    notes.set_block_based_table_factory(&tables);
+    notes.set_compression_type(DBCompressionType::None);
+    // The families flush together, so this one must never be the first to fill or to stall.
+    notes.set_write_buffer_size(options.write_buffer_bytes);
+    notes.set_arena_block_size(64 << 10);
+    notes.set_max_write_buffer_number(4);
+    // Installed copies may put many files in level 0 at once, which do not overlap and cost little.
+    notes.set_level_zero_slowdown_writes_trigger(128);
+    notes.set_level_zero_stop_writes_trigger(256);
+    notes
+}
+
+pub fn family(options: &Options, cache: &Cache) -> rocksdb::Options {
+    let mut cells = notes(options, cache);
+    cells.set_arena_block_size((options.write_buffer_bytes / 32).min(1 << 20));
+    cells.set_memtable_whole_key_filtering(true);
+    cells.set_memtable_prefix_bloom_ratio(0.02);
+    cells.set_level_zero_file_num_compaction_trigger(4);
+    cells.set_max_bytes_for_level_base(4 * options.write_buffer_bytes as u64);
+    cells
+}
+
+pub fn staged_tables() -> rocksdb::Options {
+    let mut staged = rocksdb::Options::default();
+    staged.set_block_based_table_factory(&tables());
+    staged.set_compression_type(DBCompressionType::None);
+    staged
+}
+
+fn tables() -> BlockBasedOptions {
+    let mut tables = BlockBasedOptions::default();
+    tables.set_bloom_filter(10.0, false);
+    tables
+}

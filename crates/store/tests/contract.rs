@@ -1,0 +1,369 @@
+//! The store against a map, through the contract of `tessera_protocol::disk`.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use fastrand::Rng;
+use tempfile::TempDir;
+use tessera_protocol::disk::{
+    BulkWork, Completion, Page, ReadId, ReadWork, ScanRead, StoreBatch, StoreEdit, Writes,
+};
+use tessera_protocol::*;
+use tessera_store::{Error, Options, Store};
+
+type Model = BTreeMap<Cell, Row>;
+
+struct Node {
+    store: Store,
+    folder: TempDir,
+    journal: Vec<Vec<Edit>>,
+}
+
+#[derive(Clone)]
+enum Edit {
+    Write(Writes),
+    Clear(Span),
+    Install(CopyId, Span),
+    Expire(Span, Timestamp),
+}
+
+impl Node {
+    fn new() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        Self { store: Store::open(folder.path(), &Options::small()).unwrap(), folder, journal: Vec::new() }
+    }
+
+    fn apply(&mut self, edits: Vec<Edit>) {
+        self.journal.push(edits);
+        self.replay();
+    }
+
+    fn replay(&self) {
+        let edit = |edit: &Edit| match edit.clone() {
+            Edit::Write(writes) => StoreEdit::Write(writes),
+            Edit::Clear(span) => StoreEdit::Clear(span),
+            Edit::Install(copy, span) => StoreEdit::Install(copy, span),
+            Edit::Expire(span, before) => StoreEdit::Expire(span, before),
+        };
+        let unstored = (1..).map(Position).zip(&self.journal).skip(self.store.mark().0 as usize);
+        let batches = unstored
+            .map(|(position, edits)| StoreBatch { position, edits: edits.iter().map(edit).collect() });
+        self.store.write(&batches.collect::<Vec<_>>()).unwrap();
+    }
+
+    /// Loses the memtables, by carrying on from the files as they are at one moment.
+    fn crash(&mut self) {
+        let image = loop {
+            let (image, before) = (tempfile::tempdir().unwrap(), files(self.folder.path()));
+            let copied = before.iter().all(|(path, _)| {
+                let target = image.path().join(path.strip_prefix(self.folder.path()).unwrap());
+                fs::create_dir_all(target.parent().unwrap()).unwrap();
+                fs::copy(path, target).is_ok()
+            });
+            if copied && before == files(self.folder.path()) {
+                break image;
+            }
+        };
+        self.store = Store::open(image.path(), &Options::small()).unwrap();
+        self.folder = image;
+        self.replay();
+        self.store.finish_replay().unwrap();
+    }
+
+    fn load(&self, cells: &[Cell]) -> Result<Vec<Option<Row>>, Error> {
+        match self.store.read(ReadWork::Load((0..).map(ReadId).zip(cells.to_vec()).collect()))? {
+            Completion::Loaded(rows) => Ok(rows.into_iter().map(|(_, row)| row).collect()),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn scan(&self, scans: Vec<ScanRead>) -> Vec<Page> {
+        match self.store.read(ReadWork::Scan(ReadId(0), scans)).unwrap() {
+            Completion::Scanned(_, pages) => pages,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn chunk(&self, span: &Span, cursor: Option<Opaque>, bytes: usize) -> (Opaque, Option<Opaque>) {
+        match self.store.read(ReadWork::Chunk { copy: CopyId(0), span: span.clone(), cursor, bytes }).unwrap()
+        {
+            Completion::Chunk { rows, cursor, .. } => (rows, cursor),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn measure(&self, span: Span) -> u64 {
+        match self.store.read(ReadWork::Measure(span)).unwrap() {
+            Completion::Measured { bytes, .. } => bytes,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn bulk(&self, work: BulkWork) {
+        self.store.bulk(work).unwrap();
+    }
+
+    fn staged_copies(&self) -> usize {
+        fs::read_dir(self.folder.path().join("staged")).unwrap().count()
+    }
+
+    fn bytes_on_disk(&self) -> u64 {
+        files(self.folder.path()).values().sum()
+    }
+}
+
+fn files(folder: &Path) -> BTreeMap<PathBuf, u64> {
+    let found = fs::read_dir(folder).unwrap().map(Result::unwrap).flat_map(|entry| match entry.metadata() {
+        Ok(metadata) if metadata.is_dir() => files(&entry.path()),
+        metadata => [(entry.path(), metadata.map_or(0, |metadata| metadata.len()))].into(),
+    });
+    found.collect()
+}
+
+/// Keys that are prefixes of each other, from the bytes that escaping cares about.
+fn keys() -> Vec<Key> {
+    let longer = |key: &Vec<u8>| [0, 1, 0xFF].map(|byte| [&key[..], &[byte]].concat());
+    let lengths =
+        std::iter::successors(Some(vec![vec![]]), |keys| Some(keys.iter().flat_map(longer).collect()));
+    lengths.take(4).flatten().map(Key::new).collect()
+}
+
+fn outcome(home: &Key, uuid_byte: u8) -> Cell {
+    Cell::Outcome(RequestId { home: home.clone(), uuid: Uuid([uuid_byte; 16]) })
+}
+
+fn cells() -> Vec<Cell> {
+    keys().iter().flat_map(|key| [Cell::Value(key.clone()), outcome(key, 0), outcome(key, 0xFF)]).collect()
+}
+
+fn draw_span(random: &mut Rng) -> Span {
+    let mut ends = [(); 2].map(|()| random.choice(keys()).unwrap());
+    ends.sort();
+    let [start, end] = ends;
+    Span { start, end }
+}
+
+fn draw_writes(random: &mut Rng, among: &[Cell], model: &mut Model) -> Writes {
+    let attempt = AttemptId { time: Timestamp(random.u64(..)), coordinator: NodeId(3), boot: BootId(4) };
+    let version = Version { at: Timestamp(random.u64(..)), attempt };
+    let mut cells = Vec::new();
+    for cell in random.choose_multiple(among, 20) {
+        let value = (random.u8(..4) > 0).then(|| Value::new(vec![random.u8(..); random.usize(..20)]));
+        let version = if matches!(cell, Cell::Value(_)) { version } else { Version::default() };
+        match value.clone() {
+            Some(value) => model.insert(cell.clone(), Row { value, version }),
+            None => model.remove(cell),
+        };
+        cells.push((cell.clone(), value));
+    }
+    Writes { version, cells: cells.into() }
+}
+
+/// Stages a span while the source goes on writing to it.
+fn stage(source: &mut Node, model: &mut Model, taker: &Node, copy: CopyId, span: &Span, random: &mut Rng) {
+    let inside: Vec<_> = cells().into_iter().filter(|cell| span.contains(cell.key())).collect();
+    let mut cursor = None;
+    loop {
+        let (rows, next) = source.chunk(span, cursor, random.usize(..300));
+        taker.bulk(BulkWork::StageChunk(copy, rows));
+        if random.u8(..8) == 0 {
+            let writes = draw_writes(random, &inside, model);
+            source.apply(vec![Edit::Write(writes.clone())]);
+            taker.bulk(BulkWork::StageTail(copy, vec![writes]));
+        }
+        cursor = next;
+        if cursor.is_none() {
+            return taker.bulk(BulkWork::Seal(copy));
+        }
+    }
+}
+
+fn check(node: &Node, model: &Model, random: &mut Rng) {
+    let expected: Vec<_> = cells().iter().map(|cell| model.get(cell).cloned()).collect();
+    assert_eq!(node.load(&cells()).unwrap(), expected);
+
+    let (span, reverse, rows_max) = (draw_span(random), random.bool(), random.usize(..8));
+    let inside = model.iter().filter(|(cell, _)| matches!(cell, Cell::Value(key) if span.contains(key)));
+    let mut expected: Vec<_> = inside.map(|(cell, row)| (cell.key().clone(), row.clone())).collect();
+    if reverse {
+        expected.reverse();
+    }
+    let page =
+        &node.scan(vec![ScanRead { span, reverse, rows_max, bytes_max: usize::MAX, further_max: 2 }])[0];
+    assert!(page.rows.iter().eq(expected.iter().take(rows_max)));
+    assert!(page.further.iter().eq(expected.iter().skip(rows_max).take(2).map(|(key, _)| key)));
+}
+
+#[test]
+fn writes_clears_and_copies_survive_crashes() {
+    for seed in 0..4 {
+        let random = &mut Rng::with_seed(seed);
+        let (mut source, mut source_model) = (Node::new(), Model::new());
+        let (mut node, mut model) = (Node::new(), Model::new());
+        for step in 0..100 {
+            let mut edits = Vec::new();
+            for index in 0..random.u64(..4) {
+                let (span, copy) = (draw_span(random), CopyId(10 * step + index));
+                let kind = random.u8(..6);
+                if kind < 2 {
+                    model.retain(|cell, _| !span.contains(cell.key()));
+                }
+                edits.push(match kind {
+                    0 => Edit::Clear(span),
+                    1 => {
+                        source.apply(vec![Edit::Write(draw_writes(random, &cells(), &mut source_model))]);
+                        stage(&mut source, &mut source_model, &node, copy, &span, random);
+                        model.extend(
+                            source_model.clone().into_iter().filter(|(cell, _)| span.contains(cell.key())),
+                        );
+                        Edit::Install(copy, span)
+                    }
+                    _ => Edit::Write(draw_writes(random, &cells(), &mut model)),
+                });
+            }
+            node.apply(edits);
+            match random.u8(..8) {
+                0 => node.store.flush().unwrap(),
+                1 | 2 => node.crash(),
+                _ => {}
+            }
+            check(&node, &model, random);
+        }
+        node.store.flush().unwrap();
+        assert_eq!(node.staged_copies(), 0);
+    }
+}
+
+fn numbered(number: u32) -> Key {
+    Key::new(number.to_be_bytes())
+}
+
+fn put(cells: impl IntoIterator<Item = Cell>, value: &[u8]) -> Writes {
+    Writes {
+        version: Version::default(),
+        cells: cells.into_iter().map(|cell| (cell, Some(Value::new(value)))).collect(),
+    }
+}
+
+fn put_numbered(numbers: std::ops::Range<u32>, value: &[u8]) -> Writes {
+    put(numbers.map(numbered).map(Cell::Value), value)
+}
+
+fn eventually(mut holds: impl FnMut() -> bool) {
+    let mut tries = (0..6_000).inspect(|_| std::thread::sleep(Duration::from_millis(10)));
+    assert!(tries.any(|_| holds()));
+}
+
+#[test]
+fn a_flush_keeps_the_mark_and_a_crash_loses_only_what_follows() {
+    let mut node = Node::new();
+    node.apply(vec![Edit::Write(put_numbered(0..1, b"kept"))]);
+    node.store.flush().unwrap();
+    node.apply(vec![Edit::Write(put_numbered(0..1, b"lost"))]);
+    node.journal.clear();
+    node.crash();
+    assert_eq!(node.store.mark(), Position(1));
+    assert_eq!(node.load(&[Cell::Value(numbered(0))]).unwrap()[0].clone().unwrap().value, Value::new("kept"));
+}
+
+#[test]
+fn a_long_tail_keeps_its_order() {
+    let mut node = Node::new();
+    for round in 0..5 {
+        node.bulk(BulkWork::StageTail(
+            CopyId(1),
+            vec![put_numbered(round * 10..round * 10 + 40, &[round as u8; 1 << 20])],
+        ));
+    }
+    node.bulk(BulkWork::Seal(CopyId(1)));
+    node.apply(vec![Edit::Install(CopyId(1), Span::data())]);
+    let rows = node.load(&[0, 15, 39, 79].map(numbered).map(Cell::Value)).unwrap();
+    assert!(rows.into_iter().map(|row| row.unwrap().value[0]).eq([0, 1, 3, 4]));
+}
+
+#[test]
+fn copies_that_are_never_installed_are_dropped() {
+    let mut node = Node::new();
+    for copy in [1, 2, 3].map(CopyId) {
+        node.bulk(BulkWork::StageTail(copy, vec![put_numbered(0..5, b"unseen")]));
+    }
+    node.bulk(BulkWork::Seal(CopyId(1)));
+    node.bulk(BulkWork::Discard(CopyId(2)));
+    assert_eq!((node.staged_copies(), node.measure(Span::data())), (2, 0));
+    node.crash();
+    assert_eq!(node.staged_copies(), 0);
+}
+
+#[test]
+fn an_empty_copy_empties_its_span() {
+    let mut node = Node::new();
+    node.bulk(BulkWork::Seal(CopyId(1)));
+    node.apply(vec![Edit::Write(put_numbered(0..5, b"old")), Edit::Install(CopyId(1), Span::data())]);
+    assert_eq!(node.measure(Span::data()), 0);
+}
+
+#[test]
+fn a_clear_gives_the_space_back() {
+    let mut node = Node::new();
+    node.apply(vec![Edit::Write(put_numbered(0..10_000, &[1; 1_000]))]);
+    node.store.flush().unwrap();
+    let span = Span { start: numbered(100), end: numbered(9_900) };
+    assert!((9_000_000..11_000_000).contains(&node.measure(span.clone())));
+    node.apply(vec![Edit::Clear(span)]);
+    eventually(|| node.bytes_on_disk() < 1_000_000);
+    assert!(node.measure(Span::data()) > 60_000);
+}
+
+#[test]
+fn only_old_outcomes_of_the_span_expire() {
+    let mut node = Node::new();
+    let [inside, outside] = [Key::new([1]), Key::new([1, 0])];
+    let cells =
+        [outcome(&inside, 0), outcome(&inside, 0xFF), outcome(&outside, 0), Cell::Value(inside.clone())];
+    let expire = Edit::Expire(Span { start: inside, end: outside }, Timestamp(1));
+    node.apply(vec![Edit::Write(put(cells.clone(), b"done")), expire]);
+    eventually(|| {
+        node.apply(vec![Edit::Write(put([outcome(&numbered(0), 0), outcome(&Key::new([2]), 0)], b"other"))]);
+        node.store.flush().unwrap();
+        node.load(&cells).unwrap()[0].is_none()
+    });
+    assert!(node.load(&cells[1..]).unwrap().iter().all(Option::is_some));
+}
+
+#[test]
+fn scans_stop_at_their_own_and_the_shared_budget() {
+    let mut node = Node::new();
+    node.apply(vec![Edit::Write(put_numbered(0..20, &[1; 1 << 20]))]);
+    let scan =
+        |bytes_max| ScanRead { span: Span::data(), reverse: false, rows_max: 100, bytes_max, further_max: 3 };
+    let pages = node.scan(vec![scan(3 << 19), scan(usize::MAX), scan(usize::MAX)]);
+    assert!(pages.iter().map(|page| (page.rows.len(), page.further.len())).eq([(2, 3), (14, 3), (0, 3)]));
+}
+
+#[test]
+fn damage_is_told_from_other_failures() {
+    let mut node = Node::new();
+    assert!(matches!(Store::open(node.folder.path(), &Options::small()), Err(Error::Locked(_))));
+    node.apply(vec![Edit::Write(put_numbered(0..100, &[1; 1_000]))]);
+    node.store.flush().unwrap();
+
+    let mut chunk = node.chunk(&Span::data(), None, 1).0.to_vec();
+    chunk[100] ^= 1;
+    assert!(matches!(
+        node.store.bulk(BulkWork::StageChunk(CopyId(1), Opaque::new(chunk))),
+        Err(Error::BadCopy(_))
+    ));
+
+    let (table, _) = files(node.folder.path()).into_iter().max_by_key(|(_, bytes)| *bytes).unwrap();
+    let mut bytes = fs::read(&table).unwrap();
+    bytes[50_000] ^= 1;
+    fs::write(table, bytes).unwrap();
+    let cells: Vec<_> = (0..100).map(numbered).map(Cell::Value).collect();
+    assert!(matches!(node.load(&cells), Err(Error::Corrupt(_))));
+
+    let future = tempfile::tempdir().unwrap();
+    fs::create_dir(future.path().join("rows-v2")).unwrap();
+    assert!(matches!(Store::open(future.path(), &Options::small()), Err(Error::UnknownFormat(_))));
+}

@@ -21,6 +21,9 @@ pub fn of(map: &Map) -> pb::RoutingResponse {
         replicas: range.replicas().iter().filter_map(|node| indexes.get(node).copied()).collect(),
         moving: is_moving(map, range),
         system: range.is_system(),
+        leaving: (range.movement.as_ref())
+            .and_then(|movement| if movement.turned_back { movement.to } else { movement.from })
+            .and_then(|node| indexes.get(&node).copied()),
     });
     pb::RoutingResponse { epoch: map.epoch().0, nodes: nodes.collect(), ranges: ranges.collect() }
 }

@@ -4,20 +4,18 @@
 //! that waits carries on through another node.
 
 use std::collections::BTreeMap;
-use std::error::Error;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Chain, Result};
 use futures_util::StreamExt;
 use futures_util::stream::{self, FuturesUnordered};
-use tessera_api::limits::ADMIN_BYTES_MAX;
 use tessera_api::pb::admin_client::AdminClient;
 use tessera_api::pb::change_request::Change;
 use tessera_api::{decode_map, pb};
 use tessera_protocol::map::{Map, Member, Range, Refusal, Standing};
 use tessera_protocol::{Epoch, NodeId, RangeId};
 use tokio::time::{sleep, timeout};
-use tonic::transport::{Channel, Endpoint};
+use tonic::transport::Channel;
 use tonic::{Code, Response, Status};
 
 use crate::exit::Exit;
@@ -45,18 +43,14 @@ pub async fn ask<T>(
     limit: Duration,
     call: impl AsyncFnOnce(&mut Admin) -> Result<Response<T>, Status>,
 ) -> Result<T, Status> {
-    let answer = timeout(limit, async { call(&mut connect(address).await?).await }).await;
-    answer.unwrap_or_else(|_| Err(Status::deadline_exceeded("no answer in time"))).map(Response::into_inner)
-}
-
-async fn connect(address: &str) -> Result<Admin, Status> {
-    let endpoint = Endpoint::from_shared(format!("http://{address}"))
-        .map_err(|_| Status::invalid_argument("not an address of the form HOST:PORT"))?;
-    let channel = endpoint.connect().await.map_err(|error| {
-        let causes = std::iter::successors(Some(&error as &dyn Error), |&error| error.source());
-        Status::unavailable(causes.last().unwrap_or(&error).to_string())
-    })?;
-    Ok(Admin::new(channel).max_decoding_message_size(ADMIN_BYTES_MAX))
+    let mut admin =
+        tessera_client::admin(address).map_err(|error| Status::invalid_argument(error.to_string()))?;
+    let answer =
+        timeout(limit, call(&mut admin)).await.map_err(|_| Status::deadline_exceeded("no answer in time"))?;
+    answer.map(Response::into_inner).map_err(|status| match Chain::new(&status).skip(1).last() {
+        Some(cause) => Status::unavailable(cause.to_string()),
+        None => status,
+    })
 }
 
 /// Makes the same call to many nodes at once. The answers are in the order of the addresses.

@@ -1,6 +1,7 @@
 //! The `tessera` command. Each subcommand has a module with its `Args` and its `run`.
 
 mod cluster;
+mod data;
 mod dev;
 mod exit;
 mod explain;
@@ -67,6 +68,8 @@ enum Command {
     #[command(subcommand)]
     Node(node::Command),
     Settings(settings::Args),
+    #[command(flatten)]
+    Data(data::Command),
 }
 
 fn main() -> ExitCode {
@@ -101,6 +104,7 @@ fn run(Cli { command, common }: Cli) -> Result<()> {
             Command::Range(command) => range::run(command, &common).await,
             Command::Node(command) => node::run(command, &common).await,
             Command::Settings(args) => settings::run(args, &common).await,
+            Command::Data(command) => data::run(command, &common).await,
         }
     });
     runtime.shutdown_background();

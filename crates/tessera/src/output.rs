@@ -16,7 +16,8 @@ impl Common {
             _ = writeln!(stdout, "{json}");
         } else {
             let mut columns = TabWriter::new(stdout);
-            _ = writeln!(columns, "{text}").and_then(|()| columns.flush());
+            _ = text.to_string().lines().try_for_each(|line| writeln!(columns, "{line}"));
+            _ = columns.flush();
         }
     }
 }

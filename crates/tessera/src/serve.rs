@@ -105,6 +105,12 @@ struct Size {
     /// Memory for rows that were used lately
     #[arg(long, env = "TESSERA_ROW_CACHE", value_name = "BYTES")]
     row_cache: Option<ByteSize>,
+    /// Memory for blocks of the store
+    #[arg(long, env = "TESSERA_BLOCK_CACHE", value_name = "BYTES")]
+    block_cache: Option<ByteSize>,
+    /// Memory in which the store gathers writes for one file
+    #[arg(long, env = "TESSERA_WRITE_BUFFER", value_name = "BYTES")]
+    write_buffer: Option<ByteSize>,
     /// Requests to work on at once; further ones get RESOURCE_EXHAUSTED
     #[arg(long, env = "TESSERA_REQUESTS_MAX", value_name = "REQUESTS")]
     requests_max: Option<NonZeroUsize>,
@@ -237,7 +243,10 @@ impl Size {
         resources.network_threads = chosen(self.network_threads, resources.network_threads);
         resources.reader_threads = chosen(self.reader_threads, resources.reader_threads);
         limits.requests = chosen(self.requests_max, limits.requests);
-        limits.cache_bytes = self.row_cache.map_or(limits.cache_bytes, |bytes| bytes.as_u64() as usize);
+        let bytes = |flag: Option<ByteSize>, default| flag.map_or(default, |bytes| bytes.as_u64() as usize);
+        limits.cache_bytes = bytes(self.row_cache, limits.cache_bytes);
+        resources.store.cache_bytes = bytes(self.block_cache, resources.store.cache_bytes);
+        resources.store.write_buffer_bytes = bytes(self.write_buffer, resources.store.write_buffer_bytes);
         (resources, limits)
     }
 }

@@ -1,0 +1,255 @@
+//! Reading and writing by hand. Every command is one transaction through the Rust client, except that
+//! a long scan is one for each page.
+
+mod step;
+
+use std::io;
+use std::time::Duration;
+
+use anyhow::Result;
+use bytes::Bytes;
+use serde_json::{Value, json};
+use tessera_api::limits::SCAN_ENTRIES_MAX;
+use tessera_client::{Client, Entry, Error, Options, Receipt, RequestId, Scan, Transaction, Uuid, Verdict};
+
+use self::step::Step;
+use crate::Common;
+use crate::exit::Exit;
+use crate::output::{escape, note, unescape};
+
+const TXN_HELP: &str = "\
+Steps:
+  if KEY exists    if KEY = VALUE     if KEY >= NUMBER    if KEY version HEX
+  if KEY absent                       if KEY <= NUMBER
+  get KEY          put KEY VALUE      add KEY NUMBER      scan START END LIMIT
+  delete KEY       append KEY VALUE
+
+Guards are tested on the state before the operations. A space in a key is written \\x20.
+
+Example:
+  tessera txn 'if alice >= 30' 'add alice -30' 'add bob 30'";
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Print a key's value
+    ///
+    /// In keys and values, here and in the other commands, \xNN is any byte and \\ is a backslash.
+    Get {
+        #[arg(value_parser = unescape)]
+        key: Bytes,
+    },
+    /// Set a key's value
+    Put {
+        #[arg(value_parser = unescape)]
+        key: Bytes,
+        #[arg(value_parser = unescape, allow_negative_numbers = true)]
+        value: Bytes,
+    },
+    /// Delete a key
+    Delete {
+        #[arg(value_parser = unescape)]
+        key: Bytes,
+    },
+    /// List keys and values in order
+    #[command(after_help = "Examples:\n  tessera scan a m\n  tessera scan --prefix acct/00000042/ --reverse")]
+    Scan(ScanArgs),
+    /// Run guards and operations as one transaction
+    #[command(after_help = TXN_HELP)]
+    Txn {
+        /// One step in each argument [default: one in each line of stdin]
+        steps: Vec<Step>,
+        /// Send it under this id, so that it runs at most once however often the command is run
+        #[arg(long, num_args = 2, value_names = ["HOME_KEY", "UUID"])]
+        id: Vec<String>,
+    },
+    /// Say what became of a transaction; one that has not run is cancelled, so the answer is final
+    Outcome {
+        home_key: String,
+        uuid: String,
+        /// Do not cancel a transaction that has not run
+        #[arg(long)]
+        peek: bool,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct ScanArgs {
+    /// The first key [default: the lowest]
+    #[arg(value_parser = unescape)]
+    start: Option<Bytes>,
+    /// The key before which to stop [default: none]
+    #[arg(value_parser = unescape)]
+    end: Option<Bytes>,
+    /// Only the keys that begin with this
+    #[arg(long, value_parser = unescape, conflicts_with = "start")]
+    prefix: Option<Bytes>,
+    /// The most keys to list
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
+    limit: u32,
+    /// From the last key down
+    #[arg(long)]
+    reverse: bool,
+}
+
+pub async fn run(command: Command, common: &Common) -> Result<()> {
+    // A resend can lose the results of a write, which a person would rather wait for.
+    let options = Options { slow: Duration::from_millis(500), ..Options::default() };
+    let client = &Client::connect_with(&common.addr, options).await.map_err(failure)?;
+    match command {
+        Command::Get { key } => {
+            let entry = client.get(&key).await.map_err(failure)?;
+            let entry =
+                entry.ok_or_else(|| Exit::Absent.because(format!("there is no key {}", escape(&key))))?;
+            common.print(entry_json(&entry), escape(&entry.value));
+            Ok(())
+        }
+        Command::Put { key, value } => write(client, Transaction::new().put(key, value), common).await,
+        Command::Delete { key } => write(client, Transaction::new().delete(key), common).await,
+        Command::Scan(args) => scan(client, args, common).await,
+        Command::Txn { steps, id } => txn(client, steps, &id, common).await,
+        Command::Outcome { home_key, uuid, peek } => {
+            outcome(client, &request_id(&home_key, &uuid)?, peek, common).await
+        }
+    }
+}
+
+async fn write(client: &Client, transaction: Transaction, common: &Common) -> Result<()> {
+    let receipt = client.transact(transaction).await.map_err(failure)?;
+    common.print(receipt_json(&receipt), verdict_parts(receipt.verdict).0);
+    committed(&receipt)
+}
+
+async fn scan(client: &Client, args: ScanArgs, common: &Common) -> Result<()> {
+    let ScanArgs { start, end, prefix, limit, reverse } = args;
+    let scan =
+        prefix.map_or_else(|| Scan::new(start.unwrap_or_default(), end.unwrap_or_default()), Scan::prefix);
+    let scan = if reverse { scan.reverse() } else { scan };
+    let mut pages = client.scan(scan.limit(limit.min(SCAN_ENTRIES_MAX)));
+    let (mut entries, limit) = (vec![], limit as usize);
+    while entries.len() < limit
+        && let Some(page) = pages.next().await.map_err(failure)?
+    {
+        entries.extend(page);
+    }
+    let more = entries.len() > limit || pages.has_more();
+    entries.truncate(limit);
+    let lines: Vec<_> = entries.iter().map(entry_text).collect();
+    common.print(
+        json!({"entries": Value::from_iter(entries.iter().map(entry_json)), "more": more}),
+        lines.join("\n"),
+    );
+    if more && !common.json {
+        note("there are more keys; raise --limit to see them");
+    }
+    Ok(())
+}
+
+async fn txn(client: &Client, mut steps: Vec<Step>, id: &[String], common: &Common) -> Result<()> {
+    if steps.is_empty() {
+        let text = io::read_to_string(io::stdin())?;
+        let lines = text.lines().filter(|line| !line.trim().is_empty());
+        let parse =
+            |line: &str| line.parse().map_err(|why| Exit::Invalid.because(format!("'{line}': {why}")));
+        steps = lines.map(parse).collect::<Result<_>>()?;
+    }
+    let (guards, operations): (Vec<_>, Vec<_>) = steps.iter().partition(|step| step.is_guard());
+    let mut transaction = Step::transaction(&steps);
+    if let [home_key, uuid] = id {
+        transaction = transaction.id(request_id(home_key, uuid)?);
+    }
+    let receipt = client.transact(transaction).await.map_err(failure)?;
+
+    let mut text = verdict_parts(receipt.verdict).0.to_owned();
+    let failed = match receipt.verdict {
+        Verdict::GuardFailed(index) => guards.get(usize::from(index)),
+        Verdict::OperationFailed(index) => operations.get(usize::from(index)),
+        Verdict::Committed | Verdict::Cancelled => None,
+    };
+    text.extend(failed.map(|step| format!(": {step}")));
+    text.extend(receipt.replayed.then_some(", when it was first sent"));
+    text.extend(receipt.id.as_ref().map(|id| format!(" (id {})", id_text(id))));
+    for (operation, result) in operations.iter().zip(&receipt.results).filter(|(step, _)| step.has_result()) {
+        text += &format!("\n{operation}:{}", if result.entries.is_empty() { " nothing" } else { "" });
+        text.extend(result.entries.iter().map(|entry| format!("\n  {}", entry_text(entry))));
+        text.extend(result.more.then_some("\n  and more"));
+    }
+    common.print(receipt_json(&receipt), text);
+    committed(&receipt)
+}
+
+async fn outcome(client: &Client, id: &RequestId, peek: bool, common: &Common) -> Result<()> {
+    let outcome = if peek { client.peek(id).await } else { client.outcome(id).await.map(Some) };
+    match outcome.map_err(failure)? {
+        None => common.print(json!({"verdict": "not seen"}), "not seen so far; it may still commit"),
+        Some(outcome) => {
+            let (verdict, failed_index) = verdict_parts(outcome.verdict);
+            let at = failed_index.map(|index| format!(" at index {index}")).unwrap_or_default();
+            common.print(
+                json!({"verdict": verdict, "failed_index": failed_index, "epoch": outcome.epoch}),
+                format_args!("{verdict}{at}"),
+            );
+        }
+    }
+    Ok(())
+}
+
+fn committed(receipt: &Receipt) -> Result<()> {
+    match receipt.is_committed() {
+        true => Ok(()),
+        false => Err(Exit::Declined.because("the transaction did not commit, and applied nothing")),
+    }
+}
+
+fn failure(error: Error) -> anyhow::Error {
+    match error {
+        Error::Rejected { .. } => Exit::Invalid.because(error),
+        Error::NotApplied(_) => Exit::Unreachable.because(error),
+        Error::Unknown { id, cause } => Exit::Unknown.because(format!(
+            "the outcome is unknown ({cause}); learn it with `tessera outcome {}`",
+            id_text(&id)
+        )),
+    }
+}
+
+fn request_id(home_key: &str, uuid: &str) -> Result<RequestId> {
+    let home_key = unescape(home_key).map_err(|why| Exit::Invalid.because(why))?;
+    let uuid =
+        Uuid::parse_str(uuid).map_err(|why| Exit::Invalid.because(format!("{uuid} is no UUID: {why}")))?;
+    Ok(RequestId { home_key, uuid })
+}
+
+fn id_text(id: &RequestId) -> String {
+    format!("{} {}", escape(&id.home_key), id.uuid)
+}
+
+fn verdict_parts(verdict: Verdict) -> (&'static str, Option<u16>) {
+    match verdict {
+        Verdict::Committed => ("committed", None),
+        Verdict::GuardFailed(index) => ("guard failed", Some(index)),
+        Verdict::OperationFailed(index) => ("operation failed", Some(index)),
+        Verdict::Cancelled => ("cancelled", None),
+    }
+}
+
+fn receipt_json(receipt: &Receipt) -> Value {
+    let (verdict, failed_index) = verdict_parts(receipt.verdict);
+    let results = receipt.results.iter().map(|result| {
+        json!({"entries": Value::from_iter(result.entries.iter().map(entry_json)), "more": result.more})
+    });
+    json!({
+        "verdict": verdict,
+        "failed_index": failed_index,
+        "epoch": receipt.epoch,
+        "id": receipt.id.as_ref().map(|id| json!({"home_key": escape(&id.home_key), "uuid": id.uuid.to_string()})),
+        "replayed": receipt.replayed,
+        "results": Value::from_iter(results),
+    })
+}
+
+fn entry_json(entry: &Entry) -> Value {
+    json!({"key": escape(&entry.key), "value": escape(&entry.value), "version": hex::encode(&entry.version)})
+}
+
+fn entry_text(entry: &Entry) -> String {
+    format!("{}\t{}", escape(&entry.key), escape(&entry.value))
+}

@@ -1,0 +1,128 @@
+//! The little language of `tessera txn`: one guard or operation in a line of words.
+
+use std::fmt;
+use std::str::FromStr;
+
+use tessera_api::pb;
+use tessera_api::pb::guard::Test;
+use tessera_api::pb::operation::Kind;
+use tessera_client::Transaction;
+
+use crate::output::unescape;
+
+#[derive(Clone, Debug)]
+pub struct Step {
+    text: String,
+    meaning: Meaning,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum Meaning {
+    Guard(pb::Guard),
+    Operation(Kind),
+}
+
+impl Step {
+    pub fn is_guard(&self) -> bool {
+        matches!(self.meaning, Meaning::Guard(_))
+    }
+
+    pub fn has_result(&self) -> bool {
+        matches!(self.meaning, Meaning::Operation(Kind::Get(_) | Kind::Scan(_) | Kind::Add(_)))
+    }
+
+    pub fn transaction(steps: &[Step]) -> Transaction {
+        let (mut guards, mut operations) = (vec![], vec![]);
+        for step in steps {
+            match step.meaning.clone() {
+                Meaning::Guard(guard) => guards.push(guard),
+                Meaning::Operation(kind) => operations.push(pb::Operation { kind: Some(kind) }),
+            }
+        }
+        Transaction::from_parts(guards, operations)
+    }
+}
+
+impl FromStr for Step {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (verb, rest) = word(text);
+        let (key, rest) = word(rest);
+        let key = unescape(key)?;
+        let meaning = match (verb, rest) {
+            ("if", test) => Meaning::Guard(pb::Guard { key, test: Some(self::test(test)?) }),
+            ("get", "") => Meaning::Operation(Kind::Get(pb::Get { key })),
+            ("delete", "") => Meaning::Operation(Kind::Delete(pb::Delete { key })),
+            ("put", value) => Meaning::Operation(Kind::Put(pb::Put { key, value: unescape(value)? })),
+            ("append", value) => {
+                Meaning::Operation(Kind::Append(pb::Append { key, suffix: unescape(value)? }))
+            }
+            ("add", delta) => Meaning::Operation(Kind::Add(pb::Add { key, delta: number(delta)? })),
+            ("scan", rest) => {
+                let (end, limit) = word(rest);
+                let (end, limit) = (unescape(end)?, number(limit)?);
+                Meaning::Operation(Kind::Scan(pb::Scan { start: key, end, limit, reverse: false }))
+            }
+            _ => return Err("not a step; `tessera txn --help` lists them".into()),
+        };
+        Ok(Self { text: text.trim().into(), meaning })
+    }
+}
+
+impl fmt::Display for Step {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.text.fmt(f)
+    }
+}
+
+fn test(text: &str) -> Result<Test, String> {
+    Ok(match word(text) {
+        ("exists", "") => Test::Exists(true),
+        ("absent", "") => Test::Exists(false),
+        ("=", value) => Test::Equals(unescape(value)?),
+        (">=", bound) => Test::AtLeast(number(bound)?),
+        ("<=", bound) => Test::AtMost(number(bound)?),
+        ("version", version) => {
+            let advice = "write the version as `tessera get --json` shows it";
+            Test::Version(hex::decode(version).map_err(|_| advice)?.into())
+        }
+        _ => return Err("a guard tests exists, absent, =, >=, <= or version".into()),
+    })
+}
+
+/// The first word, and the rest with its inner spaces.
+fn word(text: &str) -> (&str, &str) {
+    let text = text.trim();
+    text.split_once(char::is_whitespace).map_or((text, ""), |(word, rest)| (word, rest.trim_start()))
+}
+
+fn number<T: FromStr>(text: &str) -> Result<T, String> {
+    text.parse().map_err(|_| format!("expected a whole number, but found '{text}'"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn meaning(text: &str) -> Result<Meaning, String> {
+        text.parse().map(|step: Step| step.meaning)
+    }
+
+    #[test]
+    fn a_value_is_the_rest_of_the_line() {
+        let put = pb::Put { key: "a b".into(), value: "c  d\n".into() };
+        assert_eq!(meaning(r" put  a\x20b c  d\x0a "), Ok(Meaning::Operation(Kind::Put(put))));
+        let guard = pb::Guard { key: "a".into(), test: Some(Test::Equals("".into())) };
+        assert_eq!(meaning("if a ="), Ok(Meaning::Guard(guard)));
+    }
+
+    #[test]
+    fn what_is_not_understood_is_refused() {
+        for text in
+            ["", "set a 1", "get a b", "add a", "add a 1.5", "if a", "if a > 1", "if a exists b", "scan a b"]
+        {
+            assert!(meaning(text).is_err(), "{text}");
+        }
+    }
+}

@@ -1,0 +1,50 @@
+use serde_json::Value;
+use uuid::Uuid;
+
+use crate::harness::{Dev, tessera};
+
+#[test]
+fn keys_are_written_read_scanned_and_deleted() {
+    let dev = Dev::start("--nodes 3 --ranges 4");
+    for line in ["put acct/1 -5", r"put acct/5 a\x00\xff", "put acct/9 c", "put other d"] {
+        assert_eq!(dev.run(line).succeeds(), "committed");
+    }
+    assert_eq!(dev.run("get acct/5").succeeds(), r"a\x00\xff");
+    assert_eq!(dev.run("scan acct/1 acct/9").succeeds(), "acct/1  -5\nacct/5  a\\x00\\xff");
+    let page = dev.json("scan --prefix acct/ --reverse --limit 1");
+    assert_eq!((&page["entries"][0]["key"], &page["more"]), (&"acct/9".into(), &true.into()));
+    dev.run("delete acct/5").succeeds();
+    dev.run("get acct/5").fails(7, "there is no key acct/5");
+    dev.run(r"put \xffmap x").fails(2, "reserved");
+}
+
+#[test]
+fn a_transaction_runs_once_and_its_outcome_is_kept() {
+    let dev = Dev::start("--nodes 3 --ranges 4");
+    dev.run("put acct/1 50").succeeds();
+    let pay = |uuid: Uuid| {
+        let steps = ["if acct/1 >= 30", "add acct/1 -30", "add acct/9 30"];
+        dev.spawn(["txn", "--json", "--id", "acct/1", &uuid.to_string()].into_iter().chain(steps)).wait()
+    };
+    let receipt = |uuid| serde_json::from_str::<Value>(&pay(uuid).stdout).unwrap();
+    let [paid, declined, late] = [(); 3].map(|()| Uuid::now_v7());
+
+    assert_eq!(receipt(paid)["verdict"], "committed");
+    assert_eq!(receipt(paid)["replayed"], true);
+    assert_eq!(dev.run("get acct/1").succeeds(), "20");
+    pay(declined).fails(6, "applied nothing");
+
+    assert_eq!(dev.run(&format!("outcome acct/1 {paid}")).succeeds(), "committed");
+    assert_eq!(dev.run(&format!("outcome acct/1 {declined}")).succeeds(), "guard failed at index 0");
+    assert_eq!(dev.json(&format!("outcome acct/1 {late} --peek"))["verdict"], "not seen");
+    assert_eq!(dev.run(&format!("outcome acct/1 {late}")).succeeds(), "cancelled");
+    assert_eq!(receipt(late)["verdict"], "cancelled");
+}
+
+#[test]
+fn without_a_cluster_a_command_says_what_to_do() {
+    tessera("status --addr 127.0.0.1:1").fails(3, "tessera dev");
+    tessera("get a --addr 127.0.0.1:1").fails(3, "127.0.0.1:1");
+    tessera("node add --dir /nonexistent").fails(3, "tessera serve --join");
+    tessera("txn frobnicate").fails(2, "tessera txn --help");
+}

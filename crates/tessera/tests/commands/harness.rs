@@ -1,0 +1,235 @@
+//! Clusters for tests: each in a folder and on ports of its own, and gone when it is dropped.
+
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+/// Only ends a test that would hang. Nothing here measures speed.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+#[track_caller]
+pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
+    let began = Instant::now();
+    loop {
+        if let Some(result) = attempt() {
+            return result;
+        }
+        assert!(began.elapsed() < PATIENCE, "gave up waiting until {what}");
+        thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// The first of 32 free ports, below those that the kernel hands to outgoing connections.
+pub fn free_ports() -> u16 {
+    static TAKEN: AtomicU32 = AtomicU32::new(0);
+    eventually("there are free ports", || {
+        let block = (std::process::id() * 41 + TAKEN.fetch_add(1, Ordering::Relaxed)) % 360;
+        let first = 20_000 + 32 * block as u16;
+        (first..first + 32).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok()).then_some(first)
+    })
+}
+
+/// A running `tessera`, stopped when it is dropped.
+pub struct Process {
+    child: Child,
+    output: TempDir,
+}
+
+/// What a command left behind.
+#[derive(Debug)]
+pub struct Ended {
+    pub code: Option<i32>,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+impl Process {
+    pub fn start<'a>(arguments: impl IntoIterator<Item = &'a str>) -> Self {
+        let output = TempDir::new().unwrap();
+        let file = |name| fs::File::create(output.path().join(name)).unwrap();
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tessera"));
+        command
+            .args(arguments)
+            .env_clear()
+            .stdin(Stdio::null())
+            .stdout(file("stdout"))
+            .stderr(file("stderr"));
+        Self { child: command.spawn().unwrap(), output }
+    }
+
+    pub fn stderr(&self) -> String {
+        fs::read_to_string(self.output.path().join("stderr")).unwrap()
+    }
+
+    #[track_caller]
+    pub fn wait(&mut self) -> Ended {
+        let code = eventually("the command ends", || self.child.try_wait().unwrap()).code();
+        let stdout = fs::read_to_string(self.output.path().join("stdout")).unwrap();
+        Ended { code, stdout, stderr: self.stderr() }
+    }
+
+    pub fn stop(&mut self) -> Ended {
+        if self.child.try_wait().unwrap().is_none() {
+            kill_process(Pid::from_child(&self.child), Signal::TERM).unwrap();
+        }
+        self.wait()
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let ended = self.stop();
+        if thread::panicking() {
+            eprintln!("{}", ended.stderr);
+        }
+    }
+}
+
+impl Ended {
+    #[track_caller]
+    pub fn succeeds(self) -> String {
+        assert_eq!(self.code, Some(0), "{self:?}");
+        self.stdout.trim_end().into()
+    }
+
+    #[track_caller]
+    pub fn fails(self, code: i32, reason: &str) {
+        assert!(
+            self.code == Some(code) && self.stderr.contains(reason),
+            "expected {code}, {reason}: {self:?}"
+        );
+    }
+}
+
+#[track_caller]
+pub fn tessera(line: &str) -> Ended {
+    Process::start(line.split(' ')).wait()
+}
+
+pub struct Dev {
+    process: Process,
+    /// Nodes that the test started again.
+    revived: Vec<Process>,
+    line: String,
+    /// The node that commands are sent to.
+    pub via: &'static str,
+    folder: TempDir,
+}
+
+impl Dev {
+    pub fn start(options: &str) -> Self {
+        let folder = TempDir::new().unwrap();
+        let line = format!("dev --dir {} --base-port {} {options}", folder.path().display(), free_ports());
+        let mut dev =
+            Self { process: Process::start(line.split(' ')), revived: vec![], line, via: "n1", folder };
+        dev.wait_for_listing();
+        dev
+    }
+
+    pub fn restart(&mut self) {
+        self.process.stop().succeeds();
+        fs::remove_file(self.listing_path()).unwrap();
+        self.process = Process::start(self.line.split(' '));
+        self.wait_for_listing();
+    }
+
+    fn wait_for_listing(&mut self) {
+        eventually("the nodes serve", || {
+            assert!(self.process.child.try_wait().unwrap().is_none(), "`tessera dev` ended");
+            self.listing_path().exists().then_some(())
+        });
+    }
+
+    pub fn folder(&self) -> &Path {
+        self.folder.path()
+    }
+
+    fn listing_path(&self) -> PathBuf {
+        self.folder().join("cluster.json")
+    }
+
+    /// The entries of `cluster.json`.
+    pub fn nodes(&self) -> Vec<Value> {
+        let listing: Value = serde_json::from_slice(&fs::read(self.listing_path()).unwrap()).unwrap();
+        listing["nodes"].as_array().unwrap().clone()
+    }
+
+    pub fn node(&self, name: &str) -> Value {
+        self.nodes().into_iter().find(|node| node["name"] == name).unwrap()
+    }
+
+    pub fn address(&self) -> String {
+        self.node(self.via)["addr"].as_str().unwrap().into()
+    }
+
+    pub fn signal(&self, name: &str, signal: Signal) {
+        let pid = self.node(name)["pid"].as_i64().unwrap();
+        kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+    }
+
+    pub fn wait_for_end(&self, name: &str) {
+        eventually("the node ends", || {
+            self.process.stderr().contains(&format!("{name} has ended")).then_some(())
+        });
+    }
+
+    pub fn revive(&mut self, name: &str) {
+        self.revived.push(Process::start(strings(&self.node(name)["argv"]).into_iter().skip(1)));
+    }
+
+    pub fn spawn<'a>(&self, arguments: impl IntoIterator<Item = &'a str>) -> Process {
+        let address = self.address();
+        let arguments: Vec<_> = arguments.into_iter().collect();
+        Process::start(arguments.into_iter().chain(["--addr", &address]))
+    }
+
+    #[track_caller]
+    pub fn run(&self, line: &str) -> Ended {
+        self.spawn(line.split(' ')).wait()
+    }
+
+    #[track_caller]
+    pub fn json(&self, line: &str) -> Value {
+        serde_json::from_str(&self.run(&format!("{line} --json")).succeeds()).unwrap()
+    }
+
+    /// As `status --json` lists them, the system range included.
+    pub fn ranges(&self) -> Vec<Value> {
+        self.json("status")["ranges"].as_array().unwrap().clone()
+    }
+
+    /// The nodes that have a replica of the range, and those that have none.
+    pub fn placement(&self, range: &Value) -> (Vec<String>, Vec<String>) {
+        let names = self.nodes().into_iter().map(|node| node["name"].as_str().unwrap().to_owned());
+        names.partition(|name| strings(&range["replicas"]).contains(&name.as_str()))
+    }
+
+    /// Expects a refusal that leaves the map as it was.
+    #[track_caller]
+    pub fn refuses(&self, line: &str, code: i32, reason: &str) {
+        let before = self.json("status")["map_hash"].clone();
+        self.run(line).fails(code, reason);
+        assert_eq!(self.json("status")["map_hash"], before);
+    }
+}
+
+impl Drop for Dev {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            for log in fs::read_dir(self.folder()).unwrap().flatten().map(|entry| entry.path().join("log")) {
+                fs::read_to_string(&log).iter().for_each(|text| eprintln!("{}:\n{text}", log.display()));
+            }
+        }
+    }
+}
+
+pub fn strings(list: &Value) -> Vec<&str> {
+    list.as_array().unwrap().iter().map(|item| item.as_str().unwrap()).collect()
+}

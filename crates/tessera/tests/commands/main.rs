@@ -1,0 +1,8 @@
+//! The `tessera` command, run as a person would, against real processes.
+
+mod data;
+mod harness;
+mod lifecycle;
+mod nodes;
+mod ranges;
+mod wire;

@@ -1,0 +1,49 @@
+use rustix::process::Signal;
+
+use crate::harness::{Dev, eventually, strings, tessera};
+
+fn ranges_on(dev: &Dev, name: &str) -> usize {
+    dev.ranges().iter().filter(|range| strings(&range["replicas"]).contains(&name)).count()
+}
+
+#[test]
+fn a_node_is_added_and_another_drained_and_forgotten() {
+    let mut dev = Dev::start("--nodes 3 --ranges 6");
+    dev.run("put acct/5 value").succeeds();
+    tessera(&format!("node add --dir {}", dev.folder().display())).succeeds();
+    dev.via = "n4";
+    assert!(ranges_on(&dev, "n4") > 0);
+
+    let plan = dev.json("node drain n1 --dry-run");
+    assert_eq!(plan["moves"].as_array().unwrap().len(), ranges_on(&dev, "n1"));
+    dev.run("node drain n1").succeeds();
+    eventually("n4 has heard", || (ranges_on(&dev, "n1") == 0).then_some(()));
+    dev.run("node remove n1").succeeds();
+    dev.wait_for_end("n1");
+
+    dev.restart();
+    assert_eq!(dev.run("get acct/5").succeeds(), "value");
+}
+
+#[test]
+fn a_dead_node_can_be_drained() {
+    let dev = Dev::start("--nodes 4 --ranges 4");
+    dev.run("put acct/5 value").succeeds();
+    dev.signal("n2", Signal::KILL);
+    dev.run("node drain n2").succeeds();
+    dev.signal("n3", Signal::KILL);
+    assert_eq!(dev.run("get acct/5").succeeds(), "value");
+}
+
+#[test]
+fn a_drain_that_cannot_go_on_says_why_and_can_be_called_off() {
+    let dev = Dev::start("--nodes 4 --zones 1 --ranges 4");
+    dev.signal("n4", Signal::KILL);
+    let mut draining = dev.spawn(["node", "drain", "n2"]);
+    eventually("the drain says why", || {
+        let said = draining.stderr();
+        (said.contains("no answer from n4") || said.contains("start those that are down")).then_some(())
+    });
+    dev.run("node drain n2 --cancel").succeeds();
+    draining.wait().fails(6, "called off");
+}

@@ -73,6 +73,7 @@ impl Fault {
             Locked(path) => Error::Locked(path.into()).into(),
             UnknownFormat(format) => Error::UnknownFormat(format).into(),
             Io(cause) => Error::Disk { action, cause }.into(),
+            BadCopy(problem) => Error::Disk { action, cause: format!("a copy of a range {problem}") }.into(),
         }
     }
 }

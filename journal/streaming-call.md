@@ -1,0 +1,27 @@
+# The streaming call
+
+**Problem.** A transfer may cost 150 µs of server CPU in all. A unary gRPC call is an HTTP/2 stream, a
+task and a wake-up of the node's core thread for each transaction.
+
+**Options.**
+
+1. *One request per stream message.* Saves the HTTP/2 stream, but still a wake-up for each request.
+2. *A unary call that carries a batch.* The slowest transaction of a batch would delay all the others,
+   and p99 is the number that matters most.
+3. *Tagged batches both ways, answered in any order.* Chosen. Each transaction keeps its own id, verdict
+   and status code, so the contract of `Transact` holds unchanged.
+
+Options 1 and 2 were not built.
+
+**Shape.** The response stream does the reading (`crates/server/src/stream.rs`). With a reading task and
+a channel, the channel needs a bound and the task needs a way to learn that the client has stopped
+reading. Here both follow from HTTP/2's own flow control: nothing is read unless there is room to answer.
+The bound of 8,192 unanswered requests is above the 4,096 that a node admits, so that overload is
+refused with RESOURCE_EXHAUSTED and does not wait unseen in a socket.
+
+The bound counts requests, not the bytes of their answers: a client that asks for thousands of 4 MiB
+scans and never reads can make a node hold them all.
+
+**Oversized messages.** tonic answers them with OUT_OF_RANGE, which in our contract means an expired id.
+Raising its limit only moves the edge and makes the node buffer more, so a layer rewrites that one
+status to INVALID_ARGUMENT. It goes by tonic's wording, and `tests/commands/wire.rs` notices if that changes.

@@ -1,0 +1,143 @@
+//! How accounts and their ledgers are laid out in keys and values.
+//!
+//! A balance is `acct/NNNNNNNN`. A ledger row is that, a slash and the transfer's UUID in hex, and
+//! holds the account's gain, the run's tag and random bytes, with spaces between.
+
+use std::io::Write;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tessera_client::{Routing, Uuid};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// How many account numbers there are.
+pub const NUMBERS: u32 = 100_000_000;
+/// Enough for one account to pay for a million transfers a second for hours.
+const WEALTH: i64 = 1_000_000_000_000;
+/// One account in this many opens empty, so that some transfers are declined and guards matter.
+const POOR_ONE_IN: u64 = 200;
+const PREFIX: &[u8] = b"acct/";
+const BALANCE_KEY_BYTES: usize = PREFIX.len() + 8;
+
+/// The digits in an account's key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Number(pub u32);
+
+impl Number {
+    pub fn key(self) -> [u8; BALANCE_KEY_BYTES] {
+        let mut key = *b"acct/00000000";
+        let mut rest = self.0;
+        for digit in key[PREFIX.len()..].iter_mut().rev() {
+            *digit += (rest % 10) as u8;
+            rest /= 10;
+        }
+        key
+    }
+
+    pub fn row_key(self, transfer: Uuid) -> [u8; BALANCE_KEY_BYTES + 33] {
+        let mut key = [b'/'; _];
+        key[..BALANCE_KEY_BYTES].copy_from_slice(&self.key());
+        transfer.simple().encode_lower(&mut key[BALANCE_KEY_BYTES + 1..]);
+        key
+    }
+
+    /// The same whatever the number of accounts, so that runs of different sizes can share a cluster.
+    pub fn opening_balance(self) -> i64 {
+        if xxh3_64(&self.0.to_le_bytes()).is_multiple_of(POOR_ONE_IN) { 0 } else { WEALTH }
+    }
+}
+
+impl std::fmt::Display for Number {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.key().escape_ascii().fmt(f)
+    }
+}
+
+/// The account of a balance, or of a ledger row with its transfer. `None` for anyone else's key.
+pub fn parse_key(key: &[u8]) -> Option<(Number, Option<Uuid>)> {
+    let (digits, rest) = key.strip_prefix(PREFIX)?.split_at_checked(8)?;
+    let add = |number, digit: &u8| digit.is_ascii_digit().then(|| 10 * number + u32::from(digit - b'0'));
+    let number = Number(digits.iter().try_fold(0, add)?);
+    match rest {
+        [] => Some((number, None)),
+        [b'/', hex @ ..] if hex.len() == 32 => Some((number, Some(Uuid::try_parse_ascii(hex).ok()?))),
+        _ => None,
+    }
+}
+
+pub fn integer(text: &[u8]) -> Option<i64> {
+    str::from_utf8(text).ok()?.parse().ok()
+}
+
+/// Tells one run's ledger rows from those of earlier runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RunTag(pub u32);
+
+pub fn row_value(gain: i64, run: RunTag, random_bytes: usize) -> Vec<u8> {
+    let mut value = Vec::with_capacity(random_bytes + 16);
+    write!(value, "{gain} {:08x} ", run.0).expect("a vector takes any write");
+    let head = value.len();
+    value.resize(head + random_bytes, 0);
+    fastrand::fill(&mut value[head..]);
+    value
+}
+
+pub fn parse_row(value: &[u8]) -> Option<(i64, RunTag)> {
+    let mut fields = value.splitn(3, |&byte| byte == b' ');
+    let gain = integer(fields.next()?)?;
+    Some((gain, RunTag(u32::from_str_radix(str::from_utf8(fields.next()?).ok()?, 16).ok()?)))
+}
+
+/// This many accounts, spread evenly over the numbers. They are counted by their *index*, from 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Accounts(pub u32);
+
+impl Accounts {
+    pub fn number(self, index: u32) -> Number {
+        Number((u64::from(index) * u64::from(NUMBERS) / u64::from(self.0)) as u32)
+    }
+
+    /// How many have a lower number.
+    pub fn below(self, number: Number) -> u32 {
+        (u64::from(number.0) * u64::from(self.0)).div_ceil(NUMBERS.into()) as u32
+    }
+
+    pub fn contains(self, number: Number) -> bool {
+        self.number(self.below(number)) == number
+    }
+
+    /// The indexes of the accounts in each range.
+    pub fn by_range(self, routing: &Routing) -> Vec<Range<u32>> {
+        routing.ranges.iter().map(|range| self.before(&range.start)..self.before(&range.end)).collect()
+    }
+
+    /// How many have a lower key.
+    pub fn before(self, key: &[u8]) -> u32 {
+        let (mut low, mut high) = (0, self.0);
+        while low < high {
+            let middle = low.midpoint(high);
+            if self.number(middle).key()[..] < *key { low = middle + 1 } else { high = middle }
+        }
+        low
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn indexes_numbers_and_keys_agree() {
+        for accounts in [2, 7, 1000, 40_000_000, NUMBERS].map(Accounts) {
+            for index in [0, 1, accounts.0 / 3, accounts.0 - 1] {
+                let number = accounts.number(index);
+                assert_eq!(accounts.below(number), index);
+                assert_eq!(accounts.before(&number.key()), index);
+                assert_eq!(parse_key(&number.key()), Some((number, None)));
+                assert_eq!(parse_key(&number.row_key(Uuid::max())), Some((number, Some(Uuid::max()))));
+                assert!(accounts.contains(number));
+            }
+        }
+        assert!(!Accounts(7).contains(Number(1)));
+    }
+}

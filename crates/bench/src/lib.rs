@@ -1,0 +1,23 @@
+//! Tessera's load generator. It uses the public API only, and checks what it is told.
+//!
+//! A wait runs from the moment a request was due, and one that is given up is endless, so neither
+//! a slow cluster nor a slow generator can improve a figure. Memory does not grow with the number
+//! of transfers: figures are histograms, and the audit compares sketches.
+
+mod accounts;
+mod audit;
+mod latency;
+mod load;
+mod moves;
+mod opening;
+mod parts;
+mod popularity;
+mod ranges;
+pub mod read;
+mod report;
+mod settings;
+mod tally;
+pub mod transfer;
+mod usage;
+
+pub use self::report::Report;

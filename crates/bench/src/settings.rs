@@ -1,0 +1,102 @@
+//! The flags that all benchmarks share.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tessera_client::{Client, Options};
+
+use crate::accounts::NUMBERS;
+use crate::parts::Part;
+use crate::tally::Tally;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Settings {
+    /// Accounts to use. They are opened unless an earlier run did so
+    #[arg(long, value_name = "N", default_value_t = 100_000)]
+    #[arg(value_parser = clap::value_parser!(u32).range(2..=i64::from(NUMBERS)))]
+    pub accounts: u32,
+    /// How long to measure
+    #[arg(long, value_name = "S", default_value = "10", value_parser = seconds)]
+    pub seconds: Duration,
+    /// Seconds of load before the measuring starts
+    #[arg(long, value_name = "S", default_value = "0", value_parser = seconds)]
+    pub warmup: Duration,
+    /// Requests a second, sent on time whatever the answers do (open loop)
+    #[arg(long, value_name = "R", value_parser = positive)]
+    pub rate: Option<f64>,
+    /// Multiplies the rate during the middle third of the run
+    #[arg(long, value_name = "FACTOR", requires = "rate", value_parser = positive)]
+    pub surge: Option<f64>,
+    /// Without --rate: clients that each send as soon as they are answered (closed loop)
+    #[arg(long, value_name = "N", default_value_t = 256, conflicts_with = "rate")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    pub clients: u32,
+    /// Seconds after which a request is given up
+    #[arg(long, value_name = "S", default_value = "10", value_parser = seconds)]
+    pub timeout: Duration,
+    /// Threads that send [default: enough for the load]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=256))]
+    pub threads: Option<u32>,
+    /// Write the commits, waits and moves of each 100 ms to this CSV file (by part 1 only)
+    #[arg(long, value_name = "FILE")]
+    pub timeline: Option<PathBuf>,
+    /// Be one of N generators that share the load and the audit. Give all the same other flags: rates
+    /// and clients are for the whole run, and each part prints the whole result
+    #[arg(long, value_name = "I/N", default_value = "1/1", requires = "run")]
+    pub part: Part,
+    /// A new name, under which the parts find each other in the cluster
+    #[arg(long, value_name = "NAME")]
+    pub run: Option<String>,
+}
+
+impl Settings {
+    /// What all parts of a run must agree on.
+    pub(crate) fn shared(&self) -> Self {
+        Self { threads: None, timeline: None, part: Part { index: 0, ..self.part }, ..self.clone() }
+    }
+
+    pub(crate) fn check(&self) -> Result<()> {
+        ensure!(!self.seconds.is_zero(), "--seconds must be above 0");
+        ensure!(!self.timeout.is_zero(), "--timeout must be above 0");
+        // Better to fail now than after the run.
+        self.write_timeline(&Tally::default(), &[])
+    }
+
+    pub(crate) fn write_timeline(&self, tally: &Tally, moving: &[usize]) -> Result<()> {
+        let Some(path) = self.timeline.as_ref().filter(|_| self.part.index == 0) else { return Ok(()) };
+        std::fs::write(path, tally.timeline_csv(moving))
+            .with_context(|| format!("cannot write the timeline to {}", path.display()))
+    }
+}
+
+/// A client for opening accounts and auditing them, which outwaits a node's restart.
+pub(crate) async fn patient_client(addresses: &[String]) -> Result<Client> {
+    let options =
+        Options { timeout: Duration::from_secs(120), slow: Duration::from_secs(1), ..Options::default() };
+    // An ordinary client is quicker to say that there is no cluster.
+    Client::connect(addresses).await?;
+    Ok(Client::connect_with(addresses, options).await?)
+}
+
+fn seconds(text: &str) -> Result<Duration> {
+    let seconds: f64 = text.parse()?;
+    ensure!((0.0..=1e7).contains(&seconds), "must be from 0 to 10,000,000");
+    Ok(Duration::from_secs_f64(seconds))
+}
+
+fn positive(text: &str) -> Result<f64> {
+    let number: f64 = text.parse()?;
+    ensure!((1e-3..=1e9).contains(&number), "must be from 0.001 to 1,000,000,000");
+    Ok(number)
+}
+
+pub(crate) fn positive_or_zero(text: &str) -> Result<f64> {
+    if text.parse() == Ok(0.0) { Ok(0.0) } else { positive(text) }
+}
+
+pub(crate) fn share(text: &str) -> Result<f64> {
+    let share: f64 = text.parse()?;
+    ensure!((0.0..=1.0).contains(&share), "must be from 0 to 1");
+    Ok(share)
+}

@@ -3,7 +3,7 @@
 //! A request has no task and no timer: one sweep of the open calls at each tick finds what is due.
 //! There are three reasons to send again, and only the first is free:
 //!
-//! - *Failover*: every node that has the call is shunned, and a lively one is at hand. This moves
+//! - *Failover*: every node that has the call is quiet, and a lively one is at hand. This moves
 //!   load without adding to it. So does the first retry after a node fails a call.
 //! - *Hedge*: the answer is late, though the node answers others.
 //! - *Retry*: the node was overloaded, or the call has failed before. It backs off first.
@@ -187,8 +187,9 @@ impl Dispatcher {
             }
             link.outbox.retain(|&id| self.calls.contains_key(id));
         }
+        let quiet = self.pace.quiet();
         let needs_care = |call: &Call| {
-            call.request.deadline <= self.now || call.due <= self.now || call.is_stranded(&self.links)
+            call.request.deadline <= self.now || call.due <= self.now || call.is_stranded(&self.links, quiet)
         };
         let calls = self.calls.iter().filter(|(_, call)| needs_care(call));
         for id in calls.map(|(id, _)| id).collect::<Vec<_>>() {
@@ -201,7 +202,7 @@ impl Dispatcher {
         if call.request.deadline <= self.now || call.request.reply.is_closed() {
             return self.give_up(id);
         }
-        let stranded = call.is_stranded(&self.links);
+        let stranded = call.is_stranded(&self.links, self.pace.quiet());
         let affordable = call.due <= self.now && self.pace.can_resend();
         if !stranded && !affordable {
             return;
@@ -329,10 +330,10 @@ impl Call {
         self.open.iter().any(|&(asked, _)| asked == link)
     }
 
-    /// It waits only for shunned nodes, and has not been failing elsewhere too.
-    fn is_stranded(&self, links: &Links) -> bool {
+    /// It waits only for quiet nodes, and has not been failing elsewhere too.
+    fn is_stranded(&self, links: &Links, quiet: Duration) -> bool {
         !self.open.is_empty()
             && self.failures <= 1
-            && self.open.iter().all(|&(link, _)| links[link].health.standing != Standing::Trusted)
+            && self.open.iter().all(|&(link, _)| links[link].health.is_quiet(quiet))
     }
 }

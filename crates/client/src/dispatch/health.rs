@@ -64,6 +64,11 @@ impl Health {
         self.standing == Standing::Trusted && self.silence < quiet / 2
     }
 
+    /// Unlike a node that is merely slow, it does no work that a failover would repeat.
+    pub fn is_quiet(&self, quiet: Duration) -> bool {
+        self.standing == Standing::Broken || self.silence >= quiet
+    }
+
     pub fn heard(&mut self) {
         self.silence = Duration::ZERO;
         self.standing = self.standing.min(Standing::Shunned);

@@ -172,7 +172,8 @@ impl Results {
     }
 
     fn report(self, args: &Args) -> Result<Report> {
-        let (transfers, books, statements, usage) = (&self.transfers, &self.books, &self.statements, self.usage);
+        let (transfers, books, statements, usage) =
+            (&self.transfers, &self.books, &self.statements, self.usage);
         let seconds = args.settings.seconds.as_secs_f64();
         let mut report = Report::default();
         report.ratio("committed_per_second", transfers.commits, seconds, 1);

@@ -87,6 +87,8 @@ struct Call {
     open: SmallVec<[(LinkId, Instant); 2]>,
     /// When to hedge or retry.
     due: Instant,
+    /// When to look again for a node, after none would do. Keeps sweeps cheap in an outage.
+    rests_until: Instant,
     /// A sending ended in a way that leaves its fate unknown.
     in_doubt: bool,
     failures: u32,
@@ -125,7 +127,15 @@ impl Dispatcher {
     pub fn submit(&mut self, request: Request) {
         let expired = request.deadline <= self.now;
         let open = SmallVec::new();
-        let call = Call { request, open, due: self.now, in_doubt: false, failures: 0, last_failure: None };
+        let call = Call {
+            request,
+            open,
+            due: self.now,
+            rests_until: self.now,
+            in_doubt: false,
+            failures: 0,
+            last_failure: None,
+        };
         let id = self.calls.insert(call);
         if expired {
             self.give_up(id);
@@ -189,7 +199,8 @@ impl Dispatcher {
         }
         let quiet = self.pace.quiet();
         let needs_care = |call: &Call| {
-            call.request.deadline <= self.now || call.due <= self.now || call.is_stranded(&self.links, quiet)
+            let wants_node = || call.due <= self.now || call.is_stranded(&self.links, quiet);
+            call.request.deadline <= self.now || (call.rests_until <= self.now && wants_node())
         };
         let calls = self.calls.iter().filter(|(_, call)| needs_care(call));
         for id in calls.map(|(id, _)| id).collect::<Vec<_>>() {
@@ -207,6 +218,8 @@ impl Dispatcher {
         if !stranded && !affordable {
             return;
         }
+        let waited = call.open.last().map_or(Duration::ZERO, |&(_, sent)| self.now - sent);
+        self.calls[id].rests_until = self.now + waited / 8;
         let Some(link) = self.choose(id) else { return };
         let health = &self.links[link].health;
         if stranded && health.is_lively(self.pace.quiet()) {
@@ -278,6 +291,7 @@ impl Dispatcher {
     fn send(&mut self, id: CallId, link: LinkId) {
         let call = &mut self.calls[id];
         call.due = self.now + self.pace.hedge() * (1 << (2 * call.open.len().min(3)));
+        call.rests_until = self.now;
         call.open.push((link, self.now));
         self.links[link].outbox.push_back(id);
     }

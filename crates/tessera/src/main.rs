@@ -1,5 +1,6 @@
 //! The `tessera` command. Each subcommand has a module with its `Args` and its `run`.
 
+mod bench;
 mod cluster;
 mod data;
 mod dev;
@@ -70,6 +71,8 @@ enum Command {
     Settings(settings::Args),
     #[command(flatten)]
     Data(data::Command),
+    #[command(subcommand)]
+    Bench(bench::Command),
 }
 
 fn main() -> ExitCode {
@@ -86,6 +89,7 @@ fn run(Cli { command, common }: Cli) -> Result<()> {
     allow_many_files();
     let threads = match &command {
         Command::Serve(args) => args.client_threads(),
+        Command::Bench(_) => bench::threads(),
         _ => 1,
     };
     let mut runtime = tokio::runtime::Builder::new_current_thread();
@@ -103,6 +107,7 @@ fn run(Cli { command, common }: Cli) -> Result<()> {
             Command::Explain(args) => explain::run(args, &common).await,
             Command::Range(command) => range::run(command, &common).await,
             Command::Node(command) => node::run(command, &common).await,
+            Command::Bench(command) => bench::run(command, &common).await,
             Command::Settings(args) => settings::run(args, &common).await,
             Command::Data(command) => data::run(command, &common).await,
         }

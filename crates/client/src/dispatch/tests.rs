@@ -44,7 +44,12 @@ impl World {
     fn new(conducts: [Conduct; 3]) -> Self {
         let routing = Arc::new(Routing::new(crate::routing::tests::response(3, 1)).unwrap());
         let nodes = routing.ranges[0].replicas.iter().zip(conducts);
-        let nodes = nodes.map(|(&node, conduct)| Node { link: LinkId(node as u32), conduct, inbox: vec![], requests: 0 });
+        let nodes = nodes.map(|(&node, conduct)| Node {
+            link: LinkId(node as u32),
+            conduct,
+            inbox: vec![],
+            requests: 0,
+        });
         let (nodes, start) = (nodes.collect(), Instant::now());
         let dispatcher = Dispatcher::new(&[], routing, crate::Options::default().slow, start);
         Self { dispatcher, start, ms: 0, nodes, open: vec![], ended: vec![] }

@@ -1,0 +1,33 @@
+//! `tessera bench`: load with checked answers.
+
+use anyhow::{Result, ensure};
+use tessera_bench::{read, transfer};
+
+use crate::Common;
+
+/// Measure a cluster under load, and check its answers
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Send wallet transfers, then audit every account
+    Transfer(transfer::Args),
+    /// Read single balances
+    Read(read::Args),
+}
+
+/// For opening and auditing accounts. The load has threads of its own.
+pub fn threads() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from).min(8)
+}
+
+pub async fn run(command: Command, common: &Common) -> Result<()> {
+    let report = match command {
+        Command::Transfer(args) => transfer::run(&common.addr, args).await?,
+        Command::Read(args) => read::run(&common.addr, args).await?,
+    };
+    common.print(report.figures.clone().into(), report.to_string().trim_end());
+    ensure!(
+        !report.wrong,
+        "the cluster's data or answers are wrong; unless something else writes to acct/, keep its folders and report a bug"
+    );
+    Ok(())
+}

@@ -154,8 +154,8 @@ impl Status {
         });
         let mut sections = vec![
             summary,
-            table("NODE\tZONE\tADDRESS\tSTATE\tHEALTH\tRANGES\tMEMORY", nodes, all),
-            table("RANGE\tFIRST KEY\tREPLICAS", ranges, all),
+            table("node", "NODE\tZONE\tADDRESS\tSTATE\tHEALTH\tRANGES\tMEMORY", nodes, all),
+            table("range", "RANGE\tFIRST KEY\tREPLICAS", ranges, all),
         ];
         let moves: Vec<_> = self.moves.iter().map(Progress::to_string).chain(self.held_up.clone()).collect();
         if !moves.is_empty() {
@@ -166,12 +166,19 @@ impl Status {
 }
 
 /// Each row comes with whether it needs attention. A long table keeps only such rows.
-fn table(heading: &str, rows: impl ExactSizeIterator<Item = (String, bool)>, all: bool) -> String {
+fn table(
+    noun: &str,
+    heading: &str,
+    rows: impl ExactSizeIterator<Item = (String, bool)>,
+    all: bool,
+) -> String {
     let total = rows.len();
     let kept = rows.filter(|(_, notable)| *notable || all || total <= ROWS_MAX).map(|(row, _)| row);
-    let mut lines: Vec<_> = kept.collect();
-    if lines.len() < total {
-        lines.push(format!("({} with nothing to report; --all lists them)", total - lines.len()));
+    let kept: Vec<_> = kept.collect();
+    let omitted = format!("{} with nothing to report; --all lists them", count(total - kept.len(), noun));
+    match kept.len() {
+        0 => omitted,
+        shown if shown == total => format!("{heading}\n{}", kept.join("\n")),
+        _ => format!("{heading}\n{}\nand {omitted}", kept.join("\n")),
     }
-    format!("{heading}\n{}", lines.join("\n"))
 }

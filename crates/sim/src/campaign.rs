@@ -1,0 +1,230 @@
+//! Runs one seed without being brought down by it, or many on all cores.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Once, mpsc};
+use std::time::{Duration, Instant};
+
+use strum::IntoEnumIterator;
+use tessera_protocol::report::Event;
+
+use crate::world::World;
+use crate::{Breach, Fault, Plan, Trace};
+
+/// How one seed went.
+pub struct Run {
+    pub breach: Option<Breach>,
+    /// Equal for equal plans.
+    pub fingerprint: u64,
+    pub steps: u64,
+    pub simulated: Duration,
+    /// How often things happened, by group and name.
+    pub tally: BTreeMap<(&'static str, &'static str), u64>,
+    /// The state of every node at the end, if the run was traced.
+    pub portrait: Option<String>,
+}
+
+thread_local! {
+    static MUFFLED: Cell<bool> = const { Cell::new(false) };
+    static PANIC: RefCell<Option<Breach>> = const { RefCell::new(None) };
+}
+
+/// Turns a panic into a breach that is named after its place.
+fn catching<T>(muffled: bool, work: impl FnOnce() -> T) -> Result<T, Breach> {
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let usual = panic::take_hook();
+        panic::set_hook(Box::new(move |info| {
+            let place = info.location().map(|place| format!("{}:{}", place.file(), place.line()));
+            let kind = format!("panic at {}", place.unwrap_or_default());
+            PANIC.set(Some(Breach::new(kind, info.payload_as_str().unwrap_or_default())));
+            if !MUFFLED.get() {
+                usual(info);
+            }
+        }));
+    });
+    MUFFLED.set(muffled);
+    let result = panic::catch_unwind(AssertUnwindSafe(work));
+    MUFFLED.set(false);
+    result.map_err(|_| PANIC.take().unwrap_or_else(|| Breach::new("panic", "")))
+}
+
+pub fn run(plan: Plan, trace: Trace) -> Run {
+    let traced = trace.is_on();
+    let mut world = World::new(plan, trace);
+    let breach = catching(!traced, || world.play()).flatten().err().filter(|one| one.kind != World::STOPPED);
+    let portrait =
+        traced.then(|| catching(true, || world.portrait()).unwrap_or_else(|panic| panic.to_string()));
+    let World { fingerprint, steps, now, tally, .. } = world;
+    Run { breach, fingerprint, steps, simulated: now, tally, portrait }
+}
+
+#[derive(Clone)]
+pub struct Campaign {
+    pub seeds: Range<u64>,
+    pub threads: usize,
+    /// The faults that seeds may draw.
+    pub faults: Vec<Fault>,
+    /// It ends early once this many seeds have failed.
+    pub failures_max: usize,
+}
+
+#[derive(Default)]
+pub struct Findings {
+    pub runs: u64,
+    steps: u64,
+    simulated: Duration,
+    busy: Duration,
+    tally: BTreeMap<(&'static str, &'static str), u64>,
+    failures: BTreeMap<String, Failures>,
+}
+
+#[derive(Default)]
+struct Failures {
+    /// Each with its steps.
+    seeds: Vec<(u64, u64)>,
+    /// The steps and the breach of the shortest run.
+    shortest: Option<(u64, Breach)>,
+}
+
+impl Campaign {
+    /// One seed in this many is run twice.
+    const REPEATED: u64 = 32;
+    /// In real time. A seed that takes longer is in an endless loop.
+    const PATIENCE: Duration = Duration::from_secs(60);
+
+    pub fn new(seeds: Range<u64>) -> Self {
+        let threads = std::thread::available_parallelism().map_or(1, usize::from);
+        Self { seeds, threads, faults: Fault::iter().collect(), failures_max: usize::MAX }
+    }
+
+    pub fn plan(&self, seed: u64) -> Plan {
+        Plan::draw_among(seed, |fault| self.faults.contains(&fault))
+    }
+
+    /// Calls `progress` after each seed.
+    pub fn run(&self, mut progress: impl FnMut(&Findings)) -> Findings {
+        const IDLE: u64 = u64::MAX;
+        let next = Arc::new(AtomicU64::new(self.seeds.start));
+        let (sender, results) = mpsc::sync_channel(self.threads * 16);
+        let under_way: Vec<_> = (0..self.threads).map(|_| Arc::new(AtomicU64::new(IDLE))).collect();
+        for current in &under_way {
+            let (campaign, current, next, sender) =
+                (self.clone(), current.clone(), next.clone(), sender.clone());
+            // Not scoped, so that a seed in an endless loop can be left behind.
+            std::thread::spawn(move || {
+                let seeds = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
+                for seed in seeds.take_while(|&seed| seed < campaign.seeds.end) {
+                    current.store(seed, Ordering::Relaxed);
+                    let start = Instant::now();
+                    if sender.send((seed, campaign.try_seed(seed), start.elapsed())).is_err() {
+                        break;
+                    }
+                }
+                current.store(IDLE, Ordering::Relaxed);
+            });
+        }
+        drop(sender);
+
+        let mut findings = Findings::default();
+        while let Ok((seed, run, busy)) = results.recv_timeout(Self::PATIENCE) {
+            findings.add(seed, run, busy);
+            progress(&findings);
+            if findings.failed() >= self.failures_max {
+                return findings;
+            }
+        }
+        for seed in
+            under_way.iter().map(|current| current.load(Ordering::Relaxed)).filter(|&seed| seed != IDLE)
+        {
+            findings.fail(
+                seed,
+                0,
+                Breach::new("hang", "one turn does not end; its trace stops at that turn"),
+            );
+        }
+        findings
+    }
+
+    fn try_seed(&self, seed: u64) -> Run {
+        let mut first = run(self.plan(seed), Trace::default());
+        if first.breach.is_none()
+            && seed.is_multiple_of(Self::REPEATED)
+            && run(self.plan(seed), Trace::default()).fingerprint != first.fingerprint
+        {
+            first.breach = Some(Breach::new("not deterministic", "two runs differ; compare two traces"));
+        }
+        first
+    }
+}
+
+impl Findings {
+    fn add(&mut self, seed: u64, run: Run, busy: Duration) {
+        self.runs += 1;
+        self.steps += run.steps;
+        self.simulated += run.simulated;
+        self.busy += busy;
+        run.tally.into_iter().for_each(|(name, count)| *self.tally.entry(name).or_default() += count);
+        if let Some(breach) = run.breach {
+            self.fail(seed, run.steps, breach);
+        }
+    }
+
+    fn fail(&mut self, seed: u64, steps: u64, breach: Breach) {
+        let failures = self.failures.entry(breach.kind.clone()).or_default();
+        failures.seeds.push((seed, steps));
+        if failures.shortest.as_ref().is_none_or(|(least, _)| steps < *least) {
+            failures.shortest = Some((steps, breach));
+        }
+    }
+
+    pub fn failed(&self) -> usize {
+        self.failures.values().map(|failures| failures.seeds.len()).sum()
+    }
+
+    /// The paths of the protocol that no seed took.
+    pub fn unreached(&self) -> Vec<Event> {
+        Event::iter().filter(|&event| !self.tally.contains_key(&("event", event.into()))).collect()
+    }
+}
+
+impl fmt::Display for Findings {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        const SEEDS_SHOWN: usize = 5;
+        let mut last_group = "";
+        for (&(group, name), count) in &self.tally {
+            let fresh = std::mem::replace(&mut last_group, group) != group;
+            write!(f, "{} {name} {count}", if fresh { format!("\n{group}:") } else { ",".into() })?;
+        }
+        writeln!(f, "\nnever reached: {:?}", self.unreached())?;
+
+        let mut kinds: Vec<_> = self.failures.values().collect();
+        kinds.sort_by_key(|failures| std::cmp::Reverse(failures.seeds.len()));
+        for Failures { seeds, shortest } in kinds {
+            let Some((steps, breach)) = shortest else { continue };
+            let first = |order: fn(&(u64, u64)) -> (u64, u64)| {
+                let mut seeds = seeds.clone();
+                seeds.sort_by_key(order);
+                seeds.iter().take(SEEDS_SHOWN).map(|&(seed, _)| seed).collect::<Vec<_>>()
+            };
+            let (smallest, shortest) = (first(|&pair| pair), first(|&(seed, steps)| (steps, seed)));
+            writeln!(f, "\n{} x {}", seeds.len(), breach.kind)?;
+            writeln!(f, "  smallest seeds {smallest:?}, shortest runs {shortest:?} (from {steps} steps)")?;
+            writeln!(f, "  {}", crate::trace::abbreviate(&breach.detail).replace('\n', "\n  "))?;
+        }
+        let runs = self.runs.max(1) as f64;
+        write!(
+            f,
+            "\n{} of {} seeds failed; each took {:.0} steps, {:.2} s of simulated time and {:.1} ms of a thread",
+            self.failed(),
+            self.runs,
+            self.steps as f64 / runs,
+            self.simulated.as_secs_f64() / runs,
+            self.busy.as_secs_f64() * 1e3 / runs,
+        )
+    }
+}

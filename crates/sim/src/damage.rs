@@ -1,0 +1,120 @@
+//! Faults that do not pass: a disk that is lost or lies, and a node that never returns.
+//!
+//! A range survives one of these at a time, so the next waits until the cluster has made good the
+//! last. A rollback is kept to what R14 can detect: the disk is that of an earlier start, and all
+//! its witnesses are within reach when it returns.
+
+use tessera_protocol::NodeId;
+use tessera_protocol::map::{Change, Map, Standing};
+
+use crate::dice::Dice;
+use crate::drive::Disk;
+use crate::world::{Breach, World};
+use crate::{Fault, MachineId};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Injury {
+    fault: Fault,
+    machine: MachineId,
+    node: NodeId,
+}
+
+impl World {
+    pub fn injure(&mut self, fault: Fault, id: MachineId) -> Option<()> {
+        let map = self.monitor.newest.as_ref().filter(|map| self.injury.is_none() && !has_lost(map))?;
+        let node =
+            self.machines[id].node.filter(|&node| map.is_present(node) && self.machines[id].is_serving())?;
+        let backup = if fault == Fault::Rollback { Some(self.machines[id].backup.take()) } else { None };
+        if matches!(backup, Some(None)) {
+            self.bounce(id);
+            return None;
+        }
+        note!(self, id, Fault, "suffers {fault:?} as n{node}");
+        self.injury = Some(Injury { fault, machine: id, node });
+        if fault == Fault::Disown {
+            self.machines[id].disk.suspect = true;
+            self.propose(Change::Disown(node));
+            return Some(());
+        }
+        self.bounce(id);
+        match backup.flatten() {
+            Some(backup) => (self.machines[id].disk, self.machines[id].backup) = (backup.suspect(), None),
+            None if fault == Fault::Corruption => self.machines[id].disk.flip_bit(),
+            None => self.wipe(id),
+        }
+        Some(())
+    }
+
+    pub fn wipe(&mut self, id: MachineId) {
+        note!(self, id, Fault, "has an empty disk");
+        let machine = &mut self.machines[id];
+        (machine.disk, machine.backup, machine.node) = (Disk::new(&mut self.rng), None, None);
+    }
+
+    /// No new faults begin while a rolled-back disk awaits its verdict.
+    pub fn is_truce(&self) -> bool {
+        self.injury.is_some_and(|Injury { fault, machine, .. }| {
+            fault == Fault::Rollback && self.machines[machine].disk.suspect && !self.is_vouched_for(machine)
+        })
+    }
+
+    /// An old map may not show all the ranges in which the node needs that.
+    fn is_vouched_for(&self, id: MachineId) -> bool {
+        let epoch =
+            self.machines[id].process.as_ref().and_then(|process| process.map.as_ref()).map(Map::epoch);
+        self.machines[id].is_serving() && epoch == self.monitor.newest.as_ref().map(Map::epoch)
+    }
+
+    pub fn must_await_witnesses(&self, id: MachineId) -> bool {
+        let absent =
+            self.machines.iter().any(|other| other.id != id && other.wanted && other.process.is_none());
+        let unsettled = self.now < self.nemesis.all_clear + self.plan.timing.quiet * 8;
+        self.is_truce() && self.injury.is_some_and(|injury| injury.machine == id) && (absent || unsettled)
+    }
+
+    /// Notices when the injury has been made good, or has turned out to be harmless.
+    pub fn nurse(&mut self) {
+        let Some((Injury { fault, machine, node }, map)) = self.injury.zip(self.monitor.newest.as_ref())
+        else {
+            return;
+        };
+        let unharmed = self.is_vouched_for(machine) && self.machines[machine].node == Some(node);
+        let replaced = map.member(node).is_none() && !has_lost(map) && self.machines[machine].is_serving();
+        if fault == Fault::Disown && map.is_present(node) {
+            if !self.operator.awaits(&Change::Disown(node)) {
+                self.propose(Change::Disown(node));
+            }
+        } else if (unharmed && fault != Fault::Disown)
+            || (replaced && !unharmed && map.ranges().all(|range| range.step().is_none()))
+        {
+            note!(self, machine, Fault, "has got over {fault:?}");
+            self.count("damage", if unharmed { "harmless" } else { "made-good" }, 1);
+            self.injury = None;
+        }
+    }
+
+    pub fn injury_obstacle(&self) -> Option<Breach> {
+        let Injury { fault, machine, node } = self.injury?;
+        Some(Breach::new(
+            "stuck: a lost disk is not made good",
+            format!("{machine} had {fault:?} as n{node}"),
+        ))
+    }
+
+    pub fn kill_for_good(&mut self) {
+        self.nurse();
+        if self.injury.is_some() || self.monitor.newest.as_ref().is_none_or(has_lost) {
+            return;
+        }
+        let members = self.machines.iter().filter(|machine| machine.wanted && machine.node.is_some());
+        if let Some(id) = self.rng.pick(members.map(|machine| machine.id)) {
+            note!(self, id, Fault, "dies for good");
+            self.count("fault", Fault::Death, 1);
+            self.switch_off(id);
+        }
+    }
+}
+
+fn has_lost(map: &Map) -> bool {
+    map.members().any(|member| member.standing == Standing::Lost)
+}

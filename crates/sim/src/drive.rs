@@ -1,0 +1,360 @@
+//! A disk at work: four lanes that each take their time, around the real journal and a [`Store`].
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use fastrand::Rng;
+use tessera_journal::{Error, Journal, MemoryFolder, Options};
+use tessera_protocol::disk::{BulkWork, Completion, JournalWork, ReadWork, StoreEdit, StoreWork};
+use tessera_protocol::{Entry, Position, Replay};
+
+use crate::MachineId;
+use crate::dice::Dice;
+use crate::machine::Input;
+use crate::store::{Backlog, Store, encode};
+use crate::world::{Breach, Checked, Happening, World};
+
+/// What outlives a process.
+#[derive(Clone)]
+pub struct Disk {
+    folder: MemoryFolder,
+    pub store: Store,
+    /// The journal has promised to keep this much.
+    pub synced: Position,
+    flipped: bool,
+    /// Its node may rightly be told to discard it.
+    pub suspect: bool,
+}
+
+impl Disk {
+    pub fn new(rng: &mut Rng) -> Self {
+        let folder = MemoryFolder::new(rng.u64(..));
+        Self { folder, store: Store::default(), synced: Position(0), flipped: false, suspect: false }
+    }
+
+    pub fn copy(&self) -> Self {
+        Self { folder: self.folder.fork(), ..self.clone() }
+    }
+
+    pub fn suspect(self) -> Self {
+        Self { suspect: true, ..self }
+    }
+
+    /// A sync that was under way gets some of the way.
+    pub fn crash(&mut self, mut drive: Drive, power_cut: bool, rng: &mut Rng) {
+        if drive.syncing {
+            self.folder.fail_after(rng.usize(..4));
+            drive.journal.sync().ok();
+        }
+        if power_cut {
+            self.folder.crash()
+        } else {
+            self.folder.mend()
+        }
+        self.store.crash(rng);
+    }
+
+    /// Seals the journal first, since damage to its very last group passes for a torn write.
+    pub fn flip_bit(&mut self) {
+        Journal::open(self.folder.clone(), Options::tiny()).and_then(|replay| replay.finish()).ok();
+        self.folder.flip_bit();
+        self.flipped = true;
+    }
+}
+
+/// What dies with a process.
+pub struct Drive {
+    journal: Journal<MemoryFolder>,
+    for_journal: Vec<JournalWork>,
+    syncing: bool,
+    for_store: VecDeque<StoreWork>,
+    storing: bool,
+    /// Visible to reads, but not yet reported.
+    stored: Option<Position>,
+    /// Each with the number of batches that it covers.
+    flushes: VecDeque<(Position, u64)>,
+    for_bulk: VecDeque<BulkWork>,
+    backlog: Backlog,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Lane {
+    Journal,
+    Store,
+    Reads,
+    Bulk,
+}
+
+impl Lane {
+    pub const ALL: [Self; 4] = [Self::Journal, Self::Store, Self::Reads, Self::Bulk];
+}
+
+pub enum Job {
+    Sync,
+    Write,
+    Flush,
+    Read(ReadWork),
+    Bulk,
+}
+
+impl Job {
+    fn lane(&self) -> Lane {
+        match self {
+            Self::Sync => Lane::Journal,
+            Self::Write | Self::Flush => Lane::Store,
+            Self::Read(_) => Lane::Reads,
+            Self::Bulk => Lane::Bulk,
+        }
+    }
+}
+
+impl World {
+    /// `None` if the journal finds the damage that was done to it.
+    pub fn replay(&mut self, id: MachineId, replay: &mut Replay) -> Checked<Option<Drive>> {
+        let disk = &mut self.machines[id].disk;
+        let (mark, synced, flipped) = (disk.store.mark(), disk.synced, std::mem::take(&mut disk.flipped));
+        let opened = Journal::open(disk.folder.clone(), Options::tiny()).and_then(|mut reader| {
+            let records = reader.by_ref().collect::<Result<Vec<_>, Error>>()?;
+            Ok((records, reader.finish()?))
+        });
+        let (records, journal) = match opened {
+            Ok(opened) => opened,
+            Err(Error::Corrupt(_) | Error::UnknownFormat(_)) if flipped => return Ok(None),
+            Err(error) => return Err(Breach::new("journal", format!("{id} has a sound disk, but: {error}"))),
+        };
+        let (first, last) = (records.first().map_or(Position(1), |record| record.0), journal.last());
+        if last < synced.max(mark) {
+            let detail = format!("{id} synced p{synced} and stored p{mark}, but its journal ends at p{last}");
+            return Err(Breach::new("journal", detail));
+        } else if first > mark.next() {
+            let detail = format!("{id}'s store ends at p{mark}, but its journal starts at p{first}");
+            return Err(Breach::new("trimmed too far", detail));
+        }
+        for (position, bytes) in records {
+            let entries: Vec<Entry> =
+                postcard::from_bytes(&bytes).expect("entries decode as they were encoded");
+            self.trace_entries(id, "replays", position, &entries);
+            let batch = replay.batch(position, entries);
+            if position > mark {
+                self.watch_edits(id, position, &batch.edits)?;
+                self.machines[id]
+                    .disk
+                    .store
+                    .replay(position, batch.edits)
+                    .map_err(|breach| on(id, breach))?;
+            }
+        }
+        self.machines[id].disk.synced = last;
+        self.machines[id].disk.store.finish_replay();
+        Ok(Some(Drive {
+            journal,
+            for_journal: vec![],
+            syncing: false,
+            for_store: VecDeque::new(),
+            storing: false,
+            stored: None,
+            flushes: VecDeque::new(),
+            for_bulk: VecDeque::new(),
+            backlog: Backlog::new(self.plan.backlog_bytes),
+        }))
+    }
+
+    fn trace_entries(&mut self, id: MachineId, verb: &str, position: Position, entries: &[Entry]) {
+        for entry in entries {
+            note!(self, id, Journal, "{verb} p{position} {entry:?}");
+        }
+    }
+
+    fn watch_edits(&mut self, id: MachineId, position: Position, edits: &[StoreEdit]) -> Checked {
+        for edit in edits {
+            note!(self, id, Store, "p{position} {edit:?}");
+            if let StoreEdit::Write(writes) = edit {
+                self.watch_writes(id, writes)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn disk_time(&mut self, id: MachineId, usual: Duration) -> Duration {
+        let slow = self.now < self.machines[id].slow_until || (self.is_stormy() && self.rng.percent(2));
+        let factor = if slow { self.rng.u32(2..30) } else { 1 };
+        self.rng.around(usual * factor)
+    }
+
+    fn begin(&mut self, id: MachineId, job: Job) {
+        let usual = match job {
+            Job::Sync => self.plan.sync,
+            Job::Flush => self.plan.sync * 8,
+            Job::Write | Job::Read(_) | Job::Bulk => self.plan.access / 2,
+        };
+        let delay = self.disk_time(id, usual);
+        self.after(delay, Happening::Disk(id, self.machines[id].life, job));
+    }
+
+    pub fn queue_journal(&mut self, id: MachineId, work: JournalWork) {
+        match &work {
+            JournalWork::Append(position, entries) => self.trace_entries(id, "appends", *position, entries),
+            JournalWork::Trim(position) => note!(self, id, Journal, "trims to p{position}"),
+        }
+        self.process(id).drive.for_journal.push(work);
+        self.begin_sync(id);
+    }
+
+    fn begin_sync(&mut self, id: MachineId) {
+        let drive = &mut self.process(id).drive;
+        if drive.syncing || drive.for_journal.is_empty() {
+            return;
+        }
+        drive.syncing = true;
+        for work in std::mem::take(&mut drive.for_journal) {
+            match work {
+                JournalWork::Append(position, entries) => {
+                    let record = encode(&entries);
+                    self.absorb(&record);
+                    self.process(id).drive.journal.append(position, &record);
+                }
+                JournalWork::Trim(position) => self.process(id).drive.journal.trim(position),
+            }
+        }
+        self.begin(id, Job::Sync);
+    }
+
+    pub fn queue_store(&mut self, id: MachineId, work: StoreWork) -> Checked {
+        match &work {
+            StoreWork::Write(batch) if batch.position > self.machines[id].disk.synced => {
+                let detail = format!("{id} stores p{}, which is not yet synced", batch.position);
+                return Err(Breach::new("disk contract", detail));
+            }
+            StoreWork::Write(batch) => self.watch_edits(id, batch.position, &batch.edits)?,
+            StoreWork::Flush(position) => note!(self, id, Store, "flush p{position}"),
+        }
+        let drive = &mut self.process(id).drive;
+        drive.for_store.push_back(work);
+        if !std::mem::replace(&mut drive.storing, true) {
+            self.begin(id, Job::Write);
+        }
+        Ok(())
+    }
+
+    pub fn queue_read(&mut self, id: MachineId, work: ReadWork) {
+        note!(self, id, Store, "{work:?}");
+        if self.rng.percent(25) { self.read(id, work) } else { self.begin(id, Job::Read(work)) }
+    }
+
+    pub fn queue_bulk(&mut self, id: MachineId, work: BulkWork) -> Checked {
+        note!(self, id, Store, "{work:?}");
+        if let BulkWork::StageTail(_, tail) = &work {
+            tail.iter().try_for_each(|writes| self.watch_writes(id, writes))?;
+        }
+        let queue = &mut self.process(id).drive.for_bulk;
+        queue.push_back(work);
+        if queue.len() == 1 {
+            self.begin(id, Job::Bulk);
+        }
+        Ok(())
+    }
+
+    pub fn work(&mut self, id: MachineId, job: Job) -> Checked {
+        let stalled_until = self.machines[id].stalled_until[job.lane() as usize];
+        if self.now < stalled_until {
+            self.agenda.add(stalled_until, Happening::Disk(id, self.machines[id].life, job));
+            return Ok(());
+        }
+        match job {
+            Job::Sync => self.sync(id),
+            Job::Write => self.write(id),
+            Job::Bulk => self.bulk(id),
+            Job::Flush => {
+                let flush = self.process(id).drive.flushes.pop_front();
+                let (position, batches) = flush.expect("each flush has one job");
+                self.machines[id].disk.store.flush(batches);
+                self.give(id, Input::Done(Completion::Flushed(position)));
+                Ok(())
+            }
+            Job::Read(work) => {
+                self.read(id, work);
+                Ok(())
+            }
+        }
+        .map_err(|breach| on(id, breach))
+    }
+
+    fn sync(&mut self, id: MachineId) -> Checked {
+        let tidy = self.rng.percent(30);
+        let drive = &mut self.process(id).drive;
+        let last = drive.journal.sync().map_err(|error| Breach::new("journal", error.to_string()))?;
+        drive.syncing = false;
+        if let Some(chore) = tidy.then(|| drive.journal.chore()).flatten() {
+            chore.run();
+        }
+        if std::mem::replace(&mut self.machines[id].disk.synced, last) < last {
+            self.give(id, Input::Done(Completion::Synced(last)));
+        }
+        self.begin_sync(id);
+        Ok(())
+    }
+
+    /// Reports the last round's batches, and makes some more visible.
+    fn write(&mut self, id: MachineId) -> Checked {
+        if let Some(position) = self.process(id).drive.stored.take() {
+            self.give(id, Input::Done(Completion::Stored(position)));
+        }
+        while let Some(work) = self.process(id).drive.for_store.pop_front() {
+            match work {
+                StoreWork::Write(batch) => {
+                    self.process(id).drive.stored = Some(batch.position);
+                    self.machines[id].disk.store.write(batch, self.rng.bool())?;
+                    if self.rng.percent(25) {
+                        break;
+                    }
+                }
+                StoreWork::Flush(_) if self.process(id).drive.stored.is_some() => {
+                    self.process(id).drive.for_store.push_front(work);
+                    break;
+                }
+                StoreWork::Flush(position) => {
+                    let batches = self.machines[id].disk.store.batches();
+                    self.process(id).drive.flushes.push_back((position, batches));
+                    self.begin(id, Job::Flush);
+                }
+            }
+        }
+        let drive = &mut self.process(id).drive;
+        drive.storing = drive.stored.is_some();
+        if drive.storing {
+            self.begin(id, Job::Write);
+        }
+        Ok(())
+    }
+
+    /// What a read saw may be old by the time that the node hears of it.
+    fn read(&mut self, id: MachineId, work: ReadWork) {
+        let completion = self.machines[id].disk.store.read(work);
+        let delay = self.disk_time(id, self.plan.access / 2);
+        self.after(delay, Happening::Input(id, self.machines[id].life, Input::Done(completion)));
+    }
+
+    fn bulk(&mut self, id: MachineId) -> Checked {
+        let unreadable = self.is_stormy() && self.rng.percent(3);
+        let drive = &mut self.process(id).drive;
+        let work = drive.for_bulk.pop_front().expect("the bulk lane has a job only while it has work");
+        let completion = match work {
+            BulkWork::Spill(number, block) => drive.backlog.spill(number, &block).map(|()| None)?,
+            BulkWork::Recall(read, number) => {
+                Some(Completion::Recalled(read, drive.backlog.recall(number).filter(|_| !unreadable)))
+            }
+            staging => self.machines[id].disk.store.stage(staging)?,
+        };
+        if let Some(completion) = completion {
+            self.give(id, Input::Done(completion));
+        }
+        if !self.process(id).drive.for_bulk.is_empty() {
+            self.begin(id, Job::Bulk);
+        }
+        Ok(())
+    }
+}
+
+fn on(id: MachineId, breach: Breach) -> Breach {
+    Breach { detail: format!("{id}: {}", breach.detail), ..breach }
+}

@@ -1,0 +1,192 @@
+//! What must hold after every turn. These catch a bug where it happens, long before a client could.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use tessera_protocol::disk::{ReadWork, Writes};
+use tessera_protocol::map::{Map, Range};
+use tessera_protocol::report::{Condition, Report};
+use tessera_protocol::{AttemptId, Cell, Epoch, Key, RangeId, Span, Timestamp, Value, Version};
+
+use crate::nemesis::Cue;
+use crate::trace::{describe_members, describe_range};
+use crate::world::{Breach, Checked, World};
+use crate::{Fault, MachineId};
+
+#[derive(Default)]
+pub struct Monitor {
+    /// The newest map that any node has had.
+    pub newest: Option<Map>,
+    hashes: BTreeMap<Epoch, (u64, MachineId)>,
+    /// Every write that any replica has made, and who made it first.
+    pub ledger: BTreeMap<Cell, BTreeMap<Version, (Option<Value>, MachineId)>>,
+    decisions: BTreeMap<AttemptId, Timestamp>,
+}
+
+impl World {
+    /// If the node has a new map, returns the one before.
+    pub fn watch_map(&mut self, id: MachineId) -> Checked<Option<Map>> {
+        let process = self.process(id);
+        let (now, before) = (process.node.map().map(Map::epoch), process.map.as_ref().map(Map::epoch));
+        if now < before {
+            return Err(Breach::new("epoch falls", format!("{id} goes from {before:?} to {now:?}")));
+        }
+        let Some(map) = process.node.map().filter(|_| now != before).cloned() else { return Ok(None) };
+        let former = process.map.replace(map.clone());
+        let (epoch, hash) = (map.epoch(), map.hash());
+        note!(self, id, Map, "learns e{epoch}");
+        self.nemesis.cue(Cue::NewMap);
+        let (first_hash, first) = *self.monitor.hashes.entry(epoch).or_insert((hash, id));
+        if first_hash != hash {
+            return Err(Breach::new("maps differ", format!("{first} and {id} differ on e{epoch}")));
+        }
+        if self.monitor.newest.as_ref().is_none_or(|newest| newest.epoch() < epoch) {
+            self.publish(&map);
+        }
+        Ok(former)
+    }
+
+    fn publish(&mut self, map: &Map) {
+        let (epoch, before) = (map.epoch(), self.monitor.newest.replace(map.clone()));
+        if before.as_ref().is_none_or(|before| before.members().ne(map.members())) {
+            note!(self, None, Map, "e{epoch} members {}", describe_members(map));
+        }
+        for range in map.ranges() {
+            let was = before.as_ref().and_then(|before| before.range(range.id));
+            if was != Some(range) {
+                note!(self, None, Map, "e{epoch} {}", describe_range(range));
+                if let Some(step) = range.step().filter(|&step| was.and_then(|was| was.step()) != Some(step))
+                {
+                    self.count(if range.is_system() { "system step" } else { "step" }, step_name(step), 1);
+                }
+            }
+        }
+        if self.is_stormy() {
+            self.pursue_plots(map);
+        }
+    }
+
+    /// Returns the report of the turn before.
+    pub fn watch_report(&mut self, id: MachineId) -> Report {
+        let report = self.process(id).node.report();
+        let former = std::mem::take(&mut self.process(id).report);
+        for ((event, count), (_, before)) in report.counters.iter().zip(former.counters.iter()) {
+            if count > before {
+                note!(self, id, Event, "{event:?} x{}", count - before);
+                self.count("event", event, count - before);
+                self.nemesis.cue(Cue::Event(event));
+            }
+        }
+        if self.trace.covers(self.now) {
+            if (report.id, report.serving) != (former.id, former.serving) {
+                note!(self, id, Event, "is {:?}, serving {}", report.id, report.serving);
+            }
+            for range in
+                report.ranges.iter().filter(|one| condition(&former, one.range) != Some(one.condition))
+            {
+                note!(self, id, Event, "r{} is {:?}", range.range, range.condition);
+            }
+        }
+        self.machines[id].node = report.id;
+        self.process(id).report = report;
+        former
+    }
+
+    /// A read is rightful if it was so at any point of the turn that asked for it.
+    pub fn watch_reads(
+        &mut self,
+        id: MachineId,
+        reads: &[ReadWork],
+        maps: &[Map],
+        former: &Report,
+    ) -> Checked {
+        let process = &*self.process(id);
+        let check = |span: &Span, read: &ReadWork| {
+            let holds = |range: &Range| process.report.id.is_some_and(|node| range.holders().contains(&node));
+            let unfilled = |range: &Range| {
+                let unfilled = |report| condition(report, range.id).map(|one| one == Condition::Unfilled);
+                unfilled(&process.report) == Some(true) && unfilled(former) != Some(false)
+            };
+            let mut maps =
+                maps.iter().chain(&process.map).filter(|map| map.ranges_over(span).all(|r| holds(r)));
+            let kind = match maps.next() {
+                None => "reads what it does not hold",
+                Some(map) if map.ranges_over(span).any(|range| unfilled(range)) => "reads while unfilled",
+                Some(_) => return Ok(()),
+            };
+            Err(Breach::new(kind, format!("{id} asks for {span:?} in {read:?}")))
+        };
+        for read in reads {
+            let spans = match read {
+                ReadWork::Load(cells) => cells.iter().map(|(_, cell)| only(cell.key())).collect(),
+                ReadWork::Scan(_, scans) => scans.iter().map(|scan| scan.span.clone()).collect(),
+                ReadWork::Chunk { span, .. } => vec![span.clone()],
+                ReadWork::Measure(_) => vec![],
+            };
+            spans.iter().filter(|span| !span.is_empty()).try_for_each(|span| check(span, read))?;
+        }
+        Ok(())
+    }
+
+    pub fn watch_writes(&mut self, id: MachineId, Writes { version, cells }: &Writes) -> Checked {
+        let at = *self.monitor.decisions.entry(version.attempt).or_insert(version.at);
+        if at != version.at {
+            return Err(Breach::new("decided twice", format!("{id} writes {version:?}, decided at {at:?}")));
+        }
+        for (cell, value) in cells.iter() {
+            let past = self.monitor.ledger.entry(cell.clone()).or_default();
+            let conflict = |kind, (other, (theirs, by)): (&Version, &(Option<Value>, MachineId))| {
+                let ours = format!("{id} writes {cell:?} = {} at {version:?}", shown(value));
+                Err(Breach::new(kind, format!("{ours}, but {by} wrote {} at {other:?}", shown(theirs))))
+            };
+            match past.entry(*version) {
+                Entry::Occupied(same) if same.get().0 == *value => continue,
+                Entry::Occupied(same) => {
+                    return conflict("replicas write differently", (version, same.get()));
+                }
+                Entry::Vacant(place) => place.insert((value.clone(), id)),
+            };
+            let (earlier, later) = (past.range(..version).next_back(), past.range(version..).nth(1));
+            match cell {
+                Cell::Outcome(_) if !self.plan.has(Fault::ShortRetention) => {
+                    earlier.or(later).map_or(Ok(()), |other| conflict("outcome written twice", other))?;
+                }
+                Cell::Value(key) if Span::data().contains(key) && !key.contains(&b'/') => {
+                    let earlier = earlier.filter(|(_, (theirs, _))| !extends(value, theirs));
+                    let later = later.filter(|(_, (theirs, _))| !extends(theirs, value));
+                    earlier.or(later).map_or(Ok(()), |other| conflict("an append is skipped", other))?;
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+fn step_name(step: tessera_protocol::map::Step) -> &'static str {
+    use tessera_protocol::map::Step;
+    match step {
+        Step::Copying => "copying",
+        Step::Joint => "joint",
+        Step::New => "new",
+        Step::Splitting => "splitting",
+        Step::Merging => "merging",
+    }
+}
+
+fn condition(report: &Report, range: RangeId) -> Option<Condition> {
+    report.ranges.iter().find(|one| one.range == range).map(|one| one.condition)
+}
+
+fn only(key: &Key) -> Span {
+    Span { start: key.clone(), end: Key::new([key, &[0][..]].concat()) }
+}
+
+fn extends(longer: &Option<Value>, shorter: &Option<Value>) -> bool {
+    let both = longer.as_ref().zip(shorter.as_ref());
+    both.is_some_and(|(longer, shorter)| longer.len() > shorter.len() && longer.starts_with(shorter))
+}
+
+pub fn shown(value: &Option<Value>) -> String {
+    value.as_ref().map_or("nothing".into(), |value| tessera_check::Show(&**value).to_string())
+}

@@ -1,0 +1,296 @@
+//! What a seed decides before its run begins.
+//!
+//! Deep bugs need a few things to go wrong and the rest to go right, so each seed enables only some
+//! kinds of fault, and half of all seeds very few.
+
+use std::fmt;
+use std::time::Duration;
+
+use fastrand::Rng;
+use strum::IntoEnumIterator;
+use tessera_check::{Keys, Mix};
+use tessera_protocol::map::{Nodes, Settings};
+use tessera_protocol::{Key, Limits, NodeId, Span, Timing};
+
+use crate::dice::{Dice, ms, us};
+
+/// Everything that a seed may do to a cluster, well-meant changes included.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::EnumIter, strum::IntoStaticStr, clap::ValueEnum,
+)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Fault {
+    Loss,
+    Duplication,
+    Reordering,
+    /// The network gets slower than `Timing::quiet`, so that recoveries race.
+    Delay,
+    /// One link holds everything back, then delivers it.
+    Stall,
+    Partition,
+    OneWay,
+    /// Two sides that reach each other only through one node.
+    Bridge,
+    /// A node is told that a healthy connection broke.
+    FalseAlarm,
+    Pause,
+    StalledDisk,
+    SlowDisk,
+    ClockJump,
+    Crash,
+    CrashMany,
+    CrashAll,
+    /// Strikes the next node to answer, sync, learn a map or take some rare path.
+    Ambush,
+    Wipe,
+    Corruption,
+    Rollback,
+    Disown,
+    Move,
+    /// A move, and then at once a move back to the former owner.
+    MoveBack,
+    Cancel,
+    /// One replica more, or another number of replicas for every range.
+    Resize,
+    Split,
+    Merge,
+    Join,
+    /// A drain, which is then called off, or followed by removal.
+    Drain,
+    /// When the storm ends, one node dies for good.
+    Death,
+    TinyLimits,
+    ShortRetention,
+    Skew,
+}
+
+impl Fault {
+    /// How often it strikes, relative to the others. Those with none hold for a whole run.
+    fn weight(self) -> u32 {
+        match self {
+            Self::Death | Self::TinyLimits | Self::ShortRetention | Self::Skew => 0,
+            Self::CrashAll | Self::Resize | Self::Disown | Self::Wipe | Self::Corruption => 1,
+            Self::Move | Self::MoveBack | Self::Crash | Self::Ambush | Self::Stall => 6,
+            _ => 2,
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub seed: u64,
+    pub founders: usize,
+    /// Machines that are off until they are added.
+    pub spares: usize,
+    pub zones: usize,
+    pub layout: Vec<(Span, Nodes)>,
+    pub settings: Settings,
+    pub timing: Timing,
+    pub limits: Limits,
+    pub backlog_bytes: usize,
+
+    /// The usual time for an envelope to arrive, a journal to sync, and a store to read or write.
+    pub hop: Duration,
+    pub sync: Duration,
+    pub access: Duration,
+    /// How long inputs gather before a turn.
+    pub gather: Duration,
+    /// Envelopes cross the network as bytes.
+    pub encoded: bool,
+
+    pub keys: Keys,
+    pub mix: Mix,
+    /// About how many transactions the storm sees, and how many may be under way at once.
+    pub jobs: u32,
+    pub clients: usize,
+
+    pub storm: Duration,
+    /// The mean time between faults.
+    pub lull: Duration,
+    /// With their weights.
+    pub faults: Vec<(Fault, u32)>,
+    /// Only the first machine's clock ever jumps.
+    pub one_wild_clock: bool,
+}
+
+impl Plan {
+    pub fn draw(seed: u64) -> Self {
+        Self::draw_among(seed, |_| true)
+    }
+
+    /// The seed's plan without the faults that are not allowed, and otherwise the same.
+    pub fn draw_among(seed: u64, allowed: impl Fn(Fault) -> bool) -> Self {
+        let rng = &mut Rng::with_seed(xxhash_rust::xxh3::xxh3_64(&seed.to_le_bytes()));
+        let share = rng.one_of(&[8, 15, 30, 60]);
+        let drawn = Fault::iter().filter_map(|fault| {
+            let share = if matches!(fault, Fault::Move | Fault::TinyLimits) { 25 + share } else { share };
+            rng.percent(share).then(|| (fault, fault.weight() * rng.u32(1..=3)))
+        });
+        let faults: Vec<_> = drawn.filter(|&(fault, _)| allowed(fault)).collect();
+        let has = |wanted| faults.iter().any(|&(fault, _)| fault == wanted);
+
+        let founders = rng.one_of(&[3, 3, 4, 4, 4, 5, 5, 5, 6, 7]);
+        let replicas = if founders >= 5 && rng.percent(25) { 5 } else { 3 };
+        let value_bytes_max = rng.one_of(&[0, 0, 40, 600]);
+        let keys =
+            Keys { prefix: "k".into(), slots: rng.usize(1..=6), writes_per_group: None, value_bytes_max };
+        let [hop, sync, access] = [(); 3].map(|()| rng.spread(us(50)..=ms(2)));
+        let timing = draw_timing(rng, hop.max(sync).max(access));
+        let (tiny, short_retention) = (draw_tiny_limits(rng), rng.spread(ms(100)..=ms(2000)));
+        let storm = (timing.fence + timing.quiet * 4) * rng.u32(3..20);
+        Self {
+            seed,
+            founders,
+            spares: if has(Fault::Join) { 2 } else { 0 },
+            zones: rng.one_of(&[1, 1, 3, 9]),
+            layout: draw_layout(rng, founders, replicas, &keys),
+            settings: Settings {
+                replicas,
+                retention: if has(Fault::ShortRetention) {
+                    short_retention
+                } else {
+                    Settings::default().retention
+                },
+                copy_bytes_per_second: rng.one_of(&[100_000, 1 << 20, 256 << 20]),
+                moves_per_node: rng.usize(1..=4),
+            },
+            limits: if has(Fault::TinyLimits) { tiny } else { small_limits() },
+            backlog_bytes: rng.one_of(&[0, 1 << 10, 8 << 10, 1 << 20, 1 << 20]),
+            hop,
+            sync,
+            access,
+            gather: hop / rng.one_of(&[1, 10, 1000]),
+            encoded: rng.percent(30),
+            keys,
+            mix: Mix::draw(rng),
+            jobs: rng.one_of(&[8, 20, 50, 100, 200]),
+            clients: rng.one_of(&[2, 6, 12, 24]),
+            storm,
+            lull: storm / rng.one_of(&[4, 10, 20, 40]),
+            one_wild_clock: rng.bool() || has(Fault::ShortRetention),
+            timing,
+            faults,
+        }
+    }
+
+    /// Default timing and no faults. Range N + 1 holds the group `kN`, on the nodes given.
+    pub fn calm(founders: usize, ranges: &[&[u32]]) -> Self {
+        let keys =
+            Keys { prefix: "k".into(), slots: ranges.len(), writes_per_group: None, value_bytes_max: 0 };
+        let cuts = (1..ranges.len()).map(|slot| keys.slot_start(slot)).collect();
+        let system: Vec<_> = (1..=system_replicas(founders) as u32).collect();
+        let sets = ranges.iter().copied().chain([&system[..]]);
+        let layout = spans(cuts).zip(sets.map(|set| set.iter().copied().map(NodeId).collect())).collect();
+        Self {
+            seed: 0,
+            founders,
+            spares: 1,
+            zones: 1,
+            layout,
+            settings: Settings { replicas: ranges[0].len(), ..Settings::default() },
+            timing: Timing::default(),
+            limits: small_limits(),
+            backlog_bytes: 1 << 20,
+            hop: us(200),
+            sync: us(200),
+            access: us(50),
+            gather: Duration::ZERO,
+            encoded: true,
+            keys,
+            mix: Mix::default(),
+            jobs: 0,
+            clients: 0,
+            storm: Duration::ZERO,
+            lull: Duration::ZERO,
+            faults: vec![],
+            one_wild_clock: true,
+        }
+    }
+
+    pub fn has(&self, wanted: Fault) -> bool {
+        self.faults.iter().any(|&(fault, _)| fault == wanted)
+    }
+
+    /// Whether ids may rightly be refused as expired.
+    pub(crate) fn ids_may_expire(&self) -> bool {
+        self.has(Fault::ShortRetention) || (self.has(Fault::ClockJump) && !self.one_wild_clock)
+    }
+}
+
+impl fmt::Display for Plan {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { seed, founders, spares, zones, settings, timing, limits, backlog_bytes, .. } = self;
+        let Self { hop, sync, access, gather, jobs, clients, storm, lull, faults, one_wild_clock, .. } = self;
+        writeln!(f, "seed {seed}: {founders} founders and {spares} spares in {zones} zones; {settings:?}")?;
+        writeln!(f, "{timing:?}\n{limits:?}, backlog {backlog_bytes}")?;
+        writeln!(f, "hop {hop:?}, sync {sync:?}, access {access:?}, gather {gather:?}")?;
+        writeln!(f, "{jobs} jobs by {clients} clients on {} groups; {:?}", self.keys.slots, self.mix)?;
+        writeln!(f, "storm {storm:?}, lull {lull:?}, one wild clock {one_wild_clock}: {faults:?}")
+    }
+}
+
+/// Once the storm is over, a healthy peer always answers well within `quiet`.
+fn draw_timing(rng: &mut Rng, slowest: Duration) -> Timing {
+    let quiet = (slowest * 12).max(rng.spread(ms(2)..=ms(20)));
+    let drawn = Timing {
+        quiet,
+        last_vote: rng.spread(us(10)..=quiet / 2),
+        lazy_sync: rng.spread(us(100)..=quiet / 4),
+        fence: rng.spread(quiet / 2..=quiet * 8),
+        grace: rng.spread(quiet / 16..=quiet * 4),
+        straggler: rng.spread(quiet..=quiet * 24),
+        gossip: rng.spread(quiet * 4..=quiet * 24),
+        request: rng.spread(quiet * 16..=quiet * 128),
+        newcomer: rng.spread(quiet * 16..=quiet * 128),
+    };
+    if rng.percent(15) { Timing::default() } else { drawn }
+}
+
+/// The default limits, without a table that would take longer to allocate than a run takes.
+fn small_limits() -> Limits {
+    Limits { witness_buckets: 256, ..Limits::default() }
+}
+
+fn draw_tiny_limits(rng: &mut Rng) -> Limits {
+    let usual = small_limits();
+    let mut either =
+        |tiny: &[usize], usual, chance| if rng.percent(chance) { rng.one_of(tiny) } else { usual };
+    Limits {
+        requests: either(&[1, 2, 4], usual.requests, 20),
+        request_bytes: either(&[8 << 10], usual.request_bytes, 20),
+        record_bytes: either(&[8 << 10, 32 << 10], usual.record_bytes, 20),
+        unstored_bytes: either(&[1 << 10, 8 << 10], usual.unstored_bytes, 20),
+        cache_bytes: either(&[0, 256, 2 << 10], usual.cache_bytes, 70),
+        checkpoint_bytes: either(&[2 << 10, 8 << 10, 32 << 10], usual.checkpoint_bytes, 70),
+        chunk_bytes: either(&[1, 128, 1 << 10], usual.chunk_bytes, 70),
+        tail_bytes: either(&[64, 512], usual.tail_bytes, 50),
+        witness_buckets: either(&[1, 4], usual.witness_buckets, 30),
+    }
+}
+
+fn system_replicas(nodes: usize) -> usize {
+    if nodes >= 5 { 5 } else { 3 }
+}
+
+/// A key at which a range may begin: between two groups, or inside one.
+pub fn draw_cut(rng: &mut Rng, keys: &Keys) -> Key {
+    keys.group(rng.usize(..keys.slots), 0)[rng.one_of(&[0, 0, 0, 1, 2])].clone()
+}
+
+fn draw_layout(rng: &mut Rng, founders: usize, replicas: usize, keys: &Keys) -> Vec<(Span, Nodes)> {
+    let cuts = (0..rng.one_of(&[0, 1, 1, 2, 2, 3])).map(|_| draw_cut(rng, keys)).collect();
+    let place = |span: Span| {
+        let mut nodes: Nodes = (1..=founders as u32).map(NodeId).collect();
+        rng.shuffle(&mut nodes);
+        nodes.truncate(if span == Span::system() { system_replicas(founders) } else { replicas });
+        (span, nodes)
+    };
+    spans(cuts).map(place).collect()
+}
+
+fn spans(mut cuts: Vec<Key>) -> impl Iterator<Item = Span> {
+    cuts.extend([Span::data().start, Span::system().start, Span::system().end]);
+    cuts.sort();
+    cuts.dedup();
+    cuts.clone().into_iter().zip(cuts.into_iter().skip(1)).map(|(start, end)| Span { start, end })
+}

@@ -1,0 +1,230 @@
+//! Schedules written by hand, for what random search rarely finds.
+//!
+//! A script runs under the same monitors as a seed, and [`Script::finish`] holds it to the same
+//! ending. It prints its trace, which the test harness shows if it fails.
+
+use std::time::Duration;
+
+use tessera_protocol::map::{Change, Map, Reason};
+use tessera_protocol::report::{Event, Report};
+use tessera_protocol::{
+    Answer, Key, Node, NodeId, Operation, RangeId, Reply, Request, RequestId, Transaction, Uuid, Value,
+    Verdict,
+};
+
+use crate::dice::ms;
+use crate::drive::Lane;
+use crate::machine::WALL_ORIGIN;
+use crate::network::Rule;
+use crate::world::{Checked, World};
+use crate::{MachineId, Parcel, Plan, RuleId, Trace};
+
+/// Machines go by their number, and calls by their index in the history. Every method panics when
+/// a promise is broken.
+pub struct Script {
+    world: World,
+    writes: u32,
+}
+
+impl Script {
+    /// How long [`Script::run_until`] waits.
+    const PATIENCE: Duration = ms(60_000);
+
+    /// A founded cluster in which range N + 1 holds the list `kN`, on the nodes given.
+    pub fn new(nodes: usize, ranges: &[&[u32]]) -> Self {
+        Self::with(Plan::calm(nodes, ranges))
+    }
+
+    pub fn with(plan: Plan) -> Self {
+        let trace = Trace::new(Duration::ZERO..=Duration::MAX, |line| println!("{line}"));
+        let mut script = Self { world: World::new(plan, trace), writes: 0 };
+        script.checked(World::found);
+        script
+    }
+
+    #[track_caller]
+    fn checked<T>(&mut self, act: impl FnOnce(&mut World) -> Checked<T>) -> T {
+        match act(&mut self.world) {
+            Ok(value) => value,
+            Err(breach) => panic!("{breach}\n{}", self.world.portrait()),
+        }
+    }
+
+    /// Sends the request once, and does not wait.
+    pub fn submit(&mut self, machine: u32, request: Request) -> usize {
+        self.world.call(MachineId(machine), request, None)
+    }
+
+    /// Submits one transaction that appends to each list. The Nth of a script appends `N,`.
+    pub fn append(&mut self, machine: u32, lists: &[&str]) -> usize {
+        self.writes += 1;
+        let millis = u128::from((WALL_ORIGIN + self.world.now).0 / 1_000_000);
+        let uuid = Uuid((millis << 80 | u128::from(self.writes)).to_be_bytes());
+        let word = Value::new(format!("{},", self.writes));
+        let operations = lists.iter().map(|list| Operation::Append(Key::new(list), word.clone())).collect();
+        let id = Some(RequestId { home: Key::new(lists[0]), uuid });
+        self.submit(machine, Request::Transact(Transaction { id, guards: vec![], operations }))
+    }
+
+    /// Submits one transaction that reads each list.
+    pub fn get(&mut self, machine: u32, lists: &[&str]) -> usize {
+        let operations = lists.iter().map(|list| Operation::Get(Key::new(list))).collect();
+        self.submit(machine, Request::Transact(Transaction { operations, ..Transaction::default() }))
+    }
+
+    pub fn request(&self, call: usize) -> Request {
+        self.world.clients.history.calls[call].request.clone()
+    }
+
+    /// `None` while the call is under way.
+    pub fn reply(&self, call: usize) -> Option<&Reply> {
+        (!self.world.clients.is_open(call)).then(|| &self.world.clients.history.calls[call].reply)
+    }
+
+    #[track_caller]
+    pub fn await_reply(&mut self, call: usize) -> Reply {
+        self.run_until(|script| script.reply(call).is_some());
+        // Whatever is sent next begins strictly later.
+        self.run_for(Duration::from_nanos(1));
+        self.world.clients.history.calls[call].reply.clone()
+    }
+
+    /// Appends, and waits for the commit.
+    #[track_caller]
+    pub fn commit(&mut self, machine: u32, lists: &[&str]) {
+        let call = self.append(machine, lists);
+        let reply = self.await_reply(call);
+        assert!(
+            matches!(&reply, Ok(Answer::Ran { outcome, .. }) if outcome.verdict == Verdict::Committed),
+            "{reply:?}"
+        );
+    }
+
+    /// Reads one list, and waits for it.
+    #[track_caller]
+    pub fn read(&mut self, machine: u32, list: &str) -> String {
+        let call = self.get(machine, &[list]);
+        match self.await_reply(call) {
+            Ok(Answer::Ran { results, .. }) => {
+                results[0].entries.iter().map(|(_, row)| row.value.escape_ascii().to_string()).collect()
+            }
+            reply => panic!("the read of {list} got {reply:?}"),
+        }
+    }
+
+    /// Proposes the change, and does not wait.
+    pub fn propose(&mut self, machine: u32, change: Change) {
+        self.world.propose_at(MachineId(machine), change);
+    }
+
+    /// Proposes a move, and waits until it has begun.
+    #[track_caller]
+    pub fn begin_move(&mut self, machine: u32, range: u64, from: u32, to: u32) {
+        let (range, from, to) = (RangeId(range), Some(NodeId(from)), Some(NodeId(to)));
+        self.propose(machine, Change::Move { range, from, to, reason: Reason::Operator });
+        self.run_until(|script| script.map().moving().any(|moving| moving.id == range));
+    }
+
+    /// Keeps back the envelopes that match as they arrive, until the rule is lifted.
+    pub fn hold(&mut self, matches: impl Fn(&Parcel) -> bool + 'static) -> RuleId {
+        self.world.network.impose(Rule { matches: Box::new(matches), held: Some(vec![]) })
+    }
+
+    pub fn discard(&mut self, matches: impl Fn(&Parcel) -> bool + 'static) -> RuleId {
+        self.world.network.impose(Rule { matches: Box::new(matches), held: None })
+    }
+
+    /// Discards whatever passes between these machines and the others.
+    pub fn isolate(&mut self, machines: &[u32]) -> RuleId {
+        let side = machines.to_vec();
+        self.discard(move |parcel| side.contains(&parcel.from.0) != side.contains(&parcel.to.0))
+    }
+
+    pub fn held(&self, rule: RuleId) -> &[Parcel] {
+        self.world.network.held(rule)
+    }
+
+    /// Ends the rule, and delivers what it held.
+    pub fn lift(&mut self, rule: RuleId) {
+        self.world.lift(rule);
+    }
+
+    /// Cuts the power. The machine stays down until it is started, or the script finishes.
+    pub fn crash(&mut self, machine: u32) {
+        self.world.crash(MachineId(machine), true);
+    }
+
+    /// Cuts the power for good.
+    pub fn destroy(&mut self, machine: u32) {
+        self.world.switch_off(MachineId(machine));
+    }
+
+    /// Crashes the machine, and empties its disk.
+    pub fn wipe(&mut self, machine: u32) {
+        self.crash(machine);
+        self.world.wipe(MachineId(machine));
+    }
+
+    /// Starts a machine that is down, or the spare one that follows the founders.
+    #[track_caller]
+    pub fn start(&mut self, machine: u32) {
+        self.checked(|world| world.switch_on(MachineId(machine)));
+    }
+
+    pub fn pause(&mut self, machine: u32, length: Duration) {
+        self.world.machines[MachineId(machine)].paused_until = self.world.now + length;
+    }
+
+    pub fn stall_journal(&mut self, machine: u32, length: Duration) {
+        self.world.machines[MachineId(machine)].stalled_until[Lane::Journal as usize] =
+            self.world.now + length;
+    }
+
+    /// Sets the wall clock this far ahead of the true time.
+    pub fn set_clock(&mut self, machine: u32, ahead_ms: i64) {
+        self.world.machines[MachineId(machine)].jump = ahead_ms * 1_000_000;
+    }
+
+    /// The newest map that any node has.
+    pub fn map(&self) -> &Map {
+        self.world.monitor.newest.as_ref().expect("the cluster is founded")
+    }
+
+    #[track_caller]
+    pub fn node(&self, machine: u32) -> &Node {
+        &self.world.machines[MachineId(machine)].process.as_ref().expect("the machine is running").node
+    }
+
+    #[track_caller]
+    pub fn report(&self, machine: u32) -> Report {
+        self.node(machine).report()
+    }
+
+    /// On all nodes, since the script began.
+    pub fn count(&self, event: Event) -> u64 {
+        self.world.tally.get(&("event", event.into())).copied().unwrap_or_default()
+    }
+
+    #[track_caller]
+    pub fn run_for(&mut self, length: Duration) {
+        self.checked(|world| world.run_until(world.now + length));
+    }
+
+    /// Stops at the very step that makes the condition true.
+    #[track_caller]
+    pub fn run_until(&mut self, condition: impl Fn(&Self) -> bool) {
+        let end = self.world.now + Self::PATIENCE;
+        while !condition(self) {
+            assert!(self.checked(|world| world.step(end)), "it never came about\n{}", self.world.portrait());
+        }
+    }
+
+    /// Ends every fault, lets the cluster settle, and checks the history.
+    #[track_caller]
+    pub fn finish(mut self) {
+        self.checked(|world| {
+            let settled = world.settle();
+            world.check_history().and(settled)
+        });
+    }
+}

@@ -1,0 +1,329 @@
+//! The store, its staged copies and the backlog, in memory: as unhelpful as
+//! [`tessera_protocol::disk`] allows them to be, and strict about what it asks of the protocol.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
+
+use fastrand::Rng;
+use serde::Serialize;
+use tessera_protocol::disk::{
+    BlockId, BulkWork, Completion, Page, ReadWork, ScanRead, StoreBatch, StoreEdit, Writes,
+};
+use tessera_protocol::{Block, Cell, CopyId, Key, Opaque, Position, Row, Span, Timestamp, Version};
+
+use crate::dice::Dice;
+use crate::world::{Breach, Checked};
+
+pub type Rows = BTreeMap<Cell, Row>;
+
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("protocol types can be encoded")
+}
+
+fn misuse(detail: String) -> Breach {
+    Breach::new("disk contract", detail)
+}
+
+/// The least that a crash keeps or loses.
+#[derive(Clone)]
+enum Piece {
+    Set(Cell, Option<Row>),
+    Replace(Span, Rows),
+    Expire(Span, Timestamp),
+}
+
+impl Piece {
+    fn of(writes: &Writes) -> impl Iterator<Item = Self> {
+        writes.cells.iter().map(|(cell, value)| {
+            let version = if matches!(cell, Cell::Value(_)) { writes.version } else { Version::default() };
+            Self::Set(cell.clone(), value.clone().map(|value| Row { value, version }))
+        })
+    }
+
+    fn apply(&self, rows: &mut Rows) {
+        match self {
+            Self::Set(cell, Some(row)) => drop(rows.insert(cell.clone(), row.clone())),
+            Self::Set(cell, None) => drop(rows.remove(cell)),
+            Self::Replace(span, copy) => {
+                rows.retain(|cell, _| !span.contains(cell.key()));
+                rows.extend(copy.clone().into_iter().filter(|(cell, _)| span.contains(cell.key())));
+            }
+            Self::Expire(span, before) => rows.retain(
+                |cell, _| !matches!(cell, Cell::Outcome(id) if span.contains(&id.home) && id.uuid.time() < *before),
+            ),
+        }
+    }
+}
+
+#[derive(Clone)]
+struct Batch {
+    position: Position,
+    pieces: Vec<Piece>,
+    installs: Vec<CopyId>,
+}
+
+#[derive(Clone, Default)]
+struct Staged {
+    chunks: Rows,
+    tail: Vec<Writes>,
+    sealed: bool,
+}
+
+#[derive(Clone, Default)]
+pub struct Store {
+    /// What reads see.
+    pub rows: Rows,
+    durable: Rows,
+    durable_mark: Position,
+    unflushed: VecDeque<Batch>,
+    flushed_batches: u64,
+    staged: BTreeMap<CopyId, Staged>,
+    /// The last write of each key since a crash or a copy, which a deleted row no longer shows.
+    written: BTreeMap<Key, Version>,
+    /// What a replay must arrive at.
+    before_crash: Option<(Position, Rows)>,
+}
+
+impl Store {
+    pub fn mark(&self) -> Position {
+        self.unflushed.back().map_or(self.durable_mark, |batch| batch.position)
+    }
+
+    /// How many batches have ever been written.
+    pub fn batches(&self) -> u64 {
+        self.flushed_batches + self.unflushed.len() as u64
+    }
+
+    pub fn staged(&self) -> impl Iterator<Item = CopyId> {
+        let installed = |copy: &CopyId| self.unflushed.iter().any(|batch| batch.installs.contains(copy));
+        self.staged.keys().copied().filter(move |copy| !installed(copy))
+    }
+
+    pub fn write(&mut self, StoreBatch { position, edits }: StoreBatch, expire: bool) -> Checked {
+        if position < self.mark() {
+            return Err(misuse(format!("p{position} is stored after p{}", self.mark())));
+        }
+        self.unflushed.push_back(Batch { position, pieces: vec![], installs: vec![] });
+        for edit in edits.into_iter().filter(|edit| expire || !matches!(edit, StoreEdit::Expire(..))) {
+            self.check_rise(&edit)?;
+            self.edit(edit)?;
+        }
+        Ok(())
+    }
+
+    /// Unlike a first write, a replay may meet pieces of later batches.
+    pub fn replay(&mut self, position: Position, edits: Vec<StoreEdit>) -> Checked {
+        self.unflushed.push_back(Batch { position, pieces: vec![], installs: vec![] });
+        edits.into_iter().try_for_each(|edit| self.edit(edit))?;
+        let Some((_, before)) = self.before_crash.take_if(|(reached, _)| *reached == position) else {
+            return Ok(());
+        };
+        let mut values = before.keys().chain(self.rows.keys()).filter(|cell| matches!(cell, Cell::Value(_)));
+        values.find(|cell| before.get(cell) != self.rows.get(cell)).map_or(Ok(()), |cell| {
+            let (was, is) = (before.get(cell), self.rows.get(cell));
+            let detail = format!("at p{position} {cell:?} was {was:?}, but the replay makes it {is:?}");
+            Err(Breach::new("replay differs", detail))
+        })
+    }
+
+    pub fn finish_replay(&mut self) {
+        for copy in self.staged().collect::<Vec<_>>() {
+            self.staged.remove(&copy);
+        }
+    }
+
+    fn check_rise(&mut self, edit: &StoreEdit) -> Checked {
+        match edit {
+            StoreEdit::Write(Writes { version, cells }) => {
+                for (cell, _) in cells.iter().filter(|(cell, _)| matches!(cell, Cell::Value(_))) {
+                    let stored = self.rows.get(cell).map(|row| row.version);
+                    let last = self.written.insert(cell.key().clone(), *version).max(stored);
+                    if let Some(last) = last.filter(|last| last >= version) {
+                        let detail = format!("{cell:?} is written at {version:?} after {last:?}");
+                        return Err(Breach::new("version falls", detail));
+                    }
+                }
+            }
+            StoreEdit::Clear(span) | StoreEdit::Install(_, span) => {
+                self.written.retain(|key, _| !span.contains(key));
+            }
+            StoreEdit::Expire(..) => {}
+        }
+        Ok(())
+    }
+
+    fn edit(&mut self, edit: StoreEdit) -> Checked {
+        let batch = self.unflushed.back_mut().expect("edits belong to a batch");
+        let first = batch.pieces.len();
+        match edit {
+            StoreEdit::Write(writes) => batch.pieces.extend(Piece::of(&writes)),
+            StoreEdit::Clear(span) => batch.pieces.push(Piece::Replace(span, Rows::new())),
+            StoreEdit::Expire(span, before) => batch.pieces.push(Piece::Expire(span, before)),
+            StoreEdit::Install(copy, span) => {
+                let staged = self.staged.get(&copy).filter(|staged| staged.sealed);
+                let staged =
+                    staged.ok_or_else(|| misuse(format!("{copy:?} is installed, but not sealed")))?;
+                let mut rows = staged.chunks.clone();
+                staged.tail.iter().flat_map(Piece::of).for_each(|piece| piece.apply(&mut rows));
+                batch.pieces.push(Piece::Replace(span, rows));
+                batch.installs.push(copy);
+            }
+        }
+        batch.pieces[first..].iter().for_each(|piece| piece.apply(&mut self.rows));
+        Ok(())
+    }
+
+    /// Makes the first so many batches durable.
+    pub fn flush(&mut self, batches: u64) {
+        while let Some(batch) = self.unflushed.pop_front_if(|_| self.flushed_batches < batches) {
+            batch.pieces.iter().for_each(|piece| piece.apply(&mut self.durable));
+            self.staged.retain(|copy, _| !batch.installs.contains(copy));
+            self.durable_mark = batch.position;
+            self.flushed_batches += 1;
+        }
+    }
+
+    /// Goes back to some mark at or after the last flush, with any pieces of the batches after it.
+    pub fn crash(&mut self, rng: &mut Rng) {
+        self.before_crash = Some((self.mark(), std::mem::take(&mut self.rows)));
+        if rng.bool() {
+            self.flush(rng.u64(self.flushed_batches..=self.batches()));
+        }
+        let (kept, copies_kept) = (rng.one_of(&[0, 0, 10, 50, 100]), rng.one_of(&[0, 100]));
+        for piece in self.unflushed.drain(..).flat_map(|batch| batch.pieces) {
+            if rng.percent(if matches!(piece, Piece::Replace(..)) { copies_kept } else { kept }) {
+                piece.apply(&mut self.durable);
+            }
+        }
+        self.rows = self.durable.clone();
+        self.staged.retain(|_, staged| staged.sealed);
+        self.written.clear();
+    }
+
+    pub fn read(&self, work: ReadWork) -> Completion {
+        match work {
+            ReadWork::Load(cells) => Completion::Loaded(
+                cells.into_iter().map(|(read, cell)| (read, self.rows.get(&cell).cloned())).collect(),
+            ),
+            ReadWork::Scan(read, scans) => {
+                let mut total_bytes = 0;
+                Completion::Scanned(
+                    read,
+                    scans.iter().map(|scan| self.page(scan, &mut total_bytes)).collect(),
+                )
+            }
+            ReadWork::Chunk { copy, span, cursor, bytes } => {
+                let (rows, cursor) = self.chunk(&span, cursor, bytes);
+                Completion::Chunk { copy, rows, cursor }
+            }
+            ReadWork::Measure(span) => {
+                let rows = self.durable.iter().filter(|(cell, _)| span.contains(cell.key()));
+                Completion::Measured { bytes: rows.map(weight).sum::<usize>() as u64, span }
+            }
+        }
+    }
+
+    fn page(&self, scan: &ScanRead, total_bytes: &mut usize) -> Page {
+        let (start, end) = (&scan.span.start, (&scan.span.end).max(&scan.span.start));
+        let mut rows = self.rows.range(Cell::Value(start.clone())..Cell::Value(end.clone()));
+        let (mut page, mut bytes) = (Page::default(), 0);
+        while let Some((cell, row)) = if scan.reverse { rows.next_back() } else { rows.next() } {
+            if page.rows.len() < scan.rows_max
+                && bytes < scan.bytes_max
+                && *total_bytes < ScanRead::TOTAL_BYTES_MAX
+            {
+                bytes += weight((cell, row));
+                *total_bytes += weight((cell, row));
+                page.rows.push((cell.key().clone(), row.clone()));
+            } else if page.further.len() < scan.further_max {
+                page.further.push(cell.key().clone());
+            }
+        }
+        page
+    }
+
+    fn chunk(&self, span: &Span, cursor: Option<Opaque>, bytes_max: usize) -> (Opaque, Option<Opaque>) {
+        let after =
+            cursor.map(|cursor| postcard::from_bytes::<Cell>(&cursor).expect("the cursor is a store's"));
+        let rest = self.rows.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        let (mut rows, mut bytes, mut cursor) = (vec![], 0, None);
+        for (cell, row) in rest.filter(|(cell, _)| span.contains(cell.key())) {
+            rows.push((cell, row));
+            bytes += weight((cell, row));
+            if bytes >= bytes_max {
+                cursor = Some(Opaque::new(encode(cell)));
+                break;
+            }
+        }
+        (Opaque::new(encode(&rows)), cursor)
+    }
+
+    pub fn stage(&mut self, work: BulkWork) -> Checked<Option<Completion>> {
+        Ok(match work {
+            BulkWork::StageChunk(copy, chunk) => {
+                let rows: Vec<(Cell, Row)> = postcard::from_bytes(&chunk).expect("the chunk is a store's");
+                let chunks = &mut self.unsealed(copy)?.chunks;
+                if rows.first().zip(chunks.last_key_value()).is_some_and(|(next, last)| next.0 <= *last.0) {
+                    return Err(misuse(format!("a chunk of {copy:?} is staged out of order, or twice")));
+                }
+                chunks.extend(rows);
+                Some(Completion::Staged(copy))
+            }
+            BulkWork::StageTail(copy, tail) => {
+                self.unsealed(copy)?.tail.extend(tail);
+                Some(Completion::Staged(copy))
+            }
+            BulkWork::Seal(copy) => {
+                self.staged.entry(copy).or_default().sealed = true;
+                Some(Completion::Sealed(copy))
+            }
+            BulkWork::Discard(copy) if self.unflushed.iter().any(|batch| batch.installs.contains(&copy)) => {
+                return Err(misuse(format!("{copy:?} is discarded although it was installed")));
+            }
+            BulkWork::Discard(copy) => self.staged.remove(&copy).and(None),
+            BulkWork::Spill(..) | BulkWork::Recall(..) => unreachable!("this is work for the backlog"),
+        })
+    }
+
+    fn unsealed(&mut self, copy: CopyId) -> Checked<&mut Staged> {
+        let staged = Some(self.staged.entry(copy).or_default()).filter(|staged| !staged.sealed);
+        staged.ok_or_else(|| misuse(format!("{copy:?} is added to after it was sealed")))
+    }
+}
+
+fn weight((cell, row): (&Cell, &Row)) -> usize {
+    cell.key().len() + row.value.len()
+}
+
+pub struct Backlog {
+    blocks: VecDeque<Vec<u8>>,
+    first: BlockId,
+    bytes: usize,
+    bytes_max: usize,
+}
+
+impl Backlog {
+    pub fn new(bytes_max: usize) -> Self {
+        Self { blocks: VecDeque::new(), first: BlockId(0), bytes: 0, bytes_max }
+    }
+
+    pub fn spill(&mut self, number: BlockId, block: &Block) -> Checked {
+        let expected = BlockId(self.first.0 + self.blocks.len() as u64);
+        if number != expected {
+            return Err(misuse(format!("{number:?} is spilled in place of {expected:?}")));
+        }
+        let block = encode(block);
+        self.bytes += block.len();
+        self.blocks.push_back(block);
+        while let Some(oldest) = self.blocks.pop_front_if(|_| self.bytes > self.bytes_max) {
+            self.bytes -= oldest.len();
+            self.first.0 += 1;
+        }
+        Ok(())
+    }
+
+    pub fn recall(&self, number: BlockId) -> Option<Block> {
+        let block = self.blocks.get(number.0.checked_sub(self.first.0)? as usize)?;
+        Some(postcard::from_bytes(block).expect("blocks decode as they were encoded"))
+    }
+}

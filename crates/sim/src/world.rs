@@ -1,0 +1,272 @@
+//! The agenda: whatever is due first happens next, and takes no time.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::fmt;
+use std::ops::{Index, IndexMut};
+use std::time::Duration;
+
+use fastrand::Rng;
+use tessera_protocol::map::Map;
+use tessera_protocol::{ClusterId, Position};
+
+use crate::clients::{Clients, TaskId};
+use crate::damage::Injury;
+use crate::dice::{Dice, ms};
+use crate::drive::Job;
+use crate::machine::{Input, Life, Machine};
+use crate::monitor::Monitor;
+use crate::nemesis::Nemesis;
+use crate::network::{Network, Parcel, RuleId};
+use crate::operator::Operator;
+use crate::{Fault, MachineId, Plan, Trace};
+
+/// A promise that was broken.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Breach {
+    /// The same for all runs that fail in the same way.
+    pub kind: String,
+    pub detail: String,
+}
+
+impl Breach {
+    pub(crate) fn new(kind: impl Into<String>, detail: impl Into<String>) -> Self {
+        Self { kind: kind.into(), detail: detail.into() }
+    }
+}
+
+impl fmt::Display for Breach {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}: {}", self.kind, crate::trace::abbreviate(&self.detail))
+    }
+}
+
+pub type Checked<T = ()> = Result<T, Breach>;
+
+pub enum Happening {
+    Arrival(Parcel),
+    Disk(MachineId, Life, Job),
+    Input(MachineId, Life, Input),
+    Boot(MachineId),
+    Lift(RuleId),
+    Fault,
+    Burst,
+    Job,
+    /// A client sends its request again, unless it has done so since this many calls.
+    Resend(TaskId, usize),
+}
+
+/// The happenings themselves stay put, so that the heap moves little.
+#[derive(Default)]
+pub struct Agenda {
+    order: BinaryHeap<Reverse<(Duration, u64, usize)>>,
+    slots: Vec<Option<Happening>>,
+    free: Vec<usize>,
+    added: u64,
+}
+
+impl Agenda {
+    pub fn add(&mut self, time: Duration, happening: Happening) {
+        let slot = self.free.pop().unwrap_or_else(|| {
+            self.slots.push(None);
+            self.slots.len() - 1
+        });
+        self.slots[slot] = Some(happening);
+        self.added += 1;
+        self.order.push(Reverse((time, self.added, slot)));
+    }
+
+    fn due(&self) -> Duration {
+        self.order.peek().map_or(Duration::MAX, |&Reverse((time, ..))| time)
+    }
+
+    fn take(&mut self) -> Option<Happening> {
+        let Reverse((.., slot)) = self.order.pop()?;
+        self.free.push(slot);
+        self.slots[slot].take()
+    }
+}
+
+pub struct World {
+    pub plan: Plan,
+    pub rng: Rng,
+    pub now: Duration,
+    pub agenda: Agenda,
+    pub machines: Vec<Machine>,
+    pub network: Network,
+    pub clients: Clients,
+    pub operator: Operator,
+    pub nemesis: Nemesis,
+    pub injury: Option<Injury>,
+    pub monitor: Monitor,
+    pub trace: Trace,
+    /// When the storm ends. Zero until it begins.
+    pub storm_end: Duration,
+    pub steps: u64,
+    /// Covers the time and the output of every turn.
+    pub fingerprint: u64,
+    pub tally: BTreeMap<(&'static str, &'static str), u64>,
+}
+
+impl Index<MachineId> for Vec<Machine> {
+    type Output = Machine;
+    fn index(&self, id: MachineId) -> &Machine {
+        &self[id.0 as usize - 1]
+    }
+}
+
+impl IndexMut<MachineId> for Vec<Machine> {
+    fn index_mut(&mut self, id: MachineId) -> &mut Machine {
+        &mut self[id.0 as usize - 1]
+    }
+}
+
+impl World {
+    /// A hundred times what an ordinary run takes.
+    const STEPS_MAX: u64 = 3_000_000;
+    /// The kind of breach that only ends a trace at the time asked for.
+    pub const STOPPED: &str = "stopped";
+
+    pub fn new(plan: Plan, trace: Trace) -> Self {
+        let mut rng = Rng::with_seed(plan.seed);
+        let ids = (1..=(plan.founders + plan.spares) as u32).map(MachineId);
+        Self {
+            machines: ids.map(|id| Machine::new(id, &plan, &mut rng)).collect(),
+            network: Network::new(plan.founders + plan.spares),
+            clients: Clients::new(&plan, rng.u64(..)),
+            plan,
+            rng,
+            now: Duration::ZERO,
+            agenda: Agenda::default(),
+            operator: Operator::default(),
+            nemesis: Nemesis::default(),
+            injury: None,
+            monitor: Monitor::default(),
+            trace,
+            storm_end: Duration::ZERO,
+            steps: 0,
+            fingerprint: 0,
+            tally: BTreeMap::new(),
+        }
+    }
+
+    pub fn play(&mut self) -> Checked {
+        let played = self.found().and_then(|()| self.storm()).and_then(|()| self.settle());
+        // A wrong answer says more than whatever came of it later.
+        match played {
+            Err(breach) if !breach.kind.starts_with("stuck") => Err(breach),
+            played => self.check_history().and(played),
+        }
+    }
+
+    /// Ends once every founder serves and has its place on disk, since a cluster that loses most of
+    /// its founders before then is lost with them.
+    pub fn found(&mut self) -> Checked {
+        let founders: Vec<_> = (1..=self.plan.founders as u32).map(MachineId).collect();
+        founders.iter().try_for_each(|&id| self.switch_on(id))?;
+        self.run_until(self.plan.hop)?;
+        let candidates = self.running().filter_map(|(_, process)| process.node.candidate()).collect();
+        let (cluster, plan) = (ClusterId(self.rng.u64(..)), &self.plan);
+        let map = Map::found(cluster, plan.settings.clone(), candidates, plan.layout.clone());
+        let first = self.rng.one_of(&founders);
+        self.give(first, Input::Found(Box::new(map)));
+        self.wait(ms(20_000), |world| {
+            let ready = |machine: &Machine| machine.is_serving() && machine.disk.synced > Position(0);
+            let late = founders.iter().find(|&&id| !ready(&world.machines[id]));
+            Ok(late.map(|id| Breach::new("stuck: founding", format!("{id} is not serving"))))
+        })
+    }
+
+    fn storm(&mut self) -> Checked {
+        self.storm_end = self.now + self.plan.storm;
+        note!(self, None, Fault, "the storm begins, and ends at {:.3?}", self.storm_end);
+        self.after(Duration::ZERO, Happening::Burst);
+        self.after(self.plan.lull / 2, Happening::Fault);
+        self.run_until(self.storm_end)?;
+        if self.plan.has(Fault::Death) {
+            self.kill_for_good();
+        }
+        Ok(())
+    }
+
+    pub fn is_stormy(&self) -> bool {
+        self.now < self.storm_end
+    }
+
+    pub fn after(&mut self, delay: Duration, happening: Happening) {
+        self.agenda.add(self.now + delay, happening);
+    }
+
+    pub fn count(&mut self, group: &'static str, name: impl Into<&'static str>, times: u64) {
+        *self.tally.entry((group, name.into())).or_default() += times;
+    }
+
+    pub fn absorb(&mut self, bytes: &[u8]) {
+        self.fingerprint = xxhash_rust::xxh3::xxh3_64_with_seed(bytes, self.fingerprint);
+    }
+
+    /// Runs until `obstacle` finds none, or else fails with the one that it finds last.
+    pub fn wait(
+        &mut self,
+        patience: Duration,
+        mut obstacle: impl FnMut(&mut Self) -> Checked<Option<Breach>>,
+    ) -> Checked {
+        let start = self.now;
+        while let Some(breach) = obstacle(self)? {
+            if self.now > start + patience {
+                return Err(breach);
+            }
+            let interval = (self.plan.timing.quiet / 4).max((self.now - start) / 32);
+            match self.run_until(self.now + interval) {
+                Err(endless) if endless.kind == "endless" => {
+                    return Err(Breach::new(format!("{} (and busy)", breach.kind), breach.detail));
+                }
+                ran => ran?,
+            }
+        }
+        Ok(())
+    }
+
+    pub fn run_until(&mut self, end: Duration) -> Checked {
+        while self.step(end)? {}
+        Ok(())
+    }
+
+    /// Lets one thing happen, or else moves the time to `end` and returns false.
+    pub fn step(&mut self, end: Duration) -> Checked<bool> {
+        let turn = self.machines.iter().filter_map(|machine| Some((machine.turn_due()?, machine.id))).min();
+        let turn = turn.filter(|&(due, _)| due < self.agenda.due());
+        let due = turn.map_or(self.agenda.due(), |(due, _)| due);
+        self.now = self.now.max(due.min(end));
+        if self.trace.is_over(self.now) {
+            return Err(Breach::new(Self::STOPPED, "the end of the time asked for"));
+        } else if self.steps > Self::STEPS_MAX {
+            return Err(Breach::new("endless", format!("still busy after {} steps", Self::STEPS_MAX)));
+        } else if due > end {
+            return Ok(false);
+        }
+        self.steps += 1;
+        match turn {
+            Some((_, machine)) => self.turn(machine)?,
+            None => self.agenda.take().map_or(Ok(()), |happening| self.happen(happening))?,
+        }
+        Ok(true)
+    }
+
+    fn happen(&mut self, happening: Happening) -> Checked {
+        match happening {
+            Happening::Disk(id, life, _) | Happening::Input(id, life, _)
+                if self.machines[id].life != life => {}
+            Happening::Disk(id, _, job) => self.work(id, job)?,
+            Happening::Input(id, _, input) => self.give(id, input),
+            Happening::Arrival(parcel) => self.arrive(parcel),
+            Happening::Boot(id) => self.boot(id)?,
+            Happening::Lift(rule) => self.lift(rule),
+            Happening::Fault => self.make_trouble(),
+            Happening::Burst => self.burst(),
+            Happening::Job => self.start_job(),
+            Happening::Resend(task, calls) => self.resend(task, calls),
+        }
+        Ok(())
+    }
+}

@@ -70,7 +70,7 @@ pub struct Drive {
     for_store: VecDeque<StoreWork>,
     storing: bool,
     /// Visible to reads, but not yet reported.
-    stored: Option<Position>,
+    stored: Vec<Position>,
     /// Each with the number of batches that it covers.
     flushes: VecDeque<(Position, u64)>,
     for_bulk: VecDeque<BulkWork>,
@@ -152,7 +152,7 @@ impl World {
             syncing: false,
             for_store: VecDeque::new(),
             storing: false,
-            stored: None,
+            stored: vec![],
             flushes: VecDeque::new(),
             for_bulk: VecDeque::new(),
             backlog: Backlog::new(self.plan.backlog_bytes),
@@ -296,19 +296,19 @@ impl World {
 
     /// Reports the last round's batches, and makes some more visible.
     fn write(&mut self, id: MachineId) -> Checked {
-        if let Some(position) = self.process(id).drive.stored.take() {
+        for position in std::mem::take(&mut self.process(id).drive.stored) {
             self.give(id, Input::Done(Completion::Stored(position)));
         }
         while let Some(work) = self.process(id).drive.for_store.pop_front() {
             match work {
                 StoreWork::Write(batch) => {
-                    self.process(id).drive.stored = Some(batch.position);
+                    self.process(id).drive.stored.push(batch.position);
                     self.machines[id].disk.store.write(batch, self.rng.bool())?;
                     if self.rng.percent(25) {
                         break;
                     }
                 }
-                StoreWork::Flush(_) if self.process(id).drive.stored.is_some() => {
+                StoreWork::Flush(_) if !self.process(id).drive.stored.is_empty() => {
                     self.process(id).drive.for_store.push_front(work);
                     break;
                 }
@@ -320,7 +320,7 @@ impl World {
             }
         }
         let drive = &mut self.process(id).drive;
-        drive.storing = drive.stored.is_some();
+        drive.storing = !drive.stored.is_empty();
         if drive.storing {
             self.begin(id, Job::Write);
         }

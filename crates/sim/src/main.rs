@@ -24,8 +24,8 @@ enum Command {
     ///
     /// m3 is a machine and n3 a node, which changes when the disk is lost. e is an epoch, r a range,
     /// g a generation, p a position in a journal, t a request id, #3 a call and [3] an envelope.
-    /// T1.5 is the timestamp of a true clock 1.5 ms into the run, T1.5@3 an attempt of n3, and
-    /// T2.0/T1.5@3 that attempt's version.
+    /// T1.5 is the timestamp of a true clock 1.5 ms into the run, T1.5@3 an attempt of n3, g1:T1.5@3 its
+    /// share in a generation, and T2.0/T1.5@3 its version. s7 is a letter's place in its link.
     #[command(verbatim_doc_comment)]
     Trace(TraceOptions),
 }

@@ -9,6 +9,7 @@ use tessera_protocol::map::Address;
 use crate::dice::Dice;
 use crate::machine::{Input, Life};
 use crate::store::encode;
+use crate::trace::describe_envelope;
 use crate::world::{Breach, Checked, Happening, World};
 use crate::{MachineId, Topic};
 
@@ -169,8 +170,14 @@ impl World {
         parcel: &Parcel,
     ) {
         if self.trace.covers(self.now) {
-            let text = format!("{verb} {peer} [{}] {:?}", parcel.number, parcel.envelope);
-            self.trace.tell(self.now, Some(id), topic, &text);
+            for line in describe_envelope(&parcel.envelope) {
+                self.trace.tell(
+                    self.now,
+                    Some(id),
+                    topic,
+                    &format!("{verb} {peer} [{}] {line}", parcel.number),
+                );
+            }
         }
     }
 }

@@ -6,6 +6,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use regex::{Captures, Regex};
+use tessera_protocol::Envelope;
 use tessera_protocol::map::{Generation, Map, Range, Standing};
 
 use crate::MachineId;
@@ -92,14 +93,15 @@ impl Trace {
 
 /// Shortens `Debug` output: `NodeId(3)` to `n3`, and timestamps to milliseconds of the run, as `T12.000345`.
 pub fn abbreviate(text: &str) -> String {
-    const PATTERNS: [&str; 3] = [
+    const PATTERNS: [&str; 4] = [
         r"\b(?:(NodeId|GenerationId|RangeId|Epoch|Position)|Timestamp)\((\d+)\)",
         r"\b(?:99|100)\d{13}\b|\b[89]\d{14}\b|\b1[01]\d{14}\b",
         r"Version \{ at: (\S+), attempt: (\S+) \}|Span \{ start: (\S+), end: (\S+) \}",
+        r"ShareId \{ generation: (\S+), attempt: (\S+) \}",
     ];
-    static COMPILED: LazyLock<[Regex; 3]> =
+    static COMPILED: LazyLock<[Regex; 4]> =
         LazyLock::new(|| PATTERNS.map(|pattern| Regex::new(pattern).expect("the patterns are valid")));
-    let [numbers, times, pairs] = &*COMPILED;
+    let [numbers, times, pairs, shares] = &*COMPILED;
     let text = numbers.replace_all(text, |found: &Captures| {
         let initial = found.get(1).map_or("", |name| &name.as_str()[..1]);
         format!("{}{}", initial.to_lowercase(), &found[2])
@@ -113,7 +115,31 @@ pub fn abbreviate(text: &str) -> String {
         Some(at) => format!("{}/{}", at.as_str(), &found[2]),
         None => format!("{}..{}", &found[3], &found[4]),
     };
-    pairs.replace_all(&text, pair).into_owned()
+    shares.replace_all(&pairs.replace_all(&text, pair), "$1:$2").into_owned()
+}
+
+/// A line for each message, and one for the rest of the envelope if that is more than routine.
+pub fn describe_envelope(envelope: &Envelope) -> Vec<String> {
+    static ROUTINE: LazyLock<Regex> = LazyLock::new(|| {
+        let pattern = r"^.*(sequence: \d+).*(epoch: \S+), news: None, wants_news: false$";
+        Regex::new(pattern).expect("the pattern is valid")
+    });
+    let text = format!("{envelope:?}");
+    let (head, messages) = text.split_once(", messages: [").unwrap_or((&text, ""));
+    let head =
+        head.split_once(", from: ").filter(|_| envelope.sender().is_some()).map_or(head, |(_, rest)| rest);
+    let mut messages = messages.trim_end_matches("] }))").to_string();
+    for kind in ["Share(", "Range(G", "Proposer(", "Evaluated(", "Slow(", "Probe(", "Echo(", "Welcome"] {
+        messages = messages.replace(&format!(", {kind}"), &format!("\n{kind}"));
+    }
+    let messages: Vec<_> = messages.lines().map(String::from).collect();
+    let Some(routine) =
+        ROUTINE.captures(head).filter(|_| !messages.is_empty() && head.contains("chain: None"))
+    else {
+        return [format!("letter {head}")].into_iter().chain(messages).collect();
+    };
+    let stamp = format!("s{} {}", &routine[1]["sequence: ".len()..], &routine[2]["epoch: ".len()..]);
+    messages.into_iter().map(|message| format!("{stamp} {message}")).collect()
 }
 
 pub fn describe_members(map: &Map) -> String {

@@ -74,7 +74,7 @@ struct Results {
 pub async fn run(addresses: &[String], args: Args) -> Result<Report> {
     let settings = &args.settings;
     settings.check()?;
-    let client = patient_client(addresses).await?;
+    let (client, addresses) = patient_client(addresses).await?;
     let team =
         Team::join(&client, settings, format!("{:?}", Args { settings: settings.shared(), ..args })).await?;
     let accounts = Accounts(settings.accounts);
@@ -82,7 +82,7 @@ pub async fn run(addresses: &[String], args: Args) -> Result<Report> {
 
     let popularity = Popularity::new(accounts, if args.skew == Skew::Zipf { ZIPF_EXPONENT } else { 0.0 });
     let reads = Reads { accounts, all: popularity.pool(0..accounts.0), popularity };
-    let load = Load::connect(addresses, settings, Demand::of(settings), reads).await?;
+    let load = Load::connect(&addresses, settings, Demand::of(settings), reads).await?;
     let schedule = Schedule::new(team.start().await?, settings);
     let usage =
         async { if team.leads() { usage::measure(&client, schedule).await } else { Usage::default() } };

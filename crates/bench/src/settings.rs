@@ -70,13 +70,16 @@ impl Settings {
     }
 }
 
-/// A client for opening accounts and auditing them, which outwaits a node's restart.
-pub(crate) async fn patient_client(addresses: &[String]) -> Result<Client> {
+/// A client for opening accounts and auditing them, which outwaits a node's restart. Also returns
+/// addresses for further clients, enough to do without any one node.
+pub(crate) async fn patient_client(addresses: &[String]) -> Result<(Client, Vec<String>)> {
     let options =
         Options { timeout: Duration::from_secs(120), slow: Duration::from_secs(1), ..Options::default() };
     // An ordinary client is quicker to say that there is no cluster.
-    Client::connect(addresses).await?;
-    Ok(Client::connect_with(addresses, options).await?)
+    let routing = Client::connect(addresses).await?.routing();
+    let more = routing.nodes.iter().take(3).map(|node| node.address.to_string());
+    let addresses: Vec<_> = addresses.iter().cloned().chain(more).collect();
+    Ok((Client::connect_with(&addresses, options).await?, addresses))
 }
 
 fn seconds(text: &str) -> Result<Duration> {

@@ -74,7 +74,7 @@ struct Results {
 
 pub async fn run(addresses: &[String], args: Args) -> Result<Report> {
     args.check()?;
-    let client = patient_client(addresses).await?;
+    let (client, addresses) = patient_client(addresses).await?;
     let routing = client.routing();
     ensure!(
         args.moves_per_second == 0.0
@@ -87,7 +87,7 @@ pub async fn run(addresses: &[String], args: Args) -> Result<Report> {
     let sets = opening::open(&client, &team, accounts).await?;
     client.put(TRANSFERRED, "").await?;
 
-    let mut results = measure(addresses, &args, &team).await?;
+    let mut results = measure(&addresses, &args, &team).await?;
     results.books.settle(&client).await?;
     team.meet("settled").await?;
     results.findings = audit::scan(&client, Scope { run: team.tag, accounts, sets }, team.part).await?;

@@ -1,5 +1,7 @@
 //! The `tessera` command, run as a person would, against real processes.
 
+mod bench;
+mod client;
 mod data;
 mod harness;
 mod lifecycle;

@@ -85,7 +85,7 @@ impl Default for Limits {
             unstored_bytes: 256 << 20,
             cache_bytes: 64 << 20,
             checkpoint_bytes: 256 << 20,
-            chunk_bytes: 1 << 20,
+            chunk_bytes: 512 << 10,
             tail_bytes: 16 << 20,
             witness_buckets: 1 << 16,
         }

@@ -1,20 +1,40 @@
 //! Tessera's protocol, as a state machine without sockets, threads, disks or clocks.
 
+mod amend;
+mod applicant;
+mod attempt;
+mod boot;
+mod clock;
 mod config;
+mod context;
+mod coordinator;
 pub mod disk;
+mod envelope;
+mod evaluate;
+mod floor;
 mod id;
+mod journal;
 mod key;
+mod link;
 pub mod map;
+mod member;
+pub mod message;
 mod node;
 pub mod placement;
+mod proposer;
+mod replica;
 pub mod report;
 mod transaction;
 
 pub use config::{Config, Limits, Timing};
 pub use id::*;
 pub use key::{Cell, Key, Opaque, RequestId, Row, Span, Uuid, Value};
-pub use node::{Block, Entry, Envelope, Exit, Node, Output, Replay};
+pub use node::{Exit, Node, Output, Replay};
 pub use transaction::*;
+pub use {envelope::Envelope, journal::Entry, message::Block};
+
+/// Its hasher has no random seed, so even the order of iteration repeats from run to run.
+type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
 
 /// A hash that is the same on every machine and in every version.
 fn digest(value: &impl serde::Serialize) -> u64 {

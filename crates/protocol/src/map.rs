@@ -68,6 +68,14 @@ impl Delta {
     pub fn epoch(&self) -> Epoch {
         self.header.epoch
     }
+
+    pub(crate) fn ranges(&self) -> impl Iterator<Item = &Arc<Range>> {
+        self.edits.iter().filter_map(|edit| if let Edit::PutRange(range) = edit { Some(range) } else { None })
+    }
+
+    pub(crate) fn touches_members(&self) -> bool {
+        self.edits.iter().any(|edit| matches!(edit, Edit::PutMember(_) | Edit::RemoveMember(_)))
+    }
 }
 
 impl Map {
@@ -132,6 +140,17 @@ impl Map {
     /// Whether the node may still speak.
     pub fn is_present(&self, id: NodeId) -> bool {
         self.member(id).is_some_and(|member| member.standing != Standing::Lost)
+    }
+
+    /// The first member that may speak, from this id on and then round again.
+    pub(crate) fn present_from(&self, id: NodeId) -> NodeId {
+        let mut ring = self.members.range(id..).chain(&self.members);
+        *ring.find(|(_, member)| member.standing != Standing::Lost).expect("someone is asking").0
+    }
+
+    /// About how many bytes it takes when encoded.
+    pub(crate) fn weight(&self) -> usize {
+        100 * (self.members.len() + self.ranges.len())
     }
 
     /// No member has had a higher id.

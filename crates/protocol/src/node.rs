@@ -1,34 +1,12 @@
 //! The surface of the state machine: inputs go in through methods, and [`Node::poll`] says what to do.
-#![allow(unused_variables)]
 
-use serde::{Deserialize, Serialize};
-
+use crate::applicant::Applicant;
 use crate::disk::{BulkWork, Completion, JournalWork, ReadWork, StoreBatch, StoreWork};
+use crate::journal::Fact;
 use crate::map::{Address, Candidate, Change, Map, Refusal};
+use crate::member::Member;
 use crate::report::{Report, Stuck};
-use crate::{ClusterId, Config, Epoch, Instant, NodeId, Now, Position, Reply, Request, Ticket};
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Entry;
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Block;
-
-/// All that one node has to say to another in one turn. Envelopes may be lost, repeated or
-/// reordered, but each such mishap costs a round trip, so a transport should keep their order.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Envelope;
-
-impl Envelope {
-    /// `None` from a candidate.
-    pub fn sender(&self) -> Option<(ClusterId, NodeId)> {
-        unimplemented!()
-    }
-
-    /// About how many bytes it takes when encoded.
-    pub fn weight(&self) -> usize {
-        unimplemented!()
-    }
-}
+use crate::{Config, Entry, Envelope, Epoch, Failure, Instant, Now, Position, Reply, Request, Ticket};
 
 /// What a turn asks for. Whatever had to be durable first already is, so the parts can be carried
 /// out in any order.
@@ -65,88 +43,142 @@ pub enum Exit {
 }
 
 /// Rebuilds a node from its journal. An empty journal makes a candidate.
-pub struct Replay;
+pub struct Replay {
+    config: Config,
+    random: fastrand::Rng,
+    now: Now,
+    member: Option<Box<Member>>,
+}
 
 impl Replay {
     /// `seed` must be new at each start.
     pub fn new(config: Config, seed: u64, now: Now) -> Self {
-        unimplemented!()
+        Self { config, random: fastrand::Rng::with_seed(seed), now, member: None }
     }
 
     /// Takes the next batch, and returns its effects, for a store whose mark is below `position`.
     pub fn batch(&mut self, position: Position, entries: Vec<Entry>) -> StoreBatch {
-        unimplemented!()
+        let mut entries = entries.into_iter();
+        let member = self.member.get_or_insert_with(|| {
+            let checkpoint = entries
+                .find_map(|Entry(fact)| if let Fact::Checkpoint(found) = fact { Some(found) } else { None });
+            let checkpoint = checkpoint.expect("a journal is trimmed only to a checkpoint");
+            Box::new(Member::from_checkpoint(&self.config, *checkpoint, self.random.fork(), self.now))
+        });
+        member.replay(position, entries)
     }
 
     /// Every batch must by now be durable, and its effects in the store.
     pub fn finish(self, now: Now) -> Node {
-        unimplemented!()
+        Node(match self.member {
+            Some(mut member) => {
+                member.boot(&self.config, now);
+                Life::Member(member)
+            }
+            None => Life::Applicant(Box::new(Applicant::new(self.config, self.random, now))),
+        })
     }
 }
 
 /// One node. A *turn* is [`Node::set_time`], any number of inputs, and [`Node::poll`].
-pub struct Node;
+pub struct Node(Life);
+
+enum Life {
+    Applicant(Box<Applicant>),
+    Member(Box<Member>),
+}
 
 impl Node {
     pub fn set_time(&mut self, now: Now) {
-        unimplemented!()
+        match &mut self.0 {
+            Life::Applicant(applicant) => applicant.now = now,
+            Life::Member(member) => member.set_time(now),
+        }
     }
 
     pub fn receive(&mut self, envelope: Envelope) {
-        unimplemented!()
+        match &mut self.0 {
+            Life::Applicant(applicant) => {
+                if let Some(member) = applicant.receive(envelope) {
+                    self.0 = Life::Member(member);
+                }
+            }
+            Life::Member(member) => member.receive(envelope),
+        }
     }
 
     /// A hint that the connection to this peer address broke or was refused.
     pub fn unreachable(&mut self, address: &Address) {
-        unimplemented!()
+        if let Life::Member(member) = &mut self.0 {
+            member.unreachable(address);
+        }
     }
 
     /// Exactly one reply follows.
     pub fn submit(&mut self, ticket: Ticket, request: Request) {
-        unimplemented!()
+        match &mut self.0 {
+            Life::Applicant(applicant) => applicant.output.replies.push((ticket, Err(Failure::NotServing))),
+            Life::Member(member) => member.submit(ticket, request),
+        }
     }
 
     /// Exactly one entry in [`Output::changes`] follows.
     pub fn propose(&mut self, ticket: Ticket, change: Change) {
-        unimplemented!()
+        match &mut self.0 {
+            Life::Applicant(applicant) => applicant.output.changes.push((ticket, Err(Refusal::Unknown))),
+            Life::Member(member) => member.propose(ticket, change),
+        }
     }
 
     pub fn complete(&mut self, completion: Completion) {
-        unimplemented!()
+        if let Life::Member(member) = &mut self.0 {
+            member.complete(completion);
+        }
     }
 
     /// Gives a candidate the map of epoch 1, which it passes on to the other founders.
     /// Returns false, and does nothing, unless the map names this candidate.
     pub fn found(&mut self, map: Map) -> bool {
-        unimplemented!()
+        let Life::Applicant(applicant) = &mut self.0 else { return false };
+        applicant.found(map).map(|member| self.0 = Life::Member(member)).is_some()
     }
 
     /// Runs the timers that are due, and ends the turn.
     pub fn poll(&mut self) -> Output {
-        unimplemented!()
+        match &mut self.0 {
+            Life::Applicant(applicant) => applicant.poll(),
+            Life::Member(member) => member.poll(),
+        }
     }
 
     /// When the next turn is due, even without input.
     pub fn wake_at(&self) -> Instant {
-        unimplemented!()
+        match &self.0 {
+            Life::Applicant(applicant) => applicant.apply_at,
+            Life::Member(member) => member.wake_at(),
+        }
     }
 
     /// `None` once the node has a place in a cluster.
     pub fn candidate(&self) -> Option<Candidate> {
-        unimplemented!()
+        if let Life::Applicant(applicant) = &self.0 { Some(applicant.candidate.clone()) } else { None }
     }
 
     pub fn map(&self) -> Option<&Map> {
-        unimplemented!()
+        self.member().map(|member| &member.context.map)
     }
 
     /// Takes time in proportion to the ranges held.
     pub fn report(&self) -> Report {
-        unimplemented!()
+        self.member().map(Member::report).unwrap_or_default()
     }
 
     /// The oldest unfinished attempts, at most `limit`.
     pub fn stuck(&self, limit: usize) -> Vec<Stuck> {
-        unimplemented!()
+        self.member().map(|member| member.stuck(limit)).unwrap_or_default()
+    }
+
+    fn member(&self) -> Option<&Member> {
+        if let Life::Member(member) = &self.0 { Some(member) } else { None }
     }
 }

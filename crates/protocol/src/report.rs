@@ -19,7 +19,6 @@ pub enum Event {
     VoteRefused,
     RecoveryStarted,
     RecoveredCommit,
-    InvalidByRefusal,
     InvalidByBallot,
     InvalidAsGone,
     Applied,

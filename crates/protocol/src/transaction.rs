@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::attempt::OVERHEAD_BYTES;
 use crate::{Epoch, Key, RangeId, RequestId, Row, Span, Value};
 
 pub const VALUE_BYTES_MAX: usize = 1 << 20;
@@ -125,3 +126,24 @@ pub enum Failure {
 }
 
 pub type Reply = Result<Answer, Failure>;
+
+impl Guard {
+    pub(crate) fn weight(&self) -> usize {
+        let value = match &self.test {
+            Test::Equals(value) | Test::Version(value) => value.len(),
+            _ => 0,
+        };
+        OVERHEAD_BYTES + self.key.len() + value
+    }
+}
+
+impl Operation {
+    pub(crate) fn weight(&self) -> usize {
+        OVERHEAD_BYTES
+            + match self {
+                Self::Get(key) | Self::Delete(key) | Self::Add(key, _) => key.len(),
+                Self::Put(key, value) | Self::Append(key, value) => key.len() + value.len(),
+                Self::Scan(scan) => scan.span.start.len() + scan.span.end.len(),
+            }
+    }
+}

@@ -128,6 +128,14 @@ impl Range {
         self.generations().find(|generation| generation.id == id)
     }
 
+    /// The generation that a new attempt on one of the range's keys is stamped with.
+    pub fn current_for(&self, key: &crate::Key) -> &Generation {
+        match &self.current[..] {
+            [_, right] if right.span.start <= *key => right,
+            current => &current[0],
+        }
+    }
+
     /// The replica set. In the joint step, the old one.
     pub fn replicas(&self) -> &Nodes {
         &self.current[0].sets[0]

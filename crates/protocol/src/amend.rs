@@ -1,0 +1,132 @@
+//! Writing the next epoch.
+//!
+//! There is no second consensus protocol. The next epoch is an ordinary transaction on the system
+//! range, guarded by the number of the last. The replicas that apply it adopt the new map and spread
+//! it, so the proposer may die at any point. It learns whether it won by seeing which delta came next.
+
+use std::sync::Arc;
+
+use crate::attempt::Cells;
+use crate::context::{Context, Timer};
+use crate::map::{Change, Delta, Refusal};
+use crate::{
+    Answer, Guard, Instant, Key, Operation, Reply, Request, Test, Ticket, Transaction, Value, Verdict,
+};
+
+/// Holds the number of epochs after the first.
+const COUNT_KEY: &[u8] = b"\xffcount";
+const DELTA_KEY: &[u8] = b"\xffdelta";
+const PENDING_MAX: usize = 4096;
+
+/// The delta that a transaction on the system range wrote.
+pub(crate) fn delta_in(cells: &Cells) -> Option<Delta> {
+    let (_, value) = cells.iter().find(|(cell, _)| **cell.key() == *DELTA_KEY)?;
+    Some(postcard::from_bytes(value.as_ref()?).expect("the system range holds a delta"))
+}
+
+/// Gathers all the changes that a node wants into one epoch at a time.
+#[derive(Default)]
+pub(crate) struct Amender {
+    pending: Vec<Wish>,
+    /// The delta for the next epoch, and the wishes that are in it.
+    drafted: Option<(Arc<Delta>, Vec<Wish>)>,
+    /// The delta that the coordinator is working on, which may be for an epoch that is past.
+    submitted: Option<Arc<Delta>>,
+    resume_at: Instant,
+}
+
+struct Wish {
+    change: Change,
+    /// `None` for the node's own wishes, which it repeats for as long as it has them.
+    ticket: Option<Ticket>,
+    deadline: Instant,
+}
+
+impl Wish {
+    fn answer(&self, context: &mut Context, result: Result<crate::Epoch, Refusal>) {
+        context.output.changes.extend(self.ticket.map(|ticket| (ticket, result)));
+    }
+}
+
+impl Amender {
+    pub fn wish(&mut self, context: &mut Context, ticket: Option<Ticket>, change: Change) {
+        let wish = Wish { change, ticket, deadline: context.now() + context.timing.request };
+        let mut known = self.pending.iter().chain(self.drafted.iter().flat_map(|(_, wishes)| wishes));
+        if self.pending.len() >= PENDING_MAX {
+            wish.answer(context, Err(Refusal::Unknown));
+        } else if ticket.is_some() || !known.any(|other| other.change == wish.change) {
+            self.pending.push(wish);
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.pending.is_empty() && self.drafted.is_none()
+    }
+
+    /// The transaction to run now, if any.
+    pub fn next_request(&mut self, context: &mut Context) -> Option<Request> {
+        let now = context.now();
+        if self.is_idle() || self.submitted.is_some() || now < self.resume_at {
+            return None;
+        }
+        if self.drafted.as_ref().is_some_and(|(_, wishes)| wishes.iter().any(|wish| wish.deadline <= now)) {
+            self.resolve(context, |wish, context| wish.answer(context, Err(Refusal::Unknown)));
+        }
+        if self.drafted.is_none() {
+            let (delta, results) = context.map.draft(self.pending.iter().map(|wish| &wish.change));
+            let mut wishes = Vec::new();
+            for (wish, result) in self.pending.drain(..).zip(results) {
+                match result {
+                    Ok(()) => wishes.push(wish),
+                    Err(refusal) => wish.answer(context, Err(refusal)),
+                }
+            }
+            self.drafted = Some((Arc::new(delta?), wishes));
+        }
+        let delta = self.submitted.insert(self.drafted.as_ref()?.0.clone());
+        let (key, count) = (Key::new(COUNT_KEY), delta.epoch().0 as i64 - 2);
+        let guards = [Test::AtLeast(count), Test::AtMost(count)].map(|test| Guard { key: key.clone(), test });
+        let encoded = Value::new(postcard::to_stdvec(&**delta).expect("a delta can be encoded"));
+        let operations = vec![Operation::Add(key, 1), Operation::Put(Key::new(DELTA_KEY), encoded)];
+        Some(Request::Transact(Transaction { id: None, guards: guards.into(), operations }))
+    }
+
+    /// Returns the delta if it is now known to be the next epoch.
+    pub fn on_reply(&mut self, context: &mut Context, reply: &Reply) -> Option<Arc<Delta>> {
+        let delta = self.submitted.take()?;
+        if matches!(reply, Ok(Answer::Ran { outcome, .. }) if outcome.verdict == Verdict::Committed) {
+            return Some(delta);
+        }
+        let pause = if reply.is_ok() { context.timing.quiet / 4 } else { context.timing.quiet * 4 };
+        self.resume_at = context.now() + context.jitter(pause);
+        context.wake(self.resume_at, Timer::Amend);
+        None
+    }
+
+    /// The map has moved on: by this delta, or by a leap that hides who won.
+    pub fn on_epoch(&mut self, context: &mut Context, delta: Option<&Arc<Delta>>) {
+        match (delta, &self.drafted) {
+            (Some(next), Some((ours, _))) if next == ours => {
+                self.resolve(context, |wish, context| wish.answer(context, Ok(next.epoch())));
+            }
+            (Some(_), _) => {
+                drop(self.pending.splice(..0, self.drafted.take().into_iter().flat_map(|(_, wishes)| wishes)))
+            }
+            (None, _) => self.resolve(context, |wish, context| wish.answer(context, Err(Refusal::Unknown))),
+        }
+    }
+
+    /// Answers every wish, for a node that is ending.
+    pub fn abandon(&mut self, context: &mut Context) {
+        self.on_epoch(context, None);
+        self.pending.drain(..).for_each(|wish| wish.answer(context, Err(Refusal::Unknown)));
+    }
+
+    fn resolve(&mut self, context: &mut Context, answer: impl Fn(&Wish, &mut Context)) {
+        self.drafted
+            .take()
+            .into_iter()
+            .flat_map(|(_, wishes)| wishes)
+            .for_each(|wish| answer(&wish, context));
+    }
+}

@@ -1,0 +1,86 @@
+//! A node with an empty disk. It never founds a cluster or assumes a place in one (R14): it asks,
+//! and becomes a member only on seeing a map with its own token in it.
+
+use crate::envelope::Contents;
+use crate::map::{Address, Candidate, Map};
+use crate::member::Member;
+use crate::{Config, Envelope, Exit, Instant, NodeId, Now, Output};
+
+pub(crate) struct Applicant {
+    config: Config,
+    random: fastrand::Rng,
+    pub candidate: Candidate,
+    pub now: Now,
+    pub output: Output,
+    pub apply_at: Instant,
+    /// A member that has written to the node that was at this address before.
+    contact: Option<Address>,
+    namesake: Option<NodeId>,
+    started_at: Instant,
+}
+
+impl Applicant {
+    pub fn new(mut config: Config, mut random: fastrand::Rng, now: Now) -> Self {
+        config.seeds.retain(|seed| *seed != config.profile.peer_address);
+        let candidate = Candidate { profile: config.profile.clone(), token: random.u64(..) };
+        let (output, started_at) = (Output::default(), now.monotonic);
+        Self {
+            config,
+            random,
+            candidate,
+            now,
+            output,
+            apply_at: started_at,
+            contact: None,
+            namesake: None,
+            started_at,
+        }
+    }
+
+    pub fn receive(&mut self, Envelope(contents): Envelope) -> Option<Box<Member>> {
+        match contents {
+            Contents::Invite(map) => return self.join(*map),
+            Contents::Letter(letter) => self.contact = Some(letter.reply_to),
+            Contents::Namesake(namesake) if namesake != self.namesake => {
+                (self.namesake, self.apply_at) = (namesake, self.now.monotonic);
+            }
+            Contents::Refuse(token, refusal) if token == self.candidate.token => {
+                self.output.exit = Some(Exit::Refused(refusal))
+            }
+            _ => {}
+        }
+        None
+    }
+
+    pub fn found(&mut self, map: Map) -> Option<Box<Member>> {
+        let mut member = self.join(map.clone())?;
+        let others = map.members().filter(|other| other.token != self.candidate.token);
+        let invite = |address: &Address| (address.clone(), Envelope(Contents::Invite(Box::new(map.clone()))));
+        member.context.output.envelopes.extend(others.map(|other| invite(&other.profile.peer_address)));
+        Some(member)
+    }
+
+    fn join(&mut self, map: Map) -> Option<Box<Member>> {
+        let me = map.members().find(|member| member.token == self.candidate.token)?.id;
+        if !map.is_present(me) {
+            self.output.exit = Some(Exit::Disowned);
+            return None;
+        }
+        let mut member = Box::new(Member::join(&self.config, me, map, self.random.fork(), self.now));
+        member.context.output = std::mem::take(&mut self.output);
+        Some(member)
+    }
+
+    pub fn poll(&mut self) -> Output {
+        let (now, timing) = (self.now.monotonic, &self.config.timing);
+        if self.apply_at <= now {
+            self.apply_at = now + ((now - self.started_at) / 8).min(timing.gossip).max(timing.quiet * 2);
+            let seed = self.random.choice(&self.config.seeds).cloned();
+            for address in seed.into_iter().chain(self.contact.take()) {
+                let application = Contents::Apply(Box::new(self.candidate.clone()), self.namesake);
+                self.output.envelopes.push((address, Envelope(application)));
+            }
+        }
+        std::mem::take(&mut self.output)
+    }
+}

@@ -1,0 +1,186 @@
+//! An attempt, as its replicas see it: one share for each generation that it touches.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::disk::Writes;
+use crate::{
+    AttemptId, BootId, Cell, Epoch, GenerationId, Guard, NodeId, Operation, Outcome, RequestId, Scan,
+    Timestamp, Verdict,
+};
+
+/// What an allocation, a tag and a length add to the bytes of anything that is weighed.
+pub(crate) const OVERHEAD_BYTES: usize = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ShareId {
+    pub generation: GenerationId,
+    pub attempt: AttemptId,
+}
+
+impl ShareId {
+    /// The same attempt's share in another generation.
+    pub(crate) fn sibling(self, generation: GenerationId) -> Self {
+        Self { generation, ..self }
+    }
+
+    /// Sorts after the generation's attempts that began before `time`, and before the rest.
+    pub(crate) fn bound(generation: GenerationId, time: Timestamp) -> Self {
+        Self { generation, attempt: AttemptId { time, ..AttemptId::default() } }
+    }
+}
+
+/// Every generation that an attempt is stamped with. It never changes.
+pub type Route = SmallVec<[GenerationId; 2]>;
+
+/// The guards and operations of a transaction that fall in one generation, with their indexes.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Share {
+    pub id: ShareId,
+    pub epoch: Epoch,
+    pub route: Route,
+    /// The coordinator is a replica and will use its own results, so the others need not send theirs.
+    pub local: bool,
+    pub claim: Option<Claim>,
+    pub guards: Vec<(u16, Guard)>,
+    pub operations: Vec<(u16, Operation)>,
+}
+
+/// The use of an outcome row (R8). It rides with the share of its home key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Claim {
+    pub id: RequestId,
+    pub intent: Intent,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Intent {
+    /// Run the transaction with this digest, unless the id has an outcome.
+    Run(u64),
+    Close,
+    Peek,
+}
+
+/// How a share uses one cell.
+#[derive(Clone, Debug)]
+pub(crate) struct Touch {
+    pub cell: Cell,
+    /// What the cell held before matters.
+    pub reads: bool,
+    pub writes: bool,
+}
+
+impl Share {
+    /// Each cell once, in order.
+    pub(crate) fn touches(&self) -> Vec<Touch> {
+        let mut touches = Vec::with_capacity(self.guards.len() + self.operations.len() + 1);
+        let mut touch = |cell, reads, writes| touches.push(Touch { cell, reads, writes });
+        for (_, guard) in &self.guards {
+            touch(Cell::Value(guard.key.clone()), true, false);
+        }
+        for (_, operation) in &self.operations {
+            let blind = matches!(operation, Operation::Put(..) | Operation::Delete(_));
+            if let Some(key) = operation.key() {
+                touch(Cell::Value(key.clone()), !blind, operation.writes());
+            }
+        }
+        if let Some(claim) = &self.claim {
+            touch(Cell::Outcome(claim.id.clone()), true, claim.intent != Intent::Peek);
+        }
+        touches.sort_unstable_by(|a, b| a.cell.cmp(&b.cell));
+        touches.dedup_by(|repeat, first| {
+            let same = repeat.cell == first.cell;
+            first.reads |= same && repeat.reads;
+            first.writes |= same && repeat.writes;
+            same
+        });
+        touches
+    }
+
+    pub(crate) fn scans(&self) -> impl Iterator<Item = &Scan> {
+        self.operations.iter().filter_map(|(_, operation)| match operation {
+            Operation::Scan(scan) => Some(scan),
+            _ => None,
+        })
+    }
+
+    pub(crate) fn weight(&self) -> usize {
+        let guards = self.guards.iter().map(|(_, guard)| guard.weight());
+        let operations = self.operations.iter().map(|(_, operation)| operation.weight());
+        let claim = self.claim.as_ref().map_or(0, |claim| claim.id.home.len() + OVERHEAD_BYTES);
+        OVERHEAD_BYTES + claim + guards.chain(operations).sum::<usize>()
+    }
+}
+
+/// Ballot zero belongs to the coordinator. Recoverers use the rest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ballot {
+    pub round: u32,
+    pub node: NodeId,
+    pub boot: BootId,
+    /// Counts the node's recoveries, so that it never proposes twice under one ballot.
+    pub serial: u32,
+}
+
+/// What consensus agrees on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Decision {
+    /// The attempt has this place in the order. Whether its guards hold is another matter.
+    Commit(Timestamp),
+    Invalid,
+}
+
+/// What one range found when it evaluated its share. Every replica finds the same.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    /// The outcome row keeps the transaction from running.
+    pub bar: Option<Bar>,
+    pub failed_guard: Option<u16>,
+    pub failed_operation: Option<u16>,
+    /// The bytes that each operation, scans aside, adds to the answer.
+    pub sizes: SmallVec<[(u16, u32); 2]>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Bar {
+    Recorded(Outcome),
+    Reused,
+    Expired,
+}
+
+/// What all the parts together say.
+pub type Ruling = Result<Verdict, Bar>;
+
+/// All that must be remembered of an attempt once it is applied, until it is forgotten.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Mark {
+    pub id: ShareId,
+    pub route: Route,
+    pub at: Timestamp,
+    pub ruling: Ruling,
+}
+
+/// An applied share, in a form that needs no evaluation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Effect {
+    pub mark: Mark,
+    pub cells: Cells,
+}
+
+/// New contents for some cells. `None` deletes.
+pub type Cells = Arc<[(Cell, Option<crate::Value>)]>;
+
+pub(crate) fn weigh(cells: &Cells) -> usize {
+    let each =
+        cells.iter().map(|(cell, value)| cell.key().len() + value.as_ref().map_or(0, |value| value.len()));
+    each.sum::<usize>() + (cells.len() + 1) * OVERHEAD_BYTES
+}
+
+impl Effect {
+    pub(crate) fn writes(&self) -> Writes {
+        let version = crate::Version { at: self.mark.at, attempt: self.mark.id.attempt };
+        Writes { version, cells: self.cells.clone() }
+    }
+}

@@ -1,0 +1,278 @@
+//! What all parts of a member share: the map, the time, and the ways out.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use slotmap::{DefaultKey, Key as _, KeyData, SlotMap};
+
+use crate::attempt::{Ballot, Share, ShareId};
+use crate::boot::Chain;
+use crate::clock::Clock;
+use crate::coordinator::CallId;
+use crate::disk::{BlockId, ReadId};
+use crate::journal::{Fact, Journal};
+use crate::link::Link;
+use crate::map::{Change, Delta, Map};
+use crate::message::Message;
+use crate::replica::Witnessed;
+use crate::report::{Counters, Event};
+use crate::{
+    BootId, Cell, Config, HashMap, Instant, Limits, NodeId, Now, Output, Position, RangeId, Row, Timestamp,
+    Timing,
+};
+
+pub(crate) struct Context {
+    pub me: NodeId,
+    pub boot: BootId,
+    pub chain: Chain,
+    pub timing: Timing,
+    pub limits: Limits,
+    pub map: Map,
+    pub clock: Clock,
+    pub started_at: Instant,
+    /// Counts turns, from 1.
+    pub turn: u64,
+    pub random: fastrand::Rng,
+    pub counters: Counters,
+
+    pub journal: Journal,
+    pub links: HashMap<NodeId, Link>,
+    /// The links that have a letter due.
+    pub correspondents: Vec<NodeId>,
+    /// Messages from this node to itself.
+    pub loopback: VecDeque<Message>,
+    pub errands: Vec<Errand>,
+    pub timers: BinaryHeap<Reverse<(Instant, Timer)>>,
+    pub loads: Vec<(ReadId, Cell)>,
+    reads: SlotMap<DefaultKey, (RangeId, Reading)>,
+    pub output: Output,
+
+    /// Replicas to wake when the store has come further, and when an echo arrives.
+    pub awaiting_store: Vec<RangeId>,
+    pub awaiting_echo: Vec<RangeId>,
+
+    // What the replicas have in common.
+    pub witnessed: Witnessed,
+    pub replica_count: usize,
+    pub record_bytes: usize,
+    pub next_block: BlockId,
+    /// When the rate limit lets the next piece of any copy go.
+    pub copy_pace: Instant,
+    pub block_permits: Permits,
+    pub copy_permits: Permits,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Timer {
+    Call(CallId),
+    Replica(RangeId),
+    Amend,
+    Plan,
+    News,
+    Gossip,
+}
+
+/// What a replica needs of another part of its own node.
+pub(crate) enum Errand {
+    /// Get the attempt decided, above this ballot.
+    Recover(Arc<Share>, Ballot),
+    Amend(Change),
+    /// The system range has applied this.
+    Adopt(Arc<Delta>),
+    /// A read without consensus has its answer, which holds at this time.
+    Read(CallId, Option<Row>, Timestamp),
+}
+
+/// Why a replica asked the disk for something.
+pub(crate) enum Reading {
+    Load(Cell),
+    Scan(ShareId),
+    Block(NodeId, BlockId),
+}
+
+/// Bounds how many replicas do something at once. A permit is given back by dropping it.
+#[derive(Default)]
+pub(crate) struct Permits(Arc<()>);
+
+pub(crate) struct Permit(#[expect(dead_code, reason = "it counts by existing")] Arc<()>);
+
+impl Permits {
+    pub fn take(&self, limit: usize) -> Option<Permit> {
+        (Arc::strong_count(&self.0) <= limit).then(|| Permit(self.0.clone()))
+    }
+}
+
+impl Context {
+    pub fn new(config: &Config, me: NodeId, map: Map, mut random: fastrand::Rng, now: Now) -> Self {
+        Self {
+            me,
+            boot: BootId(random.u32(..)),
+            chain: Chain::default(),
+            timing: config.timing.clone(),
+            limits: config.limits.clone(),
+            map,
+            clock: Clock::new(now),
+            started_at: now.monotonic,
+            turn: 1,
+            random,
+            counters: Counters::default(),
+            journal: Journal::default(),
+            links: HashMap::default(),
+            correspondents: Vec::new(),
+            loopback: VecDeque::new(),
+            errands: Vec::new(),
+            timers: BinaryHeap::new(),
+            loads: Vec::new(),
+            reads: SlotMap::new(),
+            output: Output::default(),
+            awaiting_store: Vec::new(),
+            awaiting_echo: Vec::new(),
+            witnessed: Witnessed::new(config.limits.witness_buckets),
+            replica_count: 0,
+            record_bytes: 0,
+            next_block: BlockId::default(),
+            copy_pace: Instant::default(),
+            block_permits: Permits::default(),
+            copy_permits: Permits::default(),
+        }
+    }
+
+    pub fn now(&self) -> Instant {
+        self.clock.monotonic()
+    }
+
+    pub fn count(&mut self, event: Event) {
+        self.counters.count(event);
+    }
+
+    pub fn wake(&mut self, at: Instant, timer: Timer) {
+        self.timers.push(Reverse((at, timer)));
+    }
+
+    /// Between a half and the whole of `duration`.
+    pub fn jitter(&mut self, duration: Duration) -> Duration {
+        duration * self.random.u32(512..=1024) / 1024
+    }
+
+    pub fn write(&mut self, fact: Fact) -> Position {
+        self.journal.write(self.clock.monotonic(), fact)
+    }
+
+    pub fn begin_read(&mut self, range: RangeId, reading: Reading) -> ReadId {
+        ReadId(self.reads.insert((range, reading)).data().as_ffi())
+    }
+
+    pub fn end_read(&mut self, id: ReadId) -> (RangeId, Reading) {
+        self.reads.remove(KeyData::from_ffi(id.0).into()).expect("each read completes once")
+    }
+
+    /// The disk is keeping up, so this node's replicas can be relied on for results.
+    pub fn disk_is_prompt(&self) -> bool {
+        self.journal.syncing_since().is_none_or(|since| self.now() - since < self.timing.quiet / 2)
+    }
+
+    pub fn disk_is_swamped(&self) -> bool {
+        self.journal.pending_bytes > self.limits.unstored_bytes
+    }
+}
+
+/// Sending.
+impl Context {
+    pub fn send(&mut self, to: NodeId, message: Message) {
+        if to == self.me {
+            self.loopback.push_back(message);
+        } else if let Some(link) = self.write_to(to) {
+            link.outbox.push(message);
+        }
+    }
+
+    /// Sends once all that is journaled so far is synced, and starts that sync.
+    pub fn promise(&mut self, to: NodeId, message: Message) {
+        self.journal.hurry();
+        self.send_when_synced(to, message);
+    }
+
+    /// Like [`Context::promise`], for messages that no client is waiting for.
+    pub fn send_when_synced(&mut self, to: NodeId, message: Message) {
+        if let Some(message) = self.journal.hold(to, message) {
+            self.send(to, message);
+        }
+    }
+
+    /// Has a letter leave for the peer this turn, unless the peer is no longer a member.
+    pub fn write_to(&mut self, node: NodeId) -> Option<&mut Link> {
+        let link = Self::open(&mut self.links, &self.map, node)?;
+        if !std::mem::replace(&mut link.due, true) {
+            self.correspondents.push(node);
+        }
+        Some(link)
+    }
+
+    fn open<'a>(links: &'a mut HashMap<NodeId, Link>, map: &Map, node: NodeId) -> Option<&'a mut Link> {
+        use std::collections::hash_map::Entry;
+        Some(match links.entry(node) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let address = map.member(node).filter(|_| map.is_present(node))?.profile.peer_address.clone();
+                entry.insert(Link { address, ..Link::default() })
+            }
+        })
+    }
+}
+
+/// Liveness. All of it is guesswork, and none of it decides an answer.
+impl Context {
+    /// Has this turn's letter to the peer carry a probe.
+    pub fn probe(&mut self, node: NodeId) {
+        if let Some(link) = (node != self.me).then(|| self.write_to(node)).flatten() {
+            link.probe_due = true;
+        }
+    }
+
+    /// Probes a peer that something is waiting for, less and less often while it is silent.
+    pub fn suspect(&mut self, node: NodeId) {
+        let now = self.now();
+        let rested = |link: &Link| {
+            let pause = (link.silence(now) / 8).min(self.timing.fence).max(self.timing.quiet / 2);
+            link.probed_at.is_none_or(|at| now - at >= pause)
+        };
+        if self.links.get(&node).is_none_or(rested) {
+            self.probe(node);
+        }
+    }
+
+    pub fn silence(&self, node: NodeId) -> Duration {
+        match self.links.get(&node) {
+            Some(link) if link.disconnected => Duration::MAX,
+            Some(link) => link.silence(self.now()),
+            None if self.map.is_present(node) => Duration::ZERO,
+            None => Duration::MAX,
+        }
+    }
+
+    /// Not worth waiting for.
+    pub fn is_quiet(&self, node: NodeId) -> bool {
+        self.silence(node) >= self.timing.quiet / 2
+    }
+
+    /// Not worth counting on.
+    pub fn is_down(&self, node: NodeId) -> bool {
+        self.silence(node) >= self.timing.straggler.max(self.timing.quiet)
+    }
+
+    /// Whether the node has been started again since this boot.
+    pub fn has_restarted(&self, node: NodeId, boot: BootId) -> bool {
+        let sighting = || Some(self.links.get(&node)?.sighting?.0.boot);
+        (if node == self.me { Some(self.boot) } else { sighting() }).is_some_and(|latest| latest != boot)
+    }
+
+    /// How many of the nodes come before this one and are not quiet. Staggers what any may do.
+    pub fn rank(&mut self, nodes: &[NodeId]) -> u32 {
+        let me = self.me;
+        let before = nodes.iter().take_while(|&&node| node != me);
+        before.clone().for_each(|&node| self.suspect(node));
+        before.filter(|&&node| !self.is_quiet(node)).count() as u32
+    }
+}

@@ -1,0 +1,367 @@
+//! Seeing a client's request through, from the door to the answer.
+//!
+//! A coordinator keeps nothing on disk, and nothing depends on it once its shares are sent: if it
+//! dies, the replicas finish the attempt. It only listens for their parts in order to answer.
+
+mod shares;
+
+use std::time::Duration;
+
+use slotmap::SlotMap;
+
+use self::shares::Shares;
+use crate::attempt::{Bar, Decision, Intent, Part, ShareId};
+use crate::context::{Context, Timer};
+use crate::evaluate::{self, Results};
+use crate::map::Range;
+use crate::message::ToProposer;
+use crate::proposer::{Proposer, Turn};
+use crate::replica::Replicas;
+use crate::report::Event;
+use crate::{
+    Answer, AttemptId, Cell, Failure, HashMap, Instant, NodeId, Operation, OperationResult, Outcome, RangeId,
+    Reply, Request, RequestId, Row, Ticket, Timestamp, Transaction, Verdict,
+};
+
+/// How far ahead of the cluster's time a request id may be.
+const ID_LEAD_MAX: Duration = Duration::from_secs(60 * 60);
+const ATTEMPTS_MAX: u32 = 12;
+/// How many ranges a read-only scan tries first, and by what factor it widens.
+const SCAN_WIDTH: usize = 4;
+
+slotmap::new_key_type! {
+    pub(crate) struct CallId;
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Caller {
+    Client(Ticket),
+    /// This node, writing the next epoch.
+    Amender,
+}
+
+#[derive(Default)]
+pub(crate) struct Coordinator {
+    calls: SlotMap<CallId, Call>,
+    by_attempt: HashMap<AttemptId, CallId>,
+    bytes: usize,
+    /// Ranges whose writers are held back for a copy's sake, and until when.
+    slowed: HashMap<RangeId, Instant>,
+    /// Answers for the amender.
+    pub amended: Option<Reply>,
+}
+
+struct Call {
+    caller: Caller,
+    request: Request,
+    bytes: usize,
+    deadline: Instant,
+    /// When its timer is due. Earlier timers are stale.
+    due: Instant,
+    attempts: u32,
+    scan_width: usize,
+    /// An earlier attempt may have committed.
+    in_doubt: bool,
+    attempt: Option<Attempt>,
+}
+
+struct Attempt {
+    id: AttemptId,
+    started_at: Instant,
+    shares: Shares,
+    proposer: Proposer,
+    evaluated: Vec<Option<(Part, Results)>>,
+    awaits_last_vote: bool,
+    /// What to tell the client if the attempt is invalid, where trying again would not help.
+    failure: Option<Failure>,
+}
+
+impl Coordinator {
+    pub fn len(&self) -> usize {
+        self.calls.len()
+    }
+
+    pub fn submit(
+        &mut self,
+        context: &mut Context,
+        replicas: &mut Replicas,
+        caller: Caller,
+        request: Request,
+    ) {
+        let now = context.now();
+        let (bytes, patience) = match caller {
+            Caller::Client(_) => (weigh(&request), context.timing.request),
+            Caller::Amender => (0, context.timing.straggler.max(context.timing.request / 4)),
+        };
+        let full = self.calls.len() >= context.limits.requests || self.bytes > context.limits.request_bytes;
+        let from_the_future =
+            request_id(&request).is_some_and(|id| id.uuid.time() > context.clock.latest() + ID_LEAD_MAX);
+        let scan_width = if writes(&request) { usize::MAX } else { SCAN_WIDTH };
+        let lone_cell = lone_cell(&request);
+        let deadline = now + patience;
+        self.bytes += bytes;
+        let call = Call {
+            caller,
+            request,
+            bytes,
+            deadline,
+            due: now,
+            attempts: 0,
+            scan_width,
+            in_doubt: false,
+            attempt: None,
+        };
+        let id = self.calls.insert(call);
+        if full && caller != Caller::Amender {
+            context.count(Event::RefusedAtDoor);
+            self.finish(context, id, Err(Failure::Overloaded));
+        } else if from_the_future {
+            self.finish(context, id, Err(Failure::IdExpired));
+        } else if lone_cell.is_some_and(|cell| replicas.read(context, id, cell)) {
+            // If the replica has not answered by then, consensus will.
+            self.calls[id].wake(context, id, context.timing.quiet * 2);
+        } else {
+            self.begin(context, replicas, id);
+        }
+    }
+
+    fn begin(&mut self, context: &mut Context, replicas: &Replicas, id: CallId) {
+        let (now, crowded) = (context.now(), self.calls.len() * 2 > context.limits.requests);
+        let call = &mut self.calls[id];
+        let attempt = AttemptId { time: context.clock.issue(), coordinator: context.me, boot: context.boot };
+        let is_local = |range: &Range| context.disk_is_prompt() && replicas.is_prompt(context, range.id);
+        let shares = Shares::cut(&call.request, attempt, &context.map, call.scan_width, is_local);
+        let ranges = || shares.shares.iter().map(|(range, _)| range);
+
+        if let Some(range) = ranges().find(|range| !range.current[0].quorum(|node| !context.is_down(node))) {
+            range.holders().into_iter().for_each(|node| context.suspect(node));
+            context.count(Event::RefusedAtDoor);
+            return self.finish(context, id, Err(Failure::Unreachable(range.id)));
+        }
+        self.slowed.retain(|_, until| now < *until);
+        if let Some(until) =
+            ranges().find_map(|range| self.slowed.get(&range.id)).filter(|_| writes(&call.request))
+        {
+            if crowded || call.deadline <= *until {
+                return self.finish(context, id, Err(Failure::Overloaded));
+            }
+            return call.wake(context, id, *until - now);
+        }
+        if shares.shares.is_empty() {
+            let outcome = Outcome { verdict: Verdict::Committed, epoch: context.map.epoch() };
+            let results = vec![OperationResult::default(); operations(&call.request).len()];
+            return self.finish(context, id, Ok(Answer::Ran { outcome, results }));
+        }
+
+        let proposer = Proposer::coordinate(context, &shares.shares);
+        let evaluated = vec![None; shares.shares.len()];
+        call.attempts += 1;
+        call.attempt = Some(Attempt {
+            id: attempt,
+            started_at: now,
+            shares,
+            proposer,
+            evaluated,
+            awaits_last_vote: false,
+            failure: None,
+        });
+        call.wake(context, id, context.timing.quiet * 2);
+        self.by_attempt.insert(attempt, id);
+    }
+
+    pub fn on_reply(
+        &mut self,
+        context: &mut Context,
+        replicas: &Replicas,
+        from: NodeId,
+        share: ShareId,
+        reply: &ToProposer,
+    ) {
+        let Some(&id) = self.by_attempt.get(&share.attempt) else { return };
+        let call = &mut self.calls[id];
+        let attempt = call.attempt.as_mut().expect("an indexed call has its attempt");
+        match *reply {
+            ToProposer::Vote(time) => {
+                context.clock.observe(time);
+                context.links.entry(from).and_modify(|link| link.lagging = false);
+            }
+            ToProposer::Late(time) | ToProposer::Gone(time) => context.clock.observe(time),
+            ToProposer::Busy => attempt.failure = Some(Failure::Overloaded),
+            _ => {}
+        }
+        match attempt.proposer.on_reply(context, from, share, reply) {
+            Some(Turn::AwaitsLastVote) if !attempt.awaits_last_vote => {
+                // The slow path would take about as long again as the quorum did.
+                attempt.awaits_last_vote = true;
+                let wait = (context.now() - attempt.started_at).min(context.timing.quiet / 4);
+                call.wake(context, id, wait.max(context.timing.last_vote));
+            }
+            Some(Turn::Decided(Decision::Invalid)) => match attempt.failure.take() {
+                Some(failure) => self.finish(context, id, Err(failure)),
+                None => self.retry(context, replicas, id),
+            },
+            Some(Turn::Lost) => {
+                call.in_doubt = true;
+                self.retry(context, replicas, id);
+            }
+            _ => {}
+        }
+    }
+
+    /// A new attempt is always safe, since the outcome row lets only one of them run (R8).
+    fn retry(&mut self, context: &mut Context, replicas: &Replicas, id: CallId) {
+        let call = &mut self.calls[id];
+        if call.attempts >= ATTEMPTS_MAX || context.now() >= call.deadline {
+            return self.finish(context, id, Err(Failure::Aborted));
+        }
+        context.count(Event::Retried);
+        self.by_attempt.remove(&call.attempt.take().expect("only an attempt is retried").id);
+        self.begin(context, replicas, id);
+    }
+
+    pub fn on_timer(&mut self, context: &mut Context, replicas: &Replicas, id: CallId) {
+        let now = context.now();
+        let Some(call) = self.calls.get_mut(id).filter(|call| call.due <= now) else { return };
+        let Some(attempt) = &mut call.attempt else { return self.begin(context, replicas, id) };
+        if now >= call.deadline {
+            return self.finish(context, id, Err(Failure::Unknown));
+        }
+        if let Some(range) = attempt.proposer.on_timeout(context, &attempt.shares.shares) {
+            attempt.failure = Some(Failure::Unreachable(range));
+        }
+        let pause =
+            (now - attempt.started_at).min(context.timing.straggler / 2).max(context.timing.quiet * 2);
+        call.wake(context, id, pause);
+    }
+
+    /// R6: the answer waits for the part of every range.
+    pub fn on_evaluated(
+        &mut self,
+        context: &mut Context,
+        replicas: &Replicas,
+        share: ShareId,
+        part: Part,
+        results: Results,
+    ) {
+        let Some(&id) = self.by_attempt.get(&share.attempt) else { return };
+        let call = &mut self.calls[id];
+        let Attempt { shares, evaluated, .. } =
+            call.attempt.as_mut().expect("an indexed call has its attempt");
+        let Some(index) = shares.shares.iter().position(|(_, other)| other.id == share) else { return };
+        evaluated[index].get_or_insert((part, results));
+        if evaluated.iter().any(Option::is_none) {
+            return;
+        }
+        let evaluated: Vec<_> = evaluated.iter_mut().flat_map(Option::take).collect();
+        let outcome = |verdict| Outcome { verdict, epoch: shares.shares[0].1.epoch };
+        let reply = match (evaluate::rule(evaluated.iter().map(|(part, _)| part)), &call.request) {
+            // It may be this very call's earlier attempt that ran, and its results are lost.
+            (Err(Bar::Recorded(_)), Request::Transact(_)) if call.in_doubt => Err(Failure::Unknown),
+            (Err(bar), _) => barred(bar),
+            (Ok(_), Request::Peek(_)) => Ok(Answer::NotSeen),
+            (Ok(_), Request::Close(_)) => Ok(Answer::Recorded(outcome(Verdict::Cancelled))),
+            (Ok(Verdict::Committed), request) => match shares.join(operations(request), evaluated) {
+                Some(results) => Ok(Answer::Ran { outcome: outcome(Verdict::Committed), results }),
+                None => {
+                    context.count(Event::ScanWidened);
+                    call.scan_width *= SCAN_WIDTH;
+                    return self.retry(context, replicas, id);
+                }
+            },
+            (Ok(verdict), _) => Ok(Answer::Ran { outcome: outcome(verdict), results: vec![] }),
+        };
+        self.finish(context, id, reply);
+    }
+
+    pub fn on_read(&mut self, context: &mut Context, id: CallId, row: Option<Row>, at: Timestamp) {
+        let Some(call) = self.calls.get(id) else { return };
+        context.count(Event::Read);
+        let reply = match lone_cell(&call.request).expect("only lone cells are read") {
+            Cell::Outcome(request) => {
+                let (at, retention) = (at.max(context.clock.time()), context.map.settings().retention);
+                evaluate::bar(&request, Intent::Peek, row.as_ref(), at, retention)
+                    .map_or(Ok(Answer::NotSeen), barred)
+            }
+            Cell::Value(key) => {
+                let result =
+                    OperationResult { entries: row.map(|row| (key, row)).into_iter().collect(), more: false };
+                let outcome = Outcome { verdict: Verdict::Committed, epoch: context.map.epoch() };
+                Ok(Answer::Ran { outcome, results: vec![result] })
+            }
+        };
+        self.finish(context, id, reply);
+    }
+
+    pub fn on_slow(&mut self, context: &Context, range: RangeId) {
+        self.slowed.insert(range, context.now() + context.timing.quiet);
+    }
+
+    /// Answers every call, for a node that is ending.
+    pub fn abandon(&mut self, context: &mut Context) {
+        for id in self.calls.keys().collect::<Vec<_>>() {
+            self.finish(context, id, Err(Failure::Unknown));
+        }
+    }
+
+    fn finish(&mut self, context: &mut Context, id: CallId, mut reply: Reply) {
+        let call = self.calls.remove(id).expect("a call is answered once");
+        self.bytes -= call.bytes;
+        if let Some(attempt) = call.attempt {
+            self.by_attempt.remove(&attempt.id);
+        }
+        if call.in_doubt && reply.is_err() && reply != Err(Failure::IdReused) {
+            reply = Err(Failure::Unknown);
+        }
+        match call.caller {
+            Caller::Client(ticket) => context.output.replies.push((ticket, reply)),
+            Caller::Amender => self.amended = Some(reply),
+        }
+    }
+}
+
+impl Call {
+    fn wake(&mut self, context: &mut Context, id: CallId, after: Duration) {
+        self.due = (context.now() + after).min(self.deadline);
+        context.wake(self.due, Timer::Call(id));
+    }
+}
+
+fn barred(bar: Bar) -> Reply {
+    match bar {
+        Bar::Recorded(outcome) => Ok(Answer::Recorded(outcome)),
+        Bar::Reused => Err(Failure::IdReused),
+        Bar::Expired => Err(Failure::IdExpired),
+    }
+}
+
+/// R7: only a read of one cell may skip consensus.
+fn lone_cell(request: &Request) -> Option<Cell> {
+    match request {
+        Request::Peek(id) => Some(Cell::Outcome(id.clone())),
+        Request::Transact(Transaction { guards, operations, .. }) => match (&guards[..], &operations[..]) {
+            ([], [Operation::Get(key)]) => Some(Cell::Value(key.clone())),
+            _ => None,
+        },
+        Request::Close(_) => None,
+    }
+}
+
+fn request_id(request: &Request) -> Option<&RequestId> {
+    match request {
+        Request::Transact(transaction) => transaction.id.as_ref(),
+        Request::Close(id) | Request::Peek(id) => Some(id),
+    }
+}
+
+fn operations(request: &Request) -> &[Operation] {
+    if let Request::Transact(transaction) = request { &transaction.operations } else { &[] }
+}
+
+fn writes(request: &Request) -> bool {
+    operations(request).iter().any(Operation::writes)
+}
+
+fn weigh(request: &Request) -> usize {
+    let guards = if let Request::Transact(transaction) = request { &transaction.guards[..] } else { &[] };
+    guards.iter().map(|guard| guard.weight()).chain(operations(request).iter().map(Operation::weight)).sum()
+}

@@ -1,0 +1,101 @@
+//! What travels between processes.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::boot::{Chain, Sighting};
+use crate::map::{Address, Candidate, Delta, Map, Refusal};
+use crate::message::Message;
+use crate::{ClusterId, Epoch, NodeId, Timestamp};
+
+/// All that one node has to say to another in one turn. Envelopes may be lost, repeated or
+/// reordered, but each such mishap costs a round trip, so a transport should keep their order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Envelope(pub(crate) Contents);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Contents {
+    Letter(Box<Letter>),
+    /// A candidate asks for a place, knowing which member has its name.
+    Apply(Box<Candidate>, Option<NodeId>),
+    /// To a candidate: this member has its name now.
+    Namesake(Option<NodeId>),
+    /// To the candidate with this token.
+    Refuse(u64, Refusal),
+    /// To a candidate: a map in which it has a place.
+    Invite(Box<Map>),
+}
+
+/// From one member to another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Letter {
+    pub cluster: ClusterId,
+    pub from: NodeId,
+    pub reply_to: Address,
+    pub to: NodeId,
+    /// Counts the letters of this boot to this recipient, so that a gap shows.
+    pub sequence: u64,
+    pub wall: Timestamp,
+    /// Where the sender is in its life.
+    pub sender: Sighting,
+    /// Sent until the recipient shows that it has met this boot.
+    pub chain: Option<Chain>,
+    /// What the sender remembers of the recipient. The boot in it is on the sender's disk.
+    pub recipient: Option<Sighting>,
+    /// The messages are read only under a map at least this new.
+    pub epoch: Epoch,
+    pub news: News,
+    pub wants_news: bool,
+    pub messages: Vec<Message>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) enum News {
+    #[default]
+    None,
+    Deltas(Vec<Arc<Delta>>),
+    Map(Box<Map>),
+}
+
+impl Letter {
+    pub fn weight(&self) -> usize {
+        let map = if let News::Map(map) = &self.news { map.weight() } else { 0 };
+        128 + map + self.messages.iter().map(Message::weight).sum::<usize>()
+    }
+}
+
+impl Envelope {
+    /// `None` unless it is from one member to another.
+    pub fn sender(&self) -> Option<(ClusterId, NodeId)> {
+        self.letter().map(|letter| (letter.cluster, letter.from))
+    }
+
+    /// About how many bytes it takes when encoded.
+    pub fn weight(&self) -> usize {
+        match &self.0 {
+            Contents::Letter(letter) => letter.weight(),
+            Contents::Invite(map) => map.weight(),
+            _ => 256,
+        }
+    }
+
+    pub fn messages(&self) -> &[Message] {
+        self.letter().map_or(&[], |letter| &letter.messages)
+    }
+
+    /// For tests: takes messages out unnoticed, as no transport can. The protocol tolerates this
+    /// for every message but a [`Notice`](crate::message::Notice), whose loss must show.
+    pub fn retain(&mut self, keep: impl FnMut(&Message) -> bool) {
+        if let Contents::Letter(letter) = &mut self.0 {
+            letter.messages.retain(keep);
+        }
+    }
+
+    fn letter(&self) -> Option<&Letter> {
+        match &self.0 {
+            Contents::Letter(letter) => Some(letter),
+            _ => None,
+        }
+    }
+}

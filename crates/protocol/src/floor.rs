@@ -1,0 +1,112 @@
+//! Floors: how a few bytes speak for all the attempts that are over.
+//!
+//! Each generation has a floor of its own, because a fence in one does not bind the voters of the
+//! next (H3). Floors form a lattice: they only ever rise, by [`Floors::join`].
+
+use serde::{Deserialize, Serialize};
+
+use crate::attempt::ShareId;
+use crate::map::Range;
+use crate::{AttemptId, GenerationId, Timestamp};
+
+/// Covers the attempts that began before `bound`, less the exceptions.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Floor {
+    pub bound: Timestamp,
+    /// In order, and all below the bound.
+    pub except: Vec<AttemptId>,
+}
+
+impl Floor {
+    fn covers(&self, attempt: AttemptId) -> bool {
+        attempt.time < self.bound && self.except.binary_search(&attempt).is_err()
+    }
+
+    fn includes(&self, other: &Floor) -> bool {
+        self.bound >= other.bound && !self.except.iter().any(|&attempt| other.covers(attempt))
+    }
+
+    fn join(&self, other: &Floor) -> Floor {
+        let uncovered = |attempt: &AttemptId| !self.covers(*attempt) && !other.covers(*attempt);
+        let mut except: Vec<_> = self.except.iter().chain(&other.except).copied().filter(uncovered).collect();
+        except.sort_unstable();
+        except.dedup();
+        Floor { bound: self.bound.max(other.bound), except }
+    }
+
+    /// Whether it covers its whole generation.
+    pub fn is_complete(&self) -> bool {
+        self.bound == Timestamp::MAX && self.except.is_empty()
+    }
+}
+
+/// The floors of one range's open generations.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Floors(Vec<(GenerationId, Floor)>);
+
+static NO_FLOOR: Floor = Floor { bound: Timestamp(0), except: Vec::new() };
+
+impl Floors {
+    pub fn of(&self, generation: GenerationId) -> &Floor {
+        self.iter().find(|(id, _)| *id == generation).map_or(&NO_FLOOR, |(_, floor)| floor)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &(GenerationId, Floor)> {
+        self.0.iter()
+    }
+
+    pub fn covers(&self, id: ShareId) -> bool {
+        self.of(id.generation).covers(id.attempt)
+    }
+
+    /// Whether these cover all that the others do.
+    pub fn includes(&self, other: &Floors) -> bool {
+        other.iter().all(|(generation, floor)| self.of(*generation).includes(floor))
+    }
+
+    pub fn raise(&mut self, generation: GenerationId, floor: &Floor) {
+        match self.0.binary_search_by_key(&generation, |(id, _)| *id) {
+            Ok(index) => self.0[index].1 = self.0[index].1.join(floor),
+            Err(index) => self.0.insert(index, (generation, floor.clone())),
+        }
+    }
+
+    pub fn join(&mut self, other: &Floors) {
+        other.iter().for_each(|(generation, floor)| self.raise(*generation, floor));
+    }
+
+    /// Drops the floors of generations that are not open in the range.
+    pub fn confine(&mut self, range: &Range) {
+        self.0.retain(|(generation, _)| range.generation(*generation).is_some());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn attempt(time: u64) -> AttemptId {
+        AttemptId { time: Timestamp(time), ..AttemptId::default() }
+    }
+
+    #[test]
+    fn a_join_covers_exactly_what_either_covers() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let mut draw = || {
+            let bound = random.u64(0..8);
+            Floor {
+                bound: Timestamp(bound),
+                except: (0..bound).filter(|_| random.bool()).map(attempt).collect(),
+            }
+        };
+        for _ in 0..1000 {
+            let (a, b) = (draw(), draw());
+            let joined = a.join(&b);
+            for id in (0..8).map(attempt) {
+                assert_eq!(joined.covers(id), a.covers(id) || b.covers(id));
+                assert!(!a.includes(&b) || a.covers(id) || !b.covers(id));
+            }
+            assert!(joined.includes(&a) && joined.includes(&b));
+        }
+    }
+}

@@ -1,0 +1,195 @@
+//! What goes into the journal, and what waits for it.
+//!
+//! One rule covers R3: a message that reports durable state is held until everything journaled
+//! before it is synced, and held messages leave in the order they came. Edits wait likewise, so
+//! the store never gets ahead of the journal.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::attempt::{Ballot, Decision, Effect, Mark, OVERHEAD_BYTES, Share, ShareId, weigh};
+use crate::boot::{Boot, Chain, Sighting};
+use crate::disk::{JournalWork, StoreBatch, StoreEdit};
+use crate::map::{Delta, Map};
+use crate::message::Message;
+use crate::replica::Durable;
+use crate::{CopyId, Instant, NodeId, Position, RangeId, Timestamp};
+
+/// One fact in a node's journal.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry(pub(crate) Fact);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Fact {
+    /// Everything but the records. A replay starts at one of these.
+    Checkpoint(Box<Checkpoint>),
+    Booted(Boot),
+    Sighted(NodeId, Sighting),
+    Delta(Arc<Delta>),
+    Map(Box<Map>),
+    Range(RangeId, Box<Durable>),
+    Installed(RangeId, CopyId),
+    /// After a restart the node votes above every timestamp in its journal, so no keys are needed.
+    Witnessed(Timestamp),
+    Voted(Arc<Share>, Timestamp),
+    Promised(ShareId, Ballot),
+    Accepted(ShareId, Ballot, Decision),
+    Applied(Effect),
+    /// Applied, with writes that the store already has.
+    Marked(Mark),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Checkpoint {
+    pub me: NodeId,
+    pub chain: Chain,
+    pub map: Map,
+    pub highest: Timestamp,
+    pub sightings: Vec<(NodeId, Sighting)>,
+    pub ranges: Vec<(RangeId, Durable)>,
+}
+
+impl Fact {
+    pub fn weight(&self) -> usize {
+        OVERHEAD_BYTES
+            + match self {
+                Fact::Voted(share, _) => share.weight(),
+                Fact::Applied(effect) => weigh(&effect.cells),
+                Fact::Map(map) => map.weight(),
+                Fact::Delta(_) | Fact::Range(..) => 4 * OVERHEAD_BYTES,
+                _ => 0,
+            }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Journal {
+    entries: Vec<Entry>,
+    open: Batch,
+    opened_at: Instant,
+    /// Someone is waiting for the open batch.
+    urgent: bool,
+    appended: Position,
+    synced: Position,
+    stored: Position,
+    unsynced: VecDeque<Batch>,
+    unstored: VecDeque<(Position, usize)>,
+    held: VecDeque<(Position, NodeId, Message)>,
+    /// Bytes that have yet to reach the store.
+    pub pending_bytes: usize,
+    /// Bytes since the last checkpoint.
+    pub grown_bytes: usize,
+}
+
+#[derive(Default)]
+struct Batch {
+    edits: Vec<StoreEdit>,
+    bytes: usize,
+    started_at: Instant,
+}
+
+impl Journal {
+    pub fn synced(&self) -> Position {
+        self.synced
+    }
+
+    /// Every edit up to here can be read from the store.
+    pub fn stored(&self) -> Position {
+        self.stored
+    }
+
+    /// The batch that holds the last fact.
+    pub fn tip(&self) -> Position {
+        if self.entries.is_empty() { self.appended } else { self.appended.next() }
+    }
+
+    /// When the oldest batch that is not yet synced was handed to the disk.
+    pub fn syncing_since(&self) -> Option<Instant> {
+        self.unsynced.front().map(|batch| batch.started_at)
+    }
+
+    /// When the open batch got its first fact.
+    pub fn open_since(&self) -> Option<Instant> {
+        (!self.entries.is_empty()).then_some(self.opened_at)
+    }
+
+    pub fn write(&mut self, now: Instant, fact: Fact) -> Position {
+        if self.entries.is_empty() {
+            self.opened_at = now;
+        }
+        let bytes = fact.weight();
+        self.open.bytes += bytes;
+        self.pending_bytes += bytes;
+        self.grown_bytes += bytes;
+        self.entries.push(Entry(fact));
+        self.tip()
+    }
+
+    /// Adds an edit that follows from the last fact.
+    pub fn edit(&mut self, edit: StoreEdit) {
+        self.open.edits.push(edit);
+    }
+
+    pub fn hurry(&mut self) {
+        self.urgent = !self.entries.is_empty();
+    }
+
+    /// Keeps a message until the tip is synced, or gives it back if it may leave now.
+    pub fn hold(&mut self, to: NodeId, message: Message) -> Option<Message> {
+        if self.tip() == self.synced && self.held.is_empty() {
+            return Some(message);
+        }
+        self.held.push_back((self.tip(), to, message));
+        None
+    }
+
+    pub fn release(&mut self) -> Option<(NodeId, Message)> {
+        self.held
+            .pop_front_if(|(position, ..)| *position <= self.synced)
+            .map(|(_, to, message)| (to, message))
+    }
+
+    /// Closes the open batch if someone waits for it, or if it is `overdue`.
+    pub fn cut(&mut self, now: Instant, overdue: bool) -> Option<JournalWork> {
+        if self.entries.is_empty() || !(self.urgent || overdue) {
+            return None;
+        }
+        self.urgent = false;
+        self.appended = self.appended.next();
+        self.unsynced.push_back(Batch { started_at: now, ..std::mem::take(&mut self.open) });
+        let room = Vec::with_capacity(self.entries.len());
+        Some(JournalWork::Append(self.appended, std::mem::replace(&mut self.entries, room)))
+    }
+
+    /// Returns the edits that may now go to the store. With `mark`, even if there are none.
+    pub fn on_synced(&mut self, position: Position, mark: bool) -> Option<StoreBatch> {
+        let (mut edits, mut bytes) = (Vec::new(), 0);
+        while self.synced < position {
+            let mut batch = self.unsynced.pop_front().expect("only what was appended is synced");
+            edits.append(&mut batch.edits);
+            bytes += batch.bytes;
+            self.synced = self.synced.next();
+        }
+        if edits.is_empty() && !mark {
+            self.pending_bytes -= bytes;
+            return None;
+        }
+        self.unstored.push_back((self.synced, bytes));
+        Some(StoreBatch { position: self.synced, edits })
+    }
+
+    pub fn on_stored(&mut self, position: Position) {
+        self.stored = self.stored.max(position);
+        while let Some((_, bytes)) = self.unstored.pop_front_if(|(last, _)| *last <= position) {
+            self.pending_bytes -= bytes;
+        }
+    }
+
+    /// Ends the replay of a batch: its edits go straight to the store.
+    pub fn replayed(&mut self, position: Position) -> StoreBatch {
+        (self.appended, self.synced, self.stored) = (position, position, position);
+        StoreBatch { position, edits: std::mem::take(&mut self.open.edits) }
+    }
+}

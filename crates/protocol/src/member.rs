@@ -1,0 +1,249 @@
+//! A node that has a place in a cluster. It hands each input to the part that it concerns.
+
+mod checkpoint;
+mod epochs;
+mod mail;
+mod steward;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use crate::amend::Amender;
+use crate::attempt::{Ballot, Share, ShareId};
+use crate::context::{Context, Errand, Timer};
+use crate::coordinator::{Caller, Coordinator};
+use crate::disk::{Completion, ReadWork, StoreWork};
+use crate::map::{Change, Delta};
+use crate::message::{Message, ToProposer};
+use crate::proposer::{Proposer, Turn};
+use crate::replica::Replicas;
+use crate::report::{Report, Stuck};
+use crate::{AttemptId, Failure, Instant, NodeId, Output, Request, Ticket};
+
+pub(crate) struct Member {
+    pub context: Context,
+    coordinator: Coordinator,
+    replicas: Replicas,
+    /// Each with the time that a replica last asked for it.
+    recoveries: BTreeMap<AttemptId, (Proposer, Instant)>,
+    ballots: u32,
+    amender: Amender,
+    /// The deltas that led to the map, oldest first, for peers that are a little behind.
+    recent: VecDeque<Arc<Delta>>,
+    mail: mail::Mail,
+    steward: steward::Steward,
+    checkpoint: Option<checkpoint::Pending>,
+}
+
+impl Member {
+    fn new(context: Context) -> Self {
+        Self {
+            context,
+            coordinator: Coordinator::default(),
+            replicas: Replicas::default(),
+            recoveries: BTreeMap::new(),
+            ballots: 0,
+            amender: Amender::default(),
+            recent: VecDeque::new(),
+            mail: mail::Mail::default(),
+            steward: steward::Steward::default(),
+            checkpoint: None,
+        }
+    }
+
+    /// A clock that has been compared with no other could stamp attempts hours ahead.
+    fn takes_requests(&self) -> bool {
+        self.context.clock.is_checked() && self.context.output.exit.is_none()
+    }
+
+    pub fn submit(&mut self, ticket: Ticket, request: Request) {
+        if self.takes_requests() {
+            self.coordinator.submit(&mut self.context, &mut self.replicas, Caller::Client(ticket), request);
+        } else {
+            self.context.output.replies.push((ticket, Err(Failure::NotServing)));
+        }
+    }
+
+    pub fn propose(&mut self, ticket: Ticket, change: Change) {
+        self.amender.wish(&mut self.context, Some(ticket), change);
+    }
+
+    pub fn complete(&mut self, completion: Completion) {
+        let context = &mut self.context;
+        match completion {
+            Completion::Synced(position) => {
+                let mark = self.checkpoint.as_ref().is_some_and(|pending| pending.needs_mark(position));
+                context.output.store.extend(context.journal.on_synced(position, mark).map(StoreWork::Write));
+                while let Some((to, message)) = context.journal.release() {
+                    context.send(to, message);
+                }
+                self.advance_checkpoint();
+            }
+            Completion::Stored(position) => {
+                context.journal.on_stored(position);
+                self.replicas.stir_all(std::mem::take(&mut context.awaiting_store));
+            }
+            Completion::Flushed(position) => self.on_flushed(position),
+            completion => self.replicas.on_completion(context, completion),
+        }
+    }
+
+    fn handle(&mut self, from: NodeId, message: Message) {
+        let Self { context, coordinator, replicas, .. } = self;
+        match message {
+            Message::Share(id, message) => replicas.on_share(context, from, id, message),
+            Message::Range(generation, message) => replicas.on_range(context, from, generation, message),
+            Message::Proposer(id, reply) => {
+                coordinator.on_reply(context, replicas, from, id, &reply);
+                self.on_recovery_reply(from, id, &reply);
+            }
+            Message::Evaluated(id, part, results) => {
+                coordinator.on_evaluated(context, replicas, id, part, results)
+            }
+            Message::Slow(range) => coordinator.on_slow(context, range),
+            Message::Probe(probe) => context.send(from, Message::Echo(probe)),
+            Message::Echo(probe) => {
+                if let Some(link) = context.links.get_mut(&from).filter(|_| probe.boot == context.boot) {
+                    link.echoed = link.echoed.max(probe.turn);
+                    link.unanswered_since = None;
+                    replicas.stir_all(std::mem::take(&mut context.awaiting_echo));
+                }
+            }
+            Message::Welcome => {}
+        }
+    }
+
+    fn recover(&mut self, share: &Share, promised: Ballot) {
+        let (context, attempt) = (&mut self.context, share.id.attempt);
+        let mut round = promised.round;
+        if let Some((proposer, asked_at)) = self.recoveries.get_mut(&attempt) {
+            if proposer.can_go_on(promised) {
+                *asked_at = context.now();
+                return proposer.repeat(context);
+            }
+            round = round.max(proposer.highest_ballot().round);
+        }
+        self.ballots = self.ballots.wrapping_add(1);
+        let ballot = Ballot { round: round + 1, node: context.me, boot: context.boot, serial: self.ballots };
+        self.recoveries.insert(attempt, (Proposer::recover(context, share, ballot), context.now()));
+    }
+
+    fn on_recovery_reply(&mut self, from: NodeId, id: ShareId, reply: &ToProposer) {
+        let Some((proposer, _)) = self.recoveries.get_mut(&id.attempt) else { return };
+        if let Some(Turn::Decided(_)) = proposer.on_reply(&mut self.context, from, id, reply) {
+            self.recoveries.remove(&id.attempt);
+        }
+    }
+
+    fn on_timer(&mut self, timer: Timer) {
+        match timer {
+            Timer::Call(call) => self.coordinator.on_timer(&mut self.context, &self.replicas, call),
+            Timer::Replica(range) => self.replicas.on_timer(&mut self.context, range),
+            Timer::Amend => {}
+            Timer::Plan => self.plan(),
+            Timer::News => self.ask_for_news(),
+            Timer::Gossip => {
+                let (now, patience) = (self.context.now(), self.context.timing.request);
+                self.recoveries.retain(|_, (_, asked_at)| now - *asked_at < patience);
+                self.advance_checkpoint();
+                self.gossip();
+                self.plan();
+            }
+        }
+    }
+
+    /// Lets the node's parts talk to each other until none has anything left to say.
+    fn settle(&mut self) {
+        loop {
+            while let Some(message) = self.context.loopback.pop_front() {
+                self.handle(self.context.me, message);
+            }
+            self.replicas.work(&mut self.context);
+            for errand in std::mem::take(&mut self.context.errands) {
+                match errand {
+                    Errand::Recover(share, above) => self.recover(&share, above),
+                    Errand::Amend(change) => self.amender.wish(&mut self.context, None, change),
+                    Errand::Adopt(delta) => self.adopt_delta(delta),
+                    Errand::Read(call, row, at) => self.coordinator.on_read(&mut self.context, call, row, at),
+                }
+            }
+            if let Some(reply) = self.coordinator.amended.take() {
+                self.amender
+                    .on_reply(&mut self.context, &reply)
+                    .into_iter()
+                    .for_each(|delta| self.adopt_delta(delta));
+            }
+            if self.takes_requests()
+                && let Some(request) = self.amender.next_request(&mut self.context)
+            {
+                self.coordinator.submit(&mut self.context, &mut self.replicas, Caller::Amender, request);
+            }
+            self.read_parked();
+            if self.context.loopback.is_empty()
+                && !self.replicas.are_stirred()
+                && self.coordinator.amended.is_none()
+            {
+                return;
+            }
+        }
+    }
+
+    pub fn poll(&mut self) -> Output {
+        // Input goes first, so that a timer does not act on what has just been overtaken.
+        self.settle();
+        let now = self.context.now();
+        let mut due = Vec::new();
+        while self.context.timers.peek().is_some_and(|Reverse((at, _))| *at <= now) {
+            due.extend(self.context.timers.pop().map(|Reverse((_, timer))| timer));
+        }
+        due.into_iter().for_each(|timer| self.on_timer(timer));
+        self.settle();
+        self.begin_checkpoint_if_due();
+
+        if self.context.output.exit.is_some() {
+            self.coordinator.abandon(&mut self.context);
+            self.amender.abandon(&mut self.context);
+            let Output { replies, changes, exit, .. } = std::mem::take(&mut self.context.output);
+            return Output { replies, changes, exit, ..Output::default() };
+        }
+        self.post();
+        let context = &mut self.context;
+        let overdue =
+            context.journal.open_since().is_some_and(|since| now - since >= context.timing.lazy_sync);
+        context.output.journal.extend(context.journal.cut(now, overdue));
+        if !context.loads.is_empty() {
+            context.output.reads.push(ReadWork::Load(std::mem::take(&mut context.loads)));
+        }
+        context.turn += 1;
+        std::mem::take(&mut context.output)
+    }
+
+    pub fn wake_at(&self) -> Instant {
+        let context = &self.context;
+        let timer = context.timers.peek().map(|Reverse((at, _))| *at);
+        let sync = context.journal.open_since().map(|since| since + context.timing.lazy_sync);
+        timer.into_iter().chain(sync).min().expect("the gossip timer is always set")
+    }
+
+    pub fn report(&self) -> Report {
+        let context = &self.context;
+        let ranges = self.replicas.reports(context);
+        let mut quiet: Vec<_> = context.links.iter().filter(|(node, _)| context.is_quiet(**node)).collect();
+        quiet.sort_unstable_by_key(|(node, _)| **node);
+        Report {
+            id: Some(context.me),
+            serving: self.takes_requests() && self.replicas.all_vouched(),
+            counters: context.counters.clone(),
+            requests: self.coordinator.len(),
+            records: ranges.iter().map(|range| range.records).sum(),
+            record_bytes: context.record_bytes,
+            quiet: quiet.into_iter().map(|(&node, link)| (node, context.now() - link.heard_at)).collect(),
+            ranges,
+        }
+    }
+
+    pub fn stuck(&self, limit: usize) -> Vec<Stuck> {
+        self.replicas.stuck(&self.context, limit)
+    }
+}

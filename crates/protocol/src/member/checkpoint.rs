@@ -1,0 +1,171 @@
+//! Starting from the journal, and keeping it short.
+//!
+//! A checkpoint holds everything except the records, so writing one never holds up a busy node.
+//! The journal is trimmed to it when the store has been flushed past it, and the records from before
+//! it have been forgotten, as nearly all are within a second. The few that linger are written again.
+
+use super::Member;
+use crate::context::{Context, Timer};
+use crate::disk::{JournalWork, StoreBatch, StoreWork};
+use crate::journal::{Checkpoint, Entry, Fact};
+use crate::link::Link;
+use crate::map::Map;
+use crate::report::Event;
+use crate::{Config, Exit, Instant, NodeId, Now, Output, Position};
+
+pub(super) struct Pending {
+    position: Position,
+    since: Instant,
+    stage: Stage,
+}
+
+#[derive(PartialEq)]
+enum Stage {
+    Syncing,
+    Flushing,
+    Lingering,
+    /// Nothing needs the older journal once this batch is synced.
+    Superseding(Position),
+}
+
+impl Pending {
+    /// The store's mark must reach the checkpoint, even if nothing was written to it.
+    pub fn needs_mark(&self, synced: Position) -> bool {
+        self.stage == Stage::Syncing && synced >= self.position
+    }
+}
+
+impl Member {
+    /// A candidate takes its place. Its journal is empty.
+    pub fn join(config: &Config, me: NodeId, map: Map, random: fastrand::Rng, now: Now) -> Self {
+        let mut member = Self::new(Context::new(config, me, map, random, now));
+        member.replicas.follow_map(&mut member.context, true);
+        member.write_checkpoint();
+        member.boot(config, now);
+        member
+    }
+
+    /// The start of a replay.
+    pub fn from_checkpoint(config: &Config, checkpoint: Checkpoint, random: fastrand::Rng, now: Now) -> Self {
+        let Checkpoint { me, chain, map, highest, sightings, ranges } = checkpoint;
+        let mut member = Self::new(Context::new(config, me, map, random, now));
+        member.context.chain = chain;
+        member.replicas.follow_map(&mut member.context, true);
+        let ranges = ranges.into_iter().map(|(range, durable)| Fact::Range(range, Box::new(durable)));
+        let sightings = sightings.into_iter().map(|(node, sighting)| Fact::Sighted(node, sighting));
+        for fact in ranges.chain(sightings).chain([Fact::Witnessed(highest)]) {
+            member.restore(Position::default(), fact);
+        }
+        member
+    }
+
+    pub fn replay(&mut self, position: Position, entries: impl Iterator<Item = Entry>) -> StoreBatch {
+        for Entry(fact) in entries {
+            self.context.journal.grown_bytes += fact.weight();
+            self.restore(position, fact);
+        }
+        self.context.journal.replayed(position)
+    }
+
+    fn restore(&mut self, position: Position, fact: Fact) {
+        let context = &mut self.context;
+        match fact {
+            Fact::Checkpoint(checkpoint) => {
+                context.witnessed.highest = context.witnessed.highest.max(checkpoint.highest)
+            }
+            Fact::Booted(boot) => context.chain.push(boot),
+            Fact::Witnessed(at) => context.witnessed.highest = context.witnessed.highest.max(at),
+            Fact::Sighted(node, sighting) => {
+                let address = context.map.member(node).map(|member| member.profile.peer_address.clone());
+                let link = context
+                    .links
+                    .entry(node)
+                    .or_insert_with(|| Link { address: address.unwrap_or_default(), ..Link::default() });
+                link.sighting = Some((sighting, position));
+            }
+            Fact::Delta(delta) => {
+                let map = context.map.advance(&delta).expect("a journaled delta follows the journaled map");
+                self.enter(map, Some(delta));
+            }
+            Fact::Map(map) => self.enter(*map, None),
+            fact => self.replicas.restore(context, position, fact),
+        }
+    }
+
+    /// Begins a new life, after the last one has been replayed.
+    pub fn boot(&mut self, config: &Config, now: Now) {
+        let context = &mut self.context;
+        context.clock.set(now);
+        context.started_at = now.monotonic;
+        context.counters = Default::default();
+        context.output = Output::default();
+        context.witnessed.before_start = context.witnessed.highest;
+        let start = context.journal.synced().next();
+        let boot = context.chain.successor(context.boot, start);
+        context.chain.push(boot);
+        context.write(Fact::Booted(boot));
+        context.journal.hurry();
+        context.wake(now.monotonic, Timer::Gossip);
+
+        let known = &context.map.member(context.me).expect("a member is in its map").profile;
+        let ours = &config.profile;
+        if (&known.name, &known.peer_address, &known.client_address)
+            != (&ours.name, &ours.peer_address, &ours.client_address)
+        {
+            context.output.exit = Some(Exit::Foreign(format!("{} at {}", known.name, known.client_address)));
+        }
+    }
+
+    fn write_checkpoint(&mut self) -> Position {
+        let context = &mut self.context;
+        let sightings = context.links.iter().filter_map(|(&node, link)| Some((node, link.sighting?.0)));
+        let checkpoint = Checkpoint {
+            me: context.me,
+            chain: context.chain.clone(),
+            map: context.map.clone(),
+            highest: context.witnessed.highest,
+            sightings: sightings.collect(),
+            ranges: self.replicas.durable(),
+        };
+        context.journal.grown_bytes = 0;
+        context.write(Fact::Checkpoint(Box::new(checkpoint)))
+    }
+
+    pub(super) fn begin_checkpoint_if_due(&mut self) {
+        if self.checkpoint.is_none()
+            && self.context.journal.grown_bytes >= self.context.limits.checkpoint_bytes
+        {
+            let position = self.write_checkpoint();
+            self.replicas.expire_outcomes(&mut self.context);
+            self.checkpoint = Some(Pending { position, since: self.context.now(), stage: Stage::Syncing });
+        }
+    }
+
+    pub(super) fn on_flushed(&mut self, position: Position) {
+        if let Some(pending) = self.checkpoint.as_mut().filter(|pending| pending.position <= position) {
+            pending.stage = Stage::Lingering;
+        }
+    }
+
+    pub(super) fn advance_checkpoint(&mut self) {
+        let (Some(pending), context) = (&mut self.checkpoint, &mut self.context) else { return };
+        let synced = context.journal.synced();
+        let timing = &context.timing;
+        match pending.stage {
+            Stage::Syncing if synced >= pending.position => {
+                context.output.store.push(StoreWork::Flush(synced));
+                pending.stage = Stage::Flushing;
+            }
+            Stage::Lingering if context.now() - pending.since >= timing.fence * 4 + timing.straggler => {
+                self.replicas.rewrite(context, pending.position);
+                pending.stage = Stage::Superseding(context.journal.tip());
+            }
+            Stage::Superseding(last) if synced >= last => {
+                context.count(Event::Checkpoint);
+                context.output.journal.push(JournalWork::Trim(pending.position));
+                self.checkpoint = None;
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! Adopting new maps, and spreading them.
+//!
+//! A delta rides on the next letter to any peer that is not known to have it. So that it reaches
+//! idle nodes too, each node also pushes it to a handful of *neighbours*, chosen so that the news
+//! crosses the cluster in a logarithmic number of steps. Nobody acknowledges an epoch.
+
+use std::sync::Arc;
+
+use super::Member;
+use crate::context::Timer;
+use crate::envelope::News;
+use crate::journal::Fact;
+use crate::map::{Delta, Map, Nodes, Standing, union};
+use crate::report::Event;
+use crate::{Exit, NodeId};
+
+/// A peer that is further behind than this gets the whole map.
+const RECENT_MAX: usize = 64;
+/// A peer that seems further behind than this has probably heard from others, and is left to ask.
+const UNASKED_MAX: usize = 4;
+const FAN_OUT: u64 = 4;
+
+impl Member {
+    pub(super) fn adopt_delta(&mut self, delta: Arc<Delta>) {
+        let Some(map) = self.context.map.advance(&delta) else { return };
+        self.context.write(Fact::Delta(delta.clone()));
+        self.enter(map, Some(delta));
+    }
+
+    pub(super) fn adopt_map(&mut self, map: Map) {
+        if map.cluster() == self.context.map.cluster() && map.epoch() > self.context.map.epoch() {
+            self.context.count(Event::MapLeapt);
+            self.context.write(Fact::Map(Box::new(map.clone())));
+            self.enter(map, None);
+        }
+    }
+
+    /// Moves on to a map that is in the journal.
+    pub(super) fn enter(&mut self, map: Map, delta: Option<Arc<Delta>>) {
+        let context = &mut self.context;
+        if !map.is_present(context.me) {
+            let name = &context.map.member(context.me).expect("a member is in its map").profile.name;
+            let lost = map.member(context.me).is_some_and(|me| me.standing == Standing::Lost);
+            context.output.exit =
+                Some(if lost || map.member_named(name).is_some() { Exit::Disowned } else { Exit::Removed });
+            return;
+        }
+        if delta.as_ref().is_none_or(|delta| delta.touches_members()) {
+            context.links.retain(|&node, _| map.is_present(node) || node > map.last_node());
+        }
+        let before = std::mem::replace(&mut context.map, map);
+        self.replicas.follow_map(context, delta.is_none());
+        self.amender.on_epoch(context, delta.as_ref());
+
+        // The holders of a range that changed are told at once by those who write the epochs.
+        let writes_epochs = before.system_range().holders().contains(&context.me);
+        let concerned = delta
+            .iter()
+            .filter(|_| writes_epochs)
+            .flat_map(|delta| delta.ranges())
+            .flat_map(|range| range.holders());
+        for node in union(concerned.chain(neighbours(&context.map, context.me))) {
+            if node != context.me
+                && context.links.get(&node).is_none_or(|link| link.epoch < context.map.epoch())
+            {
+                context.write_to(node);
+            }
+        }
+        match delta {
+            Some(delta) => self.recent.push_back(delta),
+            None => self.recent.clear(),
+        }
+        if self.recent.len() > RECENT_MAX {
+            self.recent.pop_front();
+        }
+        self.plan_soon();
+    }
+
+    /// What the next letter to the peer says of the map.
+    pub(super) fn news_for(&mut self, node: NodeId) -> News {
+        let map = &self.context.map;
+        let Some(link) = self.context.links.get_mut(&node).filter(|link| link.epoch < map.epoch()) else {
+            return News::None;
+        };
+        let missing = (map.epoch().0 - std::mem::replace(&mut link.epoch, map.epoch()).0) as usize;
+        let count = match std::mem::take(&mut link.wants_news) {
+            true if missing > self.recent.len() => return News::Map(Box::new(map.clone())),
+            false if missing > UNASKED_MAX => 1,
+            _ => missing,
+        };
+        News::Deltas(self.recent.iter().skip(self.recent.len().saturating_sub(count)).cloned().collect())
+    }
+
+    /// Probes one neighbour or fellow holder. That mends what a lost letter left undone: a map that
+    /// did not arrive, or a gap that nothing else would show.
+    pub(super) fn gossip(&mut self) {
+        let context = &mut self.context;
+        let fellows = context.map.held_by(context.me).flat_map(|range| range.holders());
+        let mut peers = union(fellows.chain(neighbours(&context.map, context.me)));
+        peers.retain(|node| *node != context.me && context.map.is_present(*node));
+        let longest_unprobed =
+            peers.iter().min_by_key(|node| context.links.get(node).and_then(|link| link.probed_at));
+        let lonely = !context.clock.is_checked();
+        if lonely {
+            peers.iter().for_each(|&node| context.probe(node));
+        } else if let Some(&node) = longest_unprobed {
+            context.probe(node);
+        }
+        let pause = context.jitter(if lonely { context.timing.quiet * 4 } else { context.timing.gossip });
+        context.wake(context.now() + pause, Timer::Gossip);
+    }
+}
+
+/// The next member, which keeps everyone connected, and the successors in a de Bruijn graph.
+fn neighbours(map: &Map, me: NodeId) -> Nodes {
+    let ids = u64::from(map.last_node().0) + 1;
+    let targets = (0..FAN_OUT).map(|digit| NodeId(((u64::from(me.0) * FAN_OUT + digit) % ids) as u32));
+    targets.chain([me.next()]).map(|target| map.present_from(target)).collect()
+}

@@ -1,0 +1,73 @@
+//! What a member does for the cluster as a whole: admitting nodes, and planning moves.
+//!
+//! The plan is made by whichever replica of the system range comes first among those that answer.
+//! That is no office: nothing is handed over, and it does no harm if two plan at once.
+
+use std::collections::BTreeMap;
+
+use super::Member;
+use crate::context::Timer;
+use crate::envelope::Contents;
+use crate::map::{Candidate, Change, Refusal, Standing};
+use crate::{Envelope, Instant, NodeId, placement};
+
+#[derive(Default)]
+pub(super) struct Steward {
+    plan_at: Option<Instant>,
+    /// When each lost member was first seen to be lost.
+    lost_since: BTreeMap<NodeId, Instant>,
+}
+
+impl Member {
+    pub(super) fn on_application(&mut self, candidate: Candidate, replaces: Option<NodeId>) {
+        let (map, address, token) =
+            (&self.context.map, candidate.profile.peer_address.clone(), candidate.token);
+        let namesake = map.member_named(&candidate.profile.name).map(|member| member.id);
+        let answer = if map.members().any(|member| member.token == token) {
+            Contents::Invite(Box::new(map.clone()))
+        } else if namesake != replaces {
+            Contents::Namesake(namesake)
+        } else {
+            let join = Change::Join { candidate, replaces };
+            match map.draft([&join]).1.remove(0) {
+                Err(refusal @ Refusal::NameTaken(_)) => Contents::Refuse(token, refusal),
+                _ => return self.amender.wish(&mut self.context, None, join),
+            }
+        };
+        self.context.output.envelopes.push((address, Envelope(answer)));
+    }
+
+    pub(super) fn plan_soon(&mut self) {
+        let context = &mut self.context;
+        if self.steward.plan_at.is_none() && context.map.system_range().replicas().contains(&context.me) {
+            let at = context.now() + context.timing.quiet / 2;
+            self.steward.plan_at = Some(at);
+            context.wake(at, Timer::Plan);
+        }
+    }
+
+    pub(super) fn plan(&mut self) {
+        self.steward.plan_at = None;
+        let context = &mut self.context;
+        let (map, now) = (context.map.clone(), context.now());
+        let stewards = map.system_range().replicas();
+        if !stewards.contains(&context.me) || context.rank(stewards) > 0 || !self.amender.is_idle() {
+            return;
+        }
+        // A member that is disowned is usually back in a moment, with an empty disk.
+        let lost = map.members().filter(|member| member.standing == Standing::Lost);
+        let since = |id| self.steward.lost_since.get(&id).copied().unwrap_or(now);
+        self.steward.lost_since = lost.map(|member| (member.id, since(member.id))).collect();
+        let is_down = |node| match self.steward.lost_since.get(&node) {
+            Some(&since) => now - since >= context.timing.newcomer,
+            None => context.is_down(node),
+        };
+        let changes = placement::plan(&map, &is_down);
+
+        // Silence lasts until a probe is answered, so the next plan knows more than this one.
+        let silent: Vec<_> = context.links.keys().copied().filter(|&node| context.is_quiet(node)).collect();
+        let newcomers = map.moving().filter_map(|range| range.newcomer());
+        silent.into_iter().chain(newcomers).for_each(|node| context.suspect(node));
+        changes.into_iter().for_each(|change| self.amender.wish(context, None, change));
+    }
+}

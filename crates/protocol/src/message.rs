@@ -1,0 +1,229 @@
+//! Everything that members say to each other, sorted by who listens.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+pub use crate::attempt::{Ballot, Decision, Share, ShareId};
+use crate::attempt::{Effect, Mark, OVERHEAD_BYTES, Part, Ruling, weigh};
+use crate::disk::{BlockId, Writes};
+use crate::evaluate::{Results, entry_bytes};
+use crate::floor::Floors;
+use crate::map::Range;
+use crate::{BootId, CopyId, GenerationId, Opaque, RangeId, Span, Timestamp};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// To a replica, about one attempt.
+    Share(ShareId, ToShare),
+    /// To the replica that holds the generation, from another holder.
+    Range(GenerationId, ToRange),
+    /// From a replica to the attempt's coordinator or recoverer.
+    Proposer(ShareId, ToProposer),
+    /// From a replica to the coordinator.
+    Evaluated(ShareId, Part, Results),
+    /// From the source of a copy to a coordinator: hold back writes to the range.
+    Slow(RangeId),
+    /// Is answered at once, behind every notice that has left.
+    Probe(Probe),
+    Echo(Probe),
+    /// Says nothing. The letter around it says that the recipient's boot is on the sender's disk.
+    Welcome,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Probe {
+    pub boot: BootId,
+    pub turn: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToShare {
+    PreAccept(Arc<Share>),
+    Prepare(Ballot),
+    Accept(Ballot, Decision),
+    Decide(Decision),
+    /// The part of the share in another generation.
+    Part(GenerationId, Part),
+    /// The sender has durably applied the share in this generation.
+    Applied {
+        generation: GenerationId,
+        at: Timestamp,
+        ruling: Ruling,
+    },
+    /// The share in this generation is gone from the sender, which proves that it is over there.
+    Over(GenerationId),
+    /// The holder of the share in generation `asker` wants to hear again what it may have missed.
+    Ask {
+        asker: GenerationId,
+        body: bool,
+    },
+    Body(Arc<Share>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToProposer {
+    Vote(Timestamp),
+    /// No vote, because of a fence or a promise. Ids above this time may fare better.
+    Late(Timestamp),
+    /// No vote, for lack of room.
+    Busy,
+    Promise {
+        ballot: Ballot,
+        vote: Option<Timestamp>,
+        accepted: Option<(Ballot, Decision)>,
+    },
+    Accepted(Ballot, Decision),
+    Outbid(Ballot),
+    Known(Decision),
+    /// Forgotten or retired: either applied in all its ranges, or never to commit (R13).
+    /// Ids above this time may fare better.
+    Gone(Timestamp),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToRange {
+    Subscribe {
+        span: Span,
+        nonce: u64,
+    },
+    /// Stands for every notice so far.
+    Subscribed {
+        nonce: u64,
+        progress: Arc<Progress>,
+        notices: Vec<Notice>,
+    },
+    Notice(Notice),
+    Progress(Arc<Progress>),
+    /// Asks for the next block of the backlog that the sender needs.
+    WantBlock {
+        span: Span,
+        reached: Box<Floors>,
+        after: Option<BlockCursor>,
+    },
+    Block(BlockCursor, Box<Block>),
+    NoBlock,
+    WantCopy(Box<CopyRequest>),
+    Piece {
+        copy: CopyId,
+        index: u64,
+        piece: Box<Piece>,
+    },
+    /// The taker has staged this many pieces. With `resend`, it has waited long for the next.
+    Pull {
+        copy: CopyId,
+        staged: u64,
+        resend: bool,
+    },
+    NoCopy(CopyId),
+}
+
+/// Something that a replica has made durable. Notices leave in the order of its journal.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Notice {
+    /// From now on it votes above `at` for whatever conflicts with the attempt.
+    Witnessed { id: ShareId, at: Timestamp, voted: bool },
+    /// It casts no more votes for ids below the bound.
+    Fenced { generation: GenerationId, bound: Timestamp },
+}
+
+/// A replica's durable floors.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// What can commit below these is applied here, and on a quorum of its other ranges.
+    pub reached: Floors,
+    /// A quorum has reached these, and the records below them are dropped. Within `reached`.
+    pub forgotten: Floors,
+    /// Some replica has forgotten these. Whoever has not reached them is behind.
+    pub gone: Floors,
+    /// It votes above this, whatever the keys.
+    pub votes_above: Timestamp,
+}
+
+/// Forgotten attempts in the order they were applied. They take a replica that has reached `from`,
+/// and has replayed the earlier blocks with the same `from`, to `to`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Block {
+    pub(crate) from: Floors,
+    pub(crate) to: Floors,
+    pub(crate) effects: Vec<Effect>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockCursor {
+    pub boot: BootId,
+    pub block: BlockId,
+}
+
+/// Says what the taker has applied, all of which the source must have applied too (H6).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CopyRequest {
+    pub copy: CopyId,
+    pub span: Span,
+    pub reached: Floors,
+    pub applied: Vec<ShareId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Piece {
+    /// About how many bytes of rows will come.
+    Estimate(u64),
+    Rows(Opaque),
+    Tail(Vec<Writes>),
+    End(History),
+}
+
+/// What the rows of a copy amount to.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct History {
+    pub range: Arc<Range>,
+    pub progress: Progress,
+    pub applied: Vec<Mark>,
+}
+
+impl Piece {
+    pub(crate) fn weight(&self) -> usize {
+        match self {
+            Piece::Estimate(_) => 0,
+            Piece::Rows(rows) => rows.len(),
+            Piece::Tail(tail) => tail.iter().map(|writes| weigh(&writes.cells)).sum(),
+            Piece::End(history) => history.applied.len() * OVERHEAD_BYTES,
+        }
+    }
+}
+
+impl Message {
+    /// About how many bytes it takes when encoded.
+    pub(crate) fn weight(&self) -> usize {
+        OVERHEAD_BYTES
+            + match self {
+                Message::Share(_, ToShare::PreAccept(share) | ToShare::Body(share)) => share.weight(),
+                Message::Evaluated(_, _, results) => {
+                    results.iter().flat_map(|(_, result)| &result.entries).map(entry_bytes).sum()
+                }
+                Message::Range(_, ToRange::Subscribed { notices, .. }) => notices.len() * OVERHEAD_BYTES,
+                Message::Range(_, ToRange::Piece { piece, .. }) => piece.weight(),
+                Message::Range(_, ToRange::Block(_, block)) => {
+                    block.effects.iter().map(|effect| weigh(&effect.cells)).sum()
+                }
+                _ => 0,
+            }
+    }
+}
+
+impl Progress {
+    /// Takes over another replica's floors along with its rows.
+    pub(crate) fn join(&mut self, other: &Progress, range: &Range) {
+        self.reached.join(&other.reached);
+        self.forgotten.join(&other.forgotten);
+        self.gone.join(&other.gone);
+        self.votes_above = self.votes_above.max(other.votes_above);
+        self.confine(range);
+    }
+
+    pub(crate) fn confine(&mut self, range: &Range) {
+        [&mut self.reached, &mut self.forgotten, &mut self.gone]
+            .into_iter()
+            .for_each(|floors| floors.confine(range));
+    }
+}

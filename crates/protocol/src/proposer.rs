@@ -1,0 +1,318 @@
+//! Getting one attempt decided: by its coordinator at ballot zero, or by anyone at a higher one.
+//!
+//! This is Paxos with a shortcut. A commit needs a quorum of every generation on the route, so any
+//! one generation's quorum can block it, and that is enough to choose *invalid*. An attempt that
+//! touches a dead range can therefore usually be got out of the way of the living ones.
+
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+
+use crate::attempt::{Ballot, Decision, Share, ShareId};
+use crate::context::Context;
+use crate::map::{Generation, Nodes, Range};
+use crate::message::{Message, ToProposer, ToShare};
+use crate::report::Event;
+use crate::{AttemptId, GenerationId, NodeId, RangeId, Timestamp};
+
+pub(crate) struct Proposer {
+    attempt: AttemptId,
+    ballot: Ballot,
+    /// The ballot that outbid it.
+    rival: Ballot,
+    phase: Phase,
+    tallies: SmallVec<[Tally; 2]>,
+    highest_vote: Timestamp,
+    /// The accepted value with the highest ballot that any promise has shown.
+    accepted: Option<(Ballot, Decision)>,
+    /// A promise came from a replica that had not voted, and now never will.
+    unvoted: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Voting,
+    Preparing,
+    Accepting(Decision),
+    Ended,
+}
+
+/// What a proposer has to tell its owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Turn {
+    /// A quorum voted for the id, and the other votes are worth a short wait.
+    AwaitsLastVote,
+    Decided(Decision),
+    /// It cannot go on. The attempt may or may not have committed.
+    Lost,
+}
+
+/// One generation's answers in the present phase.
+struct Tally {
+    range: Arc<Range>,
+    generation: GenerationId,
+    yes: Nodes,
+    no: Nodes,
+}
+
+impl Tally {
+    fn generation(&self) -> &Generation {
+        self.range.generation(self.generation).expect("a tally is for one of its range's generations")
+    }
+
+    fn has_quorum(&self) -> bool {
+        self.generation().quorum(|node| self.yes.contains(&node))
+    }
+
+    fn is_hopeless(&self) -> bool {
+        !self.no.is_empty() && !self.generation().quorum(|node| !self.no.contains(&node))
+    }
+
+    fn awaited(&self) -> impl Iterator<Item = NodeId> {
+        self.generation()
+            .voters()
+            .into_iter()
+            .filter(|node| !self.yes.contains(node) && !self.no.contains(node))
+    }
+
+    fn count(&mut self, node: NodeId, yes: bool) {
+        if self.generation().has_voter(node) && !self.yes.contains(&node) {
+            self.no.retain(|other| *other != node);
+            if yes { &mut self.yes } else { &mut self.no }.push(node);
+        }
+    }
+}
+
+impl Proposer {
+    /// Sends each share to all holders of its range: the voters vote, and the others only execute.
+    pub fn coordinate(context: &mut Context, shares: &[(Arc<Range>, Arc<Share>)]) -> Self {
+        for (range, share) in shares {
+            for node in range.holders() {
+                context.send(node, Message::Share(share.id, ToShare::PreAccept(share.clone())));
+            }
+        }
+        let route = shares.iter().map(|(range, share)| (range.clone(), share.id.generation));
+        Self::new(shares[0].1.id.attempt, Ballot::default(), Phase::Voting, route)
+    }
+
+    pub fn recover(context: &mut Context, share: &Share, ballot: Ballot) -> Self {
+        context.count(Event::RecoveryStarted);
+        let open = share.route.iter().filter_map(|&id| Some((context.map.generation(id)?.0.clone(), id)));
+        let mut proposer = Self::new(share.id.attempt, ballot, Phase::Preparing, open);
+        if proposer.tallies.len() < share.route.len() {
+            proposer.give_up_as_gone(context);
+        } else {
+            proposer.send(context);
+        }
+        proposer
+    }
+
+    fn new(
+        attempt: AttemptId,
+        ballot: Ballot,
+        phase: Phase,
+        route: impl Iterator<Item = (Arc<Range>, GenerationId)>,
+    ) -> Self {
+        let tally = |(range, generation)| Tally { range, generation, yes: Nodes::new(), no: Nodes::new() };
+        let tallies = route.map(tally).collect();
+        Self {
+            attempt,
+            ballot,
+            rival: ballot,
+            phase,
+            tallies,
+            highest_vote: attempt.time,
+            accepted: None,
+            unvoted: false,
+        }
+    }
+
+    /// Whether it is still in the running, given that a replica has promised this ballot.
+    pub fn can_go_on(&self, promised: Ballot) -> bool {
+        self.phase != Phase::Ended && promised <= self.ballot
+    }
+
+    pub fn highest_ballot(&self) -> Ballot {
+        self.ballot.max(self.rival)
+    }
+
+    pub fn on_reply(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        id: ShareId,
+        reply: &ToProposer,
+    ) -> Option<Turn> {
+        let index = self.tallies.iter().position(|tally| tally.generation == id.generation)?;
+        let (tally, recovering) = (&mut self.tallies[index], self.ballot.round > 0);
+        match (self.phase, reply) {
+            (Phase::Ended, _) => return None,
+            (_, &ToProposer::Known(decision)) => return Some(self.decide(context, decision)),
+            (Phase::Voting, &ToProposer::Vote(vote)) => {
+                tally.count(from, true);
+                self.highest_vote = self.highest_vote.max(vote);
+            }
+            (Phase::Voting, ToProposer::Late(_) | ToProposer::Busy | ToProposer::Gone(_)) => {
+                tally.count(from, false)
+            }
+            (Phase::Preparing, &ToProposer::Promise { ballot, vote, accepted }) if ballot == self.ballot => {
+                tally.count(from, true);
+                self.highest_vote = self.highest_vote.max(vote.unwrap_or_default());
+                self.unvoted |= vote.is_none();
+                self.accepted = self.accepted.into_iter().chain(accepted).max_by_key(|(ballot, _)| *ballot);
+            }
+            (Phase::Accepting(ours), &ToProposer::Accepted(ballot, decision)) => {
+                if (ballot, decision) == (self.ballot, ours) {
+                    tally.count(from, true);
+                }
+            }
+            (Phase::Accepting(Decision::Invalid), ToProposer::Gone(_)) => tally.count(from, false),
+            (_, ToProposer::Gone(_)) if recovering => self.give_up_as_gone(context),
+            (_, ToProposer::Gone(_)) => tally.count(from, false),
+            // A coordinator that is outbid goes on asking, and so hears how it ended.
+            (_, &ToProposer::Outbid(ballot)) if recovering && ballot > self.ballot => {
+                self.rival = ballot;
+                return Some(self.lose());
+            }
+            _ => return None,
+        }
+        self.step(context)
+    }
+
+    fn step(&mut self, context: &mut Context) -> Option<Turn> {
+        let all_quorums = self.tallies.iter().all(Tally::has_quorum);
+        let any_quorum = || self.tallies.iter().any(Tally::has_quorum);
+        match self.phase {
+            Phase::Voting if all_quorums => return self.count_votes(context),
+            Phase::Voting if self.tallies.iter().any(Tally::is_hopeless) => {
+                self.propose(context, Decision::Invalid)
+            }
+            // R4. Had the fast path been taken, everyone would have voted, and for the id.
+            Phase::Preparing => match self.accepted {
+                Some((_, Decision::Invalid)) if any_quorum() => self.propose(context, Decision::Invalid),
+                Some((_, decision)) if all_quorums => self.propose(context, decision),
+                None if self.unvoted && any_quorum() => self.propose(context, Decision::Invalid),
+                None if all_quorums => self.propose(context, Decision::Commit(self.highest_vote)),
+                _ => {}
+            },
+            Phase::Accepting(Decision::Invalid) if any_quorum() => {
+                context.count(Event::InvalidByBallot);
+                return Some(self.decide(context, Decision::Invalid));
+            }
+            Phase::Accepting(Decision::Invalid) => {
+                return self.tallies.iter().all(Tally::is_hopeless).then(|| self.lose());
+            }
+            Phase::Accepting(decision) if all_quorums => {
+                context.count(if self.ballot.round == 0 { Event::SlowPath } else { Event::RecoveredCommit });
+                return Some(self.decide(context, decision));
+            }
+            Phase::Accepting(_) if self.tallies.iter().any(Tally::is_hopeless) => return Some(self.lose()),
+            _ => {}
+        }
+        None
+    }
+
+    /// R1 and R2, once every generation has a quorum of votes.
+    fn count_votes(&mut self, context: &mut Context) -> Option<Turn> {
+        let agreed =
+            self.highest_vote == self.attempt.time && self.tallies.iter().all(|tally| tally.no.is_empty());
+        if agreed && self.tallies.iter().all(|tally| tally.awaited().next().is_none()) {
+            context.count(Event::FastPath);
+            return Some(self.decide(context, Decision::Commit(self.attempt.time)));
+        }
+        let prompt =
+            |node| !context.links.get(&node).is_some_and(|link| link.lagging) && !context.is_quiet(node);
+        if agreed && self.tallies.iter().flat_map(Tally::awaited).all(prompt) {
+            return Some(Turn::AwaitsLastVote);
+        }
+        self.propose(context, Decision::Commit(self.highest_vote));
+        None
+    }
+
+    /// Takes the slow path if there is a quorum, and otherwise asks again. Returns the range for
+    /// whose sake the attempt is being given up, if there is one.
+    pub fn on_timeout(
+        &mut self,
+        context: &mut Context,
+        shares: &[(Arc<Range>, Arc<Share>)],
+    ) -> Option<RangeId> {
+        if self.phase != Phase::Voting {
+            self.repeat(context);
+        } else if self.tallies.iter().all(Tally::has_quorum) {
+            for node in self.tallies.iter().flat_map(Tally::awaited) {
+                context.links.entry(node).and_modify(|link| link.lagging = true);
+            }
+            self.propose(context, Decision::Commit(self.highest_vote));
+        } else if let Some(tally) = self.tallies.iter().find(|tally| {
+            let may_vote = |node| !tally.no.contains(&node) && !context.is_down(node);
+            !tally.generation().quorum(|node| tally.yes.contains(&node) || may_vote(node))
+        }) {
+            let range = tally.no.is_empty().then_some(tally.range.id);
+            self.propose(context, Decision::Invalid);
+            return range;
+        } else {
+            for (tally, (_, share)) in
+                self.tallies.iter().zip(shares).filter(|(tally, _)| !tally.has_quorum())
+            {
+                for node in tally.awaited() {
+                    context.suspect(node);
+                    context.send(node, Message::Share(share.id, ToShare::PreAccept(share.clone())));
+                }
+            }
+        }
+        None
+    }
+
+    /// Sends the present request again to those that have not answered it.
+    pub fn repeat(&mut self, context: &mut Context) {
+        self.tallies.iter().flat_map(Tally::awaited).for_each(|node| context.suspect(node));
+        self.send(context);
+    }
+
+    fn send(&self, context: &mut Context) {
+        let request = match self.phase {
+            Phase::Preparing => ToShare::Prepare(self.ballot),
+            Phase::Accepting(decision) => ToShare::Accept(self.ballot, decision),
+            Phase::Voting | Phase::Ended => return,
+        };
+        for tally in &self.tallies {
+            let id = ShareId { generation: tally.generation, attempt: self.attempt };
+            tally.awaited().for_each(|node| context.send(node, Message::Share(id, request.clone())));
+        }
+    }
+
+    fn propose(&mut self, context: &mut Context, decision: Decision) {
+        self.phase = Phase::Accepting(decision);
+        for tally in &mut self.tallies {
+            tally.yes.clear();
+            tally.no.clear();
+        }
+        self.send(context);
+    }
+
+    /// R13. If the attempt committed, a quorum of each of its ranges had applied it before it was
+    /// gone anywhere, and none of those accepts. So a quorum that accepts *now* proves it invalid.
+    fn give_up_as_gone(&mut self, context: &mut Context) {
+        context.count(Event::InvalidAsGone);
+        self.propose(context, Decision::Invalid);
+    }
+
+    fn decide(&mut self, context: &mut Context, decision: Decision) -> Turn {
+        self.phase = Phase::Ended;
+        for tally in &self.tallies {
+            let id = ShareId { generation: tally.generation, attempt: self.attempt };
+            for node in tally.range.holders() {
+                context.send(node, Message::Share(id, ToShare::Decide(decision)));
+            }
+            if self.ballot.round > 0 {
+                context.send(self.attempt.coordinator, Message::Proposer(id, ToProposer::Known(decision)));
+            }
+        }
+        Turn::Decided(decision)
+    }
+
+    fn lose(&mut self) -> Turn {
+        self.phase = Phase::Ended;
+        Turn::Lost
+    }
+}

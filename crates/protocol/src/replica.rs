@@ -1,0 +1,241 @@
+//! One node's part in one range.
+//!
+//! A replica keeps a *record* of each attempt from the moment it hears of it until it is forgotten.
+//! The modules here follow a record's life, and then what happens when a replica misses some of it:
+//!
+//! - `vote`: the replica votes, promises and accepts, and so *witnesses* timestamps;
+//! - `stream`: it tells the other holders what it has witnessed, which replaces dependency lists;
+//! - `queue`, `cache`, `execute`: it runs committed attempts in order, key by key;
+//! - `read`: it answers reads of one cell without consensus;
+//! - `nudge`: it chases whatever an attempt has waited for too long;
+//! - `forget`: it fences old ids, raises its floors and drops records;
+//! - `backlog`: it replays what the others forgot while it was away;
+//! - `take`, `give`: it is filled by a copy, or is the source of one;
+//! - `follow`: it follows its range from map to map, and takes the range's change a step on;
+//! - `restore`, `describe`: it is written to the journal and read back, and explains itself.
+
+mod backlog;
+mod cache;
+mod describe;
+mod execute;
+mod follow;
+mod forget;
+mod give;
+mod nudge;
+mod queue;
+mod read;
+mod record;
+mod restore;
+mod set;
+mod stream;
+mod take;
+mod vote;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+pub(crate) use self::restore::Durable;
+pub(crate) use self::set::Replicas;
+pub(crate) use self::vote::Witnessed;
+use self::{record::Record, stream::Peer};
+use crate::attempt::ShareId;
+use crate::context::{Context, Timer};
+use crate::map::{Generation, Nodes, Range, majority};
+use crate::message::{Message, Progress, ToRange, ToShare};
+use crate::{GenerationId, Instant, NodeId, Position, Timestamp};
+
+pub(crate) struct Replica {
+    range: Arc<Range>,
+    holders: Nodes,
+    /// Its peers have vouched for this node's disk (R14). Until then it does nothing.
+    vouched: bool,
+    /// It holds the rows, and the effects of every retired generation (R11).
+    filled: bool,
+    /// It has not reached floors that others have forgotten, and must not execute.
+    behind: bool,
+    fences: BTreeMap<GenerationId, Timestamp>,
+    progress: Progress,
+
+    records: BTreeMap<ShareId, Box<Record>>,
+    /// The records that still have work attached.
+    unfinished: BTreeSet<ShareId>,
+    /// The highest timestamp heard of so far, the highest witnessed, and the highest of a scan.
+    highest: Timestamp,
+    highest_witnessed: Timestamp,
+    scanned: Timestamp,
+    /// One for each holder. A replica hears itself as it hears the others, once its word is synced.
+    peers: Vec<Peer>,
+
+    queues: queue::Queues,
+    cache: cache::Cache,
+    reads: Vec<read::Read>,
+    scans_awaiting_store: Vec<ShareId>,
+    /// At the last tick, it had yet to apply something that another replica had.
+    lagging: bool,
+    applied_count: u64,
+    /// The last batch of the journal that changed this range's rows.
+    last_edit: Position,
+    /// The store must have come this far before the cache and the store together are whole.
+    readable_at: Position,
+
+    rounds: forget::Rounds,
+    backlog: backlog::Backlog,
+    taking: take::Taking,
+    gifts: Vec<give::Gift>,
+    change: follow::ChangeTimes,
+
+    /// It has had input this turn.
+    stirred: bool,
+    tick_at: Option<Instant>,
+}
+
+impl Replica {
+    fn new(context: &Context, range: Arc<Range>) -> Self {
+        let holders = range.holders();
+        Self {
+            peers: holders.iter().map(|&node| Peer::new(node)).collect(),
+            holders,
+            range,
+            vouched: false,
+            filled: false,
+            behind: false,
+            fences: BTreeMap::new(),
+            progress: Progress::default(),
+            records: BTreeMap::new(),
+            unfinished: BTreeSet::new(),
+            highest: Timestamp::default(),
+            highest_witnessed: Timestamp::default(),
+            scanned: Timestamp::default(),
+            queues: queue::Queues::default(),
+            cache: cache::Cache::default(),
+            reads: Vec::new(),
+            scans_awaiting_store: Vec::new(),
+            lagging: false,
+            applied_count: 0,
+            last_edit: Position::default(),
+            readable_at: Position::default(),
+            rounds: forget::Rounds::default(),
+            backlog: backlog::Backlog::default(),
+            taking: take::Taking::default(),
+            gifts: Vec::new(),
+            change: follow::ChangeTimes::new(context.now()),
+            stirred: false,
+            tick_at: None,
+        }
+    }
+
+    fn on_share(&mut self, context: &mut Context, from: NodeId, id: ShareId, message: ToShare) {
+        match message {
+            ToShare::PreAccept(share) => self.on_pre_accept(context, from, share),
+            ToShare::Prepare(ballot) => self.on_ballot(context, from, id, ballot, None),
+            ToShare::Accept(ballot, decision) => self.on_ballot(context, from, id, ballot, Some(decision)),
+            ToShare::Decide(decision) => self.decide(context, id, decision),
+            ToShare::Part(generation, part) => self.on_part(context, id, generation, part),
+            ToShare::Applied { generation, at, ruling } => {
+                self.on_applied(context, from, id, generation, at, ruling)
+            }
+            ToShare::Over(generation) => self.on_over(context, id, generation),
+            ToShare::Ask { asker, body } => self.on_ask(context, from, id, asker, body),
+            ToShare::Body(share) => self.on_body(context, share),
+        }
+    }
+
+    fn on_range(&mut self, context: &mut Context, from: NodeId, message: ToRange) {
+        let Some(peer) = self.peers.iter().position(|peer| peer.node == from) else { return };
+        match message {
+            ToRange::Subscribe { span, nonce } => self.on_subscribe(context, from, &span, nonce),
+            ToRange::Subscribed { nonce, progress, notices } => {
+                self.on_subscribed(context, peer, nonce, &progress, notices)
+            }
+            ToRange::Notice(notice) => self.on_notice(context, peer, notice),
+            ToRange::Progress(progress) => self.on_progress(context, peer, &progress),
+            ToRange::WantBlock { span, reached, after } => {
+                self.on_want_block(context, from, &span, *reached, after)
+            }
+            ToRange::Block(cursor, block) => self.on_block(context, from, cursor, *block),
+            ToRange::NoBlock => self.on_no_block(from),
+            ToRange::WantCopy(request) => self.on_want_copy(context, from, *request),
+            ToRange::Piece { copy, index, piece } => self.on_piece(context, copy, index, *piece),
+            ToRange::Pull { copy, staged, resend } => self.on_pull(context, from, copy, staged, resend),
+            ToRange::NoCopy(copy) => self.on_no_copy(context, copy),
+        }
+    }
+
+    /// Does all that this turn's input has made possible.
+    fn work(&mut self, context: &mut Context) {
+        self.stirred = false;
+        self.vouched = self.vouched || self.is_vouched_for(context);
+        if self.vouched {
+            self.follow_streams(context);
+            self.catch_up(context);
+            self.execute(context);
+            self.serve_reads(context);
+            self.cache.age(context);
+            self.raise_floors(context);
+            self.give(context);
+            self.advance_change(context);
+        }
+        if let Some(at) = self.next_tick(context) {
+            self.tick_by(context, at);
+        }
+    }
+
+    fn tick(&mut self, context: &mut Context) {
+        self.tick_at = None;
+        if !self.vouched {
+            return self.holders.iter().for_each(|&node| context.suspect(node));
+        }
+        self.fetch_bodies(context);
+        self.nudge(context);
+        self.expire_reads(context);
+        self.tend_copy(context);
+        self.tend_gifts(context);
+        self.round(context);
+    }
+
+    /// An idle replica has no timer, and so costs nothing.
+    fn next_tick(&self, context: &Context) -> Option<Instant> {
+        let waiting = !self.unfinished.is_empty() || !self.reads.is_empty() || !self.gifts.is_empty();
+        let streaming = self.peers.iter().any(|peer| peer.is_unsettled(context));
+        if waiting || streaming || !self.is_current() || self.range.step().is_some() {
+            Some(context.now() + context.timing.quiet / 2)
+        } else {
+            self.has_round_work().then(|| self.rounds.next_at(context))
+        }
+    }
+
+    fn tick_by(&mut self, context: &mut Context, at: Instant) {
+        if self.tick_at.is_none_or(|due| at < due) {
+            self.tick_at = Some(at);
+            context.wake(at, Timer::Replica(self.range.id));
+        }
+    }
+
+    /// R14: after a start, wait a while for every holder, and for ever for a majority of each set.
+    fn is_vouched_for(&self, context: &Context) -> bool {
+        let vouches =
+            |node| node == context.me || context.links.get(&node).is_some_and(|link| link.has_met_us);
+        let waited = context.now() - context.started_at >= context.timing.straggler;
+        let mut sets = self.range.generations().flat_map(|generation| &generation.sets);
+        (waited || self.holders.iter().all(|&node| vouches(node) || !context.map.is_present(node)))
+            && sets.all(|set| !set.contains(&context.me) || majority(set, vouches))
+    }
+
+    /// It may execute.
+    fn is_current(&self) -> bool {
+        self.vouched && self.filled && !self.behind && !self.taking.is_under_way()
+    }
+
+    fn generation(&self, id: GenerationId) -> &Generation {
+        self.range.generation(id).expect("a replica hears only of its range's open generations")
+    }
+
+    fn address(&self, message: ToRange) -> Message {
+        Message::Range(self.range.current[0].id, message)
+    }
+
+    /// The other holders.
+    fn others(&self, context: &Context) -> Nodes {
+        self.holders.iter().copied().filter(|&node| node != context.me).collect()
+    }
+}

@@ -1,0 +1,200 @@
+//! Following a range from map to map, and taking its change the next step.
+//!
+//! A move has no driver. The newcomer says when it is filled, every holder fences a closing
+//! generation, and any holder that sees it settled says so. Each is a change to the map that can be
+//! made only once, so it does not matter who is first, or who dies.
+
+use std::sync::Arc;
+
+use super::Replica;
+use super::stream::Peer;
+use crate::context::{Context, Errand};
+use crate::floor::Floors;
+use crate::map::{Change, Generation, Range, Step};
+use crate::report::Event;
+use crate::{Instant, Timestamp};
+
+pub(super) struct ChangeTimes {
+    /// When this replica learned of the range's present step.
+    stepped_at: Instant,
+    pub filled_at: Instant,
+    /// Since when the next step has been due.
+    due_since: Option<Instant>,
+    proposed_at: Option<Instant>,
+}
+
+impl ChangeTimes {
+    pub fn new(now: Instant) -> Self {
+        Self { stepped_at: now, filled_at: now, due_since: None, proposed_at: None }
+    }
+
+    pub fn is_due(&self) -> bool {
+        self.due_since.is_some()
+    }
+}
+
+/// Whether rows that were kept through the `known` generations, up to these floors, have the effects
+/// of every generation that the range has retired.
+pub(super) fn has_history<'a>(
+    range: &Range,
+    known: impl Iterator<Item = &'a Generation> + Clone,
+    reached: &Floors,
+) -> bool {
+    let is_known = |id| known.clone().any(|generation| generation.id == id);
+    let oldest = if range.closing.is_empty() { &range.current } else { &range.closing };
+    let follows_on = |open: &Generation| {
+        is_known(open.id) || !open.parents.is_empty() && open.parents.iter().all(|&parent| is_known(parent))
+    };
+    let retired = |old: &&Generation| old.span.overlaps(&range.span) && range.generation(old.id).is_none();
+    oldest.iter().all(follows_on) && known.clone().filter(retired).all(|old| reached.of(old.id).is_complete())
+}
+
+impl Replica {
+    /// The range has changed, but not its span.
+    pub(super) fn follow(&mut self, context: &mut Context, range: Arc<Range>, leap: bool) {
+        if self.filled && !has_history(&range, self.range.generations(), &self.progress.reached) {
+            context.count(Event::MissedGeneration);
+            self.filled = false;
+        }
+        for retired in self.range.clone().generations().filter(|old| range.generation(old.id).is_none()) {
+            context.count(Event::GenerationRetired);
+            self.drop_records(context, retired.id, Timestamp::MAX, |_, _| true);
+            self.fences.remove(&retired.id);
+        }
+        if range.movement.as_ref().is_some_and(|movement| movement.turned_back) {
+            context.count(Event::MoveTurnedBack);
+        }
+        self.holders = range.holders();
+        self.range = range;
+        self.change = ChangeTimes { filled_at: self.change.filled_at, ..ChangeTimes::new(context.now()) };
+        self.progress.confine(&self.range);
+        self.behind = !self.progress.reached.includes(&self.progress.gone);
+        self.rounds.may_forget = true;
+        self.drop_gifts_to_strangers();
+
+        self.vouched = self.vouched && self.is_vouched_for(context);
+        let mut former = std::mem::take(&mut self.peers);
+        for &node in &self.holders {
+            let known =
+                former.iter().position(|peer| peer.node == node).map(|index| former.swap_remove(index));
+            // In the epochs that were skipped this node may have been no holder, and got no notices.
+            let mut peer = known.filter(|_| self.vouched && !leap).unwrap_or_else(|| Peer::new(node));
+            peer.fences.retain(|&generation, _| self.range.generation(generation).is_some());
+            peer.reports.confine(&self.range);
+            self.peers.push(peer);
+        }
+    }
+
+    /// A replica of a range that is new here, or has a new span. It takes over what the `former`
+    /// replicas had of its keys.
+    pub(super) fn inherit(context: &mut Context, range: Arc<Range>, former: &mut [Box<Replica>]) -> Self {
+        let mut heir = Replica::new(context, range.clone());
+        let mut former: Vec<_> =
+            former.iter_mut().filter(|old| old.range.span.overlaps(&range.span)).collect();
+        heir.filled = if former.is_empty() {
+            // Only a founder starts with nothing to miss.
+            let oldest = if range.closing.is_empty() { &range.current } else { &range.closing };
+            oldest.iter().all(|generation| generation.parents.is_empty() && generation.has_voter(context.me))
+        } else {
+            let mut reached = Floors::default();
+            former.iter().for_each(|old| reached.join(&old.progress.reached));
+            let known = former.iter().flat_map(|old| old.range.generations());
+            former.iter().all(|old| old.filled) && has_history(&range, known, &reached)
+        };
+        for old in &mut former {
+            heir.progress.join(&old.progress, &range);
+            heir.fences.extend(old.fences.iter().filter(|(id, _)| range.generation(**id).is_some()));
+            heir.highest = heir.highest.max(old.highest);
+            heir.highest_witnessed = heir.highest_witnessed.max(old.highest_witnessed);
+            heir.scanned = heir.scanned.max(old.scanned);
+            heir.applied_count = heir.applied_count.max(old.applied_count);
+            heir.last_edit = heir.last_edit.max(old.last_edit);
+            heir.records
+                .extend(old.records.extract_if(.., |id, _| range.generation(id.generation).is_some()));
+            heir.unfinished
+                .extend(old.unfinished.extract_if(.., |id| range.generation(id.generation).is_some()));
+        }
+        heir.readable_at = heir.last_edit;
+        heir.behind = !heir.progress.reached.includes(&heir.progress.gone);
+        heir.unfinished.clone().into_iter().for_each(|id| heir.enqueue(id));
+        heir.restart_execution();
+        heir
+    }
+
+    /// Lets go of whatever no heir has taken.
+    pub(super) fn close(&mut self, context: &mut Context) {
+        self.abandon_copy(context);
+        self.unfinished.clear();
+        for generation in self.range.clone().generations() {
+            self.drop_records(context, generation.id, Timestamp::MAX, |_, _| true);
+        }
+    }
+
+    pub(super) fn advance_change(&mut self, context: &mut Context) {
+        let Some(step) = self.range.step() else { return };
+        let now = context.now();
+        if now - self.change.stepped_at >= context.timing.grace {
+            for closing in &self.range.clone().closing {
+                self.fence(context, closing.id, Timestamp::MAX);
+            }
+        }
+        let Some(change) = self.next_change(context, step) else { return self.change.due_since = None };
+        let rank = if matches!(change, Change::Filled(..)) { 0 } else { context.rank(&self.holders) };
+        let due_since = *self.change.due_since.get_or_insert(now);
+        let rested = self.change.proposed_at.is_none_or(|at| now - at >= context.timing.quiet * 4);
+        if rested && now - due_since >= context.timing.quiet * 2 * rank {
+            self.change.proposed_at = Some(now);
+            context.errands.push(Errand::Amend(change));
+        }
+    }
+
+    fn next_change(&self, context: &mut Context, step: Step) -> Option<Change> {
+        let (id, waited) = (self.range.id, context.now() - self.change.stepped_at);
+        if let Some((movement, to)) =
+            self.range.movement.as_ref().and_then(|movement| Some((movement, movement.to?)))
+        {
+            if to == context.me && step == Step::Copying {
+                // A newcomer that cannot keep up would still not get any better by waiting.
+                let overdue = context.now() - self.change.filled_at >= context.timing.newcomer;
+                let installed = self.filled && self.readable_at <= context.journal.stored();
+                return (installed && (overdue || self.has_caught_up(context)))
+                    .then_some(Change::Filled(id, movement.since));
+            }
+            context.suspect(to);
+            let dead =
+                context.silence(to).min(waited) >= context.timing.newcomer || !context.map.is_present(to);
+            if step == Step::Copying && dead {
+                return Some(Change::Abandon(id, movement.since));
+            }
+        }
+        (step != Step::Copying && self.is_settled()).then(|| Change::Settled(self.range.current[0].id))
+    }
+
+    fn has_caught_up(&self, context: &Context) -> bool {
+        let followed = |node| self.peers.iter().any(|peer| peer.node == node && peer.is_live());
+        let fresh = |id| {
+            self.records[id].applied.is_some() || self.records[id].lacks_body() || {
+                self.records[id]
+                    .work
+                    .as_ref()
+                    .is_some_and(|work| context.now() - work.since < context.timing.quiet)
+            }
+        };
+        self.is_current() && self.range.current[0].quorum(followed) && self.unfinished.iter().all(fresh)
+    }
+
+    /// R10: a quorum of the generation that stays has forgotten the closing ones whole. So each of
+    /// their attempts is invalid, or applied there and in all its other ranges (H1, H2).
+    fn is_settled(&self) -> bool {
+        let has_forgotten = |node| {
+            self.peers
+                .iter()
+                .any(|peer| peer.node == node && self.closing_is_in(&peer.reports.latest.forgotten))
+        };
+        self.range.current[0].quorum(has_forgotten)
+    }
+
+    pub(super) fn closing_is_in(&self, floors: &Floors) -> bool {
+        self.range.closing.iter().all(|closing| floors.of(closing.id).is_complete())
+    }
+}

@@ -1,0 +1,269 @@
+//! Fences, floors and forgetting (R10, R12). There is no leader and no round of requests.
+//!
+//! 1. Now and then a busy replica *fences* the ids that it saw a while ago, and says so in its
+//!    stream. The others follow suit. A closing generation is fenced whole.
+//! 2. Whoever has followed a quorum's streams past a fence knows every attempt below it that can
+//!    ever commit. When those are finished, it has *reached* that floor, and reports it. Attempts
+//!    that stay unfinished become exceptions.
+//! 3. What a quorum has reached may be *forgotten*. That happens at once if every holder has reached
+//!    it. Otherwise the stragglers get a moment, and then the effects go to the backlog for them.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use super::Replica;
+use crate::attempt::ShareId;
+use crate::context::Context;
+use crate::floor::{Floor, Floors};
+use crate::message::{Notice, Progress, ToRange};
+use crate::report::Event;
+use crate::{GenerationId, Instant, NodeId, Timestamp};
+
+const EXCEPTIONS_MAX: usize = 1 << 16;
+
+#[derive(Default)]
+pub(super) struct Rounds {
+    last_at: Instant,
+    /// Where the next round puts the fence: above every id that the last one saw.
+    next_bound: Timestamp,
+    /// A peer has raised a fence since the last round, so this replica need not.
+    fence_rose: bool,
+    /// A quorum may have fenced more than has been reached.
+    pub floor_may_rise: bool,
+    pub may_forget: bool,
+    /// Floors that a quorum has reached, and since when they have waited for the rest.
+    ripening: VecDeque<(Instant, Floors)>,
+}
+
+impl Rounds {
+    pub fn next_at(&self, context: &Context) -> Instant {
+        (self.last_at + context.timing.fence).max(context.now())
+    }
+}
+
+/// What a holder has said of its floors.
+#[derive(Default)]
+pub(super) struct Reports {
+    pub latest: Progress,
+    /// The latest that this replica has reached as well. Only these count towards a quorum, and
+    /// that keeps two replicas from each forgetting something that the other lacks: their quorums
+    /// share a member, and whoever counted its later report has all that the other forgot.
+    matched: Floors,
+    /// The next to be matched. It is not replaced meanwhile, or a slow replica would never get there.
+    awaited: Option<Floors>,
+}
+
+impl Reports {
+    pub fn confine(&mut self, range: &crate::map::Range) {
+        let Progress { reached, forgotten, .. } = &mut self.latest;
+        [reached, forgotten, &mut self.matched]
+            .into_iter()
+            .chain(&mut self.awaited)
+            .for_each(|floors| floors.confine(range));
+    }
+}
+
+impl Replica {
+    pub(super) fn has_round_work(&self) -> bool {
+        !self.records.is_empty() || self.progress.reached != self.progress.forgotten
+    }
+
+    pub(super) fn round(&mut self, context: &mut Context) {
+        let now = context.now();
+        self.rounds.may_forget |=
+            self.rounds.ripening.front().is_some_and(|(since, _)| now - *since >= context.timing.straggler);
+        if now < self.rounds.next_at(context) || !(self.has_round_work() || self.range.step().is_some()) {
+            return;
+        }
+        self.rounds.last_at = now;
+        self.queues.shrink();
+        // A report or a notice that was lost shows only when its sender writes again.
+        self.holders.iter().for_each(|&node| context.suspect(node));
+        self.reach(context, true);
+
+        let bound = std::mem::replace(&mut self.rounds.next_bound, self.highest.next());
+        if !self.rounds.fence_rose {
+            for generation in self.range.clone().generations().map(|generation| generation.id) {
+                let from = self.fences.get(&generation).copied().unwrap_or_default().min(bound);
+                if self
+                    .records
+                    .range(ShareId::bound(generation, from)..ShareId::bound(generation, bound))
+                    .next()
+                    .is_some()
+                {
+                    self.fence(context, generation, bound);
+                }
+            }
+        }
+        self.rounds.fence_rose = false;
+    }
+
+    /// Any holder may raise a fence, so that records which only it has are forgotten too.
+    pub(super) fn fence(&mut self, context: &mut Context, generation: GenerationId, bound: Timestamp) {
+        if self.range.generation(generation).is_none()
+            || self.fences.get(&generation).is_some_and(|&fence| bound <= fence)
+        {
+            return;
+        }
+        self.fences.insert(generation, bound);
+        self.rounds.fence_rose = true;
+        if bound < Timestamp::MAX {
+            // Later generations are not bound by this fence, but outcomes expire by it.
+            self.vote_above(context, Timestamp(bound.0 - 1));
+        }
+        self.save(context);
+        self.announce(context, generation, Notice::Fenced { generation, bound });
+    }
+
+    pub(super) fn raise_floors(&mut self, context: &mut Context) {
+        if self.rounds.floor_may_rise {
+            self.reach(context, false);
+        }
+        if std::mem::take(&mut self.rounds.may_forget) {
+            self.forget_what_a_quorum_has(context);
+        }
+    }
+
+    /// Raises the floors to a quorum's fences. If `impatient`, what is unfinished is excepted.
+    fn reach(&mut self, context: &mut Context, impatient: bool) {
+        if !self.is_current() {
+            return;
+        }
+        let mut floors = Floors::default();
+        self.rounds.floor_may_rise = false;
+        for generation in self.range.generations() {
+            let fence_of = |node| {
+                let peer = self.peers.iter().find(|peer| peer.node == node);
+                peer.and_then(|peer| peer.fences.get(&generation.id)).copied().unwrap_or_default()
+            };
+            let fenced = self.holders.iter().map(|&node| fence_of(node));
+            let fenced = fenced.filter(|&bound| generation.quorum(|node| fence_of(node) >= bound)).max();
+            let reached = self.progress.reached.of(generation.id);
+            let bound = fenced.unwrap_or_default().max(reached.bound);
+            if bound == reached.bound && reached.except.is_empty() {
+                continue;
+            }
+            // An attempt without a body had no vote from the quorum, so it cannot commit.
+            let below = self
+                .unfinished
+                .range(ShareId::bound(generation.id, Timestamp(0))..ShareId::bound(generation.id, bound));
+            let mut except =
+                below.filter(|id| self.records[id].route().is_some()).map(|id| id.attempt).peekable();
+            self.rounds.floor_may_rise |= except.peek().is_some();
+            if impatient || except.peek().is_none() {
+                let except: Vec<_> = except.take(EXCEPTIONS_MAX).collect();
+                if except.len() < EXCEPTIONS_MAX {
+                    floors.raise(generation.id, &Floor { bound, except });
+                }
+            }
+        }
+        if !self.progress.reached.includes(&floors) {
+            if floors.iter().any(|(_, floor)| !floor.except.is_empty()) {
+                context.count(Event::FloorWithExceptions);
+            }
+            self.progress.reached.join(&floors);
+            self.on_floors_raised(context);
+        }
+    }
+
+    pub(super) fn on_progress(&mut self, context: &mut Context, peer: usize, progress: &Progress) {
+        self.vote_above(context, progress.votes_above);
+        let reports = &mut self.peers[peer].reports;
+        reports.latest = progress.clone();
+        reports.confine(&self.range);
+        reports.awaited.get_or_insert_with(|| reports.latest.reached.clone());
+        self.rounds.may_forget = true;
+
+        let mut gone = progress.gone.clone();
+        gone.confine(&self.range);
+        if !self.progress.reached.includes(&gone) && !self.progress.gone.includes(&gone) {
+            if self.filled && !self.behind {
+                context.count(Event::FellBehind);
+            }
+            self.progress.gone.join(&gone);
+            self.sweep(context);
+            self.save(context);
+        }
+    }
+
+    fn forget_what_a_quorum_has(&mut self, context: &mut Context) {
+        let (now, reached) = (context.now(), &self.progress.reached);
+        for reports in self.peers.iter_mut().map(|peer| &mut peer.reports) {
+            if reached.includes(&reports.latest.reached) {
+                (reports.matched, reports.awaited) = (reports.latest.reached.clone(), None);
+            } else if let Some(awaited) = reports.awaited.take_if(|awaited| reached.includes(awaited)) {
+                (reports.matched, reports.awaited) = (awaited, Some(reports.latest.reached.clone()));
+            }
+        }
+        let mut target = self.progress.forgotten.clone();
+        for floors in self.peers.iter().map(|peer| &peer.reports.matched) {
+            let has = |node| {
+                self.peers.iter().any(|peer| peer.node == node && peer.reports.matched.includes(floors))
+            };
+            if target.includes(floors) || !self.range.current[0].quorum(has) {
+                continue;
+            }
+            if self.stragglers(context, floors).next().is_none() {
+                target.join(floors);
+            } else if !self.rounds.ripening.iter().any(|(_, waiting)| waiting.includes(floors)) {
+                self.rounds.ripening.push_back((now, floors.clone()));
+            }
+        }
+        for (since, floors) in &mut self.rounds.ripening {
+            floors.confine(&self.range);
+            if now - *since >= context.timing.straggler {
+                target.join(floors);
+            }
+        }
+        self.rounds.ripening.retain(|(_, floors)| !target.includes(floors));
+        if !self.progress.forgotten.includes(&target) {
+            self.forget(context, &target);
+        }
+    }
+
+    /// The holders that are not known to have reached these floors.
+    pub(super) fn stragglers<'a>(
+        &'a self,
+        context: &'a Context,
+        floors: &'a Floors,
+    ) -> impl Iterator<Item = NodeId> + 'a {
+        let short = self.peers.iter().filter(|peer| !peer.reports.latest.reached.includes(floors));
+        short.map(|peer| peer.node).filter(|&node| context.map.is_present(node))
+    }
+
+    /// Forgets floors that are reached here and by a quorum.
+    pub(super) fn forget(&mut self, context: &mut Context, floors: &Floors) {
+        context.count(Event::Forgotten);
+        let mut forgotten = self.progress.forgotten.clone();
+        forgotten.join(floors);
+        self.spill(context, &forgotten);
+        self.progress.gone.join(&forgotten);
+        self.progress.forgotten = forgotten;
+        self.on_floors_raised(context);
+    }
+
+    pub(super) fn on_floors_raised(&mut self, context: &mut Context) {
+        self.rounds.may_forget = true;
+        self.sweep(context);
+        self.save(context);
+        self.holders.iter().for_each(|&node| self.report_to(context, node));
+    }
+
+    pub(super) fn report_to(&self, context: &mut Context, node: NodeId) {
+        context.send_when_synced(node, self.address(ToRange::Progress(Arc::new(self.progress.clone()))));
+    }
+
+    /// Drops the records that the floors now speak for. That something is applied must be remembered
+    /// until it is forgotten here, or a replay of the backlog could apply it again.
+    pub(super) fn sweep(&mut self, context: &mut Context) {
+        let Progress { reached, forgotten, gone, .. } = self.progress.clone();
+        for generation in self.range.clone().generations().map(|generation| generation.id) {
+            let bound = reached.of(generation).bound.max(gone.of(generation).bound);
+            self.drop_records(context, generation, bound, |id, record| match record.applied {
+                Some(_) => forgotten.covers(id),
+                None => reached.covers(id) || gone.covers(id),
+            });
+        }
+        self.behind = !reached.includes(&gone);
+    }
+}

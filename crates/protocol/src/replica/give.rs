@@ -1,0 +1,230 @@
+//! The source's end of a copy.
+//!
+//! One pass reads the rows in chunks while the range stays live, so the chunks are a blur of many
+//! moments. Every write applied meanwhile goes into a *tail*, which the taker lays over them. Writes
+//! are absolute, so the result is exactly the source's rows at the moment the last chunk was read,
+//! and the copy ends with the floors and marks of that moment. There is no loop to converge.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::Replica;
+use crate::attempt::weigh;
+use crate::context::Context;
+use crate::disk::{ReadWork, Writes};
+use crate::map::{Nodes, union};
+use crate::message::{CopyRequest, History, Message, Piece, ToRange};
+use crate::report::Event;
+use crate::{CopyId, Instant, NodeId, Opaque, Position, Span};
+
+/// Pieces that are sent and not yet staged.
+const WINDOW: usize = 8;
+/// A tail this many times its limit means that writers cannot be slowed, and the copy is given up.
+const TAIL_OVERRUN: usize = 4;
+
+pub(super) struct Gift {
+    copy: CopyId,
+    taker: NodeId,
+    heard_at: Instant,
+    /// Writes up to here are in no tail, so the chunks must have them.
+    start: Position,
+    pass: Pass,
+    tail: VecDeque<Writes>,
+    tail_bytes: usize,
+    /// The pieces from number `staged` on, of which the first `sent` are on their way.
+    pieces: VecDeque<Piece>,
+    staged: u64,
+    sent: usize,
+    /// The coordinators that have written to the range since the copy began.
+    writers: Nodes,
+}
+
+enum Pass {
+    /// The next chunk is to be read from this cursor.
+    At(Option<Opaque>),
+    Reading,
+    Read,
+    Ended,
+}
+
+impl Gift {
+    /// Moves about `bytes` of the tail into a piece.
+    fn cut_tail(&mut self, bytes: usize) {
+        let (mut writes, mut taken) = (Vec::new(), 0);
+        while let Some(next) = self.tail.pop_front_if(|_| taken < bytes) {
+            taken += weigh(&next.cells);
+            writes.push(next);
+        }
+        self.tail_bytes -= taken;
+        self.pieces.push_back(Piece::Tail(writes));
+    }
+}
+
+impl Replica {
+    pub(super) fn on_want_copy(&mut self, context: &mut Context, taker: NodeId, mut request: CopyRequest) {
+        let copy = request.copy;
+        if self.gifts.iter().any(|gift| gift.copy == copy) {
+            return;
+        }
+        request.reached.confine(&self.range);
+        let has = |id: &crate::attempt::ShareId| {
+            self.range.generation(id.generation).is_none()
+                || self.progress.reached.covers(*id)
+                || self.records.get(id).is_some_and(|record| record.applied.is_some())
+        };
+        // H6: a copy only adds.
+        let adds = self.progress.reached.includes(&request.reached) && request.applied.iter().all(has);
+        if !(self.is_current() && adds && request.span == self.range.span) {
+            return context.send(taker, self.address(ToRange::NoCopy(copy)));
+        }
+        context.output.reads.push(ReadWork::Measure(request.span));
+        self.gifts.retain(|gift| gift.taker != taker);
+        self.gifts.push(Gift {
+            copy,
+            taker,
+            heard_at: context.now(),
+            start: self.last_edit,
+            pass: Pass::At(None),
+            tail: VecDeque::new(),
+            tail_bytes: 0,
+            pieces: VecDeque::new(),
+            staged: 0,
+            sent: 0,
+            writers: Nodes::new(),
+        });
+    }
+
+    pub(super) fn extend_gifts(&mut self, writes: &Writes) {
+        for gift in self.gifts.iter_mut().filter(|gift| !matches!(gift.pass, Pass::Ended)) {
+            gift.tail_bytes += weigh(&writes.cells);
+            gift.tail.push_back(writes.clone());
+            let writer = writes.version.attempt.coordinator;
+            if !gift.writers.contains(&writer) {
+                gift.writers = union(gift.writers.iter().copied().chain([writer]));
+            }
+        }
+    }
+
+    /// Takes the chunk, and returns true, if it is for a gift of this replica.
+    pub(super) fn on_chunk(&mut self, copy: CopyId, chunk: &mut Option<(Opaque, Option<Opaque>)>) -> bool {
+        let awaits = |gift: &&mut Gift| gift.copy == copy && matches!(gift.pass, Pass::Reading);
+        let Some(gift) = self.gifts.iter_mut().find(awaits) else { return false };
+        let Some((rows, cursor)) = chunk.take() else { return false };
+        gift.pieces.push_back(Piece::Rows(rows));
+        gift.pass = if cursor.is_some() { Pass::At(cursor) } else { Pass::Read };
+        true
+    }
+
+    pub(super) fn on_measured(&mut self, span: &Span, bytes: u64) -> bool {
+        let passing = |gift: &&mut Gift| *span == self.range.span && !matches!(gift.pass, Pass::Ended);
+        self.gifts
+            .iter_mut()
+            .filter(passing)
+            .map(|gift| gift.pieces.push_back(Piece::Estimate(bytes)))
+            .count()
+            > 0
+    }
+
+    pub(super) fn on_pull(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        copy: CopyId,
+        staged: u64,
+        resend: bool,
+    ) {
+        let Some(gift) = self.gifts.iter_mut().find(|gift| gift.copy == copy) else {
+            return context.send(from, self.address(ToRange::NoCopy(copy)));
+        };
+        gift.heard_at = context.now();
+        while gift.staged < staged && gift.pieces.pop_front().is_some() {
+            gift.staged += 1;
+            gift.sent = gift.sent.saturating_sub(1);
+        }
+        if resend {
+            gift.sent = 0;
+        }
+    }
+
+    /// Reads on, and sends what the window and the rate limit allow.
+    pub(super) fn give(&mut self, context: &mut Context) {
+        let mut gifts = std::mem::take(&mut self.gifts);
+        for gift in &mut gifts {
+            self.fill_window(context, gift);
+            let now = context.now();
+            while let Some(piece) = gift.pieces.get(gift.sent).filter(|_| gift.sent < WINDOW) {
+                if now < context.copy_pace {
+                    self.tick_by(context, context.copy_pace);
+                    break;
+                }
+                let rate = context.map.settings().copy_bytes_per_second;
+                let cost = Duration::from_secs_f64(piece.weight() as f64 / rate as f64);
+                // A little credit makes up for timers that fire late.
+                let credit = (now - context.copy_pace).min(context.timing.quiet / 4);
+                context.copy_pace = Instant(now.0 - credit.as_nanos() as u64) + cost;
+                let (copy, index, piece) =
+                    (gift.copy, gift.staged + gift.sent as u64, Box::new(piece.clone()));
+                context.send(gift.taker, self.address(ToRange::Piece { copy, index, piece }));
+                gift.sent += 1;
+            }
+        }
+        gifts.retain(|gift| !(matches!(gift.pass, Pass::Ended) && gift.pieces.is_empty()));
+        self.gifts = gifts;
+    }
+
+    fn fill_window(&self, context: &mut Context, gift: &mut Gift) {
+        let chunk_bytes = context.limits.chunk_bytes;
+        match &mut gift.pass {
+            Pass::At(_) if gift.start > context.journal.stored() => {
+                context.awaiting_store.push(self.range.id)
+            }
+            // Rows and tail take turns, so the pass ends however fast the range is written to.
+            Pass::At(cursor) if gift.pieces.len() < WINDOW => {
+                let (copy, span, cursor) = (gift.copy, self.range.span.clone(), cursor.take());
+                context.output.reads.push(ReadWork::Chunk { copy, span, cursor, bytes: chunk_bytes });
+                gift.pass = Pass::Reading;
+                if gift.tail_bytes >= chunk_bytes {
+                    gift.cut_tail(chunk_bytes);
+                }
+            }
+            Pass::Read => {
+                while !gift.tail.is_empty() {
+                    gift.cut_tail(chunk_bytes);
+                }
+                let applied =
+                    self.records.values().filter_map(|record| Some(record.applied.as_ref()?.mark.clone()));
+                let mut progress = self.progress.clone();
+                progress.votes_above = progress.votes_above.max(self.highest);
+                gift.pieces.push_back(Piece::End(History {
+                    range: self.range.clone(),
+                    progress,
+                    applied: applied.collect(),
+                }));
+                gift.pass = Pass::Ended;
+            }
+            _ => {}
+        }
+    }
+
+    /// Slows the range's writers while a tail is too long, and drops gifts that are of no more use.
+    pub(super) fn tend_gifts(&mut self, context: &mut Context) {
+        let (now, limit) = (context.now(), context.limits.tail_bytes);
+        self.gifts.retain(|gift| {
+            now - gift.heard_at < context.timing.newcomer && gift.tail_bytes <= limit * TAIL_OVERRUN
+        });
+        for gift in self
+            .gifts
+            .iter()
+            .filter(|gift| gift.tail_bytes > limit && !context.is_quiet(gift.taker))
+            .collect::<Vec<_>>()
+        {
+            context.count(Event::WritersSlowed);
+            gift.writers.iter().for_each(|&writer| context.send(writer, Message::Slow(self.range.id)));
+        }
+        self.gifts.iter().for_each(|gift| context.suspect(gift.taker));
+    }
+
+    pub(super) fn drop_gifts_to_strangers(&mut self) {
+        self.gifts.retain(|gift| self.filled && self.holders.contains(&gift.taker));
+    }
+}

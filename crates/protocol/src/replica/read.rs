@@ -1,0 +1,68 @@
+//! Reading one cell without consensus (R7).
+//!
+//! The replica probes the others. A write that was answered before the read began had been
+//! witnessed by a quorum, so when a quorum has echoed, and its streams are followed that far, the
+//! write has a record here. The read then waits for the writers that could be it. All the reads of
+//! a turn share one probe for each peer, and none touches the journal.
+//!
+//! The quorum is that of the newest generation. An echo is read only under its sender's map, so if
+//! any of the quorum knew of a newer one, it would be the newest here too.
+
+use super::Replica;
+use crate::context::{Context, Errand};
+use crate::coordinator::CallId;
+use crate::{Cell, Instant, Timestamp};
+
+pub(super) struct Read {
+    call: CallId,
+    cell: Cell,
+    since: Instant,
+    turn: u64,
+    /// Once a quorum has echoed: no write that the read must see is later than this.
+    at: Option<Timestamp>,
+}
+
+impl Replica {
+    pub(super) fn begin_read(&mut self, context: &mut Context, call: CallId, cell: Cell) {
+        if self.reads.last().is_none_or(|last| last.turn != context.turn) {
+            self.holders.iter().for_each(|&node| context.probe(node));
+        }
+        if self.can_read(context) {
+            self.cache.get(context, self.range.id, &cell, None);
+        }
+        self.reads.push(Read { call, cell, since: context.now(), turn: context.turn, at: None });
+    }
+
+    pub(super) fn serve_reads(&mut self, context: &mut Context) {
+        if self.reads.is_empty() || !self.can_read(context) {
+            return;
+        }
+        let mut reads = std::mem::take(&mut self.reads);
+        reads.retain_mut(|read| {
+            read.at = read.at.or_else(|| self.has_echoes(context, read.turn).then_some(self.highest));
+            let Some(at) = read.at.filter(|&at| !self.queues.has_writer_up_to(&read.cell, at)) else {
+                return true;
+            };
+            let Some(row) = self.cache.get(context, self.range.id, &read.cell, None) else { return true };
+            context.errands.push(Errand::Read(read.call, row.clone(), at));
+            false
+        });
+        if reads.iter().any(|read| read.at.is_none()) {
+            context.awaiting_echo.push(self.range.id);
+        }
+        self.reads = reads;
+    }
+
+    fn has_echoes(&self, context: &Context, turn: u64) -> bool {
+        self.range.current[0].quorum(|node| {
+            let followed = self.peers.iter().any(|peer| peer.node == node && peer.is_followed());
+            followed
+                && (node == context.me || context.links.get(&node).is_some_and(|link| link.echoed >= turn))
+        })
+    }
+
+    /// By now the coordinator has turned to consensus.
+    pub(super) fn expire_reads(&mut self, context: &Context) {
+        self.reads.retain(|read| context.now() - read.since < context.timing.quiet * 2);
+    }
+}

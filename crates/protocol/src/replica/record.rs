@@ -1,0 +1,258 @@
+//! What a replica remembers of one attempt.
+
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+
+use super::Replica;
+use crate::attempt::{Ballot, Cells, Decision, Mark, Part, Route, Ruling, Share, ShareId, Touch, weigh};
+use crate::context::Context;
+use crate::disk::{Page, ReadId};
+use crate::evaluate::Evaluation;
+use crate::map::Nodes;
+use crate::{GenerationId, Instant, NodeId, Position, Row, Timestamp, Version};
+
+#[derive(Default)]
+pub(super) struct Record {
+    /// Messages about an attempt can overtake its body, and some replicas never need it.
+    pub share: Option<Arc<Share>>,
+    pub vote: Option<Timestamp>,
+    pub promised: Ballot,
+    pub accepted: Option<(Ballot, Decision)>,
+    pub decision: Option<Decision>,
+    /// The highest timestamp that this replica has witnessed for it.
+    pub witnessed: Timestamp,
+    pub applied: Option<Applied>,
+    /// `None` once it is *finished*: invalid, or applied here and on a quorum of its other ranges.
+    pub work: Option<Box<Work>>,
+    /// The first batch of the journal that it depends on.
+    pub journaled: Option<Position>,
+    bytes: usize,
+}
+
+pub(super) struct Applied {
+    pub mark: Mark,
+    /// `None` if they came mixed into a copy.
+    pub cells: Option<Cells>,
+    /// Its place among all that this replica applied.
+    pub serial: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Work {
+    /// The timestamps that voters are known to have durably witnessed for it.
+    pub witnesses: SmallVec<[(NodeId, Timestamp); 4]>,
+    /// Where it stands in the queues of `touches`, while it does.
+    pub place: Option<Version>,
+    pub touches: Vec<Touch>,
+    pub stage: Stage,
+    /// What is known of its shares in other generations.
+    pub siblings: SmallVec<[Sibling; 1]>,
+    /// From a replica that has applied it.
+    pub ruling: Option<Ruling>,
+    pub since: Instant,
+    pub ballot_since: Instant,
+    pub nudge_at: Instant,
+}
+
+#[derive(Default)]
+pub(super) enum Stage {
+    #[default]
+    Waiting,
+    /// Everything ordered before it is applied. It is gathering its rows.
+    Ready(Inputs),
+    Evaluated(Evaluation),
+}
+
+pub(super) struct Inputs {
+    /// One for each of the first touches.
+    pub rows: Vec<Option<Row>>,
+    pub pages: Pages,
+}
+
+pub(super) enum Pages {
+    /// To be read once the store has come this far.
+    After(Position),
+    Reading(ReadId),
+    Read(Vec<Page>),
+}
+
+pub(super) struct Sibling {
+    pub generation: GenerationId,
+    pub part: Option<Part>,
+    pub applied_by: Nodes,
+    /// It is gone there, so a quorum applied it.
+    pub over: bool,
+}
+
+impl Record {
+    pub fn route(&self) -> Option<&Route> {
+        self.share
+            .as_ref()
+            .map(|share| &share.route)
+            .or(self.applied.as_ref().map(|applied| &applied.mark.route))
+    }
+
+    pub fn committed_at(&self) -> Option<Timestamp> {
+        match self.decision? {
+            Decision::Commit(at) => Some(at),
+            Decision::Invalid => None,
+        }
+    }
+
+    /// Its keys are unknown, so it could conflict with anything.
+    pub fn lacks_body(&self) -> bool {
+        self.route().is_none() && self.decision != Some(Decision::Invalid)
+    }
+
+    fn grow(&mut self, context: &mut Context, bytes: usize) {
+        self.bytes += bytes;
+        context.record_bytes += bytes;
+    }
+}
+
+impl Work {
+    pub fn sibling(&self, generation: GenerationId) -> Option<&Sibling> {
+        self.siblings
+            .binary_search_by_key(&generation, |sibling| sibling.generation)
+            .ok()
+            .map(|index| &self.siblings[index])
+    }
+
+    pub fn sibling_mut(&mut self, generation: GenerationId) -> &mut Sibling {
+        let index = self
+            .siblings
+            .binary_search_by_key(&generation, |sibling| sibling.generation)
+            .unwrap_or_else(|index| {
+                self.siblings
+                    .insert(index, Sibling { generation, part: None, applied_by: Nodes::new(), over: false });
+                index
+            });
+        &mut self.siblings[index]
+    }
+}
+
+/// Why a replica has no record of an attempt, and will never have one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Closed {
+    /// R13: forgotten is not the same as never seen.
+    Gone,
+    /// It is below a floor that was reached without it.
+    Invalid,
+}
+
+impl Replica {
+    pub(super) fn closed(&self, id: ShareId) -> Option<Closed> {
+        let crate::message::Progress { gone, reached, .. } = &self.progress;
+        gone.covers(id).then_some(Closed::Gone).or_else(|| reached.covers(id).then_some(Closed::Invalid))
+    }
+
+    /// The attempt's record, which is begun if there is none yet.
+    pub(super) fn record(&mut self, context: &mut Context, id: ShareId) -> Result<&mut Record, Closed> {
+        match self.closed(id) {
+            Some(closed) => self.records.get_mut(&id).map(Box::as_mut).ok_or(closed),
+            None => Ok(self.open(context, id)),
+        }
+    }
+
+    /// Gives a record to an attempt that another replica has applied, even if it is gone there.
+    /// Returns false if it is applied here as well.
+    pub(super) fn reopen(&mut self, context: &mut Context, id: ShareId) -> bool {
+        !self.progress.reached.covers(id) && self.open(context, id).applied.is_none()
+    }
+
+    pub(super) fn open(&mut self, context: &mut Context, id: ShareId) -> &mut Record {
+        self.records.entry(id).or_insert_with(|| {
+            self.unfinished.insert(id);
+            self.highest = self.highest.max(id.attempt.time);
+            let now = context.now();
+            let work = Work {
+                since: now,
+                ballot_since: now,
+                nudge_at: now + context.timing.quiet / 2,
+                ..Work::default()
+            };
+            let mut record = Box::new(Record { work: Some(Box::new(work)), ..Record::default() });
+            record.grow(context, size_of::<Record>() + size_of::<Share>());
+            record
+        })
+    }
+
+    /// Takes in the body of an attempt that has a record, and lines it up for its cells.
+    pub(super) fn learn_body(&mut self, context: &mut Context, share: Arc<Share>) {
+        let id = share.id;
+        let record = self.records.get_mut(&id).expect("a body is added to a record");
+        if record.share.is_none() {
+            record.grow(context, share.weight());
+            record.share = Some(share);
+            self.enqueue(id);
+        }
+    }
+
+    /// Notes that the attempt's writes are in the rows, or on their way there.
+    pub(super) fn mark_applied(&mut self, context: &mut Context, mark: Mark, cells: Option<Cells>) {
+        let id = mark.id;
+        self.applied_count += 1;
+        self.highest = self.highest.max(mark.at);
+        self.dequeue(id);
+        let record = self.records.get_mut(&id).expect("a mark is added to a record");
+        assert!(
+            record.decision.is_none_or(|known| known == Decision::Commit(mark.at)),
+            "{id:?} was decided twice"
+        );
+        record.decision = Some(Decision::Commit(mark.at));
+        record.grow(context, cells.as_ref().map_or(0, weigh));
+        record.applied = Some(Applied { mark, cells, serial: self.applied_count });
+        self.finish_if_secure(context, id);
+    }
+
+    /// The other generations on the route that are not known to have applied the attempt on a quorum.
+    pub(super) fn insecure<'a>(
+        context: &'a Context,
+        id: ShareId,
+        route: &'a Route,
+        work: &'a Work,
+    ) -> impl Iterator<Item = GenerationId> + 'a {
+        route.iter().copied().filter(move |&other| other != id.generation).filter(|&other| {
+            context.map.generation(other).is_some_and(|(_, generation)| {
+                !work.sibling(other).is_some_and(|known| {
+                    known.over || generation.quorum(|node| known.applied_by.contains(&node))
+                })
+            })
+        })
+    }
+
+    /// R12: until then another range may need the decision and the ruling, so no floor may cover it.
+    pub(super) fn finish_if_secure(&mut self, context: &Context, id: ShareId) {
+        if let Some(Record { applied: Some(applied), work: Some(work), .. }) =
+            self.records.get(&id).map(Box::as_ref)
+            && Self::insecure(context, id, &applied.mark.route, work).next().is_none()
+        {
+            self.finish(id);
+        }
+    }
+
+    pub(super) fn finish(&mut self, id: ShareId) {
+        self.dequeue(id);
+        self.unfinished.remove(&id);
+        self.records.get_mut(&id).expect("only a record is finished").work = None;
+    }
+
+    /// Drops the records that pass the test, among those of one generation below a bound.
+    pub(super) fn drop_records(
+        &mut self,
+        context: &mut Context,
+        generation: GenerationId,
+        bound: Timestamp,
+        test: impl Fn(ShareId, &Record) -> bool,
+    ) {
+        let ids = ShareId::bound(generation, Timestamp(0))..ShareId::bound(generation, bound);
+        let doomed = self.unfinished.range(ids.clone()).copied().filter(|id| test(*id, &self.records[id]));
+        for id in doomed.collect::<Vec<_>>() {
+            self.finish(id);
+        }
+        for (_, record) in self.records.extract_if(ids, |id, record| test(*id, record)) {
+            context.record_bytes -= record.bytes;
+        }
+    }
+}

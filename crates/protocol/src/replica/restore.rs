@@ -1,0 +1,111 @@
+//! A replica's state in the journal, and what lets the journal and the outcomes be trimmed.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::Replica;
+use crate::attempt::{Ballot, Decision};
+use crate::context::Context;
+use crate::disk::StoreEdit;
+use crate::journal::Fact;
+use crate::message::Progress;
+use crate::report::Event;
+use crate::{GenerationId, Position, Timestamp};
+
+/// All that a replica must not lose, apart from its records and rows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Durable {
+    filled: bool,
+    fences: BTreeMap<GenerationId, Timestamp>,
+    progress: Progress,
+}
+
+impl Replica {
+    pub(super) fn durable(&self) -> Durable {
+        Durable { filled: self.filled, fences: self.fences.clone(), progress: self.progress.clone() }
+    }
+
+    pub(super) fn save(&self, context: &mut Context) {
+        context.write(Fact::Range(self.range.id, Box::new(self.durable())));
+    }
+
+    /// A replay starts at a checkpoint, so it may meet the later facts of a record without the
+    /// earlier. Such a record is either forgotten or written again before the replay ends.
+    pub(super) fn restore(&mut self, context: &mut Context, position: Position, fact: Fact) {
+        let (id, at) = match fact {
+            Fact::Range(_, durable) => {
+                Durable { filled: self.filled, fences: self.fences, progress: self.progress } = *durable;
+                self.vote_above(context, self.progress.votes_above);
+                return self.sweep(context);
+            }
+            Fact::Installed(_, copy) => {
+                return context.journal.edit(StoreEdit::Install(copy, self.range.span.clone()));
+            }
+            Fact::Voted(share, vote) => {
+                let id = share.id;
+                self.open(context, id).vote = Some(vote);
+                self.learn_body(context, share);
+                (id, Some(vote))
+            }
+            Fact::Promised(id, ballot) => {
+                self.open(context, id).promised = ballot;
+                (id, None)
+            }
+            Fact::Accepted(id, ballot, decision) => {
+                let record = self.open(context, id);
+                (record.promised, record.accepted) = (ballot, Some((ballot, decision)));
+                (id, if let Decision::Commit(at) = decision { Some(at) } else { None })
+            }
+            Fact::Applied(effect) => {
+                let (id, at) = (effect.mark.id, effect.mark.at);
+                context.journal.edit(StoreEdit::Write(effect.writes()));
+                self.open(context, id);
+                self.mark_applied(context, effect.mark, Some(effect.cells));
+                (id, Some(at))
+            }
+            Fact::Marked(mark) => {
+                let (id, at) = (mark.id, mark.at);
+                if self.open(context, id).applied.is_none() {
+                    self.mark_applied(context, mark, None);
+                }
+                (id, Some(at))
+            }
+            _ => unreachable!("other facts are the member's"),
+        };
+        let record = self.open(context, id);
+        record.journaled.get_or_insert(position);
+        record.witnessed = record.witnessed.max(at.unwrap_or_default());
+        self.vote_above(context, at.unwrap_or_default());
+        self.queues.runnable.clear();
+    }
+
+    /// Journals again the records that a trim to this position would damage.
+    pub(super) fn rewrite(&mut self, context: &mut Context, position: Position) {
+        for (&id, record) in &mut self.records {
+            if record.journaled.take_if(|first| *first <= position).is_none() {
+                continue;
+            }
+            context.count(Event::RecordRewritten);
+            let facts = [
+                record.share.clone().zip(record.vote).map(|(share, vote)| Fact::Voted(share, vote)),
+                record.accepted.map(|(ballot, decision)| Fact::Accepted(id, ballot, decision)),
+                (record.promised > Ballot::default()).then_some(Fact::Promised(id, record.promised)),
+                record.applied.as_ref().map(|applied| Fact::Marked(applied.mark.clone())),
+            ];
+            record.journaled = facts.into_iter().flatten().map(|fact| context.write(fact)).last();
+        }
+    }
+
+    /// Lets the store drop the outcomes that have expired for every attempt still to be evaluated
+    /// here. Those of this generation are above its floor or excepted. One of a later generation is
+    /// either known here, or gets a vote above the fence behind that floor.
+    pub(super) fn expire_outcomes(&self, context: &mut Context) {
+        if self.is_current() && self.range.closing.is_empty() {
+            let floor = self.progress.reached.of(self.range.current[0].id);
+            let earliest = floor.except.first().map_or(floor.bound, |attempt| attempt.time);
+            let before = earliest - context.map.settings().retention;
+            context.journal.edit(StoreEdit::Expire(self.range.span.clone(), before));
+        }
+    }
+}

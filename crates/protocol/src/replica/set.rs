@@ -1,0 +1,253 @@
+//! All the replicas of one node, and the way of each input to the right one.
+
+use std::sync::Arc;
+
+use super::{Durable, Replica};
+use crate::attempt::ShareId;
+use crate::context::{Context, Reading};
+use crate::coordinator::CallId;
+use crate::disk::{Completion, StoreEdit};
+use crate::journal::Fact;
+use crate::map::Range;
+use crate::message::{Message, ToProposer, ToRange, ToShare};
+use crate::report::{RangeReport, Stuck};
+use crate::{Cell, GenerationId, HashMap, NodeId, Position, RangeId, Timestamp};
+
+#[derive(Default)]
+pub(crate) struct Replicas {
+    by_range: HashMap<RangeId, Box<Replica>>,
+    by_generation: HashMap<GenerationId, RangeId>,
+    stirred: Vec<RangeId>,
+}
+
+impl Replicas {
+    /// The replica, which will get to work before the turn ends.
+    fn stir(&mut self, range: RangeId) -> Option<&mut Replica> {
+        let replica = self.by_range.get_mut(&range)?;
+        if !std::mem::replace(&mut replica.stirred, true) {
+            self.stirred.push(range);
+        }
+        Some(replica)
+    }
+
+    fn stir_each(&mut self, mut wanted: impl FnMut(&mut Replica) -> bool) {
+        for (&range, replica) in &mut self.by_range {
+            if wanted(replica) && !std::mem::replace(&mut replica.stirred, true) {
+                self.stirred.push(range);
+            }
+        }
+    }
+
+    pub fn stir_all(&mut self, ranges: Vec<RangeId>) {
+        for range in ranges {
+            self.stir(range);
+        }
+    }
+
+    fn holding(&mut self, generation: GenerationId) -> Option<&mut Replica> {
+        self.stir(*self.by_generation.get(&generation)?)
+    }
+
+    pub fn are_stirred(&self) -> bool {
+        !self.stirred.is_empty()
+    }
+
+    pub fn work(&mut self, context: &mut Context) {
+        for range in self.stirred.drain(..) {
+            if let Some(replica) = self.by_range.get_mut(&range) {
+                replica.work(context);
+            }
+        }
+    }
+
+    pub fn on_share(&mut self, context: &mut Context, from: NodeId, id: ShareId, message: ToShare) {
+        match self.holding(id.generation) {
+            Some(replica) if replica.vouched => replica.on_share(context, from, id, message),
+            // R15: the map is at least as new as the sender's, so what it lacks is retired.
+            None if context.map.generation(id.generation).is_none() => match message {
+                ToShare::PreAccept(_) | ToShare::Prepare(_) | ToShare::Accept(..) => {
+                    context.send(from, Message::Proposer(id, ToProposer::Gone(Timestamp::default())));
+                }
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+
+    pub fn on_range(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        generation: GenerationId,
+        message: ToRange,
+    ) {
+        if let Some(replica) = self.holding(generation).filter(|replica| replica.vouched) {
+            replica.on_range(context, from, message);
+        }
+    }
+
+    pub fn on_timer(&mut self, context: &mut Context, range: RangeId) {
+        let due = |replica: &Replica| replica.tick_at.is_some_and(|at| at <= context.now());
+        if self.by_range.get(&range).is_some_and(|replica| due(replica)) {
+            self.stir(range).expect("just found").tick(context);
+        }
+    }
+
+    /// Some of what the peer said was lost.
+    pub fn on_gap(&mut self, context: &mut Context, node: NodeId) {
+        self.stir_each(|replica| replica.break_stream(context, node));
+    }
+
+    /// A peer has this boot on its disk.
+    pub fn on_met(&mut self) {
+        self.stir_each(|replica| !replica.vouched);
+    }
+
+    /// Takes the completion of any work that a replica asked for.
+    pub fn on_completion(&mut self, context: &mut Context, completion: Completion) {
+        match completion {
+            Completion::Loaded(rows) => {
+                for (read, row) in rows {
+                    if let (range, Reading::Load(cell)) = context.end_read(read)
+                        && let Some(replica) = self.stir(range)
+                    {
+                        replica.on_loaded(read, cell, row);
+                    }
+                }
+            }
+            Completion::Scanned(read, pages) => {
+                if let (range, Reading::Scan(id)) = context.end_read(read)
+                    && let Some(replica) = self.stir(range)
+                {
+                    replica.on_scanned(read, id, pages);
+                }
+            }
+            Completion::Recalled(read, block) => {
+                if let (range, Reading::Block(asker, id)) = context.end_read(read)
+                    && let Some(replica) = self.stir(range)
+                {
+                    replica.on_recalled(context, asker, id, block);
+                }
+            }
+            Completion::Chunk { copy, rows, cursor } => {
+                let mut chunk = Some((rows, cursor));
+                self.stir_each(|replica| replica.on_chunk(copy, &mut chunk));
+            }
+            Completion::Measured { span, bytes } => {
+                self.stir_each(|replica| replica.on_measured(&span, bytes))
+            }
+            Completion::Staged(copy) => self.stir_each(|replica| replica.on_staged(context, copy)),
+            Completion::Sealed(copy) => self.stir_each(|replica| replica.on_sealed(context, copy)),
+            Completion::Synced(_) | Completion::Stored(_) | Completion::Flushed(_) => {
+                unreachable!("the journal's and the store's progress is the member's business")
+            }
+        }
+    }
+
+    /// Starts a read of one cell, if a replica here is fit for it.
+    pub fn read(&mut self, context: &mut Context, call: CallId, cell: Cell) -> bool {
+        let range = context.map.range_of(cell.key()).id;
+        let fit = self.by_range.get(&range).is_some_and(|replica| replica.is_current());
+        if fit {
+            self.stir(range).expect("just found").begin_read(context, call, cell);
+        }
+        fit
+    }
+
+    /// Whether a replica here will have an attempt's results as soon as any other.
+    pub fn is_prompt(&self, context: &Context, range: RangeId) -> bool {
+        self.by_range.get(&range).is_some_and(|replica| replica.is_prompt(context))
+    }
+
+    /// Brings the set in line with the context's map, which the journal already has.
+    /// After a `leap`, epochs were skipped.
+    pub fn follow_map(&mut self, context: &mut Context, leap: bool) {
+        let (map, me) = (context.map.clone(), context.me);
+        let keeps_shape = |replica: &Replica| {
+            let now = map.range(replica.range.id);
+            now.is_some_and(|now| {
+                Arc::ptr_eq(now, &replica.range)
+                    || now.span == replica.range.span && now.holders().contains(&me)
+            })
+        };
+        let mut former: Vec<_> =
+            self.by_range.extract_if(|_, replica| !keeps_shape(replica)).map(|(_, old)| old).collect();
+        for old in &former {
+            self.unindex(&old.range);
+        }
+        for range in map.held_by(me) {
+            match self.by_range.get_mut(&range.id) {
+                Some(replica) if replica.range == *range => continue,
+                Some(replica) => {
+                    let before = replica.range.clone();
+                    replica.follow(context, range.clone(), leap);
+                    self.unindex(&before);
+                }
+                None => drop(
+                    self.by_range
+                        .insert(range.id, Box::new(Replica::inherit(context, range.clone(), &mut former))),
+                ),
+            }
+            self.by_generation.extend(range.generations().map(|generation| (generation.id, range.id)));
+            self.stir(range.id);
+        }
+        for mut old in former {
+            for range in
+                map.ranges_over(&old.range.span).filter(|range| !self.by_range.contains_key(&range.id))
+            {
+                context.journal.edit(StoreEdit::Clear(range.span.intersect(&old.range.span)));
+            }
+            old.close(context);
+        }
+        context.replica_count = self.by_range.len();
+    }
+
+    fn unindex(&mut self, range: &Range) {
+        for generation in range.generations() {
+            self.by_generation.remove(&generation.id);
+        }
+    }
+
+    pub fn durable(&self) -> Vec<(RangeId, Durable)> {
+        self.by_range.iter().map(|(&range, replica)| (range, replica.durable())).collect()
+    }
+
+    pub fn expire_outcomes(&self, context: &mut Context) {
+        self.by_range.values().for_each(|replica| replica.expire_outcomes(context));
+    }
+
+    pub fn rewrite(&mut self, context: &mut Context, position: Position) {
+        self.by_range.values_mut().for_each(|replica| replica.rewrite(context, position));
+    }
+
+    /// Replays a fact about a range or a record.
+    pub fn restore(&mut self, context: &mut Context, position: Position, fact: Fact) {
+        let replica = match &fact {
+            Fact::Range(range, _) | Fact::Installed(range, _) => self.stir(*range),
+            Fact::Voted(share, _) => self.holding(share.id.generation),
+            Fact::Promised(id, _) | Fact::Accepted(id, ..) => self.holding(id.generation),
+            Fact::Applied(effect) => self.holding(effect.mark.id.generation),
+            Fact::Marked(mark) => self.holding(mark.id.generation),
+            _ => unreachable!("other facts are the member's"),
+        };
+        replica
+            .expect("a fact is journaled under a map that gives the node its range")
+            .restore(context, position, fact);
+    }
+
+    pub fn all_vouched(&self) -> bool {
+        self.by_range.values().all(|replica| replica.vouched)
+    }
+
+    pub fn reports(&self, context: &Context) -> Vec<RangeReport> {
+        context.map.held_by(context.me).map(|range| self.by_range[&range.id].report(context)).collect()
+    }
+
+    pub fn stuck(&self, context: &Context, limit: usize) -> Vec<Stuck> {
+        let mut stuck: Vec<_> =
+            self.by_range.values().flat_map(|replica| replica.stuck(context).take(limit)).collect();
+        stuck.sort_by_key(|stuck| std::cmp::Reverse(stuck.age));
+        stuck.truncate(limit);
+        stuck
+    }
+}

@@ -1,0 +1,211 @@
+//! The taker's end of a copy (R11).
+//!
+//! Pieces are staged beside the store, and replace the range's rows in one step, by one entry in
+//! the journal. Until then the old rows stay as they were. The taker applies nothing meanwhile, and
+//! the source has applied all that it had, so the copy only adds. It goes on voting if it did, and
+//! adopts none of the source's votes, promises or accepts.
+
+use super::Replica;
+use super::follow::has_history;
+use crate::context::{Context, Permit};
+use crate::disk::{BulkWork, StoreEdit};
+use crate::journal::Fact;
+use crate::message::{CopyRequest, History, Piece, ToRange};
+use crate::report::{CopyProgress, Event};
+use crate::{CopyId, Instant, NodeId};
+
+/// Copies that one node takes at once.
+const COPIES_MAX: usize = 4;
+
+#[derive(Default)]
+pub(super) struct Taking {
+    copy: Option<Box<Copy>>,
+    retry_at: Instant,
+}
+
+struct Copy {
+    id: CopyId,
+    source: NodeId,
+    started_at: Instant,
+    pulled_at: Instant,
+    /// Pieces that have come in order, how many had at the last pull, and how many the disk is busy with.
+    received: u64,
+    received_before: u64,
+    staging: u64,
+    bytes: u64,
+    bytes_expected: u64,
+    /// Set while the copy is being sealed.
+    history: Option<History>,
+    _permit: Permit,
+}
+
+impl Taking {
+    pub fn is_under_way(&self) -> bool {
+        self.copy.is_some()
+    }
+
+    pub fn progress(&self, now: Instant) -> Option<CopyProgress> {
+        let Copy { source, bytes, bytes_expected, started_at, .. } = **self.copy.as_ref()?;
+        Some(CopyProgress {
+            source,
+            bytes,
+            bytes_expected: bytes_expected.max(bytes),
+            elapsed: now - started_at,
+        })
+    }
+
+    fn get(&mut self, id: CopyId) -> Option<&mut Copy> {
+        self.copy.as_deref_mut().filter(|copy| copy.id == id)
+    }
+}
+
+impl Replica {
+    pub(super) fn begin_copy(&mut self, context: &mut Context) {
+        let now = context.now();
+        if now < self.taking.retry_at {
+            return;
+        }
+        self.taking.retry_at = now + context.timing.quiet;
+        let mut sources = self.others(context);
+        sources.iter().for_each(|&node| context.suspect(node));
+        sources.retain(|node| !context.is_quiet(*node) && Some(*node) != self.range.newcomer());
+        let limit =
+            COPIES_MAX.max(context.map.settings().moves_per_node) + usize::from(self.range.is_system());
+        let (Some(source), Some(_permit)) =
+            (context.random.choice(sources), context.copy_permits.take(limit))
+        else {
+            return self.retry_backlog();
+        };
+        let id = CopyId(context.random.u64(..));
+        let applied =
+            self.records.iter().filter(|(_, record)| record.applied.is_some()).map(|(&id, _)| id).collect();
+        let request = CopyRequest {
+            copy: id,
+            span: self.range.span.clone(),
+            reached: self.progress.reached.clone(),
+            applied,
+        };
+        context.send(source, self.address(ToRange::WantCopy(Box::new(request))));
+        self.taking.copy = Some(Box::new(Copy {
+            id,
+            source,
+            started_at: now,
+            pulled_at: now,
+            received: 0,
+            received_before: 0,
+            staging: 0,
+            bytes: 0,
+            bytes_expected: 0,
+            history: None,
+            _permit,
+        }));
+    }
+
+    pub(super) fn on_piece(&mut self, context: &mut Context, id: CopyId, index: u64, piece: Piece) {
+        let Some(copy) = self.taking.get(id).filter(|copy| copy.received == index) else { return };
+        copy.received += 1;
+        let work = match piece {
+            Piece::Estimate(bytes) => return copy.bytes_expected = bytes,
+            Piece::Rows(rows) => {
+                copy.bytes += rows.len() as u64;
+                BulkWork::StageChunk(id, rows)
+            }
+            Piece::Tail(writes) => BulkWork::StageTail(id, writes),
+            Piece::End(history) => {
+                copy.history = Some(history);
+                BulkWork::Seal(id)
+            }
+        };
+        copy.staging += 1;
+        context.output.bulk.push(work);
+    }
+
+    /// Returns whether the copy is this replica's.
+    pub(super) fn on_staged(&mut self, context: &mut Context, id: CopyId) -> bool {
+        let Some(copy) = self.taking.get(id) else { return false };
+        copy.staging -= 1;
+        self.pull(context, false);
+        true
+    }
+
+    fn pull(&self, context: &mut Context, resend: bool) {
+        if let Some(copy) = &self.taking.copy {
+            let staged = copy.received - copy.staging;
+            context.send(copy.source, self.address(ToRange::Pull { copy: copy.id, staged, resend }));
+        }
+    }
+
+    /// Shows the source that the taker is alive, and notices when the source is not.
+    pub(super) fn tend_copy(&mut self, context: &mut Context) {
+        let Some(copy) = self.taking.copy.as_mut().filter(|copy| copy.history.is_none()) else { return };
+        context.suspect(copy.source);
+        // The more there is to lose, the longer a silent source is waited for.
+        let invested = (context.now() - copy.started_at) / 2;
+        if context.is_down(copy.source)
+            && context.silence(copy.source) >= invested.min(context.timing.newcomer)
+        {
+            self.abandon_copy(context);
+        } else if context.now() - copy.pulled_at >= context.timing.straggler / 2 {
+            copy.pulled_at = context.now();
+            let idle = std::mem::replace(&mut copy.received_before, copy.received) == copy.received
+                && copy.staging == 0;
+            self.pull(context, idle);
+        }
+    }
+
+    pub(super) fn on_no_copy(&mut self, context: &mut Context, id: CopyId) {
+        if self.taking.get(id).is_some_and(|copy| copy.history.is_none()) {
+            self.abandon_copy(context);
+        }
+    }
+
+    pub(super) fn abandon_copy(&mut self, context: &mut Context) {
+        if let Some(copy) = self.taking.copy.take() {
+            context.count(Event::CopyAbandoned);
+            context.output.bulk.push(BulkWork::Discard(copy.id));
+            self.taking.retry_at = context.now() + context.timing.quiet;
+            self.retry_backlog();
+        }
+    }
+
+    /// Returns whether the copy is this replica's.
+    pub(super) fn on_sealed(&mut self, context: &mut Context, id: CopyId) -> bool {
+        if !self.on_staged(context, id) {
+            return false;
+        }
+        let history =
+            self.taking.get(id).and_then(|copy| copy.history.take()).expect("a copy is sealed after its end");
+        // A generation may have retired since the source was in it.
+        if has_history(&self.range, history.range.generations(), &history.progress.reached) {
+            self.install(context, id, history);
+        } else {
+            self.abandon_copy(context);
+        }
+        true
+    }
+
+    fn install(&mut self, context: &mut Context, id: CopyId, History { progress, applied, .. }: History) {
+        context.count(Event::CopyInstalled);
+        self.taking = Taking::default();
+        self.backlog = super::backlog::Backlog::default();
+        self.gifts.clear();
+        self.filled = true;
+        self.change.filled_at = context.now();
+        self.last_edit = context.write(Fact::Installed(self.range.id, id));
+        self.readable_at = self.last_edit;
+        context.journal.edit(StoreEdit::Install(id, self.range.span.clone()));
+
+        for mark in applied {
+            let id = mark.id;
+            if self.range.generation(id.generation).is_some() && self.reopen(context, id) {
+                let position = context.write(Fact::Marked(mark.clone()));
+                self.open(context, id).journaled.get_or_insert(position);
+                self.mark_applied(context, mark, None);
+            }
+        }
+        self.vote_above(context, progress.votes_above);
+        self.progress.join(&progress, &self.range);
+        self.on_floors_raised(context);
+        self.restart_execution();
+    }
+}

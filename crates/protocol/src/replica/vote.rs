@@ -1,0 +1,216 @@
+//! The replica as an acceptor (R1 to R4).
+//!
+//! All ordering rests on one promise: having *witnessed* a timestamp for an attempt, a replica votes
+//! above it for every conflicting attempt that it has yet to vote on.
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use super::Replica;
+use super::record::Closed;
+use crate::attempt::{Ballot, Decision, Share, ShareId, Touch};
+use crate::context::Context;
+use crate::journal::Fact;
+use crate::message::{Message, Notice, ToProposer};
+use crate::report::Event;
+use crate::{NodeId, Timestamp};
+
+/// The highest timestamps that a node has witnessed, by the hash of the cell.
+///
+/// Cells that share a bucket seem to conflict, which at worst costs a slow path. In return the table
+/// never grows and never forgets (H4).
+pub(crate) struct Witnessed {
+    /// For any use of the cell, and for writes.
+    buckets: Vec<[u64; 2]>,
+    /// Counts for every cell: the highest timestamp from before the last start.
+    pub before_start: Timestamp,
+    pub highest: Timestamp,
+}
+
+impl Witnessed {
+    pub fn new(buckets: usize) -> Self {
+        Self { buckets: vec![[0; 2]; buckets], before_start: Timestamp(0), highest: Timestamp(0) }
+    }
+
+    fn bucket(&mut self, touch: &Touch) -> &mut [u64; 2] {
+        let index = foldhash::fast::FixedState::default().hash_one(&touch.cell) as usize % self.buckets.len();
+        &mut self.buckets[index]
+    }
+
+    fn conflicting(&mut self, touch: &Touch) -> Timestamp {
+        Timestamp(self.bucket(touch)[usize::from(!touch.writes)])
+    }
+
+    fn raise(&mut self, touch: &Touch, at: Timestamp) {
+        let [any, written] = self.bucket(touch);
+        *any = at.0.max(*any);
+        *written = if touch.writes { at.0.max(*written) } else { *written };
+    }
+}
+
+impl Replica {
+    pub(super) fn on_pre_accept(&mut self, context: &mut Context, from: NodeId, share: Arc<Share>) {
+        let id = share.id;
+        let votes = self.generation(id.generation).has_voter(context.me);
+        let full = context.record_bytes > context.limits.record_bytes || context.disk_is_swamped();
+        let reply = match self.records.get(&id).and_then(|record| record.vote) {
+            Some(vote) => ToProposer::Vote(vote),
+            None if full && !self.range.is_system() => ToProposer::Busy,
+            None => match self.record(context, id).map(drop) {
+                Err(closed) => self.answer_for(closed),
+                Ok(()) => {
+                    self.learn_body(context, share.clone());
+                    self.prefetch(context, id);
+                    if !votes {
+                        return;
+                    }
+                    self.vote(context, share)
+                }
+            },
+        };
+        match reply {
+            _ if !votes => {}
+            ToProposer::Vote(_) => context.promise(from, Message::Proposer(id, reply)),
+            // A refusal promises nothing: the coordinator still has to get *invalid* accepted.
+            _ => {
+                context.count(Event::VoteRefused);
+                context.send(from, Message::Proposer(id, reply));
+            }
+        }
+    }
+
+    fn vote(&mut self, context: &mut Context, share: Arc<Share>) -> ToProposer {
+        let (id, record) = (share.id, &self.records[&share.id]);
+        if let Some(decision) = record.decision {
+            return ToProposer::Known(decision);
+        }
+        let fenced = self.fences.get(&id.generation).is_some_and(|&fence| id.attempt.time < fence);
+        if fenced || record.promised > Ballot::default() {
+            return ToProposer::Late(self.highest);
+        }
+        let touches = &record.work.as_ref().expect("an undecided attempt is unfinished").touches;
+        // Whatever lines up behind a stuck attempt gets stuck too, and holds up its other keys.
+        let stuck_since = id.attempt.time - context.timing.straggler * 2;
+        if self.is_current() && touches.iter().any(|touch| self.queues.is_stuck(touch, stuck_since)) {
+            return ToProposer::Busy;
+        }
+        let mut conflict = self.progress.votes_above.max(context.witnessed.before_start);
+        for touch in touches {
+            conflict = conflict.max(context.witnessed.conflicting(touch));
+            conflict = conflict.max(if touch.writes { self.scanned } else { conflict });
+        }
+        if share.scans().next().is_some() {
+            conflict = conflict.max(self.highest_witnessed);
+        }
+        let vote = id.attempt.time.max(conflict.next());
+        let position = context.write(Fact::Voted(share, vote));
+        let record = self.records.get_mut(&id).expect("just read");
+        record.vote = Some(vote);
+        record.journaled.get_or_insert(position);
+        self.witness(context, id, vote);
+        ToProposer::Vote(vote)
+    }
+
+    /// Prepare, or with a `proposal` Accept. Neither needs the attempt's body.
+    pub(super) fn on_ballot(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        id: ShareId,
+        ballot: Ballot,
+        proposal: Option<Decision>,
+    ) {
+        let record = match self.record(context, id) {
+            Ok(record) => record,
+            Err(closed) => return context.send(from, Message::Proposer(id, self.answer_for(closed))),
+        };
+        if let Some(decision) = record.decision {
+            return context.send(from, Message::Proposer(id, ToProposer::Known(decision)));
+        }
+        if ballot < record.promised {
+            return context.send(from, Message::Proposer(id, ToProposer::Outbid(record.promised)));
+        }
+        if let Some(work) = record.work.as_mut().filter(|_| ballot > record.promised) {
+            work.ballot_since = context.now();
+        }
+        record.promised = ballot;
+        let (fact, reply) = match proposal {
+            None => (
+                Fact::Promised(id, ballot),
+                ToProposer::Promise { ballot, vote: record.vote, accepted: record.accepted },
+            ),
+            Some(decision) => {
+                record.accepted = Some((ballot, decision));
+                (Fact::Accepted(id, ballot, decision), ToProposer::Accepted(ballot, decision))
+            }
+        };
+        let position = context.write(fact);
+        record.journaled.get_or_insert(position);
+        if let Some(Decision::Commit(at)) = proposal
+            && at > record.witnessed
+        {
+            self.witness(context, id, at);
+        }
+        context.promise(from, Message::Proposer(id, reply));
+    }
+
+    /// A decision need not be journaled: consensus can always find it again.
+    pub(super) fn decide(&mut self, context: &mut Context, id: ShareId, decision: Decision) {
+        let Ok(record) = self.record(context, id) else { return };
+        let (known, witnessed) = (record.decision.replace(decision), record.witnessed);
+        assert!(known.is_none_or(|known| known == decision), "{id:?} was decided twice");
+        match decision {
+            Decision::Invalid => self.finish(id),
+            Decision::Commit(at) => {
+                // H8: this counts towards other replicas' certificates, so it must survive a crash.
+                if witnessed < at {
+                    context.write(Fact::Witnessed(at));
+                    self.witness(context, id, at);
+                }
+                if known.is_none() {
+                    self.requeue(id);
+                }
+            }
+        }
+    }
+
+    /// Witnesses a timestamp that is already in the journal, and says so once that is synced.
+    fn witness(&mut self, context: &mut Context, id: ShareId, at: Timestamp) {
+        let record = self.records.get_mut(&id).expect("only a record is witnessed");
+        record.witnessed = record.witnessed.max(at);
+        let notice = Notice::Witnessed { id, at: record.witnessed, voted: record.vote.is_some() };
+        match (&record.share, record.work.as_ref().filter(|work| work.place.is_some())) {
+            (Some(share), Some(work)) => {
+                work.touches.iter().for_each(|touch| context.witnessed.raise(touch, at));
+                if share.scans().next().is_some() {
+                    self.scanned = self.scanned.max(at);
+                }
+                self.raise_highest(context, at);
+            }
+            _ => self.vote_above(context, at),
+        }
+        if self.generation(id.generation).has_voter(context.me) {
+            context.journal.hurry();
+            self.announce(context, id.generation, notice);
+        }
+    }
+
+    /// Witnesses a timestamp for every key of the range.
+    pub(super) fn vote_above(&mut self, context: &mut Context, at: Timestamp) {
+        self.progress.votes_above = self.progress.votes_above.max(at);
+        self.raise_highest(context, at);
+    }
+
+    fn raise_highest(&mut self, context: &mut Context, at: Timestamp) {
+        self.highest = self.highest.max(at);
+        self.highest_witnessed = self.highest_witnessed.max(at);
+        context.witnessed.highest = context.witnessed.highest.max(at);
+    }
+
+    fn answer_for(&self, closed: Closed) -> ToProposer {
+        match closed {
+            Closed::Gone => ToProposer::Gone(self.highest),
+            Closed::Invalid => ToProposer::Known(Decision::Invalid),
+        }
+    }
+}

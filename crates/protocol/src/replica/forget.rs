@@ -139,8 +139,10 @@ impl Replica {
             let fenced = self.holders.iter().map(|&node| fence_of(node));
             let fenced = fenced.filter(|&bound| generation.quorum(|node| fence_of(node) >= bound)).max();
             let reached = self.progress.reached.of(generation.id);
-            let bound = fenced.unwrap_or_default().max(reached.bound);
-            if bound == reached.bound && reached.except.is_empty() {
+            // Even an exception is lifted only under such a fence: a copy or a restart leaves
+            // exceptions of which there is no record here.
+            let bound = fenced.unwrap_or_default();
+            if bound <= reached.bound && reached.except.is_empty() {
                 continue;
             }
             // An attempt without a body had no vote from the quorum, so it cannot commit.

@@ -96,14 +96,15 @@ impl Replica {
         if *span != self.range.span {
             return;
         }
+        // The order in which they were witnessed is not kept, so every vote goes first.
+        let votes = self.records.iter().filter(|(_, record)| record.vote.is_some());
+        let votes = votes.map(|(&id, _)| Notice::Witnessed { id, at: Timestamp(0), voted: true });
         let witnessed = self.records.iter().filter(|(_, record)| record.witnessed > Timestamp(0));
-        let witnessed = witnessed.map(|(&id, record)| Notice::Witnessed {
-            id,
-            at: record.witnessed,
-            voted: record.vote.is_some(),
-        });
+        let witnessed =
+            witnessed.map(|(&id, record)| Notice::Witnessed { id, at: record.witnessed, voted: false });
         let fences = self.fences.iter().map(|(&generation, &bound)| Notice::Fenced { generation, bound });
-        let (notices, progress) = (witnessed.chain(fences).collect(), Arc::new(self.progress.clone()));
+        let (notices, progress) =
+            (votes.chain(witnessed).chain(fences).collect(), Arc::new(self.progress.clone()));
         context.promise(from, self.address(ToRange::Subscribed { nonce, progress, notices }));
     }
 

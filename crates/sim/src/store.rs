@@ -327,3 +327,53 @@ impl Backlog {
         Some(postcard::from_bytes(block).expect("blocks decode as they were encoded"))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tessera_protocol::Value;
+
+    use super::*;
+
+    fn writes(at: u64, key: &str, value: Option<&str>) -> Writes {
+        let cells = [(Cell::Value(Key::new(key)), value.map(Value::new))].into();
+        Writes { version: Version { at: Timestamp(at), ..Version::default() }, cells }
+    }
+
+    fn batch(position: u64, edit: StoreEdit) -> StoreBatch {
+        StoreBatch { position: Position(position), edits: vec![edit] }
+    }
+
+    fn keys(store: &Store) -> String {
+        store.rows.keys().map(|cell| cell.key().escape_ascii().to_string()).collect()
+    }
+
+    #[test]
+    fn a_crash_keeps_all_up_to_its_mark_and_any_pieces_beyond() {
+        let mut survivors = std::collections::BTreeSet::new();
+        for seed in 0..500 {
+            let mut store = Store::default();
+            for (position, key) in (1..).zip(["a", "b", "c"]) {
+                store
+                    .write(batch(position, StoreEdit::Write(writes(position, key, Some("")))), true)
+                    .unwrap();
+            }
+            store.flush(1);
+            store.crash(&mut Rng::with_seed(seed));
+            survivors.insert(format!("{} {}", store.mark(), keys(&store)));
+        }
+        assert_eq!(Vec::from_iter(survivors), ["1 a", "1 ab", "1 abc", "1 ac", "2 ab", "2 abc", "3 abc"]);
+    }
+
+    #[test]
+    fn a_tail_wins_over_later_chunks_and_a_copy_must_be_sealed() {
+        let (mut source, mut taker, copy) = (Store::default(), Store::default(), CopyId(1));
+        source.write(batch(1, StoreEdit::Write(writes(1, "a", Some("")))), true).unwrap();
+        taker.write(batch(1, StoreEdit::Write(writes(1, "c", Some("")))), true).unwrap();
+        taker.stage(BulkWork::StageTail(copy, vec![writes(2, "a", None), writes(3, "b", Some(""))])).unwrap();
+        taker.stage(BulkWork::StageChunk(copy, source.chunk(&Span::data(), None, 99).0)).unwrap();
+        assert!(taker.clone().write(batch(2, StoreEdit::Install(copy, Span::data())), true).is_err());
+        taker.stage(BulkWork::Seal(copy)).unwrap();
+        taker.write(batch(2, StoreEdit::Install(copy, Span::data())), true).unwrap();
+        assert_eq!(keys(&taker), "b");
+    }
+}

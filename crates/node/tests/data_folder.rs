@@ -1,0 +1,219 @@
+//! What a node does with the data folder that it is given.
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use tempfile::TempDir;
+use tessera_node::{Error, Handle, Meter, Options, Resources, Running, start};
+use tessera_protocol::map::{Map, Profile, Settings};
+use tessera_protocol::*;
+
+fn options(folder: &Path, name: &str) -> Options {
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let profile = Profile {
+        name: name.into(),
+        zone: name.into(),
+        peer_address: address.as_str().into(),
+        client_address: format!("{name}:1").into(),
+        http_address: format!("{name}:2").into(),
+    };
+    Options {
+        data_dir: folder.join(name),
+        config: Config { profile, seeds: vec![], timing: Timing::default(), limits: Limits::default() },
+        peer_listen: address,
+        resources: Resources::small(),
+    }
+}
+
+async fn eventually<T>(mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
+    let attempts = async {
+        loop {
+            match attempt().await {
+                Some(result) => return result,
+                None => tokio::time::sleep(Duration::from_millis(10)).await,
+            }
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), attempts).await.expect("it should have happened by now")
+}
+
+/// Three nodes that hold one key.
+struct Cluster {
+    options: Vec<Options>,
+    nodes: Vec<(Handle, Running)>,
+    _folder: TempDir,
+}
+
+impl Cluster {
+    async fn found() -> Self {
+        let folder = TempDir::new().unwrap();
+        let mut options: Vec<_> = ["a", "b", "c"].map(|name| options(folder.path(), name)).into();
+        let seeds: Vec<_> = options.iter().map(|node| node.config.profile.peer_address.clone()).collect();
+        options.iter_mut().for_each(|node| node.config.seeds = seeds.clone());
+        let nodes: Vec<_> = options.iter().map(|options| start(options.clone()).unwrap()).collect();
+
+        let mut founders = Vec::new();
+        for (node, _) in &nodes {
+            founders.push(eventually(async || node.candidate().await.ok()?).await);
+        }
+        let layout = [Span::data(), Span::system()].map(|span| (span, (1..=3).map(NodeId).collect()));
+        let map = Map::found(ClusterId(7), Settings::default(), founders, layout.into());
+        assert_eq!(nodes[0].0.found(map).await, Ok(true));
+        for (node, _) in &nodes {
+            eventually(async || node.report().await.serving.then_some(())).await;
+        }
+
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis();
+        let id = RequestId { home: Key::new("key"), uuid: Uuid((now << 80).to_be_bytes()) };
+        let operations = vec![Operation::Put(Key::new("key"), Value::new("value"))];
+        let put = Request::Transact(Transaction { id: Some(id), guards: vec![], operations });
+        eventually(async || nodes[0].0.submit(put.clone()).await.ok()).await;
+        Self { options, nodes, _folder: folder }
+    }
+
+    /// Stops the last node, and returns its data folder.
+    async fn stop_one(&mut self) -> PathBuf {
+        let (node, running) = self.nodes.pop().unwrap();
+        node.shut_down();
+        assert_eq!(node.submit(get()).await, Err(Failure::NotServing));
+        running.wait().await.unwrap();
+        self.options[self.nodes.len()].data_dir.clone()
+    }
+
+    fn start_one(&mut self) -> Handle {
+        self.nodes.push(start(self.options[self.nodes.len()].clone()).unwrap());
+        self.nodes.last().unwrap().0.clone()
+    }
+
+    async fn stop(&mut self) {
+        while !self.nodes.is_empty() {
+            self.stop_one().await;
+        }
+    }
+}
+
+fn get() -> Request {
+    Request::Transact(Transaction { operations: vec![Operation::Get(Key::new("key"))], ..Default::default() })
+}
+
+async fn assert_reads_the_key(node: &Handle) {
+    let answer = eventually(async || node.submit(get()).await.ok()).await;
+    let Answer::Ran { results, .. } = answer else { panic!("a read was answered with {answer:?}") };
+    assert_eq!(results[0].entries[0].1.value, Value::new("value"));
+}
+
+/// After the damage, the node must keep the data aside and come back as a new member.
+async fn check_returns_as_a_new_member(damage: impl FnOnce(&Path)) {
+    let mut cluster = Cluster::found().await;
+    let folder = cluster.stop_one().await;
+    damage(&folder.join("current"));
+    let node = cluster.start_one();
+    assert_reads_the_key(&node).await;
+    assert_eq!(node.report().await.id, Some(NodeId(4)));
+    assert_eq!(node.meters().get(Meter::DisksSetAside), 1);
+    assert!(folder.join("set-aside/1").is_dir());
+    cluster.stop().await;
+}
+
+fn overwrite_files(folder: &Path) {
+    for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
+        if path.is_dir() {
+            overwrite_files(&path);
+        } else {
+            let bytes: Vec<u8> = fs::read(&path).unwrap().iter().map(|byte| !byte).collect();
+            fs::write(path, bytes).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_folder_of_other_files_is_refused_and_untouched() {
+    let folder = TempDir::new().unwrap();
+    let options = options(folder.path(), "a");
+    fs::create_dir(&options.data_dir).unwrap();
+    fs::write(options.data_dir.join("thesis.txt"), "the only copy").unwrap();
+    assert!(matches!(start(options.clone()), Err(Error::NotOurs(_))));
+    assert_eq!(fs::read_dir(&options.data_dir).unwrap().count(), 1);
+}
+
+#[test]
+fn a_later_format_is_refused() {
+    let folder = TempDir::new().unwrap();
+    let options = options(folder.path(), "a");
+    fs::create_dir(&options.data_dir).unwrap();
+    fs::write(options.data_dir.join("FORMAT"), "tessera data folder, format 2\n").unwrap();
+    assert!(matches!(start(options), Err(Error::UnknownFormat(_))));
+}
+
+#[tokio::test]
+async fn a_folder_is_locked_until_its_node_has_stopped() {
+    let folder = TempDir::new().unwrap();
+    for _ in 0..2 {
+        let (node, running) = start(options(folder.path(), "a")).unwrap();
+        assert!(matches!(start(options(folder.path(), "a")), Err(Error::Locked(_))));
+        node.shut_down();
+        running.wait().await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_cluster_starts_again_from_its_folders() {
+    let mut cluster = Cluster::found().await;
+    cluster.stop().await;
+    let nodes = [(); 3].map(|()| cluster.start_one());
+    for (id, node) in (1..).zip(nodes) {
+        assert_reads_the_key(&node).await;
+        assert_eq!(node.report().await.id, Some(NodeId(id)));
+    }
+    cluster.stop().await;
+}
+
+#[tokio::test]
+async fn a_missing_journal_is_not_trusted() {
+    check_returns_as_a_new_member(|disk| fs::remove_dir_all(disk.join("journal")).unwrap()).await;
+}
+
+#[tokio::test]
+async fn a_missing_store_is_not_trusted() {
+    check_returns_as_a_new_member(|disk| fs::remove_dir_all(disk.join("store")).unwrap()).await;
+}
+
+#[tokio::test]
+async fn a_store_ahead_of_its_journal_is_not_trusted() {
+    check_returns_as_a_new_member(|disk| {
+        fs::remove_dir_all(disk.join("journal")).unwrap();
+        fs::create_dir(disk.join("journal")).unwrap();
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_damaged_journal_is_not_trusted() {
+    check_returns_as_a_new_member(|disk| overwrite_files(&disk.join("journal"))).await;
+}
+
+#[tokio::test]
+async fn a_damaged_store_is_not_trusted() {
+    check_returns_as_a_new_member(|disk| overwrite_files(&disk.join("store"))).await;
+}
+
+#[tokio::test]
+async fn a_rolled_back_disk_is_set_aside_while_the_node_runs() {
+    let mut cluster = Cluster::found().await;
+    let folder = cluster.stop_one().await;
+    let old = folder.with_extension("old");
+    assert!(std::process::Command::new("cp").arg("-r").args([&folder, &old]).status().unwrap().success());
+    let node = cluster.start_one();
+    eventually(async || node.report().await.serving.then_some(())).await;
+    cluster.stop_one().await;
+
+    fs::remove_dir_all(&folder).unwrap();
+    fs::rename(&old, &folder).unwrap();
+    let node = cluster.start_one();
+    eventually(async || (node.report().await.id == Some(NodeId(4))).then_some(())).await;
+    assert_reads_the_key(&node).await;
+    assert!(folder.join("set-aside/1").is_dir());
+    cluster.stop().await;
+}

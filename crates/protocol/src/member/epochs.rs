@@ -46,7 +46,11 @@ impl Member {
             return;
         }
         if delta.as_ref().is_none_or(|delta| delta.touches_members()) {
-            context.links.retain(|&node, _| map.is_present(node) || node > map.last_node());
+            context.links.retain(|&node, link| {
+                link.address =
+                    map.member(node).map_or(&link.address, |member| &member.profile.peer_address).clone();
+                map.is_present(node) || node > map.last_node()
+            });
         }
         let before = std::mem::replace(&mut context.map, map);
         self.replicas.follow_map(context, delta.is_none());

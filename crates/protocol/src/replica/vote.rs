@@ -15,6 +15,9 @@ use crate::message::{Message, Notice, ToProposer};
 use crate::report::Event;
 use crate::{NodeId, Timestamp};
 
+/// A replica always has room for this many, so that a full node starves none of its ranges.
+const RECORDS_RESERVED: usize = 4;
+
 /// The highest timestamps that a node has witnessed, by the hash of the cell.
 ///
 /// Cells that share a bucket seem to conflict, which at worst costs a slow path. In return the table
@@ -55,7 +58,9 @@ impl Replica {
         let full = context.record_bytes > context.limits.record_bytes || context.disk_is_swamped();
         let reply = match self.records.get(&id).and_then(|record| record.vote) {
             Some(vote) => ToProposer::Vote(vote),
-            None if full && !self.range.is_system() => ToProposer::Busy,
+            None if full && self.records.len() >= RECORDS_RESERVED && !self.range.is_system() => {
+                ToProposer::Busy
+            }
             None => match self.record(context, id).map(drop) {
                 Err(closed) => self.answer_for(closed),
                 Ok(()) => {

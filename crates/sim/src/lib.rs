@@ -11,7 +11,7 @@
 //! | `plan` | what a seed draws |
 //! | `world` | the agenda of what happens next |
 //! | `machine`, `drive`, `store`, `network` | what a node runs on |
-//! | `clients`, `operator`, `nemesis`, `damage` | who acts on the cluster |
+//! | `clients`, `operator`, `nemesis`, `censor`, `damage` | who acts on the cluster |
 //! | `monitor`, `settle` | what must hold at each step, and at the end |
 //! | `trace`, `campaign`, `script` | one seed told in full, many seeds, and a schedule by hand |
 
@@ -19,6 +19,7 @@
 mod trace;
 
 mod campaign;
+mod censor;
 mod clients;
 mod damage;
 mod dice;

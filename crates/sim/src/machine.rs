@@ -290,7 +290,8 @@ impl World {
 
     fn exit(&mut self, id: MachineId, exit: &Exit) -> Checked {
         note!(self, id, Fault, "exits: {exit:?}");
-        let removed = self.is_removed(id);
+        // It may be the first to know, so the newest map is no guide.
+        let removed = self.machines[id].node.is_some_and(|node| self.operator.dismissed.contains(&node));
         match exit {
             Exit::RolledBack { .. } | Exit::Disowned | Exit::Removed if self.machines[id].disk.suspect => {
                 self.crash(id, false);

@@ -5,9 +5,11 @@ use std::time::Duration;
 use strum::IntoEnumIterator;
 use tessera_protocol::report::Event;
 
+use crate::censor::Censor;
 use crate::dice::{Dice, ms, us};
 use crate::drive::Lane;
-use crate::network::{Parcel, Rule, Spell};
+use crate::network::{Parcel, Rule, Spell, Target};
+use crate::trace::names;
 use crate::world::{Happening, World};
 use crate::{Fault, MachineId};
 
@@ -23,6 +25,7 @@ pub enum Cue {
 
 #[derive(Default)]
 pub struct Nemesis {
+    pub censor: Censor,
     ambushes: Vec<Cue>,
     /// What the turn under way has set off.
     sprung: Option<Cue>,
@@ -63,7 +66,10 @@ impl World {
     fn inflict(&mut self, fault: Fault) -> Option<()> {
         let victim = self.any_running()?;
         match fault {
-            Fault::Loss | Fault::Duplication | Fault::Reordering | Fault::Delay => self.change_weather(fault),
+            Fault::Loss | Fault::Duplication | Fault::Reordering | Fault::Delay | Fault::StalledAttempts => {
+                self.change_weather(fault)
+            }
+            Fault::Censorship => self.nemesis.censor.await_message(self.rng.u32(..30)),
             Fault::Stall => {
                 let peer = self.any_running()?;
                 let story = format!("{victim} -> {peer} stalls");
@@ -150,15 +156,20 @@ impl World {
             Fault::Loss => &mut self.network.loss,
             Fault::Duplication => &mut self.network.duplication,
             Fault::Reordering => &mut self.network.reordering,
+            Fault::StalledAttempts => &mut self.nemesis.censor.attempts,
             _ => &mut self.network.delay,
         } = spell;
     }
 
-    fn obstruct(&mut self, story: &str, holds: bool, matches: impl Fn(&Parcel) -> bool + 'static) {
+    fn obstruct(&mut self, story: &str, holds: bool, test: impl Fn(&Parcel) -> bool + 'static) {
+        self.impose(story, holds, Target::Parcels(Box::new(test)));
+    }
+
+    pub fn impose(&mut self, story: &str, holds: bool, target: Target) {
         let until = self.lasting();
-        let rule = self.network.impose(Rule { matches: Box::new(matches), held: holds.then(Vec::new) });
+        let rule = self.network.impose(Rule { target, held: holds.then(Vec::new) });
         let manner = if holds { "holding" } else { "dropping" };
-        note!(self, None, Fault, "{story} until {until:.3?}, with {rule:?} {manner}");
+        note!(self, None, Fault, "{rule:?} is {manner} until {until:.3?}: {story}");
         self.agenda.add(until, Happening::Lift(rule));
     }
 
@@ -172,7 +183,7 @@ impl World {
         } else if self.rng.bool() {
             std::mem::swap(&mut near, &mut far);
         }
-        let names = |side: &[MachineId]| side.iter().map(MachineId::to_string).collect::<Vec<_>>().join(" ");
+
         let story = format!("{fault:?} cuts {} from {}", names(&near), names(&far));
         let crosses = move |from, to| near.contains(&from) && far.contains(&to);
         self.obstruct(&story, holds, move |&Parcel { from, to, .. }| {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tessera_protocol::Envelope;
 use tessera_protocol::map::Address;
+use tessera_protocol::message::{Message, ToRange};
 
 use crate::dice::Dice;
 use crate::machine::{Input, Life};
@@ -28,11 +29,30 @@ pub struct Parcel {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RuleId(u64);
 
-/// Stops the parcels that it matches as they arrive.
+pub enum Target {
+    Parcels(Box<dyn Fn(&Parcel) -> bool>),
+    /// Never notices: the protocol relies on noticing their loss, as it can on a real link.
+    Messages(MessageTest),
+}
+
+type MessageTest = Box<dyn Fn(&Parcel, &Message) -> bool>;
+
+/// Stops what it targets as that arrives.
 pub struct Rule {
-    pub matches: Box<dyn Fn(&Parcel) -> bool>,
+    pub target: Target,
     /// What it keeps until it is lifted. `None` if it drops them.
     pub held: Option<Vec<Parcel>>,
+}
+
+impl Rule {
+    fn stops(&self, parcel: &Parcel) -> bool {
+        matches!(&self.target, Target::Parcels(test) if test(parcel))
+    }
+
+    fn stops_message(&self, parcel: &Parcel, message: &Message) -> bool {
+        matches!(&self.target, Target::Messages(test) if test(parcel, message))
+            && !matches!(message, Message::Range(_, ToRange::Notice(_)))
+    }
 }
 
 /// A chance that holds until some time.
@@ -43,7 +63,7 @@ pub struct Spell {
 }
 
 impl Spell {
-    fn at(self, now: Duration) -> u32 {
+    pub fn at(self, now: Duration) -> u32 {
         if now < self.until { self.percent } else { 0 }
     }
 }
@@ -98,6 +118,7 @@ impl World {
         let parcel =
             Parcel { from, to, envelope, number: self.network.sent, life: Some(self.machines[from].life) };
         self.trace_parcel(from, Topic::Send, "->", to, &parcel);
+        self.intercept(&parcel);
 
         let (now, quiet, network) = (self.now, self.plan.timing.quiet, &self.network);
         let [loss, duplication, reordering, delay] =
@@ -126,9 +147,10 @@ impl World {
         if orphan && self.is_stormy() && self.rng.percent(30) {
             return self.trace_parcel(from, Topic::Lost, "died with its sender ->", to, &parcel);
         }
-        if let Some((&id, _)) = self.network.rules.iter().find(|(_, rule)| (rule.matches)(&parcel)) {
+        if let Some((&id, _)) = self.network.rules.iter().find(|(_, rule)| rule.stops(&parcel)) {
             self.stop(id, parcel);
         } else if self.machines[to].process.is_some() {
+            let parcel = self.sift(parcel);
             self.give(to, Input::Envelope(parcel));
         } else {
             self.trace_parcel(from, Topic::Lost, "found nobody ->", to, &parcel);
@@ -136,6 +158,23 @@ impl World {
                 self.hint_unreachable(from, to);
             }
         }
+    }
+
+    /// Takes out the messages that rules stop. Those that are held arrive later, in what looks like a
+    /// repeat of the envelope.
+    fn sift(&mut self, mut parcel: Parcel) -> Parcel {
+        let stopper = |network: &Network, parcel: &Parcel| {
+            let stops =
+                |rule: &Rule| parcel.envelope.messages().iter().any(|one| rule.stops_message(parcel, one));
+            network.rules.iter().find(|(_, rule)| stops(rule)).map(|(&id, _)| id)
+        };
+        while let Some(id) = stopper(&self.network, &parcel) {
+            let (rule, whole, mut stopped) = (&self.network.rules[&id], parcel.clone(), parcel.clone());
+            parcel.envelope.retain(|message| !rule.stops_message(&whole, message));
+            stopped.envelope.retain(|message| rule.stops_message(&whole, message));
+            self.stop(id, stopped);
+        }
+        parcel
     }
 
     fn stop(&mut self, id: RuleId, parcel: Parcel) {

@@ -26,6 +26,8 @@ pub struct Operator {
     open: BTreeMap<Ticket, (MachineId, Change)>,
     proposed: u64,
     plots: Vec<Plot>,
+    /// Nodes whose removal was proposed.
+    pub dismissed: Vec<NodeId>,
 }
 
 impl Operator {
@@ -58,6 +60,9 @@ impl World {
     pub fn propose_at(&mut self, machine: MachineId, change: Change) {
         let ticket = Ticket(Operator::FIRST_TICKET + self.operator.proposed);
         self.operator.proposed += 1;
+        if let Change::Remove(node) = change {
+            self.operator.dismissed.push(node);
+        }
         self.operator.open.insert(ticket, (machine, change.clone()));
         self.give(machine, Input::Change(ticket, Box::new(change)));
     }

@@ -27,6 +27,10 @@ pub enum Fault {
     Delay,
     /// One link holds everything back, then delivers it.
     Stall,
+    /// Some attempts' messages to some nodes are held back or lost, while all else flows.
+    StalledAttempts,
+    /// The same for one kind of message.
+    Censorship,
     Partition,
     OneWay,
     /// Two sides that reach each other only through one node.
@@ -70,7 +74,7 @@ impl Fault {
         match self {
             Self::Death | Self::TinyLimits | Self::ShortRetention | Self::Skew => 0,
             Self::CrashAll | Self::Resize | Self::Disown | Self::Wipe | Self::Corruption => 1,
-            Self::Move | Self::MoveBack | Self::Crash | Self::Ambush | Self::Stall => 6,
+            Self::Move | Self::MoveBack | Self::Crash | Self::Ambush | Self::Stall | Self::Censorship => 6,
             _ => 2,
         }
     }
@@ -123,7 +127,11 @@ impl Plan {
         let rng = &mut Rng::with_seed(xxhash_rust::xxh3::xxh3_64(&seed.to_le_bytes()));
         let share = rng.one_of(&[8, 15, 30, 60]);
         let drawn = Fault::iter().filter_map(|fault| {
-            let share = if matches!(fault, Fault::Move | Fault::TinyLimits) { 25 + share } else { share };
+            let share = if matches!(fault, Fault::Move | Fault::StalledAttempts | Fault::TinyLimits) {
+                25 + share
+            } else {
+                share
+            };
             rng.percent(share).then(|| (fault, fault.weight() * rng.u32(1..=3)))
         });
         let faults: Vec<_> = drawn.filter(|&(fault, _)| allowed(fault)).collect();

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use tessera_protocol::map::{Change, Map, Reason};
+use tessera_protocol::message::Message;
 use tessera_protocol::report::{Event, Report};
 use tessera_protocol::{
     Answer, Key, Node, NodeId, Operation, RangeId, Reply, Request, RequestId, Transaction, Uuid, Value,
@@ -15,7 +16,7 @@ use tessera_protocol::{
 use crate::dice::ms;
 use crate::drive::Lane;
 use crate::machine::WALL_ORIGIN;
-use crate::network::Rule;
+use crate::network::{Rule, Target};
 use crate::world::{Checked, World};
 use crate::{MachineId, Parcel, Plan, RuleId, Trace};
 
@@ -127,11 +128,20 @@ impl Script {
 
     /// Keeps back the envelopes that match as they arrive, until the rule is lifted.
     pub fn hold(&mut self, matches: impl Fn(&Parcel) -> bool + 'static) -> RuleId {
-        self.world.network.impose(Rule { matches: Box::new(matches), held: Some(vec![]) })
+        self.world.network.impose(Rule { target: Target::Parcels(Box::new(matches)), held: Some(vec![]) })
     }
 
     pub fn discard(&mut self, matches: impl Fn(&Parcel) -> bool + 'static) -> RuleId {
-        self.world.network.impose(Rule { matches: Box::new(matches), held: None })
+        self.world.network.impose(Rule { target: Target::Parcels(Box::new(matches)), held: None })
+    }
+
+    /// Keeps back single messages, notices excepted, and lets the rest of their envelopes through.
+    pub fn hold_messages(&mut self, matches: impl Fn(&Parcel, &Message) -> bool + 'static) -> RuleId {
+        self.world.network.impose(Rule { target: Target::Messages(Box::new(matches)), held: Some(vec![]) })
+    }
+
+    pub fn discard_messages(&mut self, matches: impl Fn(&Parcel, &Message) -> bool + 'static) -> RuleId {
+        self.world.network.impose(Rule { target: Target::Messages(Box::new(matches)), held: None })
     }
 
     /// Discards whatever passes between these machines and the others.

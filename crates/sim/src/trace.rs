@@ -125,14 +125,10 @@ pub fn describe_envelope(envelope: &Envelope) -> Vec<String> {
         Regex::new(pattern).expect("the pattern is valid")
     });
     let text = format!("{envelope:?}");
-    let (head, messages) = text.split_once(", messages: [").unwrap_or((&text, ""));
+    let head = text.split_once(", messages: [").map_or(&*text, |(head, _)| head);
     let head =
         head.split_once(", from: ").filter(|_| envelope.sender().is_some()).map_or(head, |(_, rest)| rest);
-    let mut messages = messages.trim_end_matches("] }))").to_string();
-    for kind in ["Share(", "Range(G", "Proposer(", "Evaluated(", "Slow(", "Probe(", "Echo(", "Welcome"] {
-        messages = messages.replace(&format!(", {kind}"), &format!("\n{kind}"));
-    }
-    let messages: Vec<_> = messages.lines().map(String::from).collect();
+    let messages: Vec<_> = envelope.messages().iter().map(|message| format!("{message:?}")).collect();
     let Some(routine) =
         ROUTINE.captures(head).filter(|_| !messages.is_empty() && head.contains("chain: None"))
     else {
@@ -140,6 +136,10 @@ pub fn describe_envelope(envelope: &Envelope) -> Vec<String> {
     };
     let stamp = format!("s{} {}", &routine[1]["sequence: ".len()..], &routine[2]["epoch: ".len()..]);
     messages.into_iter().map(|message| format!("{stamp} {message}")).collect()
+}
+
+pub fn names(machines: &[MachineId]) -> String {
+    machines.iter().map(MachineId::to_string).collect::<Vec<_>>().join(" ")
 }
 
 pub fn describe_members(map: &Map) -> String {

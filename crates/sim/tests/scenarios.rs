@@ -1,7 +1,6 @@
 //! Stories of a dozen lines. Each ends by letting the cluster settle, and checking its history.
 
-use std::time::Duration;
-
+use tessera_protocol::message::{Message, ToProposer};
 use tessera_protocol::report::Event;
 use tessera_protocol::{Answer, NodeId, RangeId};
 use tessera_sim::Script;
@@ -29,9 +28,10 @@ fn an_acknowledged_write_survives_a_power_cut_of_every_node() {
 #[test]
 fn replicas_finish_what_a_dead_coordinator_began() {
     let mut cluster = Script::new(4, &[&[1, 2, 3]]);
-    cluster.discard(|parcel| parcel.to.0 == 4);
+    let votes =
+        cluster.hold_messages(|_, message| matches!(message, Message::Proposer(_, ToProposer::Vote(_))));
     let call = cluster.append(4, &["k0"]);
-    cluster.run_for(Duration::from_millis(5));
+    cluster.run_until(|cluster| cluster.held(votes).len() == 3);
     cluster.destroy(4);
     cluster.run_until(|cluster| cluster.count(Event::Applied) >= 3);
     let again = cluster.submit(1, cluster.request(call));

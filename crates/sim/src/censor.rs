@@ -1,0 +1,118 @@
+//! Faults that single out messages. No network does this on purpose, but it makes in one step the
+//! states that take a network many unlucky ones: a replica that knows everything except one
+//! attempt, or that hears all but decisions.
+
+use std::collections::BTreeSet;
+use std::mem::{Discriminant, discriminant};
+
+use tessera_protocol::AttemptId;
+use tessera_protocol::message::{Message, ToProposer, ToRange, ToShare};
+
+use crate::MachineId;
+use crate::dice::Dice;
+use crate::network::{Parcel, Spell, Target};
+use crate::trace::names;
+use crate::world::World;
+
+#[derive(Default)]
+pub struct Censor {
+    /// The share of new attempts that are stalled.
+    pub attempts: Spell,
+    considered: BTreeSet<AttemptId>,
+    /// Kinds of message to let pass before one is picked, so that rare kinds are picked too.
+    passes: Option<(u32, Vec<Kind>)>,
+}
+
+impl Censor {
+    pub fn await_message(&mut self, passes: u32) {
+        self.passes = Some((passes, vec![]));
+    }
+
+    /// Whether this is the awaited message. A kind that has passed counts only now and then.
+    fn picks(&mut self, kind: Kind, counts_again: bool) -> bool {
+        let Some((passes, passed)) = &mut self.passes else { return false };
+        if !passed.contains(&kind) {
+            passed.push(kind);
+        } else if !counts_again {
+            return false;
+        }
+        *passes = passes.wrapping_sub(1);
+        self.passes.take_if(|(passes, _)| *passes == u32::MAX).is_some()
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Share(Discriminant<ToShare>),
+    Range(Discriminant<ToRange>),
+    Proposer(Discriminant<ToProposer>),
+    Other(Discriminant<Message>),
+}
+
+fn kind(message: &Message) -> Kind {
+    match message {
+        Message::Share(_, inner) => Kind::Share(discriminant(inner)),
+        Message::Range(_, inner) => Kind::Range(discriminant(inner)),
+        Message::Proposer(_, inner) => Kind::Proposer(discriminant(inner)),
+        _ => Kind::Other(discriminant(message)),
+    }
+}
+
+fn attempt(message: &Message) -> Option<AttemptId> {
+    match message {
+        Message::Share(share, _) | Message::Proposer(share, _) | Message::Evaluated(share, ..) => {
+            Some(share.attempt)
+        }
+        _ => None,
+    }
+}
+
+impl World {
+    /// Looks at what is being sent, for something to stop.
+    pub fn intercept(&mut self, parcel: &Parcel) {
+        let percent = self.nemesis.censor.attempts.at(self.now);
+        if (percent == 0 && self.nemesis.censor.passes.is_none()) || !self.is_stormy() || self.is_truce() {
+            return;
+        }
+        for message in parcel.envelope.messages() {
+            if let Message::Share(share, ToShare::PreAccept(_)) = message
+                && self.nemesis.censor.considered.insert(share.attempt)
+                && self.rng.percent(percent)
+            {
+                self.stall_attempt(share.attempt);
+            }
+            if self.nemesis.censor.picks(kind(message), self.rng.percent(5)) {
+                self.censor_kind(parcel, message);
+            }
+        }
+    }
+
+    fn stall_attempt(&mut self, stalled: AttemptId) {
+        let (deaf, holds, after_votes) = (self.some_machines(), self.rng.percent(70), self.rng.bool());
+        let what = if after_votes { "all but the votes" } else { "all" };
+        let story = format!("{what} of {stalled:?} is kept from {}", names(&deaf));
+        let test = move |parcel: &Parcel, message: &Message| {
+            let voting = matches!(
+                message,
+                Message::Share(_, ToShare::PreAccept(_)) | Message::Proposer(_, ToProposer::Vote(_))
+            );
+            attempt(message) == Some(stalled) && deaf.contains(&parcel.to) && !(after_votes && voting)
+        };
+        self.impose(&story, holds, Target::Messages(Box::new(test)));
+    }
+
+    fn censor_kind(&mut self, parcel: &Parcel, example: &Message) {
+        let (mut deaf, holds, censored) = (self.some_machines(), self.rng.bool(), kind(example));
+        deaf.retain(|&id| id != parcel.to);
+        deaf.push(parcel.to);
+        let story = format!("{} hear no messages like {example:?}", names(&deaf));
+        let test =
+            move |parcel: &Parcel, message: &Message| kind(message) == censored && deaf.contains(&parcel.to);
+        self.impose(&story, holds, Target::Messages(Box::new(test)));
+    }
+
+    fn some_machines(&mut self) -> Vec<MachineId> {
+        let share = self.rng.one_of(&[25, 50, 75]);
+        self.machines.iter().map(|machine| machine.id).filter(|_| self.rng.percent(share)).collect()
+    }
+}

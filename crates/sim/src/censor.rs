@@ -88,7 +88,7 @@ impl World {
     }
 
     fn stall_attempt(&mut self, stalled: AttemptId) {
-        let (deaf, holds, after_votes) = (self.some_machines(), self.rng.percent(70), self.rng.bool());
+        let (deaf, holds, after_votes) = (self.some_machines(), self.rng.percent(30), self.rng.bool());
         let what = if after_votes { "all but the votes" } else { "all" };
         let story = format!("{what} of {stalled:?} is kept from {}", names(&deaf));
         let test = move |parcel: &Parcel, message: &Message| {

@@ -8,7 +8,7 @@ use tessera_protocol::report::Event;
 use crate::censor::Censor;
 use crate::dice::{Dice, ms, us};
 use crate::drive::Lane;
-use crate::network::{Parcel, Rule, Spell, Target};
+use crate::network::{Parcel, Spell, Target};
 use crate::trace::names;
 use crate::world::{Happening, World};
 use crate::{Fault, MachineId};
@@ -167,7 +167,7 @@ impl World {
 
     pub fn impose(&mut self, story: &str, holds: bool, target: Target) {
         let until = self.lasting();
-        let rule = self.network.impose(Rule { target, held: holds.then(Vec::new) });
+        let rule = self.network.impose(target, holds);
         let manner = if holds { "holding" } else { "dropping" };
         note!(self, None, Fault, "{rule:?} is {manner} until {until:.3?}: {story}");
         self.agenda.add(until, Happening::Lift(rule));

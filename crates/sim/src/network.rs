@@ -31,27 +31,49 @@ pub struct RuleId(u64);
 
 pub enum Target {
     Parcels(Box<dyn Fn(&Parcel) -> bool>),
-    /// Never notices: the protocol relies on noticing their loss, as it can on a real link.
     Messages(MessageTest),
 }
 
 type MessageTest = Box<dyn Fn(&Parcel, &Message) -> bool>;
 
-/// Stops what it targets as that arrives.
-pub struct Rule {
-    pub target: Target,
-    /// What it keeps until it is lifted. `None` if it drops them.
-    pub held: Option<Vec<Parcel>>,
+/// Acts on what it targets as that arrives.
+///
+/// A rule that *holds* stalls the link from there on, since a node ignores an envelope that others
+/// have overtaken. One that *drops* messages lets the rest of their envelopes through, and spares
+/// notices, whose loss the protocol must be able to see.
+struct Rule {
+    target: Target,
+    holds: bool,
+    stalled_links: Vec<(MachineId, MachineId)>,
+    held: Vec<Parcel>,
 }
 
 impl Rule {
+    /// More would overflow a real link's buffers.
+    const HELD_MAX: usize = 2000;
+
     fn stops(&self, parcel: &Parcel) -> bool {
-        matches!(&self.target, Target::Parcels(test) if test(parcel))
+        self.stalled_links.contains(&(parcel.from, parcel.to))
+            || match &self.target {
+                Target::Parcels(test) => test(parcel),
+                Target::Messages(test) => {
+                    self.holds && parcel.envelope.messages().iter().any(|one| test(parcel, one))
+                }
+            }
     }
 
-    fn stops_message(&self, parcel: &Parcel, message: &Message) -> bool {
+    fn removes(&self, parcel: &Parcel, message: &Message) -> bool {
         matches!(&self.target, Target::Messages(test) if test(parcel, message))
             && !matches!(message, Message::Range(_, ToRange::Notice(_)))
+    }
+
+    fn keep(&mut self, parcel: Parcel) {
+        if !self.stalled_links.contains(&(parcel.from, parcel.to)) {
+            self.stalled_links.push((parcel.from, parcel.to));
+        }
+        if self.held.len() < Self::HELD_MAX {
+            self.held.push(Parcel { life: None, ..parcel });
+        }
     }
 }
 
@@ -83,14 +105,12 @@ pub struct Network {
 }
 
 impl Network {
-    /// More would overflow a real link's buffers.
-    const HELD_MAX: usize = 2000;
-
     pub fn new(machines: usize) -> Self {
         Self { last_arrivals: vec![vec![Duration::ZERO; machines + 1]; machines + 1], ..Self::default() }
     }
 
-    pub fn impose(&mut self, rule: Rule) -> RuleId {
+    pub fn impose(&mut self, target: Target, holds: bool) -> RuleId {
+        let rule = Rule { target, holds, stalled_links: vec![], held: vec![] };
         self.rules_made += 1;
         self.rules.insert(RuleId(self.rules_made), rule);
         RuleId(self.rules_made)
@@ -101,7 +121,7 @@ impl Network {
     }
 
     pub fn held(&self, rule: RuleId) -> &[Parcel] {
-        self.rules.get(&rule).and_then(|rule| rule.held.as_deref()).unwrap_or_default()
+        self.rules.get(&rule).map_or(&[], |rule| &rule.held)
     }
 }
 
@@ -160,31 +180,25 @@ impl World {
         }
     }
 
-    /// Takes out the messages that rules stop. Those that are held arrive later, in what looks like a
-    /// repeat of the envelope.
     fn sift(&mut self, mut parcel: Parcel) -> Parcel {
-        let stopper = |network: &Network, parcel: &Parcel| {
-            let stops =
-                |rule: &Rule| parcel.envelope.messages().iter().any(|one| rule.stops_message(parcel, one));
-            network.rules.iter().find(|(_, rule)| stops(rule)).map(|(&id, _)| id)
+        let removed = |parcel: &Parcel, one: &Message| {
+            self.network.rules.values().any(|rule| rule.removes(parcel, one))
         };
-        while let Some(id) = stopper(&self.network, &parcel) {
-            let (rule, whole, mut stopped) = (&self.network.rules[&id], parcel.clone(), parcel.clone());
-            parcel.envelope.retain(|message| !rule.stops_message(&whole, message));
-            stopped.envelope.retain(|message| rule.stops_message(&whole, message));
-            self.stop(id, stopped);
+        if parcel.envelope.messages().iter().any(|message| removed(&parcel, message)) {
+            let whole = parcel.clone();
+            parcel.envelope.retain(|message| !removed(&whole, message));
+            let mut lost = whole.clone();
+            lost.envelope.retain(|message| removed(&whole, message));
+            self.trace_parcel(lost.from, Topic::Lost, "taken out ->", lost.to, &lost);
         }
         parcel
     }
 
     fn stop(&mut self, id: RuleId, parcel: Parcel) {
-        let holds = self.network.rules[&id].held.as_ref().is_some_and(|held| held.len() < Network::HELD_MAX);
-        let verb = if holds { "held ->" } else { "dropped ->" };
+        let verb = if self.network.rules[&id].holds { "held ->" } else { "dropped ->" };
         self.trace_parcel(parcel.from, Topic::Lost, verb, parcel.to, &parcel);
-        if let Some(held) =
-            self.network.rules.get_mut(&id).and_then(|rule| rule.held.as_mut()).filter(|_| holds)
-        {
-            held.push(Parcel { life: None, ..parcel });
+        if let Some(rule) = self.network.rules.get_mut(&id).filter(|rule| rule.holds) {
+            rule.keep(parcel);
         }
     }
 
@@ -192,7 +206,7 @@ impl World {
     pub fn lift(&mut self, id: RuleId) {
         let Some(rule) = self.network.rules.remove(&id) else { return };
         note!(self, None, Fault, "{id:?} is lifted");
-        rule.held.into_iter().flatten().for_each(|parcel| self.arrive(parcel));
+        rule.held.into_iter().for_each(|parcel| self.arrive(parcel));
     }
 
     pub fn hint_unreachable(&mut self, id: MachineId, peer: MachineId) {

@@ -16,7 +16,7 @@ use tessera_protocol::{
 use crate::dice::ms;
 use crate::drive::Lane;
 use crate::machine::WALL_ORIGIN;
-use crate::network::{Rule, Target};
+use crate::network::Target;
 use crate::world::{Checked, World};
 use crate::{MachineId, Parcel, Plan, RuleId, Trace};
 
@@ -126,22 +126,23 @@ impl Script {
         self.run_until(|script| script.map().moving().any(|moving| moving.id == range));
     }
 
-    /// Keeps back the envelopes that match as they arrive, until the rule is lifted.
+    /// Stalls each link from the first envelope that matches, until the rule is lifted.
     pub fn hold(&mut self, matches: impl Fn(&Parcel) -> bool + 'static) -> RuleId {
-        self.world.network.impose(Rule { target: Target::Parcels(Box::new(matches)), held: Some(vec![]) })
+        self.world.network.impose(Target::Parcels(Box::new(matches)), true)
     }
 
     pub fn discard(&mut self, matches: impl Fn(&Parcel) -> bool + 'static) -> RuleId {
-        self.world.network.impose(Rule { target: Target::Parcels(Box::new(matches)), held: None })
+        self.world.network.impose(Target::Parcels(Box::new(matches)), false)
     }
 
-    /// Keeps back single messages, notices excepted, and lets the rest of their envelopes through.
+    /// Stalls each link from the first envelope with a message that matches.
     pub fn hold_messages(&mut self, matches: impl Fn(&Parcel, &Message) -> bool + 'static) -> RuleId {
-        self.world.network.impose(Rule { target: Target::Messages(Box::new(matches)), held: Some(vec![]) })
+        self.world.network.impose(Target::Messages(Box::new(matches)), true)
     }
 
+    /// Takes single messages out of their envelopes, notices excepted.
     pub fn discard_messages(&mut self, matches: impl Fn(&Parcel, &Message) -> bool + 'static) -> RuleId {
-        self.world.network.impose(Rule { target: Target::Messages(Box::new(matches)), held: None })
+        self.world.network.impose(Target::Messages(Box::new(matches)), false)
     }
 
     /// Discards whatever passes between these machines and the others.

@@ -1,9 +1,9 @@
 //! Clusters for tests: each in a folder and on ports of its own, and gone when it is dropped.
 
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -26,14 +26,18 @@ pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
     }
 }
 
-/// The first of 32 free ports, below those that the kernel hands to outgoing connections.
+/// The first of 31 free ports, below those that the kernel hands to outgoing connections.
+///
+/// Holding the port after them keeps other tests away. The rest are not tried by listening, since a
+/// process that another test is just starting would hold such a socket open until it has started.
 pub fn free_ports() -> u16 {
-    static TAKEN: AtomicU32 = AtomicU32::new(0);
-    eventually("there are free ports", || {
-        let block = (std::process::id() * 41 + TAKEN.fetch_add(1, Ordering::Relaxed)) % 360;
-        let first = 20_000 + 32 * block as u16;
-        (first..first + 32).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok()).then_some(first)
-    })
+    static CLAIMS: Mutex<Vec<TcpListener>> = Mutex::new(vec![]);
+    let claim = |&first: &u16| {
+        let Ok(claim) = TcpListener::bind(("127.0.0.1", first + 31)) else { return false };
+        CLAIMS.lock().unwrap().push(claim);
+        (first..first + 31).all(|port| TcpStream::connect(("127.0.0.1", port)).is_err())
+    };
+    (20_000..32_000).step_by(32).find(claim).expect("there are free ports")
 }
 
 /// A running `tessera`, stopped when it is dropped.

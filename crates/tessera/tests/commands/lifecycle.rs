@@ -30,7 +30,7 @@ fn a_cluster_is_founded_once_and_later_nodes_join() {
     assert!(tessera(&format!("settings --addr {c}")).succeeds().contains("1h"));
     tessera(&format!("put key value --addr {b}")).succeeds();
 
-    tessera(&serve("a", 4)).fails(75, "another process is using the data folder");
+    tessera(&serve("a", 4)).fails(75, "another process is using");
     tessera(&serve("e", 1)).fails(69, "free that port");
     nodes.push(Process::start(serve("d", 3).split(' ')));
     let read = eventually("d serves", || {

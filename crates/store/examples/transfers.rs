@@ -12,6 +12,9 @@ use tessera_protocol::disk::{BulkWork, Completion, ReadId, ReadWork, StoreBatch,
 use tessera_protocol::{Cell, CopyId, Key, Position, RequestId, Span, Timestamp, Uuid, Value, Version};
 use tessera_store::{Options, Store};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const TURNS_PER_SECOND: u64 = 1_000;
 
 type Outcome<T = ()> = Result<T, Box<dyn Error>>;

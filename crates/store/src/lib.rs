@@ -18,6 +18,7 @@ mod draft;
 mod error;
 mod expiry;
 mod read;
+mod recent;
 mod reclaim;
 mod rows;
 mod staging;
@@ -103,12 +104,12 @@ impl Store {
                     StoreEdit::Expire(span, before) => self.rows.expiry.set(span, *before),
                     StoreEdit::Clear(span) => {
                         pending.commit()?;
-                        self.rows.expiry.unset(span);
+                        self.rows.forget(span);
                         self.reclaimer.clear(span, batch.position)?;
                     }
                     StoreEdit::Install(copy, span) => {
                         pending.commit()?;
-                        self.rows.expiry.unset(span);
+                        self.rows.forget(span);
                         self.staging.install(&self.rows, *copy, span, batch.position)?;
                     }
                 }

@@ -13,11 +13,23 @@ const COUNTED_BYTES_MAX: u64 = 64 << 10;
 
 /// Answers in the order of asking.
 pub fn load(rows: &Rows, cells: &[(ReadId, Cell)]) -> Result<Vec<(ReadId, Option<Row>)>, Error> {
-    let mut loaded: Vec<_> = cells.iter().map(|(id, _)| (*id, None)).collect();
-    for family in Family::ALL {
-        let wanted = cells.iter().enumerate().filter(|(_, (_, cell))| Family::of(cell) == family);
-        let (indexes, keys): (Vec<_>, Vec<_>) =
-            wanted.map(|(index, (_, cell))| (index, cell::key(cell))).unzip();
+    let mut loaded = Vec::with_capacity(cells.len());
+    let mut wanted = Family::ALL.map(|_| (Vec::new(), Vec::new()));
+    for (index, (id, cell)) in cells.iter().enumerate() {
+        let recent = match cell {
+            Cell::Value(key) => {
+                rows.recent.get(key, |stored| Family::Values.decode_row(stored)).transpose()?
+            }
+            Cell::Outcome(_) => None,
+        };
+        if recent.is_none() {
+            let (indexes, keys) = &mut wanted[Family::of(cell) as usize];
+            indexes.push(index);
+            keys.push(cell::key(cell));
+        }
+        loaded.push((*id, recent));
+    }
+    for (family, (indexes, keys)) in Family::ALL.into_iter().zip(wanted) {
         if keys.is_empty() {
             continue;
         }

@@ -11,7 +11,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
-use rocksdb::{BottommostLevelCompaction, CompactOptions, WriteBatch};
+use rocksdb::{BottommostLevelCompaction, CompactOptions, ReadOptions, WriteBatch};
 use serde::{Deserialize, Serialize};
 use tessera_protocol::{Position, Span};
 
@@ -56,14 +56,17 @@ impl Reclaimer {
         }
         for family in Family::ALL {
             let (handle, keys) = (self.rows.family(family), family.bounds(span));
-            let last = self.rows.last_key(family, keys.clone())?;
+            // This keeps the dropped files alive to the end, and then a background thread unlinks them.
+            let mut iterator = self.rows.iterator(family, keys.clone(), ReadOptions::default());
+            iterator.seek_to_last();
+            iterator.status()?;
             let mut batch = WriteBatch::default();
             batch.delete_range_cf(handle, &keys.start, &keys.end);
             batch.put(Note { position, family, keys: keys.clone() }.key(), []);
             self.rows.write(batch)?;
             // This call includes its upper end, so the span's own end would take a neighbour's row.
-            if let Some(last) = last {
-                self.rows.db.delete_file_in_range_cf(handle, keys.start, last)?;
+            if let Some(last) = iterator.key() {
+                self.rows.db.delete_file_in_range_cf(handle, &keys.start[..], last)?;
             }
         }
         if let Some((wake, _)) = &self.thread {

@@ -7,10 +7,11 @@ use rocksdb::{
     Cache, ColumnFamily, ColumnFamilyDescriptor, DB, DBRawIterator, DEFAULT_COLUMN_FAMILY_NAME, FlushOptions,
     ReadOptions, WriteBatch,
 };
-use tessera_protocol::Position;
+use tessera_protocol::{Position, Span};
 
 use crate::cell::{Bounds, Family};
 use crate::expiry::Expiry;
+use crate::recent::Recent;
 use crate::{Error, Options, tuning};
 
 const FOLDER_PREFIX: &str = "rows-";
@@ -21,6 +22,7 @@ const MARK: &[u8] = b"mark";
 pub struct Rows {
     pub db: DB,
     pub expiry: Expiry,
+    pub recent: Recent,
     cache: Cache,
 }
 
@@ -41,7 +43,7 @@ impl Rows {
             ColumnFamilyDescriptor::new(Family::Outcomes.name(), outcomes),
         ];
         let db = DB::open_cf_descriptors(&tuning::database(options), parent.join(FOLDER), families)?;
-        Ok(Self { db, expiry, cache })
+        Ok(Self { db, expiry, recent: Recent::new(options.cache_bytes / 2), cache })
     }
 
     pub fn family(&self, family: Family) -> &ColumnFamily {
@@ -63,6 +65,12 @@ impl Rows {
         Ok(self.db.write_without_wal(batch)?)
     }
 
+    /// Drops what is kept in memory about a span that is about to be cleared or replaced.
+    pub fn forget(&self, span: &Span) {
+        self.expiry.unset(span);
+        self.recent.forget(span);
+    }
+
     pub fn flush(&self) -> Result<(), Error> {
         let notes = self.db.cf_handle(DEFAULT_COLUMN_FAMILY_NAME).expect("every family was opened");
         let families = [notes, self.family(Family::Values), self.family(Family::Outcomes)];
@@ -73,13 +81,6 @@ impl Rows {
     pub fn iterator(&self, family: Family, bounds: Bounds, mut options: ReadOptions) -> DBRawIterator<'_> {
         options.set_iterate_range(bounds);
         self.db.raw_iterator_cf_opt(self.family(family), options)
-    }
-
-    pub fn last_key(&self, family: Family, bounds: Bounds) -> Result<Option<Vec<u8>>, Error> {
-        let mut iterator = self.iterator(family, bounds, ReadOptions::default());
-        iterator.seek_to_last();
-        iterator.status()?;
-        Ok(iterator.key().map(<[u8]>::to_vec))
     }
 
     pub fn is_empty(&self, family: Family, bounds: Bounds) -> Result<bool, Error> {

@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
-use std::path::PathBuf;
+use std::io::{self, ErrorKind, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 use rocksdb::IngestExternalFileOptions;
@@ -55,6 +55,9 @@ impl Staging {
         sync_folder(&self.folder_of(copy))?;
         sync_folder(&self.folder)?;
 
+        for table in &tables {
+            warm(&self.folder_of(copy).join(&table.name))?;
+        }
         // An install has to flush a memtable that overlaps it, and all writes would wait for that.
         for Table { family, keys, .. } in tables {
             if reclaim::is_pending(rows, family, &keys)? || !rows.is_empty(family, keys)? {
@@ -139,7 +142,15 @@ impl Staging {
     }
 }
 
-fn unreadable(copy: CopyId, error: std::io::Error) -> Error {
+/// Brings the end of a table into the page cache, since an install waits for its index and filter.
+fn warm(table: &Path) -> io::Result<u64> {
+    let mut file = File::open(table)?;
+    let bytes = file.metadata()?.len();
+    file.seek(SeekFrom::Start(bytes - bytes / 32))?;
+    io::copy(&mut file, &mut io::sink())
+}
+
+fn unreadable(copy: CopyId, error: io::Error) -> Error {
     match error.kind() {
         ErrorKind::NotFound => Error::Corrupt(format!("a file of the sealed copy {copy} is missing")),
         _ => error.into(),

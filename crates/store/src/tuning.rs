@@ -5,6 +5,7 @@ use rocksdb::{BlockBasedOptions, Cache, DBCompressionType, LogLevel};
 /// Memory is taken only as it is used.
 #[derive(Clone, Debug)]
 pub struct Options {
+    /// Half for blocks, and half for the small values written last. Indexes and filters come on top.
     pub cache_bytes: usize,
     /// The size of one memtable. Values and outcomes each fill one while up to three more are flushed.
     pub write_buffer_bytes: usize,
@@ -37,7 +38,7 @@ impl Options {
 }
 
 pub fn cache(options: &Options) -> Cache {
-    Cache::new_hyper_clock_cache(options.cache_bytes, 0)
+    Cache::new_hyper_clock_cache(options.cache_bytes / 2, 0)
 }
 
 pub fn database(options: &Options) -> rocksdb::Options {
@@ -81,8 +82,8 @@ pub fn family(options: &Options, cache: &Cache) -> rocksdb::Options {
     cells.set_arena_block_size((options.write_buffer_bytes / 32).min(1 << 20));
     cells.set_memtable_whole_key_filtering(true);
     cells.set_memtable_prefix_bloom_ratio(0.02);
-    cells.set_level_zero_file_num_compaction_trigger(4);
-    cells.set_max_bytes_for_level_base(4 * options.write_buffer_bytes as u64);
+    cells.set_level_zero_file_num_compaction_trigger(8);
+    cells.set_max_bytes_for_level_base(8 * options.write_buffer_bytes as u64);
     cells
 }
 

@@ -50,9 +50,12 @@ impl<'a> Pending<'a> {
         for Change { place: (family, key), version, value } in self.changes.drain(..) {
             if let Some(value) = value {
                 family.encode_row(*version, value, &mut stored);
-                batch.put_cf(handles[family as usize], key, &stored);
+                batch.put_cf(handles[family as usize], &key, &stored);
             } else {
-                batch.delete_cf(handles[family as usize], key);
+                batch.delete_cf(handles[family as usize], &key);
+            }
+            if family == Family::Values {
+                self.rows.recent.set(&key, value.map(|_| &stored[..]));
             }
         }
         self.rows.write_marked(batch, self.mark)

@@ -58,7 +58,7 @@ fn kind(message: &Message) -> Kind {
     }
 }
 
-fn attempt(message: &Message) -> Option<AttemptId> {
+pub fn attempt(message: &Message) -> Option<AttemptId> {
     match message {
         Message::Share(share, _) | Message::Proposer(share, _) | Message::Evaluated(share, ..) => {
             Some(share.attempt)

@@ -71,7 +71,7 @@ impl World {
             }
             Fault::Censorship => self.nemesis.censor.await_message(self.rng.u32(..30)),
             Fault::Stall => {
-                let peer = self.any_running()?;
+                let peer = self.any_running().filter(|&peer| peer != victim)?;
                 let story = format!("{victim} -> {peer} stalls");
                 self.obstruct(&story, true, move |parcel| (parcel.from, parcel.to) == (victim, peer));
             }

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use tessera_protocol::Envelope;
 use tessera_protocol::map::Address;
-use tessera_protocol::message::{Message, ToRange};
+use tessera_protocol::message::Message;
 
+use crate::censor::attempt;
 use crate::dice::Dice;
 use crate::machine::{Input, Life};
 use crate::store::encode;
@@ -39,8 +40,9 @@ type MessageTest = Box<dyn Fn(&Parcel, &Message) -> bool>;
 /// Acts on what it targets as that arrives.
 ///
 /// A rule that *holds* stalls the link from there on, since a node ignores an envelope that others
-/// have overtaken. One that *drops* messages lets the rest of their envelopes through, and spares
-/// notices, whose loss the protocol must be able to see.
+/// have overtaken. One that *drops* takes messages about an attempt out of their envelope, as if
+/// they had had one of their own. Any other message takes its whole envelope with it, because the
+/// protocol relies on seeing the gap.
 struct Rule {
     target: Target,
     holds: bool,
@@ -57,14 +59,14 @@ impl Rule {
             || match &self.target {
                 Target::Parcels(test) => test(parcel),
                 Target::Messages(test) => {
-                    self.holds && parcel.envelope.messages().iter().any(|one| test(parcel, one))
+                    let stops = |one: &Message| (self.holds || attempt(one).is_none()) && test(parcel, one);
+                    parcel.envelope.messages().iter().any(stops)
                 }
             }
     }
 
     fn removes(&self, parcel: &Parcel, message: &Message) -> bool {
         matches!(&self.target, Target::Messages(test) if test(parcel, message))
-            && !matches!(message, Message::Range(_, ToRange::Notice(_)))
     }
 
     fn keep(&mut self, parcel: Parcel) {

@@ -140,7 +140,7 @@ impl Script {
         self.world.network.impose(Target::Messages(Box::new(matches)), true)
     }
 
-    /// Takes single messages out of their envelopes, notices excepted.
+    /// A message about an attempt is lost alone, and any other with its whole envelope.
     pub fn discard_messages(&mut self, matches: impl Fn(&Parcel, &Message) -> bool + 'static) -> RuleId {
         self.world.network.impose(Target::Messages(Box::new(matches)), false)
     }

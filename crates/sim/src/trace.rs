@@ -93,15 +93,16 @@ impl Trace {
 
 /// Shortens `Debug` output: `NodeId(3)` to `n3`, and timestamps to milliseconds of the run, as `T12.000345`.
 pub fn abbreviate(text: &str) -> String {
-    const PATTERNS: [&str; 4] = [
+    const PATTERNS: [&str; 5] = [
         r"\b(?:(NodeId|GenerationId|RangeId|Epoch|Position)|Timestamp)\((\d+)\)",
         r"\b(?:99|100)\d{13}\b|\b[89]\d{14}\b|\b1[01]\d{14}\b",
         r"Version \{ at: (\S+), attempt: (\S+) \}|Span \{ start: (\S+), end: (\S+) \}",
         r"ShareId \{ generation: (\S+), attempt: (\S+) \}",
+        r#"RequestId \{ home: "(\S*)", uuid: Uuid\(\[(?:\d+, ){14}(\d+), (\d+)\]\) \}"#,
     ];
-    static COMPILED: LazyLock<[Regex; 4]> =
+    static COMPILED: LazyLock<[Regex; 5]> =
         LazyLock::new(|| PATTERNS.map(|pattern| Regex::new(pattern).expect("the patterns are valid")));
-    let [numbers, times, pairs, shares] = &*COMPILED;
+    let [numbers, times, pairs, shares, requests] = &*COMPILED;
     let text = numbers.replace_all(text, |found: &Captures| {
         let initial = found.get(1).map_or("", |name| &name.as_str()[..1]);
         format!("{}{}", initial.to_lowercase(), &found[2])
@@ -115,7 +116,12 @@ pub fn abbreviate(text: &str) -> String {
         Some(at) => format!("{}/{}", at.as_str(), &found[2]),
         None => format!("{}..{}", &found[3], &found[4]),
     };
-    shares.replace_all(&pairs.replace_all(&text, pair), "$1:$2").into_owned()
+    let request = |found: &Captures| {
+        let number = [&found[2], &found[3]].map(|byte| byte.parse().unwrap_or_default());
+        format!("t{}@{}", u16::from_be_bytes(number), &found[1])
+    };
+    let text = pairs.replace_all(&text, pair);
+    requests.replace_all(&shares.replace_all(&text, "$1:$2"), request).into_owned()
 }
 
 /// A line for each message, and one for the rest of the envelope if that is more than routine.
@@ -132,7 +138,7 @@ pub fn describe_envelope(envelope: &Envelope) -> Vec<String> {
     let Some(routine) =
         ROUTINE.captures(head).filter(|_| !messages.is_empty() && head.contains("chain: None"))
     else {
-        return [format!("letter {head}")].into_iter().chain(messages).collect();
+        return [format!("from {head}")].into_iter().chain(messages).collect();
     };
     let stamp = format!("s{} {}", &routine[1]["sequence: ".len()..], &routine[2]["epoch: ".len()..]);
     messages.into_iter().map(|message| format!("{stamp} {message}")).collect()

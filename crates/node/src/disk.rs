@@ -22,6 +22,8 @@ use crate::{Error, Meter, Meters, Resources};
 /// Batches merged into one write, so that a store that has fallen behind reports as it catches up.
 const STORE_BATCHES_MAX: usize = 64;
 const COPY_THREADS_MAX: usize = 2;
+/// Spills have no completion to pace them, so past this they are dropped, as the backlog may do.
+const BULK_JOBS_MAX: usize = 4096;
 /// Until the journal is sealed, damage to its last group would pass for a torn write.
 const SEAL_AFTER: Duration = Duration::from_millis(500);
 
@@ -103,6 +105,9 @@ impl<'scope, 'env> DiskThreads<'scope, 'env> {
             workers.give([work])?;
         }
         self.store.give(mem::take(&mut output.store))?;
+        if !output.bulk.is_empty() && self.bulk.jobs_waiting() > BULK_JOBS_MAX {
+            output.bulk.retain(|work| !matches!(work, BulkWork::Spill(..)));
+        }
         self.bulk.give(mem::take(&mut output.bulk))
     }
 }

@@ -33,6 +33,7 @@ impl Process {
         loop {
             match self.live() {
                 Ok(()) => {
+                    debug!(totals = ?self.meters.iter().collect::<Vec<_>>());
                     info!("stopped");
                     return Ok(());
                 }

@@ -61,6 +61,10 @@ impl<'scope, 'env, Job: Send + 'scope> Workers<'scope, 'env, Job> {
         workers
     }
 
+    pub fn jobs_waiting(&self) -> usize {
+        self.shared.state.lock().jobs.len()
+    }
+
     /// Never waits. The caller bounds the jobs that it has outstanding.
     pub fn give(&self, jobs: impl IntoIterator<Item = Job>) -> Result<(), Error> {
         let mut jobs = jobs.into_iter().peekable();

@@ -102,6 +102,9 @@ struct Size {
     /// The most threads that read the store
     #[arg(long, env = "TESSERA_READER_THREADS", value_name = "THREADS")]
     reader_threads: Option<NonZeroUsize>,
+    /// The longest that a busy node lets work gather, to save CPU [default: 500us]
+    #[arg(long, env = "TESSERA_GATHER", value_name = "DURATION", value_parser = parse_duration)]
+    gather: Option<Duration>,
     /// Memory for rows that were used lately
     #[arg(long, env = "TESSERA_ROW_CACHE", value_name = "BYTES")]
     row_cache: Option<ByteSize>,
@@ -247,6 +250,7 @@ impl Size {
         let chosen = |flag: Option<NonZeroUsize>, default| flag.map_or(default, NonZeroUsize::get);
         resources.network_threads = chosen(self.network_threads, resources.network_threads);
         resources.reader_threads = chosen(self.reader_threads, resources.reader_threads);
+        resources.gather_max = self.gather.unwrap_or(resources.gather_max);
         limits.requests = chosen(self.requests_max, limits.requests);
         let bytes = |flag: Option<ByteSize>, default| flag.map_or(default, |bytes| bytes.as_u64() as usize);
         limits.cache_bytes = bytes(self.row_cache, limits.cache_bytes);

@@ -44,5 +44,6 @@ The other thread trades a few long stalls for slightly slower syncs while it wri
 help once the disk itself is full of work: beside four stores at 90,000 transfers/s each, 100 MB/s
 gave p99 5.2 ms and max 83 ms with the thread, and 4.0 ms and 44 ms without.
 
-Buffered writes were not timed with this code. Direct ones were chosen on an earlier measurement of
-bare writes and syncs, and because after a failed sync the page cache may show bytes that are not on disk.
+Direct and buffered writes could not be told apart with the machine's load average near 40: p50 0.20
+and 0.23 ms against 0.19 and 0.20, p99 4.0 and 4.1 ms against 4.0 and 2.6. Direct ones stay, because
+after a failed sync the page cache may show bytes that are not on disk.

@@ -65,8 +65,8 @@ impl Folder for DiskFolder {
         self.open_file(name)
     }
 
-    /// Bypasses the page cache where the file system allows. That is faster, and after a failed sync
-    /// it keeps a replay from reading bytes that never reached the disk.
+    /// Bypasses the page cache where the file system allows, so that after a failed sync a replay
+    /// cannot read bytes that never reached the disk.
     fn open_file(&self, name: &str) -> io::Result<fs::File> {
         let path = self.path.join(name);
         let mut options = OpenOptions::new();

@@ -15,6 +15,11 @@ the test where all three replicas answer after 3 s, the client shunned each in t
 to the next: 141,414 sendings for 80,000 requests. With failover only from silent nodes, the same test
 stays under its bound of 91,000.
 
+**Another.** The budget also starved the recovery. After a surge on a real cluster, refused transfers
+trickled through an idle cluster at 330 a second until they timed out, and held the places that new ones
+needed. Now a retry that succeeds earns one and a half: retries multiply while most get through, and die
+out when most do not.
+
 **The probe is a read**, of an unused key in one of the node's ranges. A ping would be cheaper, but a
 node that is cut off from its peers, or far behind them, answers pings promptly. A node that passes
 probes and still fails real work sits out a time that doubles with each relapse.

@@ -29,7 +29,7 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { timeout: Duration::from_secs(10), slow: Duration::from_millis(30), open_max: 1 << 16 }
+        Self { timeout: Duration::from_secs(10), slow: Duration::from_millis(30), open_max: 1 << 15 }
     }
 }
 

@@ -33,6 +33,8 @@ use crate::wire::{Batch, Tagged};
 use crate::{Cause, Epoch, Error, Outcome, RequestId, Routing, receipt};
 
 pub(crate) const TICK: Duration = Duration::from_millis(5);
+/// With very many calls, ticks are skipped so that sweeps take a small share of the time.
+const TICK_PER_CALL: Duration = Duration::from_nanos(400);
 /// A batch ends with the request that takes it past this, which keeps it within the contract's limit.
 const BATCH_BYTES: usize = 256 << 10;
 /// The most that a request's tag and lengths add to it.
@@ -183,13 +185,17 @@ impl Dispatcher {
 
     /// To be called every [`TICK`] while there are calls.
     pub fn tick(&mut self) {
-        let elapsed = self.now - std::mem::replace(&mut self.ticked, self.now);
+        let (elapsed, spacing) = (self.now - self.ticked, TICK_PER_CALL * self.calls.len() as u32);
+        if elapsed < spacing {
+            return;
+        }
+        self.ticked = self.now;
         self.pace.pass(elapsed);
         for call in self.calls.values() {
             call.open.iter().for_each(|&(link, _)| self.links[link].health.owes = true);
         }
         // A longer gap means that this process stood still, which is no fault of the nodes.
-        let elapsed = elapsed.min(2 * TICK);
+        let elapsed = elapsed.min(2 * TICK + spacing);
         for link in &mut self.links.all {
             if let Some(number) = link.health.tick(elapsed, self.pace.quiet(), self.now) {
                 let request = link.probe_body(&self.links.routing, number);
@@ -197,12 +203,13 @@ impl Dispatcher {
             }
             link.outbox.retain(|&id| self.calls.contains_key(id));
         }
-        let quiet = self.pace.quiet();
-        let needs_care = |call: &Call| {
-            let wants_node = || call.due <= self.now || call.is_stranded(&self.links, quiet);
+        let (quiet, mut affordable) = (self.pace.quiet(), 0..self.pace.resends_left());
+        let calls = self.calls.iter().filter(|(_, call)| {
+            let mut wants_node = || {
+                call.is_stranded(&self.links, quiet) || (call.due <= self.now && affordable.next().is_some())
+            };
             call.request.deadline <= self.now || (call.rests_until <= self.now && wants_node())
-        };
-        let calls = self.calls.iter().filter(|(_, call)| needs_care(call));
+        });
         for id in calls.map(|(id, _)| id).collect::<Vec<_>>() {
             self.attend(id);
         }
@@ -214,7 +221,7 @@ impl Dispatcher {
             return self.give_up(id);
         }
         let stranded = call.is_stranded(&self.links, self.pace.quiet());
-        let affordable = call.due <= self.now && self.pace.can_resend();
+        let affordable = call.due <= self.now && self.pace.resends_left() > 0;
         if !stranded && !affordable {
             return;
         }
@@ -241,7 +248,7 @@ impl Dispatcher {
             let wait = self.now - sent;
             let late = wait > self.pace.hedge();
             if asked == link {
-                self.pace.verdict(wait);
+                self.pace.verdict(wait, call.failures > 0);
             }
             if asked == link || late {
                 self.links[asked].health.served(!late, self.now);

@@ -10,6 +10,9 @@ const MEDIAN_INERTIA: u32 = 512;
 
 /// Resends are earned by verdicts, so they are a bounded share of the work that gets done.
 const RESENDS_PER_VERDICT: f64 = 0.1;
+/// A retry that gets through pays for more than itself, so a backlog clears quickly once there is
+/// room, while retries that mostly fail die out.
+const RESENDS_PER_RECOVERY: f64 = 1.5;
 /// Lets a client that gets no verdicts find out that the cluster is back.
 const RESENDS_PER_SECOND: f64 = 100.0;
 pub(super) const RESENDS_SAVED_MAX: f64 = 1000.0;
@@ -28,7 +31,7 @@ impl Pace {
         Self { slow, median: Duration::ZERO, answers: 0, resends: RESENDS_SAVED_MAX }
     }
 
-    pub fn verdict(&mut self, wait: Duration) {
+    pub fn verdict(&mut self, wait: Duration, was_refused: bool) {
         self.answers = MEDIAN_INERTIA.min(self.answers + 1);
         let step = self.median / self.answers + Duration::from_nanos(1);
         self.median = match self.answers {
@@ -36,7 +39,7 @@ impl Pace {
             _ if wait > self.median => self.median + step,
             _ => self.median.saturating_sub(step),
         };
-        self.earn(RESENDS_PER_VERDICT);
+        self.earn(if was_refused { RESENDS_PER_RECOVERY } else { RESENDS_PER_VERDICT });
     }
 
     pub fn pass(&mut self, elapsed: Duration) {
@@ -47,8 +50,8 @@ impl Pace {
         self.resends = RESENDS_SAVED_MAX.min(self.resends + resends);
     }
 
-    pub fn can_resend(&self) -> bool {
-        self.resends >= 1.0
+    pub fn resends_left(&self) -> usize {
+        self.resends as usize
     }
 
     pub fn spend(&mut self) {

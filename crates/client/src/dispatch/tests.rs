@@ -166,6 +166,14 @@ fn resends_do_not_multiply_an_overload() {
 }
 
 #[test]
+fn refused_requests_get_through_soon_after_an_overload() {
+    let mut world = World::new([Conduct::Fails(Code::ResourceExhausted); 3]);
+    world.run(1000, 30);
+    world.nodes.iter_mut().for_each(|node| node.conduct = PROMPT);
+    assert!(world.longest_wait_ms() < 2000);
+}
+
+#[test]
 fn a_pause_of_the_client_is_not_held_against_the_nodes() {
     let mut world = World::new([Conduct::Answers(8); 3]);
     world.run(104, 1);

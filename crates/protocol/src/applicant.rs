@@ -2,9 +2,9 @@
 //! and becomes a member only on seeing a map with its own token in it.
 
 use crate::envelope::Contents;
-use crate::map::{Address, Candidate, Map};
+use crate::map::{Address, Candidate, Map, Vacancy};
 use crate::member::Member;
-use crate::{Config, Envelope, Exit, Instant, NodeId, Now, Output};
+use crate::{Config, Envelope, Exit, Instant, Now, Output};
 
 pub(crate) struct Applicant {
     config: Config,
@@ -15,7 +15,7 @@ pub(crate) struct Applicant {
     pub apply_at: Instant,
     /// A member that has written to the node that was at this address before.
     contact: Option<Address>,
-    namesake: Option<NodeId>,
+    vacancy: Vacancy,
     started_at: Instant,
 }
 
@@ -32,7 +32,7 @@ impl Applicant {
             output,
             apply_at: started_at,
             contact: None,
-            namesake: None,
+            vacancy: Vacancy::default(),
             started_at,
         }
     }
@@ -41,8 +41,8 @@ impl Applicant {
         match contents {
             Contents::Invite(map) => return self.join(*map),
             Contents::Letter(letter) => self.contact = Some(letter.reply_to),
-            Contents::Namesake(namesake) if namesake != self.namesake => {
-                (self.namesake, self.apply_at) = (namesake, self.now.monotonic);
+            Contents::Offer(vacancy) if vacancy != self.vacancy => {
+                (self.vacancy, self.apply_at) = (vacancy, self.now.monotonic);
             }
             Contents::Refuse(token, refusal) if token == self.candidate.token => {
                 self.output.exit = Some(Exit::Refused(refusal))
@@ -77,7 +77,7 @@ impl Applicant {
             self.apply_at = now + ((now - self.started_at) / 8).min(timing.gossip).max(timing.quiet * 2);
             let seed = self.random.choice(&self.config.seeds).cloned();
             for address in seed.into_iter().chain(self.contact.take()) {
-                let application = Contents::Apply(Box::new(self.candidate.clone()), self.namesake);
+                let application = Contents::Apply(Box::new(self.candidate.clone()), self.vacancy);
                 self.output.envelopes.push((address, Envelope(application)));
             }
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::boot::{Chain, Sighting};
-use crate::map::{Address, Candidate, Delta, Map, Refusal};
+use crate::map::{Address, Candidate, Delta, Map, Refusal, Vacancy};
 use crate::message::Message;
 use crate::{ClusterId, Epoch, NodeId, Timestamp};
 
@@ -17,10 +17,10 @@ pub struct Envelope(pub(crate) Contents);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Contents {
     Letter(Box<Letter>),
-    /// A candidate asks for a place, knowing which member has its name.
-    Apply(Box<Candidate>, Option<NodeId>),
-    /// To a candidate: this member has its name now.
-    Namesake(Option<NodeId>),
+    /// A candidate asks for a place.
+    Apply(Box<Candidate>, Vacancy),
+    /// To a candidate: apply again, for this.
+    Offer(Vacancy),
     /// To the candidate with this token.
     Refuse(u64, Refusal),
     /// To a candidate: a map in which it has a place.

@@ -14,7 +14,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use self::census::Census;
-pub use self::change::{Change, Refusal};
+pub use self::change::{Change, Refusal, Vacancy};
 pub use self::member::{Address, Candidate, Member, Profile, Settings, Standing};
 pub use self::range::{Generation, Move, Nodes, Range, Reason, Step};
 pub(crate) use self::range::{majority, replace, union};
@@ -43,6 +43,8 @@ struct Header {
     /// The hash of the map before.
     parent: u64,
     settings: Settings,
+    /// How many members have been forgotten.
+    removals: u64,
     last_node: NodeId,
     last_range: RangeId,
     last_generation: GenerationId,
@@ -92,6 +94,7 @@ impl Map {
             epoch: Epoch(1),
             parent: 0,
             settings,
+            removals: 0,
             last_node: NodeId(founders.len() as u32),
             last_range: RangeId(layout.len() as u64),
             last_generation: GenerationId(layout.len() as u64),

@@ -14,11 +14,10 @@ use crate::{Epoch, GenerationId, Key, NodeId, RangeId, Span};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
-    /// Admits a node. If its name is taken, `replaces` must be the member that has it, so that a
-    /// delayed request cannot unseat a later one.
+    /// Admits a node, in place of the member that has its name if there is one.
     Join {
         candidate: Candidate,
-        replaces: Option<NodeId>,
+        vacancy: Vacancy,
     },
     /// Calls off a drain.
     Activate(NodeId),
@@ -48,6 +47,14 @@ pub enum Change {
     Filled(RangeId, Epoch),
     /// The generations closing under this current one are settled. Only replicas propose it.
     Settled(GenerationId),
+}
+
+/// The cluster as a candidate found it. An application that was delayed no longer matches, so it
+/// can neither unseat a later namesake nor bring back a node that has since been removed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vacancy {
+    namesake: Option<NodeId>,
+    removals: u64,
 }
 
 /// Why a change was not made.
@@ -88,6 +95,10 @@ pub enum Refusal {
 }
 
 impl Map {
+    pub fn vacancy(&self, name: &str) -> Vacancy {
+        Vacancy { namesake: self.member_named(name).map(|member| member.id), removals: self.header.removals }
+    }
+
     /// Drafts the next epoch from as many of the changes as are allowed, in order.
     /// There is no delta if all are refused.
     pub fn draft<'a>(
@@ -114,7 +125,7 @@ struct Draft {
 impl Draft {
     fn make(&mut self, change: &Change) -> Result<(), Refusal> {
         match *change {
-            Change::Join { ref candidate, replaces } => self.join(candidate, replaces),
+            Change::Join { ref candidate, vacancy } => self.join(candidate, vacancy),
             Change::Activate(node) => self.set_standing(node, Standing::Active),
             Change::Joined(node) => self.joined(node),
             Change::Drain(node) => self.drain(node),
@@ -133,12 +144,10 @@ impl Draft {
         }
     }
 
-    fn join(&mut self, candidate: &Candidate, replaces: Option<NodeId>) -> Result<(), Refusal> {
+    fn join(&mut self, candidate: &Candidate, vacancy: Vacancy) -> Result<(), Refusal> {
         let Candidate { profile, token } = candidate.clone();
         let namesake = self.map.member_named(&profile.name).cloned();
-        if namesake.as_ref().map(|member| member.id) != replaces
-            || self.map.members().any(|m| m.token == token)
-        {
+        if self.map.vacancy(&profile.name) != vacancy || self.map.members().any(|m| m.token == token) {
             return Err(Refusal::Outdated);
         }
         let mut standing = Standing::Joining;
@@ -184,7 +193,10 @@ impl Draft {
     fn remove(&mut self, node: NodeId) -> Result<(), Refusal> {
         let name = self.member(node)?.profile.name.clone();
         match self.map.held_by(node).count() {
-            0 => self.edit(Edit::RemoveMember(node)),
+            0 => {
+                self.map.header.removals += 1;
+                self.edit(Edit::RemoveMember(node));
+            }
             held => return Err(Refusal::NotEmpty(name, held)),
         }
         Ok(())

@@ -54,9 +54,9 @@ impl Member {
     pub fn receive(&mut self, Envelope(contents): Envelope) {
         match contents {
             Contents::Letter(letter) => self.on_letter(letter),
-            Contents::Apply(candidate, namesake) => self.on_application(*candidate, namesake),
+            Contents::Apply(candidate, vacancy) => self.on_application(*candidate, vacancy),
             Contents::Invite(map) => self.adopt_map(*map),
-            Contents::Namesake(_) | Contents::Refuse(..) => {}
+            Contents::Offer(_) | Contents::Refuse(..) => {}
         }
     }
 

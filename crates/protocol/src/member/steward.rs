@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use super::Member;
 use crate::context::Timer;
 use crate::envelope::Contents;
-use crate::map::{Candidate, Change, Refusal, Standing};
+use crate::map::{Candidate, Change, Refusal, Standing, Vacancy};
 use crate::{Envelope, Instant, NodeId, placement};
 
 #[derive(Default)]
@@ -19,16 +19,16 @@ pub(super) struct Steward {
 }
 
 impl Member {
-    pub(super) fn on_application(&mut self, candidate: Candidate, replaces: Option<NodeId>) {
+    pub(super) fn on_application(&mut self, candidate: Candidate, vacancy: Vacancy) {
         let (map, address, token) =
             (&self.context.map, candidate.profile.peer_address.clone(), candidate.token);
-        let namesake = map.member_named(&candidate.profile.name).map(|member| member.id);
+        let offered = map.vacancy(&candidate.profile.name);
         let answer = if map.members().any(|member| member.token == token) {
             Contents::Invite(Box::new(map.clone()))
-        } else if namesake != replaces {
-            Contents::Namesake(namesake)
+        } else if offered != vacancy {
+            Contents::Offer(offered)
         } else {
-            let join = Change::Join { candidate, replaces };
+            let join = Change::Join { candidate, vacancy };
             match map.draft([&join]).1.remove(0) {
                 Err(refusal @ Refusal::NameTaken(_)) => Contents::Refuse(token, refusal),
                 _ => return self.amender.wish(&mut self.context, None, join),

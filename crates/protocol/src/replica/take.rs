@@ -141,9 +141,9 @@ impl Replica {
         context.suspect(copy.source);
         // The more there is to lose, the longer a silent source is waited for.
         let invested = (context.now() - copy.started_at) / 2;
-        if context.is_down(copy.source)
-            && context.silence(copy.source) >= invested.min(context.timing.newcomer)
-        {
+        let silent = context.is_down(copy.source)
+            && context.silence(copy.source) >= invested.min(context.timing.newcomer);
+        if silent || !self.holders.contains(&copy.source) {
             self.abandon_copy(context);
         } else if context.now() - copy.pulled_at >= context.timing.straggler / 2 {
             copy.pulled_at = context.now();

@@ -14,8 +14,8 @@ fn random_change(map: &Map, rng: &mut Rng) -> Change {
     match rng.u8(..32) {
         0 => {
             let candidate = candidate(&format!("n{}", rng.u8(..12)), 0, rng.u64(..200));
-            let namesake = map.member_named(&candidate.profile.name).map(|member| member.id);
-            Change::Join { candidate, replaces: namesake.filter(|_| rng.bool()) }
+            let vacancy = if rng.bool() { map.vacancy(&candidate.profile.name) } else { Default::default() };
+            Change::Join { candidate, vacancy }
         }
         1 => [Change::Activate, Change::Joined, Change::Drain, Change::Disown][rng.usize(..4)](node),
         2 => Change::Remove(node),

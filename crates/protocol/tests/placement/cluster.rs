@@ -69,7 +69,7 @@ impl Cluster {
         let id = self.map.last_node().next();
         self.make(Change::Join {
             candidate: candidate(&format!("n{id}"), zone, id.0.into()),
-            replaces: None,
+            vacancy: self.map.vacancy(&format!("n{id}")),
         });
         id
     }
@@ -78,8 +78,8 @@ impl Cluster {
     pub fn wipe(&mut self, node: NodeId) -> NodeId {
         let id = self.map.last_node().next();
         let profile = self.map.member(node).unwrap().profile.clone();
-        let replaces = self.map.member_named(&profile.name).map(|member| member.id);
-        self.make(Change::Join { candidate: Candidate { profile, token: id.0.into() }, replaces });
+        let vacancy = self.map.vacancy(&profile.name);
+        self.make(Change::Join { candidate: Candidate { profile, token: id.0.into() }, vacancy });
         id
     }
 

@@ -205,7 +205,7 @@ fn failure(error: Error) -> anyhow::Error {
         Error::Rejected { .. } => Exit::Invalid.because(error),
         Error::NotApplied(_) => Exit::Unreachable.because(error),
         Error::Unknown { id, cause } => Exit::Unknown.because(format!(
-            "the outcome is unknown ({cause}); learn it with `tessera outcome {}`",
+            "the outcome is unknown; learn it with `tessera outcome {}` (the last of several tries: {cause})",
             id_text(&id)
         )),
     }

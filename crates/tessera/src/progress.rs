@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytesize::ByteSize;
 use serde::Serialize;
 use tessera_api::{is_moving, name_of, pb};
-use tessera_protocol::map::{Map, Range, Standing};
+use tessera_protocol::map::{Map, Range, Standing, Step};
 use tessera_protocol::placement::drain_obstacles;
 use tessera_protocol::{NodeId, RangeId};
 
@@ -20,6 +20,7 @@ const SHOWN_EVERY: Duration = Duration::from_secs(1);
 /// How often a wait that has not changed is shown again.
 const REPEATED_EVERY: Duration = Duration::from_secs(15);
 const RANGES_SHOWN_MAX: usize = 12;
+const MOVE_STEPS: [Step; 3] = [Step::Copying, Step::Joint, Step::New];
 
 #[derive(Serialize)]
 pub struct Progress {
@@ -96,7 +97,7 @@ impl From<&pb::CopyProgress> for Copy {
     fn from(copy: &pb::CopyProgress) -> Self {
         let bytes_per_second = copy.bytes.saturating_mul(1000) / copy.elapsed_ms.max(1);
         // The expected size is an estimate, and writes that follow the copy add to it.
-        let bytes_left = copy.bytes_expected.checked_sub(copy.bytes);
+        let bytes_left = copy.bytes_expected.checked_sub(copy.bytes).filter(|&left| left > 0);
         Self {
             source: copy.source.clone(),
             bytes: copy.bytes,
@@ -116,11 +117,18 @@ impl fmt::Display for Progress {
             node.iter().try_for_each(|node| write!(f, " {word} {node}"))?;
         }
         self.reason.iter().try_for_each(|reason| write!(f, " ({reason})"))?;
-        write!(f, ": {}{}", self.step, if self.turned_back { ", turning back" } else { "" })?;
+        write!(f, ": {}", self.step)?;
+        if let Some(index) = MOVE_STEPS.iter().position(|step| step.to_string() == self.step) {
+            write!(f, " (step {} of {})", index + 1, MOVE_STEPS.len())?;
+        }
+        if self.turned_back {
+            write!(f, ", turning back")?;
+        }
         if let Some(copy) = &self.copy {
             let [bytes, expected, rate] =
                 [copy.bytes, copy.bytes_expected, copy.bytes_per_second].map(ByteSize);
-            write!(f, ", {bytes} of about {expected} from {} at {rate}/s", copy.source)?;
+            let whole = if expected > bytes { format!(" of about {expected}") } else { String::new() };
+            write!(f, ", {bytes}{whole} from {} at {rate}/s", copy.source)?;
             if let Some(seconds) = copy.seconds_left {
                 write!(f, ", {} left", roughly(Duration::from_secs(seconds)))?;
             }

@@ -33,6 +33,7 @@ fn replicas_finish_what_a_dead_coordinator_began() {
     let call = cluster.append(4, &["k0"]);
     cluster.run_until(|cluster| cluster.held(votes).len() == 3);
     cluster.destroy(4);
+    cluster.lift(votes);
     cluster.run_until(|cluster| cluster.count(Event::Applied) >= 3);
     let again = cluster.submit(1, cluster.request(call));
     assert!(matches!(cluster.await_reply(again), Ok(Answer::Recorded(_))));

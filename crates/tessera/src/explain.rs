@@ -65,7 +65,7 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
     let nodes: Vec<_> =
         members.filter_map(|member| node_trouble(&member.profile.name, reports.get(&member.id))).collect();
     let mut replicas: Vec<_> = ranges().flat_map(|range| range_trouble(map, range, &reports)).collect();
-    replicas.extend(held_up(map, &reports, |_| only.is_none()));
+    replicas.extend(held_up(map, |node| !reports.contains_key(&node), |_| only.is_none()));
     let moves: Vec<_> = ranges().filter_map(|range| Progress::of(map, range, Some(&reports))).collect();
     let attempts = attempts(map, stuck, &args);
 

@@ -133,7 +133,9 @@ impl fmt::Display for Progress {
                 write!(f, ", {} left", roughly(Duration::from_secs(seconds)))?;
             }
         }
-        self.waits_for.iter().try_for_each(|obstacle| write!(f, "; waits for {obstacle}"))?;
+        for (index, obstacle) in self.waits_for.iter().enumerate() {
+            write!(f, "{} for {obstacle}", if index == 0 { "; waits" } else { ", and" })?;
+        }
         if !self.silent.is_empty() {
             write!(f, "; no answer from {}", some_of(&self.silent))?;
         }
@@ -177,12 +179,14 @@ async fn describe(cluster: &Cluster, pending: Pending) -> String {
     let map = &cluster.map;
     let ranges: Vec<_> = pending.ranges.iter().filter_map(|&id| map.range(id)).collect();
     let holders: BTreeSet<_> = ranges.iter().flat_map(|range| range.holders()).collect();
-    // Any node may be the one that a range of a leaving node should go to.
-    let asked = |node| holders.contains(&node) || !pending.leaving.is_empty();
+    // When a drain has no move at all, any node may be the one that it lacks.
+    let stalled = !pending.leaving.is_empty() && ranges.iter().all(|range| range.step().is_none());
+    let asked = |node| stalled || holders.contains(&node);
     let reports = cluster.reports(asked).await;
     let moves = ranges.iter().filter_map(|range| Progress::of(map, range, Some(&reports)));
     let mut lines: Vec<_> = moves.take(RANGES_SHOWN_MAX).map(|progress| progress.to_string()).collect();
-    lines.extend(held_up(map, &reports, |node| pending.leaving.contains(&node)));
+    let is_down = |node| asked(node) && !reports.contains_key(&node);
+    lines.extend(held_up(map, is_down, |node| pending.leaving.contains(&node)));
     match pending.summary {
         Some(summary) => lines.iter().fold(summary, |text, line| format!("{text}\n  {line}")),
         None => lines.join("\n"),
@@ -190,11 +194,11 @@ async fn describe(cluster: &Cluster, pending: Pending) -> String {
 }
 
 /// Why ranges of draining or lost nodes have no move yet, with one line for each reason.
-pub fn held_up(map: &Map, reports: &Reports, wanted: impl Fn(NodeId) -> bool) -> Vec<String> {
+pub fn held_up(map: &Map, is_down: impl Fn(NodeId) -> bool, wanted: impl Fn(NodeId) -> bool) -> Vec<String> {
     let mut reasons = BTreeMap::<_, Vec<_>>::new();
     let leaving = map.members().filter(|member| !member.standing.stays()).map(|member| member.id);
     for node in leaving.filter(|&node| wanted(node)) {
-        for (range, obstacle) in drain_obstacles(map, node, &|node| !reports.contains_key(&node)) {
+        for (range, obstacle) in drain_obstacles(map, node, &is_down) {
             reasons.entry((holder_name(map, node), obstacle.to_string())).or_default().push(range);
         }
     }

@@ -149,11 +149,6 @@ struct Pace {
 }
 
 pub async fn run(args: Args, common: &Common) -> Result<()> {
-    // The allocator asks for huge pages, which would triple the memory of a small node.
-    #[cfg(target_os = "linux")]
-    if args.size.small {
-        _ = rustix::thread::disable_transparent_huge_pages(true);
-    }
     start_logging(common.json);
     signals::end_with_dev();
     let stop_requested = signals::stop_requested()?;

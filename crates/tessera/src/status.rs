@@ -78,7 +78,9 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
         nodes: cluster.present().map(|member| NodeStatus::of(map, member, reports)).collect(),
         ranges: map.ranges().map(|range| RangeStatus::of(map, range)).collect(),
         moves: map.ranges().filter_map(|range| Progress::of(map, range, reports)).collect(),
-        held_up: reports.map(|reports| held_up(map, reports, |_| true)).unwrap_or_default(),
+        held_up: reports
+            .map(|reports| held_up(map, |node| !reports.contains_key(&node), |_| true))
+            .unwrap_or_default(),
         open_generations: map.ranges().map(|range| range.generations().count()).sum(),
     };
     status.nodes.sort_by_cached_key(|node| (node.name.len(), node.name.clone()));

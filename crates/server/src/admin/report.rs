@@ -75,6 +75,7 @@ impl Names {
                 format!("a majority of generation {generation}, with no answer from {}", self.nodes(silent))
             }
             Obstacle::Attempt(attempt) => format!("attempt {attempt:?} to finish"),
+            Obstacle::Replicas(nodes) if nodes.is_empty() => "the closing generation to be settled".into(),
             Obstacle::Replicas(nodes) => format!("{} to finish the closing generation", self.nodes(nodes)),
             Obstacle::Map => "the system range to record the next step".into(),
         }

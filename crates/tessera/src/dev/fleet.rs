@@ -127,6 +127,10 @@ impl Fleet {
             let log = File::options().create(true).append(true).open(&listed.log)?;
             let mut command = Command::new(&listed.argv[0]);
             command.args(&listed.argv[1..]).env(STARTED_BY_DEV, "1");
+            if self.nodes_per_core() > 1 {
+                // Huge pages would be most of a small node, and the allocator takes them before `main`.
+                command.env("MIMALLOC_ALLOW_THP", "0");
+            }
             command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()
         };
         let process = spawn().with_context(|| format!("cannot start {}", listed.name))?;
@@ -172,14 +176,15 @@ impl Fleet {
 
     /// Nodes that share a core must be small, and must not take a peer that waits for its turn for dead.
     fn crowding_options(&self) -> Vec<String> {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        match self.size.div_ceil(cores) {
-            0 | 1 => vec![],
-            nodes_per_core => {
-                let quiet = (Timing::default().quiet * nodes_per_core as u32).min(QUIET_MAX);
-                vec!["--small".into(), "--quiet".into(), format!("{}ms", quiet.as_millis())]
-            }
+        if self.nodes_per_core() == 1 {
+            return vec![];
         }
+        let quiet = (Timing::default().quiet * self.nodes_per_core() as u32).min(QUIET_MAX);
+        vec!["--small".into(), "--quiet".into(), format!("{}ms", quiet.as_millis())]
+    }
+
+    fn nodes_per_core(&self) -> usize {
+        self.size.div_ceil(std::thread::available_parallelism().map_or(1, usize::from))
     }
 
     /// For clients, peers and HTTP.

@@ -5,8 +5,7 @@
 use std::collections::BTreeSet;
 use std::mem::{Discriminant, discriminant};
 
-use tessera_protocol::AttemptId;
-use tessera_protocol::message::{Message, ToProposer, ToRange, ToShare};
+use tessera_protocol::message::{Message, ShareId, ToProposer, ToRange, ToShare};
 
 use crate::MachineId;
 use crate::dice::Dice;
@@ -18,7 +17,7 @@ use crate::world::World;
 pub struct Censor {
     /// The share of new attempts that are stalled.
     pub attempts: Spell,
-    considered: BTreeSet<AttemptId>,
+    considered: BTreeSet<ShareId>,
     /// Kinds of message to let pass before one is picked, so that rare kinds are picked too.
     passes: Option<(u32, Vec<Kind>)>,
 }
@@ -58,13 +57,17 @@ fn kind(message: &Message) -> Kind {
     }
 }
 
-pub fn attempt(message: &Message) -> Option<AttemptId> {
+pub fn share(message: &Message) -> Option<ShareId> {
     match message {
         Message::Share(share, _) | Message::Proposer(share, _) | Message::Evaluated(share, ..) => {
-            Some(share.attempt)
+            Some(*share)
         }
         _ => None,
     }
+}
+
+fn is_voting(message: &Message) -> bool {
+    matches!(message, Message::Share(_, ToShare::PreAccept(_)) | Message::Proposer(_, ToProposer::Vote(_)))
 }
 
 impl World {
@@ -76,10 +79,10 @@ impl World {
         }
         for message in parcel.envelope.messages() {
             if let Message::Share(share, ToShare::PreAccept(_)) = message
-                && self.nemesis.censor.considered.insert(share.attempt)
+                && self.nemesis.censor.considered.insert(*share)
                 && self.rng.percent(percent)
             {
-                self.stall_attempt(share.attempt);
+                if self.rng.bool() { self.stall_attempt(*share) } else { self.strand(*share) }
             }
             if self.nemesis.censor.picks(kind(message), self.rng.percent(5)) {
                 self.censor_kind(parcel, message);
@@ -87,18 +90,30 @@ impl World {
         }
     }
 
-    fn stall_attempt(&mut self, stalled: AttemptId) {
+    /// Lets one range vote, and then keeps it in doubt for so long that the attempt's other ranges
+    /// would forget it, or move, if they were allowed to.
+    fn strand(&mut self, stranded: ShareId) {
+        let told = self.any_running().filter(|_| self.rng.bool());
+        let story = format!("{stranded:?} is stranded after the votes, except on {told:?}");
+        let test = move |parcel: &Parcel, message: &Message| {
+            share(message) == Some(stranded) && Some(parcel.to) != told && !is_voting(message)
+        };
+        let length = self.rng.spread(self.plan.storm / 8..=self.plan.storm);
+        let until = self.ending_after(length);
+        self.impose(&story, false, until, Target::Messages(Box::new(test)));
+    }
+
+    fn stall_attempt(&mut self, ShareId { attempt: stalled, .. }: ShareId) {
         let (deaf, holds, after_votes) = (self.some_machines(), self.rng.percent(30), self.rng.bool());
         let what = if after_votes { "all but the votes" } else { "all" };
         let story = format!("{what} of {stalled:?} is kept from {}", names(&deaf));
         let test = move |parcel: &Parcel, message: &Message| {
-            let voting = matches!(
-                message,
-                Message::Share(_, ToShare::PreAccept(_)) | Message::Proposer(_, ToProposer::Vote(_))
-            );
-            attempt(message) == Some(stalled) && deaf.contains(&parcel.to) && !(after_votes && voting)
+            share(message).is_some_and(|share| share.attempt == stalled)
+                && deaf.contains(&parcel.to)
+                && !(after_votes && is_voting(message))
         };
-        self.impose(&story, holds, Target::Messages(Box::new(test)));
+        let until = self.lasting();
+        self.impose(&story, holds, until, Target::Messages(Box::new(test)));
     }
 
     fn censor_kind(&mut self, parcel: &Parcel, example: &Message) {
@@ -108,7 +123,8 @@ impl World {
         let story = format!("{} hear no messages like {example:?}", names(&deaf));
         let test =
             move |parcel: &Parcel, message: &Message| kind(message) == censored && deaf.contains(&parcel.to);
-        self.impose(&story, holds, Target::Messages(Box::new(test)));
+        let until = self.lasting();
+        self.impose(&story, holds, until, Target::Messages(Box::new(test)));
     }
 
     fn some_machines(&mut self) -> Vec<MachineId> {

@@ -141,7 +141,7 @@ impl World {
         self.ending_after(length)
     }
 
-    fn ending_after(&mut self, length: Duration) -> Duration {
+    pub fn ending_after(&mut self, length: Duration) -> Duration {
         let end = self.storm_end.min(self.now + length);
         self.nemesis.all_clear = self.nemesis.all_clear.max(end);
         end
@@ -162,11 +162,11 @@ impl World {
     }
 
     fn obstruct(&mut self, story: &str, holds: bool, test: impl Fn(&Parcel) -> bool + 'static) {
-        self.impose(story, holds, Target::Parcels(Box::new(test)));
+        let until = self.lasting();
+        self.impose(story, holds, until, Target::Parcels(Box::new(test)));
     }
 
-    pub fn impose(&mut self, story: &str, holds: bool, target: Target) {
-        let until = self.lasting();
+    pub fn impose(&mut self, story: &str, holds: bool, until: Duration, target: Target) {
         let rule = self.network.impose(target, holds);
         let manner = if holds { "holding" } else { "dropping" };
         note!(self, None, Fault, "{rule:?} is {manner} until {until:.3?}: {story}");

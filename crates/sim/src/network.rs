@@ -7,7 +7,7 @@ use tessera_protocol::Envelope;
 use tessera_protocol::map::Address;
 use tessera_protocol::message::Message;
 
-use crate::censor::attempt;
+use crate::censor::share;
 use crate::dice::Dice;
 use crate::machine::{Input, Life};
 use crate::store::encode;
@@ -59,7 +59,7 @@ impl Rule {
             || match &self.target {
                 Target::Parcels(test) => test(parcel),
                 Target::Messages(test) => {
-                    let stops = |one: &Message| (self.holds || attempt(one).is_none()) && test(parcel, one);
+                    let stops = |one: &Message| (self.holds || share(one).is_none()) && test(parcel, one);
                     parcel.envelope.messages().iter().any(stops)
                 }
             }

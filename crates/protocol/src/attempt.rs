@@ -153,19 +153,13 @@ pub enum Bar {
 /// What all the parts together say.
 pub type Ruling = Result<Verdict, Bar>;
 
-/// All that must be remembered of an attempt once it is applied, until it is forgotten.
+/// An applied share, in a form that needs no evaluation. It is remembered until it is forgotten.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Mark {
+pub struct Effect {
     pub id: ShareId,
     pub route: Route,
     pub at: Timestamp,
     pub ruling: Ruling,
-}
-
-/// An applied share, in a form that needs no evaluation.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Effect {
-    pub mark: Mark,
     pub cells: Cells,
 }
 
@@ -179,8 +173,12 @@ pub(crate) fn weigh(cells: &Cells) -> usize {
 }
 
 impl Effect {
+    pub(crate) fn weight(&self) -> usize {
+        weigh(&self.cells)
+    }
+
     pub(crate) fn writes(&self) -> Writes {
-        let version = crate::Version { at: self.mark.at, attempt: self.mark.id.attempt };
+        let version = crate::Version { at: self.at, attempt: self.id.attempt };
         Writes { version, cells: self.cells.clone() }
     }
 }

@@ -89,7 +89,7 @@ pub(crate) enum Errand {
 pub(crate) enum Reading {
     Load(Cell),
     Scan(ShareId),
-    Block(NodeId, BlockId),
+    Block { asker: NodeId, nonce: u64, block: BlockId },
 }
 
 /// Bounds how many replicas do something at once. A permit is given back by dropping it.

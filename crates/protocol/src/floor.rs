@@ -64,6 +64,13 @@ impl Floors {
         other.iter().all(|(generation, floor)| self.of(*generation).includes(floor))
     }
 
+    /// The same, for the generations that are open in the range.
+    pub fn includes_within(&self, other: &Floors, range: &Range) -> bool {
+        other.iter().all(|(generation, floor)| {
+            range.generation(*generation).is_none() || self.of(*generation).includes(floor)
+        })
+    }
+
     pub fn raise(&mut self, generation: GenerationId, floor: &Floor) {
         match self.0.binary_search_by_key(&generation, |(id, _)| *id) {
             Ok(index) => self.0[index].1 = self.0[index].1.join(floor),

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::attempt::{Ballot, Decision, Effect, Mark, OVERHEAD_BYTES, Share, ShareId, weigh};
+use crate::attempt::{Ballot, Decision, Effect, OVERHEAD_BYTES, Share, ShareId};
 use crate::boot::{Boot, Chain, Sighting};
 use crate::disk::{JournalWork, StoreBatch, StoreEdit};
 use crate::map::{Delta, Map};
@@ -38,7 +38,7 @@ pub(crate) enum Fact {
     Accepted(ShareId, Ballot, Decision),
     Applied(Effect),
     /// Applied, with writes that the store already has.
-    Marked(Mark),
+    Remembered(Effect),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,7 +56,7 @@ impl Fact {
         OVERHEAD_BYTES
             + match self {
                 Fact::Voted(share, _) => share.weight(),
-                Fact::Applied(effect) => weigh(&effect.cells),
+                Fact::Applied(effect) | Fact::Remembered(effect) => effect.weight(),
                 Fact::Map(map) => map.weight(),
                 Fact::Delta(_) | Fact::Range(..) => 4 * OVERHEAD_BYTES,
                 _ => 0,

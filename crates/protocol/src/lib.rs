@@ -36,6 +36,20 @@ pub use {envelope::Envelope, journal::Entry, message::Block};
 /// Its hasher has no random seed, so even the order of iteration repeats from run to run.
 type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
 
+/// Cuts items into runs that each weigh about `limit`. There is at least one run, though it be empty.
+fn bundles<T>(items: impl Iterator<Item = T>, limit: usize, weigh: impl Fn(&T) -> usize) -> Vec<Vec<T>> {
+    let (mut bundles, mut weight) = (vec![Vec::with_capacity(items.size_hint().0)], 0);
+    for item in items {
+        if weight >= limit {
+            bundles.push(Vec::new());
+            weight = 0;
+        }
+        weight += weigh(&item);
+        bundles.last_mut().expect("never empty").push(item);
+    }
+    bundles
+}
+
 /// A hash that is the same on every machine and in every version.
 fn digest(value: &impl serde::Serialize) -> u64 {
     xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(value).expect("protocol types can be encoded"))

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub use crate::attempt::{Ballot, Decision, Share, ShareId};
-use crate::attempt::{Effect, Mark, OVERHEAD_BYTES, Part, Ruling, weigh};
+use crate::attempt::{Effect, OVERHEAD_BYTES, Part, Ruling, weigh};
 use crate::disk::{BlockId, Writes};
 use crate::evaluate::{Results, entry_bytes};
 use crate::floor::Floors;
@@ -95,14 +95,9 @@ pub enum ToRange {
     },
     Notice(Notice),
     Progress(Arc<Progress>),
-    /// Asks for the next block of the backlog that the sender needs.
-    WantBlock {
-        span: Span,
-        reached: Box<Floors>,
-        after: Option<BlockCursor>,
-    },
-    Block(BlockCursor, Box<Block>),
-    NoBlock,
+    WantBlock(Box<BlockRequest>),
+    /// The answer to the request with this nonce.
+    Block(u64, Option<Box<(BlockCursor, Block)>>),
     WantCopy(Box<CopyRequest>),
     Piece {
         copy: CopyId,
@@ -140,13 +135,23 @@ pub struct Progress {
     pub votes_above: Timestamp,
 }
 
-/// Forgotten attempts in the order they were applied. They take a replica that has reached `from`,
+/// Attempts in timestamp order. They take a replica that has reached `from`,
 /// and has replayed the earlier blocks with the same `from`, to `to`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Block {
     pub(crate) from: Floors,
     pub(crate) to: Floors,
     pub(crate) effects: Vec<Effect>,
+}
+
+/// Asks for the next block of the backlog that the sender needs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BlockRequest {
+    pub nonce: u64,
+    pub span: Span,
+    pub reached: Floors,
+    /// The last block that the sender has replayed.
+    pub after: Option<BlockCursor>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -170,6 +175,8 @@ pub enum Piece {
     Estimate(u64),
     Rows(Opaque),
     Tail(Vec<Writes>),
+    /// The effects that are in the rows and not yet forgotten.
+    Remembered(Vec<Effect>),
     End(History),
 }
 
@@ -178,16 +185,15 @@ pub enum Piece {
 pub struct History {
     pub range: Arc<Range>,
     pub progress: Progress,
-    pub applied: Vec<Mark>,
 }
 
 impl Piece {
     pub(crate) fn weight(&self) -> usize {
         match self {
-            Piece::Estimate(_) => 0,
+            Piece::Estimate(_) | Piece::End(_) => 0,
             Piece::Rows(rows) => rows.len(),
             Piece::Tail(tail) => tail.iter().map(|writes| weigh(&writes.cells)).sum(),
-            Piece::End(history) => history.applied.len() * OVERHEAD_BYTES,
+            Piece::Remembered(effects) => effects.iter().map(Effect::weight).sum(),
         }
     }
 }
@@ -203,8 +209,8 @@ impl Message {
                 }
                 Message::Range(_, ToRange::Subscribed { notices, .. }) => notices.len() * OVERHEAD_BYTES,
                 Message::Range(_, ToRange::Piece { piece, .. }) => piece.weight(),
-                Message::Range(_, ToRange::Block(_, block)) => {
-                    block.effects.iter().map(|effect| weigh(&effect.cells)).sum()
+                Message::Range(_, ToRange::Block(_, Some(found))) => {
+                    found.1.effects.iter().map(Effect::weight).sum()
                 }
                 _ => 0,
             }

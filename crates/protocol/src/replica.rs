@@ -149,11 +149,8 @@ impl Replica {
             }
             ToRange::Notice(notice) => self.on_notice(context, peer, notice),
             ToRange::Progress(progress) => self.on_progress(context, peer, &progress),
-            ToRange::WantBlock { span, reached, after } => {
-                self.on_want_block(context, from, &span, *reached, after)
-            }
-            ToRange::Block(cursor, block) => self.on_block(context, from, cursor, *block),
-            ToRange::NoBlock => self.on_no_block(from),
+            ToRange::WantBlock(request) => self.on_want_block(context, from, *request),
+            ToRange::Block(nonce, found) => self.on_block(context, nonce, found.map(|found| *found)),
             ToRange::WantCopy(request) => self.on_want_copy(context, from, *request),
             ToRange::Piece { copy, index, piece } => self.on_piece(context, copy, index, *piece),
             ToRange::Pull { copy, staged, resend } => self.on_pull(context, from, copy, staged, resend),

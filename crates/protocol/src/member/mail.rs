@@ -226,7 +226,7 @@ impl Member {
                 link.probed_at = Some(now);
                 link.unanswered_since.get_or_insert(now);
             }
-            for messages in bundles(&mut link.outbox) {
+            for messages in crate::bundles(link.outbox.drain(..), LETTER_BYTES, Message::weight) {
                 link.sent += 1;
                 let letter = Letter {
                     cluster: context.map.cluster(),
@@ -265,18 +265,4 @@ impl Member {
             }
         }
     }
-}
-
-/// Empties an outbox into at least one letter's worth of messages.
-fn bundles(outbox: &mut Vec<Message>) -> Vec<Vec<Message>> {
-    let (mut bundles, mut bytes) = (vec![Vec::with_capacity(outbox.len())], 0);
-    for message in outbox.drain(..) {
-        if bytes >= LETTER_BYTES {
-            bundles.push(Vec::new());
-            bytes = 0;
-        }
-        bytes += message.weight();
-        bundles.last_mut().expect("never empty").push(message);
-    }
-    bundles
 }

@@ -1,21 +1,21 @@
 //! Catching up at the cost of what was missed.
 //!
 //! When a replica forgets attempts that some holder has not reached, it writes their effects to
-//! the node's backlog, as *blocks* in the order it applied them. The straggler replays those. While
+//! the node's backlog, as *blocks* in timestamp order. The straggler replays those. While
 //! all holders keep up, nothing is written. The backlog is a convenience that a restart or its byte
 //! budget may take away: the straggler then takes a copy.
 
 use std::collections::VecDeque;
 
 use super::Replica;
-use crate::attempt::{Effect, weigh};
+use crate::attempt::{Effect, ShareId};
 use crate::context::{Context, Permit, Reading};
 use crate::disk::{BlockId, BulkWork};
 use crate::floor::Floors;
 use crate::map::Nodes;
-use crate::message::{Block, BlockCursor, ToRange};
+use crate::message::{Block, BlockCursor, BlockRequest, ToRange};
 use crate::report::Event;
-use crate::{Instant, NodeId, Span};
+use crate::{Instant, NodeId};
 
 /// Blocks that one replica keeps track of.
 const BLOCKS_MAX: usize = 1 << 13;
@@ -34,6 +34,7 @@ pub(super) struct Backlog {
 }
 
 struct Request {
+    nonce: u64,
     source: NodeId,
     sent_at: Instant,
     _permit: Permit,
@@ -41,42 +42,35 @@ struct Request {
 
 impl Replica {
     /// Keeps what forgetting up to these floors would drop, if any holder still needs it.
-    pub(super) fn spill(&mut self, context: &mut Context, forgotten: &Floors) {
+    pub(super) fn spill_for_stragglers(&mut self, context: &mut Context, forgotten: &Floors) {
         if self.stragglers(context, forgotten).all(|node| node == context.me) {
-            return self.backlog.index.clear();
+            self.backlog.index.clear();
+        } else {
+            self.spill(context, forgotten);
         }
-        // Floors go by id, and execution by timestamp. So that a block never lacks an attempt that
-        // is ordered before one of its own, it takes all that was applied up to its last.
-        let applied = || self.records.values().filter_map(|record| record.applied.as_ref());
-        let last =
-            applied().filter(|applied| forgotten.covers(applied.mark.id)).map(|applied| applied.serial).max();
-        let mut run: Vec<_> = applied().filter(|applied| Some(applied.serial) <= last).collect();
-        run.sort_unstable_by_key(|applied| applied.serial);
-        let effects = run
-            .into_iter()
-            .map(|applied| Some(Effect { mark: applied.mark.clone(), cells: applied.cells.clone()? }));
-        let Some(effects) = effects.collect::<Option<Vec<_>>>() else { return self.backlog.index.clear() };
+    }
 
+    /// The remembered effects in the order of their timestamps, up to the last that is wanted.
+    ///
+    /// Floors go by id, and execution by timestamp, so those that are wanted may depend on others.
+    pub(super) fn effects_in_order(&self, wanted: impl Fn(ShareId) -> bool) -> impl Iterator<Item = Effect> {
+        let mut run: Vec<_> = self.records.values().filter_map(|record| record.applied.as_ref()).collect();
+        run.sort_unstable_by_key(|effect| (effect.at, effect.id.attempt));
+        run.truncate(run.iter().rposition(|effect| wanted(effect.id)).map_or(0, |last| last + 1));
+        run.into_iter().cloned()
+    }
+
+    /// Writes the blocks that lead from what is forgotten to floors that are reached.
+    fn spill(&mut self, context: &mut Context, to: &Floors) {
         let from = &self.progress.forgotten;
-        let mut effects = effects.into_iter().peekable();
-        loop {
-            let mut block = Block { from: from.clone(), to: from.clone(), effects: Vec::new() };
-            let mut bytes = 0;
-            while let Some(effect) = effects.next_if(|_| bytes < context.limits.chunk_bytes) {
-                bytes += weigh(&effect.cells);
-                block.effects.push(effect);
-            }
-            let is_last = effects.peek().is_none();
-            if is_last {
-                block.to = forgotten.clone();
-            }
+        let effects = self.effects_in_order(|id| to.covers(id));
+        let bundles = crate::bundles(effects, context.limits.chunk_bytes, Effect::weight);
+        for (left, effects) in (0..bundles.len()).rev().zip(bundles) {
+            let block = Block { from: from.clone(), to: if left == 0 { to } else { from }.clone(), effects };
             context.count(Event::BlockSpilled);
             context.output.bulk.push(BulkWork::Spill(context.next_block, block));
-            self.backlog.index.push_back((context.next_block, from.clone(), forgotten.clone()));
+            self.backlog.index.push_back((context.next_block, from.clone(), to.clone()));
             context.next_block.0 += 1;
-            if is_last {
-                break;
-            }
         }
         while self.backlog.index.len() > BLOCKS_MAX {
             let (_, from, _) = self.backlog.index.pop_front().expect("it is too long");
@@ -88,23 +82,26 @@ impl Replica {
         &mut self,
         context: &mut Context,
         asker: NodeId,
-        span: &Span,
-        reached: Floors,
-        after: Option<BlockCursor>,
+        BlockRequest { nonce, span, reached, after }: BlockRequest,
     ) {
-        let has = |floors: &Floors| {
-            let mut floors = floors.clone();
-            floors.confine(&self.range);
-            reached.includes(&floors)
-        };
+        let range = self.range.clone();
+        let has = |floors: &Floors| reached.includes_within(floors, &range);
         let replayed = after.filter(|cursor| cursor.boot == context.boot).map(|cursor| cursor.block);
-        let first = self.backlog.index.partition_point(|(id, _, to)| Some(*id) <= replayed || has(to));
-        match self.backlog.index.get(first) {
-            Some((id, from, _)) if *span == self.range.span && has(from) => {
-                let read = context.begin_read(self.range.id, Reading::Block(asker, *id));
-                context.output.bulk.push(BulkWork::Recall(read, *id));
+        let next = |backlog: &Backlog| {
+            let useful =
+                |(id, from, to): &&(BlockId, Floors, Floors)| Some(*id) > replayed && has(from) && !has(to);
+            backlog.index.iter().find(useful).filter(|_| span == range.span).map(|(id, ..)| *id)
+        };
+        // A replica that has since died may have forgotten what this one has only reached.
+        if next(&self.backlog).is_none() && has(&self.progress.forgotten) && !has(&self.progress.reached) {
+            self.spill(context, &self.progress.reached.clone());
+        }
+        match next(&self.backlog) {
+            Some(id) => {
+                let read = context.begin_read(self.range.id, Reading::Block { asker, nonce, block: id });
+                context.output.bulk.push(BulkWork::Recall(read, id));
             }
-            _ => context.send(asker, self.address(ToRange::NoBlock)),
+            None => context.send(asker, self.address(ToRange::Block(nonce, None))),
         }
     }
 
@@ -112,15 +109,13 @@ impl Replica {
         &mut self,
         context: &mut Context,
         asker: NodeId,
+        nonce: u64,
         id: BlockId,
         block: Option<Block>,
     ) {
         let cursor = BlockCursor { boot: context.boot, block: id };
-        let block = block.filter(|_| self.backlog.index.binary_search_by_key(&id, |(id, ..)| *id).is_ok());
-        context.send(
-            asker,
-            self.address(block.map_or(ToRange::NoBlock, |block| ToRange::Block(cursor, Box::new(block)))),
-        );
+        let found = block.map(|block| Box::new((cursor, block)));
+        context.send(asker, self.address(ToRange::Block(nonce, found)));
     }
 
     /// Asks for the next block, or for a copy if nobody has it.
@@ -152,16 +147,12 @@ impl Replica {
             self.backlog.cursor.filter(|(source, _)| sources.contains(source) && previous != Some(*source));
         let source = cursor.map(|(source, _)| source).or(sources.first().copied());
         if let (Some(source), Some(_permit)) = (source, context.block_permits.take(REQUESTS_MAX)) {
-            let (span, reached) = (self.range.span.clone(), Box::new(self.progress.reached.clone()));
+            let (nonce, span, reached) =
+                (context.random.u64(..), self.range.span.clone(), self.progress.reached.clone());
             let after = self.backlog.cursor.filter(|(last, _)| *last == source).map(|(_, cursor)| cursor);
-            context.send(source, self.address(ToRange::WantBlock { span, reached, after }));
-            self.backlog.request = Some(Request { source, sent_at: now, _permit });
-        }
-    }
-
-    pub(super) fn on_no_block(&mut self, from: NodeId) {
-        if self.backlog.request.take_if(|request| request.source == from).is_some() {
-            self.backlog.exhausted.push(from);
+            let request = BlockRequest { nonce, span, reached, after };
+            context.send(source, self.address(ToRange::WantBlock(Box::new(request))));
+            self.backlog.request = Some(Request { nonce, source, sent_at: now, _permit });
         }
     }
 
@@ -173,25 +164,24 @@ impl Replica {
     pub(super) fn on_block(
         &mut self,
         context: &mut Context,
-        from: NodeId,
-        cursor: BlockCursor,
-        mut block: Block,
+        nonce: u64,
+        found: Option<(BlockCursor, Block)>,
     ) {
+        let Some(Request { source, .. }) = self.backlog.request.take_if(|request| request.nonce == nonce)
+        else {
+            return;
+        };
+        let Some((cursor, mut block)) = found else { return self.backlog.exhausted.push(source) };
         block.from.confine(&self.range);
         block.to.confine(&self.range);
-        let asked = self.backlog.request.take_if(|request| request.source == from).is_some();
-        if !asked
-            || !self.filled
-            || self.taking.is_under_way()
-            || !self.progress.reached.includes(&block.from)
-        {
+        if !self.filled || self.taking.is_under_way() || !self.progress.reached.includes(&block.from) {
             return;
         }
         context.count(Event::BlockReplayed);
-        self.backlog.cursor = Some((from, cursor));
+        self.backlog.cursor = Some((source, cursor));
         self.backlog.exhausted.clear();
         for effect in block.effects {
-            let (id, at) = (effect.mark.id, effect.mark.at);
+            let (id, at) = (effect.id, effect.at);
             if self.range.generation(id.generation).is_some() && self.reopen(context, id) {
                 self.vote_above(context, at);
                 self.apply(context, effect);
@@ -199,7 +189,11 @@ impl Replica {
         }
         if !self.progress.reached.includes(&block.to) {
             self.progress.reached.join(&block.to);
-            self.forget(context, &block.to);
+            if self.progress.gone.includes(&block.to) {
+                self.forget(context, &block.to);
+            } else {
+                self.on_floors_raised(context);
+            }
         }
     }
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use super::Replica;
 use super::record::{Inputs, Pages, Record, Stage};
-use crate::attempt::{Decision, Effect, Mark, Part, Ruling, Share, ShareId};
+use crate::attempt::{Decision, Effect, Part, Ruling, Share, ShareId};
 use crate::context::{Context, Errand, Reading};
 use crate::disk::{Page, ReadId, ReadWork, StoreEdit};
 use crate::evaluate::{self, Evaluation, Results};
@@ -40,7 +40,7 @@ impl Replica {
             return;
         }
         let Some((share, effect)) = self.conclude(id) else { return };
-        let Mark { at, ruling, .. } = effect.mark;
+        let Effect { at, ruling, .. } = effect;
         self.apply(context, effect);
         if self.generation(id.generation).has_voter(context.me) {
             for (node, sibling) in siblings(context, &share) {
@@ -122,14 +122,14 @@ impl Replica {
             .ruling
             .or_else(|| (parts().count() == share.route.len()).then(|| evaluate::rule(parts())))?;
         let Stage::Evaluated(evaluation) = std::mem::take(&mut work.stage) else { return None };
-        let mark = Mark { id, route: share.route.clone(), at: work.place?.at, ruling };
-        Some((share.clone(), Effect { mark, cells: evaluation.into_cells(share, ruling) }))
+        let (at, cells) = (work.place?.at, evaluation.into_cells(share, ruling));
+        Some((share.clone(), Effect { id, route: share.route.clone(), at, ruling, cells }))
     }
 
     pub(super) fn apply(&mut self, context: &mut Context, effect: Effect) {
         context.count(Event::Applied);
-        let (id, writes) = (effect.mark.id, effect.writes());
-        self.mark_applied(context, effect.mark.clone(), Some(effect.cells.clone()));
+        let (id, writes) = (effect.id, effect.writes());
+        self.mark_applied(context, effect.clone());
         if self.range.is_system() {
             context
                 .errands

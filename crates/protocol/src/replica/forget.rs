@@ -238,7 +238,7 @@ impl Replica {
         context.count(Event::Forgotten);
         let mut forgotten = self.progress.forgotten.clone();
         forgotten.join(floors);
-        self.spill(context, &forgotten);
+        self.spill_for_stragglers(context, &forgotten);
         self.progress.gone.join(&forgotten);
         self.progress.forgotten = forgotten;
         self.on_floors_raised(context);

@@ -3,13 +3,13 @@
 //! One pass reads the rows in chunks while the range stays live, so the chunks are a blur of many
 //! moments. Every write applied meanwhile goes into a *tail*, which the taker lays over them. Writes
 //! are absolute, so the result is exactly the source's rows at the moment the last chunk was read,
-//! and the copy ends with the floors and marks of that moment. There is no loop to converge.
+//! and the copy ends with the floors and records of that moment. There is no loop to converge.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::Replica;
-use crate::attempt::weigh;
+use crate::attempt::{Effect, weigh};
 use crate::context::Context;
 use crate::disk::{ReadWork, Writes};
 use crate::map::{Nodes, union};
@@ -191,15 +191,13 @@ impl Replica {
                 while !gift.tail.is_empty() {
                     gift.cut_tail(chunk_bytes);
                 }
-                let applied =
-                    self.records.values().filter_map(|record| Some(record.applied.as_ref()?.mark.clone()));
+                let effects = self.effects_in_order(|_| true);
+                gift.pieces.extend(
+                    crate::bundles(effects, chunk_bytes, Effect::weight).into_iter().map(Piece::Remembered),
+                );
                 let mut progress = self.progress.clone();
                 progress.votes_above = progress.votes_above.max(self.highest);
-                gift.pieces.push_back(Piece::End(History {
-                    range: self.range.clone(),
-                    progress,
-                    applied: applied.collect(),
-                }));
+                gift.pieces.push_back(Piece::End(History { range: self.range.clone(), progress }));
                 gift.pass = Pass::Ended;
             }
             _ => {}

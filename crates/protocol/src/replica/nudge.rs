@@ -134,7 +134,7 @@ impl Replica {
             context.send(from, to(ToShare::Decide(decision)));
         }
         if let Some(applied) = &record.applied {
-            let (at, ruling) = (applied.mark.at, applied.mark.ruling);
+            let (at, ruling) = (applied.at, applied.ruling);
             context.send_when_synced(from, to(ToShare::Applied { generation: id.generation, at, ruling }));
         } else if let Some(Stage::Evaluated(evaluation)) = record.work.as_ref().map(|work| &work.stage)
             && asker != id.generation

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use super::Replica;
-use crate::attempt::{Ballot, Cells, Decision, Mark, Part, Route, Ruling, Share, ShareId, Touch, weigh};
+use crate::attempt::{Ballot, Decision, Effect, Part, Route, Ruling, Share, ShareId, Touch};
 use crate::context::Context;
 use crate::disk::{Page, ReadId};
 use crate::evaluate::Evaluation;
@@ -22,20 +22,12 @@ pub(super) struct Record {
     pub decision: Option<Decision>,
     /// The highest timestamp that this replica has witnessed for it.
     pub witnessed: Timestamp,
-    pub applied: Option<Applied>,
+    pub applied: Option<Effect>,
     /// `None` once it is *finished*: invalid, or applied here and on a quorum of its other ranges.
     pub work: Option<Box<Work>>,
     /// The first batch of the journal that it depends on.
     pub journaled: Option<Position>,
     bytes: usize,
-}
-
-pub(super) struct Applied {
-    pub mark: Mark,
-    /// `None` if they came mixed into a copy.
-    pub cells: Option<Cells>,
-    /// Its place among all that this replica applied.
-    pub serial: u64,
 }
 
 #[derive(Default)]
@@ -87,10 +79,7 @@ pub(super) struct Sibling {
 
 impl Record {
     pub fn route(&self) -> Option<&Route> {
-        self.share
-            .as_ref()
-            .map(|share| &share.route)
-            .or(self.applied.as_ref().map(|applied| &applied.mark.route))
+        self.share.as_ref().map(|share| &share.route).or(self.applied.as_ref().map(|applied| &applied.route))
     }
 
     pub fn committed_at(&self) -> Option<Timestamp> {
@@ -190,19 +179,19 @@ impl Replica {
     }
 
     /// Notes that the attempt's writes are in the rows, or on their way there.
-    pub(super) fn mark_applied(&mut self, context: &mut Context, mark: Mark, cells: Option<Cells>) {
-        let id = mark.id;
+    pub(super) fn mark_applied(&mut self, context: &mut Context, effect: Effect) {
+        let Effect { id, at, .. } = effect;
         self.applied_count += 1;
-        self.highest = self.highest.max(mark.at);
+        self.highest = self.highest.max(at);
         self.dequeue(id);
         let record = self.records.get_mut(&id).expect("a mark is added to a record");
         assert!(
-            record.decision.is_none_or(|known| known == Decision::Commit(mark.at)),
+            record.decision.is_none_or(|known| known == Decision::Commit(at)),
             "{id:?} was decided twice"
         );
-        record.decision = Some(Decision::Commit(mark.at));
-        record.grow(context, cells.as_ref().map_or(0, weigh));
-        record.applied = Some(Applied { mark, cells, serial: self.applied_count });
+        record.decision = Some(Decision::Commit(at));
+        record.grow(context, effect.weight());
+        record.applied = Some(effect);
         self.finish_if_secure(context, id);
     }
 
@@ -226,7 +215,7 @@ impl Replica {
     pub(super) fn finish_if_secure(&mut self, context: &Context, id: ShareId) {
         if let Some(Record { applied: Some(applied), work: Some(work), .. }) =
             self.records.get(&id).map(Box::as_ref)
-            && Self::insecure(context, id, &applied.mark.route, work).next().is_none()
+            && Self::insecure(context, id, &applied.route, work).next().is_none()
         {
             self.finish(id);
         }

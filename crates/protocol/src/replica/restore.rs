@@ -58,16 +58,16 @@ impl Replica {
                 (id, if let Decision::Commit(at) = decision { Some(at) } else { None })
             }
             Fact::Applied(effect) => {
-                let (id, at) = (effect.mark.id, effect.mark.at);
+                let (id, at) = (effect.id, effect.at);
                 context.journal.edit(StoreEdit::Write(effect.writes()));
                 self.open(context, id);
-                self.mark_applied(context, effect.mark, Some(effect.cells));
+                self.mark_applied(context, effect);
                 (id, Some(at))
             }
-            Fact::Marked(mark) => {
-                let (id, at) = (mark.id, mark.at);
+            Fact::Remembered(effect) => {
+                let (id, at) = (effect.id, effect.at);
                 if self.open(context, id).applied.is_none() {
-                    self.mark_applied(context, mark, None);
+                    self.mark_applied(context, effect);
                 }
                 (id, Some(at))
             }
@@ -91,7 +91,7 @@ impl Replica {
                 record.share.clone().zip(record.vote).map(|(share, vote)| Fact::Voted(share, vote)),
                 record.accepted.map(|(ballot, decision)| Fact::Accepted(id, ballot, decision)),
                 (record.promised > Ballot::default()).then_some(Fact::Promised(id, record.promised)),
-                record.applied.as_ref().map(|applied| Fact::Marked(applied.mark.clone())),
+                record.applied.as_ref().map(|applied| Fact::Remembered(applied.clone())),
             ];
             record.journaled = facts.into_iter().flatten().map(|fact| context.write(fact)).last();
         }

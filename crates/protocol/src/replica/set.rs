@@ -123,10 +123,10 @@ impl Replicas {
                 }
             }
             Completion::Recalled(read, block) => {
-                if let (range, Reading::Block(asker, id)) = context.end_read(read)
+                if let (range, Reading::Block { asker, nonce, block: id }) = context.end_read(read)
                     && let Some(replica) = self.stir(range)
                 {
-                    replica.on_recalled(context, asker, id, block);
+                    replica.on_recalled(context, asker, nonce, id, block);
                 }
             }
             Completion::Chunk { copy, rows, cursor } => {
@@ -226,8 +226,7 @@ impl Replicas {
             Fact::Range(range, _) | Fact::Installed(range, _) => self.stir(*range),
             Fact::Voted(share, _) => self.holding(share.id.generation),
             Fact::Promised(id, _) | Fact::Accepted(id, ..) => self.holding(id.generation),
-            Fact::Applied(effect) => self.holding(effect.mark.id.generation),
-            Fact::Marked(mark) => self.holding(mark.id.generation),
+            Fact::Applied(effect) | Fact::Remembered(effect) => self.holding(effect.id.generation),
             _ => unreachable!("other facts are the member's"),
         };
         replica

@@ -7,6 +7,7 @@
 
 use super::Replica;
 use super::follow::has_history;
+use crate::attempt::Effect;
 use crate::context::{Context, Permit};
 use crate::disk::{BulkWork, StoreEdit};
 use crate::journal::Fact;
@@ -34,6 +35,7 @@ struct Copy {
     staging: u64,
     bytes: u64,
     bytes_expected: u64,
+    remembered: Vec<Effect>,
     /// Set while the copy is being sealed.
     history: Option<History>,
     _permit: Permit,
@@ -96,6 +98,7 @@ impl Replica {
             staging: 0,
             bytes: 0,
             bytes_expected: 0,
+            remembered: Vec::new(),
             history: None,
             _permit,
         }));
@@ -105,7 +108,14 @@ impl Replica {
         let Some(copy) = self.taking.get(id).filter(|copy| copy.received == index) else { return };
         copy.received += 1;
         let work = match piece {
-            Piece::Estimate(bytes) => return copy.bytes_expected = bytes,
+            Piece::Estimate(bytes) => {
+                copy.bytes_expected = bytes;
+                return self.pull(context, false);
+            }
+            Piece::Remembered(mut effects) => {
+                copy.remembered.append(&mut effects);
+                return self.pull(context, false);
+            }
             Piece::Rows(rows) => {
                 copy.bytes += rows.len() as u64;
                 BulkWork::StageChunk(id, rows)
@@ -184,9 +194,9 @@ impl Replica {
         true
     }
 
-    fn install(&mut self, context: &mut Context, id: CopyId, History { progress, applied, .. }: History) {
+    fn install(&mut self, context: &mut Context, id: CopyId, History { progress, .. }: History) {
         context.count(Event::CopyInstalled);
-        self.taking = Taking::default();
+        let remembered = std::mem::take(&mut self.taking).copy.expect("a copy is under way").remembered;
         self.backlog = super::backlog::Backlog::default();
         self.gifts.clear();
         self.filled = true;
@@ -195,12 +205,12 @@ impl Replica {
         self.readable_at = self.last_edit;
         context.journal.edit(StoreEdit::Install(id, self.range.span.clone()));
 
-        for mark in applied {
-            let id = mark.id;
+        for effect in remembered {
+            let id = effect.id;
             if self.range.generation(id.generation).is_some() && self.reopen(context, id) {
-                let position = context.write(Fact::Marked(mark.clone()));
+                let position = context.write(Fact::Remembered(effect.clone()));
                 self.open(context, id).journaled.get_or_insert(position);
-                self.mark_applied(context, mark, None);
+                self.mark_applied(context, effect);
             }
         }
         self.vote_above(context, progress.votes_above);

@@ -34,7 +34,7 @@ pub struct Driver<'scope, 'env> {
 
 impl<'scope, 'env> Driver<'scope, 'env> {
     pub fn new(process: &'env Process, disk: DiskThreads<'scope, 'env>, node: Node, clock: Clock) -> Self {
-        let (callers, proposers) = Default::default();
+        let (callers, proposers) = (Callers::new(process.inbox.traffic.clone()), HashMap::default());
         Self { process, disk, node, clock, callers, proposers, epoch: None }
     }
 
@@ -73,7 +73,7 @@ impl<'scope, 'env> Driver<'scope, 'env> {
 
     fn turn(&mut self, input: Input) -> Result<Output, Fault> {
         if let Some(fault) = input.fault {
-            input.submissions.into_iter().for_each(|submission| submission.refuse(Failure::NotServing));
+            input.submissions.into_iter().for_each(|(submission, _)| submission.refuse(Failure::NotServing));
             return Err(fault);
         }
         let node = &mut self.node;
@@ -81,7 +81,10 @@ impl<'scope, 'env> Driver<'scope, 'env> {
         input.completions.into_iter().for_each(|completion| node.complete(completion));
         input.envelopes.into_iter().for_each(|envelope| node.receive(envelope));
         input.unreachable.iter().for_each(|address| node.unreachable(address));
-        input.submissions.into_iter().for_each(|submission| self.callers.submit(submission, node));
+        input
+            .submissions
+            .into_iter()
+            .for_each(|(submission, arrived)| self.callers.submit(submission, arrived, node));
         for (command, permit) in input.commands {
             match command {
                 Command::Call(call) => call(node),

@@ -9,7 +9,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use crate::inbox::{Command, Inbox};
 use crate::requests::{Stream, Submission};
-use crate::{Meters, NotRunning};
+use crate::{Meters, NotRunning, Traffic};
 
 /// Commands that may wait for the core thread, or for the system range, at once.
 const COMMANDS_MAX: usize = 1024;
@@ -99,6 +99,10 @@ impl Handle {
 
     pub fn meters(&self) -> &Meters {
         &self.meters
+    }
+
+    pub fn traffic(&self) -> &Traffic {
+        &self.inbox.traffic
     }
 
     /// From now on new requests get [`Failure::NotServing`]. The node finishes those that it has,

@@ -15,6 +15,7 @@ use tessera_protocol::map::{Address, Change, Refusal};
 use tessera_protocol::{Envelope, Epoch, Failure, Limits, Node};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
+use crate::Traffic;
 use crate::error::Fault;
 use crate::peers::Recipient;
 use crate::requests::Submission;
@@ -36,7 +37,8 @@ pub struct Input {
     pub completions: Vec<Completion>,
     pub envelopes: Vec<Envelope>,
     pub unreachable: Vec<Address>,
-    pub submissions: Vec<Submission>,
+    /// Each with the time of its arrival.
+    pub submissions: Vec<(Submission, Instant)>,
     pub commands: Vec<(Command, OwnedSemaphorePermit)>,
     /// The node is to stop, and has now been given its last request.
     pub stop: bool,
@@ -45,6 +47,7 @@ pub struct Input {
 }
 
 pub struct Inbox {
+    pub traffic: Arc<Traffic>,
     state: Mutex<State>,
     arrival: Condvar,
     peer_bytes: Arc<Semaphore>,
@@ -67,8 +70,8 @@ struct Queues {
     /// What the next turn takes whole.
     next: Input,
     deliveries: VecDeque<(Vec<Envelope>, OwnedSemaphorePermit)>,
-    /// Each with its bytes.
-    submissions: VecDeque<(Submission, usize)>,
+    /// Each with its bytes and the time of its arrival.
+    submissions: VecDeque<(Submission, usize, Instant)>,
     requests: usize,
     request_bytes: usize,
 }
@@ -76,6 +79,7 @@ struct Queues {
 impl Inbox {
     pub fn new(limits: &Limits) -> Self {
         Self {
+            traffic: Arc::default(),
             state: Mutex::default(),
             arrival: Condvar::new(),
             peer_bytes: Arc::new(Semaphore::new(PEER_BYTES_MAX)),
@@ -97,7 +101,7 @@ impl Inbox {
             state.open = false;
             mem::take(&mut state.queues)
         };
-        queues.submissions.into_iter().for_each(|(submission, _)| submission.refuse(Failure::NotServing));
+        queues.submissions.into_iter().for_each(|(submission, ..)| submission.refuse(Failure::NotServing));
     }
 
     pub fn stop(&self) {
@@ -111,7 +115,7 @@ impl Inbox {
     }
 
     pub fn submit(&self, submission: Submission) {
-        let bytes = submission.bytes();
+        let (bytes, arrived) = (submission.bytes(), Instant::now());
         let mut state = self.state.lock();
         let failure = if !state.takes_requests() {
             Failure::NotServing
@@ -122,10 +126,11 @@ impl Inbox {
         } else {
             state.queues.requests += submission.count();
             state.queues.request_bytes += bytes;
-            state.queues.submissions.push_back((submission, bytes));
+            state.queues.submissions.push_back((submission, bytes, arrived));
             return self.announce(state);
         };
         drop(state);
+        self.traffic.refused(&failure, submission.count());
         submission.refuse(failure);
     }
 
@@ -160,10 +165,10 @@ impl Inbox {
         }
 
         let requests_left = queues.requests.saturating_sub(TURN_REQUESTS);
-        while let Some((submission, bytes)) = queues.submissions.pop_front() {
+        while let Some((submission, bytes, arrived)) = queues.submissions.pop_front() {
             queues.requests -= submission.count();
             queues.request_bytes -= bytes;
-            input.submissions.push(submission);
+            input.submissions.push((submission, arrived));
             if queues.requests <= requests_left {
                 break;
             }

@@ -22,6 +22,7 @@ mod pace;
 mod peers;
 mod replay;
 mod requests;
+mod traffic;
 mod workers;
 
 use std::net::TcpListener;
@@ -34,6 +35,7 @@ pub use error::{Error, NotRunning};
 pub use handle::{Handle, Replies, Submitter, Tag};
 pub use meters::{Meter, Meters};
 pub use options::{Options, Resources};
+pub use traffic::{AnswerKind, LATENCY_BOUNDS_US, Traffic};
 
 use crate::folder::DataFolder;
 use crate::inbox::Inbox;

@@ -1,12 +1,13 @@
 //! Requests on their way to the protocol, and the way back for their replies.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use foldhash::HashMap;
 use tessera_protocol::{Failure, Node, Operation, Reply, Request, Test, Ticket};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::Tag;
+use crate::{Tag, Traffic};
 
 /// Shared by the requests of one stream, which its address tells apart from other streams.
 pub type Stream = Arc<mpsc::UnboundedSender<Vec<(Tag, Reply)>>>;
@@ -63,13 +64,17 @@ enum Caller {
 
 /// Who waits for each request that the protocol holds. Dropping it tells them all that the outcome
 /// is unknown.
-#[derive(Default)]
 pub struct Callers {
-    waiting: HashMap<Ticket, Caller>,
+    waiting: HashMap<Ticket, (Caller, Instant)>,
     last_ticket: Ticket,
+    traffic: Arc<Traffic>,
 }
 
 impl Callers {
+    pub fn new(traffic: Arc<Traffic>) -> Self {
+        Self { waiting: HashMap::default(), last_ticket: Ticket::default(), traffic }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty()
     }
@@ -79,12 +84,14 @@ impl Callers {
         self.last_ticket
     }
 
-    pub fn submit(&mut self, submission: Submission, node: &mut Node) {
+    pub fn submit(&mut self, submission: Submission, arrived: Instant, node: &mut Node) {
         match submission {
-            Submission::One(request, sender) => node.submit(self.enrol(Caller::One(sender)), request),
+            Submission::One(request, sender) => {
+                node.submit(self.enrol(Caller::One(sender), arrived), request)
+            }
             Submission::Batch(requests, stream) => {
                 for (tag, request) in requests {
-                    node.submit(self.enrol(Caller::Stream(tag, stream.clone())), request);
+                    node.submit(self.enrol(Caller::Stream(tag, stream.clone()), arrived), request);
                 }
             }
         }
@@ -92,9 +99,14 @@ impl Callers {
 
     /// Wakes each stream once.
     pub fn answer(&mut self, replies: Vec<(Ticket, Reply)>) {
-        let mut batches = HashMap::default();
+        if replies.is_empty() {
+            return;
+        }
+        let (mut batches, now) = (HashMap::default(), Instant::now());
         for (ticket, reply) in replies {
-            match self.waiting.remove(&ticket).expect("a request gets one reply") {
+            let (caller, arrived) = self.waiting.remove(&ticket).expect("a request gets one reply");
+            self.traffic.answered(&reply, now - arrived);
+            match caller {
                 Caller::One(sender) => _ = sender.send(reply),
                 Caller::Stream(tag, stream) => {
                     batches.entry(Arc::as_ptr(&stream)).or_insert((stream, Vec::new())).1.push((tag, reply));
@@ -106,9 +118,9 @@ impl Callers {
         }
     }
 
-    fn enrol(&mut self, caller: Caller) -> Ticket {
+    fn enrol(&mut self, caller: Caller, arrived: Instant) -> Ticket {
         let ticket = self.new_ticket();
-        self.waiting.insert(ticket, caller);
+        self.waiting.insert(ticket, (caller, arrived));
         ticket
     }
 }

@@ -12,9 +12,9 @@ of every replica goes into one ledger, so a wrong value fails at the turn that w
 
 1. *Take a message out and deliver it later.* Built first. A node ignores an envelope that others
    have overtaken, so this only lost the message. A rule that holds now stalls the link from there on.
-2. *Take out any message but a notice, unseen.* 20 of 6,000 seeds then failed to settle. In the one
-   that was followed up, a replica's last `Progress` was gone and no gap showed it. No transport
-   can do that.
+2. *Take out any message but a notice, unseen.* 8 of 6,000 seeds then left a range joint for good. The
+   one that was looked at had lost `Progress` messages at the end of its storm, with no gap to show
+   it, which no transport can do. With option 3 there were none in 12,000.
 3. *Take out only messages about an attempt; any other takes its envelope with it.* Chosen.
 
 **Rules broken on purpose**, one line each, to see that seeds notice:

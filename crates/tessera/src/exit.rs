@@ -10,7 +10,7 @@ Exit codes:
   3      no node answered; nothing changed
   4      refused, for the reason given; nothing changed
   5      unknown whether it took effect
-  6      a transaction did not commit, or a move or drain was called off
+  6      a transaction did not commit, or a move, merge or drain was called off
   7      no such key
   65-77  `serve` could not go on: 65 foreign data folder, 69 port taken, 71 out of threads,
          74 disk failed, 75 data folder in use, 77 removed or refused by the cluster";
@@ -34,9 +34,13 @@ impl Exit {
     pub fn because(self, message: impl ToString) -> anyhow::Error {
         Failure(self, message.to_string()).into()
     }
+
+    pub fn of(error: &anyhow::Error) -> Option<Self> {
+        error.downcast_ref().map(|Failure(exit, _)| *exit)
+    }
 }
 
 pub fn code(error: &anyhow::Error) -> ExitCode {
-    let ours = error.downcast_ref().map(|Failure(exit, _)| *exit as u8);
+    let ours = Exit::of(error).map(|exit| exit as u8);
     ours.or_else(|| error.downcast_ref().map(tessera_node::Error::exit_code)).unwrap_or(1).into()
 }

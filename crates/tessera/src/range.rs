@@ -5,7 +5,7 @@
 
 use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bytes::Bytes;
 use serde_json::json;
 use tessera_api::pb::change_request::Change;
@@ -124,13 +124,21 @@ async fn split(cluster: &mut Cluster, at: Bytes) -> Result<()> {
 async fn merge(cluster: &mut Cluster, left: &Range) -> Result<RangeId> {
     let seam = &left.span.end;
     let right = Range::clone(cluster.map.range_of(seam));
-    for (from, to) in reunion(&cluster.map, left, &right).map_err(|refusal| Exit::Refused.because(refusal))? {
+    let moves = reunion(&cluster.map, left, &right).map_err(|refusal| Exit::Refused.because(refusal))?;
+    // Once a move is made, a refusal no longer means that nothing changed.
+    let after = |moved: usize, error| match Exit::of(&error) {
+        Some(Exit::Refused) if moved > 0 => {
+            Exit::Declined.because(format!("range {} was moved, but not merged: {error}", right.id))
+        }
+        _ => error,
+    };
+    for (moved, &(from, to)) in moves.iter().enumerate() {
         let (from, to) = (name_of(&cluster.map, from), name_of(&cluster.map, to));
         note(format_args!("first moving range {} from {from} to {to}", right.id));
-        let moved = relocate(cluster, &right, &from, &to, true).await;
-        moved.with_context(|| format!("range {} was not merged", left.id))?;
+        relocate(cluster, &right, &from, &to, true).await.map_err(|error| after(moved, error))?;
     }
-    cluster.change(Change::Merge(left.id.0), |map| map.range_of(seam).span.start != *seam).await?;
+    let begun = |map: &Map| map.range_of(seam).span.start != *seam;
+    cluster.change(Change::Merge(left.id.0), begun).await.map_err(|error| after(moves.len(), error))?;
     wait(cluster, |map| {
         let range = map.range_of(seam);
         let merging = range.step() == Some(Step::Merging) && range.closing[1].span.start == *seam;

@@ -36,7 +36,7 @@ impl Default for Resources {
             network_threads: 1,
             reader_threads: 4,
             peer_queue_bytes: 64 << 20,
-            gather_max: Duration::from_micros(500),
+            gather_max: Duration::from_millis(1),
             journal: Default::default(),
             store: Default::default(),
         }

@@ -10,8 +10,8 @@ use tessera_protocol::Output;
 use tessera_protocol::disk::{JournalWork, ReadWork};
 
 /// Pieces of work a second up to which turns are not spaced, and from which they are spaced most.
-const RATE_QUIET: f64 = 20_000.0;
-const RATE_BUSY: f64 = 100_000.0;
+const RATE_QUIET: f64 = 10_000.0;
+const RATE_BUSY: f64 = 40_000.0;
 /// The rate is measured afresh this often.
 const WINDOW: Duration = Duration::from_millis(20);
 

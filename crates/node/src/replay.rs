@@ -64,7 +64,7 @@ fn read(
     mark: Position,
     decoded: SyncSender<(Position, Vec<Entry>)>,
 ) -> Result<Journal<DiskFolder>, Fault> {
-    let fault = |error| Fault::of_journal("reading the journal", error);
+    let fault = |error| Fault::of_journal("opening the journal", error);
     let folder = DiskFolder::open(&halves.journal).map_err(|error| fault(error.into()))?;
     let mut records = Journal::open(folder, resources.journal.clone()).map_err(fault)?;
     for (index, record) in records.by_ref().enumerate() {

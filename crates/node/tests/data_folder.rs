@@ -10,8 +10,17 @@ use tessera_node::{Error, Handle, Meter, Options, Resources, Running, start};
 use tessera_protocol::map::{Map, Profile, Settings};
 use tessera_protocol::*;
 
+/// Below the ports of outgoing connections, one of which could take it while its node is down.
+/// Whoever holds an even port owns the odd one after it.
+fn free_address() -> String {
+    let mut claims =
+        (32_000..32_700).step_by(2).filter_map(|port| TcpListener::bind(("127.0.0.1", port)).ok());
+    let claim = Box::leak(Box::new(claims.next().expect("there are free ports")));
+    format!("127.0.0.1:{}", claim.local_addr().unwrap().port() + 1)
+}
+
 fn options(folder: &Path, name: &str) -> Options {
-    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let address = free_address();
     let profile = Profile {
         name: name.into(),
         zone: name.into(),

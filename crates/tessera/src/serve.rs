@@ -102,7 +102,7 @@ struct Size {
     /// The most threads that read the store
     #[arg(long, env = "TESSERA_READER_THREADS", value_name = "THREADS")]
     reader_threads: Option<NonZeroUsize>,
-    /// The longest that a busy node lets work gather, to save CPU [default: 500us]
+    /// The longest that a busy node lets work gather, to save CPU [default: 1ms]
     #[arg(long, env = "TESSERA_GATHER", value_name = "DURATION", value_parser = parse_duration)]
     gather: Option<Duration>,
     /// Memory for rows that were used lately

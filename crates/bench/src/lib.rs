@@ -21,3 +21,4 @@ pub mod transfer;
 mod usage;
 
 pub use self::report::Report;
+pub use self::settings::Target;

@@ -11,7 +11,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinSet;
 use tokio::time::{interval_at, sleep_until};
 
-use crate::settings::Settings;
+use crate::settings::{Settings, Target};
 use crate::tally::{Fate, Schedule, Slot, Tally};
 
 /// A generator that has fallen behind lets answers in after this many requests.
@@ -86,7 +86,7 @@ pub struct Load<J> {
 }
 
 impl<J: Job> Load<J> {
-    pub async fn connect(addresses: &[String], settings: &Settings, demand: Demand, job: J) -> Result<Self> {
+    pub async fn connect(target: &Target, settings: &Settings, demand: Demand, job: J) -> Result<Self> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from) as u32;
         let (needed, open_max) = match demand {
             Demand::Open { rate, surge } => ((rate * surge.max(1.0) / J::RATE_PER_THREAD).ceil() as u32, 0),
@@ -97,7 +97,7 @@ impl<J: Job> Load<J> {
         for _ in 0..settings.threads.unwrap_or(needed.clamp(1, cores.div_ceil(4))) {
             let runtime =
                 Builder::new_multi_thread().worker_threads(1).thread_name("load").enable_all().build()?;
-            match runtime.spawn(Client::connect_with(addresses.to_vec(), options.clone())).await? {
+            match runtime.spawn(target.clone().connect(options.clone())).await? {
                 Ok(client) => senders.push(Sender { runtime: Some(runtime), client }),
                 Err(error) => {
                     runtime.shutdown_background();

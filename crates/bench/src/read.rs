@@ -11,7 +11,7 @@ use crate::accounts::{Accounts, integer};
 use crate::load::{Demand, Job, Lane, Load, Turn};
 use crate::parts::Team;
 use crate::popularity::{Pool, Popularity, ZIPF_EXPONENT};
-use crate::settings::{Settings, patient_client};
+use crate::settings::{Settings, Target, patient_client};
 use crate::tally::{Fate, Schedule, Tally};
 use crate::transfer::TRANSFERRED;
 use crate::usage::{self, Usage};
@@ -71,10 +71,10 @@ struct Results {
     wrong: u64,
 }
 
-pub async fn run(addresses: &[String], args: Args) -> Result<Report> {
+pub async fn run(target: Target, args: Args) -> Result<Report> {
     let settings = &args.settings;
     settings.check()?;
-    let (client, addresses) = patient_client(addresses).await?;
+    let (client, target) = patient_client(target).await?;
     let team =
         Team::join(&client, settings, format!("{:?}", Args { settings: settings.shared(), ..args })).await?;
     let accounts = Accounts(settings.accounts);
@@ -82,7 +82,7 @@ pub async fn run(addresses: &[String], args: Args) -> Result<Report> {
 
     let popularity = Popularity::new(accounts, if args.skew == Skew::Zipf { ZIPF_EXPONENT } else { 0.0 });
     let reads = Reads { accounts, all: popularity.pool(0..accounts.0), popularity };
-    let load = Load::connect(&addresses, settings, Demand::of(settings), reads).await?;
+    let load = Load::connect(&target, settings, Demand::of(settings), reads).await?;
     let schedule = Schedule::new(team.start().await?, settings);
     let usage =
         async { if team.leads() { usage::measure(&client, schedule).await } else { Usage::default() } };

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tessera_client::{Client, Options};
+use tessera_client::{Client, Options, Tls};
 
 use crate::accounts::NUMBERS;
 use crate::parts::Part;
@@ -70,16 +70,28 @@ impl Settings {
     }
 }
 
+/// The cluster to measure, and how to get in.
+#[derive(Clone)]
+pub struct Target {
+    pub addresses: Vec<String>,
+    pub tls: Option<Tls>,
+}
+
+impl Target {
+    pub(crate) async fn connect(self, options: Options) -> Result<Client, tessera_client::Error> {
+        Client::connect_with(self.addresses, Options { tls: self.tls, ..options }).await
+    }
+}
+
 /// A client for opening accounts and auditing them, which outwaits a node's restart. Also returns
 /// addresses for further clients, enough to do without any one node.
-pub(crate) async fn patient_client(addresses: &[String]) -> Result<(Client, Vec<String>)> {
+pub(crate) async fn patient_client(mut target: Target) -> Result<(Client, Target)> {
     let options =
         Options { timeout: Duration::from_secs(120), slow: Duration::from_secs(1), ..Options::default() };
     // An ordinary client is quicker to say that there is no cluster.
-    let routing = Client::connect(addresses).await?.routing();
-    let more = routing.nodes.iter().take(3).map(|node| node.address.to_string());
-    let addresses: Vec<_> = addresses.iter().cloned().chain(more).collect();
-    Ok((Client::connect_with(&addresses, options).await?, addresses))
+    let routing = target.clone().connect(Options::default()).await?.routing();
+    target.addresses.extend(routing.nodes.iter().take(3).map(|node| node.address.to_string()));
+    Ok((target.clone().connect(options).await?, target))
 }
 
 fn seconds(text: &str) -> Result<Duration> {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use tessera_api::limits::{REQUEST_BYTES_MAX, VALUE_BYTES_MAX};
-use tessera_client::Client;
+use tessera_client::Options;
 
 use self::job::{Books, Statements, Transfers};
 pub use self::workload::Skew;
@@ -21,7 +21,7 @@ use crate::load::{Demand, Load};
 use crate::moves::{Mover, Moves};
 use crate::parts::Team;
 use crate::ranges::Ranges;
-use crate::settings::{Settings, patient_client, positive_or_zero, share};
+use crate::settings::{Settings, Target, patient_client, positive_or_zero, share};
 use crate::tally::{Schedule, Tally};
 use crate::usage::{self, Usage};
 use crate::{Report, opening};
@@ -72,9 +72,9 @@ struct Results {
     findings: Findings,
 }
 
-pub async fn run(addresses: &[String], args: Args) -> Result<Report> {
+pub async fn run(target: Target, args: Args) -> Result<Report> {
     args.check()?;
-    let (client, addresses) = patient_client(addresses).await?;
+    let (client, target) = patient_client(target).await?;
     let routing = client.routing();
     ensure!(
         args.moves_per_second == 0.0
@@ -87,7 +87,7 @@ pub async fn run(addresses: &[String], args: Args) -> Result<Report> {
     let sets = opening::open(&client, &team, accounts).await?;
     client.put(TRANSFERRED, "").await?;
 
-    let mut results = measure(&addresses, &args, &team).await?;
+    let mut results = measure(&target, &args, &team).await?;
     results.books.settle(&client).await?;
     team.meet("settled").await?;
     results.findings = audit::scan(&client, Scope { run: team.tag, accounts, sets }, team.part).await?;
@@ -95,9 +95,9 @@ pub async fn run(addresses: &[String], args: Args) -> Result<Report> {
         .await
 }
 
-async fn measure(addresses: &[String], args: &Args, team: &Team) -> Result<Results> {
+async fn measure(target: &Target, args: &Args, team: &Team) -> Result<Results> {
     let settings = &args.settings;
-    let observer = Client::connect(addresses).await?;
+    let observer = target.clone().connect(Options::default()).await?;
     let accounts = Accounts(settings.accounts);
     let ranges = Arc::new(Ranges::new(accounts, accounts.by_range(&observer.routing())));
     let workload = Arc::new(Workload::new(accounts, ranges.clone(), args.skew, args.cross_range));
@@ -109,12 +109,12 @@ async fn measure(addresses: &[String], args: &Args, team: &Team) -> Result<Resul
     };
     let (legs, row_bytes) = (args.legs.into(), args.row_bytes as usize);
     let transfers = Transfers { workload: workload.clone(), run: team.tag, legs, row_bytes };
-    let transfers = Load::connect(addresses, settings, Demand::of(settings), transfers).await?;
+    let transfers = Load::connect(target, settings, Demand::of(settings), transfers).await?;
     let mut statements = None;
     if args.statements_per_second > 0.0 {
         let demand =
             Demand::Open { rate: args.statements_per_second / f64::from(team.part.count), surge: 1.0 };
-        statements = Some(Load::connect(addresses, settings, demand, Statements(workload)).await?);
+        statements = Some(Load::connect(target, settings, demand, Statements(workload)).await?);
     }
 
     let schedule = Schedule::new(team.start().await?, settings);

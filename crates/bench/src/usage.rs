@@ -94,7 +94,7 @@ pub async fn measure(client: &Client, schedule: Schedule) -> Usage {
     loop {
         for node in &client.routing().nodes {
             if !nodes.contains_key(&node.address)
-                && let Ok(admin) = tessera_client::admin(&node.address)
+                && let Ok(admin) = tessera_client::admin(&node.address, client.options().tls.as_ref())
             {
                 nodes.insert(node.address.clone(), (admin, Meter::default()));
             }

@@ -12,8 +12,8 @@ use tonic::Code;
 use crate::cluster::Cluster;
 use crate::dispatch::{Request, Undecided};
 use crate::{
-    Cause, Counters, Entry, Error, Outcome, Pages, Receipt, RequestId, Routing, Scan, Transaction, driver,
-    receipt,
+    Cause, Counters, Entry, Error, Outcome, Pages, Receipt, RequestId, Routing, Scan, Tls, Transaction,
+    driver, receipt,
 };
 
 #[derive(Clone, Debug)]
@@ -25,11 +25,18 @@ pub struct Options {
     pub slow: Duration,
     /// Transactions open at once. Further ones fail with [`Cause::Busy`].
     pub open_max: usize,
+    /// The certificate to show, from [`Tls::load`]. A cluster with TLS answers nobody without one.
+    pub tls: Option<Tls>,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { timeout: Duration::from_secs(10), slow: Duration::from_millis(30), open_max: 1 << 15 }
+        Self {
+            timeout: Duration::from_secs(10),
+            slow: Duration::from_millis(30),
+            open_max: 1 << 15,
+            tls: None,
+        }
     }
 }
 

@@ -126,6 +126,9 @@ impl Cluster {
         if channels.len() >= CHANNELS_MAX {
             channels.clear();
         }
-        Ok(channels.entry(address.clone()).or_insert(connect::channel(address)?).clone())
+        Ok(channels
+            .entry(address.clone())
+            .or_insert(connect::channel(address, self.options.tls.as_ref())?)
+            .clone())
     }
 }

@@ -1,13 +1,20 @@
 //! The one place where connections to nodes are set up.
 
+use std::io;
 use std::time::Duration;
 
+use futures_util::future::BoxFuture;
+use hyper_util::rt::TokioIo;
+use tessera_access::{Port, Secured, Tls};
 use tessera_api::limits::ADMIN_BYTES_MAX;
 use tessera_api::pb::admin_client::AdminClient;
+use tokio::net::TcpStream;
 use tonic::Code;
-use tonic::transport::{Channel, Endpoint};
+use tonic::transport::{Channel, Endpoint, Uri};
+use tower::{Service, service_fn};
 
 use crate::Error;
+use crate::error::root_cause;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Only clears away dead connections. Requests leave a silent node long before.
@@ -15,7 +22,7 @@ const KEEP_ALIVE: Duration = Duration::from_secs(5);
 /// Holds the largest batch of answers, so that flow control never adds a round trip to a scan.
 const WINDOW_BYTES: u32 = 8 << 20;
 
-pub(crate) fn endpoint(address: &str) -> Result<Endpoint, Error> {
+fn endpoint(address: &str) -> Result<Endpoint, Error> {
     let endpoint = Endpoint::from_shared(format!("http://{address}")).map_err(|_| Error::Rejected {
         code: Code::InvalidArgument,
         message: format!("{address:?} is not an address; write it as HOST:PORT"),
@@ -29,14 +36,44 @@ pub(crate) fn endpoint(address: &str) -> Result<Endpoint, Error> {
         .initial_connection_window_size(WINDOW_BYTES))
 }
 
+type Dialled = BoxFuture<'static, io::Result<TokioIo<Secured>>>;
+
+/// Each connection shows the certificate that is in the folder at the time.
+fn connector(
+    tls: Tls,
+) -> impl Service<Uri, Response = TokioIo<Secured>, Error = io::Error, Future = Dialled> {
+    service_fn(move |uri: Uri| -> Dialled {
+        let tls = tls.clone();
+        Box::pin(async move {
+            let address = uri.authority().map_or("", |authority| authority.as_str());
+            let stream = TcpStream::connect(address).await?;
+            stream.set_nodelay(true)?;
+            tls.connect(Port::Client, address, stream).await.map(TokioIo::new)
+        })
+    })
+}
+
+/// Connects now, or says why not.
+pub(crate) async fn dial(address: &str, tls: Option<Tls>) -> Result<Channel, String> {
+    let endpoint = endpoint(address).map_err(|error| error.to_string())?;
+    let channel = match tls {
+        Some(tls) => endpoint.connect_with_connector(connector(tls)).await,
+        None => endpoint.connect().await,
+    };
+    channel.map_err(|error| root_cause(&error))
+}
+
 /// A channel to the node at `HOST:PORT`, which connects when it is used, and again if it breaks.
-pub fn channel(address: &str) -> Result<Channel, Error> {
-    Ok(endpoint(address)?.connect_lazy())
+pub fn channel(address: &str, tls: Option<&Tls>) -> Result<Channel, Error> {
+    Ok(match tls {
+        Some(tls) => endpoint(address)?.connect_with_connector_lazy(connector(tls.clone())),
+        None => endpoint(address)?.connect_lazy(),
+    })
 }
 
 /// The admin service of one node. Its calls have no deadline of their own.
-pub fn admin(address: &str) -> Result<AdminClient<Channel>, Error> {
-    channel(address).map(admin_over)
+pub fn admin(address: &str, tls: Option<&Tls>) -> Result<AdminClient<Channel>, Error> {
+    channel(address, tls).map(admin_over)
 }
 
 pub(crate) fn admin_over(channel: Channel) -> AdminClient<Channel> {

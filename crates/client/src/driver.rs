@@ -11,13 +11,14 @@ use tokio::time::{MissedTickBehavior, interval};
 use crate::cluster::Cluster;
 use crate::dispatch::{Dispatcher, LinkId, Request, TICK};
 use crate::wire::{Event, Wire};
-use crate::{Counters, Routing};
+use crate::{Counters, Routing, Tls};
 
 const REQUESTS_PER_TURN_MAX: usize = 4096;
 const EVENTS_QUEUED_MAX: usize = 256;
 
 struct Driver {
     dispatcher: Dispatcher,
+    tls: Option<Tls>,
     wires: HashMap<LinkId, Wire>,
     events: mpsc::Sender<(LinkId, Event)>,
     hints: mpsc::Sender<Option<Arc<str>>>,
@@ -31,7 +32,8 @@ pub(crate) fn spawn(cluster: &Arc<Cluster>, requests: mpsc::Receiver<Request>) -
     let (counters, published) = watch::channel(Counters::default());
     let routing = cluster.routing.subscribe();
     let dispatcher = Dispatcher::new(&cluster.seeds, cluster.routing(), cluster.options.slow, Instant::now());
-    let driver = Driver { dispatcher, wires: HashMap::new(), events, hints, counters };
+    let tls = cluster.options.tls.clone();
+    let driver = Driver { dispatcher, tls, wires: HashMap::new(), events, hints, counters };
     tokio::spawn(driver.run(requests, event_queue, routing));
     tokio::spawn(cluster.clone().follow(hint_queue));
     published
@@ -93,7 +95,7 @@ impl Driver {
     fn flush(&mut self) {
         for link in self.dispatcher.links_with_output() {
             let address = self.dispatcher.address(link);
-            let open = || Wire::open(link, address.to_string(), self.events.clone());
+            let open = || Wire::open(link, address.to_string(), self.tls.clone(), self.events.clone());
             let wire = self.wires.entry(link).or_insert_with(open);
             while let Ok(room) = wire.batches.try_reserve()
                 && let Some(batch) = self.dispatcher.poll_batch(link)

@@ -59,7 +59,7 @@ impl Error {
 
 /// Whether every node would answer the same.
 pub(crate) fn is_rejection(code: Code) -> bool {
-    matches!(code, Code::InvalidArgument | Code::AlreadyExists | Code::OutOfRange)
+    matches!(code, Code::InvalidArgument | Code::AlreadyExists | Code::OutOfRange | Code::PermissionDenied)
 }
 
 /// The innermost message, since those wrapped around it say only "transport error".

@@ -31,6 +31,7 @@ mod scan;
 mod transaction;
 mod wire;
 
+pub use tessera_access::Tls;
 pub use tessera_protocol::{Epoch, Outcome, RangeId, Verdict};
 pub use uuid::Uuid;
 

@@ -12,9 +12,9 @@ use tonic::codegen::http::uri::PathAndQuery;
 use tonic::transport::Channel;
 use tonic_prost::ProstCodec;
 
-use crate::connect;
 use crate::dispatch::LinkId;
 use crate::error::root_cause;
+use crate::{Tls, connect};
 
 const BATCHES_QUEUED_MAX: usize = 64;
 
@@ -49,10 +49,15 @@ pub(crate) struct Wire {
 }
 
 impl Wire {
-    pub fn open(link: LinkId, address: String, events: mpsc::Sender<(LinkId, Event)>) -> Self {
+    pub fn open(
+        link: LinkId,
+        address: String,
+        tls: Option<Tls>,
+        events: mpsc::Sender<(LinkId, Event)>,
+    ) -> Self {
         let (batches, queue) = mpsc::channel(BATCHES_QUEUED_MAX);
         let task = tokio::spawn(async move {
-            let (connected, reason) = match dial(&address).await {
+            let (connected, reason) = match connect::dial(&address, tls).await {
                 Err(reason) => (false, reason),
                 Ok(channel) => match exchange(channel, queue, link, &events).await {
                     Ok(()) => (true, "the node closed the stream".into()),
@@ -69,11 +74,6 @@ impl Drop for Wire {
     fn drop(&mut self) {
         self.task.abort();
     }
-}
-
-async fn dial(address: &str) -> Result<Channel, String> {
-    let endpoint = connect::endpoint(address).map_err(|error| error.to_string())?;
-    endpoint.connect().await.map_err(|error| root_cause(&error))
 }
 
 async fn exchange(

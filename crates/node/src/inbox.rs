@@ -11,8 +11,8 @@ use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tessera_protocol::disk::Completion;
-use tessera_protocol::map::{Address, Change, Refusal};
-use tessera_protocol::{Envelope, Epoch, Failure, Limits, Node};
+use tessera_protocol::map::{Address, Change, Map, Refusal};
+use tessera_protocol::{Envelope, Epoch, Exit, Failure, Limits, Node};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::Traffic;
@@ -208,6 +208,14 @@ impl Recipient for Inbox {
 
     fn weight(envelope: &Envelope) -> usize {
         envelope.weight()
+    }
+
+    fn author<'a>(envelope: &'a Envelope, map: Option<&'a Map>) -> Option<&'a str> {
+        envelope.author(map)
+    }
+
+    fn dismissed(&self) {
+        self.fail(Exit::Removed.into());
     }
 
     async fn deliver(&self, envelopes: Vec<Envelope>, bytes: usize) {

@@ -60,7 +60,8 @@ pub fn start(options: Options) -> Result<(Handle, Running), Error> {
     let (map, map_receiver) = watch::channel(None);
     let handle = Handle::new(inbox.clone(), map_receiver, meters.clone());
     let run = move || {
-        let peers = Peers::start(listener, &options.resources, inbox.clone(), meters.clone())?;
+        let peers =
+            Peers::start(listener, options.tls.clone(), &options.resources, inbox.clone(), meters.clone())?;
         Process { options, folder, inbox, peers, map, meters }.run()
     };
     let (ended, end) = oneshot::channel();

@@ -64,6 +64,8 @@ impl Process {
             info!(seeds = ?config.seeds, "waiting for a place in a cluster, or for `tessera init`");
         }
 
+        // Before any envelope is let in, so that none is checked against no map.
+        self.peers.set_map(node.map());
         thread::scope(|scope| {
             let threads = DiskThreads::new(scope, &disk, resources, &self.inbox, &self.meters);
             self.inbox.open();
@@ -88,7 +90,7 @@ impl Process {
 
     /// Tells the rest of the process of a new map, or that there is none any more.
     pub fn publish(&self, map: Option<&Map>) {
-        self.peers.set_cluster(map.map(Map::cluster));
+        self.peers.set_map(map);
         let previous = self.map.send_replace(map.cloned());
         let Some(map) = map else { return };
         let name = &self.options.config.profile.name;

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use tessera_access::Tls;
 use tessera_protocol::Config;
 
 #[derive(Clone, Debug)]
@@ -12,6 +13,8 @@ pub struct Options {
     pub config: Config,
     /// `HOST:PORT` on which to listen for peers, who dial the profile's peer address.
     pub peer_listen: String,
+    /// Without it, whoever reaches the peer port is taken for a node.
+    pub tls: Option<Tls>,
     pub resources: Resources,
 }
 

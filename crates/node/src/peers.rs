@@ -7,7 +7,10 @@
 //! TCP takes minutes to give up on a silent peer, and never gives up on a frozen one. So a receiver
 //! sends back one byte, a *receipt*, soon after it has read anything, and a sender that is owed a
 //! receipt for too long hangs up and dials again. An idle connection costs nothing, and is closed.
+//!
+//! Under TLS a removed node is told nothing of the map. In place of a receipt it gets a *dismissal*.
 
+mod gate;
 mod incoming;
 mod outbox;
 mod outgoing;
@@ -20,13 +23,15 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::RwLock;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tessera_access::Tls;
 use tessera_protocol::ClusterId;
-use tessera_protocol::map::Address;
+use tessera_protocol::map::{Address, Map};
 use tokio::runtime::{self, Runtime};
 
+use self::gate::Signer;
 use self::outbox::Outbox;
 use crate::{Error, Meters, Resources};
 
@@ -37,6 +42,8 @@ const RECEIPT_DELAY: Duration = Duration::from_millis(500);
 const IDLE_MAX: Duration = Duration::from_secs(30);
 /// A connection gives back a buffer that has grown past this.
 const BUFFER_BYTES_KEPT: usize = 4 << 20;
+const RECEIPT: u8 = 0;
+const DISMISSAL: u8 = 1;
 
 /// Whoever the messages are for.
 pub trait Recipient: Send + Sync + 'static {
@@ -44,6 +51,12 @@ pub trait Recipient: Send + Sync + 'static {
 
     /// About how many bytes it takes when encoded.
     fn weight(message: &Self::Message) -> usize;
+
+    /// The node that it claims to be from.
+    fn author<'a>(message: &'a Self::Message, map: Option<&'a Map>) -> Option<&'a str>;
+
+    /// A peer says that this node was removed from the cluster.
+    fn dismissed(&self);
 
     /// The connection is not read until this returns.
     fn deliver(&self, messages: Vec<Self::Message>, bytes: usize) -> impl Future<Output = ()> + Send;
@@ -59,7 +72,8 @@ pub struct Peers<R: Recipient> {
 struct Shared<R: Recipient> {
     recipient: Arc<R>,
     outbox: Outbox<R::Message>,
-    cluster: Mutex<Option<ClusterId>>,
+    tls: Option<Tls>,
+    map: RwLock<Option<Map>>,
     meters: Arc<Meters>,
 }
 
@@ -74,11 +88,18 @@ enum Break {
     Silent,
     #[error(transparent)]
     Wire(#[from] wire::Error),
+    #[error("the TLS handshake failed: {0}; check that both nodes have --certs from the same authority")]
+    Handshake(io::Error),
+    #[error(transparent)]
+    Refused(#[from] gate::Refusal),
+    #[error("it says that this node was removed from the cluster")]
+    Dismissed,
 }
 
 impl<R: Recipient> Peers<R> {
     pub fn start(
         listener: TcpListener,
+        tls: Option<Tls>,
         resources: &Resources,
         recipient: Arc<R>,
         meters: Arc<Meters>,
@@ -93,14 +114,15 @@ impl<R: Recipient> Peers<R> {
             let _context = runtime.enter();
             listener.set_nonblocking(true).and_then(|()| listener.try_into()).map_err(Error::Thread)?
         };
-        let shared = Arc::new(Shared::new(recipient, resources.peer_queue_bytes, meters));
+        let shared = Arc::new(Shared::new(recipient, tls, resources.peer_queue_bytes, meters));
         runtime.spawn(incoming::listen(listener, shared.clone()));
         Ok(Self { runtime, shared })
     }
 
-    /// From now on, connections with nodes of any other cluster are refused.
-    pub fn set_cluster(&self, cluster: Option<ClusterId>) {
-        *self.shared.cluster.lock() = cluster;
+    /// From now on, connections with nodes of any other cluster are refused, and certificates are
+    /// checked against this map.
+    pub fn set_map(&self, map: Option<&Map>) {
+        *self.shared.map.write() = map.cloned();
     }
 
     /// Never waits.
@@ -115,12 +137,16 @@ impl<R: Recipient> Peers<R> {
 }
 
 impl<R: Recipient> Shared<R> {
-    fn new(recipient: Arc<R>, queue_bytes_max: usize, meters: Arc<Meters>) -> Self {
+    fn new(recipient: Arc<R>, tls: Option<Tls>, queue_bytes_max: usize, meters: Arc<Meters>) -> Self {
         let outbox = Outbox::new(queue_bytes_max, meters.clone());
-        Self { recipient, outbox, cluster: Mutex::new(None), meters }
+        Self { recipient, outbox, tls, map: RwLock::new(None), meters }
     }
 
     fn cluster(&self) -> Option<ClusterId> {
-        *self.cluster.lock()
+        self.map.read().as_ref().map(Map::cluster)
+    }
+
+    fn check(&self, signer: Option<&Signer>, messages: &[R::Message]) -> Result<(), gate::Refusal> {
+        signer.map_or(Ok(()), |signer| signer.check::<R>(messages, self.map.read().as_ref()))
     }
 }

@@ -32,6 +32,7 @@ fn options(folder: &Path, name: &str) -> Options {
         data_dir: folder.join(name),
         config: Config { profile, seeds: vec![], timing: Timing::default(), limits: Limits::default() },
         peer_listen: address,
+        tls: None,
         resources: Resources::small(),
     }
 }

@@ -71,6 +71,15 @@ impl Envelope {
         self.letter().map(|letter| (letter.cluster, letter.from))
     }
 
+    /// The name under which it was written, if it has one that the map can tell.
+    pub fn author<'a>(&'a self, map: Option<&'a Map>) -> Option<&'a str> {
+        match &self.0 {
+            Contents::Letter(letter) => Some(&map?.member(letter.from)?.profile.name),
+            Contents::Apply(candidate, _) => Some(&candidate.profile.name),
+            _ => None,
+        }
+    }
+
     /// About how many bytes it takes when encoded.
     pub fn weight(&self) -> usize {
         match &self.0 {

@@ -10,7 +10,7 @@ mod range;
 
 use std::sync::Arc;
 
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
 use self::census::Census;
@@ -32,7 +32,8 @@ pub struct Map {
     /// By holder and first key.
     by_holder: OrdMap<(NodeId, Key), Arc<Range>>,
     census: Census,
-    /// The sum of the digests of all members and ranges.
+    removed_names: OrdSet<String>,
+    /// The sum of the digests of all members, ranges and removed names.
     contents: u64,
 }
 
@@ -63,6 +64,7 @@ enum Edit {
     RemoveMember(NodeId),
     PutRange(Arc<Range>),
     RemoveRange(RangeId),
+    RemoveName(String),
 }
 
 impl Delta {
@@ -107,7 +109,8 @@ impl Map {
             let first = Generation { id: GenerationId(id), span: span.clone(), sets, parents: vec![] };
             Arc::new(Range { id: RangeId(id), span, current: vec![first], closing: vec![], movement: None })
         });
-        Flat { header, members: members.collect(), ranges: ranges.collect() }.into()
+        Flat { header, members: members.collect(), ranges: ranges.collect(), removed_names: OrdSet::new() }
+            .into()
     }
 
     pub fn cluster(&self) -> ClusterId {
@@ -138,6 +141,11 @@ impl Map {
     /// The member that has the name now.
     pub fn member_named(&self, name: &str) -> Option<&Arc<Member>> {
         self.members().find(|member| member.profile.name == name && member.standing != Standing::Lost)
+    }
+
+    /// Whether a node of this name was ever removed, which voids its certificates for good.
+    pub fn has_removed(&self, name: &str) -> bool {
+        self.removed_names.contains(name)
     }
 
     /// Whether the node may still speak.
@@ -248,6 +256,11 @@ impl Map {
                     self.by_holder.remove(&(node, range.span.start.clone()));
                 }
             }
+            Edit::RemoveName(name) => {
+                if self.removed_names.insert(name.clone()).is_none() {
+                    self.contents = self.contents.wrapping_add(digest(name));
+                }
+            }
         }
     }
 }
@@ -258,6 +271,7 @@ struct Flat {
     header: Header,
     members: Vec<Arc<Member>>,
     ranges: Vec<Arc<Range>>,
+    removed_names: OrdSet<String>,
 }
 
 impl From<Map> for Flat {
@@ -266,12 +280,13 @@ impl From<Map> for Flat {
             members: map.members().cloned().collect(),
             ranges: map.ranges().cloned().collect(),
             header: map.header,
+            removed_names: map.removed_names,
         }
     }
 }
 
 impl From<Flat> for Map {
-    fn from(Flat { header, members, ranges }: Flat) -> Self {
+    fn from(Flat { header, members, ranges, removed_names }: Flat) -> Self {
         let mut map = Map {
             header,
             members: OrdMap::new(),
@@ -280,10 +295,11 @@ impl From<Flat> for Map {
             by_generation: OrdMap::new(),
             by_holder: OrdMap::new(),
             census: Census::default(),
+            removed_names: OrdSet::new(),
             contents: 0,
         };
         let edits = members.into_iter().map(Edit::PutMember).chain(ranges.into_iter().map(Edit::PutRange));
-        edits.for_each(|edit| map.edit(&edit));
+        edits.chain(removed_names.into_iter().map(Edit::RemoveName)).for_each(|edit| map.edit(&edit));
         map
     }
 }

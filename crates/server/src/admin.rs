@@ -6,6 +6,7 @@ mod routing;
 
 use std::time::Duration;
 
+use tessera_access::Privilege;
 use tessera_api::{decode_map, encode_map, pb, status_of_refusal};
 use tessera_node::{Handle, NotRunning};
 use tessera_protocol::map::{Map, Profile};
@@ -14,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 use tonic::{Request, Response, Status};
 
 use self::report::Names;
+use crate::Caller;
 
 const WAIT_MAX: Duration = Duration::from_secs(10);
 const STUCK_MAX: u32 = 1000;
@@ -35,30 +37,13 @@ impl AdminService {
             ))
         })
     }
-}
 
-fn not_running(error: NotRunning) -> Status {
-    Status::unavailable(error.to_string())
-}
-
-#[tonic::async_trait]
-impl pb::admin_server::Admin for AdminService {
-    async fn identify(&self, _: Request<pb::IdentifyRequest>) -> Answer<pb::IdentifyResponse> {
-        use pb::identify_response::Place;
-        let place = match self.node.candidate().await.map_err(not_running)? {
-            Some(candidate) => Place::CandidateToken(candidate.token),
-            None => Place::Cluster(self.map()?.cluster().0),
-        };
-        Ok(Response::new(pb::IdentifyResponse {
-            profile: Some((&self.profile).into()),
-            place: Some(place),
-            serving: self.node.report().await.serving,
-            version: env!("CARGO_PKG_VERSION").into(),
-        }))
+    fn require<T>(&self, privilege: Privilege, request: &Request<T>) -> Result<(), Status> {
+        Caller::of(request).may(privilege, &self.node)
     }
 
-    async fn found(&self, request: Request<pb::FoundRequest>) -> Answer<pb::FoundResponse> {
-        let map = decode_map(&request.get_ref().map)?;
+    async fn take_first_map(&self, request: &pb::FoundRequest) -> Answer<pb::FoundResponse> {
+        let map = decode_map(&request.map)?;
         if !is_founding(&map) {
             return Err(Status::invalid_argument("map: must be of epoch 1, and give every key to founders"));
         }
@@ -72,8 +57,35 @@ impl pb::admin_server::Admin for AdminService {
             self.profile.name
         )))
     }
+}
+
+fn not_running(error: NotRunning) -> Status {
+    Status::unavailable(error.to_string())
+}
+
+#[tonic::async_trait]
+impl pb::admin_server::Admin for AdminService {
+    async fn identify(&self, request: Request<pb::IdentifyRequest>) -> Answer<pb::IdentifyResponse> {
+        use pb::identify_response::Place;
+        self.require(Privilege::Inspect, &request)?;
+        let place = match self.node.candidate().await.map_err(not_running)? {
+            Some(candidate) => Place::CandidateToken(candidate.token),
+            None => Place::Cluster(self.map()?.cluster().0),
+        };
+        Ok(Response::new(pb::IdentifyResponse {
+            profile: Some((&self.profile).into()),
+            place: Some(place),
+            serving: self.node.report().await.serving,
+            version: env!("CARGO_PKG_VERSION").into(),
+        }))
+    }
+
+    async fn found(&self, request: Request<pb::FoundRequest>) -> Answer<pb::FoundResponse> {
+        Caller::of(&request).administer("init", &self.node, self.take_first_map(request.get_ref())).await
+    }
 
     async fn routing(&self, request: Request<pb::RoutingRequest>) -> Answer<pb::RoutingResponse> {
+        self.require(Privilege::Locate, &request)?;
         let map = self.map()?;
         let epoch = map.epoch().0;
         Ok(Response::new(if epoch > request.get_ref().known_epoch {
@@ -84,6 +96,7 @@ impl pb::admin_server::Admin for AdminService {
     }
 
     async fn status(&self, request: Request<pb::StatusRequest>) -> Answer<pb::StatusResponse> {
+        self.require(Privilege::Inspect, &request)?;
         let pb::StatusRequest { known_epoch, wait_ms } = request.into_inner();
         let is_news = |map: &Map| map.epoch().0 > known_epoch;
         let mut maps = self.node.map();
@@ -98,6 +111,7 @@ impl pb::admin_server::Admin for AdminService {
     }
 
     async fn report(&self, request: Request<pb::ReportRequest>) -> Answer<pb::ReportResponse> {
+        self.require(Privilege::Inspect, &request)?;
         let mut report = self.node.report().await;
         if request.get_ref().brief {
             report.ranges.clear();
@@ -106,15 +120,19 @@ impl pb::admin_server::Admin for AdminService {
     }
 
     async fn stuck(&self, request: Request<pb::StuckRequest>) -> Answer<pb::StuckResponse> {
+        self.require(Privilege::Inspect, &request)?;
         let stuck = self.node.stuck(request.get_ref().limit.min(STUCK_MAX) as usize).await;
         let names = Names(self.map().ok());
         Ok(Response::new(pb::StuckResponse { attempts: stuck.iter().map(|one| names.stuck(one)).collect() }))
     }
 
     async fn change(&self, request: Request<pb::ChangeRequest>) -> Answer<pb::ChangeResponse> {
-        let change = change::resolve(&self.map()?, request.into_inner())?;
-        let epoch = self.node.propose(change).await.map_err(|refusal| status_of_refusal(&refusal))?;
-        Ok(Response::new(pb::ChangeResponse { epoch: epoch.0 }))
+        let work = async {
+            let change = change::resolve(&self.map()?, request.get_ref().clone())?;
+            let epoch = self.node.propose(change).await.map_err(|refusal| status_of_refusal(&refusal))?;
+            Ok(Response::new(pb::ChangeResponse { epoch: epoch.0 }))
+        };
+        Caller::of(&request).administer(&change::describe(request.get_ref()), &self.node, work).await
     }
 }
 

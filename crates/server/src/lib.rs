@@ -1,8 +1,10 @@
 //! The services in front of a node: `Store` and `Admin` over gRPC, and health checks over HTTP.
 //!
-//! They translate and pass on. Whether a request is admitted, and what becomes of it, is the node's to say.
+//! They check who is calling, translate and pass on. What becomes of a request is the node's to say.
 
 mod admin;
+mod caller;
+mod door;
 mod http;
 mod process;
 mod store;
@@ -11,6 +13,8 @@ mod stream;
 use std::io;
 use std::time::Duration;
 
+use futures_util::stream::unfold;
+use tessera_access::{Port, Tls};
 use tessera_api::limits::{ADMIN_BYTES_MAX, REQUEST_BATCH_BYTES_MAX};
 use tessera_api::pb;
 use tessera_api::pb::admin_server::AdminServer;
@@ -20,11 +24,13 @@ use tessera_protocol::map::Profile;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 use tonic::transport::Server;
-use tonic::transport::server::TcpIncoming;
 use tonic_reflection::server::Builder as Reflection;
 use tower::util::MapResponseLayer;
 
 use self::admin::AdminService;
+pub use self::caller::AUDIT;
+use self::caller::Caller;
+use self::door::Door;
 use self::store::StoreService;
 
 /// A whole batch fits in a stream's window, so a sender never waits in the middle of one.
@@ -38,6 +44,8 @@ const KEEPALIVE: Duration = Duration::from_secs(30);
 pub struct Listeners {
     pub client: TcpListener,
     pub http: TcpListener,
+    /// Without it, whoever reaches a port may do everything.
+    pub tls: Option<Tls>,
 }
 
 /// Serves until `stop` is cancelled and the calls under way are answered.
@@ -47,11 +55,14 @@ pub async fn serve(
     listeners: Listeners,
     stop: CancellationToken,
 ) -> io::Result<()> {
-    let http = axum::serve(listeners.http, http::routes(node.clone()))
+    let routes = http::routes(node.clone()).into_make_service_with_connect_info::<Caller>();
+    let http = axum::serve(Door::new(listeners.http, Port::Http, listeners.tls.clone()), routes)
         .with_graceful_shutdown(stop.clone().cancelled_owned());
 
     let store = StoreService { node: node.clone(), stop: stop.clone() };
     let admin = AdminService { node, profile, stop: stop.clone() };
+    let door = Door::new(listeners.client, Port::Client, listeners.tls);
+    let connections = unfold(door, async |mut door| Some((io::Result::Ok(door.next().await), door)));
     let reflection = || Reflection::configure().register_encoded_file_descriptor_set(pb::DESCRIPTORS);
     let grpc = Server::builder()
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
@@ -66,10 +77,7 @@ pub async fn serve(
         .add_service(AdminServer::new(admin).max_decoding_message_size(ADMIN_BYTES_MAX))
         .add_service(reflection().build_v1().map_err(io::Error::other)?)
         .add_service(reflection().build_v1alpha().map_err(io::Error::other)?)
-        .serve_with_incoming_shutdown(
-            TcpIncoming::from(listeners.client).with_nodelay(Some(true)),
-            stop.cancelled(),
-        );
+        .serve_with_incoming_shutdown(connections, stop.cancelled());
 
     tokio::try_join!(http.into_future(), async { grpc.await.map_err(io::Error::other) }).map(drop)
 }

@@ -8,6 +8,7 @@ use tonic::body::Body;
 use tonic::codegen::http;
 use tonic::{Code, Request, Response, Status, Streaming};
 
+use crate::Caller;
 use crate::stream::Exchange;
 
 pub struct StoreService {
@@ -21,7 +22,7 @@ impl pb::store_server::Store for StoreService {
         &self,
         request: Request<pb::TransactRequest>,
     ) -> Result<Response<pb::TransactResponse>, Status> {
-        let request = (&request.into_inner()).try_into()?;
+        let request = Caller::of(&request).admit(request.get_ref())?;
         transact_response(self.node.submit(request).await).map(Response::new)
     }
 
@@ -29,7 +30,7 @@ impl pb::store_server::Store for StoreService {
         &self,
         request: Request<pb::GetOutcomeRequest>,
     ) -> Result<Response<pb::GetOutcomeResponse>, Status> {
-        let request = request.get_ref().try_into()?;
+        let request = Caller::of(&request).admit(request.get_ref())?;
         outcome_response(self.node.submit(request).await).map(Response::new)
     }
 
@@ -39,7 +40,8 @@ impl pb::store_server::Store for StoreService {
         &self,
         request: Request<Streaming<pb::RequestBatch>>,
     ) -> Result<Response<Exchange>, Status> {
-        Ok(Response::new(Exchange::new(&self.node, request.into_inner(), self.stop.clone())))
+        let caller = Caller::of(&request).clone();
+        Ok(Response::new(Exchange::new(&self.node, caller, request.into_inner(), self.stop.clone())))
     }
 }
 

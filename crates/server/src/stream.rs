@@ -12,12 +12,13 @@ use prost::Message;
 use tessera_api::limits::{ANSWER_BYTES_MAX, RESPONSE_BATCH_BYTES_MAX};
 use tessera_api::{pb, transact_response};
 use tessera_node::{Handle, Replies, Submitter, Tag};
+use tessera_protocol::Reply;
 use tessera_protocol::map::Map;
-use tessera_protocol::{Reply, Request};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tonic::{Status, Streaming};
 
+use crate::Caller;
 use crate::store::unreadable;
 
 /// Above what a node admits by default, so that overload is refused and does not queue here.
@@ -33,26 +34,33 @@ pub struct Exchange {
     broken: Option<Status>,
     /// The rest of the last batch that was read.
     unadmitted: std::vec::IntoIter<pb::TaggedRequest>,
+    caller: Caller,
     submitter: Submitter,
     replies: Replies,
     /// Admitted, and not yet handed to the transport.
     unanswered: usize,
-    invalid: Vec<pb::TaggedResponse>,
+    rejected: Vec<pb::TaggedResponse>,
     unsent: VecDeque<(Tag, Reply)>,
     map: watch::Receiver<Option<Map>>,
 }
 
 impl Exchange {
-    pub fn new(node: &Handle, incoming: Streaming<pb::RequestBatch>, stop: CancellationToken) -> Self {
+    pub fn new(
+        node: &Handle,
+        caller: Caller,
+        incoming: Streaming<pb::RequestBatch>,
+        stop: CancellationToken,
+    ) -> Self {
         let (submitter, replies) = node.stream();
         Self {
             incoming: Some(incoming.take_until(stop.cancelled_owned()).boxed()),
             broken: None,
             unadmitted: Default::default(),
+            caller,
             submitter,
             replies,
             unanswered: 0,
-            invalid: vec![],
+            rejected: vec![],
             unsent: VecDeque::new(),
             map: node.map(),
         }
@@ -64,12 +72,12 @@ impl Exchange {
         while self.unanswered < UNANSWERED_MAX {
             let Some(pb::TaggedRequest { tag, request }) = self.next_request(context) else { break };
             self.unanswered += 1;
-            match Request::try_from(&request.unwrap_or_default()) {
+            match self.caller.admit(&request.unwrap_or_default()) {
                 Ok(request) => {
                     admitted.reserve(1 + self.unadmitted.len().min(UNANSWERED_MAX - self.unanswered));
                     admitted.push((tag, request));
                 }
-                Err(invalid) => self.invalid.push(pb::TaggedResponse::new(tag, Err(invalid.into()))),
+                Err(status) => self.rejected.push(pb::TaggedResponse::new(tag, Err(status))),
             }
         }
         if !admitted.is_empty() {
@@ -96,7 +104,7 @@ impl Exchange {
         while let Poll::Ready(Some(replies)) = self.replies.poll_recv(context) {
             self.unsent.extend(replies);
         }
-        let mut responses = std::mem::take(&mut self.invalid);
+        let mut responses = std::mem::take(&mut self.rejected);
         responses.reserve(self.unsent.len());
         let mut bytes = 0;
         while bytes < FULL_BATCH_BYTES

@@ -1,9 +1,9 @@
 //! `tessera bench`: load with checked answers.
 
 use anyhow::{Result, ensure};
-use tessera_bench::{read, transfer};
+use tessera_bench::{Target, read, transfer};
 
-use crate::Common;
+use crate::{Common, identity};
 
 /// Measure a cluster under load, and check its answers
 #[derive(clap::Subcommand)]
@@ -20,9 +20,10 @@ pub fn threads() -> usize {
 }
 
 pub async fn run(command: Command, common: &Common) -> Result<()> {
+    let target = Target { addresses: common.addr.clone(), tls: identity::tls().cloned() };
     let report = match command {
-        Command::Transfer(args) => transfer::run(&common.addr, args).await?,
-        Command::Read(args) => read::run(&common.addr, args).await?,
+        Command::Transfer(args) => transfer::run(target, args).await?,
+        Command::Read(args) => read::run(target, args).await?,
     };
     common.print(report.figures.clone().into(), report.to_string().trim_end());
     ensure!(

@@ -19,6 +19,7 @@ use tonic::transport::Channel;
 use tonic::{Code, Response, Status};
 
 use crate::exit::Exit;
+use crate::identity;
 use crate::output::{note, some_of};
 
 /// How long a node has for what it can answer from memory.
@@ -43,8 +44,8 @@ pub async fn ask<T>(
     limit: Duration,
     call: impl AsyncFnOnce(&mut Admin) -> Result<Response<T>, Status>,
 ) -> Result<T, Status> {
-    let mut admin =
-        tessera_client::admin(address).map_err(|error| Status::invalid_argument(error.to_string()))?;
+    let mut admin = tessera_client::admin(address, identity::tls())
+        .map_err(|error| Status::invalid_argument(error.to_string()))?;
     let answer =
         timeout(limit, call(&mut admin)).await.map_err(|_| Status::deadline_exceeded("no answer in time"))?;
     answer.map(Response::into_inner).map_err(|status| match Chain::new(&status).skip(1).last() {
@@ -79,14 +80,18 @@ impl Cluster {
             trying.extend(untried.next().map(async |address| (address, newer_map(address, Epoch(0)).await)));
             match timeout(HEAD_START, trying.next()).await {
                 Ok(Some((address, Ok(Some(map))))) => return Ok(Self { address: address.clone(), map }),
+                Ok(Some((_, Err(status)))) if status.code() == Code::PermissionDenied => {
+                    return Err(Exit::Denied.because(status.message()));
+                }
                 Ok(Some((address, Err(status)))) => reasons.push(format!("{address}: {}", status.message())),
                 Ok(Some((_, Ok(None)))) | Err(_) => {}
                 Ok(None) => break,
             }
         }
         Err(Exit::Unreachable.because(format!(
-            "no node gave its map ({}); name running nodes with --addr, or start some with `tessera dev`",
-            some_of(reasons)
+            "no node gave its map ({}); name running nodes with --addr, or start some with `tessera dev`{}",
+            some_of(reasons),
+            identity::hint()
         )))
     }
 
@@ -117,6 +122,7 @@ impl Cluster {
         };
         match status.code() {
             Code::InvalidArgument => return Err(Exit::Invalid.because(status.message())),
+            Code::PermissionDenied => return Err(Exit::Denied.because(status.message())),
             Code::NotFound | Code::FailedPrecondition | Code::Aborted => {
                 return Err(Exit::Refused.because(status.message()));
             }

@@ -10,12 +10,15 @@ use anyhow::Result;
 use bytes::Bytes;
 use serde_json::{Value, json};
 use tessera_api::limits::SCAN_ENTRIES_MAX;
-use tessera_client::{Client, Entry, Error, Options, Receipt, RequestId, Scan, Transaction, Uuid, Verdict};
+use tessera_client::{
+    Cause, Client, Entry, Error, Options, Receipt, RequestId, Scan, Transaction, Uuid, Verdict,
+};
+use tonic::Code;
 
 use self::step::Step;
-use crate::Common;
 use crate::exit::Exit;
 use crate::output::{escape, note, unescape};
+use crate::{Common, identity};
 
 const TXN_HELP: &str = "\
 Steps:
@@ -93,7 +96,8 @@ pub struct ScanArgs {
 
 pub async fn run(command: Command, common: &Common) -> Result<()> {
     // A resend can lose the results of a write, which a person would rather wait for.
-    let options = Options { slow: Duration::from_millis(500), ..Options::default() };
+    let options =
+        Options { slow: Duration::from_millis(500), tls: identity::tls().cloned(), ..Options::default() };
     let client = &Client::connect_with(&common.addr, options).await.map_err(failure)?;
     match command {
         Command::Get { key } => {
@@ -202,7 +206,11 @@ fn committed(receipt: &Receipt) -> Result<()> {
 
 fn failure(error: Error) -> anyhow::Error {
     match error {
+        Error::Rejected { code: Code::PermissionDenied, .. } => Exit::Denied.because(error),
         Error::Rejected { .. } => Exit::Invalid.because(error),
+        Error::NotApplied(Cause::Connection { .. }) => {
+            Exit::Unreachable.because(format!("{error}{}", identity::hint()))
+        }
         Error::NotApplied(_) => Exit::Unreachable.because(error),
         Error::Unknown { id, cause } => Exit::Unknown.because(format!(
             "the outcome is unknown; learn it with `tessera outcome {}` (the last of several tries: {cause})",

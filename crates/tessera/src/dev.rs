@@ -9,6 +9,7 @@ mod folder;
 use std::time::Duration;
 
 use anyhow::Result;
+use tessera_access::Role;
 
 use self::fleet::Fleet;
 pub use self::folder::Folder;
@@ -17,7 +18,7 @@ use crate::exit::Exit;
 use crate::init::{Founding, is_candidate};
 use crate::output::{count, note};
 use crate::roll_call::RollCall;
-use crate::{Common, signals};
+use crate::{Common, identity, signals};
 
 /// How often the nodes and the folder are looked at.
 const TICK: Duration = Duration::from_millis(250);
@@ -30,6 +31,7 @@ const TICK: Duration = Duration::from_millis(250);
 #[command(after_help = "\
 Examples:
   tessera dev
+  tessera dev --tls
   tessera dev --nodes 1000 --ranges 3000 --dir /tmp/large
   tessera dev --nodes 7 -- --client-threads 2")]
 pub struct Args {
@@ -42,6 +44,9 @@ pub struct Args {
     /// The client port of n1. Each node takes three ports: for clients, peers and HTTP
     #[arg(long, default_value_t = 7401, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
     base_port: u16,
+    /// Give a new cluster mutual TLS, with its authority in DIR/certs and an admin's folder in DIR/certs/admin
+    #[arg(long)]
+    tls: bool,
     #[command(flatten)]
     folder: Folder,
     #[command(flatten)]
@@ -53,7 +58,7 @@ pub struct Args {
 
 pub async fn run(args: Args, common: &Common) -> Result<()> {
     let stop_requested = signals::stop_requested()?;
-    let Args { nodes, zones, base_port, folder, founding, serve_options } = args;
+    let Args { nodes, zones, base_port, tls, folder, founding, serve_options } = args;
     founding.check(nodes)?;
     let (folder, _lock) = folder.claim()?;
     let plan = match folder.plan()? {
@@ -61,8 +66,11 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
             note(format_args!("resuming the cluster in {folder}, with its own nodes, ranges and ports"));
             plan
         }
-        None => Plan { nodes, zones: zones.into(), base_port },
+        None => Plan { nodes, zones: zones.into(), base_port, tls },
     };
+    if plan.tls {
+        identity::adopt(&folder.certify("admin", Role::Admin)?)?;
+    }
     let mut fleet = Fleet::new(folder, plan, serve_options)?;
     let result = tokio::select! {
         result = tend(&mut fleet, &founding, common) => result,
@@ -128,10 +136,13 @@ async fn attend(fleet: &mut Fleet, mut roll: RollCall) -> Result<RollCall> {
 fn welcome(fleet: &Fleet, common: &Common) -> String {
     let addresses = fleet.addresses();
     let first = &addresses[..addresses.len().min(3)];
-    let export = match first == common.addr {
+    let mut export = match first == common.addr {
         true => String::new(),
         false => format!("  export TESSERA_ADDR={}\n", first.join(",")),
     };
+    if identity::tls().is_some() {
+        export += &format!("  export TESSERA_CERTS={}\n", fleet.folder().certs().join("admin").display());
+    }
     format!(
         "{} serving, with data and logs in {}. Ctrl-C stops them. Try:\n{export}  \
          tessera status\n  tessera put greeting hello\n  tessera bench transfer --seconds 10",

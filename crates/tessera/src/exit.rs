@@ -12,8 +12,14 @@ Exit codes:
   5      unknown whether it took effect
   6      a transaction did not commit, or a move, merge or drain was called off
   7      no such key
-  65-77  `serve` could not go on: 65 foreign data folder, 69 port taken, 71 out of threads,
-         74 disk failed, 75 data folder in use, 77 removed or refused by the cluster";
+  8      the certificate does not allow it; nothing changed
+  65     the data folder is another node's, or in an unknown format; it was left as it is
+  69     a port is taken
+  71     out of threads
+  74     the disk failed
+  75     another process has the data folder
+  77     the cluster has removed or refused this node
+  78     the config file or the certificates cannot be used";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Exit {
@@ -23,7 +29,9 @@ pub enum Exit {
     Unknown = 5,
     Declined = 6,
     Absent = 7,
+    Denied = 8,
     PortTaken = 69,
+    Misconfigured = 78,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -42,5 +50,9 @@ impl Exit {
 
 pub fn code(error: &anyhow::Error) -> ExitCode {
     let ours = Exit::of(error).map(|exit| exit as u8);
-    ours.or_else(|| error.downcast_ref().map(tessera_node::Error::exit_code)).unwrap_or(1).into()
+    let certificates = error.is::<tessera_access::Error>().then_some(Exit::Misconfigured as u8);
+    ours.or(certificates)
+        .or_else(|| error.downcast_ref().map(tessera_node::Error::exit_code))
+        .unwrap_or(1)
+        .into()
 }

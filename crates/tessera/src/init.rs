@@ -10,6 +10,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::json;
+use tessera_access::Privilege;
 use tessera_api::pb::identify_response::Place;
 use tessera_api::{checked_key, encode_map, pb};
 use tessera_protocol::map::{Candidate, Map, Settings};
@@ -17,11 +18,11 @@ use tessera_protocol::placement::founding_layout;
 use tessera_protocol::{ClusterId, Key};
 use tonic::Code;
 
-use crate::Common;
 use crate::cluster::{Admin, PATIENCE, ask, ask_each};
 use crate::exit::Exit;
 use crate::output::{count, some_of, unescape};
 use crate::roll_call::RollCall;
+use crate::{Common, identity};
 
 /// The keys that `--ranges` cuts evenly are `acct/00000000` up to this number.
 const ACCOUNTS: u64 = 100_000_000;
@@ -58,6 +59,9 @@ pub struct Founding {
 
 pub async fn run(args: Args, common: &Common) -> Result<()> {
     args.founding.check(common.addr.len())?;
+    if let Some(tls) = identity::tls() {
+        tls.identity().may(Privilege::Administer).map_err(|denied| Exit::Denied.because(denied))?;
+    }
     let identities = wait_for(RollCall::answering(&common.addr), args.timeout, Exit::Unreachable).await?;
     let map = args.founding.found(identities).await?;
     wait_for(RollCall::serving(&common.addr), args.timeout, Exit::Unknown).await?;
@@ -74,7 +78,10 @@ async fn wait_for(mut roll: RollCall, limit: Duration, exit: Exit) -> Result<Vec
     let began = Instant::now();
     while !roll.round().await {
         if began.elapsed() > limit {
-            return Err(exit.because(format!("gave up {roll}; check that each runs, and read its log")));
+            return Err(exit.because(format!(
+                "gave up {roll}; check that each runs, and read its log{}",
+                identity::hint()
+            )));
         }
     }
     Ok(roll.into_answers())

@@ -1,11 +1,13 @@
 //! The `tessera` command. Each subcommand has a module with its `Args` and its `run`.
 
 mod bench;
+mod cert;
 mod cluster;
 mod data;
 mod dev;
 mod exit;
 mod explain;
+mod identity;
 mod init;
 mod node;
 mod output;
@@ -17,6 +19,7 @@ mod settings;
 mod signals;
 mod status;
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -52,6 +55,9 @@ struct Common {
     #[arg(long, global = true, env = "TESSERA_ADDR", value_name = "HOST:PORT", value_delimiter = ',')]
     #[arg(default_value = "127.0.0.1:7401,127.0.0.1:7404,127.0.0.1:7407", hide_default_value = true)]
     addr: Vec<String>,
+    /// A folder with ca.crt, tls.crt and tls.key, as `tessera cert` makes it; turns TLS on
+    #[arg(long, global = true, env = "TESSERA_CERTS", value_name = "DIR")]
+    certs: Option<PathBuf>,
     /// Print one JSON object on stdout, and progress on stderr
     #[arg(long, global = true)]
     json: bool,
@@ -62,6 +68,7 @@ enum Command {
     Dev(dev::Args),
     Serve(Box<serve::Args>),
     Init(init::Args),
+    Cert(cert::Args),
     Status(status::Args),
     Explain(explain::Args),
     #[command(subcommand)]
@@ -87,6 +94,11 @@ fn main() -> ExitCode {
 
 fn run(Cli { command, common }: Cli) -> Result<()> {
     allow_many_files();
+    if let Some(folder) = &common.certs
+        && !matches!(command, Command::Dev(_) | Command::Cert(_))
+    {
+        identity::adopt(folder)?;
+    }
     let threads = match &command {
         Command::Serve(args) => args.client_threads(),
         Command::Bench(_) => bench::threads(),
@@ -103,6 +115,7 @@ fn run(Cli { command, common }: Cli) -> Result<()> {
             Command::Dev(args) => dev::run(args, &common).await,
             Command::Serve(args) => serve::run(*args, &common).await,
             Command::Init(args) => init::run(args, &common).await,
+            Command::Cert(args) => cert::run(args, &common),
             Command::Status(args) => status::run(args, &common).await,
             Command::Explain(args) => explain::run(args, &common).await,
             Command::Range(command) => range::run(command, &common).await,

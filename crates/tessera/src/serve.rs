@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use humantime::parse_duration;
+use tessera_access::{Role, Tls};
 use tessera_node::{Options, Resources};
 use tessera_protocol::map::{Address, Profile};
 use tessera_protocol::{Config, Limits, Timing};
@@ -18,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 use tracing_subscriber::EnvFilter;
 
 use crate::exit::Exit;
-use crate::{Common, signals};
+use crate::{Common, identity, signals};
 
 /// How long the last answers may take to leave, once the node has stopped.
 const LAST_ANSWERS: Duration = Duration::from_secs(1);
@@ -35,7 +36,7 @@ const LAST_ANSWERS: Duration = Duration::from_secs(1);
 Examples:
   tessera serve --name n1 --data-dir n1 --listen 127.0.0.1:7401 --join 127.0.0.1:7405,127.0.0.1:7408
   tessera serve --name db7 --zone west --data-dir /var/lib/tessera --listen 0.0.0.0:7401 \\
-      --advertise db7.internal --join db1.internal:7402,db2.internal:7402 --insecure"
+      --advertise db7.internal --join db1.internal:7402,db2.internal:7402 --certs certs/db7"
 )]
 pub struct Args {
     /// The node's name, unique in the cluster
@@ -161,12 +162,22 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
         client_address: client.advertised,
         http_address: http.advertised,
     };
-    let listeners =
-        Listeners { client: bind(client.local, "clients").await?, http: bind(http.local, "HTTP").await? };
+    let tls = identity::tls().cloned();
+    tls.iter().try_for_each(|tls| check_certificate(tls, &profile))?;
+    let listeners = Listeners {
+        client: bind(client.local, "clients").await?,
+        http: bind(http.local, "HTTP").await?,
+        tls: tls.clone(),
+    };
     let (resources, limits) = size.budget();
     let config = Config { profile: profile.clone(), seeds: join, timing: pace.timing(), limits };
-    let (node, running) =
-        tessera_node::start(Options { data_dir, config, peer_listen: peer.local.to_string(), resources })?;
+    let (node, running) = tessera_node::start(Options {
+        data_dir,
+        config,
+        peer_listen: peer.local.to_string(),
+        tls,
+        resources,
+    })?;
     tracing::info!(name = profile.name, clients = %client.local, peers = %peer.local, http = %http.local, "listening");
 
     let stopped = CancellationToken::new();
@@ -212,8 +223,10 @@ impl Network {
         let refuse = |problem| Err(Exit::Invalid.because(format!("{local} {problem}")));
         let advertised = match (advertised, &self.advertise) {
             _ if local.port() == 0 => return refuse("has no fixed port, which others need to find the node"),
-            _ if !local.ip().is_loopback() && !self.insecure => {
-                return refuse("is open to other machines without TLS; if they are trusted, add --insecure");
+            _ if !local.ip().is_loopback() && !self.insecure && identity::tls().is_none() => {
+                return refuse(
+                    "is open to other machines without TLS; add --certs, or if they are trusted, --insecure",
+                );
             }
             (Some(advertised), _) => advertised.clone(),
             (None, Some(host)) => address(&format!("{host}:{}", local.port()))
@@ -270,6 +283,19 @@ impl Pace {
     }
 }
 
+/// Others would refuse a certificate that does not fit, and it is easier to say why from here.
+fn check_certificate(tls: &Tls, profile: &Profile) -> Result<()> {
+    let (holder, name) = (tls.identity(), &profile.name);
+    let addresses = [&profile.client_address, &profile.peer_address, &profile.http_address];
+    let problem = match addresses.into_iter().find(|address| !tls.is_valid_at(address)) {
+        _ if holder.role != Role::Node || holder.name != *name => format!("is for {holder}"),
+        Some(address) => format!("is not valid at {address}"),
+        None => return Ok(()),
+    };
+    let advice = format!("make one with `tessera cert node {name} --host HOST`");
+    Err(Exit::Misconfigured.because(format!("the certificate {problem}; {advice}")))
+}
+
 async fn bind(local: SocketAddr, purpose: &str) -> Result<TcpListener> {
     TcpListener::bind(local).await.map_err(|cause| {
         let advice = "free that port, or choose another";
@@ -283,10 +309,12 @@ fn start_logging(json: bool) {
     if json { log.json().init() } else { log.with_ansi(std::io::stderr().is_terminal()).init() }
 }
 
-fn label(text: &str) -> Result<String, &'static str> {
+pub fn label(text: &str) -> Result<String, &'static str> {
     let allowed = |character: char| character.is_ascii_alphanumeric() || "-_.".contains(character);
-    let valid = (1..=63).contains(&text.len()) && text.chars().all(allowed);
-    valid.then(|| text.into()).ok_or("use 1 to 63 letters, digits, dashes, underscores and dots")
+    let valid = (1..=63).contains(&text.len()) && text.chars().all(allowed) && !text.starts_with('.');
+    valid
+        .then(|| text.into())
+        .ok_or("use 1 to 63 letters, digits, dashes, underscores and dots, not beginning with a dot")
 }
 
 fn address(text: &str) -> Result<Address, &'static str> {

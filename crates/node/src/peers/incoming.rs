@@ -6,24 +6,32 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use tessera_access::Port;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, warn};
 
+use super::gate::{Refusal, Signer};
 use super::wire::{self, Stream};
-use super::{BUFFER_BYTES_KEPT, Break, IDLE_MAX, PATIENCE, RECEIPT_DELAY, Recipient, Shared};
+use super::{
+    BUFFER_BYTES_KEPT, Break, DISMISSAL, IDLE_MAX, PATIENCE, RECEIPT, RECEIPT_DELAY, Recipient, Shared,
+};
 use crate::Meter;
 
 const CONNECTIONS_MAX: usize = 8192;
 const ACCEPT_RETRY: Duration = Duration::from_millis(200);
+/// Anyone who reaches the port can be refused, and must not fill the disk with its log.
+const WARNINGS_APART: Duration = Duration::from_secs(1);
 /// A buffer starts small, and doubles up to the larger size as long as reads fill it.
 const READ_BYTES_MIN: usize = 2 << 10;
 const READ_BYTES_MAX: usize = 256 << 10;
 
 pub async fn listen<R: Recipient>(listener: TcpListener, shared: Arc<Shared<R>>) {
     let places = Arc::new(Semaphore::new(CONNECTIONS_MAX));
+    let next_warning = Arc::new(Mutex::new(Instant::now()));
     while let Ok(place) = places.clone().acquire_owned().await {
         let (stream, peer) = match listener.accept().await {
             Ok(accepted) => accepted,
@@ -33,27 +41,59 @@ pub async fn listen<R: Recipient>(listener: TcpListener, shared: Arc<Shared<R>>)
                 continue;
             }
         };
-        let shared = shared.clone();
+        let (shared, next_warning) = (shared.clone(), next_warning.clone());
         tokio::spawn(async move {
-            match receive(stream, &shared).await {
-                Break::Wire(reason) => warn!(%peer, "closed a connection: {reason}"),
-                reason => debug!(%peer, "a connection ended: {reason}"),
+            let Err(reason) = admit(stream, &shared).await;
+            let refused = matches!(reason, Break::Wire(_) | Break::Handshake(_) | Break::Refused(_));
+            let mut next_warning = next_warning.lock();
+            if refused && Instant::now() >= *next_warning {
+                *next_warning = Instant::now() + WARNINGS_APART;
+                warn!(%peer, "closed a connection: {reason}");
+            } else {
+                debug!(%peer, "a connection ended: {reason}");
             }
             drop(place);
         });
     }
 }
 
-pub async fn receive<R: Recipient>(mut stream: impl Stream, shared: &Shared<R>) -> Break {
+async fn admit<R: Recipient>(stream: TcpStream, shared: &Shared<R>) -> Result<Infallible, Break> {
+    let Some(tls) = &shared.tls else { return Err(receive(stream, None, shared).await) };
+    stream.set_nodelay(true)?;
+    let handshake = timeout(PATIENCE, tls.accept(Port::Peer, stream)).await.map_err(|_| Break::Silent)?;
+    let stream = handshake.map_err(Break::Handshake)?;
+    let signer = Signer::of(&stream)?;
+    Err(receive(stream, Some(&signer), shared).await)
+}
+
+pub async fn receive<R: Recipient>(
+    mut stream: impl Stream,
+    signer: Option<&Signer>,
+    shared: &Shared<R>,
+) -> Break {
     let conversation = async {
         timeout(PATIENCE, wire::greet(&mut stream, shared.cluster())).await.map_err(|_| Break::Silent)??;
-        read_frames(stream, shared).await
+        read_frames(&mut stream, signer, shared).await
     };
     let Err(reason) = conversation.await;
+    if let Break::Refused(Refusal::Removed(_)) = reason {
+        _ = timeout(PATIENCE, dismiss(stream)).await;
+    }
     reason
 }
 
-async fn read_frames<R: Recipient>(mut stream: impl Stream, shared: &Shared<R>) -> Result<Infallible, Break> {
+/// Waits for the other side to hang up, since closing with bytes unread could lose the dismissal.
+async fn dismiss(mut stream: impl Stream) -> std::io::Result<u64> {
+    stream.write_u8(DISMISSAL).await?;
+    stream.flush().await?;
+    tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
+}
+
+async fn read_frames<R: Recipient>(
+    mut stream: impl Stream,
+    signer: Option<&Signer>,
+    shared: &Shared<R>,
+) -> Result<Infallible, Break> {
     // Longer than the sender's limit, so that this side closes only what the other has abandoned.
     let abandoned = 2 * IDLE_MAX;
     let mut buffer = Vec::new();
@@ -67,7 +107,7 @@ async fn read_frames<R: Recipient>(mut stream: impl Stream, shared: &Shared<R>) 
                 if !owes_receipt {
                     return Err(Break::Silent);
                 }
-                stream.write_u8(0).await?;
+                stream.write_u8(RECEIPT).await?;
                 stream.flush().await?;
                 owes_receipt = false;
                 timer.as_mut().reset(Instant::now() + abandoned);
@@ -83,16 +123,21 @@ async fn read_frames<R: Recipient>(mut stream: impl Stream, shared: &Shared<R>) 
                 if buffer.len() == buffer.capacity() && buffer.len() < READ_BYTES_MAX {
                     buffer.reserve(buffer.len());
                 }
-                deliver(&mut buffer, shared).await?;
+                deliver(&mut buffer, signer, shared).await?;
             }
         }
     }
 }
 
 /// Passes on the whole frames, and leaves the rest in the buffer.
-async fn deliver<R: Recipient>(buffer: &mut Vec<u8>, shared: &Shared<R>) -> Result<(), wire::Error> {
+async fn deliver<R: Recipient>(
+    buffer: &mut Vec<u8>,
+    signer: Option<&Signer>,
+    shared: &Shared<R>,
+) -> Result<(), Break> {
     let mut rest = &buffer[..];
     let messages: Vec<_> = iter::from_fn(|| wire::decode(&mut rest).transpose()).collect::<Result<_, _>>()?;
+    shared.check(signer, &messages)?;
     let bytes = buffer.len() - rest.len();
     if bytes > 0 {
         buffer.drain(..bytes);

@@ -5,14 +5,17 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tessera_access::Port;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::either::Either;
 use tracing::{error, info, warn};
 
+use super::gate::Signer;
 use super::outbox::Link;
 use super::wire::{self, Stream};
-use super::{BUFFER_BYTES_KEPT, Break, IDLE_MAX, PATIENCE, Recipient, Shared};
+use super::{BUFFER_BYTES_KEPT, Break, DISMISSAL, IDLE_MAX, PATIENCE, Recipient, Shared};
 use crate::Meter;
 
 const BACKOFF_MIN: Duration = Duration::from_millis(5);
@@ -26,12 +29,12 @@ pub async fn serve<R: Recipient>(link: Link, shared: Arc<Shared<R>>) {
     let mut backoff: Option<Duration> = None;
     loop {
         let end = match timeout(PATIENCE, dial(peer, &shared)).await.unwrap_or(Err(Break::Silent)) {
-            Ok(stream) => {
+            Ok((stream, signer)) => {
                 shared.meters.add(Meter::ConnectionsOpened, 1);
                 if backoff.take().is_some() {
                     info!(peer, "reached a peer again");
                 }
-                pump(stream, &link, &shared).await
+                pump(stream, signer.as_ref(), &link, &shared).await
             }
             Err(reason) => {
                 shared.outbox.discard(&link);
@@ -57,17 +60,34 @@ pub async fn serve<R: Recipient>(link: Link, shared: Arc<Shared<R>>) {
     }
 }
 
-async fn dial<R: Recipient>(peer: &str, shared: &Shared<R>) -> Result<impl Stream + use<R>, Break> {
-    let mut stream = TcpStream::connect(peer).await?;
+async fn dial<R: Recipient>(
+    peer: &str,
+    shared: &Shared<R>,
+) -> Result<(impl Stream + use<R>, Option<Signer>), Break> {
+    let stream = TcpStream::connect(peer).await?;
     stream.set_nodelay(true)?;
     // Hanging up then drops what the kernel still holds, which would otherwise arrive stale.
     stream.set_zero_linger()?;
+    let (mut stream, signer) = match &shared.tls {
+        Some(tls) => {
+            let stream = tls.connect(Port::Peer, peer, stream).await.map_err(Break::Handshake)?;
+            let signer = Signer::of(&stream)?;
+            (Either::Left(stream), Some(signer))
+        }
+        None => (Either::Right(stream), None),
+    };
+    shared.check(signer.as_ref(), &[])?;
     wire::greet(&mut stream, shared.cluster()).await?;
-    Ok(stream)
+    Ok((stream, signer))
 }
 
 /// Writes messages as they come. Returns `Ok` when none has come for a long time.
-pub async fn pump<R: Recipient>(stream: impl Stream, link: &Link, shared: &Shared<R>) -> Result<(), Break> {
+pub async fn pump<R: Recipient>(
+    stream: impl Stream,
+    signer: Option<&Signer>,
+    link: &Link,
+    shared: &Shared<R>,
+) -> Result<(), Break> {
     let (mut reader, mut writer) = tokio::io::split(stream);
     let mut frames = Cursor::new(Vec::new());
     let mut receipts = [0; 16];
@@ -85,8 +105,14 @@ pub async fn pump<R: Recipient>(stream: impl Stream, link: &Link, shared: &Share
         tokio::select! {
             biased;
             read = reader.read(&mut receipts) => {
-                if read? == 0 {
+                let read = &receipts[..read?];
+                shared.check(signer, &[])?;
+                if read.is_empty() {
                     return Err(Break::Closed);
+                }
+                if signer.is_some() && read.contains(&DISMISSAL) {
+                    shared.recipient.dismissed();
+                    return Err(Break::Dismissed);
                 }
                 owed_receipt = false;
                 timer.as_mut().reset(Instant::now() + IDLE_MAX);

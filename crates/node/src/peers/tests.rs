@@ -23,6 +23,12 @@ impl Recipient for Ear {
         message.len()
     }
 
+    fn author<'a>(_: &'a String, _: Option<&'a Map>) -> Option<&'a str> {
+        None
+    }
+
+    fn dismissed(&self) {}
+
     async fn deliver(&self, messages: Vec<String>, _: usize) {
         messages.into_iter().for_each(|message| _ = self.0.send(Heard::Message(message)));
     }
@@ -43,7 +49,7 @@ impl End {
         let listener = TcpListener::bind(address).unwrap();
         let address = listener.local_addr().unwrap().to_string().into();
         let (ear, heard) = mpsc::channel();
-        let peers = Peers::start(listener, &Resources::default(), Arc::new(Ear(ear)), Arc::default());
+        let peers = Peers::start(listener, None, &Resources::default(), Arc::new(Ear(ear)), Arc::default());
         Self { peers: peers.unwrap(), address, heard }
     }
 
@@ -67,7 +73,7 @@ impl End {
 }
 
 fn shared(queue_bytes_max: usize) -> Shared<Ear> {
-    Shared::new(Arc::new(Ear(mpsc::channel().0)), queue_bytes_max, Arc::default())
+    Shared::new(Arc::new(Ear(mpsc::channel().0)), None, queue_bytes_max, Arc::default())
 }
 
 fn frame(message: &impl Serialize) -> Vec<u8> {
@@ -136,10 +142,11 @@ fn bad_bytes_close_their_connection_and_no_other() {
 
 #[test]
 fn only_another_cluster_is_refused() {
+    let map_of = |cluster| Map::found(ClusterId(cluster), Default::default(), vec![], vec![]);
     let check = |ours: Option<u64>, theirs: Option<u64>, welcome| {
         let (sender, receiver) = (End::new(), End::new());
-        sender.peers.set_cluster(ours.map(ClusterId));
-        receiver.peers.set_cluster(theirs.map(ClusterId));
+        sender.peers.set_map(ours.map(map_of).as_ref());
+        receiver.peers.set_map(theirs.map(map_of).as_ref());
         sender.send(&receiver.address, "hello");
         if welcome { receiver.hears("hello") } else { assert_eq!(sender.next(), Heard::Unreachable) }
     };
@@ -170,7 +177,7 @@ async fn a_frozen_peer_is_given_up_whether_or_not_writes_block() {
         let link = shared.outbox.push("peer".into(), "x".repeat(bytes), bytes).unwrap();
         let (near, _frozen) = duplex(1000);
         let start = Instant::now();
-        assert!(matches!(outgoing::pump(near, &link, &shared).await, Err(Break::Silent)));
+        assert!(matches!(outgoing::pump(near, None, &link, &shared).await, Err(Break::Silent)));
         assert!(start.elapsed() < 2 * PATIENCE);
     }
 }
@@ -182,9 +189,9 @@ async fn receipts_keep_a_connection_until_it_is_idle() {
     let (mut near, far) = duplex(1000);
     let sending = async {
         wire::greet(&mut near, None).await?;
-        outgoing::pump(near, &link, &shared).await
+        outgoing::pump(near, None, &link, &shared).await
     };
-    let (sent, received) = tokio::join!(sending, incoming::receive(far, &shared));
+    let (sent, received) = tokio::join!(sending, incoming::receive(far, None, &shared));
     assert!(matches!((sent, received), (Ok(()), Break::Closed)));
 }
 

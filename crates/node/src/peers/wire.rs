@@ -26,7 +26,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Stream for S {}
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    #[error("it does not speak Tessera's protocol between nodes; check that peer and client ports differ")]
+    #[error(
+        "it does not speak Tessera's protocol between nodes; check the port, and that both or neither have --certs"
+    )]
     Stranger,
     #[error("it speaks version {0} of the protocol, and this node version {VERSION}; upgrade the older one")]
     Version(u32),

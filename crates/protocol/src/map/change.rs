@@ -195,6 +195,9 @@ impl Draft {
         match self.map.held_by(node).count() {
             0 => {
                 self.map.header.removals += 1;
+                if self.map.is_present(node) {
+                    self.edit(Edit::RemoveName(name));
+                }
                 self.edit(Edit::RemoveMember(node));
             }
             held => return Err(Refusal::NotEmpty(name, held)),

@@ -5,6 +5,8 @@ use tessera_protocol::map::{Change, Map, Reason};
 use tessera_protocol::{NodeId, RangeId};
 use tonic::Status;
 
+const DESCRIPTION_CHARACTERS_MAX: usize = 512;
+
 pub fn resolve(map: &Map, request: pb::ChangeRequest) -> Result<Change, Status> {
     use pb::change_request::Change as Asked;
     Ok(match request.change.ok_or_else(|| Invalid::new("change", "is missing; set one"))? {
@@ -25,6 +27,23 @@ pub fn resolve(map: &Map, request: pb::ChangeRequest) -> Result<Change, Status> 
         Asked::Remove(name) => Change::Remove(node(map, &name)?),
         Asked::Configure(change) => Change::Configure(change.applied_to(map.settings())),
     })
+}
+
+/// For the audit log, in the words of the command that asks for it.
+pub fn describe(request: &pb::ChangeRequest) -> String {
+    use pb::change_request::Change as Asked;
+    let words = match &request.change {
+        Some(Asked::Move(it)) => format!("range move {} --from {} --to {}", it.range, it.from, it.to),
+        Some(Asked::Cancel(range)) => format!("range cancel {range}"),
+        Some(Asked::Split(key)) => format!("range split {}", key.escape_ascii()),
+        Some(Asked::Merge(range)) => format!("range merge {range}"),
+        Some(Asked::Drain(name)) => format!("node drain {name}"),
+        Some(Asked::Activate(name)) => format!("node drain {name} --cancel"),
+        Some(Asked::Remove(name)) => format!("node remove {name}"),
+        Some(other) => format!("{other:?}"),
+        None => "nothing".into(),
+    };
+    words.chars().take(DESCRIPTION_CHARACTERS_MAX).collect()
 }
 
 fn node(map: &Map, name: &str) -> Result<NodeId, Status> {

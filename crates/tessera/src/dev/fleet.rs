@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
+use tessera_access::Role;
 use tessera_protocol::Timing;
 
 use super::folder::{Folder, Listed, Listing, Plan};
@@ -126,7 +127,7 @@ impl Fleet {
             fs::create_dir_all(self.folder.node(number))?;
             let log = File::options().create(true).append(true).open(&listed.log)?;
             let mut command = Command::new(&listed.argv[0]);
-            command.args(&listed.argv[1..]).env(STARTED_BY_DEV, "1");
+            command.args(&listed.argv[1..]).env(STARTED_BY_DEV, "1").env_remove("TESSERA_CERTS");
             if self.nodes_per_core() > 1 {
                 // Huge pages would be most of a small node, and the allocator takes them before `main`.
                 command.env("MIMALLOC_ALLOW_THP", "0");
@@ -158,6 +159,9 @@ impl Fleet {
             ("--join", &seeds),
         ] {
             argv.extend([flag.into(), value.clone()]);
+        }
+        if self.plan.tls {
+            argv.extend(["--certs".into(), self.folder.certify(&name, Role::Node)?.display().to_string()]);
         }
         argv.extend(self.crowding_options());
         argv.extend(self.serve_options.iter().cloned());

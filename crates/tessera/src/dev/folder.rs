@@ -4,6 +4,7 @@
 //! dev.lock       held while `tessera dev` runs
 //! dev.json       the plan, which never changes
 //! cluster.json   the processes, once they serve
+//! certs/         with --tls, as `tessera cert` keeps it
 //! n1/data        a node's data folder
 //! n1/log
 //! ```
@@ -14,12 +15,15 @@
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 use std::{fmt, io};
 
 use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tessera_access::{Authority, Identity, Role};
 
+use crate::cert::YEAR;
 use crate::exit::Exit;
 
 const LOCK: &str = "dev.lock";
@@ -39,6 +43,8 @@ pub struct Plan {
     pub nodes: usize,
     pub zones: usize,
     pub base_port: u16,
+    #[serde(default)]
+    pub tls: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -97,6 +103,19 @@ impl Folder {
 
     pub fn node(&self, number: usize) -> PathBuf {
         self.path.join(Self::node_name(number))
+    }
+
+    pub fn certs(&self) -> PathBuf {
+        self.path.join("certs")
+    }
+
+    /// Issues a new certificate, after making the authority if there is none, and returns its folder.
+    pub fn certify(&self, name: &str, role: Role) -> Result<PathBuf> {
+        let (certs, expires) = (self.certs(), SystemTime::now() + 10 * YEAR);
+        let authority =
+            if certs.exists() { Authority::open(&certs) } else { Authority::create(&certs, expires) };
+        let hosts = if role == Role::Node { vec!["127.0.0.1".into(), "localhost".into()] } else { vec![] };
+        Ok(authority?.issue(&Identity { name: name.into(), role, prefixes: vec![], expires }, &hosts)?)
     }
 
     /// Founders and added nodes together.

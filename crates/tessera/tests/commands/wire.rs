@@ -24,7 +24,7 @@ fn request(kinds: Vec<Kind>) -> pb::TransactRequest {
 #[tokio::test]
 async fn an_oversized_request_is_invalid_and_not_expired() {
     let dev = Dev::start("--nodes 3");
-    let mut store = StoreClient::new(tessera_client::channel(&dev.address()).unwrap());
+    let mut store = StoreClient::new(tessera_client::channel(&dev.address(), None).unwrap());
     let put = Kind::Put(pb::Put { key: "key".into(), value: vec![0; 1 << 20].into() });
     for mebibytes in [3, 5] {
         let status = store.transact(request(vec![put.clone(); mebibytes])).await.unwrap_err();
@@ -43,7 +43,7 @@ async fn a_stream_answers_each_request_once_however_many_are_sent() {
     };
     let batches = [0..20_000, 0..0, 20_000..REQUESTS]
         .map(|tags| pb::RequestBatch { requests: tags.map(tagged).collect() });
-    let mut store = StoreClient::new(tessera_client::channel(&dev.address()).unwrap());
+    let mut store = StoreClient::new(tessera_client::channel(&dev.address(), None).unwrap());
     let mut answers = store.transact_stream(stream::iter(batches)).await.unwrap().into_inner();
 
     let mut codes = BTreeMap::new();
@@ -66,7 +66,7 @@ async fn a_stream_answers_each_request_once_however_many_are_sent() {
 async fn reflection_lists_the_services() {
     use reflection::server_reflection_request::MessageRequest;
     let dev = Dev::start("--nodes 3");
-    let channel = tessera_client::channel(&dev.address()).unwrap();
+    let channel = tessera_client::channel(&dev.address(), None).unwrap();
     let message_request = Some(MessageRequest::ListServices(String::new()));
     let question =
         stream::iter([reflection::ServerReflectionRequest { message_request, ..Default::default() }]);

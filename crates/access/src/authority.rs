@@ -1,0 +1,90 @@
+//! A certificate authority in a folder.
+//!
+//! ```text
+//! ca.crt  ca.key                          the authority; the key never leaves this folder
+//! NAME/ca.crt  NAME/tls.crt  NAME/tls.key  all that one holder needs
+//! ```
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose,
+    PublicKeyData,
+};
+
+use crate::{AUTHORITIES_FILE, CERTIFICATE_FILE, Error, Identity, KEY_FILE};
+
+const AUTHORITY_KEY_FILE: &str = "ca.key";
+/// A new certificate works at once on a machine whose clock is behind by less than this.
+const BACKDATING: Duration = Duration::from_secs(60 * 60);
+const PUBLIC: u32 = 0o644;
+const SECRET: u32 = 0o600;
+
+pub struct Authority {
+    folder: PathBuf,
+    /// Its own certificate, and after it any others that holders should trust.
+    trusted: String,
+    issuer: Issuer<'static, KeyPair>,
+}
+
+impl Authority {
+    pub fn create(folder: &Path, expires: SystemTime) -> Result<Self, Error> {
+        let key_path = folder.join(AUTHORITY_KEY_FILE);
+        if key_path.exists() {
+            return Err(Error::Exists(key_path));
+        }
+        let key = KeyPair::generate().map_err(Error::at(folder))?;
+        // While one authority replaces another, their names must differ.
+        let mark: String = key.der_bytes()[1..5].iter().map(|byte| format!("{byte:02x}")).collect();
+        let mut fields = CertificateParams::default();
+        fields.distinguished_name = DistinguishedName::new();
+        fields.distinguished_name.push(DnType::CommonName, format!("Tessera authority {mark}"));
+        fields.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        fields.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        (fields.not_before, fields.not_after) = ((SystemTime::now() - BACKDATING).into(), expires.into());
+        let certificate = fields.self_signed(&key).map_err(Error::at(folder))?;
+        write(folder, AUTHORITIES_FILE, &certificate.pem(), PUBLIC)?;
+        write(folder, AUTHORITY_KEY_FILE, &key.serialize_pem(), SECRET)?;
+        Self::open(folder)
+    }
+
+    pub fn open(folder: &Path) -> Result<Self, Error> {
+        let [trusted_path, key_path] = [AUTHORITIES_FILE, AUTHORITY_KEY_FILE].map(|name| folder.join(name));
+        let key = fs::read_to_string(&key_path).map_err(Error::at(&key_path))?;
+        let key = KeyPair::from_pem(&key).map_err(Error::at(&key_path))?;
+        let trusted = fs::read_to_string(&trusted_path).map_err(Error::at(&trusted_path))?;
+        let issuer = Issuer::from_ca_cert_pem(&trusted, key).map_err(Error::at(&trusted_path))?;
+        Ok(Self { folder: folder.into(), trusted, issuer })
+    }
+
+    /// Makes or renews the holder's folder, with a new key, and returns its path.
+    pub fn issue(&self, holder: &Identity, hosts: &[String]) -> Result<PathBuf, Error> {
+        let folder = self.folder.join(&holder.name);
+        let key = KeyPair::generate().map_err(Error::at(&folder))?;
+        let mut fields = holder.fields(hosts).map_err(Error::at(&folder))?;
+        fields.not_before = (SystemTime::now() - BACKDATING).into();
+        let certificate = fields.signed_by(&key, &self.issuer).map_err(Error::at(&folder))?;
+        write(&folder, AUTHORITIES_FILE, &self.trusted, PUBLIC)?;
+        write(&folder, KEY_FILE, &key.serialize_pem(), SECRET)?;
+        write(&folder, CERTIFICATE_FILE, &certificate.pem(), PUBLIC)?;
+        Ok(folder)
+    }
+}
+
+/// A reader sees the whole file or none of it.
+fn write(folder: &Path, name: &str, text: &str, mode: u32) -> Result<(), Error> {
+    let (path, draft) = (folder.join(name), folder.join(format!("{name}.new")));
+    let write = || {
+        fs::create_dir_all(folder)?;
+        _ = fs::remove_file(&draft);
+        let mut file = File::options().write(true).create_new(true).mode(mode).open(&draft)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(&draft, &path)
+    };
+    write().map_err(Error::at(&path))
+}

@@ -1,0 +1,105 @@
+//! A connection after its handshake.
+//!
+//! A stream may stay open for months, so the handshake's verdict is not final: a connection breaks
+//! once the other side's certificate has expired, or its authority is no longer trusted.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::SystemTime;
+
+use rustls::pki_types::CertificateDer;
+use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsStream;
+
+use crate::tls::Loaded;
+use crate::{Identity, Tls};
+
+pub struct Secured {
+    stream: Box<TlsStream<BufReader<TcpStream>>>,
+    peer: Option<Arc<Identity>>,
+    tls: Tls,
+    /// The certificates and the round in which the peer was last found good.
+    checked_under: Arc<Loaded>,
+    checked_in: u64,
+}
+
+impl Secured {
+    pub(crate) fn new(
+        stream: TlsStream<BufReader<TcpStream>>,
+        tls: Tls,
+        loaded: Arc<Loaded>,
+    ) -> io::Result<Self> {
+        let peer = chain(&stream).first().map(|certificate| Identity::read(certificate).map(Arc::new));
+        let peer = peer.transpose().map_err(io::Error::other)?;
+        Ok(Self { stream: Box::new(stream), peer, checked_in: tls.round(), tls, checked_under: loaded })
+    }
+
+    /// `None` only for a caller of [`Port::Http`](crate::Port::Http) that showed no certificate.
+    pub fn peer(&self) -> Option<&Arc<Identity>> {
+        self.peer.as_ref()
+    }
+
+    fn check(&mut self) -> io::Result<()> {
+        let round = self.tls.round();
+        let Some(peer) = self.peer.as_ref().filter(|_| round != self.checked_in) else { return Ok(()) };
+        let current = self.tls.current();
+        let trusted = Arc::ptr_eq(&current, &self.checked_under) || current.trusts(chain(&self.stream));
+        if !trusted || peer.expires < SystemTime::now() {
+            return Err(io::Error::other(format!("the certificate of {peer} is no longer valid")));
+        }
+        (self.checked_under, self.checked_in) = (current, round);
+        Ok(())
+    }
+}
+
+fn chain<S>(stream: &TlsStream<S>) -> &[CertificateDer<'static>] {
+    stream.get_ref().1.peer_certificates().unwrap_or_default()
+}
+
+impl AsyncRead for Secured {
+    /// Reads all the records that have arrived, so that TLS does not cut a batch into many.
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        self.check()?;
+        let mut room = buffer.remaining();
+        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        while (1..room).contains(&buffer.remaining()) {
+            room = buffer.remaining();
+            // A broken stream stays broken, so the next read reports what this one finds.
+            _ = Pin::new(&mut self.stream).poll_read(context, buffer);
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Secured {
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}

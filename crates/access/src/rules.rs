@@ -1,0 +1,117 @@
+//! What each role may do.
+
+use tessera_protocol::{Key, Operation, Request, Span};
+
+use crate::{Identity, Role};
+
+/// What a call needs that touches no key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Privilege {
+    /// Learn where the nodes and ranges are, and read the nodes' metrics.
+    Locate,
+    /// See the whole map, and what nodes are working on, which shows anyone's keys.
+    Inspect,
+    /// Found a cluster, or change its map.
+    Administer,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Denied(pub String);
+
+impl Identity {
+    pub fn may(&self, privilege: Privilege) -> Result<(), Denied> {
+        match (privilege, self.role) {
+            (Privilege::Locate, _) | (_, Role::Admin) | (Privilege::Inspect, Role::Node) => Ok(()),
+            (Privilege::Inspect, _) => Err(self.denied("inspect the cluster; use an admin's certificate")),
+            (Privilege::Administer, _) => Err(self.denied("change the cluster; use an admin's certificate")),
+        }
+    }
+
+    /// A guard tells of its key as a read does, and an outcome belongs to its home key.
+    pub fn may_send(&self, request: &Request) -> Result<(), Denied> {
+        let (id, writes, guards, operations) = match request {
+            Request::Transact(it) => (it.id.as_ref(), it.id.is_some(), &it.guards[..], &it.operations[..]),
+            Request::Close(id) => (Some(id), true, &[][..], &[][..]),
+            Request::Peek(id) => (Some(id), false, &[][..], &[][..]),
+        };
+        match self.role {
+            Role::Admin => return Ok(()),
+            Role::Node => return Err(self.denied("read or write keys; use a client's certificate")),
+            Role::ReadOnly if writes => {
+                return Err(self.denied("write, or close an outcome; use a read-write certificate"));
+            }
+            Role::ReadWrite | Role::ReadOnly => {}
+        }
+        let guarded = guards.iter().map(|guard| &guard.key);
+        let mut keys =
+            guarded.chain(operations.iter().filter_map(Operation::key)).chain(id.map(|id| &id.home));
+        if let Some(key) = keys.find(|key| !self.prefixes.iter().any(|prefix| key.starts_with(prefix))) {
+            return Err(self.outside(&format!("use the key {key:?}")));
+        }
+        operations.iter().try_for_each(|operation| match operation {
+            Operation::Scan(scan) if !self.covers(&scan.span) => {
+                Err(self.outside(&format!("scan from {:?} to {:?}", scan.span.start, scan.span.end)))
+            }
+            _ => Ok(()),
+        })
+    }
+
+    /// A wider scan is refused and not narrowed, since its answer would say that other keys are absent.
+    fn covers(&self, span: &Span) -> bool {
+        let within = |prefix: &Key| span.start.starts_with(prefix) && span.end <= end_of(prefix);
+        span.is_empty() || self.prefixes.iter().any(within)
+    }
+
+    #[cold]
+    fn outside(&self, action: &str) -> Denied {
+        self.denied(&format!("{action}; its certificate has the prefixes {:?}", self.prefixes))
+    }
+
+    #[cold]
+    fn denied(&self, action: &str) -> Denied {
+        Denied(format!("{self} may not {action}"))
+    }
+}
+
+/// The first key after all that begin with the prefix.
+fn end_of(prefix: &[u8]) -> Key {
+    match prefix.iter().rposition(|&byte| byte != 0xFF) {
+        Some(last) => Key::new([&prefix[..last], &[prefix[last] + 1]].concat()),
+        None => Span::data().end,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::SystemTime;
+
+    use super::*;
+
+    /// Every string of up to three of these bytes.
+    fn strings() -> Vec<Key> {
+        let longer = |shorter: &Vec<Vec<u8>>| {
+            let extend = |start: &Vec<u8>| [0, 1, 2, 0xFE, 0xFF].map(|byte| [&start[..], &[byte]].concat());
+            Some(shorter.iter().flat_map(extend).collect())
+        };
+        let all = std::iter::successors(Some(vec![vec![]]), longer).take(4).flatten().map(Key::new);
+        all.filter(|key| *key <= Span::data().end).collect()
+    }
+
+    #[test]
+    fn no_allowed_scan_reaches_beyond_its_prefix() {
+        let keys = strings();
+        let short = || keys.iter().filter(|key| key.len() <= 2);
+        for prefix in short() {
+            let prefixes = vec![prefix.clone()];
+            let client =
+                Identity { name: "c".into(), role: Role::ReadOnly, prefixes, expires: SystemTime::now() };
+            for (start, end) in short().flat_map(|start| short().map(move |end| (start, end))) {
+                let span = Span { start: start.clone(), end: end.clone() };
+                let inside = keys.iter().filter(|key| span.contains(key)).all(|key| key.starts_with(prefix));
+                assert!(inside || !client.covers(&span), "{prefix:?} {span:?}");
+            }
+            assert!(client.covers(&Span { start: prefix.clone(), end: end_of(prefix) }));
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! `tessera cert`: an authority, and a folder of certificates for each node and client.
+
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use serde_json::json;
+use tessera_access::{Authority, Identity, Role};
+use tessera_protocol::Key;
+
+use crate::Common;
+use crate::output::{escape, unescape};
+use crate::serve::label;
+
+pub const YEAR: Duration = Duration::from_secs(365 * 24 * 60 * 60);
+
+/// Make a certificate authority, and certificates for nodes and clients
+///
+/// Each holder gets a folder DIR/NAME, which is all that it needs: copy it to the holder's machine, and
+/// name it with --certs. The same command renews it, and a running process takes up the new files.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  tessera cert ca
+  tessera cert node db1 --host db1.internal
+  tessera cert admin alice --valid-for 30d
+  tessera cert read-write wallet --prefix acct/ --prefix hold/
+  tessera status --certs certs/alice --addr db1.internal:7401")]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+    /// The authority's folder
+    #[arg(long, global = true, default_value = "certs")]
+    dir: PathBuf,
+    /// How long the certificate is valid [default: a year, and ten for an authority]
+    #[arg(long, global = true, value_name = "DURATION", value_parser = lifetime)]
+    valid_for: Option<Duration>,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Make the authority, once for each cluster. Whoever has DIR/ca.key can do anything
+    Ca,
+    /// For the node with this --name
+    Node {
+        #[arg(value_parser = label)]
+        name: String,
+        /// A host name or IP address at which it is dialled; may be repeated
+        #[arg(long = "host", required = true, value_name = "HOST", value_delimiter = ',')]
+        hosts: Vec<String>,
+    },
+    /// For a person who may do everything
+    Admin {
+        #[arg(value_parser = label)]
+        name: String,
+    },
+    /// For an application that reads and writes some keys
+    ReadWrite(Client),
+    /// For an application that only reads some keys
+    ReadOnly(Client),
+}
+
+#[derive(clap::Args)]
+struct Client {
+    #[arg(value_parser = label)]
+    name: String,
+    /// Its keys begin with this; may be repeated, and '' is every key
+    #[arg(long = "prefix", required = true, value_name = "PREFIX", value_parser = unescape)]
+    prefixes: Vec<Bytes>,
+}
+
+pub fn run(Args { command, dir, valid_for }: Args, common: &Common) -> Result<()> {
+    let expiry = |default| SystemTime::now() + valid_for.unwrap_or(default);
+    let (role, name, prefixes, hosts) = match command {
+        Command::Ca => {
+            Authority::create(&dir, expiry(10 * YEAR))?;
+            let text = format!("made an authority in {}; keep its ca.key secret", dir.display());
+            common.print(json!({"folder": dir}), text);
+            return Ok(());
+        }
+        Command::Node { name, hosts } => (Role::Node, name, vec![], hosts),
+        Command::Admin { name } => (Role::Admin, name, vec![], vec![]),
+        Command::ReadWrite(Client { name, prefixes }) => (Role::ReadWrite, name, prefixes, vec![]),
+        Command::ReadOnly(Client { name, prefixes }) => (Role::ReadOnly, name, prefixes, vec![]),
+    };
+    let holder =
+        Identity { name, role, prefixes: prefixes.iter().map(Key::new).collect(), expires: expiry(YEAR) };
+    let folder = Authority::open(&dir)?.issue(&holder, &hosts)?;
+    let expires = humantime::format_rfc3339_seconds(holder.expires).to_string();
+    let prefixes: Vec<_> = prefixes.iter().map(|prefix| escape(prefix)).collect();
+    common.print(
+        json!({"folder": folder, "name": holder.name, "role": role.to_string(), "prefixes": prefixes, "expires": expires}),
+        format_args!("{} is for {holder}, until {expires}", folder.display()),
+    );
+    Ok(())
+}
+
+fn lifetime(text: &str) -> Result<Duration> {
+    let reasonable = |duration: &Duration| (Duration::from_secs(1)..=100 * YEAR).contains(duration);
+    Some(humantime::parse_duration(text)?).filter(reasonable).context("it must be from a second to 100 years")
+}

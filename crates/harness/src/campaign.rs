@@ -1,0 +1,138 @@
+//! A run of any length, in *rounds* that are judged one by one, so that memory and disk stay bounded.
+//!
+//! Rounds use two regions of keys in turn. What one round leaves lies untouched through the next,
+//! is compared with what it was, and is deleted.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use fastrand::Rng;
+use tessera_check::{Keys, Mix};
+use tessera_protocol::{Key, Span};
+use tokio::time::{Instant, sleep_until};
+
+use crate::archive::{self, Archive};
+use crate::clients::Clients;
+use crate::cluster::{Cluster, PATIENCE};
+use crate::fleet::Fleet;
+use crate::nemesis::{Deck, Fault, Nemesis};
+use crate::operator::operate;
+
+const RANGES_PER_REGION: usize = 4;
+
+#[derive(Clone, clap::Args)]
+pub struct Options {
+    /// No round begins after this
+    #[arg(long, default_value = "2m", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    time: Duration,
+    /// How long the load runs before each check
+    #[arg(long, default_value = "20s", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    round: Duration,
+    /// Requests a second, before resends
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
+    rate: u32,
+    /// Changes of the map that are asked for each second
+    #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u32).range(1..))]
+    changes: u32,
+}
+
+/// More load gets more keys, so that conflicts stay about as likely.
+pub fn region(prefix: &str, rate: u32) -> Keys {
+    let slots = (rate as usize / 50).max(24);
+    Keys { prefix: prefix.into(), slots, writes_per_group: Some(64), value_bytes_max: 300 }
+}
+
+pub fn splits(keys: &Keys) -> impl Iterator<Item = Key> {
+    (0..RANGES_PER_REGION).map(|range| keys.slot_start(range * keys.slots / RANGES_PER_REGION))
+}
+
+pub struct Campaign<'a> {
+    pub options: &'a Options,
+    pub cluster: &'a Arc<Cluster>,
+    pub folder: &'a Path,
+    pub seed: u64,
+}
+
+impl Campaign<'_> {
+    fn regions(&self) -> [Keys; 2] {
+        ["harness-a", "harness-b"].map(|prefix| region(prefix, self.options.rate))
+    }
+
+    pub async fn with_faults(&self, fleet: &Fleet, faults: &[Fault]) -> Result<()> {
+        let splits: Vec<_> = self.regions().iter().flat_map(splits).collect();
+        fleet.found(fleet.machines.len(), 1, &splits).await?;
+        let nemesis = Nemesis::new(fleet, faults, Rng::with_seed(!self.seed));
+        self.run(Some(nemesis), Deck::new(faults.iter().copied().filter(|fault| fault.is_damage()))).await
+    }
+
+    pub async fn without_faults(&self) -> Result<()> {
+        self.run(None, Deck::new([])).await
+    }
+
+    async fn run(&self, mut nemesis: Option<Nemesis<'_>>, mut damages: Deck<Fault>) -> Result<()> {
+        let Self { options, cluster, .. } = self;
+        cluster.map_where(|_| true, PATIENCE).await.context("no node has a map")?;
+        let ballast = Span { start: Key::new("harness-c"), end: Key::new("harness-d") };
+        let ballast = Archive::ballast(cluster, ballast).await?;
+        let (mut rng, mut left_behind) = (Rng::with_seed(self.seed), None::<Archive>);
+        let last_start = Instant::now() + options.time;
+        for (round, keys) in (1..).zip(self.regions().iter().cycle()) {
+            archive::clear(cluster, &keys.span()).await?;
+            say!("round {round}");
+            let mix = if round % 3 == 0 { Mix::draw(&mut rng) } else { Mix::default() };
+            let clients = Clients::new(Arc::clone(cluster), keys.clone(), mix, rng.u64(..));
+            let (before, damage) = (cluster.map(), damages.deal(&mut rng));
+            let storm = async {
+                tokio::select! {
+                    never = operate(cluster, keys, options.changes, rng.fork()) => never,
+                    end = self.storm(&clients, nemesis.as_mut(), damage) => end,
+                }
+            };
+            clients.work_during(options.rate, storm).await?;
+
+            say!("checking");
+            let outcomes = clients.judge(self.folder).await?;
+            ensure!(!outcomes.is_empty(), "nothing was written");
+            let left = Archive::take(cluster, keys.span(), outcomes).await?;
+            match &mut nemesis {
+                Some(nemesis) => nemesis.make_good(cluster, &before).await?,
+                None => cluster.rest().await?,
+            }
+            for archive in left_behind.replace(left).iter().chain([&ballast]) {
+                archive.verify(cluster).await?;
+            }
+            let tally = &cluster.tally;
+            let (calls, faults, moves) =
+                (tally.total("calls"), tally.total("faults"), tally.get("changes", "moves"));
+            say!("round {round} kept every promise; so far {calls} calls, {faults} faults, {moves} moves");
+            if Instant::now() >= last_start {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    async fn storm(
+        &self,
+        clients: &Arc<Clients>,
+        nemesis: Option<&mut Nemesis<'_>>,
+        mut damage: Option<Fault>,
+    ) -> Result<()> {
+        let (began, length) = (Instant::now(), self.options.round);
+        let Some(nemesis) = nemesis else {
+            sleep_until(began + length).await;
+            return Ok(());
+        };
+        let damage_after = length.mul_f64(nemesis.rng.f64());
+        while began.elapsed() < length {
+            nemesis.episode(clients).await?;
+            if let Some(fault) = damage.take_if(|_| began.elapsed() >= damage_after) {
+                nemesis.damage(clients, fault).await?;
+            }
+        }
+        nemesis.end_storm();
+        Ok(())
+    }
+}

@@ -1,0 +1,109 @@
+//! A cluster of the harness's own: its machines, and the network between them.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tessera_protocol::map::Map;
+use tessera_protocol::{Key, NodeId};
+use tokio::time::sleep;
+
+use crate::machine::Machine;
+use crate::network::{Network, address_of};
+use crate::shim::Dial;
+
+/// Longer than any round, and short enough that a long run reaches it.
+const RETENTION: &str = "15m";
+/// For clients, peers, HTTP and the proxy.
+const PORTS_PER_MACHINE: u16 = 4;
+
+#[derive(Clone, clap::Args)]
+pub struct Options {
+    /// The program to test [default: the one beside this one]
+    #[arg(long, value_name = "PATH")]
+    tessera: Option<PathBuf>,
+    /// Further options for `tessera serve`
+    #[arg(long, default_value = "--small", value_name = "OPTIONS", allow_hyphen_values = true)]
+    serve: String,
+    /// Each node takes four ports from here on
+    #[arg(long, default_value_t = 8000, value_name = "PORT")]
+    base_port: u16,
+}
+
+pub struct Fleet {
+    pub machines: Vec<Machine>,
+    pub network: Network,
+    pub addresses: Vec<String>,
+    tessera: PathBuf,
+}
+
+impl Fleet {
+    pub async fn new(options: &Options, folder: &Path, size: usize) -> Result<Self> {
+        let beside = std::env::current_exe()?.with_file_name("tessera");
+        let tessera = folder.join("tessera");
+        // A copy, so that a build during the run changes nothing.
+        std::fs::copy(options.tessera.as_ref().unwrap_or(&beside), &tessera)
+            .context("there is no program to test; run `cargo build --release`, or give --tessera")?;
+        let port = |machine: usize, offset| options.base_port + machine as u16 * PORTS_PER_MACHINE + offset;
+        let address = |machine, offset| format!("127.0.0.1:{}", port(machine, offset));
+        let proxies: Vec<_> = (0..size).map(|machine| address(machine, 3)).collect();
+        let (mut machines, mut network) = (vec![], Network::default());
+        for (index, proxy) in proxies.iter().enumerate() {
+            network.add_proxy(index, port(index, 3), port(index, 1)).await?;
+            let mut command = Command::new(&tessera);
+            command.args(["serve", "--listen", &address(index, 0), "--peer-advertise", proxy]);
+            command.args(["--join", &proxies.join(",")]).args(options.serve.split_whitespace());
+            let name = format!("n{}", index + 1);
+            let machine = Machine::new(name.clone(), folder.join(name), command)?;
+            machine.shim.set(Dial::Address, address_of(index).to_bits().into());
+            machines.push(machine);
+        }
+        Ok(Self { machines, network, addresses: (0..size).map(|index| address(index, 0)).collect(), tessera })
+    }
+
+    /// Starts the first few machines, and makes a cluster of them.
+    pub async fn found(&self, founders: usize, account_ranges: usize, splits: &[Key]) -> Result<()> {
+        self.machines[..founders].iter().try_for_each(|machine| machine.start(false))?;
+        let splits = splits.iter().map(|key| format!(" --split-at {}", key.escape_ascii()));
+        let line = format!("init --ranges {account_ranges} --retention {RETENTION}");
+        self.command(&(line + &splits.collect::<String>()), 0..founders).await.map(drop)
+    }
+
+    /// Runs `tessera` against these machines, and returns what it printed.
+    pub async fn command(&self, line: &str, via: impl IntoIterator<Item = usize>) -> Result<String> {
+        let addresses: Vec<_> = via.into_iter().map(|index| self.addresses[index].as_str()).collect();
+        let mut command = tokio::process::Command::new(&self.tessera);
+        command.args(line.split(' ')).args(["--addr", &addresses.join(",")]).kill_on_drop(true);
+        let output = command.output().await?;
+        let [printed, complaint] = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
+        ensure!(output.status.success(), "`tessera {line}` failed: {printed}{complaint}");
+        Ok(printed.into())
+    }
+
+    pub fn all(&self) -> Vec<usize> {
+        (0..self.machines.len()).collect()
+    }
+
+    pub fn all_but(&self, some: &[usize]) -> Vec<usize> {
+        (0..self.machines.len()).filter(|index| !some.contains(index)).collect()
+    }
+
+    /// The machine on which a member runs, unless its disk is lost.
+    pub fn machine_of(&self, map: &Map, node: NodeId) -> Option<usize> {
+        let name = &map.member(node).filter(|_| map.is_present(node))?.profile.name;
+        self.machines.iter().position(|machine| machine.name == *name)
+    }
+
+    pub fn member_on(&self, map: &Map, machine: usize) -> Option<NodeId> {
+        map.member_named(&self.machines[machine].name).map(|member| member.id)
+    }
+
+    /// Returns only when a node has ended without a reason.
+    pub async fn watch(&self) -> Result<()> {
+        loop {
+            self.machines.iter().try_for_each(Machine::examine)?;
+            sleep(Duration::from_millis(10)).await;
+        }
+    }
+}

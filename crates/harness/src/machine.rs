@@ -1,0 +1,119 @@
+//! One `tessera serve` process, with its folder and its shim. It may end by itself only for a reason
+//! that the harness gave it.
+
+use std::fs::{self, File};
+use std::os::unix::process::ExitStatusExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+
+use anyhow::{Context, Result, bail};
+use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::shim::{Dial, Shim};
+
+const DISK_FAILED: i32 = 74;
+
+pub struct Machine {
+    pub name: String,
+    pub folder: PathBuf,
+    pub shim: Shim,
+    command: Mutex<Command>,
+    process: Mutex<Option<Process>>,
+}
+
+struct Process {
+    child: Child,
+    asked_to_stop: bool,
+    disk_failed: bool,
+}
+
+impl Machine {
+    pub fn new(name: String, folder: PathBuf, mut command: Command) -> Result<Self> {
+        fs::create_dir_all(&folder)?;
+        let shim = Shim::install(&folder)?;
+        shim.preload(&mut command);
+        let log = File::options().create(true).append(true).open(folder.join("log"))?;
+        command.args(["--name", &name, "--data-dir"]).arg(folder.join("data"));
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        Ok(Self { name, folder, shim, command: command.into(), process: None.into() })
+    }
+
+    pub fn data(&self) -> PathBuf {
+        self.folder.join("data")
+    }
+
+    /// Does nothing if it is running.
+    pub fn start(&self, disk_failed: bool) -> Result<()> {
+        let mut process = self.process.lock();
+        if process.is_none() {
+            self.shim.set(Dial::JournalSyncsFailed, 0);
+            let child = self.command.lock().spawn().context("cannot start a node; see --tessera")?;
+            *process = Some(Process { child, asked_to_stop: false, disk_failed });
+        }
+        Ok(())
+    }
+
+    pub fn kill(&self) {
+        if let Some(Process { mut child, .. }) = self.process.lock().take() {
+            _ = child.kill();
+            _ = child.wait();
+        }
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        if let Some(process) = &mut *self.process.lock() {
+            process.asked_to_stop |= signal == Signal::TERM;
+            _ = kill_process(Pid::from_child(&process.child), signal);
+        }
+    }
+
+    /// Stops the process, and waits until all of its threads have.
+    pub fn freeze(&self) {
+        self.signal(Signal::STOP);
+        let Some(pid) = self.process.lock().as_ref().map(|process| process.child.id()) else { return };
+        let runs = |thread: fs::DirEntry| {
+            let status = fs::read_to_string(thread.path().join("stat"));
+            status.is_ok_and(|status| !status.contains(") T ") && !status.contains(") Z "))
+        };
+        while fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten().any(runs) {
+            std::thread::yield_now();
+        }
+    }
+
+    /// Lets the running process end because of its disk.
+    pub fn excuse(&self) {
+        self.process.lock().iter_mut().for_each(|process| process.disk_failed = true);
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.process.lock().as_ref().is_some_and(|process| process.asked_to_stop)
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.process.lock().is_some()
+    }
+
+    /// Notices the end of the process.
+    pub fn examine(&self) -> Result<()> {
+        let mut slot = self.process.lock();
+        let Some(process) = &mut *slot else { return Ok(()) };
+        let Some(status) = process.child.try_wait()? else { return Ok(()) };
+        let stopped = status.success() || status.signal() == Some(Signal::TERM.as_raw());
+        let excused =
+            (process.asked_to_stop && stopped) || (process.disk_failed && status.code() == Some(DISK_FAILED));
+        *slot = None;
+        if !excused {
+            let log = fs::read_to_string(self.folder.join("log"))?;
+            let last: Vec<_> = log.lines().skip(log.lines().count().saturating_sub(8)).collect();
+            bail!("{} ended by itself, with {status}:\n{}", self.name, last.join("\n"));
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Machine {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}

@@ -1,0 +1,337 @@
+//! Faults that pass. They come in *episodes*: a few overlapping faults, a trial, and the cures in any
+//! order. The next episode begins at once, so it meets nodes that are still recovering.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use fastrand::Rng;
+use rustix::process::Signal;
+use strum::{EnumIter, IntoEnumIterator, IntoStaticStr};
+use tessera_protocol::map::{Map, Range, Step};
+use tokio::time::sleep;
+
+use crate::clients::Clients;
+use crate::cluster::eventually;
+use crate::fleet::Fleet;
+use crate::machine::Machine;
+use crate::network::Flaw;
+use crate::shim::Dial;
+use crate::trial::Trial;
+
+const AIM_PATIENCE: Duration = Duration::from_millis(1500);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, EnumIter, IntoStaticStr, clap::ValueEnum)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Fault {
+    Kill,
+    /// A kill, and a start at once.
+    Bounce,
+    Terminate,
+    KillMajority,
+    KillAll,
+    Pause,
+    PauseAll,
+    Isolate,
+    Halve,
+    OneWay,
+    /// Two groups that cannot reach each other both reach a third.
+    Bridge,
+    Loss,
+    Delay,
+    ClockJump,
+    ClockJumpAcrossRestart,
+    SlowDisk,
+    StalledDisk,
+    FullDisk,
+    FailingSync,
+    OutcomeFlood,
+    ResendFlood,
+    EmptyDisk,
+    OldDisk,
+    JournalFlip,
+    JournalTailFlip,
+    DataFlip,
+}
+
+impl Fault {
+    /// Whether it leaves a disk that must be replaced.
+    pub fn is_damage(self) -> bool {
+        use Fault::*;
+        matches!(self, EmptyDisk | OldDisk | JournalFlip | JournalTailFlip | DataFlip)
+    }
+}
+
+/// Deals every card once before any comes again, so that even a short run has them all.
+pub struct Deck<T> {
+    cards: Vec<T>,
+    left: Vec<T>,
+}
+
+impl<T: Clone> Deck<T> {
+    pub fn new(cards: impl IntoIterator<Item = T>) -> Self {
+        Self { cards: cards.into_iter().collect(), left: vec![] }
+    }
+
+    pub fn deal(&mut self, rng: &mut Rng) -> Option<T> {
+        if self.left.is_empty() {
+            self.left.clone_from(&self.cards);
+            rng.shuffle(&mut self.left);
+        }
+        self.left.pop()
+    }
+}
+
+#[derive(Clone, Copy, Debug, EnumIter)]
+enum Cure {
+    Network,
+    Pauses,
+    Disks,
+    Deaths,
+}
+
+pub struct Nemesis<'a> {
+    pub fleet: &'a Fleet,
+    pub rng: Rng,
+    faults: Deck<Fault>,
+    steps: Deck<Option<Step>>,
+    /// Machines that certainly cannot vote.
+    down: BTreeSet<usize>,
+    /// Machines that progress must not depend on.
+    unsound: BTreeSet<usize>,
+    failing_disks: BTreeSet<usize>,
+    /// The one machine whose clock may be wrong in this round.
+    wild_clock: usize,
+    /// The one machine whose disk was damaged in this round.
+    pub damaged: Option<usize>,
+}
+
+impl<'a> Nemesis<'a> {
+    pub fn new(fleet: &'a Fleet, faults: &[Fault], rng: Rng) -> Self {
+        let steps = [Step::Copying, Step::Joint, Step::New, Step::Splitting, Step::Merging];
+        Self {
+            fleet,
+            rng,
+            faults: Deck::new(faults.iter().copied().filter(|fault| !fault.is_damage())),
+            steps: Deck::new(steps.iter().chain(&steps[..3]).copied().map(Some).chain([None; 3])),
+            down: BTreeSet::new(),
+            unsound: BTreeSet::new(),
+            failing_disks: BTreeSet::new(),
+            wild_clock: 0,
+            damaged: None,
+        }
+    }
+
+    pub async fn episode(&mut self, clients: &Arc<Clients>) -> Result<()> {
+        for _ in 0..self.rng.choice([1, 1, 2, 2, 3, 4]).unwrap_or(1) {
+            let Some(fault) = self.faults.deal(&mut self.rng) else { break };
+            let target = self.aim(clients, fault).await;
+            self.inflict(clients, fault, target)?;
+            self.linger(400).await;
+        }
+        self.linger(2000).await;
+        let among = |set: &BTreeSet<usize>| set.iter().copied().chain(self.damaged).collect::<Vec<_>>();
+        let sound = self.fleet.all_but(&[among(&self.down), among(&self.unsound)].concat());
+        let alive = self.fleet.all_but(&Vec::from_iter(self.down.iter().copied()));
+        say!("  trial, counting on {}", self.names(&sound));
+        Trial { fleet: self.fleet, clients, sound, alive }.run().await?;
+
+        let mut cures: Vec<_> = Cure::iter().collect();
+        self.rng.shuffle(&mut cures);
+        for cure in cures {
+            self.cure(cure)?;
+            self.linger(150).await;
+        }
+        self.replace_failed_processes().await?;
+        (self.down, self.unsound) = Default::default();
+        say!("  cured");
+        self.linger(600).await;
+        Ok(())
+    }
+
+    /// Sets the wrong clock right, and chooses the next.
+    pub fn end_storm(&mut self) {
+        self.fleet.machines[self.wild_clock].shim.set(Dial::ClockSeconds, 0);
+        self.wild_clock = self.rng.usize(..self.fleet.machines.len());
+    }
+
+    async fn linger(&mut self, millis_max: u64) {
+        sleep(Duration::from_millis(self.rng.u64(..millis_max))).await;
+    }
+
+    /// Waits for a range to reach some step, and picks a machine with a part in it. Every machine is
+    /// a coordinator.
+    pub async fn aim(&mut self, clients: &Clients, fault: Fault) -> usize {
+        let (cluster, step) = (&clients.cluster, self.steps.deal(&mut self.rng).flatten());
+        let at_step = |map: &Map| map.ranges().find(|range| range.step() == step).cloned();
+        let map = cluster.map_where(|map| at_step(map).is_some(), AIM_PATIENCE).await;
+        let (lot, anyone) = (self.rng.usize(..60), self.rng.usize(..self.fleet.machines.len()));
+        let aimed = map.and_then(|map| {
+            let range = at_step(&map)?;
+            let replica = |range: &Range| Some(range.replicas()[lot / 4 % range.replicas().len()]);
+            let (role, node) = match (lot % 4, &range.movement) {
+                (0, Some(movement)) => ("source", movement.from),
+                (1, Some(movement)) => ("target", movement.to),
+                (2, _) => ("system replica", replica(map.system_range())),
+                _ => ("replica", replica(&range)),
+            };
+            Some((self.fleet.machine_of(&map, node?)?, role, range.id))
+        });
+        let target = match (fault, aimed.zip(step)) {
+            (Fault::ClockJump | Fault::ClockJumpAcrossRestart, _) => self.wild_clock,
+            (_, Some(((target, role, range), step))) => {
+                say!("  range {range} is at {step}, with n{} as {role}", target + 1);
+                cluster.tally.add("aimed at steps", step_name(step));
+                cluster.tally.add("aimed at roles", role);
+                target
+            }
+            (_, None) => anyone,
+        };
+        say!("{} n{}", <&str>::from(fault), target + 1);
+        cluster.tally.add("faults", fault.into());
+        target
+    }
+
+    fn inflict(&mut self, clients: &Arc<Clients>, fault: Fault, target: usize) -> Result<()> {
+        let (fleet, rng) = (self.fleet, &mut self.rng);
+        let (machine, network) = (&fleet.machines[target], &fleet.network);
+        let mut others = fleet.all_but(&[target]);
+        rng.shuffle(&mut others);
+        let (allies, rest) = others.split_at(rng.usize(1..=(others.len() - 2) / 2));
+        let group = [&[target], allies].concat();
+        let cut = if rng.bool() { Flaw::Silent } else { Flaw::Reset };
+        match fault {
+            Fault::Kill => self.kill(&[target]),
+            Fault::KillAll => self.kill(&fleet.all()),
+            Fault::KillMajority => {
+                let map = clients.cluster.map();
+                let held = fleet.member_on(&map, target).into_iter().flat_map(|node| map.held_by(node));
+                let range = rng.choice(held.collect::<Vec<_>>()).unwrap_or(map.system_range());
+                let majority = range.replicas().iter().take(range.replicas().len() / 2 + 1);
+                self.kill(&majority.filter_map(|&node| fleet.machine_of(&map, node)).collect::<Vec<_>>());
+            }
+            Fault::Bounce => self.bounce(target)?,
+            Fault::Terminate => {
+                machine.signal(Signal::TERM);
+                self.unsound.insert(target);
+            }
+            Fault::Pause => self.pause(&[target]),
+            Fault::PauseAll => self.pause(&fleet.all()),
+            Fault::Isolate => self.partition(&[target], &others, cut),
+            Fault::Halve => self.partition(&group, rest, cut),
+            Fault::Bridge => self.partition(&group, &rest[1..], cut),
+            Fault::OneWay => {
+                let (senders, receivers) =
+                    if rng.bool() { (&[target][..], rest) } else { (rest, &[target][..]) };
+                network.spoil(senders, receivers, cut);
+                self.unsound.insert(target);
+            }
+            Fault::Loss => network.spoil_both_ways(&group, &others, Flaw::Loss(rng.u32(1..20))),
+            Fault::Delay => {
+                let delay = Duration::from_millis(rng.choice([2, 10, 40, 100]).unwrap_or_default());
+                network.spoil_both_ways(&group, &others, Flaw::Delay(delay));
+            }
+            Fault::ClockJump | Fault::ClockJumpAcrossRestart => {
+                let hours = rng.choice([-48, -5, -2, 2, 5, 48]).unwrap_or_default();
+                say!("  to {hours:+} hours");
+                machine.shim.set(Dial::ClockSeconds, hours * 3600);
+                if fault == Fault::ClockJumpAcrossRestart {
+                    self.bounce(target)?;
+                }
+            }
+            Fault::SlowDisk => machine.shim.set(Dial::DiskDelayMicros, rng.i64(2000..50_000)),
+            Fault::StalledDisk => {
+                machine.shim.set(Dial::DiskStalled, 1);
+                self.down.insert(target);
+            }
+            Fault::FullDisk | Fault::FailingSync => {
+                machine.excuse();
+                machine.shim.set(if fault == Fault::FullDisk { Dial::DiskFull } else { Dial::SyncsFail }, 1);
+                self.failing_disks.insert(target);
+                self.down.insert(target);
+            }
+            Fault::OutcomeFlood | Fault::ResendFlood => {
+                tokio::spawn(clients.clone().flood(fault == Fault::ResendFlood, Duration::from_millis(700)));
+            }
+            _ => unreachable!("damage is not in the deck"),
+        }
+        Ok(())
+    }
+
+    fn kill(&mut self, machines: &[usize]) {
+        machines.iter().for_each(|&index| self.fleet.machines[index].signal(Signal::STOP));
+        machines.iter().for_each(|&index| self.fleet.machines[index].kill());
+        self.down.extend(machines);
+    }
+
+    fn bounce(&mut self, target: usize) -> Result<()> {
+        self.fleet.machines[target].kill();
+        if self.down.remove(&target) {
+            self.unsound.insert(target);
+        }
+        self.start(target)
+    }
+
+    fn start(&self, index: usize) -> Result<()> {
+        self.fleet.machines[index].start(self.failing_disks.contains(&index))
+    }
+
+    fn pause(&mut self, machines: &[usize]) {
+        machines.iter().for_each(|&index| self.fleet.machines[index].freeze());
+        self.down.extend(machines);
+    }
+
+    fn partition(&mut self, few: &[usize], many: &[usize], cut: Flaw) {
+        say!("  {} from {}: {cut:?}", self.names(few), self.names(many));
+        self.fleet.network.spoil_both_ways(few, many, cut);
+        self.unsound.extend(few);
+    }
+
+    fn cure(&self, cure: Cure) -> Result<()> {
+        let machines = &self.fleet.machines;
+        match cure {
+            Cure::Network => self.fleet.network.heal(),
+            Cure::Pauses => machines.iter().for_each(|machine| machine.signal(Signal::CONT)),
+            Cure::Disks => {
+                for dial in [Dial::DiskDelayMicros, Dial::DiskStalled, Dial::DiskFull, Dial::SyncsFail] {
+                    machines.iter().for_each(|machine| machine.shim.set(dial, 0));
+                }
+            }
+            Cure::Deaths => (0..machines.len()).try_for_each(|index| self.start(index))?,
+        }
+        Ok(())
+    }
+
+    /// A process whose journal failed to sync must end, even though the disk works again.
+    async fn replace_failed_processes(&mut self) -> Result<()> {
+        let must_end = |machine: &&Machine| {
+            machine.is_stopping() || (machine.is_running() && machine.shim.get(Dial::JournalSyncsFailed) > 0)
+        };
+        eventually("nodes end that were told to, or whose sync failed", async || {
+            let left: Vec<_> = self.fleet.machines.iter().filter(must_end).map(|one| &one.name).collect();
+            ensure!(left.is_empty(), "{left:?} did not");
+            Ok(())
+        })
+        .await?;
+        std::mem::take(&mut self.failing_disks)
+            .into_iter()
+            .for_each(|index| self.fleet.machines[index].kill());
+        self.cure(Cure::Deaths)
+    }
+
+    fn names(&self, machines: &[usize]) -> String {
+        let names: Vec<_> = machines.iter().map(|&index| self.fleet.machines[index].name.as_str()).collect();
+        format!("[{}]", names.join(" "))
+    }
+}
+
+fn step_name(step: Step) -> &'static str {
+    match step {
+        Step::Copying => "copying",
+        Step::Joint => "joint",
+        Step::New => "new",
+        Step::Splitting => "splitting",
+        Step::Merging => "merging",
+    }
+}

@@ -29,6 +29,7 @@ mod wire;
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
@@ -66,6 +67,9 @@ enum Command {
         /// Only these faults
         #[arg(long, value_delimiter = ',')]
         faults: Vec<Fault>,
+        /// Not these faults
+        #[arg(long, value_delimiter = ',', value_name = "FAULTS")]
+        except: Vec<Fault>,
     },
     /// Load, move and check a cluster that something else breaks. It writes keys that begin with "harness-"
     Record {
@@ -78,16 +82,22 @@ enum Command {
 }
 
 #[tokio::main]
-async fn main() -> Result<()> {
-    let Args { command, seed, dir } = Args::parse();
+async fn main() -> ExitCode {
+    let Err(error) = run(Args::parse()).await else { return ExitCode::SUCCESS };
+    say!("{error:#}");
+    ExitCode::FAILURE
+}
+
+async fn run(Args { command, seed, dir }: Args) -> Result<()> {
     let seed = seed.unwrap_or_else(|| fastrand::u64(..1_000_000_000));
     let name = format!("tessera-harness-{seed}-{}", std::process::id());
     let folder = &std::path::absolute(dir.unwrap_or_else(std::env::temp_dir).join(name))?;
     fs::create_dir_all(folder)?;
     say!("seed {seed}, in {}", folder.display());
     match command {
-        Command::Run { campaign, fleet, nodes, faults } => {
-            let faults = if faults.is_empty() { Fault::iter().collect() } else { faults };
+        Command::Run { campaign, fleet, nodes, faults, except } => {
+            let mut faults = if faults.is_empty() { Fault::iter().collect() } else { faults };
+            faults.retain(|fault| !except.contains(fault));
             let fleet = Fleet::new(&fleet, folder, nodes.into()).await?;
             let cluster = &Arc::new(Cluster::new(&fleet.addresses)?);
             let campaign = Campaign { options: &campaign, cluster, folder, seed };

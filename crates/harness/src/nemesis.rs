@@ -227,10 +227,13 @@ impl<'a> Nemesis<'a> {
                 network.spoil(senders, receivers, cut);
                 self.unsound.insert(target);
             }
-            Fault::Loss => network.spoil_both_ways(&group, &others, Flaw::Loss(rng.u32(1..20))),
+            Fault::Loss => {
+                let share = rng.u32(1..20);
+                self.degrade(&group, &others, Flaw::Loss(share));
+            }
             Fault::Delay => {
                 let delay = Duration::from_millis(rng.choice([2, 10, 40, 100]).unwrap_or_default());
-                network.spoil_both_ways(&group, &others, Flaw::Delay(delay));
+                self.degrade(&group, &others, Flaw::Delay(delay));
             }
             Fault::ClockJump | Fault::ClockJumpAcrossRestart => {
                 let hours = rng.choice([-48, -5, -2, 2, 5, 48]).unwrap_or_default();
@@ -240,7 +243,11 @@ impl<'a> Nemesis<'a> {
                     self.bounce(target)?;
                 }
             }
-            Fault::SlowDisk => machine.shim.set(Dial::DiskDelayMicros, rng.i64(2000..50_000)),
+            Fault::SlowDisk => {
+                let millis = rng.i64(2..50);
+                say!("  {millis} ms for each write and sync");
+                machine.shim.set(Dial::DiskDelayMicros, millis * 1000);
+            }
             Fault::StalledDisk => {
                 machine.shim.set(Dial::DiskStalled, 1);
                 self.down.insert(target);
@@ -282,9 +289,13 @@ impl<'a> Nemesis<'a> {
         self.down.extend(machines);
     }
 
+    fn degrade(&self, few: &[usize], many: &[usize], flaw: Flaw) {
+        say!("  between {} and {}: {flaw:?}", self.names(few), self.names(many));
+        self.fleet.network.spoil_both_ways(few, many, flaw);
+    }
+
     fn partition(&mut self, few: &[usize], many: &[usize], cut: Flaw) {
-        say!("  {} from {}: {cut:?}", self.names(few), self.names(many));
-        self.fleet.network.spoil_both_ways(few, many, cut);
+        self.degrade(few, many, cut);
         self.unsound.extend(few);
     }
 

@@ -36,11 +36,16 @@ pub struct Node {
 
 impl Node {
     pub fn new(address: &str) -> Result<Self> {
-        let store = StoreClient::new(tessera_client::channel(address)?);
+        let store = StoreClient::new(tessera_client::channel(address, None)?);
         let store = store.max_decoding_message_size(RESPONSE_BATCH_BYTES_MAX);
         let (stream, queue) = mpsc::channel(CALLS_MAX);
         tokio::spawn(keep_streaming(store.clone(), queue));
-        Ok(Self { admin: tessera_client::admin(address)?, store, stream, calls: Semaphore::new(CALLS_MAX) })
+        Ok(Self {
+            admin: tessera_client::admin(address, None)?,
+            store,
+            stream,
+            calls: Semaphore::new(CALLS_MAX),
+        })
     }
 
     pub async fn ask(&self, request: &Request) -> Reply {

@@ -1,19 +1,27 @@
-//! The HTTP port: `/livez` says whether to restart the process, `/readyz` whether to send it requests.
+//! Holds pages of the HTTP port to the same rules as calls.
 
 use axum::Router;
-use axum::extract::State;
+use axum::extract::{ConnectInfo, Request};
 use axum::http::StatusCode;
-use axum::routing::get;
+use axum::middleware::{Next, from_fn};
+use axum::response::IntoResponse;
+use tessera_access::Privilege;
 use tessera_node::Handle;
+use tonic::Code;
 
-pub fn routes(node: Handle) -> Router {
-    Router::new().route("/livez", get(async || "ok\n")).route("/readyz", get(ready)).with_state(node)
-}
+use crate::Caller;
 
-async fn ready(State(node): State<Handle>) -> (StatusCode, &'static str) {
-    if node.report().await.serving {
-        (StatusCode::OK, "ok\n")
-    } else {
-        (StatusCode::SERVICE_UNAVAILABLE, "not serving; `tessera status` says why\n")
-    }
+/// Serves the pages only to callers with the privilege.
+pub fn restrict(pages: Router, privilege: Privilege, node: Handle) -> Router {
+    pages.route_layer(from_fn(
+        move |ConnectInfo(caller): ConnectInfo<Caller>, request: Request, next: Next| {
+            let verdict = caller.may(privilege, &node);
+            async move {
+                let Err(denied) = verdict else { return next.run(request).await };
+                let is_anonymous = denied.code() == Code::Unauthenticated;
+                let code = if is_anonymous { StatusCode::UNAUTHORIZED } else { StatusCode::FORBIDDEN };
+                (code, format!("{}\n", denied.message())).into_response()
+            }
+        },
+    ))
 }

@@ -1,4 +1,4 @@
-//! The services in front of a node: `Store` and `Admin` over gRPC, and health checks over HTTP.
+//! The services in front of a node: `Store` and `Admin` over gRPC, and the door of the HTTP port.
 //!
 //! They check who is calling, translate and pass on. What becomes of a request is the node's to say.
 
@@ -6,7 +6,7 @@ mod admin;
 mod caller;
 mod door;
 mod http;
-mod process;
+pub mod process;
 mod store;
 mod stream;
 
@@ -31,6 +31,7 @@ use self::admin::AdminService;
 pub use self::caller::AUDIT;
 use self::caller::Caller;
 use self::door::Door;
+pub use self::http::restrict;
 use self::store::StoreService;
 
 /// A whole batch fits in a stream's window, so a sender never waits in the middle of one.
@@ -53,9 +54,10 @@ pub async fn serve(
     node: Handle,
     profile: Profile,
     listeners: Listeners,
+    pages: axum::Router,
     stop: CancellationToken,
 ) -> io::Result<()> {
-    let routes = http::routes(node.clone()).into_make_service_with_connect_info::<Caller>();
+    let routes = pages.into_make_service_with_connect_info::<Caller>();
     let http = axum::serve(Door::new(listeners.http, Port::Http, listeners.tls.clone()), routes)
         .with_graceful_shutdown(stop.clone().cancelled_owned());
 

@@ -13,7 +13,7 @@ use tessera_access::Role;
 
 use self::fleet::Fleet;
 pub use self::folder::Folder;
-use self::folder::Plan;
+use self::folder::{Listing, Plan};
 use crate::exit::Exit;
 use crate::init::{Founding, is_candidate};
 use crate::output::{count, note};
@@ -89,7 +89,7 @@ async fn tend(fleet: &mut Fleet, founding: &Founding, common: &Common) -> Result
     }
     attend(fleet, RollCall::serving(&fleet.addresses())).await?;
     let listing = fleet.publish()?;
-    common.print(serde_json::to_value(&listing)?, welcome(fleet, common));
+    common.print(serde_json::to_value(&listing)?, welcome(fleet, &listing, common));
 
     let mut newcomers: Option<RollCall> = None;
     loop {
@@ -133,7 +133,7 @@ async fn attend(fleet: &mut Fleet, mut roll: RollCall) -> Result<RollCall> {
     }
 }
 
-fn welcome(fleet: &Fleet, common: &Common) -> String {
+fn welcome(fleet: &Fleet, listing: &Listing, common: &Common) -> String {
     let addresses = fleet.addresses();
     let first = &addresses[..addresses.len().min(3)];
     let mut export = match first == common.addr {
@@ -143,10 +143,12 @@ fn welcome(fleet: &Fleet, common: &Common) -> String {
     if identity::tls().is_some() {
         export += &format!("  export TESSERA_CERTS={}\n", fleet.folder().certs().join("admin").display());
     }
+    let scheme = if identity::tls().is_some() { "https" } else { "http" };
     format!(
-        "{} serving, with data and logs in {}. Ctrl-C stops them. Try:\n{export}  \
+        "{} serving, with data and logs in {}. Ctrl-C stops them.\nThe console is at {scheme}://{}/. Try:\n{export}  \
          tessera status\n  tessera put greeting hello\n  tessera bench transfer --seconds 10",
         count(addresses.len(), "node"),
         fleet.folder(),
+        listing.nodes.first().map_or("", |node| &node.http),
     )
 }

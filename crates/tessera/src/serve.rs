@@ -10,6 +10,7 @@ use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use humantime::parse_duration;
 use tessera_access::{Role, Tls};
+use tessera_console::Host;
 use tessera_node::{Options, Resources};
 use tessera_protocol::map::{Address, Profile};
 use tessera_protocol::{Config, Limits, Timing};
@@ -172,16 +173,18 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
     let (resources, limits) = size.budget();
     let config = Config { profile: profile.clone(), seeds: join, timing: pace.timing(), limits };
     let (node, running) = tessera_node::start(Options {
-        data_dir,
+        data_dir: data_dir.clone(),
         config,
         peer_listen: peer.local.to_string(),
-        tls,
+        tls: tls.clone(),
         resources,
     })?;
     tracing::info!(name = profile.name, clients = %client.local, peers = %peer.local, http = %http.local, "listening");
 
     let stopped = CancellationToken::new();
-    let mut services = tokio::spawn(tessera_server::serve(node.clone(), profile, listeners, stopped.clone()));
+    let pages = tessera_console::pages(Host { node: node.clone(), profile: profile.clone(), data_dir, tls });
+    let mut services =
+        tokio::spawn(tessera_server::serve(node.clone(), profile, listeners, pages, stopped.clone()));
     tokio::spawn(async move {
         stop_requested.await;
         tracing::info!("stopping once the requests under way are answered");

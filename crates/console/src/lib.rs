@@ -1,0 +1,44 @@
+//! What a node shows on its HTTP port: `/metrics`, `/livez`, `/readyz` and the console.
+//!
+//! All of it is read on demand from counters that the node keeps anyway. A node that nobody looks at
+//! has no thread, timer or connection for it.
+
+mod exposition;
+mod health;
+mod metrics;
+mod page;
+mod survey;
+mod watch;
+
+use std::path::PathBuf;
+
+use axum::Router;
+use axum::routing::get;
+use tessera_access::{Privilege, Tls};
+use tessera_node::Handle;
+use tessera_protocol::map::Profile;
+use tessera_server::restrict;
+
+use self::watch::Watch;
+
+/// The node whose port this is.
+#[derive(Clone)]
+pub struct Host {
+    pub node: Handle,
+    pub profile: Profile,
+    pub data_dir: PathBuf,
+    /// What the console shows to the other nodes.
+    pub tls: Option<Tls>,
+}
+
+/// With TLS, the health checks are open to all, since a supervisor's probe shows no certificate.
+/// Metrics need any certificate. The console shows keys, so it needs the right to inspect.
+pub fn pages(host: Host) -> Router {
+    let health = Router::new().route("/livez", get(health::live)).route("/readyz", get(health::ready));
+    let metrics = Router::new().route("/metrics", get(metrics::scrape)).with_state(host.clone());
+    let console =
+        page::routes().route("/picture.json", get(watch::latest)).with_state(Watch::new(host.clone()));
+    (restrict(metrics, Privilege::Locate, host.node.clone()))
+        .merge(restrict(console, Privilege::Inspect, host.node.clone()))
+        .merge(health.with_state(host))
+}

@@ -1,0 +1,178 @@
+//! `/metrics`: what this node knows by itself. A scrape asks no other node.
+//!
+//! No label names a range, so a node has about a hundred series however large the cluster is.
+
+use std::io;
+use std::path::Path;
+use std::time::UNIX_EPOCH;
+
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
+use tessera_api::name_of;
+use tessera_node::{LATENCY_BOUNDS_US, Meters, Traffic};
+use tessera_protocol::map::{Map, Standing, Step};
+use tessera_protocol::report::{Condition, Report, Stuck};
+use tessera_server::process;
+
+use crate::Host;
+use crate::exposition::{CONTENT_TYPE, Exposition};
+
+const STUCK_MAX: usize = 100;
+const QUIET_PEERS_MAX: usize = 16;
+/// A data folder is shallow. This only ends the walk if it is not.
+const FOLDER_DEPTH_MAX: usize = 8;
+
+pub async fn scrape(State(host): State<Host>) -> impl IntoResponse {
+    let (report, stuck) = (host.node.report().await, host.node.stuck(STUCK_MAX).await);
+    // The thread that called also talks to clients, and must not wait for a disk or walk a large map.
+    let text = tokio::task::spawn_blocking(move || render(&host, &report, &stuck)).await;
+    ([(header::CONTENT_TYPE, CONTENT_TYPE)], text.unwrap_or_default())
+}
+
+fn render(host: &Host, report: &Report, stuck: &[Stuck]) -> String {
+    let mut out = Exposition::default();
+    let identity =
+        [("node", &*host.profile.name), ("zone", &host.profile.zone), ("version", env!("CARGO_PKG_VERSION"))];
+    out.gauge("tessera_node_info", "Who this node is.").labelled(&identity, 1);
+    out.gauge("tessera_serving", "Whether the node takes requests.").value(u8::from(report.serving));
+    if let Some(expires) =
+        host.tls.as_ref().and_then(|tls| tls.identity().expires.duration_since(UNIX_EPOCH).ok())
+    {
+        out.gauge("tessera_certificate_expiry_timestamp_seconds", "When the node's certificate expires.")
+            .value(expires.as_secs());
+    }
+    traffic(&mut out, host.node.traffic());
+    protocol(&mut out, report, stuck);
+    let map = host.node.map().borrow().clone();
+    if let Some(map) = map {
+        cluster(&mut out, &map, report);
+    }
+    runtime(&mut out, host.node.meters());
+    if let Err(error) = disk(&mut out, &host.data_dir) {
+        tracing::warn!(%error, "cannot measure the data folder, so its metrics are left out");
+    }
+    out.text
+}
+
+fn traffic(out: &mut Exposition, traffic: &Traffic) {
+    out.counter("tessera_answers_total", "Answers to clients, by kind.")
+        .by("kind", traffic.answers().map(|(kind, count)| (<&str>::from(kind), count)));
+    let bounds = LATENCY_BOUNDS_US.iter().map(|&bound| f64::from(bound) / 1e6).chain([f64::INFINITY]);
+    let mut unshown = 0;
+    let buckets = bounds.zip(traffic.latencies()).enumerate().filter_map(|(index, (bound, count))| {
+        unshown += count;
+        // In each decade 1, 1.5, 2.5 and 5.
+        (bound.is_infinite() || [0, 2, 4, 7].contains(&(index % 10)))
+            .then(|| (bound, std::mem::take(&mut unshown)))
+    });
+    let help = "Time from a request's arrival to its answer, refusals left out.";
+    out.histogram("tessera_request_duration_seconds", help, buckets, traffic.waited().as_secs_f64());
+}
+
+fn protocol(out: &mut Exposition, report: &Report, stuck: &[Stuck]) {
+    out.counter("tessera_events_total", "Events of the protocol, such as fast_path and slow_path.")
+        .by("event", report.counters.iter().map(|(event, count)| (<&str>::from(event), count)));
+    out.gauge("tessera_requests", "Requests being coordinated.").value(report.requests);
+    out.gauge("tessera_records", "Attempts that this node's replicas remember.").value(report.records);
+    out.gauge("tessera_record_bytes", "Memory that those records hold.").value(report.record_bytes);
+
+    let conditions = [
+        ("unvouched", Condition::Unvouched),
+        ("unfilled", Condition::Unfilled),
+        ("behind", Condition::Behind),
+        ("current", Condition::Current),
+    ];
+    let count = |condition| report.ranges.iter().filter(|range| range.condition == condition).count();
+    out.gauge("tessera_replicas", "This node's replicas, by condition.")
+        .by("condition", conditions.map(|(name, condition)| (name, count(condition))));
+
+    let copies = || report.ranges.iter().filter_map(|range| range.copy.as_ref());
+    out.gauge("tessera_copy_bytes", "Bytes so far of the copies that this node is taking.")
+        .value(copies().map(|copy| copy.bytes).sum::<u64>());
+    out.gauge("tessera_copy_expected_bytes", "The estimated size of those copies.")
+        .value(copies().map(|copy| copy.bytes_expected).sum::<u64>());
+
+    out.gauge("tessera_stuck_attempts", &format!("Attempts that are overdue here, up to {STUCK_MAX}."))
+        .value(stuck.len());
+    out.gauge("tessera_stuck_attempt_age_seconds", "The age of the oldest of them.")
+        .value(stuck.iter().map(|attempt| attempt.age).max().unwrap_or_default().as_secs_f64());
+}
+
+fn cluster(out: &mut Exposition, map: &Map, report: &Report) {
+    out.gauge("tessera_epoch", "The epoch of this node's map.").value(map.epoch().0);
+    out.gauge("tessera_ranges", "Ranges in the map, the system range included.").value(map.ranges().count());
+    let standings = [
+        ("joining", Standing::Joining),
+        ("active", Standing::Active),
+        ("draining", Standing::Draining),
+        ("lost", Standing::Lost),
+    ];
+    let members = |standing| map.members().filter(|member| member.standing == standing).count();
+    out.gauge("tessera_members", "Nodes in the map, by standing.")
+        .by("standing", standings.map(|(name, standing)| (name, members(standing))));
+
+    let steps: Vec<_> = map.ranges().filter_map(|range| range.step()).collect();
+    let all = [Step::Copying, Step::Joint, Step::New, Step::Splitting, Step::Merging];
+    out.gauge("tessera_moves", "Moves, splits and merges in the map, by step.")
+        .by("step", all.map(|step| (step.to_string(), steps.iter().filter(|&&at| at == step).count())));
+    let oldest = map.moving().filter_map(|range| Some(range.movement.as_ref()?.since.0)).min();
+    out.gauge("tessera_oldest_move_epoch", "The epoch that began the oldest move under way, or 0.")
+        .value(oldest.unwrap_or(0));
+
+    let answers = |node| map.is_present(node) && !report.quiet.iter().any(|&(quiet, _)| quiet == node);
+    let held = || report.ranges.iter().filter_map(|replica| map.range(replica.range));
+    let degraded = held().filter(|range| !range.replicas().iter().all(|&node| answers(node)));
+    out.gauge("tessera_ranges_degraded", "This node's ranges with a replica that is quiet or lost.")
+        .value(degraded.count());
+    let unavailable = held().filter(|range| !range.generations().all(|open| open.quorum(answers)));
+    out.gauge("tessera_ranges_unavailable", "This node's ranges in which it hears from no majority.")
+        .value(unavailable.count());
+
+    out.gauge("tessera_quiet_peers", "Peers that owe this node an answer.").value(report.quiet.len());
+    let quiet = report.quiet.iter().filter(|&&(peer, _)| map.is_present(peer)).take(QUIET_PEERS_MAX);
+    out.gauge(
+        "tessera_peer_quiet_seconds",
+        &format!("How long each has been quiet, for up to {QUIET_PEERS_MAX}."),
+    )
+    .by("peer", quiet.map(|&(peer, quiet)| (name_of(map, peer), quiet.as_secs_f64())));
+}
+
+fn runtime(out: &mut Exposition, meters: &Meters) {
+    for (meter, total) in meters.iter() {
+        let name = <&str>::from(meter);
+        let (name, total) = match name.strip_suffix("_microseconds") {
+            Some(stem) => (format!("{stem}_seconds"), total as f64 / 1e6),
+            None => (name.into(), total as f64),
+        };
+        let help = format!("The node's {} so far.", name.replace('_', " "));
+        out.counter(&format!("tessera_{name}_total"), &help).value(total);
+    }
+    out.counter("process_cpu_seconds_total", "User and system time.")
+        .value(process::cpu_time().as_secs_f64());
+    if let Some(bytes) = process::resident_bytes() {
+        out.gauge("process_resident_memory_bytes", "Resident memory.").value(bytes);
+    }
+}
+
+fn disk(out: &mut Exposition, folder: &Path) -> io::Result<()> {
+    let disk = rustix::fs::statvfs(folder)?;
+    out.gauge("tessera_disk_size_bytes", "The size of the data folder's file system.")
+        .value(disk.f_blocks * disk.f_frsize);
+    out.gauge("tessera_disk_free_bytes", "What the node may still use of it.")
+        .value(disk.f_bavail * disk.f_frsize);
+    out.gauge("tessera_data_bytes", "The size of the data folder.")
+        .value(bytes_under(folder, FOLDER_DEPTH_MAX));
+    Ok(())
+}
+
+/// Files come and go during the walk, so one that cannot be read counts as empty.
+fn bytes_under(folder: &Path, depth: usize) -> u64 {
+    let entries = std::fs::read_dir(folder).into_iter().flatten().flatten();
+    let sizes = entries.map(|entry| match entry.metadata() {
+        Ok(metadata) if metadata.is_dir() && depth > 0 => bytes_under(&entry.path(), depth - 1),
+        Ok(metadata) => metadata.len(),
+        Err(_) => 0,
+    });
+    sizes.sum()
+}

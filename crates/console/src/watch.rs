@@ -1,0 +1,130 @@
+//! Gathers from the whole cluster, but only while someone is watching.
+//!
+//! The first request starts a thread, which asks every node for its report once a round and encodes
+//! one picture for all viewers. Without requests it ends, and its connections close with it.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+use std::{io, thread};
+
+use axum::body::Bytes;
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use futures_util::{StreamExt, stream};
+use parking_lot::Mutex;
+use tessera_api::pb;
+use tessera_api::pb::admin_client::AdminClient;
+use tessera_protocol::map::{Address, Map};
+use tokio::sync::watch;
+use tokio::time::timeout;
+use tonic::transport::Channel;
+
+use crate::Host;
+use crate::survey::{Heard, Survey};
+
+const PERIOD_MIN: Duration = Duration::from_secs(1);
+/// Stretches the rounds of a large cluster, so that a console makes at most 250 calls a second.
+const PERIOD_PER_NODE: Duration = Duration::from_millis(4);
+const CALLS_AT_ONCE_MAX: usize = 64;
+const CALL_TIMEOUT: Duration = Duration::from_millis(900);
+/// How long the gathering outlives the last request. A reloaded page finds its history.
+const LINGER: Duration = Duration::from_secs(15);
+
+type Pictures = watch::Receiver<Option<Bytes>>;
+
+#[derive(Clone)]
+pub struct Watch {
+    host: Host,
+    /// While the thread runs: its pictures, and when one was last asked for.
+    audience: Arc<Mutex<Option<(Pictures, Instant)>>>,
+}
+
+pub async fn latest(State(watch): State<Watch>) -> Response {
+    let unavailable = |reason: String| (StatusCode::SERVICE_UNAVAILABLE, reason).into_response();
+    if watch.host.node.map().borrow().is_none() {
+        return unavailable(format!("{} is starting, or has no cluster yet.", watch.host.profile.name));
+    }
+    let mut pictures = match watch.join() {
+        Ok(pictures) => pictures,
+        Err(error) => return unavailable(format!("The console cannot start: {error}.")),
+    };
+    let picture = pictures.wait_for(Option::is_some).await.ok().and_then(|picture| picture.clone());
+    let headers = [(header::CONTENT_TYPE, "application/json"), (header::CACHE_CONTROL, "no-store")];
+    picture.map_or_else(
+        || unavailable("The console is starting.".into()),
+        |json| (headers, json).into_response(),
+    )
+}
+
+impl Watch {
+    pub fn new(host: Host) -> Self {
+        Self { host, audience: Arc::default() }
+    }
+
+    fn join(&self) -> io::Result<Pictures> {
+        let mut audience = self.audience.lock();
+        let pictures = match audience.take() {
+            Some((pictures, _)) if pictures.has_changed().is_ok() => pictures,
+            _ => self.start()?,
+        };
+        *audience = Some((pictures.clone(), Instant::now()));
+        Ok(pictures)
+    }
+
+    fn start(&self) -> io::Result<Pictures> {
+        let (sender, pictures) = watch::channel(None);
+        let watch = self.clone();
+        let gather = move || {
+            let runtime =
+                tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(4).build();
+            match runtime {
+                Ok(runtime) => runtime.block_on(watch.gather(sender)),
+                Err(error) => tracing::warn!(%error, "the console cannot start"),
+            }
+        };
+        thread::Builder::new().name("console".into()).spawn(gather).map(|_| pictures)
+    }
+
+    async fn gather(self, pictures: watch::Sender<Option<Bytes>>) {
+        let (mut survey, mut connections) = (Survey::new(self.host.profile.name.clone()), HashMap::new());
+        while self.is_watched() {
+            let began = Instant::now();
+            let Some(map) = self.host.node.map().borrow().clone() else { return };
+            let period = PERIOD_MIN.max(PERIOD_PER_NODE * map.members().count() as u32);
+            let heard = self.ask_all(&map, &mut connections).await;
+            let picture = survey.round(&map, heard, SystemTime::now(), period);
+            pictures
+                .send_replace(Some(serde_json::to_vec(&picture).expect("a picture can be encoded").into()));
+            tokio::time::sleep(period.saturating_sub(began.elapsed()).max(period / 4)).await;
+        }
+    }
+
+    fn is_watched(&self) -> bool {
+        let mut audience = self.audience.lock();
+        audience.take_if(|(_, asked)| asked.elapsed() > LINGER);
+        audience.is_some()
+    }
+
+    async fn ask_all(&self, map: &Map, connections: &mut HashMap<Address, AdminClient<Channel>>) -> Heard {
+        let mut earlier = std::mem::take(connections);
+        let calls = map.members().filter(|member| map.is_present(member.id)).filter_map(|member| {
+            let address = &member.profile.client_address;
+            let mut admin = earlier
+                .remove(address)
+                .or_else(|| tessera_client::admin(address, self.host.tls.as_ref()).ok())?;
+            connections.insert(address.clone(), admin.clone());
+            Some(async move {
+                let report = timeout(CALL_TIMEOUT, admin.report(pb::ReportRequest { brief: false })).await;
+                let report = report.ok()?.ok()?.into_inner();
+                (report.name == member.profile.name).then(|| (member.id, (Instant::now(), report)))
+            })
+        });
+        stream::iter(calls)
+            .buffer_unordered(CALLS_AT_ONCE_MAX)
+            .filter_map(async |heard| heard)
+            .collect()
+            .await
+    }
+}

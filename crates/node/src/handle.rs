@@ -13,6 +13,8 @@ use crate::{Meters, NotRunning, Traffic};
 
 /// Commands that may wait for the core thread, or for the system range, at once.
 const COMMANDS_MAX: usize = 1024;
+/// The inbox admits or refuses, and a turn takes, this many of a stream's requests together.
+const PIECE_REQUESTS: usize = 16;
 
 /// A cheap, cloneable way to reach a node. It works from the moment the node is started, and goes
 /// on working when the node sets its disk aside and takes a new identity.
@@ -42,7 +44,11 @@ impl Submitter {
     /// Never waits. Each request gets exactly one reply, so a caller bounds its [`Replies`] by
     /// bounding the requests whose replies it has yet to take.
     pub fn submit(&self, requests: Vec<(Tag, Request)>) {
-        self.inbox.submit(Submission::Batch(requests, self.replies.clone()));
+        let mut requests = requests.into_iter();
+        while requests.len() > 0 {
+            let piece = requests.by_ref().take(PIECE_REQUESTS).collect();
+            self.inbox.submit(Submission::Batch(piece, self.replies.clone()));
+        }
     }
 }
 

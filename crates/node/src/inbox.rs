@@ -1,8 +1,11 @@
 //! Everything that waits for the core thread.
 //!
-//! Each kind of input has a queue, a bound and a share of every turn to itself, so that none can
-//! crowd out another. Requests past their bound are refused; peers and commands are made to wait;
-//! completions are bounded by the work that the protocol asked for, and are never turned away.
+//! Each kind of input has a queue and a bound of its own. Requests past theirs are refused; peers and
+//! commands are made to wait; completions are bounded by the work that the protocol asked for, and
+//! are never turned away.
+//!
+//! Work that has begun goes before new work: while envelopes wait, requests only trickle in. Overload
+//! then piles up at the door, and not inside the protocol, where late votes would make more work.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -22,8 +25,10 @@ use crate::requests::Submission;
 
 const PEER_BYTES_MAX: usize = 32 << 20;
 /// A turn takes no more once it has this much.
-const TURN_PEER_BYTES: usize = 1 << 20;
-const TURN_REQUESTS: usize = 512;
+const TURN_PEER_BYTES: usize = 128 << 10;
+const TURN_REQUESTS: usize = 64;
+/// The requests that each turn earns while envelopes wait. They are taken when they make a full turn.
+const TRICKLE_REQUESTS: usize = 2;
 
 pub enum Command {
     Propose(Change, oneshot::Sender<Result<Epoch, Refusal>>),
@@ -74,6 +79,7 @@ struct Queues {
     submissions: VecDeque<(Submission, usize, Instant)>,
     requests: usize,
     request_bytes: usize,
+    allowance: usize,
 }
 
 impl Inbox {
@@ -153,25 +159,11 @@ impl Inbox {
         let State { stopping, news, queues, .. } = &mut *guard;
         let mut input = mem::take(&mut queues.next);
 
-        let mut room: Option<OwnedSemaphorePermit> = None;
-        while room.as_ref().is_none_or(|room| room.num_permits() < TURN_PEER_BYTES)
-            && let Some((envelopes, permit)) = queues.deliveries.pop_front()
-        {
-            input.envelopes.extend(envelopes);
-            match &mut room {
-                Some(room) => room.merge(permit),
-                None => room = Some(permit),
-            }
-        }
-
-        let requests_left = queues.requests.saturating_sub(TURN_REQUESTS);
-        while let Some((submission, bytes, arrived)) = queues.submissions.pop_front() {
-            queues.requests -= submission.count();
-            queues.request_bytes -= bytes;
-            input.submissions.push((submission, arrived));
-            if queues.requests <= requests_left {
-                break;
-            }
+        let _room = queues.take_envelopes(&mut input.envelopes);
+        queues.allowance += if queues.deliveries.is_empty() { TURN_REQUESTS } else { TRICKLE_REQUESTS };
+        if queues.allowance >= TURN_REQUESTS {
+            queues.allowance = 0;
+            input.submissions = queues.take_submissions();
         }
 
         input.stop = *stopping && queues.submissions.is_empty();
@@ -200,6 +192,34 @@ impl Inbox {
 impl State {
     fn takes_requests(&self) -> bool {
         self.open && !self.stopping
+    }
+}
+
+impl Queues {
+    /// Returns the room that they took, for which connections may be waiting.
+    fn take_envelopes(&mut self, taken: &mut Vec<Envelope>) -> Vec<OwnedSemaphorePermit> {
+        let (mut bytes, mut permits) = (0, Vec::new());
+        while bytes < TURN_PEER_BYTES
+            && let Some((envelopes, permit)) = self.deliveries.pop_front()
+        {
+            taken.extend(envelopes);
+            bytes += permit.num_permits();
+            permits.push(permit);
+        }
+        permits
+    }
+
+    fn take_submissions(&mut self) -> Vec<Submission> {
+        let (mut count, mut taken) = (0, Vec::new());
+        while count < TURN_REQUESTS
+            && let Some((submission, bytes)) = self.submissions.pop_front()
+        {
+            count += submission.count();
+            self.request_bytes -= bytes;
+            taken.push(submission);
+        }
+        self.requests -= count;
+        taken
     }
 }
 
@@ -250,15 +270,27 @@ mod tests {
 
     #[test]
     fn a_flood_of_requests_is_refused_and_holds_up_no_completion() {
-        let inbox = Inbox::new(&Limits { requests: 1000, ..Limits::default() });
+        let inbox = Inbox::new(&Limits { requests: 100, ..Limits::default() });
         inbox.open();
-        (0..10).for_each(|_| assert_eq!(submit(&inbox, 100), None));
+        (0..10).for_each(|_| assert_eq!(submit(&inbox, 10), None));
         assert_eq!(submit(&inbox, 1), Some(Failure::Overloaded));
         inbox.complete([Completion::Synced(Position(1))]);
 
         let input = inbox.take(Instant::now());
-        assert_eq!((input.completions.len(), input.submissions.len(), input.more), (1, 6, true));
+        assert_eq!((input.completions.len(), input.submissions.len(), input.more), (1, 7, true));
         assert_eq!(submit(&inbox, 1), None);
+    }
+
+    #[tokio::test]
+    async fn requests_yield_to_a_backlog_of_envelopes_but_not_for_ever() {
+        let inbox = Inbox::new(&Limits::default());
+        inbox.open();
+        submit(&inbox, 1);
+        for _ in 0..100 {
+            inbox.deliver(vec![], TURN_PEER_BYTES).await;
+        }
+        let turn = (1..100).find(|_| !inbox.take(Instant::now()).submissions.is_empty());
+        assert_eq!(turn, Some(TURN_REQUESTS / TRICKLE_REQUESTS));
     }
 
     #[test]

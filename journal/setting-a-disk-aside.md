@@ -17,5 +17,10 @@ none outlives the life that it worked for.
 would delete the only disk that held data. Older ones go only once the map shows no lost member of this
 node's name, which means that every range it held has been filled elsewhere.
 
+**What failed.** The store's mark was first the only witness that a journal had held anything. A test
+found, once in fifteen runs, a node whose store had yet to be written to: its ruined journal passed
+for an empty one. It joined as a new member, which is safe, but silently and over the old files. The
+file `USED`, made after the first sync, closes that gap.
+
 **What is not damage.** A journal record whose checksum holds but which does not decode stops the start.
 It means that the format changed, every node would meet it, and all would set their disks aside at once.

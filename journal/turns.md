@@ -9,7 +9,7 @@ so only the large differences mean anything. They can be repeated with
 
 ## Spacing
 **Problem.** A turn wakes four or five threads and then every peer, whether it holds one transfer or
-a hundred. At 10,000 transfers/s with no spacing, a node's threads were scheduled about 17,000 times a
+a hundred. At 10,000 transfers/s with next to no spacing, a node's threads were scheduled about 17,000 times a
 second and a transfer cost over 500 µs of CPU. A fixed pause would be paid by a lone client on every hop.
 
 **Choice.** The pause grows with the journal entries, loads and replies of the last 20 ms: none below
@@ -23,9 +23,9 @@ a quiet node's transactions. At 30,000 transfers/s:
 | 1 ms | 275 µs | 8.3 ms | 1.3 ms |
 | 2 ms | 232 µs | 10.7 ms | 1.1 ms |
 
-These are the runs in which the machine had cores to spare. In a first pass without any, 0.5 ms and 1 ms
+The machine was busier in the runs with 0 than in the others. In a pass with no idle core, 0.5 ms and 1 ms
 fell behind too, and the table predates the order of input below. The default is 1 ms, because a
-transfer takes some six turns in a row and has 25 ms; 2 ms deserves a trial on a quiet machine.
+transfer takes several turns in a row and has 25 ms; 2 ms deserves a trial on a quiet machine.
 
 ## Size and order
 **Wrong guess.** At first each kind of input had a fair share of every turn: 1 MiB of envelopes and 512

@@ -15,6 +15,7 @@ use tessera_protocol::{Output, Position};
 use tessera_store::Store;
 
 use crate::error::Fault;
+use crate::folder::Halves;
 use crate::inbox::Inbox;
 use crate::workers::Workers;
 use crate::{Error, Meter, Meters, Resources};
@@ -31,6 +32,7 @@ pub struct Disk {
     /// Used by one thread at a time, but not always by the same.
     pub journal: Mutex<Journal<DiskFolder>>,
     pub store: Store,
+    pub halves: Halves,
 }
 
 enum JournalJob {
@@ -155,6 +157,9 @@ impl Disk {
         let start = Instant::now();
         let synced = journal.sync().map_err(fault)?;
         if synced > before {
+            if before == Position(0) {
+                self.halves.note_use()?;
+            }
             inbox.complete([Completion::Synced(synced)]);
         }
         meters.add(Meter::JournalSyncs, 1);

@@ -4,6 +4,7 @@
 //! FORMAT             says that the folder is Tessera's, and in which format
 //! current/journal/
 //! current/store/
+//! current/USED       says that the journal has held something, so that its loss shows
 //! set-aside/1/ ...   what was `current` in earlier lives
 //! ```
 //!
@@ -34,14 +35,25 @@ pub struct DataFolder {
 }
 
 /// Where the two halves of a node's disk are.
+#[derive(Clone)]
 pub struct Halves {
     pub journal: PathBuf,
     pub store: PathBuf,
+    parent: PathBuf,
 }
 
 impl Halves {
     fn under(parent: &Path) -> Self {
-        Self { journal: parent.join("journal"), store: parent.join("store") }
+        Self { journal: parent.join("journal"), store: parent.join("store"), parent: parent.into() }
+    }
+
+    pub fn was_used(&self) -> bool {
+        self.parent.join("USED").exists()
+    }
+
+    pub fn note_use(&self) -> Result<(), Error> {
+        let noted = File::create(self.parent.join("USED")).and_then(|_| sync(&self.parent));
+        noted.map_err(failure("writing to the data folder", &self.parent))
     }
 }
 
@@ -105,7 +117,7 @@ impl DataFolder {
 
     fn create(&self, current: &Path) -> io::Result<()> {
         let draft = current.with_extension("new");
-        let Halves { journal, store } = Halves::under(&draft);
+        let Halves { journal, store, .. } = Halves::under(&draft);
         fs::create_dir_all(journal)?;
         fs::create_dir_all(store)?;
         sync(&draft)?;

@@ -209,14 +209,14 @@ impl Queues {
         permits
     }
 
-    fn take_submissions(&mut self) -> Vec<Submission> {
+    fn take_submissions(&mut self) -> Vec<(Submission, Instant)> {
         let (mut count, mut taken) = (0, Vec::new());
         while count < TURN_REQUESTS
-            && let Some((submission, bytes)) = self.submissions.pop_front()
+            && let Some((submission, bytes, arrived)) = self.submissions.pop_front()
         {
             count += submission.count();
             self.request_bytes -= bytes;
-            taken.push(submission);
+            taken.push((submission, arrived));
         }
         self.requests -= count;
         taken

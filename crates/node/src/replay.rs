@@ -51,11 +51,15 @@ pub fn open(halves: &Halves, resources: &Resources, state: &mut Replay) -> Resul
             "the store holds batch {mark}, but the journal ends at {last}"
         )));
     }
+    if last == Position(0) && halves.was_used() {
+        return Err(Fault::Untrusted("the journal has lost all that it held".into()));
+    }
     store.finish_replay().map_err(store_fault)?;
     if last > Position(0) {
+        halves.note_use()?;
         tracing::info!(%mark, %last, took = ?start.elapsed(), "replayed the journal");
     }
-    Ok(Disk { journal: journal.into(), store })
+    Ok(Disk { journal: journal.into(), store, halves: halves.clone() })
 }
 
 fn read(

@@ -34,7 +34,7 @@ thread_local! {
 }
 
 /// Turns a panic into a breach that is named after its place.
-fn catching<T>(muffled: bool, work: impl FnOnce() -> T) -> Result<T, Breach> {
+pub(crate) fn catching<T>(muffled: bool, work: impl FnOnce() -> T) -> Result<T, Breach> {
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {
         let usual = panic::take_hook();

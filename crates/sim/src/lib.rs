@@ -14,6 +14,7 @@
 //! | `clients`, `operator`, `nemesis`, `censor`, `damage` | who acts on the cluster |
 //! | `monitor`, `settle` | what must hold at each step, and at the end |
 //! | `trace`, `campaign`, `script` | one seed told in full, many seeds, and a schedule by hand |
+//! | `explore`, `story` | every schedule of a small story, up to some number of mishaps |
 
 #[macro_use]
 mod trace;
@@ -24,6 +25,7 @@ mod clients;
 mod damage;
 mod dice;
 mod drive;
+mod explore;
 mod machine;
 mod monitor;
 mod nemesis;
@@ -33,12 +35,15 @@ mod plan;
 mod script;
 mod settle;
 mod store;
+mod story;
 mod world;
 
 pub use campaign::{Campaign, Findings, Run, run};
+pub use explore::{Exploration, explore};
 pub use machine::MachineId;
 pub use network::{Parcel, RuleId};
 pub use plan::{Fault, Plan};
 pub use script::Script;
+pub use story::Story;
 pub use trace::{Line, Topic, Trace};
 pub use world::Breach;

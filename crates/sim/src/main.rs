@@ -8,9 +8,9 @@ use std::process::ExitCode;
 use std::rc::Rc;
 use std::time::Duration;
 
-use clap::{Args, Parser};
+use clap::{Args, Parser, ValueEnum};
 use regex::Regex;
-use tessera_sim::{Campaign, Fault, Line, Plan, Topic, Trace};
+use tessera_sim::{Campaign, Fault, Line, Plan, Story, Topic, Trace};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -28,6 +28,17 @@ enum Command {
     /// share in a generation, and T2.0/T1.5@3 its version. s7 is a letter's place in its link.
     #[command(verbatim_doc_comment)]
     Trace(TraceOptions),
+    /// Runs every schedule of a small story that has at most so many mishaps.
+    Explore(ExploreOptions),
+}
+
+#[derive(Args)]
+struct ExploreOptions {
+    /// By default all of them.
+    stories: Vec<Story>,
+    /// By default as many as each story can have within minutes.
+    #[arg(long, value_name = "N")]
+    mishaps: Option<usize>,
 }
 
 #[derive(Args)]
@@ -100,6 +111,7 @@ fn main() -> ExitCode {
     let passed = match Command::parse() {
         Command::Run(options) => campaign(options),
         Command::Trace(options) => trace(options),
+        Command::Explore(options) => explore(options),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -119,6 +131,15 @@ fn campaign(RunOptions { seeds, threads, stop_after, faults }: RunOptions) -> bo
     say(&findings.to_string());
     let restricted = faults.only.is_some() || !faults.without.is_empty();
     findings.failed() == 0 && (restricted || findings.unreached().is_empty())
+}
+
+fn explore(ExploreOptions { stories, mishaps }: ExploreOptions) -> bool {
+    let stories = if stories.is_empty() { Story::value_variants() } else { &stories };
+    stories.iter().all(|&story| {
+        let exploration = tessera_sim::explore(story, mishaps.unwrap_or(story.depth()));
+        say(&exploration.to_string());
+        exploration.passed()
+    })
 }
 
 fn trace(options: TraceOptions) -> bool {

@@ -13,6 +13,7 @@ use tessera_protocol::{
     Verdict,
 };
 
+use crate::censor::share;
 use crate::dice::ms;
 use crate::drive::Lane;
 use crate::machine::WALL_ORIGIN;
@@ -23,7 +24,7 @@ use crate::{MachineId, Parcel, Plan, RuleId, Trace};
 /// Machines go by their number, and calls by their index in the history. Every method panics when
 /// a promise is broken.
 pub struct Script {
-    world: World,
+    pub(crate) world: World,
     writes: u32,
 }
 
@@ -37,7 +38,10 @@ impl Script {
     }
 
     pub fn with(plan: Plan) -> Self {
-        let trace = Trace::new(Duration::ZERO..=Duration::MAX, |line| println!("{line}"));
+        Self::traced(plan, Trace::new(Duration::ZERO..=Duration::MAX, |line| println!("{line}")))
+    }
+
+    pub(crate) fn traced(plan: Plan, trace: Trace) -> Self {
         let mut script = Self { world: World::new(plan, trace), writes: 0 };
         script.checked(World::found);
         script
@@ -151,6 +155,28 @@ impl Script {
         self.discard(move |parcel| side.contains(&parcel.from.0) != side.contains(&parcel.to.0))
     }
 
+    /// Discards whatever passes between the two groups.
+    pub fn cut(&mut self, near: &[u32], far: &[u32]) -> RuleId {
+        let (near, far) = (near.to_vec(), far.to_vec());
+        let crosses = move |from, to| near.contains(&from) && far.contains(&to);
+        self.discard(move |Parcel { from, to, .. }| crosses(from.0, to.0) || crosses(to.0, from.0))
+    }
+
+    /// Keeps these machines from hearing about the coordinator's attempts, except what is `spared`.
+    /// Notices still reach them.
+    pub fn withhold(&mut self, coordinator: u32, machines: &[u32], spared: fn(&Message) -> bool) -> RuleId {
+        let deaf = machines.to_vec();
+        self.discard_messages(move |parcel, message| {
+            let concerned = share(message).is_some_and(|id| id.attempt.coordinator == NodeId(coordinator));
+            concerned && deaf.contains(&parcel.to.0) && !spared(message)
+        })
+    }
+
+    /// Lets an envelope arrive now, however long ago it was sent.
+    pub fn deliver(&mut self, parcel: Parcel) {
+        self.world.arrive(parcel);
+    }
+
     pub fn held(&self, rule: RuleId) -> &[Parcel] {
         self.world.network.held(rule)
     }
@@ -176,6 +202,22 @@ impl Script {
         self.world.wipe(MachineId(machine));
     }
 
+    /// Copies the disk of a machine, as a power cut at this moment might leave it.
+    pub fn back_up(&mut self, machine: u32) {
+        let machine = &mut self.world.machines[MachineId(machine)];
+        let mut backup = machine.disk.copy();
+        backup.store.crash(&mut self.world.rng);
+        machine.backup = Some(backup);
+    }
+
+    /// Crashes the machine, and puts its backup in place of its disk.
+    #[track_caller]
+    pub fn roll_back(&mut self, machine: u32) {
+        self.crash(machine);
+        let machine = &mut self.world.machines[MachineId(machine)];
+        machine.disk = machine.backup.take().expect("the machine was backed up").suspect();
+    }
+
     /// Starts a machine that is down, or the spare one that follows the founders.
     #[track_caller]
     pub fn start(&mut self, machine: u32) {
@@ -191,6 +233,11 @@ impl Script {
             self.world.now + length;
     }
 
+    /// Stalls the staging of copies, and the backlog.
+    pub fn stall_bulk(&mut self, machine: u32, length: Duration) {
+        self.world.machines[MachineId(machine)].stalled_until[Lane::Bulk as usize] = self.world.now + length;
+    }
+
     /// Sets the wall clock this far ahead of the true time.
     pub fn set_clock(&mut self, machine: u32, ahead_ms: i64) {
         self.world.machines[MachineId(machine)].jump = ahead_ms * 1_000_000;
@@ -199,6 +246,10 @@ impl Script {
     /// The newest map that any node has.
     pub fn map(&self) -> &Map {
         self.world.monitor.newest.as_ref().expect("the cluster is founded")
+    }
+
+    pub fn is_running(&self, machine: u32) -> bool {
+        self.world.machines[MachineId(machine)].process.is_some()
     }
 
     #[track_caller]

@@ -80,7 +80,7 @@ impl Agenda {
         self.order.peek().map_or(Duration::MAX, |&Reverse((time, ..))| time)
     }
 
-    fn take(&mut self) -> Option<Happening> {
+    pub fn take(&mut self) -> Option<Happening> {
         let Reverse((.., slot)) = self.order.pop()?;
         self.free.push(slot);
         self.slots[slot].take()
@@ -230,6 +230,13 @@ impl World {
     pub fn run_until(&mut self, end: Duration) -> Checked {
         while self.step(end)? {}
         Ok(())
+    }
+
+    /// What happens next, unless a node takes a turn first or it comes after `end`.
+    pub fn upcoming(&self, end: Duration) -> Option<&Happening> {
+        let &Reverse((due, _, slot)) = self.agenda.order.peek()?;
+        let first = due <= end && self.machines.iter().filter_map(Machine::turn_due).all(|turn| due <= turn);
+        self.agenda.slots[slot].as_ref().filter(|_| first)
     }
 
     /// Lets one thing happen, or else moves the time to `end` and returns false.

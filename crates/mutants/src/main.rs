@@ -1,0 +1,100 @@
+//! Shows that the tests can fail: each rule of the protocol is broken in turn, and must be missed.
+//!
+//! The breakages are data, in `mutants.toml`. They are made in a scratch copy, so the code that
+//! ships has no switch that turns a rule off.
+
+mod graft;
+mod scratch;
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use clap::Parser;
+use serde::Deserialize;
+
+use crate::scratch::{Catch, Scratch};
+
+/// Breaks each rule in a scratch copy, and prints a table of the tests that notice.
+#[derive(Parser)]
+struct Options {
+    /// Only the mutants whose names start with one of these.
+    names: Vec<String>,
+    /// How many seeds to try on a mutant that no other test catches.
+    #[arg(long, default_value_t = 20_000)]
+    seeds: u64,
+    /// How many seeds to try on the rest.
+    #[arg(long, default_value_t = 500)]
+    seeds_if_caught: u64,
+}
+
+#[derive(Deserialize)]
+struct Table {
+    mutant: Vec<Mutant>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Mutant {
+    name: String,
+    breakage: String,
+    /// Each a piece of the protocol's code with an expression «marked», and what replaces that.
+    edits: Vec<(String, String)>,
+    /// Parts of the names of tests that must fail.
+    #[serde(default)]
+    tests: Vec<String>,
+}
+
+fn main() -> Result<()> {
+    let options = Options::parse();
+    let here = Path::new(env!("CARGO_MANIFEST_DIR"));
+    let Table { mutant: mutants } = toml::from_str(&std::fs::read_to_string(here.join("mutants.toml"))?)?;
+    let scratch = Scratch::build(&here.join("../.."), &mutants)?;
+    let failing = scratch.failing_tests("")?;
+    ensure!(failing.is_empty(), "these tests fail with nothing broken, so mend them first: {failing:?}");
+
+    println!("| mutant | what is broken | scripts | exploration | seeds |\n|---|---|---|---|---|");
+    let chosen =
+        |name: &str| options.names.is_empty() || options.names.iter().any(|start| name.starts_with(start));
+    let mut troubles = vec![];
+    for mutant in mutants.iter().filter(|mutant| chosen(&mutant.name)) {
+        let trouble = match scratch.misfits.get(&mutant.name) {
+            Some(reason) => Some(reason.clone()),
+            None => hunt(&scratch, mutant, &options)?,
+        };
+        troubles.extend(trouble.map(|trouble| format!("{}: {trouble}", mutant.name)));
+    }
+    ensure!(troubles.is_empty(), "not every mutant was caught as it should be\n{}", troubles.join("\n"));
+    Ok(())
+}
+
+/// Prints the mutant's row, and returns what is amiss.
+fn hunt(
+    scratch: &Scratch,
+    Mutant { name, breakage, tests, .. }: &Mutant,
+    options: &Options,
+) -> Result<Option<String>> {
+    let mut failing = scratch.failing_tests(name)?;
+    let seeds = if failing.is_empty() { options.seeds } else { options.seeds_if_caught };
+    let catch = scratch.failing_seed(name, seeds)?;
+
+    failing.sort_by_key(|test| !tests.iter().any(|wanted| test.contains(wanted)));
+    let short = |test: &String| test.rsplit("::").next().unwrap_or_default().to_owned();
+    let (stories, scripts): (Vec<_>, Vec<_>) =
+        failing.iter().partition(|test| test.starts_with("exhaustive::"));
+    let stories = stories.into_iter().map(short).collect::<Vec<_>>().join(", ");
+    let scripts = match &scripts[..] {
+        [] => String::new(),
+        [only] => format!("`{}`", short(only)),
+        [first, others @ ..] => format!("`{}` and {} more", short(first), others.len()),
+    };
+    let by_seed = match &catch {
+        Some(Catch { seed, breach }) if breach.starts_with("panic") => format!("seed {seed}: an assertion"),
+        Some(Catch { seed, breach }) => format!("seed {seed}: {breach}"),
+        None => format!("none of {seeds}"),
+    };
+    println!("| {name} | {breakage} | {scripts} | {stories} | {by_seed} |");
+
+    let blind = tests.iter().find(|wanted| !failing.iter().any(|test| test.contains(*wanted)));
+    let survives = (failing.is_empty() && catch.is_none()).then(|| "it survives; add a script for it".into());
+    Ok(survives.or(blind.map(|test| format!("`{test}` passes in spite of it"))))
+}

@@ -1,0 +1,128 @@
+//! The copy of the workspace in which the mutants are built, and the programs that come of it.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+
+use crate::Mutant;
+use crate::graft::{self, Sources};
+
+/// The simulator's test programs, less the one that only runs seeds.
+const SUITES: [&str; 3] = ["scenarios", "schedules", "exhaustive"];
+/// Seconds after which a mutant is taken to loop for ever.
+const PATIENCE: &str = "600";
+
+pub struct Scratch {
+    /// By the name of their target.
+    programs: BTreeMap<String, PathBuf>,
+    pub misfits: BTreeMap<String, String>,
+}
+
+/// The first seed that failed, and how.
+pub struct Catch {
+    pub seed: u64,
+    pub breach: String,
+}
+
+impl Scratch {
+    pub fn build(root: &Path, mutants: &[Mutant]) -> Result<Self> {
+        let (scratch, protocol) = (root.join("target/mutants"), Path::new("crates/protocol/src"));
+        let mut files = Sources::new();
+        for path in ["Cargo.toml", "Cargo.lock", "crates"] {
+            read_tree(root, Path::new(path), &mut files)?;
+        }
+        let mut sources: Sources = files.extract_if(.., |path, _| path.starts_with(protocol)).collect();
+        let misfits = graft::graft(&mut sources, mutants);
+        sources.entry(protocol.join("lib.rs")).or_default().push_str(&graft::switch());
+        files.extend(sources);
+
+        // Files that are unchanged are left alone, so that the next build is incremental.
+        let mut former = Sources::new();
+        fs::create_dir_all(scratch.join("crates"))?;
+        read_tree(&scratch, Path::new("crates"), &mut former)?;
+        for path in former.keys().filter(|path| !files.contains_key(*path)) {
+            fs::remove_file(scratch.join(path))?;
+        }
+        for (path, text) in files.iter().filter(|(path, text)| former.get(*path) != Some(text)) {
+            let path = scratch.join(path);
+            fs::create_dir_all(path.parent().unwrap_or(&scratch))?;
+            fs::write(path, text)?;
+        }
+
+        let output = Command::new(env!("CARGO"))
+            .args(["build", "--release", "--package=tessera-sim", "--bins"])
+            .args(SUITES.map(|suite| format!("--test={suite}")))
+            .arg("--message-format=json-render-diagnostics")
+            .envs([("CARGO_INCREMENTAL", "1"), ("CARGO_TARGET_DIR", "target"), ("RUSTFLAGS", "-Awarnings")])
+            .current_dir(&scratch)
+            .stderr(Stdio::inherit())
+            .output()?;
+        ensure!(output.status.success(), "the mutants do not build; mend the edit that the error points at");
+        let messages = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<serde_json::Value>();
+        let programs = messages.flatten().filter_map(|message| {
+            Some((message["target"]["name"].as_str()?.into(), message["executable"].as_str()?.into()))
+        });
+        Ok(Self { programs: programs.collect(), misfits })
+    }
+
+    fn run(&self, program: &str, mutant: &str, arguments: &[&str]) -> Result<String> {
+        let output = Command::new("timeout")
+            .arg(PATIENCE)
+            .arg(&self.programs[program])
+            .args(arguments)
+            .envs([(graft::VARIABLE, mutant), ("RUST_BACKTRACE", "0")])
+            .output()
+            .with_context(|| format!("cannot run {program}"))?;
+        Ok(String::from_utf8_lossy(&output.stdout).into())
+    }
+
+    /// With no name, nothing is broken.
+    pub fn failing_tests(&self, mutant: &str) -> Result<Vec<String>> {
+        let mut failing = vec![];
+        for suite in SUITES {
+            let output = self.run(suite, mutant, &[])?;
+            let failed =
+                output.lines().filter_map(|line| line.strip_prefix("test ")?.strip_suffix(" ... FAILED"));
+            failing.extend(failed.map(|test| format!("{suite}::{test}")));
+        }
+        failing.sort();
+        Ok(failing)
+    }
+
+    /// Seeds that fail without the mutant too do not count.
+    pub fn failing_seed(&self, mutant: &str, seeds: u64) -> Result<Option<Catch>> {
+        let mut from = 0;
+        while let Some(catch) = self.campaign(mutant, from, seeds)? {
+            from = catch.seed + 1;
+            if self.campaign("", catch.seed, from)?.is_none() {
+                return Ok(Some(catch));
+            }
+        }
+        Ok(None)
+    }
+
+    fn campaign(&self, mutant: &str, from: u64, to: u64) -> Result<Option<Catch>> {
+        let output =
+            self.run("tessera-sim", mutant, &["run", "--stop-after=1", &format!("--seeds={from}..{to}")])?;
+        let catch = output.split_once("\n  smallest seeds [").and_then(|(before, after)| {
+            let (_, breach) = before.lines().last()?.split_once(" x ")?;
+            Some(Catch { seed: after.split([',', ']']).next()?.parse().ok()?, breach: breach.into() })
+        });
+        Ok(catch)
+    }
+}
+
+/// Leaves out what is not text, which no build needs.
+fn read_tree(root: &Path, path: &Path, files: &mut Sources) -> Result<()> {
+    if root.join(path).is_dir() {
+        for entry in fs::read_dir(root.join(path))? {
+            read_tree(root, &path.join(entry?.file_name()), files)?;
+        }
+    } else if let Ok(text) = String::from_utf8(fs::read(root.join(path))?) {
+        files.insert(path.into(), text);
+    }
+    Ok(())
+}

@@ -1,0 +1,54 @@
+//! What R14 detects of a disk that is rolled back, and what nothing can.
+//!
+//! In each story 1 and 2 acknowledge a write while 3 is cut off, and 2 then returns to a disk from
+//! before it. So 1 is the only witness.
+
+use tessera_protocol::NodeId;
+use tessera_protocol::report::Event;
+use tessera_sim::Script;
+
+use super::*;
+
+fn after_a_rollback() -> Script {
+    let mut cluster = Script::new(3, &[&[1, 2, 3]]);
+    cluster.run_for(ms(10));
+    cluster.back_up(2);
+    let absence = cluster.isolate(&[3]);
+    cluster.commit(1, &["k0"]);
+    cluster.roll_back(2);
+    cluster.run_for(ms(1));
+    cluster.lift(absence);
+    cluster
+}
+
+#[test]
+fn a_rolled_back_node_returns_as_a_new_member() {
+    let mut cluster = after_a_rollback();
+    cluster.start(2);
+    cluster.run_until(|cluster| cluster.map().member(NodeId(2)).is_none());
+    assert_eq!(cluster.read(2, "k0"), "1,");
+    cluster.finish();
+}
+
+#[test]
+fn a_slow_witness_is_waited_for() {
+    let mut cluster = after_a_rollback();
+    cluster.pause(1, ms(800));
+    cluster.start(2);
+    assert_eq!(cluster.read(3, "k0"), "1,");
+    cluster.finish();
+}
+
+/// The edge of the promise. To 2 and 3 this is exactly a cluster in which 1 is down and nothing was
+/// written, and there they must serve. An old disk and an unreachable node are two failures, and
+/// three replicas tolerate one. The rollback shows as soon as the witness is heard again.
+#[test]
+fn a_rollback_goes_unnoticed_while_every_witness_is_unreachable() {
+    let mut cluster = after_a_rollback();
+    let partition = cluster.isolate(&[1]);
+    cluster.start(2);
+    cluster.run_until(|cluster| cluster.report(2).serving);
+    assert_eq!(cluster.read(3, "k0"), "", "the acknowledged write is missed");
+    cluster.lift(partition);
+    cluster.run_until(|cluster| cluster.count(Event::RollbackFound) > 0);
+}

@@ -1,0 +1,63 @@
+//! Schedules that need one rule each. `mutants.toml` names the breakage that each must catch.
+
+mod disks;
+mod holes;
+mod regressions;
+mod rules;
+
+use std::time::Duration;
+
+use tessera_protocol::message::{Message, ToRange, ToShare};
+use tessera_protocol::report::RangeReport;
+use tessera_protocol::{NodeId, RangeId};
+use tessera_sim::{Plan, Script};
+
+/// Long enough for a quorum to fence, reach a floor, wait for a straggler, and forget without it.
+const FORGETTING: Duration = ms(2500);
+/// A machine that holds the system range and no data.
+const OPERATOR: u32 = 12;
+
+const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+/// Machines 1 to 7 are for the story. The system range is on five others, so the map can always change.
+fn plan(ranges: &[&[u32]]) -> Plan {
+    let mut plan = Plan::calm(OPERATOR as usize, ranges);
+    plan.layout.last_mut().unwrap().1 = (8..=OPERATOR).map(NodeId).collect();
+    plan
+}
+
+fn cluster(ranges: &[&[u32]]) -> Script {
+    Script::with(plan(ranges))
+}
+
+fn nothing(_: &Message) -> bool {
+    false
+}
+
+fn pre_accept(message: &Message) -> bool {
+    matches!(message, Message::Share(_, ToShare::PreAccept(_)))
+}
+
+fn asks_for_help(message: &Message) -> bool {
+    matches!(message, Message::Range(_, ToRange::WantBlock(_) | ToRange::WantCopy(_)))
+}
+
+#[track_caller]
+fn move_range(cluster: &mut Script, range: u64, from: u32, to: u32) {
+    cluster.begin_move(OPERATOR, range, from, to);
+    cluster.run_until(|cluster| cluster.map().moving().next().is_none());
+}
+
+/// What the machine says of range 1.
+fn replica(cluster: &Script, machine: u32) -> Option<RangeReport> {
+    cluster.report(machine).ranges.into_iter().find(|report| report.range == RangeId(1))
+}
+
+#[track_caller]
+fn restart(cluster: &mut Script, machines: &[u32]) {
+    machines.iter().for_each(|&machine| cluster.crash(machine));
+    machines.iter().for_each(|&machine| cluster.start(machine));
+    cluster.run_until(|cluster| machines.iter().all(|&machine| cluster.report(machine).serving));
+}

@@ -1,0 +1,90 @@
+//! Rules whose breach random search takes long to find.
+
+use tessera_protocol::message::{Message, ToShare};
+use tessera_protocol::report::Event;
+use tessera_protocol::{Answer, Operation, Request, Scan, Span, Transaction};
+
+use super::*;
+
+/// R1. With 1 gone, 2 and 3 find an attempt that 3 never voted for. Only 2's accept tells them that
+/// it committed.
+#[test]
+fn the_fast_path_needs_every_vote() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    let absence = cluster.isolate(&[3]);
+    cluster.commit(1, &["k0"]);
+    cluster.crash(1);
+    cluster.lift(absence);
+    restart(&mut cluster, &[2]);
+    assert_eq!(cluster.read(3, "k0"), "1,");
+    cluster.finish();
+}
+
+/// R3. The same, but 2's accept waits behind a sync that never ends.
+#[test]
+fn an_accept_is_synced_before_it_counts() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    let absence = cluster.isolate(&[3]);
+    let accept =
+        cluster.hold_messages(|_, message| matches!(message, Message::Share(_, ToShare::Accept(..))));
+    cluster.append(1, &["k0"]);
+    cluster.run_until(|cluster| !cluster.held(accept).is_empty());
+    cluster.stall_journal(2, ms(20));
+    cluster.append(4, &["k0.1"]);
+    cluster.run_for(ms(1));
+    cluster.lift(accept);
+    cluster.run_for(ms(10));
+    cluster.crash(1);
+    cluster.lift(absence);
+    restart(&mut cluster, &[2]);
+    cluster.read(3, "k0");
+    cluster.finish();
+}
+
+/// R3 and R10. 3 reaches a floor on the strength of 1's fence, which neither 1 nor 2 knows. Then a
+/// slow clock offers those two an id below it.
+#[test]
+fn a_fence_holds_through_a_restart() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    cluster.set_clock(4, -1900);
+    let absence = cluster.isolate(&[2]);
+    cluster.commit(5, &["k0.1"]);
+    cluster.discard(|parcel| parcel.from.0 == 3);
+    cluster.run_for(ms(600));
+    cluster.crash(1);
+    cluster.lift(absence);
+    restart(&mut cluster, &[1]);
+    cluster.commit(4, &["k0"]);
+    cluster.finish();
+}
+
+/// R5. A scan has run in one range and not yet in the other, when a write to both comes with a lower id.
+#[test]
+fn a_write_is_ordered_after_a_scan_that_has_begun_to_run() {
+    let mut cluster = cluster(&[&[1, 2, 3], &[4, 5, 6]]);
+    cluster.set_clock(7, 1000);
+    let delay = cluster.withhold(7, &[4, 5, 6], pre_accept);
+    let operations = vec![Operation::Scan(Scan { span: Span::data(), limit: 10, reverse: false })];
+    let scan = cluster.submit(7, Request::Transact(Transaction { operations, ..Transaction::default() }));
+    cluster.run_for(ms(5));
+    cluster.append(1, &["k0", "k1"]);
+    cluster.run_for(ms(5));
+    cluster.lift(delay);
+    let reply = cluster.await_reply(scan);
+    assert!(matches!(&reply, Ok(Answer::Ran { results, .. }) if results[0].entries.is_empty()), "{reply:?}");
+    cluster.finish();
+}
+
+/// R12. Only 1 has applied X, and it dies.
+#[test]
+fn what_only_one_replica_has_applied_is_not_forgotten() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    let ignorance = cluster.withhold(1, &[2, 3], pre_accept);
+    cluster.discard_messages(|parcel, message| parcel.to.0 == 1 && asks_for_help(message));
+    cluster.commit(1, &["k0"]);
+    cluster.run_for(FORGETTING);
+    cluster.destroy(1);
+    cluster.lift(ignorance);
+    cluster.run_until(|cluster| cluster.count(Event::Applied) == 3);
+    cluster.finish();
+}

@@ -1,6 +1,6 @@
 # Everything is built with --release, tests included, so that RocksDB is compiled once.
 
-.PHONY: build tools demo test
+.PHONY: build tools demo test acceptance
 
 build: tools
 	cargo build --release --locked
@@ -18,3 +18,14 @@ test: tools
 	cargo fmt --all --check
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
 	cargo test --release --locked --workspace
+	@$(MAKE) --no-print-directory acceptance
+
+# The Python client, the guide, the metrics, the alert rules and the console, against real clusters.
+acceptance: export PATH := $(CURDIR)/target/tools/bin:$(PATH)
+acceptance: tools
+	@scripts/install-test-tools
+	cargo build --release --locked --workspace --bins --example wallet
+	ruff format --check --quiet acceptance clients
+	ruff check --quiet acceptance clients
+	mypy --strict --cache-dir target/mypy acceptance clients/python/src clients/python/examples
+	pytest --quiet -p no:cacheprovider acceptance

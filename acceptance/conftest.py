@@ -1,0 +1,23 @@
+from collections.abc import Iterator
+
+import pytest
+
+from cluster import Cluster, started
+
+
+@pytest.fixture
+def three() -> Iterator[Cluster]:
+    with started("--nodes 3 --ranges 4") as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def five() -> Iterator[Cluster]:
+    with started("--nodes 5 --ranges 12") as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def secured() -> Iterator[Cluster]:
+    with started("--nodes 3 --ranges 4 --tls") as cluster:
+        yield cluster

@@ -1,0 +1,183 @@
+"""The Python client against real clusters, with nodes killed and frozen under it."""
+
+import contextlib
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
+
+import pytest
+
+from cluster import PATIENCE, Cluster, eventually
+from tessera import Client, NotApplied, Reads, Rejected, RequestId, Scan, Transaction, Unknown, Verdict
+
+# One in each of twelve ranges, so that every node coordinates some.
+ACCOUNTS = [f"acct/{(2 * index + 1) * 10**8 // 24:08}" for index in range(12)]
+
+
+@pytest.fixture
+def client(three: Cluster) -> Iterator[Client]:
+    with Client(three.addresses, timeout=PATIENCE) as client:
+        yield client
+
+
+def number(client: Client, key: str) -> int:
+    entry = client.get(key)
+    return int(entry.value) if entry else 0
+
+
+def test_guards_and_operations(client: Client) -> None:
+    client.put("a", b"\x00")
+    guarded = Transaction().if_exists("a").if_absent("b").if_equals("a", b"\x00").if_at_most("b", 0)
+    assert client.transact(guarded.append("a", "é").add("b", -7).put("c", "").delete("c")).committed
+    found = client.transact(Transaction().get("a").get("b").get("c"))
+    assert [entry and entry.value for entry in map(found.entry, range(3))] == ["\0é".encode(), b"-7", None]
+
+    declined = client.transact(Transaction().if_exists("a").if_at_least("b", 0).delete("a"))
+    assert (declined.verdict, declined.failed_index) == (Verdict.GUARD_FAILED, 1)
+    assert client.transact(Transaction().add("a", 1)).verdict is Verdict.OPERATION_FAILED
+    for key, value in (b"\xff", b""), (b"large", bytes(3 << 20)):
+        with pytest.raises(Rejected):
+            client.put(key, value)
+
+
+def test_an_id_runs_at_most_once(client: Client) -> None:
+    used, closed = RequestId.new("count"), RequestId.new("count")
+    assert used.uuid.version == 7 and client.peek(used) is None
+    assert client.transact(Transaction(used).add("count", 1)).committed
+    assert client.transact(Transaction(used).add("count", 1)).replayed
+    assert client.outcome(used).committed
+    assert client.outcome(closed).verdict is Verdict.CANCELLED
+    assert client.transact(Transaction(closed).add("count", 1)).verdict is Verdict.CANCELLED
+    with pytest.raises(Rejected, match="other guards or operations"):
+        client.transact(Transaction(used).add("count", 2))
+    assert number(client, "count") == 1
+
+
+def test_pages_cross_ranges_in_both_directions(client: Client) -> None:
+    for key in *ACCOUNTS, "acct0":
+        client.put(key, "")
+    for reverse in False, True:
+        found = client.scan(Scan.prefix("acct/", limit=5, reverse=reverse))
+        assert [entry.key.decode() for entry in found] == sorted(ACCOUNTS, reverse=reverse)
+
+
+def test_read_then_write_loses_no_update(client: Client) -> None:
+    def lengthen(reads: Reads) -> Transaction:
+        return Transaction().put("tally", (reads.get("tally") or b"") + b"|")
+
+    with ThreadPoolExecutor(8) as threads:
+        assert all(receipt.committed for receipt in threads.map(client.read_then_write, [lengthen] * 16))
+    assert [entry.value for entry in client.scan(Scan.prefix("tally"))] == [b"|" * 16]
+    assert client.read_then_write(lambda reads: lengthen(reads).if_exists("nothing")).failed_index == 0
+
+
+class Transfers:
+    """Threads that pass a cent around. Any error fails the test, and so does a lost or repeated transfer."""
+
+    def __init__(self, client: Client) -> None:
+        self.client, self.stop, self.done = client, Event(), [0] * len(ACCOUNTS)
+
+    def send(self, lane: int) -> None:
+        payer, payee = ACCOUNTS[lane], ACCOUNTS[(lane + 5) % len(ACCOUNTS)]
+        while not self.stop.wait(0.01):
+            transfer = Transaction().add(payer, -1).add(payee, 1).add(f"{payer}/sent", 1)
+            assert self.client.transact(transfer).committed
+            self.done[lane] += 1
+
+    def go_on(self) -> None:
+        wanted = [done + 20 for done in self.done]
+        eventually(lambda: self.stop.is_set() or all(map(int.__ge__, self.done, wanted)))
+
+
+@contextlib.contextmanager
+def transfers(cluster: Cluster) -> Iterator[Transfers]:
+    with Client(cluster.addresses, timeout=PATIENCE) as client, ThreadPoolExecutor(len(ACCOUNTS)) as threads:
+        load = Transfers(client)
+        lanes = [threads.submit(load.send, lane) for lane in range(len(ACCOUNTS))]
+        for lane in lanes:
+            lane.add_done_callback(lambda _: load.stop.set())
+        try:
+            load.go_on()
+            yield load
+        finally:
+            load.stop.set()
+        for lane in lanes:
+            lane.result()
+        assert [number(client, f"{account}/sent") for account in ACCOUNTS] == load.done
+        assert sum(number(client, account) for account in ACCOUNTS) == 0
+
+
+def committed_by(cluster: Cluster, name: str) -> float:
+    return cluster.metrics(name)['tessera_answers_total{kind="committed"}']
+
+
+def test_a_killed_node_causes_no_error(five: Cluster) -> None:
+    with transfers(five) as load:
+        assert committed_by(five, "n1") > 0
+        five.kill("n1")
+        load.go_on()
+
+
+def test_a_frozen_node_causes_no_error_and_is_used_again(five: Cluster) -> None:
+    with transfers(five) as load:
+        with five.frozen("n1"):
+            load.go_on()
+        thawed = committed_by(five, "n1")
+        eventually(lambda: committed_by(five, "n1") > thawed + 100)
+
+
+def test_the_client_follows_a_drain_and_outlives_the_node(five: Cluster) -> None:
+    with transfers(five) as load:
+        five.tessera("node drain n1")
+        five.tessera("node remove n1")
+        eventually(lambda: load.client.epoch > 1)
+        load.go_on()
+
+
+def test_a_timeout_is_unknown_until_the_outcome_is_asked(client: Client, three: Cluster) -> None:
+    client.put("count", "0")
+    with three.frozen(*three.nodes):
+        with pytest.raises(Unknown) as timeout:
+            client.transact(Transaction().add("count", 1), timeout=0.3)
+        with pytest.raises(NotApplied):
+            client.transact(Transaction().get("count"), timeout=0.1)
+    outcome = client.outcome(timeout.value.id)
+    time.sleep(0.2)
+    assert number(client, "count") == outcome.committed
+
+
+def test_what_was_never_sent_is_not_in_doubt(client: Client) -> None:
+    with pytest.raises(NotApplied):
+        client.transact(Transaction().add("count", 1), timeout=0)
+    client.close()
+    with pytest.raises(NotApplied, match="closed"):
+        client.put("count", "1")
+
+
+def test_certificates_and_their_prefixes(secured: Cluster) -> None:
+    with Client(secured.addresses, certs=secured.certify("read-write wallet --prefix acct/")) as wallet:
+        wallet.put("acct/1", "5")
+        with pytest.raises(Rejected) as denied:
+            wallet.get("other")
+        assert denied.value.code == "PERMISSION_DENIED"
+    with Client(secured.addresses, certs=secured.certify("read-only auditor --prefix acct/")) as auditor:
+        assert number(auditor, "acct/1") == 5
+        with pytest.raises(Rejected):
+            auditor.delete("acct/1")
+    with pytest.raises(NotApplied):
+        Client(secured.addresses, timeout=0.5)
+
+
+def test_both_clients_choose_the_same_coordinators(five: Cluster) -> None:
+    def check(client: Client, account: str) -> None:
+        before = {name: committed_by(five, name) for name in five.nodes}
+        client.put(account, "")
+        chosen = {name for name in five.nodes if committed_by(five, name) > before[name]}
+        # The command's Rust client may hedge, but it asks the same node first.
+        five.tessera(f"get {account}")
+        eventually(lambda: any(committed_by(five, name) > before[name] + 1 for name in chosen))
+
+    with Client(five.addresses, slow=60) as client:
+        for account in ACCOUNTS:
+            check(client, account)

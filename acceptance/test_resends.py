@@ -1,0 +1,97 @@
+"""The Python client's rules for sending again, against nodes that answer as they are told to."""
+
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
+
+import grpc
+import pytest
+from grpc import StatusCode
+
+from cluster import PATIENCE
+from tessera import Client, NotApplied, Rejected, Transaction, Unknown
+from tessera._pace import RESENDS_PER_SECOND, RESENDS_SAVED_MAX
+from tessera._wire import admin_pb2, tessera_pb2
+
+Handlers = dict[str, "grpc.RpcMethodHandler[bytes, bytes]"]
+WRITE = Transaction().add("count", 1)
+
+
+class Scripted:
+    """Three nodes with one range. Writes get the script's codes in turn, and the last from then on."""
+
+    def __init__(self) -> None:
+        self.script: list[StatusCode | None] = []
+        """`None` is silence."""
+        self.writes: list[bytes] = []
+        self.ended = Event()
+        store: Handlers = {"Transact": grpc.unary_unary_rpc_method_handler(self.transact)}
+        admin: Handlers = {"Routing": grpc.unary_unary_rpc_method_handler(self.routing)}
+        services = {"tessera.v1.Store": store, "tessera.v1.Admin": admin}
+        handlers = [grpc.method_handlers_generic_handler(name, calls) for name, calls in services.items()]
+        self.server = grpc.server(ThreadPoolExecutor(8), handlers)
+        self.addresses = [f"127.0.0.1:{self.server.add_insecure_port('127.0.0.1:0')}" for _ in range(3)]
+        self.server.start()
+
+    def routing(self, _: bytes, context: grpc.ServicerContext) -> bytes:
+        nodes = [admin_pb2.NodeRoute(name=address, client_address=address) for address in self.addresses]
+        ranges = [admin_pb2.RangeRoute(id=1, replicas=[0, 1, 2])]
+        return admin_pb2.RoutingResponse(epoch=1, nodes=nodes, ranges=ranges).SerializeToString()
+
+    def transact(self, body: bytes, context: grpc.ServicerContext) -> bytes:
+        if tessera_pb2.TransactRequest.FromString(body).HasField("id"):
+            self.writes.append(body)
+            code = self.script.pop(0) if len(self.script) > 1 else self.script[0]
+            if code is None:
+                self.ended.wait()
+            elif code is not StatusCode.OK:
+                context.abort(code, code.name)
+        outcome = tessera_pb2.Outcome(verdict=tessera_pb2.VERDICT_COMMITTED)
+        return tessera_pb2.TransactResponse(outcome=outcome).SerializeToString()
+
+
+@pytest.fixture
+def nodes() -> Iterator[Scripted]:
+    nodes = Scripted()
+    yield nodes
+    nodes.ended.set()
+    nodes.server.stop(None)
+
+
+def test_every_sending_is_the_same_request(nodes: Scripted) -> None:
+    nodes.script = [
+        StatusCode.UNAVAILABLE,
+        StatusCode.ABORTED,
+        None,
+        StatusCode.RESOURCE_EXHAUSTED,
+        StatusCode.OK,
+    ]
+    with Client(nodes.addresses, timeout=PATIENCE) as client:
+        assert client.transact(WRITE).committed
+    assert len(nodes.writes) >= 5 and len(set(nodes.writes)) == 1
+
+
+@pytest.mark.parametrize(
+    ("script", "error"),
+    [
+        ([StatusCode.OUT_OF_RANGE], Rejected),
+        ([StatusCode.ABORTED, StatusCode.OUT_OF_RANGE], Rejected),
+        ([StatusCode.UNAVAILABLE, StatusCode.OUT_OF_RANGE], Unknown),
+        ([StatusCode.INTERNAL, StatusCode.PERMISSION_DENIED], Unknown),
+    ],
+)
+def test_a_refusal_does_not_speak_for_an_earlier_sending(
+    nodes: Scripted, script: list[StatusCode | None], error: type[Exception]
+) -> None:
+    nodes.script = script
+    with Client(nodes.addresses, timeout=PATIENCE, slow=60) as client, pytest.raises(error):
+        client.transact(WRITE)
+
+
+def test_an_overloaded_cluster_gets_a_bounded_number_of_resends(nodes: Scripted) -> None:
+    nodes.script, began, calls = [StatusCode.RESOURCE_EXHAUSTED], time.monotonic(), 50
+    with Client(nodes.addresses, slow=60) as client, ThreadPoolExecutor(calls) as threads:
+        ended = [threads.submit(client.transact, WRITE, timeout=2) for _ in range(calls)]
+        assert all(isinstance(call.exception(), NotApplied | Unknown) for call in ended)
+    assert len(nodes.writes) <= calls + RESENDS_SAVED_MAX + RESENDS_PER_SECOND * (time.monotonic() - began)

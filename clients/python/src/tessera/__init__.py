@@ -1,0 +1,28 @@
+"""The Python client of Tessera.
+
+A transaction goes to a replica of its home key. If that node is slow, broken or refuses, it goes to
+another under the same id, so it still runs at most once. An `Error` says whether it may have.
+"""
+
+from ._client import Client, Reads
+from ._errors import Error, NotApplied, Rejected, Unknown
+from ._receipt import Entry, OperationResult, Outcome, Receipt, Verdict
+from ._transaction import Data, RequestId, Scan, Transaction
+
+__all__ = [
+    "Client",
+    "Data",
+    "Entry",
+    "Error",
+    "NotApplied",
+    "OperationResult",
+    "Outcome",
+    "Reads",
+    "Receipt",
+    "Rejected",
+    "RequestId",
+    "Scan",
+    "Transaction",
+    "Unknown",
+    "Verdict",
+]

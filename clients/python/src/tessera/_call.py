@@ -1,0 +1,122 @@
+"""One request, sent to one node after another until there is an answer or the deadline passes.
+
+It runs on the caller's thread. Of the reasons to send again, only the first is free:
+
+- Failover: the nodes that have the call have gone quiet, and a trusted one is at hand. This moves
+  load without adding to it. So does the first retry after a node fails the call.
+- Hedge: the answer is late, though the node answers others.
+- Retry: the node was overloaded, or the call has failed before. It backs off first.
+"""
+
+from __future__ import annotations
+
+import time
+from collections.abc import Callable, Sequence
+from queue import Empty, SimpleQueue
+
+from grpc import StatusCode
+
+from ._errors import Error, NotApplied, Rejected, Unknown
+from ._link import Link, Sending, failure_of
+from ._pace import Pace, backoff
+from ._transaction import RequestId
+
+# Every node would answer the same.
+REJECTIONS = {
+    StatusCode.INVALID_ARGUMENT,
+    StatusCode.ALREADY_EXISTS,
+    StatusCode.OUT_OF_RANGE,
+    StatusCode.PERMISSION_DENIED,
+    StatusCode.UNAUTHENTICATED,
+}
+# That sending applied nothing and never will. Any other failure leaves its fate unknown.
+HARMLESS = REJECTIONS | {StatusCode.ABORTED, StatusCode.RESOURCE_EXHAUSTED}
+
+
+class Call:
+    def __init__(
+        self,
+        method: str,
+        body: bytes,
+        id: RequestId | None,
+        candidates: Callable[[], Sequence[Link]],
+        pace: Pace,
+    ) -> None:
+        """`id` is given if the request writes. `candidates` lists nodes, the best first."""
+        self._method, self._body, self._id = method, body, id
+        self._candidates, self._pace = candidates, pace
+        self._open: dict[Link, tuple[Sending, float]] = {}
+        self._ended: SimpleQueue[Link] = SimpleQueue()
+        self._failures: dict[Link, int] = {}
+        self._in_doubt = False
+        self._free = True
+        self._cause = "no node answered before the deadline"
+
+    def run(self, deadline: float) -> bytes:
+        try:
+            due = 0.0
+            while (now := time.monotonic()) < deadline:
+                if now >= due and self._ended.empty():
+                    due = now + self._send_another(now, deadline)
+                try:
+                    link = self._ended.get(timeout=max(0, min(due, deadline) - now))
+                except Empty:
+                    continue
+                sending, sent = self._open.pop(link)
+                now, failure = time.monotonic(), failure_of(sending)
+                if failure is None:
+                    link.heard_at = now
+                    self._pace.verdict(now - sent, was_refused=bool(self._failures))
+                    return sending.result()
+                due = now + self._failed(link, *failure)
+            raise self._given_up(NotApplied(self._cause))
+        except (ValueError, OSError) as error:
+            # The client has been closed, or its certificates cannot be read.
+            self._cause = str(error)
+            raise self._given_up(NotApplied(self._cause)) from error
+        finally:
+            for sending, _ in self._open.values():
+                sending.cancel()
+
+    def _send_another(self, now: float, deadline: float) -> float:
+        """Returns how long to wait before trying this again."""
+        hedge = self._pace.hedge
+        quiet = [link for link, (_, sent) in self._open.items() if link.heard_at < sent <= now - hedge]
+        for link in quiet:
+            link.shun()
+        idle = [link for link in self._candidates() if link not in self._open]
+        best = min(idle, key=lambda link: (not link.trusted, self._failures.get(link, 0)), default=None)
+        if best is None:
+            return hedge
+        stranded = bool(quiet) and len(quiet) == len(self._open) and len(self._failures) <= 1
+        if not (self._free or (stranded and best.trusted) or self._pace.spend()):
+            return hedge
+        self._free = False
+        sending = best.send(self._method, self._body, deadline - now, lambda _: self._ended.put(best))
+        self._open[best] = sending, now
+        return hedge * (1 << min(len(self._open) - 1, 4))
+
+    def _failed(self, link: Link, code: StatusCode, message: str) -> float:
+        """Returns how long to wait before sending again."""
+        if code in REJECTIONS:
+            self._cause = message
+            raise self._given_up(Rejected(code.name, message))
+        if code in HARMLESS:
+            link.heard_at = time.monotonic()
+        else:
+            self._in_doubt = True
+        if code is StatusCode.DEADLINE_EXCEEDED:
+            return self._pace.hedge
+        if code not in HARMLESS:
+            link.shun()
+        self._cause = f"{link.address}: {message}"
+        self._failures[link] = self._failures.get(link, 0) + 1
+        failures = sum(self._failures.values())
+        self._free = failures == 1 and not self._open and code is not StatusCode.RESOURCE_EXHAUSTED
+        return 0 if self._free else backoff(failures)
+
+    def _given_up(self, otherwise: Error) -> Error:
+        """A refusal speaks only for its own sending, and another may have run."""
+        if self._id and (self._in_doubt or self._open):
+            return Unknown(self._id, self._cause)
+        return otherwise

@@ -1,0 +1,92 @@
+"""The nodes that a client knows, and the map that it follows in the background."""
+
+from __future__ import annotations
+
+import contextlib
+import random
+import time
+from collections.abc import Iterable
+from pathlib import Path
+from threading import Lock, Thread
+
+from ._call import Call
+from ._errors import Error
+from ._link import ROUTING, Link
+from ._pace import Pace
+from ._routing import Routing
+from ._transaction import RequestId
+from ._wire import admin_pb2 as pb
+
+# How many nodes of the map are asked for the next one, besides the seeds.
+INFORMANTS = 4
+REFRESH_PAUSE_MIN = 0.1
+REFRESH_PAUSE_MAX = 1.0
+
+
+class Cluster:
+    def __init__(self, seeds: Iterable[str], certs: Path | None, timeout: float, slow: float) -> None:
+        self.routing = Routing()
+        self._seeds, self._certs, self._timeout = tuple(seeds), certs, timeout
+        self._pace, self._map_pace = Pace(slow), Pace(2 * slow)
+        self._lock = Lock()
+        self._links: dict[str, Link] = {}
+        self._refreshing = Lock()
+        self._closed = False
+
+    def ask(self, method: str, body: bytes, home: bytes, id: RequestId | None, deadline: float) -> bytes:
+        def candidates() -> list[Link]:
+            links = self._named(self.routing.replicas_of(home))
+            if not all(link.trusted for link in links):
+                self.follow()
+            if not any(link.trusted for link in links):
+                # The range may have moved, and any node can coordinate.
+                links += self._named((*self._seeds, *self.routing.addresses[:INFORMANTS]))
+            for link in links:
+                if not link.trusted:
+                    link.probe(home, self._pace.hedge)
+            return links
+
+        return Call(method, body, id, candidates, self._pace).run(deadline)
+
+    def refresh(self) -> None:
+        known = self.routing
+        informants = random.sample(known.addresses, min(INFORMANTS, len(known.addresses)))
+        body = pb.RoutingRequest(known_epoch=known.epoch).SerializeToString()
+        call = Call(ROUTING, body, None, lambda: self._named((*informants, *self._seeds)), self._map_pace)
+        response = pb.RoutingResponse.FromString(call.run(time.monotonic() + self._timeout))
+        if response.epoch > known.epoch and response.ranges:
+            self.routing = Routing.read(response)
+            wanted = {*self.routing.addresses, *self._seeds}
+            with self._lock:
+                self._links = {address: link for address, link in self._links.items() if address in wanted}
+
+    def follow(self) -> None:
+        """Refreshes on a thread of its own, and rests for longer the larger the map is."""
+
+        def refresh() -> None:
+            began = time.monotonic()
+            try:
+                # A stale map costs only time, and the next answer brings another hint.
+                with contextlib.suppress(Error):
+                    self.refresh()
+                time.sleep(min(REFRESH_PAUSE_MAX, max(REFRESH_PAUSE_MIN, 10 * (time.monotonic() - began))))
+            finally:
+                self._refreshing.release()
+
+        if self._refreshing.acquire(blocking=False):
+            Thread(target=refresh, name="tessera-map", daemon=True).start()
+
+    def close(self) -> None:
+        with self._lock:
+            self._closed, links, self._links = True, self._links, {}
+        for link in links.values():
+            link.close()
+
+    def _named(self, addresses: Iterable[str]) -> list[Link]:
+        with self._lock:
+            if self._closed:
+                raise ValueError("the client is closed")
+            for address in (wanted := dict.fromkeys(addresses)):
+                if address not in self._links:
+                    self._links[address] = Link(address, self._certs)
+            return [self._links[address] for address in wanted]

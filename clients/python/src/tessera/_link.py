@@ -1,0 +1,115 @@
+"""The connection to one node, and what the client thinks of that node.
+
+A node is shunned when it goes quiet or breaks, and trusted again once it answers several probes
+promptly. A probe is a real read, so it also fails on a node that is cut off from its peers.
+"""
+
+from __future__ import annotations
+
+import time
+from collections.abc import Callable
+from pathlib import Path
+from threading import Lock
+from typing import TypeAlias
+
+import grpc
+
+from ._transaction import Transaction, seal
+
+TRANSACT = "/tessera.v1.Store/Transact"
+GET_OUTCOME = "/tessera.v1.Store/GetOutcome"
+ROUTING = "/tessera.v1.Admin/Routing"
+
+KEY_BYTES_MAX = 4096
+PROMPT_PROBES_NEEDED = 3
+PROBE_PAUSE = 0.05
+PROBE_TIMEOUT = 0.5
+CHANNEL_OPTIONS = (
+    ("grpc.max_receive_message_length", 64 << 20),
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 1000),
+    ("grpc.keepalive_time_ms", 5000),
+    ("grpc.keepalive_timeout_ms", 5000),
+    # Only this client knows which failures leave a request in doubt.
+    ("grpc.enable_retries", 0),
+    ("grpc.enable_http_proxy", 0),
+)
+
+Sending: TypeAlias = "grpc.Future[bytes]"
+Certificates: TypeAlias = tuple[bytes, bytes, bytes]
+
+
+def read_certificates(folder: Path) -> Certificates:
+    authorities, key, chain = ((folder / name).read_bytes() for name in ("ca.crt", "tls.key", "tls.crt"))
+    return authorities, key, chain
+
+
+def failure_of(sending: Sending) -> tuple[grpc.StatusCode, str] | None:
+    """For a sending that has ended. `None` if it has an answer."""
+    error = sending.exception() if not sending.cancelled() else grpc.FutureCancelledError()
+    if isinstance(error, grpc.Call):
+        return error.code(), error.details() or error.code().name
+    return (grpc.StatusCode.CANCELLED, "the call was cancelled") if error else None
+
+
+class Link:
+    def __init__(self, address: str, certs: Path | None) -> None:
+        self.address = address
+        self.trusted = True
+        self.heard_at = 0.0
+        self._certs = certs
+        self._certificates = read_certificates(certs) if certs else None
+        self._channel = self._dial()
+        self._lock = Lock()
+        self._prompt_probes = 0
+        self._probe_due = 0.0
+
+    def send(self, method: str, body: bytes, timeout: float, ended: Callable[[Sending], None]) -> Sending:
+        call: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self._channel.unary_unary(method)
+        sending = call.future(body, timeout=timeout)
+        sending.add_done_callback(ended)
+        return sending
+
+    def shun(self) -> None:
+        with self._lock:
+            self.trusted, self._prompt_probes = False, 0
+
+    def probe(self, near: bytes, prompt: float) -> None:
+        """Reads an unused key beside one of the caller's, which its certificate therefore allows."""
+        sent, timeout = time.monotonic(), max(PROBE_TIMEOUT, prompt)
+        with self._lock:
+            if self.trusted or sent < self._probe_due:
+                return
+            self._probe_due = sent + timeout
+            self._renew()
+
+        def ended(sending: Sending) -> None:
+            now = time.monotonic()
+            with self._lock:
+                passed = failure_of(sending) is None and now - sent < prompt
+                self._prompt_probes = self._prompt_probes + 1 if passed else 0
+                self.trusted |= self._prompt_probes >= PROMPT_PROBES_NEEDED
+                self._probe_due = now + PROBE_PAUSE
+
+        _, _, request = seal(Transaction().get((near + b"\0tessera-probe")[:KEY_BYTES_MAX]))
+        self.send(TRANSACT, request.SerializeToString(), timeout, ended)
+
+    def close(self) -> None:
+        self._channel.close()
+
+    def _renew(self) -> None:
+        """A connection outlives its certificate, so the folder is read again only when there is trouble."""
+        try:
+            certificates = read_certificates(self._certs) if self._certs else None
+        except OSError:
+            return
+        if certificates != self._certificates:
+            self._certificates = certificates
+            self._channel = self._dial()
+
+    def _dial(self) -> grpc.Channel:
+        if self._certificates is None:
+            return grpc.insecure_channel(self.address, CHANNEL_OPTIONS)
+        return grpc.secure_channel(
+            self.address, grpc.ssl_channel_credentials(*self._certificates), CHANNEL_OPTIONS
+        )

@@ -1,0 +1,82 @@
+"""What comes back from a transaction that got a verdict."""
+
+from dataclasses import dataclass
+from enum import Enum
+
+from ._transaction import RequestId
+from ._wire import tessera_pb2 as pb
+
+
+class Verdict(Enum):
+    """Final. With any but COMMITTED nothing was applied, and nothing will be under that id."""
+
+    COMMITTED = pb.VERDICT_COMMITTED
+    GUARD_FAILED = pb.VERDICT_GUARD_FAILED
+    OPERATION_FAILED = pb.VERDICT_OPERATION_FAILED
+    """An add met a value that is no integer or would overflow, or a value or the answer is too large."""
+    CANCELLED = pb.VERDICT_CANCELLED
+    """`Client.outcome` was asked before the transaction ran."""
+
+
+@dataclass(frozen=True)
+class Entry:
+    key: bytes
+    value: bytes
+    version: bytes
+    """For `Transaction.if_version`."""
+
+
+@dataclass(frozen=True)
+class OperationResult:
+    entries: tuple[Entry, ...] = ()
+    more: bool = False
+    """A scan's span has further keys."""
+
+
+@dataclass(frozen=True)
+class Outcome:
+    verdict: Verdict
+    failed_index: int | None
+    """Which guard, or which operation, failed first."""
+    epoch: int
+
+    @property
+    def committed(self) -> bool:
+        return self.verdict is Verdict.COMMITTED
+
+
+@dataclass(frozen=True)
+class Receipt(Outcome):
+    id: RequestId | None
+    """`None` if the transaction does not write."""
+    replayed: bool
+    """An earlier sending under this id had run it, so there are no results. That sending may be one
+    of the client's own. A transaction that only reads is never replayed."""
+    results: tuple[OperationResult, ...]
+    """One for each operation, if it committed and was not replayed."""
+
+    def entry(self, operation: int) -> Entry | None:
+        """What the get or the add at this index returned."""
+        entries = self.results[operation].entries if operation < len(self.results) else ()
+        return entries[0] if entries else None
+
+
+def read_outcome(outcome: pb.Outcome) -> Outcome | None:
+    """`None` unless it is final, and known to this client."""
+    try:
+        verdict = Verdict(outcome.verdict)
+    except ValueError:
+        return None
+    failed = verdict in (Verdict.GUARD_FAILED, Verdict.OPERATION_FAILED)
+    return Outcome(verdict, outcome.failed_index if failed else None, outcome.epoch)
+
+
+def read_receipt(id: RequestId | None, response: pb.TransactResponse) -> Receipt | None:
+    outcome = read_outcome(response.outcome)
+    if outcome is None:
+        return None
+    results = tuple(
+        OperationResult(tuple(Entry(entry.key, entry.value, entry.version) for entry in it.entries), it.more)
+        for it in response.results
+    )
+    return Receipt(outcome.verdict, outcome.failed_index, outcome.epoch, id, response.replayed, results)

@@ -1,0 +1,143 @@
+"""Building a transaction: guards, which must all hold, and operations, which then run in order."""
+
+from __future__ import annotations
+
+import secrets
+import time
+from dataclasses import dataclass, replace
+from typing import TypeAlias
+from uuid import UUID
+
+from ._wire import tessera_pb2 as pb
+
+Data: TypeAlias = bytes | str
+"""A key or a value. Text is stored as UTF-8."""
+
+
+def encode(data: Data) -> bytes:
+    return data.encode() if isinstance(data, str) else data
+
+
+@dataclass(frozen=True)
+class RequestId:
+    """The name of a transaction that writes. However often it is sent, it runs at most once."""
+
+    home_key: bytes
+    """The outcome is kept beside this key. Fastest if the transaction writes it."""
+    uuid: UUID
+
+    @classmethod
+    def new(cls, home_key: Data) -> RequestId:
+        """A UUIDv7 with a fraction of the millisecond, so that ids sort in the order of their making."""
+        milliseconds, nanoseconds = divmod(time.time_ns(), 1_000_000)
+        upper = milliseconds << 16 | 0x7000 | nanoseconds * 4096 // 1_000_000
+        return cls(encode(home_key), UUID(int=upper << 64 | 1 << 63 | secrets.randbits(62)))
+
+    def __str__(self) -> str:
+        return f"{self.uuid} at {self.home_key.decode(errors='backslashreplace')}"
+
+
+def id_message(id: RequestId) -> pb.RequestId:
+    return pb.RequestId(home_key=id.home_key, uuid=id.uuid.bytes)
+
+
+@dataclass(frozen=True)
+class Scan:
+    """The keys from `start` up to, but not including, `end`. An empty bound is open."""
+
+    start: Data = b""
+    end: Data = b""
+    limit: int = 1000
+    """The most entries in one answer: 1 to 10,000."""
+    reverse: bool = False
+
+    @classmethod
+    def prefix(cls, prefix: Data, *, limit: int = 1000, reverse: bool = False) -> Scan:
+        stem = encode(prefix).rstrip(b"\xff")
+        return cls(prefix, stem and stem[:-1] + bytes([stem[-1] + 1]), limit, reverse)
+
+    def beyond(self, key: bytes) -> Scan:
+        """What is left once everything as far as this key has been read."""
+        return replace(self, end=key) if self.reverse else replace(self, start=key + b"\0")
+
+
+@dataclass(frozen=True)
+class Transaction:
+    """Each method returns a longer transaction, and leaves this one as it is.
+
+    Without an `id` it gets a fresh one each time it is run, at home on the first key that it writes.
+    Choose the id beforehand to be able to ask for the outcome after a crash.
+    """
+
+    id: RequestId | None = None
+    guards: tuple[pb.Guard, ...] = ()
+    operations: tuple[pb.Operation, ...] = ()
+
+    def if_exists(self, key: Data) -> Transaction:
+        return self._guard(pb.Guard(key=encode(key), exists=True))
+
+    def if_absent(self, key: Data) -> Transaction:
+        return self._guard(pb.Guard(key=encode(key), exists=False))
+
+    def if_equals(self, key: Data, value: Data) -> Transaction:
+        return self._guard(pb.Guard(key=encode(key), equals=encode(value)))
+
+    def if_at_least(self, key: Data, bound: int) -> Transaction:
+        """An absent key counts as 0."""
+        return self._guard(pb.Guard(key=encode(key), at_least=bound))
+
+    def if_at_most(self, key: Data, bound: int) -> Transaction:
+        """An absent key counts as 0."""
+        return self._guard(pb.Guard(key=encode(key), at_most=bound))
+
+    def if_version(self, key: Data, version: bytes) -> Transaction:
+        """The key still has the version that a read returned. An empty version means that it is absent."""
+        return self._guard(pb.Guard(key=encode(key), version=version))
+
+    def get(self, key: Data) -> Transaction:
+        return self._then(pb.Operation(get=pb.Get(key=encode(key))))
+
+    def scan(self, scan: Scan) -> Transaction:
+        span = pb.Scan(start=encode(scan.start), end=encode(scan.end), limit=scan.limit, reverse=scan.reverse)
+        return self._then(pb.Operation(scan=span))
+
+    def put(self, key: Data, value: Data) -> Transaction:
+        return self._then(pb.Operation(put=pb.Put(key=encode(key), value=encode(value))))
+
+    def delete(self, key: Data) -> Transaction:
+        return self._then(pb.Operation(delete=pb.Delete(key=encode(key))))
+
+    def add(self, key: Data, delta: int) -> Transaction:
+        """Adds to an integer, and returns the sum. An absent key counts as 0."""
+        return self._then(pb.Operation(add=pb.Add(key=encode(key), delta=delta)))
+
+    def append(self, key: Data, suffix: Data) -> Transaction:
+        return self._then(pb.Operation(append=pb.Append(key=encode(key), suffix=encode(suffix))))
+
+    def _guard(self, guard: pb.Guard) -> Transaction:
+        return Transaction(self.id, (*self.guards, guard), self.operations)
+
+    def _then(self, operation: pb.Operation) -> Transaction:
+        return Transaction(self.id, self.guards, (*self.operations, operation))
+
+
+def seal(transaction: Transaction) -> tuple[RequestId | None, bytes, pb.TransactRequest]:
+    """Its id if it writes, the key whose replicas should coordinate, and the request."""
+    request = pb.TransactRequest(guards=transaction.guards, operations=transaction.operations)
+    touched = [_first_key(operation) for operation in transaction.operations]
+    written = next((key for key, writes in touched if writes), None)
+    if written is None:
+        keys = [key for key, _ in touched] + [guard.key for guard in transaction.guards]
+        return None, keys[0] if keys else b"", request
+    id = transaction.id or RequestId.new(written)
+    request.id.CopyFrom(id_message(id))
+    return id, id.home_key, request
+
+
+def _first_key(operation: pb.Operation) -> tuple[bytes, bool]:
+    """Where an operation starts, and whether it writes."""
+    kind = str(operation.WhichOneof("kind"))
+    if kind == "scan":
+        scan = operation.scan
+        return scan.end if scan.reverse and scan.end else scan.start, False
+    return getattr(operation, kind).key, kind != "get"

@@ -1,0 +1,1 @@
+"""The messages of `proto/`, generated when the package is built."""

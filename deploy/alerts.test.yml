@@ -1,0 +1,196 @@
+# Run with `promtool test rules deploy/alerts.test.yml`.
+rule_files: [alerts.yml]
+
+tests:
+  - name: declines are answers, and failures are not
+    interval: 1m
+    input_series:
+      - {series: 'tessera_answers_total{job="tessera", instance="n1", kind="guard_failed"}', values: 0+900x40}
+      - {series: 'tessera_answers_total{job="tessera", instance="n1", kind="unknown"}', values: 0x20 100+100x20}
+    alert_rule_test:
+      - {alertname: TesseraRequestsFailing, eval_time: 20m}
+      - alertname: TesseraRequestsFailing
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: {job: tessera, severity: page}
+            exp_annotations: {summary: "10% of answers have no verdict"}
+
+  - name: overload names the node
+    interval: 1m
+    input_series:
+      - {series: 'tessera_answers_total{job="tessera", instance="n1", kind="committed"}', values: 0+750x20}
+      - {series: 'tessera_answers_total{job="tessera", instance="n1", kind="overloaded"}', values: 0+250x20}
+      - {series: 'tessera_answers_total{job="tessera", instance="n2", kind="committed"}', values: 0+750x20}
+      - {series: 'tessera_answers_total{job="tessera", instance="n2", kind="overloaded"}', values: 0x20}
+    alert_rule_test:
+      - alertname: TesseraOverloaded
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: tessera, instance: n1, severity: page}
+            exp_annotations: {summary: "n1 refuses 25% of its requests"}
+
+  - name: a slow tail
+    interval: 1m
+    input_series:
+      - {series: 'tessera_request_duration_seconds_bucket{job="tessera", instance="n1", le="0.025"}', values: 0+1000x20 20980+980x20}
+      - {series: 'tessera_request_duration_seconds_bucket{job="tessera", instance="n1", le="0.05"}', values: 0+1000x41}
+      - {series: 'tessera_request_duration_seconds_bucket{job="tessera", instance="n1", le="+Inf"}', values: 0+1000x41}
+    alert_rule_test:
+      - {alertname: TesseraSlow, eval_time: 20m}
+      - alertname: TesseraSlow
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {job: tessera, severity: ticket}
+            exp_annotations: {summary: "The p99 of requests is 37.5ms"}
+
+  - name: a range loses a replica, and then its majority
+    interval: 1m
+    input_series:
+      - {series: 'tessera_ranges_degraded{job="tessera", instance="n1"}', values: 2x30}
+      - {series: 'tessera_ranges_unavailable{job="tessera", instance="n1"}', values: 0x19 1x10}
+      - {series: 'tessera_stuck_attempt_age_seconds{job="tessera", instance="n1"}', values: 0x19 0+60x10}
+    alert_rule_test:
+      - {alertname: TesseraRangesDegraded, eval_time: 10m}
+      - alertname: TesseraRangesDegraded
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {job: tessera, severity: ticket}
+            exp_annotations: {summary: "Nodes that have a range with a quiet or lost replica: 1"}
+      - {alertname: TesseraRangesUnavailable, eval_time: 19m}
+      - alertname: TesseraRangesUnavailable
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: {job: tessera, severity: page}
+            exp_annotations: {summary: "Nodes that hear from no majority of some range: 1"}
+      - {alertname: TesseraAttemptsStuck, eval_time: 20m}
+      - alertname: TesseraAttemptsStuck
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: {job: tessera, severity: page}
+            exp_annotations: {summary: "An attempt has been unfinished for 2m 0s"}
+
+  - name: a long copy is not a stuck move, until it stops
+    interval: 1m
+    input_series:
+      - {series: 'tessera_oldest_move_epoch{job="tessera", instance="n1"}', values: 7x60}
+      - {series: 'tessera_copy_bytes{job="tessera", instance="n1"}', values: 0+1000x30 30000x30}
+    alert_rule_test:
+      - {alertname: TesseraMoveStuck, eval_time: 30m}
+      - alertname: TesseraMoveStuck
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {job: tessera, severity: ticket}
+            exp_annotations: {summary: "The move that began in epoch 7 makes no progress"}
+
+  - name: one move after another is not a stuck move
+    interval: 1m
+    input_series:
+      - {series: 'tessera_oldest_move_epoch{job="tessera", instance="n1"}', values: 1+4x30}
+      - {series: 'tessera_copy_bytes{job="tessera", instance="n1"}', values: 0x30}
+    alert_rule_test:
+      - {alertname: TesseraMoveStuck, eval_time: 30m}
+
+  - name: a restart is quiet, one node is a ticket, and all are a page
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tessera", instance="n1"}', values: 1 0 1 1 1 0x20}
+      - {series: 'up{job="tessera", instance="n2"}', values: 1x15 0x10}
+    alert_rule_test:
+      - {alertname: TesseraNodeDown, eval_time: 3m}
+      - alertname: TesseraNodeDown
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {job: tessera, instance: n1, severity: ticket}
+            exp_annotations: {summary: "n1 does not answer"}
+      - {alertname: TesseraClusterDown, eval_time: 10m}
+      - alertname: TesseraClusterDown
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {job: tessera, severity: page}
+            exp_annotations: {summary: "No node answers"}
+
+  - name: a node that is left behind, unlike one that is an epoch late
+    interval: 1m
+    input_series:
+      - {series: 'tessera_epoch{job="tessera", instance="n1"}', values: 3x20}
+      - {series: 'tessera_epoch{job="tessera", instance="n2"}', values: 3+5x20}
+      - {series: 'tessera_epoch{job="tessera", instance="n3"}', values: 2+5x20}
+      - {series: 'tessera_serving{job="tessera", instance="n1"}', values: 0x20}
+      - {series: 'tessera_replicas{job="tessera", instance="n1", condition="behind"}', values: 4x20}
+      - {series: 'tessera_turn_seconds_total{job="tessera", instance="n1"}', values: 0+54x20}
+    alert_rule_test:
+      - alertname: TesseraMapStale
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: tessera, instance: n1, severity: ticket}
+            exp_annotations: {summary: "n1 is still at epoch 3"}
+      - alertname: TesseraNodeNotServing
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {job: tessera, instance: n1, severity: ticket}
+            exp_annotations: {summary: "n1 runs, but takes no requests"}
+      - alertname: TesseraReplicasBehind
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {job: tessera, instance: n1, condition: behind, severity: ticket}
+            exp_annotations: {summary: "n1 is not catching up"}
+      - alertname: TesseraCoreBusy
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {job: tessera, instance: n1, severity: ticket}
+            exp_annotations: {summary: "The core thread of n1 is 90% busy"}
+
+  - name: a certificate runs out
+    interval: 1m
+    input_series:
+      - {series: 'tessera_certificate_expiry_timestamp_seconds{job="tessera", instance="n1"}', values: 1210200x20}
+    alert_rule_test:
+      - {alertname: TesseraCertificateExpiring, eval_time: 5m}
+      - alertname: TesseraCertificateExpiring
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: tessera, instance: n1, severity: ticket}
+            exp_annotations: {summary: "The certificate of n1 expires within 14 days"}
+
+  - name: a disk fills
+    interval: 1m
+    input_series:
+      - {series: 'tessera_disk_size_bytes{job="tessera", instance="n1"}', values: 1000x60}
+      - {series: 'tessera_disk_free_bytes{job="tessera", instance="n1"}', values: 400x20 150x20 40x10}
+    alert_rule_test:
+      - {alertname: TesseraDiskFilling, eval_time: 20m}
+      - alertname: TesseraDiskFilling
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {job: tessera, instance: n1, severity: ticket}
+            exp_annotations: {summary: "n1 has 15% of its disk left"}
+      - {alertname: TesseraDiskAlmostFull, eval_time: 40m}
+      - alertname: TesseraDiskAlmostFull
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {job: tessera, instance: n1, severity: page}
+            exp_annotations: {summary: "n1 has 4% of its disk left"}
+
+  - name: a slow disk
+    interval: 1m
+    input_series:
+      - {series: 'tessera_journal_syncs_total{job="tessera", instance="n1"}', values: 0+1000x20}
+      - {series: 'tessera_journal_sync_seconds_total{job="tessera", instance="n1"}', values: 0+20x20}
+    alert_rule_test:
+      - alertname: TesseraDiskSlow
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {job: tessera, instance: n1, severity: ticket}
+            exp_annotations: {summary: "A sync takes 20ms on n1"}
+
+  - name: a disk that is set aside before the first scrape is told of for an hour
+    interval: 1m
+    input_series:
+      - {series: 'tessera_disks_set_aside_total{job="tessera", instance="n1"}', values: 1x90}
+    alert_rule_test:
+      - alertname: TesseraDiskSetAside
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: tessera, instance: n1, severity: ticket}
+            exp_annotations: {summary: "n1 could not trust its disk, and has started afresh"}
+      - {alertname: TesseraDiskSetAside, eval_time: 70m}

@@ -1,0 +1,131 @@
+# Prometheus rules for Tessera. docs/alerts.md says what each alert means and what to do.
+# They expect one cluster to a scrape job, and job names that begin with "tessera".
+groups:
+  - name: tessera-clients
+    rules:
+      - alert: TesseraRequestsFailing
+        expr: |
+          sum by (job) (rate(tessera_answers_total{kind=~"aborted|unreachable|not_serving|unknown"}[5m]))
+            / sum by (job) (rate(tessera_answers_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of answers have no verdict"
+      - alert: TesseraSlow
+        expr: |
+          histogram_quantile(0.99, sum by (job, le) (rate(tessera_request_duration_seconds_bucket[5m]))) > 0.025
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The p99 of requests is {{ $value | humanizeDuration }}"
+      - alert: TesseraOverloaded
+        expr: |
+          sum without (kind) (rate(tessera_answers_total{kind="overloaded"}[5m]))
+            / sum without (kind) (rate(tessera_answers_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} refuses {{ $value | humanizePercentage }} of its requests"
+      - alert: TesseraAttemptsStuck
+        expr: max by (job) (tessera_stuck_attempt_age_seconds) > 30
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "An attempt has been unfinished for {{ $value | humanizeDuration }}"
+
+  - name: tessera-ranges
+    rules:
+      - alert: TesseraRangesUnavailable
+        expr: count by (job) (tessera_ranges_unavailable > 0)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Nodes that hear from no majority of some range: {{ $value }}"
+      - alert: TesseraRangesDegraded
+        expr: count by (job) (tessera_ranges_degraded > 0)
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Nodes that have a range with a quiet or lost replica: {{ $value }}"
+      - alert: TesseraReplicasBehind
+        expr: tessera_replicas{condition="behind"} > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is not catching up"
+      - alert: TesseraMoveStuck
+        expr: |
+          max by (job) (tessera_oldest_move_epoch) > 0
+            and max by (job) (tessera_oldest_move_epoch) == max by (job) (tessera_oldest_move_epoch offset 10m)
+            unless sum by (job) (changes(tessera_copy_bytes[10m])) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The move that began in epoch {{ $value }} makes no progress"
+
+  - name: tessera-nodes
+    rules:
+      - alert: TesseraNodeDown
+        expr: up{job=~"tessera.*"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+      - alert: TesseraClusterDown
+        expr: max by (job) (up{job=~"tessera.*"}) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No node answers"
+      - alert: TesseraNodeNotServing
+        expr: tessera_serving == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} runs, but takes no requests"
+      - alert: TesseraMapStale
+        expr: tessera_epoch < on (job) group_left max by (job) (tessera_epoch offset 2m)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is still at epoch {{ $value }}"
+      - alert: TesseraCoreBusy
+        expr: rate(tessera_turn_seconds_total[5m]) > 0.8
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The core thread of {{ $labels.instance }} is {{ $value | humanizePercentage }} busy"
+      - alert: TesseraCertificateExpiring
+        expr: tessera_certificate_expiry_timestamp_seconds - time() < 14 * 24 * 3600
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 14 days"
+
+  - name: tessera-disks
+    rules:
+      - alert: TesseraDiskFilling
+        expr: |
+          tessera_disk_free_bytes / tessera_disk_size_bytes < 0.2
+            or (tessera_disk_free_bytes / tessera_disk_size_bytes < 0.5
+              and predict_linear(tessera_disk_free_bytes[6h], 24 * 3600) < 0)
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left"
+      - alert: TesseraDiskAlmostFull
+        expr: tessera_disk_free_bytes / tessera_disk_size_bytes < 0.05
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left"
+      - alert: TesseraDiskSlow
+        expr: rate(tessera_journal_sync_seconds_total[5m]) / rate(tessera_journal_syncs_total[5m]) > 0.01
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A sync takes {{ $value | humanizeDuration }} on {{ $labels.instance }}"
+      - alert: TesseraDiskSetAside
+        expr: tessera_disks_set_aside_total > 0 unless tessera_disks_set_aside_total == tessera_disks_set_aside_total offset 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} could not trust its disk, and has started afresh"

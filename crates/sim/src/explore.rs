@@ -74,6 +74,8 @@ pub fn explore(story: Story, mishaps_max: usize) -> Exploration {
 /// Returns every mishap that could follow those of the schedule.
 fn play(story: Story, schedule: &[(usize, Mishap)], trace: Trace) -> Checked<Schedule> {
     let mut cluster = Script::traced(story.plan(), trace);
+    // By then every stream is live.
+    cluster.run_for(cluster.world.plan.timing.quiet * 3);
     let last_occasion = cluster.world.now + story.length();
     let (mut pending, mut further, mut occasions) = (schedule.iter().peekable(), vec![], 0..);
     let (mut writes, mut unanswered, mut end) = (0, vec![], last_occasion);
@@ -118,12 +120,12 @@ impl Occasion {
 impl World {
     fn occasion(&self, end: Duration) -> Option<Occasion> {
         let routine = |message: &Message| matches!(message, Message::Probe(_) | Message::Echo(_));
-        match self.upcoming(end)? {
-            &Happening::Arrival(Parcel { from, to, ref envelope, .. }) => {
+        match *self.upcoming(end)? {
+            Happening::Arrival(Parcel { from, to, ref envelope, .. }) => {
                 let bare = !envelope.messages().is_empty() && envelope.messages().iter().all(routine);
                 (!bare && self.machines[to].process.is_some()).then_some(Occasion::Arrival { from, to })
             }
-            &Happening::Disk(id, life, Job::Sync) if self.machines[id].life == life => {
+            Happening::Disk(id, life, Job::Sync) if self.machines[id].life == life => {
                 Some(Occasion::Sync(id))
             }
             _ => None,

@@ -1,6 +1,6 @@
 //! Rules whose breach random search takes long to find.
 
-use tessera_protocol::message::{Message, ToShare};
+use tessera_protocol::message::{Message, ToRange, ToShare};
 use tessera_protocol::report::Event;
 use tessera_protocol::{Answer, Operation, Request, Scan, Span, Transaction};
 
@@ -12,6 +12,9 @@ use super::*;
 fn the_fast_path_needs_every_vote() {
     let mut cluster = cluster(&[&[1, 2, 3]]);
     let absence = cluster.isolate(&[3]);
+    cluster.discard_messages(|parcel, message| {
+        parcel.from.0 == 1 && matches!(message, Message::Share(_, ToShare::Decide(_)))
+    });
     cluster.commit(1, &["k0"]);
     cluster.crash(1);
     cluster.lift(absence);
@@ -46,6 +49,7 @@ fn an_accept_is_synced_before_it_counts() {
 #[test]
 fn a_fence_holds_through_a_restart() {
     let mut cluster = cluster(&[&[1, 2, 3]]);
+    cluster.run_for(FORGETTING);
     cluster.set_clock(4, -1900);
     let absence = cluster.isolate(&[2]);
     cluster.commit(5, &["k0.1"]);
@@ -53,8 +57,12 @@ fn a_fence_holds_through_a_restart() {
     cluster.run_for(ms(600));
     cluster.crash(1);
     cluster.lift(absence);
+    cluster.discard_messages(|parcel, message| {
+        parcel.from.0 == 2 && matches!(message, Message::Range(_, ToRange::Subscribe { .. }))
+    });
     restart(&mut cluster, &[1]);
-    cluster.commit(4, &["k0"]);
+    cluster.append(4, &["k0"]);
+    cluster.run_for(ms(20));
     cluster.finish();
 }
 

@@ -14,7 +14,7 @@ use tessera_protocol::{Key, Span};
 use tokio::time::{Instant, sleep_until};
 
 use crate::archive::{self, Archive};
-use crate::clients::Clients;
+use crate::clients::{Clients, Load};
 use crate::cluster::{Cluster, PATIENCE};
 use crate::fleet::Fleet;
 use crate::nemesis::{Deck, Fault, Nemesis};
@@ -30,9 +30,8 @@ pub struct Options {
     /// How long the load runs before each check
     #[arg(long, default_value = "20s", value_name = "DURATION", value_parser = humantime::parse_duration)]
     round: Duration,
-    /// Requests a second, before resends
-    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
-    rate: u32,
+    #[command(flatten)]
+    load: Load,
     /// Changes of the map that are asked for each second
     #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u32).range(1..))]
     changes: u32,
@@ -57,7 +56,7 @@ pub struct Campaign<'a> {
 
 impl Campaign<'_> {
     fn regions(&self) -> [Keys; 2] {
-        ["harness-a", "harness-b"].map(|prefix| region(prefix, self.options.rate))
+        ["harness-a", "harness-b"].map(|prefix| region(prefix, self.options.load.rate))
     }
 
     pub async fn with_faults(&self, fleet: &Fleet, faults: &[Fault]) -> Result<()> {
@@ -82,7 +81,7 @@ impl Campaign<'_> {
             archive::clear(cluster, &keys.span()).await?;
             say!("round {round}");
             let mix = if round % 3 == 0 { Mix::draw(&mut rng) } else { Mix::default() };
-            let clients = Clients::new(Arc::clone(cluster), keys.clone(), mix, rng.u64(..));
+            let clients = Clients::new(Arc::clone(cluster), keys.clone(), options.load, mix, rng.u64(..));
             let (before, damage) = (cluster.map(), damages.deal(&mut rng));
             let storm = async {
                 tokio::select! {
@@ -90,7 +89,7 @@ impl Campaign<'_> {
                     end = self.storm(&clients, nemesis.as_mut(), damage) => end,
                 }
             };
-            clients.work_during(options.rate, storm).await?;
+            clients.work_during(storm).await?;
 
             say!("checking");
             let outcomes = clients.judge(self.folder).await?;

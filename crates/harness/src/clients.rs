@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail, ensure};
+use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tessera_check::{Call, History, Keys, Mix, Workload};
@@ -25,13 +26,23 @@ use crate::cluster::{Cluster, MOMENT, eventually};
 const HEDGE_AFTER: Duration = Duration::from_millis(300);
 /// After these the id is left in doubt until the round ends.
 const TRIES_MAX: usize = 4;
-const JOBS_MAX: u32 = 4096;
 const FLOODERS: usize = 64;
 const RECENT_MAX: usize = 32;
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct Load {
+    /// Requests a second, before resends
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
+    pub rate: u32,
+    /// The most requests that are under way at once
+    #[arg(long, default_value_t = 4096, value_parser = clap::value_parser!(u32).range(1..))]
+    pub clients: u32,
+}
 
 pub struct Clients {
     pub cluster: Arc<Cluster>,
     pub keys: Keys,
+    load: Load,
     began: Instant,
     workload: Mutex<Workload>,
     history: Mutex<History>,
@@ -41,29 +52,30 @@ pub struct Clients {
 }
 
 impl Clients {
-    pub fn new(cluster: Arc<Cluster>, keys: Keys, mix: Mix, seed: u64) -> Arc<Self> {
+    pub fn new(cluster: Arc<Cluster>, keys: Keys, load: Load, mix: Mix, seed: u64) -> Arc<Self> {
         Arc::new(Self {
             cluster,
             workload: Workload::new(keys.clone(), mix, seed).into(),
             keys,
+            load,
             began: Instant::now(),
             history: Mutex::default(),
             recent: Mutex::default(),
-            jobs: Semaphore::new(JOBS_MAX as usize).into(),
+            jobs: Semaphore::new(load.clients as usize).into(),
         })
     }
 
-    /// Starts this many requests a second, for as long as `storm` takes.
-    pub async fn work_during<T>(self: &Arc<Self>, rate: u32, storm: impl Future<Output = T>) -> T {
-        let load = tokio::spawn(self.clone().work(rate));
+    /// Sends requests for as long as `storm` takes.
+    pub async fn work_during<T>(self: &Arc<Self>, storm: impl Future<Output = T>) -> T {
+        let load = tokio::spawn(self.clone().work());
         let end = storm.await;
         load.abort();
         _ = load.await;
         end
     }
 
-    async fn work(self: Arc<Self>, rate: u32) {
-        let mut beat = interval(Duration::from_secs(1) / rate);
+    async fn work(self: Arc<Self>) {
+        let mut beat = interval(Duration::from_secs(1) / self.load.rate);
         loop {
             beat.tick().await;
             let now = Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
@@ -77,13 +89,19 @@ impl Clients {
     }
 
     async fn pursue(self: &Arc<Self>, request: &Request) {
+        let mut slow = vec![];
         for _ in 0..TRIES_MAX {
-            match timeout(HEDGE_AFTER, self.call(self.any(), request)).await {
-                Ok(true) => return self.follow_up(request).await,
+            let mut call = Box::pin(self.call(self.any(), request));
+            match timeout(HEDGE_AFTER, &mut call).await {
+                Ok(true) => {
+                    self.follow_up(request).await;
+                    break;
+                }
                 Ok(false) => sleep(MOMENT).await,
-                Err(_) => {}
+                Err(_) => slow.push(call),
             }
         }
+        join_all(slow).await;
     }
 
     /// The moment after a reply is when a stale replica is most likely to be caught.
@@ -150,7 +168,7 @@ impl Clients {
     /// Closes the ids in doubt, reads everything, and judges the record, which is saved if it fails.
     /// Returns the outcomes that clients were told.
     pub async fn judge(self: &Arc<Self>, evidence: &Path) -> Result<Vec<(RequestId, Outcome)>> {
-        let _idle = self.jobs.acquire_many(JOBS_MAX).await?;
+        let _idle = self.jobs.acquire_many(self.load.clients).await?;
         let in_doubt = self.outcomes().into_iter().filter(|(_, outcome)| outcome.is_none());
         self.insist(in_doubt.map(|(id, _)| Request::Close(id)).collect()).await?;
         let reads = self.workload.lock().final_reads();

@@ -1,5 +1,6 @@
 //! An attempt, as its replicas see it: one share for each generation that it touches.
 
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -14,10 +15,17 @@ use crate::{
 /// What an allocation, a tag and a length add to the bytes of anything that is weighed.
 pub(crate) const OVERHEAD_BYTES: usize = 32;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ShareId {
     pub generation: GenerationId,
     pub attempt: AttemptId,
+}
+
+/// The time alone nearly tells attempts apart.
+impl Hash for ShareId {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        hasher.write_u64(self.attempt.time.0 ^ self.generation.0.rotate_right(16));
+    }
 }
 
 impl ShareId {
@@ -63,42 +71,7 @@ pub enum Intent {
     Peek,
 }
 
-/// How a share uses one cell.
-#[derive(Clone, Debug)]
-pub(crate) struct Touch {
-    pub cell: Cell,
-    /// What the cell held before matters.
-    pub reads: bool,
-    pub writes: bool,
-}
-
 impl Share {
-    /// Each cell once, in order.
-    pub(crate) fn touches(&self) -> Vec<Touch> {
-        let mut touches = Vec::with_capacity(self.guards.len() + self.operations.len() + 1);
-        let mut touch = |cell, reads, writes| touches.push(Touch { cell, reads, writes });
-        for (_, guard) in &self.guards {
-            touch(Cell::Value(guard.key.clone()), true, false);
-        }
-        for (_, operation) in &self.operations {
-            let blind = matches!(operation, Operation::Put(..) | Operation::Delete(_));
-            if let Some(key) = operation.key() {
-                touch(Cell::Value(key.clone()), !blind, operation.writes());
-            }
-        }
-        if let Some(claim) = &self.claim {
-            touch(Cell::Outcome(claim.id.clone()), true, claim.intent != Intent::Peek);
-        }
-        touches.sort_unstable_by(|a, b| a.cell.cmp(&b.cell));
-        touches.dedup_by(|repeat, first| {
-            let same = repeat.cell == first.cell;
-            first.reads |= same && repeat.reads;
-            first.writes |= same && repeat.writes;
-            same
-        });
-        touches
-    }
-
     pub(crate) fn scans(&self) -> impl Iterator<Item = &Scan> {
         self.operations.iter().filter_map(|(_, operation)| match operation {
             Operation::Scan(scan) => Some(scan),

@@ -64,8 +64,7 @@ pub struct Limits {
     pub record_bytes: usize,
     /// Bytes journaled but not yet in the store. Beyond this replicas refuse to vote.
     pub unstored_bytes: usize,
-    /// Bytes of rows kept in memory after use.
-    pub cache_bytes: usize,
+
     /// Bytes of journal between checkpoints.
     pub checkpoint_bytes: usize,
     /// Bytes in one piece of a copy.
@@ -83,7 +82,7 @@ impl Default for Limits {
             request_bytes: 128 << 20,
             record_bytes: 1 << 30,
             unstored_bytes: 256 << 20,
-            cache_bytes: 64 << 20,
+
             checkpoint_bytes: 256 << 20,
             chunk_bytes: 512 << 10,
             tail_bytes: 16 << 20,

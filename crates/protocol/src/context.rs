@@ -16,7 +16,7 @@ use crate::journal::{Fact, Journal};
 use crate::link::Link;
 use crate::map::{Change, Delta, Map};
 use crate::message::Message;
-use crate::replica::Witnessed;
+use crate::replica::{SlotId, Witnessed};
 use crate::report::{Counters, Event};
 use crate::{
     BootId, Cell, Config, HashMap, Instant, Limits, NodeId, Now, Output, Position, RangeId, Row, Timestamp,
@@ -32,6 +32,8 @@ pub(crate) struct Context {
     pub map: Map,
     pub clock: Clock,
     pub started_at: Instant,
+    /// When this node last missed a letter, or one of its replicas fell behind.
+    pub disturbed_at: Instant,
     /// Counts turns, from 1.
     pub turn: u64,
     pub random: fastrand::Rng,
@@ -55,7 +57,7 @@ pub(crate) struct Context {
 
     // What the replicas have in common.
     pub witnessed: Witnessed,
-    pub replica_count: usize,
+
     pub record_bytes: usize,
     pub next_block: BlockId,
     /// When the rate limit lets the next piece of any copy go.
@@ -87,7 +89,7 @@ pub(crate) enum Errand {
 
 /// Why a replica asked the disk for something.
 pub(crate) enum Reading {
-    Load(Cell),
+    Load(SlotId),
     Scan(ShareId),
     Block { asker: NodeId, nonce: u64, block: BlockId },
 }
@@ -115,6 +117,7 @@ impl Context {
             map,
             clock: Clock::new(now),
             started_at: now.monotonic,
+            disturbed_at: now.monotonic,
             turn: 1,
             random,
             counters: Counters::default(),
@@ -130,7 +133,7 @@ impl Context {
             awaiting_store: Vec::new(),
             awaiting_echo: Vec::new(),
             witnessed: Witnessed::new(config.limits.witness_buckets),
-            replica_count: 0,
+
             record_bytes: 0,
             next_block: BlockId::default(),
             copy_pace: Instant::default(),
@@ -252,14 +255,20 @@ impl Context {
         }
     }
 
-    /// Not worth waiting for.
+    /// Not worth waiting for. A peer that is far away, or busy, is allowed what it took last time.
     pub fn is_quiet(&self, node: NodeId) -> bool {
-        self.silence(node) >= self.timing.quiet / 2
+        let usual = self.links.get(&node).map_or(Duration::ZERO, |link| link.round_trip * 2);
+        self.silence(node) >= usual.min(self.timing.straggler).max(self.timing.quiet / 2)
     }
 
     /// Not worth counting on.
     pub fn is_down(&self, node: NodeId) -> bool {
         self.silence(node) >= self.timing.straggler.max(self.timing.quiet)
+    }
+
+    /// Whether a message about something that began at this time may have gone missing.
+    pub fn is_disturbed_since(&self, time: Instant) -> bool {
+        time <= self.disturbed_at + self.timing.quiet
     }
 
     /// Whether the node has been started again since this boot.

@@ -223,14 +223,19 @@ impl Coordinator {
         let now = context.now();
         let Some(call) = self.calls.get_mut(id).filter(|call| call.due <= now) else { return };
         let Some(attempt) = &mut call.attempt else { return self.begin(context, replicas, id) };
-        if now >= call.deadline {
+        let (age, disturbed) = (now - attempt.started_at, context.is_disturbed_since(attempt.started_at));
+        // Results are sent once. If they may be lost, the client does better to ask again.
+        let lost = disturbed
+            && attempt.proposer.has_ended()
+            && age >= context.timing.straggler.max(context.timing.quiet * 8);
+        if now >= call.deadline || lost {
             return self.finish(context, id, Err(Failure::Unknown));
         }
-        if let Some(range) = attempt.proposer.on_timeout(context, &attempt.shares.shares) {
+        let resend = disturbed || age >= context.timing.fence;
+        if let Some(range) = attempt.proposer.on_timeout(context, &attempt.shares.shares, resend) {
             attempt.failure = Some(Failure::Unreachable(range));
         }
-        let pause =
-            (now - attempt.started_at).min(context.timing.straggler / 2).max(context.timing.quiet * 2);
+        let pause = age.min(context.timing.straggler / 2).max(context.timing.quiet * 2);
         call.wake(context, id, pause);
     }
 

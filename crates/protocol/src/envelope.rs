@@ -94,7 +94,7 @@ impl Envelope {
     }
 
     /// For tests: takes messages out unnoticed, as no transport can. The protocol tolerates this
-    /// for every message but a [`Notice`](crate::message::Notice), whose loss must show.
+    /// for all but [`Message::Range`], whose loss must show.
     pub fn retain(&mut self, keep: impl FnMut(&Message) -> bool) {
         if let Contents::Letter(letter) = &mut self.0 {
             letter.messages.retain(keep);

@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use smallvec::{SmallVec, smallvec};
 
-use crate::attempt::{Bar, Cells, Claim, Intent, Part, Ruling, Share, Touch};
+use crate::attempt::{Bar, Claim, Intent, Part, Ruling, Share};
 use crate::disk::{Page, ScanRead};
 use crate::{
     ANSWER_BYTES_MAX, Cell, Key, Operation, OperationResult, Outcome, RequestId, Row, Scan, Test, Timestamp,
@@ -19,7 +20,7 @@ use crate::{
 pub(crate) const ENTRIES_BYTES_MAX: usize = ANSWER_BYTES_MAX - 10_000;
 
 /// No less than the entry takes in an encoded answer.
-pub(crate) fn entry_bytes((key, row): &(Key, Row)) -> usize {
+pub(crate) fn entry_bytes(key: &Key, row: &Row) -> usize {
     key.len() + row.value.len() + Version::BYTES + 16
 }
 
@@ -65,67 +66,88 @@ pub(crate) fn scan_reads(share: &Share) -> Vec<ScanRead> {
     share.scans().map(read).collect()
 }
 
-/// A share that has been run, and waits for the ruling to say whether its writes count.
-#[derive(Debug)]
+/// The cells of a share before it runs, each once.
+pub(crate) trait Inputs {
+    fn count(&self) -> usize;
+    fn cell(&self, index: u16) -> &Cell;
+    fn row(&self, index: u16) -> Option<&Row>;
+    /// The cell of each guard, of each operation but the scans, and of the claim.
+    fn uses(&self) -> &[u16];
+}
+
+/// New contents for some of the inputs.
+pub(crate) type Updates = SmallVec<[(u16, Option<Value>); 5]>;
+
+/// A share that has been run, and waits for the ruling to say whether its updates count.
+#[derive(Debug, Default)]
 pub(crate) struct Evaluation {
     pub part: Part,
-    writes: Vec<(Cell, Option<Value>)>,
+    updates: Updates,
 }
 
 impl Evaluation {
-    /// `rows` has the former content of each of `touches` that reads, and `pages` answers
-    /// [`scan_reads`].
+    /// `pages` answers [`scan_reads`]. Results are kept only if there is somewhere to put them.
     pub fn new(
         share: &Share,
         version: Version,
         retention: Duration,
-        touches: &[Touch],
-        rows: Vec<Option<Row>>,
+        inputs: &impl Inputs,
         pages: Vec<Page>,
-    ) -> (Self, Results) {
-        let mut cells = Workspace { touches, rows, written: vec![false; touches.len()], version };
-        let (mut part, mut results) = (Part::default(), Results::new());
-        if let Some(Claim { id, intent }) = &share.claim {
-            // Outcome cells sort after all others.
-            part.bar = bar(id, *intent, cells.rows[touches.len() - 1].as_ref(), version.at, retention);
+        mut results: Option<&mut Results>,
+    ) -> Self {
+        let (mut part, mut uses) = (Part::default(), inputs.uses().iter().copied());
+        if let Some((Claim { id, intent }, cell)) = share.claim.as_ref().zip(uses.clone().next_back()) {
+            part.bar = bar(id, *intent, inputs.row(cell), version.at, retention);
         }
-        let failed = share.guards.iter().find(|(_, guard)| !holds(&guard.test, cells.get(&guard.key)));
-        part.failed_guard = failed.map(|(index, _)| *index);
+        let mut guards = share.guards.iter().zip(&mut uses);
+        let failed = guards.find(|((_, guard), cell)| !holds(&guard.test, inputs.row(*cell)));
+        part.failed_guard = failed.map(|((index, _), _)| *index);
         if part.bar.is_some() || part.failed_guard.is_some() {
-            return (Self { part, writes: vec![] }, results);
+            return Self { part, updates: Updates::new() };
         }
+
+        let mut cells = Workspace { inputs, written: smallvec![None; inputs.count()], version };
         let mut pages = pages.into_iter();
-        for (index, operation) in &share.operations {
-            let Some(result) = cells.run(operation, &mut pages) else {
-                part.failed_operation = Some(*index);
-                break;
+        for &(index, ref operation) in &share.operations {
+            let Some(key) = operation.key() else {
+                let page = pages.next().expect("each scan has a page");
+                if let (Operation::Scan(scan), Some(results)) = (operation, &mut results) {
+                    results.push((index, cells.scan(scan, page)));
+                }
+                continue;
             };
-            if let (Some(_), [entry]) = (operation.key(), &result.entries[..]) {
-                part.sizes.push((*index, entry_bytes(entry) as u32));
+            let cell = uses.next().expect("each operation on a key uses a cell");
+            if cells.run(operation, cell).is_none() {
+                part.failed_operation = Some(index);
+                break;
             }
-            if result != OperationResult::default() {
-                results.push((*index, result));
+            if let (Operation::Get(_) | Operation::Add(..), Some(row)) = (operation, cells.get(cell)) {
+                part.sizes.push((index, entry_bytes(key, row) as u32));
+                if let Some(results) = &mut results {
+                    results.push((
+                        index,
+                        OperationResult { entries: vec![(key.clone(), row.clone())], more: false },
+                    ));
+                }
             }
         }
-        let writes = cells.writes().map(|(cell, row)| (cell.clone(), row.map(|row| row.value.clone())));
-        (Self { part, writes: writes.collect() }, results)
+        let written =
+            (0..).zip(cells.written).filter_map(|(cell, row)| Some((cell, row?.map(|row| row.value))));
+        Self { part, updates: written.collect() }
     }
 
-    /// The writes if it committed, and the outcome row whatever the verdict (R8).
-    pub fn into_cells(self, share: &Share, ruling: Ruling) -> Cells {
-        let writes = if ruling == Ok(Verdict::Committed) { self.writes } else { vec![] };
-        let outcome = share.claim.as_ref().zip(ruling.ok()).and_then(|(claim, verdict)| {
-            let (digest, verdict) = match claim.intent {
-                Intent::Run(digest) => (Some(digest), verdict),
-                Intent::Close => (None, Verdict::Cancelled),
-                Intent::Peek => return None,
-            };
-            let row = OutcomeRow { digest, outcome: Outcome { verdict, epoch: share.epoch } };
-            let bytes = &mut [0; 32];
-            let encoded = postcard::to_slice(&row, bytes).expect("an outcome row is short");
-            Some((Cell::Outcome(claim.id.clone()), Some(Value::new(encoded))))
-        });
-        writes.into_iter().chain(outcome).collect()
+    /// The updates if it committed, and the outcome row whatever the verdict (R8).
+    pub fn into_updates(self, share: &Share, uses: &[u16], ruling: Ruling) -> Updates {
+        let mut updates = if ruling == Ok(Verdict::Committed) { self.updates } else { Updates::new() };
+        let (digest, verdict) = match (share.claim.as_ref().map(|claim| claim.intent), ruling) {
+            (Some(Intent::Run(digest)), Ok(verdict)) => (Some(digest), verdict),
+            (Some(Intent::Close), Ok(_)) => (None, Verdict::Cancelled),
+            _ => return updates,
+        };
+        let row = OutcomeRow { digest, outcome: Outcome { verdict, epoch: share.epoch } };
+        let encoded = Value::new(postcard::to_slice(&row, &mut [0; 32]).expect("an outcome row is short"));
+        updates.push((uses[uses.len() - 1], Some(encoded)));
+        updates
     }
 }
 
@@ -165,62 +187,32 @@ fn holds(test: &Test, row: Option<&Row>) -> bool {
 }
 
 /// The cells of a share, as its operations change them.
-struct Workspace<'a> {
-    touches: &'a [Touch],
-    rows: Vec<Option<Row>>,
-    written: Vec<bool>,
+struct Workspace<'a, I> {
+    inputs: &'a I,
+    written: SmallVec<[Option<Option<Row>>; 6]>,
     version: Version,
 }
 
-impl Workspace<'_> {
-    fn index(&self, key: &Key) -> usize {
-        self.touches.partition_point(|touch| matches!(&touch.cell, Cell::Value(other) if other < key))
-    }
-
-    fn get(&self, key: &Key) -> Option<&Row> {
-        self.rows[self.index(key)].as_ref()
-    }
-
-    fn set(&mut self, key: &Key, value: Option<Value>) {
-        let index = self.index(key);
-        self.rows[index] = value.map(|value| Row { value, version: self.version });
-        self.written[index] = true;
-    }
-
-    fn writes(&self) -> impl Iterator<Item = (&Cell, Option<&Row>)> {
-        let written = (0..self.rows.len()).filter(|&index| self.written[index]);
-        written.map(|index| (&self.touches[index].cell, self.rows[index].as_ref()))
+impl<I: Inputs> Workspace<'_, I> {
+    fn get(&self, cell: u16) -> Option<&Row> {
+        self.written[usize::from(cell)].as_ref().map_or_else(|| self.inputs.row(cell), Option::as_ref)
     }
 
     /// `None` if the operation cannot be done.
-    fn run(
-        &mut self,
-        operation: &Operation,
-        pages: &mut impl Iterator<Item = Page>,
-    ) -> Option<OperationResult> {
-        let show = |cells: &Self, key: &Key| cells.get(key).map(|row| (key.clone(), row.clone()));
-        let mut entry = None;
-        match operation {
-            Operation::Scan(scan) => {
-                return Some(self.scan(scan, pages.next().expect("each scan has a page")));
+    fn run(&mut self, operation: &Operation, cell: u16) -> Option<()> {
+        let value = match operation {
+            Operation::Get(_) | Operation::Scan(_) => return Some(()),
+            Operation::Put(_, value) => Some(value.clone()),
+            Operation::Delete(_) => None,
+            Operation::Add(_, delta) => Some(integer(self.get(cell))?.checked_add(*delta)?.into()),
+            Operation::Append(_, suffix) => {
+                let prefix = self.get(cell).map_or(&[][..], |row| &row.value);
+                let fits = prefix.len() + suffix.len() <= VALUE_BYTES_MAX;
+                Some(fits.then(|| Value::new([prefix, suffix].concat()))?)
             }
-            Operation::Get(key) => entry = show(self, key),
-            Operation::Put(key, value) => self.set(key, Some(value.clone())),
-            Operation::Delete(key) => self.set(key, None),
-            Operation::Add(key, delta) => {
-                let sum = integer(self.get(key))?.checked_add(*delta)?;
-                self.set(key, Some(sum.into()));
-                entry = show(self, key);
-            }
-            Operation::Append(key, suffix) => {
-                let prefix = self.get(key).map_or(&[][..], |row| &row.value);
-                if prefix.len() + suffix.len() > VALUE_BYTES_MAX {
-                    return None;
-                }
-                self.set(key, Some(Value::new([prefix, suffix].concat())));
-            }
-        }
-        Some(OperationResult { entries: entry.into_iter().collect(), more: false })
+        };
+        self.written[usize::from(cell)] = Some(value.map(|value| Row { value, version: self.version }));
+        Some(())
     }
 
     /// Lays the writes so far over a page.
@@ -228,7 +220,10 @@ impl Workspace<'_> {
         let unread = page.further.into_iter().map(|key| (key, None));
         let mut found: Vec<_> =
             page.rows.into_iter().map(|(key, row)| (key, Some(row))).chain(unread).collect();
-        for (key, row) in self.writes().map(|(cell, row)| (cell.key(), row)) {
+        let writes = (0..)
+            .zip(&self.written)
+            .filter_map(|(cell, row)| Some((self.inputs.cell(cell).key(), row.as_ref()?.as_ref())));
+        for (key, row) in writes {
             let place = found
                 .binary_search_by(|(other, _)| if scan.reverse { key.cmp(other) } else { other.cmp(key) });
             match (place, row.filter(|_| scan.span.contains(key)).cloned()) {

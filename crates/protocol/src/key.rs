@@ -1,6 +1,8 @@
 //! Keys, values, and the places where rows are kept.
 
+use std::cmp::Ordering;
 use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::ops::Deref;
 use std::sync::Arc;
 
@@ -8,22 +10,69 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{Timestamp, Version};
 
+/// Bytes that are cheap to clone. Up to `N` are kept inline, which spares a transfer some twenty
+/// allocations and as many cache misses on each replica.
+#[derive(Clone)]
+enum Bytes<const N: usize> {
+    Inline(u8, [u8; N]),
+    Shared(Arc<[u8]>),
+}
+
 macro_rules! bytes {
-    ($(#[$doc:meta])* $name:ident) => {
+    ($(#[$doc:meta])* $name:ident, $inline:literal) => {
         $(#[$doc])*
-        #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-        pub struct $name(Arc<[u8]>);
+        #[derive(Clone)]
+        pub struct $name(Bytes<$inline>);
 
         impl $name {
             pub fn new(bytes: impl AsRef<[u8]>) -> Self {
-                Self(bytes.as_ref().into())
+                let (bytes, mut inline) = (bytes.as_ref(), [0; $inline]);
+                let Some(room) = inline.get_mut(..bytes.len()) else { return Self(Bytes::Shared(bytes.into())) };
+                room.copy_from_slice(bytes);
+                Self(Bytes::Inline(bytes.len() as u8, inline))
             }
         }
 
         impl Deref for $name {
             type Target = [u8];
+            #[inline]
             fn deref(&self) -> &[u8] {
-                &self.0
+                match &self.0 {
+                    Bytes::Inline(length, bytes) => &bytes[..usize::from(*length)],
+                    Bytes::Shared(bytes) => bytes,
+                }
+            }
+        }
+
+        impl Default for $name {
+            fn default() -> Self {
+                Self::new([])
+            }
+        }
+
+        impl PartialEq for $name {
+            fn eq(&self, other: &Self) -> bool {
+                **self == **other
+            }
+        }
+
+        impl Eq for $name {}
+
+        impl PartialOrd for $name {
+            fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+                Some(self.cmp(other))
+            }
+        }
+
+        impl Ord for $name {
+            fn cmp(&self, other: &Self) -> Ordering {
+                (**self).cmp(other)
+            }
+        }
+
+        impl Hash for $name {
+            fn hash<H: Hasher>(&self, hasher: &mut H) {
+                (**self).hash(hasher);
             }
         }
 
@@ -49,29 +98,35 @@ macro_rules! bytes {
 }
 
 bytes! {
-    /// Cheap to clone. Keys that begin with 0xFF belong to the system range.
-    Key
+    /// Keys that begin with 0xFF belong to the system range.
+    Key, 46
 }
 bytes! {
-    /// Cheap to clone.
-    Value
+    /// What a key holds.
+    Value, 22
 }
 bytes! {
     /// Bytes that the protocol carries from one store to another without looking inside.
-    Opaque
+    Opaque, 0
 }
 
 impl Value {
     /// The number that this value holds in canonical decimal, if it does.
     pub fn integer(&self) -> Option<i64> {
-        let canonical = matches!(**self, [b'0'] | [b'1'..=b'9', ..] | [b'-', b'1'..=b'9', ..]);
-        canonical.then(|| str::from_utf8(self).ok()?.parse().ok()).flatten()
+        let (digits, sign) = match &**self {
+            [b'0'] => return Some(0),
+            [b'-', digits @ ..] => (digits, -1),
+            digits => (digits, 1),
+        };
+        let digit = |byte: &u8| byte.is_ascii_digit().then(|| sign * i64::from(byte - b'0'));
+        let first = digit(digits.first()?).filter(|&first| first != 0)?;
+        digits[1..].iter().try_fold(first, |number, byte| number.checked_mul(10)?.checked_add(digit(byte)?))
     }
 }
 
 impl From<i64> for Value {
     fn from(number: i64) -> Self {
-        Self::new(number.to_string())
+        Self::new(itoa::Buffer::new().format(number))
     }
 }
 

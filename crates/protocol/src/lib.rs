@@ -37,8 +37,11 @@ pub use {envelope::Envelope, journal::Entry, message::Block};
 type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
 
 /// Cuts items into runs that each weigh about `limit`. There is at least one run, though it be empty.
-fn bundles<T>(items: impl Iterator<Item = T>, limit: usize, weigh: impl Fn(&T) -> usize) -> Vec<Vec<T>> {
-    let (mut bundles, mut weight) = (vec![Vec::with_capacity(items.size_hint().0)], 0);
+fn bundles<T>(items: Vec<T>, limit: usize, weigh: impl Fn(&T) -> usize) -> Vec<Vec<T>> {
+    if items.iter().map(&weigh).sum::<usize>() < limit {
+        return vec![items];
+    }
+    let (mut bundles, mut weight) = (vec![Vec::new()], 0);
     for item in items {
         if weight >= limit {
             bundles.push(Vec::new());

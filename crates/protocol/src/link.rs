@@ -44,6 +44,8 @@ pub(crate) struct Link {
     pub probed_at: Option<Instant>,
     /// When the oldest probe without an echo left.
     pub unanswered_since: Option<Instant>,
+    /// What the last echo took.
+    pub round_trip: Duration,
     /// The latest turn whose probe was echoed.
     pub echoed: u64,
     /// The connection broke, and nothing has been heard since.

@@ -107,6 +107,7 @@ impl Member {
                 if let Some(link) = context.links.get_mut(&from).filter(|_| probe.boot == context.boot) {
                     link.echoed = link.echoed.max(probe.turn);
                     link.unanswered_since = None;
+                    link.round_trip = context.clock.monotonic() - probe.sent_at;
                     replicas.stir_all(std::mem::take(&mut context.awaiting_echo));
                 }
             }

@@ -10,7 +10,7 @@ use crate::disk::{BlockId, Writes};
 use crate::evaluate::{Results, entry_bytes};
 use crate::floor::Floors;
 use crate::map::Range;
-use crate::{BootId, CopyId, GenerationId, Opaque, RangeId, Span, Timestamp};
+use crate::{BootId, CopyId, GenerationId, Instant, Opaque, RangeId, Span, Timestamp};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -35,6 +35,7 @@ pub enum Message {
 pub struct Probe {
     pub boot: BootId,
     pub turn: u64,
+    pub sent_at: Instant,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -204,9 +205,11 @@ impl Message {
         OVERHEAD_BYTES
             + match self {
                 Message::Share(_, ToShare::PreAccept(share) | ToShare::Body(share)) => share.weight(),
-                Message::Evaluated(_, _, results) => {
-                    results.iter().flat_map(|(_, result)| &result.entries).map(entry_bytes).sum()
-                }
+                Message::Evaluated(_, _, results) => results
+                    .iter()
+                    .flat_map(|(_, result)| &result.entries)
+                    .map(|(key, row)| entry_bytes(key, row))
+                    .sum(),
                 Message::Range(_, ToRange::Subscribed { notices, .. }) => notices.len() * OVERHEAD_BYTES,
                 Message::Range(_, ToRange::Piece { piece, .. }) => piece.weight(),
                 Message::Range(_, ToRange::Block(_, Some(found))) => {

@@ -127,6 +127,10 @@ impl Proposer {
         }
     }
 
+    pub fn has_ended(&self) -> bool {
+        self.phase == Phase::Ended
+    }
+
     /// Whether it is still in the running, given that a replica has promised this ballot.
     pub fn can_go_on(&self, promised: Ballot) -> bool {
         self.phase != Phase::Ended && promised <= self.ballot
@@ -229,15 +233,19 @@ impl Proposer {
         None
     }
 
-    /// Takes the slow path if there is a quorum, and otherwise asks again. Returns the range for
+    /// Takes the slow path if there is a quorum, and otherwise may `resend`. Returns the range for
     /// whose sake the attempt is being given up, if there is one.
     pub fn on_timeout(
         &mut self,
         context: &mut Context,
         shares: &[(Arc<Range>, Arc<Share>)],
+        resend: bool,
     ) -> Option<RangeId> {
+        self.tallies.iter().flat_map(Tally::awaited).for_each(|node| context.suspect(node));
         if self.phase != Phase::Voting {
-            self.repeat(context);
+            if resend {
+                self.send(context);
+            }
         } else if self.tallies.iter().all(Tally::has_quorum) {
             for node in self.tallies.iter().flat_map(Tally::awaited) {
                 context.links.entry(node).and_modify(|link| link.lagging = true);
@@ -250,12 +258,11 @@ impl Proposer {
             let range = tally.no.is_empty().then_some(tally.range.id);
             self.propose(context, Decision::Invalid);
             return range;
-        } else {
+        } else if resend {
             for (tally, (_, share)) in
                 self.tallies.iter().zip(shares).filter(|(tally, _)| !tally.has_quorum())
             {
                 for node in tally.awaited() {
-                    context.suspect(node);
                     context.send(node, Message::Share(share.id, ToShare::PreAccept(share.clone())));
                 }
             }

@@ -5,7 +5,7 @@
 //!
 //! - `vote`: the replica votes, promises and accepts, and so *witnesses* timestamps;
 //! - `stream`: it tells the other holders what it has witnessed, which replaces dependency lists;
-//! - `queue`, `cache`, `execute`: it runs committed attempts in order, key by key;
+//! - `slots`, `queue`, `execute`: it runs committed attempts in order, key by key;
 //! - `read`: it answers reads of one cell without consensus;
 //! - `nudge`: it chases whatever an attempt has waited for too long;
 //! - `forget`: it fences old ids, raises its floors and drops records;
@@ -15,7 +15,7 @@
 //! - `restore`, `describe`: it is written to the journal and read back, and explains itself.
 
 mod backlog;
-mod cache;
+
 mod describe;
 mod execute;
 mod follow;
@@ -27,6 +27,7 @@ mod read;
 mod record;
 mod restore;
 mod set;
+mod slots;
 mod stream;
 mod take;
 mod vote;
@@ -36,13 +37,14 @@ use std::sync::Arc;
 
 pub(crate) use self::restore::Durable;
 pub(crate) use self::set::Replicas;
+pub(crate) use self::slots::SlotId;
 pub(crate) use self::vote::Witnessed;
 use self::{record::Record, stream::Peer};
 use crate::attempt::ShareId;
 use crate::context::{Context, Timer};
 use crate::map::{Generation, Nodes, Range, majority};
 use crate::message::{Message, Progress, ToRange, ToShare};
-use crate::{GenerationId, Instant, NodeId, Position, Timestamp};
+use crate::{GenerationId, HashMap, Instant, NodeId, Position, Span, Timestamp};
 
 pub(crate) struct Replica {
     range: Arc<Range>,
@@ -56,7 +58,7 @@ pub(crate) struct Replica {
     fences: BTreeMap<GenerationId, Timestamp>,
     progress: Progress,
 
-    records: BTreeMap<ShareId, Box<Record>>,
+    records: HashMap<ShareId, Box<Record>>,
     /// The records that still have work attached.
     unfinished: BTreeSet<ShareId>,
     /// The highest timestamp heard of so far, the highest witnessed, and the highest of a scan.
@@ -66,16 +68,21 @@ pub(crate) struct Replica {
     /// One for each holder. A replica hears itself as it hears the others, once its word is synced.
     peers: Vec<Peer>,
 
-    queues: queue::Queues,
-    cache: cache::Cache,
+    slots: slots::Slots,
+    /// The scans that have yet to be applied.
+    scans: Vec<(queue::Waiter, Span)>,
+    /// The attempts that may be able to go further.
+    runnable: Vec<ShareId>,
     reads: Vec<read::Read>,
     scans_awaiting_store: Vec<ShareId>,
     /// At the last tick, it had yet to apply something that another replica had.
     lagging: bool,
+    /// Where the next tick goes on looking for attempts to nudge.
+    nudge_from: Option<ShareId>,
     applied_count: u64,
     /// The last batch of the journal that changed this range's rows.
     last_edit: Position,
-    /// The store must have come this far before the cache and the store together are whole.
+    /// The store must have come this far before the slots and the store together are whole.
     readable_at: Position,
 
     rounds: forget::Rounds,
@@ -101,16 +108,18 @@ impl Replica {
             behind: false,
             fences: BTreeMap::new(),
             progress: Progress::default(),
-            records: BTreeMap::new(),
+            records: HashMap::default(),
             unfinished: BTreeSet::new(),
             highest: Timestamp::default(),
             highest_witnessed: Timestamp::default(),
             scanned: Timestamp::default(),
-            queues: queue::Queues::default(),
-            cache: cache::Cache::default(),
+            slots: slots::Slots::default(),
+            scans: Vec::new(),
+            runnable: Vec::new(),
             reads: Vec::new(),
             scans_awaiting_store: Vec::new(),
             lagging: false,
+            nudge_from: None,
             applied_count: 0,
             last_edit: Position::default(),
             readable_at: Position::default(),
@@ -167,7 +176,7 @@ impl Replica {
             self.catch_up(context);
             self.execute(context);
             self.serve_reads(context);
-            self.cache.age(context);
+            self.slots.on_stored(context.journal.stored());
             self.raise_floors(context);
             self.give(context);
             self.advance_change(context);

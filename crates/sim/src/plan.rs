@@ -268,7 +268,7 @@ fn draw_tiny_limits(rng: &mut Rng) -> Limits {
         request_bytes: either(&[8 << 10], usual.request_bytes, 20),
         record_bytes: either(&[8 << 10, 32 << 10], usual.record_bytes, 20),
         unstored_bytes: either(&[1 << 10, 8 << 10], usual.unstored_bytes, 20),
-        cache_bytes: either(&[0, 256, 2 << 10], usual.cache_bytes, 70),
+
         checkpoint_bytes: either(&[2 << 10, 8 << 10, 32 << 10], usual.checkpoint_bytes, 70),
         chunk_bytes: either(&[1, 128, 1 << 10], usual.chunk_bytes, 70),
         tail_bytes: either(&[64, 512], usual.tail_bytes, 50),

@@ -107,9 +107,7 @@ struct Size {
     /// The longest that a busy node lets work gather, to save CPU [default: 1ms]
     #[arg(long, env = "TESSERA_GATHER", value_name = "DURATION", value_parser = parse_duration)]
     gather: Option<Duration>,
-    /// Memory for rows that were used lately
-    #[arg(long, env = "TESSERA_ROW_CACHE", value_name = "BYTES")]
-    row_cache: Option<ByteSize>,
+
     /// Memory for blocks of the store
     #[arg(long, env = "TESSERA_BLOCK_CACHE", value_name = "BYTES")]
     block_cache: Option<ByteSize>,
@@ -251,7 +249,7 @@ impl Size {
                 request_bytes: 16 << 20,
                 record_bytes: 64 << 20,
                 unstored_bytes: 32 << 20,
-                cache_bytes: 2 << 20,
+
                 checkpoint_bytes: 8 << 20,
                 chunk_bytes: 256 << 10,
                 tail_bytes: 4 << 20,
@@ -264,7 +262,7 @@ impl Size {
         resources.gather_max = self.gather.unwrap_or(resources.gather_max);
         limits.requests = chosen(self.requests_max, limits.requests);
         let bytes = |flag: Option<ByteSize>, default| flag.map_or(default, |bytes| bytes.as_u64() as usize);
-        limits.cache_bytes = bytes(self.row_cache, limits.cache_bytes);
+
         resources.store.cache_bytes = bytes(self.block_cache, resources.store.cache_bytes);
         resources.store.write_buffer_bytes = bytes(self.write_buffer, resources.store.write_buffer_bytes);
         (resources, limits)

@@ -96,10 +96,11 @@ fn join_scan(
     let mut entries = Vec::new();
     for piece in pieces {
         for entry in piece.entries {
-            if entries.len() == scan.limit as usize || entry_bytes(&entry) > *room {
+            let bytes = entry_bytes(&entry.0, &entry.1);
+            if entries.len() == scan.limit as usize || bytes > *room {
                 return OperationResult { entries, more: true };
             }
-            *room -= entry_bytes(&entry);
+            *room -= bytes;
             entries.push(entry);
         }
         if piece.more {

@@ -21,7 +21,10 @@ pub struct Generation {
 
 impl Generation {
     pub fn voters(&self) -> Nodes {
-        union(self.sets.iter().flatten().copied())
+        match &self.sets[..] {
+            [set] => Nodes::from_slice(set),
+            sets => union(sets.iter().flatten().copied()),
+        }
     }
 
     pub fn has_voter(&self, node: NodeId) -> bool {
@@ -157,7 +160,7 @@ impl Range {
     /// Every node that keeps the range's rows: the voters of all open generations, and the newcomer.
     pub fn holders(&self) -> Nodes {
         if self.step().is_none() {
-            return self.replicas().clone();
+            return Nodes::from_slice(self.replicas());
         }
         let voters = self.generations().flat_map(|generation| generation.sets.iter().flatten().copied());
         union(voters.chain(self.newcomer()))

@@ -94,6 +94,7 @@ impl Member {
 
     /// Begins a new life, after the last one has been replayed.
     pub fn boot(&mut self, config: &Config, now: Now) {
+        self.replicas.end_replay();
         let context = &mut self.context;
         context.clock.set(now);
         context.started_at = now.monotonic;
@@ -132,9 +133,9 @@ impl Member {
     }
 
     pub(super) fn begin_checkpoint_if_due(&mut self) {
-        if self.checkpoint.is_none()
-            && self.context.journal.grown_bytes >= self.context.limits.checkpoint_bytes
-        {
+        // A checkpoint may write every record again, which must not bring on the next.
+        let due = self.context.limits.checkpoint_bytes.max(2 * self.context.record_bytes);
+        if self.checkpoint.is_none() && self.context.journal.grown_bytes >= due {
             let position = self.write_checkpoint();
             self.replicas.expire_outcomes(&mut self.context);
             self.checkpoint = Some(Pending { position, since: self.context.now(), stage: Stage::Syncing });

@@ -222,11 +222,14 @@ impl Member {
             let Some(link) = context.links.get_mut(&to) else { continue };
             link.due = false;
             if std::mem::take(&mut link.probe_due) {
-                link.outbox.push(Message::Probe(Probe { boot: boot.id, turn: context.turn }));
+                link.outbox.push(Message::Probe(Probe { boot: boot.id, turn: context.turn, sent_at: now }));
                 link.probed_at = Some(now);
                 link.unanswered_since.get_or_insert(now);
             }
-            for messages in crate::bundles(link.outbox.drain(..), LETTER_BYTES, Message::weight) {
+            let room = Vec::with_capacity(link.outbox.len());
+            for messages in
+                crate::bundles(std::mem::replace(&mut link.outbox, room), LETTER_BYTES, Message::weight)
+            {
                 link.sent += 1;
                 let letter = Letter {
                     cluster: context.map.cluster(),

@@ -53,11 +53,11 @@ impl Replica {
     /// The remembered effects in the order of their timestamps, up to the last that is wanted.
     ///
     /// Floors go by id, and execution by timestamp, so those that are wanted may depend on others.
-    pub(super) fn effects_in_order(&self, wanted: impl Fn(ShareId) -> bool) -> impl Iterator<Item = Effect> {
+    pub(super) fn effects_in_order(&self, wanted: impl Fn(ShareId) -> bool) -> Vec<Effect> {
         let mut run: Vec<_> = self.records.values().filter_map(|record| record.applied.as_ref()).collect();
         run.sort_unstable_by_key(|effect| (effect.at, effect.id.attempt));
         run.truncate(run.iter().rposition(|effect| wanted(effect.id)).map_or(0, |last| last + 1));
-        run.into_iter().cloned()
+        run.into_iter().cloned().collect()
     }
 
     /// Writes the blocks that lead from what is forgotten to floors that are reached.
@@ -114,6 +114,13 @@ impl Replica {
         block: Option<Block>,
     ) {
         let cursor = BlockCursor { boot: context.boot, block: id };
+        if block.is_none() {
+            // The store drops its oldest blocks first, and a run without its start is of no use.
+            let lost = self.backlog.index.iter().find(|(other, ..)| *other == id).cloned();
+            self.backlog.index.retain(|(other, from, to)| {
+                *other > id && lost.as_ref().is_none_or(|lost| (&lost.1, &lost.2) != (from, to))
+            });
+        }
         let found = block.map(|block| Box::new((cursor, block)));
         context.send(asker, self.address(ToRange::Block(nonce, found)));
     }
@@ -184,7 +191,10 @@ impl Replica {
             let (id, at) = (effect.id, effect.at);
             if self.range.generation(id.generation).is_some() && self.reopen(context, id) {
                 self.vote_above(context, at);
-                self.apply(context, effect);
+                let slots: Vec<_> =
+                    effect.cells.iter().map(|(cell, _)| self.slots.pin(cell.clone())).collect();
+                self.apply(context, effect, &slots);
+                slots.into_iter().for_each(|slot| self.slots.unpin(slot));
             }
         }
         if !self.progress.reached.includes(&block.to) {

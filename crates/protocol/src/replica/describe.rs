@@ -63,7 +63,13 @@ impl Replica {
                 attempt: id.attempt,
                 request: record.share.as_ref().and_then(|share| Some(share.claim.as_ref()?.id.clone())),
                 range: self.range.id,
-                keys: work.touches.iter().take(KEYS_MAX).map(|touch| touch.cell.key().clone()).collect(),
+                keys: work
+                    .footprint
+                    .touches
+                    .iter()
+                    .take(KEYS_MAX)
+                    .map(|touch| self.slots[touch.slot].cell.key().clone())
+                    .collect(),
                 age,
                 waits_for: self.wait(context, id, record, work)?,
                 silent,
@@ -84,7 +90,7 @@ impl Replica {
             _ if !self.is_current() => Wait::CatchUp,
             (Some(at), Stage::Waiting) if !self.is_certified(id, at, &work.witnesses) => Wait::Witnesses,
             (_, Stage::Waiting) => {
-                let blocker = self.queues.blocker(record.share.as_ref()?, &work.touches, work.place?);
+                let blocker = self.blocker(record.share.as_ref()?, &work.footprint.touches, work.place?);
                 blocker.map_or(Wait::Disk, |blocker| Wait::Attempt(blocker.attempt))
             }
             (_, Stage::Ready(_)) => Wait::Disk,

@@ -7,26 +7,29 @@
 
 use std::sync::Arc;
 
+use smallvec::SmallVec;
+
 use super::Replica;
-use super::record::{Inputs, Pages, Record, Stage};
-use crate::attempt::{Decision, Effect, Part, Ruling, Share, ShareId};
+use super::record::{Pages, Record, Stage};
+use super::slots::{Footprint, SlotId, Slots};
+use crate::attempt::{Decision, Effect, Part, Route, Ruling, ShareId};
 use crate::context::{Context, Errand, Reading};
 use crate::disk::{Page, ReadId, ReadWork, StoreEdit};
-use crate::evaluate::{self, Evaluation, Results};
+use crate::evaluate::{self, Evaluation, Inputs, Results};
 use crate::journal::Fact;
 use crate::message::{Message, ToShare};
 use crate::report::Event;
-use crate::{GenerationId, NodeId, Timestamp, amend};
+use crate::{Cell, GenerationId, NodeId, Row, Timestamp, amend};
 
 impl Replica {
     pub(super) fn execute(&mut self, context: &mut Context) {
         if self.can_read(context) {
-            self.queues.runnable.append(&mut self.scans_awaiting_store);
-            while let Some(id) = self.queues.runnable.pop() {
+            self.runnable.append(&mut self.scans_awaiting_store);
+            while let Some(id) = self.runnable.pop() {
                 self.run(context, id);
             }
-        } else if self.queues.runnable.len() > 2 * self.unfinished.len() {
-            self.queues.runnable = self.unfinished.iter().copied().collect();
+        } else if self.runnable.len() > 2 * self.unfinished.len() {
+            self.runnable = self.unfinished.iter().copied().collect();
         }
         if !self.scans_awaiting_store.is_empty() || self.readable_at > context.journal.stored() {
             context.journal.hurry();
@@ -35,123 +38,160 @@ impl Replica {
     }
 
     /// Takes the attempt as far as it can go.
-    fn run(&mut self, context: &mut Context, id: ShareId) {
-        if self.is_ready(id).is_none() || self.evaluate(context, id).is_none() {
-            return;
-        }
-        let Some((share, effect)) = self.conclude(id) else { return };
-        let Effect { at, ruling, .. } = effect;
-        self.apply(context, effect);
-        if self.generation(id.generation).has_voter(context.me) {
-            for (node, sibling) in siblings(context, &share) {
+    fn run(&mut self, context: &mut Context, id: ShareId) -> Option<()> {
+        self.get_ready(id)?;
+        self.evaluate(context, id)?;
+        let (effect, slots) = self.conclude(context, id)?;
+        let (route, at, ruling) = (effect.route.clone(), effect.at, effect.ruling);
+        self.apply(context, effect, &slots);
+        if route.len() > 1 && self.generation(id.generation).has_voter(context.me) {
+            for (node, sibling) in siblings(context, id, &route) {
                 let applied = ToShare::Applied { generation: id.generation, at, ruling };
                 context.send_when_synced(node, Message::Share(sibling, applied));
             }
         }
+        Some(())
     }
 
-    fn is_ready(&mut self, id: ShareId) -> Option<()> {
+    fn get_ready(&mut self, id: ShareId) -> Option<()> {
         let record = self.records.get(&id)?;
         let (at, share, work) = (record.committed_at()?, record.share.as_ref()?, record.work.as_ref()?);
         let place = work.place?;
         // Once ready, always ready: whatever turns up ahead of it now will be ordered after it.
         if matches!(work.stage, Stage::Waiting) {
             if !self.is_certified(id, at, &work.witnesses)
-                || self.queues.blocker(share, &work.touches, place).is_some()
+                || self.blocker(share, &work.footprint.touches, place).is_some()
             {
                 return None;
             }
-            let pages = if share.scans().next().is_some() {
-                Pages::After(self.last_edit)
-            } else {
-                Pages::Read(vec![])
-            };
-            let rows = Vec::with_capacity(work.touches.len());
-            self.records.get_mut(&id)?.work.as_mut()?.stage = Stage::Ready(Inputs { rows, pages });
+            let stored_at = share.scans().map(|scan| self.slots.stored_at(&scan.span)).max();
+            self.records.get_mut(&id)?.work.as_mut()?.stage =
+                Stage::Ready(stored_at.map_or(Pages::Read(vec![]), Pages::After));
         }
         Some(())
     }
 
-    /// Gathers the rows of a ready attempt, and once it has them all, evaluates it.
+    /// Has the rows of a ready attempt read, and once they are all there, evaluates it.
     fn evaluate(&mut self, context: &mut Context, id: ShareId) -> Option<()> {
         let Record { share: Some(share), work: Some(work), .. } = &mut **self.records.get_mut(&id)? else {
             return None;
         };
-        let Stage::Ready(inputs) = &mut work.stage else { return Some(()) };
-        let mut missing = false;
-        for touch in &work.touches[inputs.rows.len()..] {
-            let row = if touch.reads {
-                self.cache.get(context, self.range.id, &touch.cell, Some(id))
-            } else {
-                Some(&None)
-            };
-            missing |= row.is_none();
-            inputs.rows.extend(row.filter(|_| !missing).cloned());
+        let Stage::Ready(pages) = &mut work.stage else { return Some(()) };
+        let mut loaded = true;
+        for touch in work.footprint.touches.iter().filter(|touch| touch.reads) {
+            loaded &= self.slots.load(context, self.range.id, touch.slot, true);
         }
-        match inputs.pages {
+        match *pages {
             Pages::After(position) if position > context.journal.stored() => {
                 self.scans_awaiting_store.push(id)
             }
             Pages::After(_) => {
                 let read = context.begin_read(self.range.id, Reading::Scan(id));
                 context.output.reads.push(ReadWork::Scan(read, evaluate::scan_reads(share)));
-                inputs.pages = Pages::Reading(read);
+                *pages = Pages::Reading(read);
             }
             Pages::Reading(_) | Pages::Read(_) => {}
         }
-        let (Pages::Read(pages), false) = (&mut inputs.pages, missing) else { return None };
+        let (Pages::Read(pages), true) = (pages, loaded) else { return None };
 
-        let (rows, pages) = (std::mem::take(&mut inputs.rows), std::mem::take(pages));
+        let (coordinator, votes) =
+            (id.attempt.coordinator, self.range.generation(id.generation)?.has_voter(context.me));
+        let mut results = (coordinator == context.me || (votes && !share.local)).then(Results::new);
+        let (inputs, pages) = (Pinned(&self.slots, &work.footprint), std::mem::take(pages));
         let retention = context.map.settings().retention;
-        let (evaluation, results) =
-            Evaluation::new(share, work.place?, retention, &work.touches, rows, pages);
-        let votes = self.range.generation(id.generation)?.has_voter(context.me);
-        publish(context, share, &evaluation.part, results, votes);
+        let evaluation = Evaluation::new(share, work.place?, retention, &inputs, pages, results.as_mut());
+        if let Some(results) = results {
+            context.send(coordinator, Message::Evaluated(id, evaluation.part.clone(), results));
+        }
+        if share.route.len() > 1 && votes {
+            for (node, sibling) in siblings(context, id, &share.route) {
+                context.send(
+                    node,
+                    Message::Share(sibling, ToShare::Part(id.generation, evaluation.part.clone())),
+                );
+            }
+        }
         work.stage = Stage::Evaluated(evaluation);
         Some(())
     }
 
-    /// The effect of an evaluated attempt, once the other ranges have had their say.
-    fn conclude(&mut self, id: ShareId) -> Option<(Arc<Share>, Effect)> {
+    /// The effect of an evaluated attempt and the slots that it writes, once every range has had its say.
+    fn conclude(&mut self, context: &Context, id: ShareId) -> Option<(Effect, SmallVec<[SlotId; 6]>)> {
         let record = self.records.get_mut(&id)?;
         let (share, work) = (record.share.as_ref()?, record.work.as_mut()?);
-        let Stage::Evaluated(evaluation) = &work.stage else { return None };
+        let Stage::Evaluated(evaluation) = &mut work.stage else { return None };
         let parts =
             || work.siblings.iter().filter_map(|sibling| sibling.part.as_ref()).chain([&evaluation.part]);
         let ruling = work
             .ruling
             .or_else(|| (parts().count() == share.route.len()).then(|| evaluate::rule(parts())))?;
-        let Stage::Evaluated(evaluation) = std::mem::take(&mut work.stage) else { return None };
-        let (at, cells) = (work.place?.at, evaluation.into_cells(share, ruling));
-        Some((share.clone(), Effect { id, route: share.route.clone(), at, ruling, cells }))
+
+        let (at, Footprint { touches, uses }) = (work.place?.at, &work.footprint);
+        let mut updates = std::mem::take(evaluation).into_updates(share, uses, ruling);
+        touches.iter().for_each(|touch| self.slots[touch.slot].queue.count_served(at, &context.timing));
+        let slots: SmallVec<_> = updates.iter().map(|(touch, _)| touches[usize::from(*touch)].slot).collect();
+        let cells = slots
+            .iter()
+            .zip(&mut updates[..])
+            .map(|(&slot, (_, value))| (self.slots[slot].cell.clone(), value.take()));
+        Some((
+            Effect { id, route: Route::from_slice(&share.route), at, ruling, cells: cells.collect() },
+            slots,
+        ))
     }
 
-    pub(super) fn apply(&mut self, context: &mut Context, effect: Effect) {
+    /// `slots` are those of the effect's cells.
+    pub(super) fn apply(&mut self, context: &mut Context, effect: Effect, slots: &[SlotId]) {
         context.count(Event::Applied);
-        let (id, writes) = (effect.id, effect.writes());
-        self.mark_applied(context, effect.clone());
         if self.range.is_system() {
             context
                 .errands
                 .extend(amend::delta_in(&effect.cells).map(|delta| Errand::Adopt(Arc::new(delta))));
         }
-        let position = context.write(Fact::Applied(effect));
+        let (id, writes) = (effect.id, effect.writes());
+        let position = context.write(Fact::Applied(effect.clone()));
+        for (&slot, (_, value)) in slots.iter().zip(&*writes.cells) {
+            self.slots.write(
+                slot,
+                value.clone().map(|value| Row { value, version: writes.version }),
+                position,
+            );
+        }
+        self.mark_applied(context, effect);
         self.records.get_mut(&id).expect("just marked").journaled.get_or_insert(position);
-        if !writes.cells.is_empty() {
-            self.cache.write(&writes.cells, writes.version, position, &mut self.queues.runnable);
+        if !slots.is_empty() {
             self.extend_gifts(&writes);
             self.last_edit = position;
             context.journal.edit(StoreEdit::Write(writes));
         }
     }
 
-    pub(super) fn on_scanned(&mut self, read: ReadId, id: ShareId, pages: Vec<Page>) {
+    /// Has the attempt's rows read while it is being decided.
+    pub(super) fn prefetch(&mut self, context: &mut Context, id: ShareId) {
+        if let Some(work) = self.records[&id].work.as_ref().filter(|_| self.can_read(context)) {
+            for touch in work.footprint.touches.iter().filter(|touch| touch.reads) {
+                self.slots.load(context, self.range.id, touch.slot, false);
+            }
+        }
+    }
+
+    pub(super) fn can_read(&self, context: &Context) -> bool {
+        self.is_current() && self.readable_at <= context.journal.stored()
+    }
+
+    pub(super) fn on_loaded(&mut self, read: ReadId, slot: SlotId, row: Option<Row>) {
+        if let Some(awaited) = self.slots.on_loaded(read, slot, row) {
+            self.runnable.extend(awaited.queue.front());
+        }
+    }
+
+    pub(super) fn on_scanned(&mut self, read: ReadId, id: ShareId, read_pages: Vec<Page>) {
         if let Some(work) = self.records.get_mut(&id).and_then(|record| record.work.as_mut())
-            && let Stage::Ready(inputs) = &mut work.stage
-            && matches!(inputs.pages, Pages::Reading(awaited) if awaited == read)
+            && let Stage::Ready(pages) = &mut work.stage
+            && matches!(pages, Pages::Reading(awaited) if *awaited == read)
         {
-            inputs.pages = Pages::Read(pages);
-            self.queues.runnable.push(id);
+            *pages = Pages::Read(read_pages);
+            self.runnable.push(id);
         }
     }
 
@@ -164,7 +204,7 @@ impl Replica {
     ) {
         let Ok(Record { work: Some(work), applied: None, .. }) = self.record(context, id) else { return };
         if work.sibling_mut(generation).part.replace(part).is_none() {
-            self.queues.runnable.push(id);
+            self.runnable.push(id);
         }
     }
 
@@ -186,7 +226,7 @@ impl Replica {
         } else {
             work.ruling = Some(ruling);
             self.decide(context, id, Decision::Commit(at));
-            self.queues.runnable.push(id);
+            self.runnable.push(id);
         }
     }
 
@@ -199,7 +239,7 @@ impl Replica {
 
     /// Starts every attempt that has not been evaluated afresh, because the rows were replaced.
     pub(super) fn restart_execution(&mut self) {
-        self.cache = super::cache::Cache::default();
+        self.slots.void();
         for id in &self.unfinished {
             if let Some(work) =
                 &mut self.records.get_mut(id).expect("an unfinished attempt has a record").work
@@ -207,7 +247,7 @@ impl Replica {
                 work.stage = Stage::Waiting;
             }
         }
-        self.queues.runnable = self.unfinished.iter().copied().collect();
+        self.runnable = self.unfinished.iter().copied().collect();
     }
 
     /// Whether this replica will have an attempt's results as soon as any other.
@@ -220,21 +260,34 @@ impl Replica {
     }
 }
 
-/// Sends the part to the other ranges, and the results to the coordinator.
-fn publish(context: &mut Context, share: &Share, part: &Part, results: Results, votes: bool) {
-    let coordinator = share.id.attempt.coordinator;
-    if coordinator == context.me || (votes && !share.local) {
-        context.send(coordinator, Message::Evaluated(share.id, part.clone(), results));
+/// A share's cells as they stand.
+struct Pinned<'a>(&'a Slots, &'a Footprint);
+
+impl Inputs for Pinned<'_> {
+    fn count(&self) -> usize {
+        self.1.touches.len()
     }
-    for (node, sibling) in siblings(context, share).into_iter().filter(|_| votes) {
-        context.send(node, Message::Share(sibling, ToShare::Part(share.id.generation, part.clone())));
+
+    fn cell(&self, index: u16) -> &Cell {
+        &self.0[self.1.touches[usize::from(index)].slot].cell
+    }
+
+    fn row(&self, index: u16) -> Option<&Row> {
+        self.0[self.1.touches[usize::from(index)].slot].row().expect("what is read is loaded")
+    }
+
+    fn uses(&self) -> &[u16] {
+        &self.1.uses
     }
 }
 
 /// Who holds the attempt's other shares.
-fn siblings(context: &Context, share: &Share) -> smallvec::SmallVec<[(NodeId, ShareId); 4]> {
-    let others = share.route.iter().filter(|&&other| other != share.id.generation);
-    let holders = others
-        .filter_map(|&other| Some((context.map.generation(other)?.0.holders(), share.id.sibling(other))));
-    holders.flat_map(|(nodes, id)| nodes.into_iter().map(move |node| (node, id))).collect()
+fn siblings(context: &Context, id: ShareId, route: &Route) -> SmallVec<[(NodeId, ShareId); 4]> {
+    let mut siblings = SmallVec::new();
+    for &other in route.iter().filter(|&&other| other != id.generation) {
+        if let Some((range, _)) = context.map.generation(other) {
+            range.holders().iter().for_each(|&node| siblings.push((node, id.sibling(other))));
+        }
+    }
+    siblings
 }

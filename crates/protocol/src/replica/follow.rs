@@ -58,7 +58,7 @@ impl Replica {
         }
         for retired in self.range.clone().generations().filter(|old| range.generation(old.id).is_none()) {
             context.count(Event::GenerationRetired);
-            self.drop_records(context, retired.id, Timestamp::MAX, |_, _| true);
+            self.drop_records(context, |id, _| id.generation == retired.id);
             self.fences.remove(&retired.id);
         }
         if range.movement.as_ref().is_some_and(|movement| movement.turned_back) {
@@ -109,15 +109,13 @@ impl Replica {
             heir.scanned = heir.scanned.max(old.scanned);
             heir.applied_count = heir.applied_count.max(old.applied_count);
             heir.last_edit = heir.last_edit.max(old.last_edit);
-            heir.records
-                .extend(old.records.extract_if(.., |id, _| range.generation(id.generation).is_some()));
+            heir.records.extend(old.records.extract_if(|id, _| range.generation(id.generation).is_some()));
             heir.unfinished
                 .extend(old.unfinished.extract_if(.., |id| range.generation(id.generation).is_some()));
         }
         heir.readable_at = heir.last_edit;
         heir.behind = !heir.progress.reached.includes(&heir.progress.gone);
-        heir.unfinished.clone().into_iter().for_each(|id| heir.enqueue(id));
-        heir.restart_execution();
+        heir.line_up();
         heir
     }
 
@@ -125,9 +123,7 @@ impl Replica {
     pub(super) fn close(&mut self, context: &mut Context) {
         self.abandon_copy(context);
         self.unfinished.clear();
-        for generation in self.range.clone().generations() {
-            self.drop_records(context, generation.id, Timestamp::MAX, |_, _| true);
-        }
+        self.drop_records(context, |_, _| true);
     }
 
     pub(super) fn advance_change(&mut self, context: &mut Context) {

@@ -76,7 +76,7 @@ impl Replica {
             return;
         }
         self.rounds.last_at = now;
-        self.queues.shrink();
+
         // A report or a notice that was lost shows only when its sender writes again.
         self.holders.iter().for_each(|&node| context.suspect(node));
         self.reach(context, true);
@@ -87,9 +87,8 @@ impl Replica {
                 let from = self.fences.get(&generation).copied().unwrap_or_default().min(bound);
                 if self
                     .records
-                    .range(ShareId::bound(generation, from)..ShareId::bound(generation, bound))
-                    .next()
-                    .is_some()
+                    .keys()
+                    .any(|id| id.generation == generation && (from..bound).contains(&id.attempt.time))
                 {
                     self.fence(context, generation, bound);
                 }
@@ -124,7 +123,7 @@ impl Replica {
         }
     }
 
-    /// Raises the floors to a quorum's fences. If `impatient`, what is unfinished is excepted.
+    /// Raises the floors to a quorum's fences. If `impatient`, as far as they can go.
     fn reach(&mut self, context: &mut Context, impatient: bool) {
         if !self.is_current() {
             return;
@@ -149,14 +148,21 @@ impl Replica {
             let below = self
                 .unfinished
                 .range(ShareId::bound(generation.id, Timestamp(0))..ShareId::bound(generation.id, bound));
-            let mut except =
-                below.filter(|id| self.records[id].route().is_some()).map(|id| id.attempt).peekable();
-            self.rounds.floor_may_rise |= except.peek().is_some();
-            if impatient || except.peek().is_none() {
-                let except: Vec<_> = except.take(EXCEPTIONS_MAX).collect();
-                if except.len() < EXCEPTIONS_MAX {
-                    floors.raise(generation.id, &Floor { bound, except });
-                }
+            let mut open = below.filter(|id| self.records[id].route().is_some()).peekable();
+            self.rounds.floor_may_rise |= open.peek().is_some();
+            if impatient || open.peek().is_none() {
+                // Only what is stuck becomes an exception. The floor stops short of what is just slow.
+                let stuck = |id: &&ShareId| {
+                    let work = self.records[id].work.as_ref();
+                    work.is_some_and(|work| context.now() - work.since >= context.timing.straggler)
+                };
+                let mut except: Vec<_> = std::iter::from_fn(|| open.next_if(stuck))
+                    .take(EXCEPTIONS_MAX)
+                    .map(|id| id.attempt)
+                    .collect();
+                let bound = open.next().map_or(bound, |id| id.attempt.time);
+                except.retain(|attempt| attempt.time < bound);
+                floors.raise(generation.id, &Floor { bound, except });
             }
         }
         if !self.progress.reached.includes(&floors) {
@@ -181,6 +187,7 @@ impl Replica {
         if !self.progress.reached.includes(&gone) && !self.progress.gone.includes(&gone) {
             if self.filled && !self.behind {
                 context.count(Event::FellBehind);
+                context.disturbed_at = context.now();
             }
             self.progress.gone.join(&gone);
             self.sweep(context);
@@ -259,13 +266,9 @@ impl Replica {
     /// until it is forgotten here, or a replay of the backlog could apply it again.
     pub(super) fn sweep(&mut self, context: &mut Context) {
         let Progress { reached, forgotten, gone, .. } = self.progress.clone();
-        for generation in self.range.clone().generations().map(|generation| generation.id) {
-            let bound = reached.of(generation).bound.max(gone.of(generation).bound);
-            self.drop_records(context, generation, bound, |id, record| match record.applied {
-                Some(_) => forgotten.covers(id),
-                None => reached.covers(id) || gone.covers(id),
-            });
-        }
+        self.drop_records(context, |id, record| {
+            forgotten.covers(id) || (reached.covers(id) || gone.covers(id)) && record.applied.is_none()
+        });
         self.behind = !reached.includes(&gone);
     }
 }

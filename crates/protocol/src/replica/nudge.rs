@@ -7,14 +7,15 @@
 use std::time::Duration;
 
 use super::Replica;
-use super::record::{Closed, Record, Stage};
-use crate::attempt::{Ballot, Decision, ShareId};
+use super::record::{Closed, Record, Stage, Work};
+use crate::attempt::{Ballot, Decision, Route, ShareId};
 use crate::context::{Context, Errand};
 use crate::message::{Message, ToShare};
 use crate::{GenerationId, NodeId};
 
 /// In one tick of one replica.
-const NUDGES_MAX: usize = 256;
+const NUDGES_MAX: usize = 1024;
+const LOOKS_MAX: usize = 4096;
 
 impl Replica {
     pub(super) fn nudge(&mut self, context: &mut Context) {
@@ -22,15 +23,19 @@ impl Replica {
             return;
         }
         let now = context.now();
-        let overdue = |id: &ShareId| {
-            let record = &self.records[id];
-            record.route().is_some() && record.work.as_ref().is_some_and(|work| work.nudge_at <= now)
+        let (mut due, mut looks) = (Vec::new(), 0);
+        let mut ids = match self.nudge_from {
+            Some(from) => self.unfinished.range(from..),
+            None => self.unfinished.range(..),
         };
-        // Ids are nearly in the order of arrival, so the first that is new ends the search.
-        let recent = self.highest - context.timing.quiet / 4;
-        let old = |id: &&ShareId| id.attempt.time < recent || self.unfinished.len() <= NUDGES_MAX;
-        let due: Vec<_> =
-            self.unfinished.iter().filter(old).copied().filter(overdue).take(NUDGES_MAX).collect();
+        while let Some(&id) = (due.len() < NUDGES_MAX && looks < LOOKS_MAX).then(|| ids.next()).flatten() {
+            let record = &self.records[&id];
+            looks += 1;
+            if record.route().is_some() && record.work.as_ref().is_some_and(|work| work.nudge_at <= now) {
+                due.push(id);
+            }
+        }
+        self.nudge_from = ids.next().copied();
         self.lagging = false;
         for id in due {
             let pause = self.nudge_one(context, id);
@@ -46,22 +51,24 @@ impl Replica {
         let record = &self.records[&id];
         let (Some(route), Some(work)) = (record.route(), &record.work) else { return Duration::ZERO };
         let age = context.now() - work.since;
-        let overdue = age >= context.timing.quiet * 2;
-        let mut asked = Vec::new();
+        let (proposer, lost) = proposer(context, id, record);
+        // Where no letter was lost and nobody died, what is awaited is on its way.
+        let overdue = lost || context.is_disturbed_since(work.since) || age >= context.timing.straggler / 2;
+        let mut asked = Route::new();
         match (record.committed_at(), &work.stage) {
             (Some(_), _) if record.applied.is_some() => {
-                let insecure = Self::insecure(context, id, route, work).collect::<Vec<_>>();
-                asked.extend(insecure.into_iter().filter(|_| age >= context.timing.fence));
+                asked
+                    .extend(Self::insecure(context, id, route, work).filter(|_| age >= context.timing.fence));
             }
-            (None, _) => {
-                if self.should_recover(context, id, record) {
-                    let share =
-                        record.share.clone().expect("an unapplied attempt has its route from its body");
-                    context.errands.push(Errand::Recover(share, record.promised));
-                    return (age / 2).max(context.timing.quiet);
-                }
-                asked.extend(overdue.then_some(id.generation));
+            (None, _)
+                if proposer.round > 0 && proposer.node == context.me && !lost
+                    || self.may_recover(context, work, proposer, lost) =>
+            {
+                let share = record.share.clone().expect("an unapplied attempt has its route from its body");
+                context.errands.push(Errand::Recover(share, record.promised));
+                return (age / 2).max(context.timing.quiet);
             }
+            (None, _) => asked.push(id.generation),
             (Some(at), Stage::Waiting) if !self.is_certified(id, at, &work.witnesses) => {
                 asked.push(id.generation)
             }
@@ -73,14 +80,14 @@ impl Replica {
             (Some(_), Stage::Evaluated(_)) => {
                 let missing =
                     |other: &GenerationId| work.sibling(*other).is_none_or(|sibling| sibling.part.is_none());
-                asked.extend(route.iter().copied().filter(missing).filter(|_| overdue));
+                asked.extend(route.iter().copied().filter(missing));
             }
         }
         for generation in asked {
             let holders = context.map.generation(generation).map(|(range, _)| range.holders());
             for node in holders.into_iter().flatten() {
                 context.suspect(node);
-                if context.is_quiet(node) || (node, generation) == (context.me, id.generation) {
+                if !overdue || context.is_quiet(node) || (node, generation) == (context.me, id.generation) {
                     continue;
                 }
                 let there = id.sibling(generation);
@@ -90,23 +97,21 @@ impl Replica {
                 context.send(node, Message::Share(there, ToShare::Ask { asker: id.generation, body: false }));
             }
         }
-        if record.decision.is_some() { age } else { age / 4 }
+        if overdue && record.decision.is_some() { age } else { age / 4 }
     }
 
-    /// Whether the attempt's proposer is given up for lost, and it is this replica's turn.
-    fn should_recover(&self, context: &mut Context, id: ShareId, record: &Record) -> bool {
-        let Some(work) = &record.work else { return false };
-        let Ballot { round, node, boot, .. } = record.promised;
-        let (node, boot) = if round == 0 { (id.attempt.coordinator, id.attempt.boot) } else { (node, boot) };
-        if round > 0 && (node, boot) == (context.me, context.boot) {
-            return true;
-        }
-        context.suspect(node);
-        let lost = context.is_quiet(node) || context.has_restarted(node, boot);
+    /// Whether the attempt's proposer has had its time, and it is this replica's turn.
+    fn may_recover(
+        &self,
+        context: &mut Context,
+        work: &Work,
+        Ballot { round, .. }: Ballot,
+        lost: bool,
+    ) -> bool {
         let patience =
             if lost { context.timing.quiet * round } else { context.timing.straggler * (1 + round) };
-        let turn = context.timing.quiet * context.rank(&self.holders);
-        context.now() - work.ballot_since >= patience.min(context.timing.request) + turn
+        let waited = (context.now() - work.ballot_since).checked_sub(patience.min(context.timing.request));
+        waited.is_some_and(|waited| waited >= context.timing.quiet * context.rank(&self.holders))
     }
 
     /// Says again whatever is known here of the attempt.
@@ -142,4 +147,12 @@ impl Replica {
             context.send(from, to(ToShare::Part(id.generation, evaluation.part.clone())));
         }
     }
+}
+
+/// Who was last working on the attempt, and whether that node seems lost.
+fn proposer(context: &mut Context, id: ShareId, record: &Record) -> (Ballot, bool) {
+    let coordinator = Ballot { node: id.attempt.coordinator, boot: id.attempt.boot, ..Ballot::default() };
+    let ballot = if record.promised.round == 0 { coordinator } else { record.promised };
+    context.suspect(ballot.node);
+    (ballot, context.is_quiet(ballot.node) || context.has_restarted(ballot.node, ballot.boot))
 }

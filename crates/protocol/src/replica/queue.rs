@@ -7,118 +7,83 @@
 use smallvec::SmallVec;
 
 use super::Replica;
-use crate::attempt::{Share, ShareId, Touch};
-use crate::{Cell, GenerationId, HashMap, Span, Timestamp, Version};
+use super::slots::Touch;
+use crate::attempt::{Share, ShareId};
+use crate::{GenerationId, Timestamp, Timing, Version};
+
+/// However slowly a queue moves, it has room for this many.
+const LENGTH_MIN: usize = 16;
 
 #[derive(Default)]
-pub(super) struct Queues {
-    by_cell: HashMap<Cell, SmallVec<[Waiter; 1]>>,
-    scans: Vec<(Waiter, Span)>,
-    /// The attempts that may be able to go further.
-    pub runnable: Vec<ShareId>,
+pub(super) struct Queue {
+    waiters: SmallVec<[Waiter; 1]>,
+    /// About how many attempts it has let through lately, and when that was last halved.
+    served: usize,
+    served_at: Timestamp,
 }
 
 #[derive(Clone, Copy)]
-struct Waiter {
+pub(super) struct Waiter {
     place: Version,
     generation: GenerationId,
     writes: bool,
 }
 
 impl Waiter {
-    fn id(self) -> ShareId {
+    fn id(&self) -> ShareId {
         ShareId { generation: self.generation, attempt: self.place.attempt }
     }
 }
 
-fn in_span(cell: &Cell, span: &Span) -> bool {
-    matches!(cell, Cell::Value(key) if span.contains(key))
-}
-
-/// The first waiter ahead of `place` that conflicts with a read, or with a write.
-fn ahead(queue: &[Waiter], place: Version, writes: bool) -> Option<ShareId> {
-    queue
-        .iter()
-        .take_while(|waiter| waiter.place < place)
-        .find(|waiter| writes || waiter.writes)
-        .map(|waiter| waiter.id())
-}
-
-/// The waiters that nothing in this queue holds up: one writer, or a run of readers.
-fn front(queue: &[Waiter]) -> impl Iterator<Item = ShareId> {
-    let count = queue.iter().take_while(|waiter| !waiter.writes).count().max(1);
-    queue.iter().take(count).map(|waiter| waiter.id())
-}
-
-impl Queues {
-    fn insert(&mut self, share: &Share, touches: &[Touch], place: Version) {
-        let waiter = |writes| Waiter { place, generation: share.id.generation, writes };
-        for touch in touches {
-            let queue = self.by_cell.entry(touch.cell.clone()).or_default();
-            queue.insert(queue.partition_point(|other| other.place < place), waiter(touch.writes));
-        }
-        self.scans.extend(share.scans().map(|scan| (waiter(false), scan.span.clone())));
+impl Queue {
+    pub fn is_empty(&self) -> bool {
+        self.waiters.is_empty()
     }
 
-    fn remove(&mut self, share: &Share, touches: &[Touch], place: Version) {
-        for touch in touches {
-            let queue = self.by_cell.get_mut(&touch.cell).expect("a queued attempt is in all its queues");
-            if queue.len() == 1 {
-                self.by_cell.remove(&touch.cell);
-                continue;
-            }
-            let index = queue.partition_point(|other| other.place < place);
-            queue.remove(index);
-            if touch.writes && ahead(queue, place, false).is_none() {
-                self.runnable.extend(front(queue));
-            } else if index == 0 && queue[0].writes {
-                self.runnable.push(queue[0].id());
-            }
-        }
-        self.scans.retain(|(waiter, _)| waiter.id() != share.id);
-        let freed = self
-            .scans
-            .iter()
-            .filter(|(_, span)| touches.iter().any(|touch| touch.writes && in_span(&touch.cell, span)));
-        self.runnable.extend(freed.map(|(waiter, _)| waiter.id()));
-        for scan in share.scans() {
-            let covered = self.by_cell.iter().filter(|(cell, _)| in_span(cell, &scan.span));
-            self.runnable.extend(covered.flat_map(|(_, queue)| front(queue)));
+    fn index(&self, place: Version) -> usize {
+        self.waiters.partition_point(|waiter| waiter.place < place)
+    }
+
+    /// The first waiter ahead of `place` that conflicts with a read, or with a write.
+    fn ahead(&self, place: Version, writes: bool) -> Option<ShareId> {
+        let mut ahead = self.waiters.iter().take_while(|waiter| waiter.place < place);
+        ahead.find(|waiter| writes || waiter.writes).map(Waiter::id)
+    }
+
+    /// The waiters that nothing in this queue holds up: one writer, or a run of readers.
+    pub fn front(&self) -> impl Iterator<Item = ShareId> {
+        let count = self.waiters.iter().take_while(|waiter| !waiter.writes).count().max(1);
+        self.waiters.iter().take(count).map(Waiter::id)
+    }
+
+    /// Takes a waiter out, and adds those whom it held up to `freed`.
+    fn remove(&mut self, place: Version, freed: &mut Vec<ShareId>) {
+        let index = self.index(place);
+        let left = self.waiters.remove(index);
+        match self.waiters.first() {
+            Some(_) if left.writes && self.ahead(place, false).is_none() => freed.extend(self.front()),
+            Some(first) if index == 0 && first.writes => freed.push(first.id()),
+            _ => {}
         }
     }
 
-    /// An attempt that conflicts with the share and stands ahead of it.
-    pub fn blocker(&self, share: &Share, touches: &[Touch], place: Version) -> Option<ShareId> {
-        let on_cell = |touch: &Touch| ahead(&self.by_cell[&touch.cell], place, touch.writes);
-        let scanning = |touch: &Touch| {
-            let mut scans = self.scans.iter().filter(|(waiter, _)| touch.writes && waiter.place < place);
-            scans.find(|(_, span)| in_span(&touch.cell, span)).map(|(waiter, _)| waiter.id())
-        };
-        let writing = |span| {
-            self.by_cell
-                .iter()
-                .filter(|(cell, _)| in_span(cell, span))
-                .find_map(|(_, queue)| ahead(queue, place, false))
-        };
-        (touches.iter().find_map(|touch| on_cell(touch).or_else(|| scanning(touch))))
-            .or_else(|| share.scans().find_map(|scan| writing(&scan.span)))
+    pub fn has_writer_up_to(&self, at: Timestamp) -> bool {
+        self.ahead(Version { at: at.next(), ..Version::default() }, false).is_some()
     }
 
-    pub fn has_writer_up_to(&self, cell: &Cell, at: Timestamp) -> bool {
-        let place = Version { at: at.next(), ..Version::default() };
-        self.by_cell.get(cell).is_some_and(|queue| ahead(queue, place, false).is_some())
-    }
-
-    /// Whether the touch would wait for something that has stood there since before this time.
-    pub fn is_stuck(&self, touch: &Touch, since: Timestamp) -> bool {
-        ahead(&self.by_cell[&touch.cell], Version { at: since, ..Version::default() }, touch.writes).is_some()
-    }
-
-    /// Gives back the memory of a burst, which every scan would otherwise have to walk through.
-    pub fn shrink(&mut self) {
-        if self.by_cell.capacity() > 8 * self.by_cell.len().max(64) {
-            self.by_cell.shrink_to(2 * self.by_cell.len());
+    pub fn count_served(&mut self, at: Timestamp, timing: &Timing) {
+        if at > self.served_at + timing.straggler / 2 {
+            (self.served, self.served_at) = (self.served / 2, at);
         }
+        self.served += 1;
+    }
+
+    /// Whether an attempt that began at `time` would wait here for longer than it is worth. It would
+    /// hold up its other cells meanwhile, and be executed long after its client had given up.
+    pub fn is_jammed(&self, time: Timestamp, writes: bool, timing: &Timing) -> bool {
+        let waits_for = |age| self.ahead(Version { at: time - age, ..Version::default() }, writes).is_some();
+        let long = self.waiters.len() > LENGTH_MIN + self.served;
+        self.waiters.len() > 1 && waits_for(if long { timing.quiet * 2 } else { timing.straggler * 2 })
     }
 }
 
@@ -126,35 +91,70 @@ impl Replica {
     /// Lines up an attempt, if it has a body and is still to be applied.
     pub(super) fn enqueue(&mut self, id: ShareId) {
         let record = self.records.get_mut(&id).expect("only a record is lined up");
-        let place = Version { at: record.committed_at().unwrap_or(id.attempt.time), attempt: id.attempt };
         if let (Some(share), Some(work), None) = (&record.share, &mut record.work, &record.applied) {
-            if work.touches.is_empty() {
-                work.touches = share.touches();
-            }
-            work.place = Some(place);
-            self.queues.insert(share, &work.touches, place);
-            if record.decision.is_some() {
-                self.queues.runnable.push(id);
-            }
+            work.footprint = self.slots.pin_share(share);
+            work.place = None;
+            self.requeue(id);
         }
     }
 
-    pub(super) fn dequeue(&mut self, id: ShareId) {
-        let record = self.records.get_mut(&id).expect("only a record is lined up");
-        if let (Some(share), Some(work)) = (&record.share, &mut record.work)
-            && let Some(place) = work.place.take()
-        {
-            self.queues.remove(share, &work.touches, place);
-        }
-    }
-
-    /// Moves an attempt that has just been committed to its timestamp.
+    /// Puts an attempt that is lined up where its decision, or the lack of one, says.
     pub(super) fn requeue(&mut self, id: ShareId) {
-        if self.records[&id].committed_at() == Some(id.attempt.time) {
-            self.queues.runnable.push(id);
-        } else {
-            self.dequeue(id);
-            self.enqueue(id);
+        let record = &self.records[&id];
+        let place = Version { at: record.committed_at().unwrap_or(id.attempt.time), attempt: id.attempt };
+        self.runnable.extend(record.decision.map(|_| id));
+        if record.share.is_none() || record.work.as_ref().is_none_or(|work| work.place == Some(place)) {
+            return;
         }
+        self.leave_queues(id);
+        let record = self.records.get_mut(&id).expect("just read");
+        let (Some(share), Some(work)) = (&record.share, &mut record.work) else { unreachable!("just read") };
+        work.place = Some(place);
+        let waiter = |writes| Waiter { place, generation: id.generation, writes };
+        for touch in &work.footprint.touches {
+            let queue = &mut self.slots[touch.slot].queue;
+            queue.waiters.insert(queue.index(place), waiter(touch.writes));
+        }
+        self.scans.extend(share.scans().map(|scan| (waiter(false), scan.span.clone())));
+    }
+
+    /// Takes an attempt out of its queues for good.
+    pub(super) fn dequeue(&mut self, id: ShareId) {
+        self.leave_queues(id);
+        if let Some(work) = &mut self.records.get_mut(&id).expect("only a record is lined up").work {
+            work.footprint.touches.drain(..).for_each(|touch| self.slots.unpin(touch.slot));
+        }
+    }
+
+    fn leave_queues(&mut self, id: ShareId) {
+        let record = self.records.get_mut(&id).expect("only a record is lined up");
+        let (Some(share), Some(work)) = (&record.share, &mut record.work) else { return };
+        let Some(place) = work.place.take() else { return };
+        let touches = &work.footprint.touches;
+        for touch in touches {
+            self.slots[touch.slot].queue.remove(place, &mut self.runnable);
+        }
+        if self.scans.is_empty() {
+            return;
+        }
+        self.scans.retain(|(waiter, _)| waiter.id() != id);
+        let writes_in = |span| touches.iter().any(|touch| touch.writes && self.slots[touch.slot].is_in(span));
+        self.runnable
+            .extend(self.scans.iter().filter(|(_, span)| writes_in(span)).map(|(waiter, _)| waiter.id()));
+        for scan in share.scans() {
+            self.runnable.extend(self.slots.within(&scan.span).flat_map(|slot| slot.queue.front()));
+        }
+    }
+
+    /// An attempt that conflicts with the share and stands ahead of it.
+    pub(super) fn blocker(&self, share: &Share, touches: &[Touch], place: Version) -> Option<ShareId> {
+        let on_cell = |touch: &Touch| self.slots[touch.slot].queue.ahead(place, touch.writes);
+        let scanning = |touch: &Touch| {
+            let mut scans = self.scans.iter().filter(|(waiter, _)| touch.writes && waiter.place < place);
+            scans.find(|(_, span)| self.slots[touch.slot].is_in(span)).map(|(waiter, _)| waiter.id())
+        };
+        let writing = |span| self.slots.within(span).find_map(|slot| slot.queue.ahead(place, false));
+        (touches.iter().find_map(|touch| on_cell(touch).or_else(|| scanning(touch))))
+            .or_else(|| share.scans().find_map(|scan| writing(&scan.span)))
     }
 }

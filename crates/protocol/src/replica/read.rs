@@ -8,14 +8,14 @@
 //! The quorum is that of the newest generation. An echo is read only under its sender's map, so if
 //! any of the quorum knew of a newer one, it would be the newest here too.
 
-use super::Replica;
+use super::{Replica, SlotId};
 use crate::context::{Context, Errand};
 use crate::coordinator::CallId;
 use crate::{Cell, Instant, Timestamp};
 
 pub(super) struct Read {
     call: CallId,
-    cell: Cell,
+    slot: SlotId,
     since: Instant,
     turn: u64,
     /// Once a quorum has echoed: no write that the read must see is later than this.
@@ -27,10 +27,11 @@ impl Replica {
         if self.reads.last().is_none_or(|last| last.turn != context.turn) {
             self.holders.iter().for_each(|&node| context.probe(node));
         }
+        let slot = self.slots.pin(cell);
         if self.can_read(context) {
-            self.cache.get(context, self.range.id, &cell, None);
+            self.slots.load(context, self.range.id, slot, false);
         }
-        self.reads.push(Read { call, cell, since: context.now(), turn: context.turn, at: None });
+        self.reads.push(Read { call, slot, since: context.now(), turn: context.turn, at: None });
     }
 
     pub(super) fn serve_reads(&mut self, context: &mut Context) {
@@ -40,11 +41,13 @@ impl Replica {
         let mut reads = std::mem::take(&mut self.reads);
         reads.retain_mut(|read| {
             read.at = read.at.or_else(|| self.has_echoes(context, read.turn).then_some(self.highest));
-            let Some(at) = read.at.filter(|&at| !self.queues.has_writer_up_to(&read.cell, at)) else {
+            let Some(at) = read.at.filter(|&at| !self.slots[read.slot].queue.has_writer_up_to(at)) else {
                 return true;
             };
-            let Some(row) = self.cache.get(context, self.range.id, &read.cell, None) else { return true };
-            context.errands.push(Errand::Read(read.call, row.clone(), at));
+            self.slots.load(context, self.range.id, read.slot, false);
+            let Some(row) = self.slots[read.slot].row() else { return true };
+            context.errands.push(Errand::Read(read.call, row.cloned(), at));
+            self.slots.unpin(read.slot);
             false
         });
         if reads.iter().any(|read| read.at.is_none()) {
@@ -63,6 +66,8 @@ impl Replica {
 
     /// By now the coordinator has turned to consensus.
     pub(super) fn expire_reads(&mut self, context: &Context) {
-        self.reads.retain(|read| context.now() - read.since < context.timing.quiet * 2);
+        let expired =
+            self.reads.extract_if(.., |read| context.now() - read.since >= context.timing.quiet * 2);
+        expired.for_each(|read| self.slots.unpin(read.slot));
     }
 }

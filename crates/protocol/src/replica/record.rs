@@ -5,12 +5,13 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use super::Replica;
-use crate::attempt::{Ballot, Decision, Effect, Part, Route, Ruling, Share, ShareId, Touch};
+use super::slots::Footprint;
+use crate::attempt::{Ballot, Decision, Effect, Part, Route, Ruling, Share, ShareId};
 use crate::context::Context;
 use crate::disk::{Page, ReadId};
 use crate::evaluate::Evaluation;
 use crate::map::Nodes;
-use crate::{GenerationId, Instant, NodeId, Position, Row, Timestamp, Version};
+use crate::{GenerationId, Instant, NodeId, Position, Timestamp, Version};
 
 #[derive(Default)]
 pub(super) struct Record {
@@ -34,9 +35,9 @@ pub(super) struct Record {
 pub(super) struct Work {
     /// The timestamps that voters are known to have durably witnessed for it.
     pub witnesses: SmallVec<[(NodeId, Timestamp); 4]>,
-    /// Where it stands in the queues of `touches`, while it does.
+    /// Where it stands in the queues of its footprint, while it does.
     pub place: Option<Version>,
-    pub touches: Vec<Touch>,
+    pub footprint: Footprint,
     pub stage: Stage,
     /// What is known of its shares in other generations.
     pub siblings: SmallVec<[Sibling; 1]>,
@@ -51,15 +52,9 @@ pub(super) struct Work {
 pub(super) enum Stage {
     #[default]
     Waiting,
-    /// Everything ordered before it is applied. It is gathering its rows.
-    Ready(Inputs),
+    /// Everything ordered before it is applied. It waits for its rows.
+    Ready(Pages),
     Evaluated(Evaluation),
-}
-
-pub(super) struct Inputs {
-    /// One for each of the first touches.
-    pub rows: Vec<Option<Row>>,
-    pub pages: Pages,
 }
 
 pub(super) enum Pages {
@@ -92,6 +87,16 @@ impl Record {
     /// Its keys are unknown, so it could conflict with anything.
     pub fn lacks_body(&self) -> bool {
         self.route().is_none() && self.decision != Some(Decision::Invalid)
+    }
+
+    /// Returns whether it is new.
+    pub fn keep_body(&mut self, context: &mut Context, share: Arc<Share>) -> bool {
+        let new = self.share.is_none();
+        if new {
+            self.grow(context, share.weight());
+            self.share = Some(share);
+        }
+        new
     }
 
     fn grow(&mut self, context: &mut Context, bytes: usize) {
@@ -170,10 +175,7 @@ impl Replica {
     /// Takes in the body of an attempt that has a record, and lines it up for its cells.
     pub(super) fn learn_body(&mut self, context: &mut Context, share: Arc<Share>) {
         let id = share.id;
-        let record = self.records.get_mut(&id).expect("a body is added to a record");
-        if record.share.is_none() {
-            record.grow(context, share.weight());
-            record.share = Some(share);
+        if self.records.get_mut(&id).expect("a body is added to a record").keep_body(context, share) {
             self.enqueue(id);
         }
     }
@@ -227,21 +229,16 @@ impl Replica {
         self.records.get_mut(&id).expect("only a record is finished").work = None;
     }
 
-    /// Drops the records that pass the test, among those of one generation below a bound.
-    pub(super) fn drop_records(
-        &mut self,
-        context: &mut Context,
-        generation: GenerationId,
-        bound: Timestamp,
-        test: impl Fn(ShareId, &Record) -> bool,
-    ) {
-        let ids = ShareId::bound(generation, Timestamp(0))..ShareId::bound(generation, bound);
-        let doomed = self.unfinished.range(ids.clone()).copied().filter(|id| test(*id, &self.records[id]));
+    pub(super) fn drop_records(&mut self, context: &mut Context, test: impl Fn(ShareId, &Record) -> bool) {
+        let doomed = self.unfinished.iter().copied().filter(|id| test(*id, &self.records[id]));
         for id in doomed.collect::<Vec<_>>() {
             self.finish(id);
         }
-        for (_, record) in self.records.extract_if(ids, |id, record| test(*id, record)) {
+        for (_, record) in self.records.extract_if(|id, record| test(*id, record)) {
             context.record_bytes -= record.bytes;
+        }
+        if self.records.capacity() > 8 * self.records.len().max(16) {
+            self.records.shrink_to(2 * self.records.len());
         }
     }
 }

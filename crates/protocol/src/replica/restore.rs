@@ -44,8 +44,9 @@ impl Replica {
             }
             Fact::Voted(share, vote) => {
                 let id = share.id;
-                self.open(context, id).vote = Some(vote);
-                self.learn_body(context, share);
+                let record = self.open(context, id);
+                record.vote = Some(vote);
+                record.keep_body(context, share);
                 (id, Some(vote))
             }
             Fact::Promised(id, ballot) => {
@@ -77,7 +78,13 @@ impl Replica {
         record.journaled.get_or_insert(position);
         record.witnessed = record.witnessed.max(at.unwrap_or_default());
         self.vote_above(context, at.unwrap_or_default());
-        self.queues.runnable.clear();
+    }
+
+    /// Lines up afresh whatever is unapplied, after a replay or a change of shape.
+    pub(super) fn line_up(&mut self) {
+        (self.slots, self.scans) = Default::default();
+        self.unfinished.clone().into_iter().for_each(|id| self.enqueue(id));
+        self.restart_execution();
     }
 
     /// Journals again the records that a trim to this position would damage.

@@ -95,6 +95,7 @@ impl Replicas {
 
     /// Some of what the peer said was lost.
     pub fn on_gap(&mut self, context: &mut Context, node: NodeId) {
+        context.disturbed_at = context.now();
         self.stir_each(|replica| replica.break_stream(context, node));
     }
 
@@ -108,10 +109,10 @@ impl Replicas {
         match completion {
             Completion::Loaded(rows) => {
                 for (read, row) in rows {
-                    if let (range, Reading::Load(cell)) = context.end_read(read)
+                    if let (range, Reading::Load(slot)) = context.end_read(read)
                         && let Some(replica) = self.stir(range)
                     {
-                        replica.on_loaded(read, cell, row);
+                        replica.on_loaded(read, slot, row);
                     }
                 }
             }
@@ -199,7 +200,6 @@ impl Replicas {
             }
             old.close(context);
         }
-        context.replica_count = self.by_range.len();
     }
 
     fn unindex(&mut self, range: &Range) {
@@ -232,6 +232,10 @@ impl Replicas {
         replica
             .expect("a fact is journaled under a map that gives the node its range")
             .restore(context, position, fact);
+    }
+
+    pub fn end_replay(&mut self) {
+        self.by_range.values_mut().for_each(|replica| replica.line_up());
     }
 
     pub fn all_vouched(&self) -> bool {

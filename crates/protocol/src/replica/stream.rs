@@ -162,7 +162,7 @@ impl Replica {
                     None => work.witnesses.push((node, at)),
                 }
                 if record.decision.is_some() && work.place.is_some() {
-                    self.queues.runnable.push(id);
+                    self.runnable.push(id);
                 }
             }
             Notice::Witnessed { .. } => {}

@@ -3,12 +3,12 @@
 //! All ordering rests on one promise: having *witnessed* a timestamp for an attempt, a replica votes
 //! above it for every conflicting attempt that it has yet to vote on.
 
-use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use super::Replica;
 use super::record::Closed;
-use crate::attempt::{Ballot, Decision, Share, ShareId, Touch};
+use super::slots::{Slot, Touch};
+use crate::attempt::{Ballot, Decision, Share, ShareId};
 use crate::context::Context;
 use crate::journal::Fact;
 use crate::message::{Message, Notice, ToProposer};
@@ -35,19 +35,19 @@ impl Witnessed {
         Self { buckets: vec![[0; 2]; buckets], before_start: Timestamp(0), highest: Timestamp(0) }
     }
 
-    fn bucket(&mut self, touch: &Touch) -> &mut [u64; 2] {
-        let index = foldhash::fast::FixedState::default().hash_one(&touch.cell) as usize % self.buckets.len();
-        &mut self.buckets[index]
+    fn bucket(&mut self, slot: &Slot) -> &mut [u64; 2] {
+        let index = ((slot.hash >> 32) * self.buckets.len() as u64) >> 32;
+        &mut self.buckets[index as usize]
     }
 
-    fn conflicting(&mut self, touch: &Touch) -> Timestamp {
-        Timestamp(self.bucket(touch)[usize::from(!touch.writes)])
+    fn conflicting(&mut self, slot: &Slot, writes: bool) -> Timestamp {
+        Timestamp(self.bucket(slot)[usize::from(!writes)])
     }
 
-    fn raise(&mut self, touch: &Touch, at: Timestamp) {
-        let [any, written] = self.bucket(touch);
+    fn raise(&mut self, slot: &Slot, writes: bool, at: Timestamp) {
+        let [any, written] = self.bucket(slot);
         *any = at.0.max(*any);
-        *written = if touch.writes { at.0.max(*written) } else { *written };
+        *written = if writes { at.0.max(*written) } else { *written };
     }
 }
 
@@ -93,15 +93,16 @@ impl Replica {
         if fenced || record.promised > Ballot::default() {
             return ToProposer::Late(self.highest);
         }
-        let touches = &record.work.as_ref().expect("an undecided attempt is unfinished").touches;
-        // Whatever lines up behind a stuck attempt gets stuck too, and holds up its other keys.
-        let stuck_since = id.attempt.time - context.timing.straggler * 2;
-        if self.is_current() && touches.iter().any(|touch| self.queues.is_stuck(touch, stuck_since)) {
+        let touches = &record.work.as_ref().expect("an undecided attempt is unfinished").footprint.touches;
+        let jammed = |touch: &Touch| {
+            self.slots[touch.slot].queue.is_jammed(id.attempt.time, touch.writes, &context.timing)
+        };
+        if self.is_current() && touches.iter().any(jammed) {
             return ToProposer::Busy;
         }
         let mut conflict = self.progress.votes_above.max(context.witnessed.before_start);
         for touch in touches {
-            conflict = conflict.max(context.witnessed.conflicting(touch));
+            conflict = conflict.max(context.witnessed.conflicting(&self.slots[touch.slot], touch.writes));
             conflict = conflict.max(if touch.writes { self.scanned } else { conflict });
         }
         if share.scans().next().is_some() {
@@ -186,7 +187,9 @@ impl Replica {
         let notice = Notice::Witnessed { id, at: record.witnessed, voted: record.vote.is_some() };
         match (&record.share, record.work.as_ref().filter(|work| work.place.is_some())) {
             (Some(share), Some(work)) => {
-                work.touches.iter().for_each(|touch| context.witnessed.raise(touch, at));
+                for touch in &work.footprint.touches {
+                    context.witnessed.raise(&self.slots[touch.slot], touch.writes, at);
+                }
                 if share.scans().next().is_some() {
                     self.scanned = self.scanned.max(at);
                 }

@@ -1,0 +1,240 @@
+"""The rows of docs/benchmarks.md. Each takes a rate, or None for its own, and returns its figures."""
+
+import math
+import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+from . import Failure, others
+from .cluster import Node
+from .load import Load
+
+ROWS = {}
+SMALL = {"ranges": 8, "accounts": 100_000}
+EVEN = {"skew": "uniform", "cross_range": 0}
+COPY_RATE = 5000
+FILL_ROW_BYTES, FILL_MB_PER_SECOND = 20_000, 100
+
+
+def row(function):
+    ROWS[function.__name__.replace("_", "-")] = function
+    return function
+
+
+def family(function, variants):
+    for name, (summary, arguments) in variants.items():
+        ROWS[name] = partial(function, **arguments)
+        ROWS[name].__doc__ = summary
+
+
+def steady(clusters, options, rate, share=1, details=(), **flags):
+    return Load(clusters.get(), rate=rate or round(options.peak * share), **flags).figures(*details)
+
+
+HOT = {"share": 1 / 3, "details": ["hot_per_s"]}
+family(steady, {
+    "peak": ("Zipf, a fifth across ranges, one move a second", {"moves_per_second": 1}),
+    "across": ("the same, all across ranges, at 2/3 of peak", {"share": 2 / 3, "moves_per_second": 1, "cross_range": 1}),
+    "at-rest": ("Zipf, a fifth across ranges, no moves", {}),
+    "merchant": ("one account takes half of the credits, at 1/3 of peak", {"skew": "merchant", **HOT}),
+    "payer": ("one account pays half of the debits, at 1/3 of peak", {"skew": "payer", **HOT}),
+    "hottest": ("the hottest range moves every 5 s, at peak", {"moves_per_second": 0.2, "move_hottest": True}),
+    "statements": ("1,000 statement scans a second beside the peak", {"statements_per_second": 1000}),
+    "reads": ("single-key reads, at 10/3 of peak", {"share": 10 / 3, "kind": "read"}),
+})  # fmt: skip
+
+
+def failure(clusters, options, rate, fault, needs_shim=False):
+    """A node fails after a tenth of the run and is back at half, so the figures include its catching up."""
+    cluster = clusters.get()
+    node = cluster.nodes[-1]
+    if needs_shim:
+        node.restart_with_shim()
+    load = Load(cluster, rate=rate or options.peak // 2)
+    fails, returns = options.seconds / 10, options.seconds / 2
+    load.sleep_until(fails)
+    with fault(node):
+        load.mark(fault.__name__.replace("_", " "))
+        load.sleep_until(returns)
+    load.mark("back")
+    recovery = node.await_recovery(load.remaining())
+    figures = load.figures()
+    worst = [load.between(*part)[1] for part in ((fails - 1, returns), (returns, math.inf))]
+    return figures | {"worst_p99_down_back": worst, "current_s": recovery["current_s"]}
+
+
+family(failure, {
+    "kill": ("a node is killed and restarted, at half of peak", {"fault": Node.killed}),
+    "freeze": ("a node is frozen and woken, at half of peak", {"fault": Node.frozen}),
+    "cut-off": ("a node is cut off from its peers, at half of peak", {"fault": Node.cut_off, "needs_shim": True}),
+    "stalled-disk": ("a node's disk stalls, at half of peak", {"fault": Node.disk_stalled, "needs_shim": True}),
+})  # fmt: skip
+
+
+@row
+def restart(clusters, options, rate):
+    """a node is killed at peak and started again at once"""
+    cluster = clusters.get()
+    node, load = cluster.nodes[-1], Load(cluster, rate=rate or options.peak)
+    load.sleep_until(options.seconds / 2)
+    with node.killed():
+        load.mark("killed")
+    recovery = node.await_recovery(load.remaining())
+    return load.figures() | recovery
+
+
+@row
+def drain(clusters, options, rate):
+    """a whole node is drained at peak"""
+    cluster = clusters.get()
+    load = Load(cluster, rate=rate or options.peak)
+    load.sleep_until(options.seconds / 10)
+    load.mark("drain")
+    cluster.ask("node", "drain", cluster.nodes[-1].name)
+    load.mark("drained")
+    figures = load.figures() | {"drain_s": round(load.marks[1][0] - load.marks[0][0], 1)}
+    clusters.stop()
+    return figures
+
+
+@row
+def overload(clusters, options, rate):
+    """half of peak, with twice the peak offered for the middle third"""
+    load = Load(clusters.get(), rate=rate or options.peak // 2, surge=4)
+    figures, third = load.figures("mib"), options.seconds / 3
+    parts = [(0, third), (third, 2 * third), (2 * third + 5, math.inf)]
+    rates, worst = zip(*(load.between(*part) for part in parts))
+    return figures | {"per_s_before_in_after": rates, "worst_p99_before_in_after": worst}
+
+
+def move_away(cluster, entry):
+    """Moves one replica of a range, and returns the node that took it."""
+    newcomer = next(node for node in cluster.nodes if node.name not in entry["replicas"])
+    cluster.ask("range", "move", entry["id"], "--from", entry["replicas"][0], "--to", newcomer.name)
+    return newcomer
+
+
+@row
+def timeline(clusters, options, rate):
+    """waits over time through a move, a kill and a return, at half of peak (see --draw)"""
+    cluster = clusters.get()
+    node, load = cluster.nodes[-1], Load(cluster, rate=rate or options.peak // 2)
+    load.sleep_until(options.seconds / 6)
+    load.mark("a range moves")
+    move_away(cluster, cluster.ranges()[0])
+    load.mark("moved")
+    load.sleep_until(options.seconds * 2 / 5)
+    with node.killed():
+        load.mark("a node is killed")
+        load.sleep_until(options.seconds * 2 / 3)
+    load.mark("it is started")
+    return load.figures()
+
+
+@row
+def long_outage(clusters, options, rate):
+    """a node is down for --outage, then catches up within --seconds, at 20,000 a second"""
+    cluster = clusters.get()
+    *rest, node = cluster.nodes
+    load = Load(cluster, rate=rate or 20_000, seconds=5 + options.outage + options.seconds)
+    gauges = {
+        "resident_mib": Node.resident_mib,
+        "journal_mib": lambda other: other.disk_mib("journal"),
+        "backlog_mib": lambda other: other.disk_mib("store/backlog"),
+    }
+    levels = {name: [] for name in gauges}
+    load.sleep_until(5)
+    with node.killed():
+        load.mark("killed")
+        for tenth in range(1, 11):
+            load.sleep_until(5 + options.outage * tenth / 10)
+            for name, gauge in gauges.items():
+                levels[name].append(max(map(gauge, rest)))
+    load.mark("back")
+    recovery = node.await_recovery(load.remaining())
+    figures, back = load.figures(), load.marks[-1][0]
+    parts = {"per_s_worst_p99_down": load.between(4, back), "per_s_worst_p99_back": load.between(back, math.inf)}
+    return figures | levels | recovery | parts
+
+
+def fill(cluster, wanted_mb):
+    """Adds ledger rows of random bytes, and returns how many megabytes they are."""
+    transfer_mb, filled_mb = 2 * FILL_ROW_BYTES / 1e6, 0
+    while filled_mb < 0.98 * wanted_mb:
+        seconds = math.ceil((wanted_mb - filled_mb) / FILL_MB_PER_SECOND)
+        rate = math.ceil((wanted_mb - filled_mb) / transfer_mb / seconds)
+        figures = Load(cluster, rate=rate, seconds=seconds, warmup=0, row_bytes=FILL_ROW_BYTES, **EVEN).figures()
+        if "failed" in figures or figures["errors"]:
+            raise Failure(f"the range could not be filled: {figures | {'series': None}}")
+        filled_mb += figures["per_s"] * seconds * transfer_mb
+    return round(filled_mb)
+
+
+def copy(clusters, options, rate, share=1, row_bytes=100, cap=None):
+    """Fills one range, and moves it while it takes all the transfers."""
+    clusters.stop()
+    cluster = clusters.get(nodes=4, ranges=1, accounts=100_000)
+    megabytes = fill(cluster, options.copy_mb * share)
+    if cap:
+        cluster.ask("settings", "--copy-rate", cap)
+    load = Load(cluster, rate=rate or COPY_RATE, row_bytes=row_bytes, **EVEN)
+    load.sleep_until(options.seconds / 6)
+    before = most = [node.resident_mib() for node in cluster.nodes]
+    load.mark("move")
+    with ThreadPoolExecutor() as pool:
+        move = pool.submit(move_away, cluster, cluster.ranges()[0])
+        while not move.done():
+            most = [max(mib, node.resident_mib()) for mib, node in zip(most, cluster.nodes)]
+            time.sleep(0.05)
+    load.mark("moved")
+    began, ended = (second for second, _ in load.marks)
+    figures = load.figures() | {"range_mb": megabytes, "newcomer_mib": move.result().disk_mib("store")}
+    figures |= {"move_s": round(ended - began, 1), "mb_per_s": round(megabytes / (ended - began), 1)}
+    figures |= {"per_s_in_move": load.between(began, ended)[0], "ended_under_load": ended < options.seconds}
+    clusters.stop()
+    return figures | {"mib_before": before, "mib_in_move": most}
+
+
+family(copy, {
+    "copy": ("a range of --copy-mb moves under 5,000 transfers a second", {}),
+    "capped-copy": (
+        "a hundredth of it moves at 5 MB/s while 10 MB/s are written to it",
+        {"share": 0.01, "row_bytes": 1000, "cap": "5MB"},
+    ),
+})  # fmt: skip
+
+
+@row
+def one_client(clusters, options, _):
+    """one client on an idle cluster, and PostgreSQL's if --shared has peers/"""
+    figures = Load(clusters.get(**SMALL), clients=1, threads=1, skew="uniform").figures()
+    clusters.stop()
+    if (options.shared / "peers").exists():
+        figures["postgres"] = others.postgres_one_client(options)
+    return figures
+
+
+def twelve_cores(clusters, _, rate, skew):
+    cluster = clusters.get(nodes=3, server_cores=(0, 12), load_cores=(12, 16), **SMALL)
+    demand = {"rate": rate} if rate else {"clients": 512}
+    return Load(cluster, skew=skew, cross_range=1, threads=4, **demand).figures()
+
+
+family(twelve_cores, {
+    f"small-{skew}": (f"three nodes on 12 cores, 100,000 accounts, all across ranges, {skew}", {"skew": skew})
+    for skew in ("uniform", "zipf", "merchant")
+})  # fmt: skip
+
+
+@row
+def agreement(clusters, options, rate):
+    """`tessera bench` and `judge load` at 5,000 a second, each on a cluster of its own"""
+    if not (options.shared / "judge").exists():
+        return {"skipped": f"{options.shared / 'judge'} is not there"}
+    rate = rate or 5000
+    clusters.stop()
+    figures = Load(clusters.get(**SMALL), rate=rate).figures()
+    clusters.stop()
+    figures["judge"] = others.judge_load(clusters.get(**SMALL), rate)
+    clusters.stop()
+    return figures

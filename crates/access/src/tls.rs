@@ -72,6 +72,11 @@ impl Tls {
         Ok(Self(shared))
     }
 
+    /// Takes up changed files now, without waiting for the next round.
+    pub fn reload(&self) -> Result<(), Error> {
+        self.0.reload()
+    }
+
     /// Who this process is.
     pub fn identity(&self) -> Identity {
         self.current().identity.clone()

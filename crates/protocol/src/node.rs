@@ -32,7 +32,9 @@ pub enum Exit {
     /// Set the data aside, and start again as a candidate.
     #[error("the cluster no longer trusts this disk")]
     Disowned,
-    #[error("this node was removed from the cluster; to add it again, start it with an empty data folder")]
+    #[error(
+        "this node was removed from the cluster; add its machine again with a new name and an empty data folder"
+    )]
     Removed,
     #[error("the cluster refused this node: {0}")]
     Refused(Refusal),

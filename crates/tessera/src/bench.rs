@@ -9,8 +9,12 @@ use crate::{Common, identity};
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Send wallet transfers, then audit every account
+    #[command(
+        after_help = "Examples:\n  tessera bench transfer --seconds 10\n  tessera bench transfer --rate 20000 --moves-per-second 2"
+    )]
     Transfer(transfer::Args),
     /// Read single balances
+    #[command(after_help = "Example:\n  tessera bench read --rate 50000")]
     Read(read::Args),
 }
 

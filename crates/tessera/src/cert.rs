@@ -41,8 +41,10 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Command {
     /// Make the authority, once for each cluster. Whoever has DIR/ca.key can do anything
+    #[command(after_help = "Example:\n  tessera cert ca")]
     Ca,
     /// For the node with this --name
+    #[command(after_help = "Example:\n  tessera cert node db1 --host db1.internal --host 10.0.0.1")]
     Node {
         #[arg(value_parser = label)]
         name: String,
@@ -51,13 +53,16 @@ enum Command {
         hosts: Vec<String>,
     },
     /// For a person who may do everything
+    #[command(after_help = "Example:\n  tessera cert admin alice --valid-for 30d")]
     Admin {
         #[arg(value_parser = label)]
         name: String,
     },
     /// For an application that reads and writes some keys
+    #[command(after_help = "Example:\n  tessera cert read-write wallet --prefix acct/ --prefix hold/")]
     ReadWrite(Client),
     /// For an application that only reads some keys
+    #[command(after_help = "Example:\n  tessera cert read-only statements --prefix acct/")]
     ReadOnly(Client),
 }
 

@@ -37,11 +37,13 @@ pub enum Command {
     /// Print a key's value
     ///
     /// In keys and values, here and in the other commands, \xNN is any byte and \\ is a backslash.
+    #[command(after_help = "Example:\n  tessera get greeting")]
     Get {
         #[arg(value_parser = unescape)]
         key: Bytes,
     },
     /// Set a key's value
+    #[command(after_help = "Example:\n  tessera put greeting hello")]
     Put {
         #[arg(value_parser = unescape)]
         key: Bytes,
@@ -49,6 +51,7 @@ pub enum Command {
         value: Bytes,
     },
     /// Delete a key
+    #[command(after_help = "Example:\n  tessera delete greeting")]
     Delete {
         #[arg(value_parser = unescape)]
         key: Bytes,
@@ -66,6 +69,7 @@ pub enum Command {
         id: Vec<String>,
     },
     /// Say what became of a transaction; one that has not run is cancelled, so the answer is final
+    #[command(after_help = "Example:\n  tessera outcome alice 01a2ce8b-d400-7c3e-9b1f-5d0c8e6a4f21")]
     Outcome {
         home_key: String,
         uuid: String,

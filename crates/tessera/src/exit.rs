@@ -1,7 +1,5 @@
 //! How a command ends. A script can tell "nothing changed" from "unknown" by the exit code alone.
 
-use std::process::ExitCode;
-
 pub const HELP: &str = "\
 Exit codes:
   0      done
@@ -48,11 +46,8 @@ impl Exit {
     }
 }
 
-pub fn code(error: &anyhow::Error) -> ExitCode {
+pub fn code(error: &anyhow::Error) -> u8 {
     let ours = Exit::of(error).map(|exit| exit as u8);
     let certificates = error.is::<tessera_access::Error>().then_some(Exit::Misconfigured as u8);
-    ours.or(certificates)
-        .or_else(|| error.downcast_ref().map(tessera_node::Error::exit_code))
-        .unwrap_or(1)
-        .into()
+    ours.or(certificates).or_else(|| error.downcast_ref().map(tessera_node::Error::exit_code)).unwrap_or(1)
 }

@@ -20,6 +20,7 @@ use crate::progress::{Progress, held_up};
 
 /// Say what stuck transactions and moves are waiting for, down to the node
 #[derive(clap::Args)]
+#[command(after_help = "Examples:\n  tessera explain\n  tessera explain --range 3 --older-than 100ms")]
 pub struct Args {
     /// Only this range, and the attempts that are stuck on it
     #[arg(long, value_name = "ID")]

@@ -3,12 +3,15 @@
 mod bench;
 mod cert;
 mod cluster;
+mod completions;
+mod config;
 mod data;
 mod dev;
 mod exit;
 mod explain;
 mod identity;
 mod init;
+mod logging;
 mod node;
 mod output;
 mod progress;
@@ -23,7 +26,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -55,6 +58,9 @@ struct Common {
     #[arg(long, global = true, env = "TESSERA_ADDR", value_name = "HOST:PORT", value_delimiter = ',')]
     #[arg(default_value = "127.0.0.1:7401,127.0.0.1:7404,127.0.0.1:7407", hide_default_value = true)]
     addr: Vec<String>,
+    /// A TOML file whose keys are flags of `serve`. Variables win over it, and flags over both
+    #[arg(long, global = true, env = config::VARIABLE, value_name = "FILE")]
+    config: Option<PathBuf>,
     /// A folder with ca.crt, tls.crt and tls.key, as `tessera cert` makes it; turns TLS on
     #[arg(long, global = true, env = "TESSERA_CERTS", value_name = "DIR")]
     certs: Option<PathBuf>,
@@ -80,22 +86,34 @@ enum Command {
     Data(data::Command),
     #[command(subcommand)]
     Bench(bench::Command),
+    Completions(completions::Args),
 }
 
 fn main() -> ExitCode {
-    match run(Cli::parse()) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            output::note(format_args!("error: {error:#}"));
-            exit::code(&error)
+    let mut logs_json = false;
+    let result = parse().and_then(|cli| {
+        if let Command::Serve(args) = &cli.command {
+            logs_json = args.log.start(cli.common.json);
         }
+        run(cli)
+    });
+    let Err(error) = result else { return ExitCode::SUCCESS };
+    let code = exit::code(&error);
+    match logs_json {
+        true => tracing::error!(exit_code = code, "{error:#}"),
+        false => output::note(format_args!("error: {error:#}")),
     }
+    code.into()
+}
+
+fn parse() -> Result<Cli> {
+    Ok(Cli::from_arg_matches(&config::apply(Cli::command())?.get_matches())?)
 }
 
 fn run(Cli { command, common }: Cli) -> Result<()> {
     allow_many_files();
     if let Some(folder) = &common.certs
-        && !matches!(command, Command::Dev(_) | Command::Cert(_))
+        && !matches!(command, Command::Dev(_) | Command::Cert(_) | Command::Completions(_))
     {
         identity::adopt(folder)?;
     }
@@ -113,9 +131,10 @@ fn run(Cli { command, common }: Cli) -> Result<()> {
     let result = runtime.block_on(async {
         match command {
             Command::Dev(args) => dev::run(args, &common).await,
-            Command::Serve(args) => serve::run(*args, &common).await,
+            Command::Serve(args) => serve::run(*args).await,
             Command::Init(args) => init::run(args, &common).await,
             Command::Cert(args) => cert::run(args, &common),
+            Command::Completions(args) => completions::run(args),
             Command::Status(args) => status::run(args, &common).await,
             Command::Explain(args) => explain::run(args, &common).await,
             Command::Range(command) => range::run(command, &common).await,
@@ -134,4 +153,24 @@ fn allow_many_files() {
     use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
     let maximum = getrlimit(Resource::Nofile).maximum;
     _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn leaves(command: &clap::Command) -> Vec<&clap::Command> {
+        let below: Vec<_> = command.get_subcommands().flat_map(leaves).collect();
+        if below.is_empty() { vec![command] } else { below }
+    }
+
+    #[test]
+    fn every_command_has_an_example() {
+        let tessera = Cli::command();
+        for command in leaves(&tessera) {
+            let help = command.get_after_help().map(ToString::to_string).unwrap_or_default();
+            assert!(help.contains("Example"), "`{command}` has none");
+        }
+        tessera.debug_assert();
+    }
 }

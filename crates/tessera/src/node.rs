@@ -29,6 +29,7 @@ pub enum Command {
     /// Add a node to the `tessera dev` cluster, and wait until it has its share of the ranges
     ///
     /// To add a node to any other cluster, start it with `tessera serve --join`.
+    #[command(after_help = "Example:\n  tessera node add")]
     Add(Folder),
     /// Move every range off a node, whether it is up or not
     ///
@@ -44,6 +45,9 @@ pub enum Command {
         cancel: bool,
     },
     /// Forget a drained node; its process ends when it hears of that
+    ///
+    /// Under TLS, no certificate with its name is ever accepted again.
+    #[command(after_help = "Example:\n  tessera node remove n2")]
     Remove { name: String },
 }
 

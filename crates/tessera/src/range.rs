@@ -42,8 +42,10 @@ pub enum Command {
         key: Bytes,
     },
     /// Join a range and its right neighbour, which is first moved onto the same nodes
+    #[command(after_help = "Example:\n  tessera range merge 3")]
     Merge { id: u64 },
     /// Turn a range's move back
+    #[command(after_help = "Example:\n  tessera range cancel 3")]
     Cancel { id: u64 },
 }
 

@@ -1,13 +1,14 @@
 //! `tessera serve`: one node, with its services in front of it.
 
-use std::io::IsTerminal;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
+use futures_util::future::{FusedFuture, FutureExt};
 use humantime::parse_duration;
 use tessera_access::{Role, Tls};
 use tessera_console::Host;
@@ -16,12 +17,15 @@ use tessera_protocol::map::{Address, Profile};
 use tessera_protocol::{Config, Limits, Timing};
 use tessera_server::Listeners;
 use tokio::net::TcpListener;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
-use tracing_subscriber::EnvFilter;
 
 use crate::exit::Exit;
-use crate::{Common, identity, signals};
+use crate::logging::Log;
+use crate::{identity, signals};
 
+/// How long a stopping node goes on serving the clients that are slow to leave.
+const HANDOVER: Duration = Duration::from_secs(3);
 /// How long the last answers may take to leave, once the node has stopped.
 const LAST_ANSWERS: Duration = Duration::from_secs(1);
 
@@ -29,12 +33,13 @@ const LAST_ANSWERS: Duration = Duration::from_secs(1);
 ///
 /// A node with an empty data folder asks the --join addresses for a place in their cluster, or waits
 /// for `tessera init`. Whatever has become of its disk, start it again with the same command line.
-/// SIGTERM lets it finish the requests that it has.
+/// On SIGTERM it sends its clients to other nodes, and answers the requests that it has.
 #[derive(clap::Args)]
 #[command(
     args_override_self = true,
     after_help = "\
 Examples:
+  tessera serve --config /etc/tessera/tessera.toml
   tessera serve --name n1 --data-dir n1 --listen 127.0.0.1:7401 --join 127.0.0.1:7405,127.0.0.1:7408
   tessera serve --name db7 --zone west --data-dir /var/lib/tessera --listen 0.0.0.0:7401 \\
       --advertise db7.internal --join db1.internal:7402,db2.internal:7402 --certs certs/db7"
@@ -58,6 +63,8 @@ pub struct Args {
     size: Size,
     #[command(flatten)]
     pace: Pace,
+    #[command(flatten)]
+    pub log: Log,
 }
 
 #[derive(clap::Args)]
@@ -148,11 +155,10 @@ struct Pace {
     newcomer_timeout: Duration,
 }
 
-pub async fn run(args: Args, common: &Common) -> Result<()> {
-    start_logging(common.json);
+pub async fn run(args: Args) -> Result<()> {
     signals::end_with_dev();
     let stop_requested = signals::stop_requested()?;
-    let Args { name, zone, data_dir, join, network, size, pace } = args;
+    let Args { name, zone, data_dir, join, network, size, pace, log: _ } = args;
     let [client, peer, http] = network.ports()?;
     let profile = Profile {
         name,
@@ -179,23 +185,28 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
     })?;
     tracing::info!(name = profile.name, clients = %client.local, peers = %peer.local, http = %http.local, "listening");
 
-    let stopped = CancellationToken::new();
+    let closing = CancellationToken::new();
     let pages = tessera_console::pages(Host { node: node.clone(), profile: profile.clone(), data_dir, tls });
-    let mut services =
-        tokio::spawn(tessera_server::serve(node.clone(), profile, listeners, pages, stopped.clone()));
-    tokio::spawn(async move {
-        stop_requested.await;
-        tracing::info!("stopping once the requests under way are answered");
-        node.shut_down();
-    });
-    tokio::select! {
-        ended = running.wait() => {
-            stopped.cancel();
-            _ = tokio::time::timeout(LAST_ANSWERS, services).await;
-            Ok(ended?)
+    let services =
+        tokio::spawn(tessera_server::serve(node.clone(), profile, listeners, pages, closing.clone()));
+    let (mut services, mut ended) = (services.fuse(), pin!(running.wait()));
+    let end = tokio::select! {
+        end = &mut ended => end,
+        failed = &mut services => return failed?.context("the node can no longer serve clients; start it again"),
+        () = stop_requested => {
+            // The services close first, so that a request already on its way is served and not refused.
+            tracing::info!("stopping once the requests under way are answered");
+            closing.cancel();
+            _ = timeout(HANDOVER, &mut services).await;
+            node.shut_down();
+            ended.await
         }
-        failed = &mut services => failed?.context("the node can no longer serve clients; start it again"),
+    };
+    closing.cancel();
+    if !services.is_terminated() {
+        _ = timeout(LAST_ANSWERS, services).await;
     }
+    Ok(end?)
 }
 
 impl Args {
@@ -302,12 +313,6 @@ async fn bind(local: SocketAddr, purpose: &str) -> Result<TcpListener> {
         let advice = "free that port, or choose another";
         Exit::PortTaken.because(format!("cannot listen for {purpose} on {local}: {cause}; {advice}"))
     })
-}
-
-fn start_logging(json: bool) {
-    let filter = EnvFilter::try_from_env("TESSERA_LOG").unwrap_or_else(|_| "info".into());
-    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-    if json { log.json().init() } else { log.with_ansi(std::io::stderr().is_terminal()).init() }
 }
 
 pub fn label(text: &str) -> Result<String, &'static str> {

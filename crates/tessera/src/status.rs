@@ -20,6 +20,7 @@ const ROWS_MAX: usize = 40;
 /// The map is that of the node asked. With --json no other node is asked, unless --probe is given,
 /// so the answer is quick whatever state they are in.
 #[derive(clap::Args)]
+#[command(after_help = "Examples:\n  tessera status\n  tessera status --json --probe")]
 pub struct Args {
     /// Add each node's health and each move's progress to the JSON
     #[arg(long)]

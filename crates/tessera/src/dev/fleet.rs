@@ -13,6 +13,7 @@ use tessera_access::Role;
 use tessera_protocol::Timing;
 
 use super::folder::{Folder, Listed, Listing, Plan};
+use crate::config;
 use crate::exit::Exit;
 use crate::signals::STARTED_BY_DEV;
 
@@ -127,7 +128,11 @@ impl Fleet {
             fs::create_dir_all(self.folder.node(number))?;
             let log = File::options().create(true).append(true).open(&listed.log)?;
             let mut command = Command::new(&listed.argv[0]);
-            command.args(&listed.argv[1..]).env(STARTED_BY_DEV, "1").env_remove("TESSERA_CERTS");
+            command
+                .args(&listed.argv[1..])
+                .env(STARTED_BY_DEV, "1")
+                .env_remove("TESSERA_CERTS")
+                .env_remove(config::VARIABLE);
             if self.nodes_per_core() > 1 {
                 // Huge pages would be most of a small node, and the allocator takes them before `main`.
                 command.env("MIMALLOC_ALLOW_THP", "0");

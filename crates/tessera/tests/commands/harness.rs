@@ -56,12 +56,17 @@ pub struct Ended {
 
 impl Process {
     pub fn start<'a>(arguments: impl IntoIterator<Item = &'a str>) -> Self {
+        Self::start_with(arguments, &[])
+    }
+
+    pub fn start_with<'a>(arguments: impl IntoIterator<Item = &'a str>, variables: &[(&str, &str)]) -> Self {
         let output = TempDir::new().unwrap();
         let file = |name| fs::File::create(output.path().join(name)).unwrap();
         let mut command = Command::new(env!("CARGO_BIN_EXE_tessera"));
         command
             .args(arguments)
             .env_clear()
+            .envs(variables.iter().copied())
             .stdin(Stdio::null())
             .stdout(file("stdout"))
             .stderr(file("stderr"));
@@ -185,13 +190,47 @@ impl Dev {
     }
 
     pub fn revive(&mut self, name: &str) {
-        self.revived.push(Process::start(strings(&self.node(name)["argv"]).into_iter().skip(1)));
+        self.revived.push(self.start_again(name));
+    }
+
+    pub fn start_again(&self, name: &str) -> Process {
+        Process::start(strings(&self.node(name)["argv"]).into_iter().skip(1))
     }
 
     pub fn spawn<'a>(&self, arguments: impl IntoIterator<Item = &'a str>) -> Process {
         let address = self.address();
         let arguments: Vec<_> = arguments.into_iter().collect();
-        Process::start(arguments.into_iter().chain(["--addr", &address]))
+        let admin = self.certs("admin");
+        let variables = Vec::from_iter(admin.exists().then(|| ("TESSERA_CERTS", admin.to_str().unwrap())));
+        Process::start_with(arguments.into_iter().chain(["--addr", &address]), &variables)
+    }
+
+    /// A holder's folder, in a cluster with TLS.
+    pub fn certs(&self, holder: &str) -> PathBuf {
+        self.folder().join("certs").join(holder)
+    }
+
+    /// Runs `tessera cert` with the cluster's authority.
+    pub fn certify(&self, line: &str) {
+        tessera(&format!("cert {line} --dir {}", self.certs("").display())).succeeds();
+    }
+
+    #[track_caller]
+    pub fn run_as(&self, holder: &str, line: &str) -> Ended {
+        self.run(&format!("{line} --certs {}", self.certs(holder).display()))
+    }
+
+    pub fn text(&self, name: &str, field: &str) -> String {
+        self.node(name)[field].as_str().unwrap().into()
+    }
+
+    pub fn log(&self, name: &str) -> String {
+        fs::read_to_string(self.text(name, "log")).unwrap()
+    }
+
+    #[track_caller]
+    pub fn wait_for_log(&self, name: &str, words: &str) {
+        eventually(&format!("{name} logs: {words}"), || self.log(name).contains(words).then_some(()));
     }
 
     #[track_caller]

@@ -1,10 +1,14 @@
 //! The `tessera` command, run as a person would, against real processes.
 
+mod access;
 mod bench;
+mod certificates;
 mod client;
 mod data;
 mod harness;
+mod impostors;
 mod lifecycle;
 mod nodes;
+mod operating;
 mod ranges;
 mod wire;

@@ -1,0 +1,82 @@
+//! The config file: TOML, whose keys are the flags of `tessera serve`.
+//!
+//! Its values become the flags' defaults before the command line is parsed. So the environment and the
+//! flags win over it, every value is checked by the same code wherever it came from, and a new flag
+//! needs nothing here.
+
+use std::ffi::OsString;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use clap::{Arg, Command};
+use toml::{Table, Value};
+
+use crate::exit::Exit;
+
+pub const VARIABLE: &str = "TESSERA_CONFIG";
+
+/// The command, with the defaults of the file that `--config` or the environment names.
+pub fn apply(command: Command) -> Result<Command> {
+    let Some(path) = flag(std::env::args_os()).or_else(|| std::env::var_os(VARIABLE)).map(PathBuf::from)
+    else {
+        return Ok(command);
+    };
+    with_defaults(command, &path)
+        .map_err(|error| Exit::Misconfigured.because(format!("cannot use {}: {error:#}", path.display())))
+}
+
+fn flag(arguments: impl Iterator<Item = OsString>) -> Option<OsString> {
+    let (mut arguments, mut found) = (arguments.take_while(|argument| argument != "--"), None);
+    while let Some(argument) = arguments.next() {
+        match argument.to_str().and_then(|argument| argument.strip_prefix("--config")) {
+            Some("") => found = arguments.next(),
+            Some(rest) => found = rest.strip_prefix('=').map(OsString::from).or(found),
+            None => {}
+        }
+    }
+    found
+}
+
+fn with_defaults(mut command: Command, path: &Path) -> Result<Command> {
+    for (key, value) in fs::read_to_string(path)?.parse::<Table>()? {
+        let find =
+            |command: &Command| command.get_arguments().find(|flag| flag.get_long() == Some(&key)).cloned();
+        let common = find(&command);
+        let Some(flag) = common.clone().or_else(|| command.find_subcommand("serve").and_then(find)) else {
+            bail!("there is no setting {key}; the settings are the flags in `tessera serve --help`");
+        };
+        let values = checked(&flag, value).context(key)?;
+        let set = |command: Command| {
+            command.mut_arg(flag.get_id(), |flag| flag.required(false).default_values(values))
+        };
+        command = if common.is_some() { set(command) } else { command.mut_subcommand("serve", set) };
+    }
+    Ok(command)
+}
+
+/// A bad default would be reported as a bad flag, which nobody gave.
+fn checked(flag: &Arg, value: Value) -> Result<Vec<String>> {
+    let values = match value {
+        Value::Array(values) if flag.get_value_delimiter().is_some() => values,
+        value => vec![value],
+    };
+    let check = |value| {
+        let text = match value {
+            Value::String(text) => text,
+            Value::Integer(number) => number.to_string(),
+            Value::Boolean(truth) => truth.to_string(),
+            other => bail!("a {} does not fit here", other.type_str()),
+        };
+        let alone = Arg::new("value").long("value").value_parser(flag.get_value_parser().clone());
+        let alone = alone.value_delimiter(flag.get_value_delimiter());
+        match Command::new("").arg(alone).try_get_matches_from(["", &format!("--value={text}")]) {
+            Ok(_) => Ok(text),
+            Err(error) => match std::error::Error::source(&error) {
+                Some(reason) => bail!("{text:?} is not valid: {reason}"),
+                None => bail!("{text:?} is not valid; see `tessera serve --help`"),
+            },
+        }
+    };
+    values.into_iter().map(check).collect()
+}

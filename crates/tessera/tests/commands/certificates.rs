@@ -1,0 +1,114 @@
+//! Certificates change under a running cluster.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::time::Duration;
+
+use tessera_api::pb;
+use tessera_client::Tls;
+use tokio::time::{sleep, timeout};
+
+use crate::access::connect;
+use crate::harness::{Dev, eventually, tessera};
+use crate::operating::Deposits;
+
+const NODES: [&str; 3] = ["n1", "n2", "n3"];
+const HOLDERS: [&str; 4] = ["n1", "n2", "n3", "admin"];
+
+/// Returns a future that keeps the connection busy until it is cut.
+async fn open_connection(dev: &Dev, holder: &str) -> impl Future<Output = ()> + use<> {
+    let mut admin =
+        tessera_client::admin(&dev.address(), Some(&Tls::load(dev.certs(holder)).unwrap())).unwrap();
+    let mut works = async move || admin.routing(pb::RoutingRequest::default()).await.is_ok();
+    assert!(works().await);
+    async move {
+        let busy = async {
+            while works().await {
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        timeout(Duration::from_secs(120), busy).await.expect("the connection is cut");
+    }
+}
+
+/// Changes every holder's files, and waits until all have taken them up.
+fn roll_out(dev: &Dev, client: &Tls, change: impl Fn(&str)) {
+    let reloads = |name| dev.log(name).matches("reloaded the certificates").count();
+    let before = NODES.map(reloads);
+    HOLDERS.into_iter().for_each(change);
+    for (name, before) in NODES.into_iter().zip(before) {
+        eventually("the node has reloaded", || (reloads(name) > before).then_some(()));
+    }
+    client.reload().unwrap();
+}
+
+fn replace(path: &Path, contents: &[u8]) {
+    fs::write(path.with_extension("new"), contents).unwrap();
+    fs::rename(path.with_extension("new"), path).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_authority_is_replaced_under_load_and_the_old_one_is_shut_out() {
+    let dev = Dev::start("--nodes 3 --ranges 2 --tls");
+    let (old, new) = (dev.certs(""), dev.folder().join("new"));
+    let issue = |line: &str| tessera(&format!("cert {line} --dir {}", new.display()));
+    issue("ca").succeeds();
+    issue("ca").fails(78, "never replaced");
+    assert_eq!(fs::metadata(new.join("ca.key")).unwrap().permissions().mode() & 0o077, 0);
+    let [old_trust, new_trust] = [&old, &new].map(|folder| fs::read(folder.join("ca.crt")).unwrap());
+    let both = [&new_trust[..], &old_trust].concat();
+
+    issue("admin stranger").succeeds();
+    replace(&new.join("stranger/ca.crt"), &both);
+    let as_stranger = format!("status --certs {}", new.join("stranger").display());
+    dev.run(&as_stranger).fails(3, "same authority");
+    dev.certify("admin thief");
+    replace(&dev.certs("thief/ca.crt"), &both);
+    let thief = tokio::spawn(open_connection(&dev, "thief").await);
+
+    let client = connect(&dev, "admin").await;
+    let (tls, deposits) = (client.options().tls.clone().unwrap(), Deposits::start(&client));
+    roll_out(&dev, &tls, |holder| replace(&dev.certs(holder).join("ca.crt"), &both));
+    roll_out(&dev, &tls, |holder| {
+        issue(&if holder == "admin" {
+            "admin admin".into()
+        } else {
+            format!("node {holder} --host 127.0.0.1")
+        })
+        .succeeds();
+        for file in ["tls.key", "tls.crt"] {
+            replace(&dev.certs(holder).join(file), &fs::read(new.join(holder).join(file)).unwrap());
+        }
+    });
+    assert!(!thief.is_finished());
+    roll_out(&dev, &tls, |holder| replace(&dev.certs(holder).join("ca.crt"), &new_trust));
+
+    thief.await.unwrap();
+    deposits.flow().await;
+    deposits.check().await;
+    dev.run(&as_stranger).succeeds();
+    dev.run_as("thief", "status").fails(3, "same authority");
+}
+
+#[tokio::test]
+async fn an_open_connection_ends_with_its_certificate() {
+    let dev = Dev::start("--nodes 3 --tls");
+    dev.certify("admin visitor --valid-for 8s");
+    open_connection(&dev, "visitor").await.await;
+    dev.run_as("visitor", "status").fails(78, "expired");
+}
+
+#[test]
+fn files_that_do_not_fit_leave_the_old_ones_in_use() {
+    let dev = Dev::start("--nodes 3 --tls");
+    fs::copy(dev.certs("n2/tls.key"), dev.certs("n1/tls.key")).unwrap();
+    for file in ["tls.key", "tls.crt"] {
+        fs::copy(dev.certs("n3").join(file), dev.certs("n2").join(file)).unwrap();
+    }
+    for name in ["n1", "n2"] {
+        dev.wait_for_log(name, "keeping the certificates in use");
+    }
+    dev.run("put key value").succeeds();
+    dev.run_as("n1", "status").fails(78, "tls.key");
+}

@@ -46,8 +46,8 @@ impl Secured {
         let round = self.tls.round();
         let Some(peer) = self.peer.as_ref().filter(|_| round != self.checked_in) else { return Ok(()) };
         let current = self.tls.current();
-        let trusted = Arc::ptr_eq(&current, &self.checked_under) || current.trusts(chain(&self.stream));
-        if !trusted || peer.expires < SystemTime::now() {
+        let in_doubt = !Arc::ptr_eq(&current, &self.checked_under) || peer.expires < SystemTime::now();
+        if in_doubt && !current.trusts(chain(&self.stream)) {
             return Err(io::Error::other(format!("the certificate of {peer} is no longer valid")));
         }
         (self.checked_under, self.checked_in) = (current, round);

@@ -38,6 +38,7 @@ fn ask_over_tls(dev: &Dev, port: &str, holder: Option<&str>, path: &str) -> std:
     let certificate = |holder, file| CertificateDer::from_pem_file(dev.certs(holder).join(file)).unwrap();
     let mut roots = rustls::RootCertStore::empty();
     roots.add(certificate("", "ca.crt")).unwrap();
+    #[allow(deprecated, reason = "the default provider is ring, as in the nodes")]
     let config = rustls::ClientConfig::builder().with_root_certificates(roots);
     let config = match holder {
         Some(holder) => {

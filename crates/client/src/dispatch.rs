@@ -39,6 +39,8 @@ const TICK_PER_CALL: Duration = Duration::from_nanos(400);
 const BATCH_BYTES: usize = 256 << 10;
 /// The most that a request's tag and lengths add to it.
 const FRAMING_BYTES: usize = 20;
+/// A rejected call waits this long for its other sendings, since until they answer it is in doubt.
+const LAST_REJECTIONS: Duration = Duration::from_secs(1);
 const IDLE: Duration = Duration::from_secs(60);
 
 /// What a client has done beyond sending each request once.
@@ -265,7 +267,12 @@ impl Dispatcher {
         call.failures += 1;
         call.last_failure = Some(Box::new((link, cause)));
         if is_rejection(code) {
-            return self.give_up(id);
+            if call.open.is_empty() {
+                return self.give_up(id);
+            }
+            call.request.deadline = call.request.deadline.min(self.now + LAST_REJECTIONS);
+            call.rests_until = call.request.deadline;
+            return;
         }
         call.due = self.now + backoff(call.failures);
         if call.open.is_empty()

@@ -200,3 +200,14 @@ fn giving_up_says_whether_anything_may_have_been_applied() {
     check([Conduct::Frozen, aborts, aborts], true);
     check([Conduct::Frozen, expired, expired], true);
 }
+
+#[test]
+fn a_rejection_waits_for_a_slow_node_that_was_asked_before() {
+    let denies = Conduct::Fails(Code::PermissionDenied);
+    let mut world = World::new([Conduct::Frozen, denies, denies]);
+    world.run(1, 1);
+    assert_eq!(world.run(200, 0).iter().sum::<usize>(), 1);
+    world.nodes[0].conduct = denies;
+    world.run(1, 0);
+    assert!(matches!(world.ended[..], [(_, Err(Undecided { in_doubt: false, .. }))]), "{:?}", world.ended);
+}

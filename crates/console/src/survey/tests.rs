@@ -24,8 +24,7 @@ impl Cluster {
             Candidate { profile, token }
         };
         let founders: Vec<_> = (1..=nodes).map(candidate).collect();
-        let boundaries: Vec<_> =
-            (1..ranges).map(|index| Key::from(format!("acct/{index:08}").as_bytes())).collect();
+        let boundaries: Vec<_> = (1..ranges).map(|index| Key::new(format!("acct/{index:08}"))).collect();
         let layout = founding_layout(&founders, &boundaries, 3);
         let map = Map::found(ClusterId(1), Settings::default(), founders, layout);
         Self { map, survey: Survey::new("n1".into()), now: Instant::now() }

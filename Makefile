@@ -1,6 +1,6 @@
 # Everything is built with --release, tests included, so that RocksDB is compiled once.
 
-.PHONY: build tools demo test acceptance
+.PHONY: build tools demo test acceptance screenshot
 
 build: tools
 	cargo build --release --locked
@@ -21,7 +21,7 @@ test: tools
 	@$(MAKE) --no-print-directory acceptance
 
 # The Python client, the guide, the metrics, the alert rules and the console, against real clusters.
-acceptance: export PATH := $(CURDIR)/target/tools/bin:$(PATH)
+acceptance screenshot: export PATH := $(CURDIR)/target/tools/bin:$(PATH)
 acceptance: tools
 	@scripts/install-test-tools
 	cargo build --release --locked --workspace --bins --example wallet
@@ -29,3 +29,8 @@ acceptance: tools
 	ruff check --quiet acceptance clients
 	mypy --strict --cache-dir target/mypy acceptance clients/python/src clients/python/examples
 	pytest --quiet -p no:cacheprovider acceptance
+
+# Takes docs/console.png anew, from a real cluster under load.
+screenshot: build
+	@scripts/install-test-tools
+	python acceptance/screenshot.py

@@ -11,7 +11,7 @@ from typing import Any
 import pytest
 from playwright.sync_api import Browser, Page, expect, sync_playwright
 
-from cluster import PATIENCE, ROOT, Cluster
+from cluster import PATIENCE, ROOT, Cluster, eventually
 
 expect.set_options(timeout=PATIENCE * 1000)
 
@@ -46,8 +46,8 @@ def test_load_a_move_and_a_failure_show(page: Page, five: Cluster) -> None:
     expect(page.locator(".node.serving")).to_have_count(5)
     expect(page.get_by_label("13 ranges by load")).to_be_visible()
 
-    five.tessera("bench transfer --accounts 2000 --rate 1000 --seconds 2")
     five.spawn("bench transfer --accounts 2000 --rate 200 --seconds 120")
+    eventually(lambda: five.metrics("n1")['tessera_answers_total{kind="committed"}'] > 100)
     expect(page.locator("#throughput .curve.answered")).to_be_attached()
     expect(page.locator("#latency .curve.p99_ms").first).to_be_attached()
 
@@ -58,9 +58,10 @@ def test_load_a_move_and_a_failure_show(page: Page, five: Cluster) -> None:
         expect(page.locator("#moves")).to_contain_text(f"{leaver} → {newcomer}")
         expect(page.locator("#moves [aria-current]")).to_contain_text("copying")
         expect(page.locator("#verdict")).to_contain_text(f"{newcomer} is silent")
-        expect(page.locator("#latency")).to_contain_text(f"{newcomer} went silent")
+        expect(page.locator("#events .silent", has_text=newcomer).first).to_be_visible()
+        expect(page.locator("#latency .mark.silent").first).to_be_attached()
         photograph(page, "moving")
-    expect(page.locator("#events")).to_contain_text(f"{newcomer} came back")
+    expect(page.locator("#events .back", has_text=newcomer).first).to_be_visible()
     expect(page.locator("#moves")).to_have_text("Every range is at rest")
     expect(page.locator("#throughput .epoch").first).to_be_attached()
 

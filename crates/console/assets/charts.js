@@ -17,7 +17,7 @@ function shape(tag, attributes, text = "") {
 /** The least round figure above `most` whose half is round too. */
 function ceiling(most) {
   const unit = 10 ** Math.floor(Math.log10(most));
-  return unit * [1, 2, 3, 4, 6, 8, 10, 20].find((step) => step * unit >= most * 1.05);
+  return unit * [1.2, 1.6, 2, 3, 4, 6, 8, 10, 12].find((step) => step * unit >= most * 1.05);
 }
 
 export function drawChart(svg, { points, events }, series) {

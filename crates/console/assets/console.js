@@ -56,8 +56,8 @@ function drawChoice() {
   const named = wanted ? new Set(picture.nodes.flatMap((node, index) => (matches(node) ? [index] : []))) : null;
   const range = picture.ranges.find((range) => range.id === pointed.range);
   chooseNodes(range ? new Set(range.holders) : named);
-  const isLit = (range) => !named || range.holders.some((node) => named.has(node));
-  drawMosaic(picture, isLit, (range) => point({ range: range?.id }));
+  const isChosen = named && ((range) => range.holders.some((node) => named.has(node)));
+  drawMosaic(picture, isChosen, (range) => point({ range: range?.id }));
 }
 
 function drawSummary({ host, epoch, nodes, ranges, points }) {
@@ -85,7 +85,7 @@ function drawSummary({ host, epoch, nodes, ranges, points }) {
     figure("Latency, p99", milliseconds(now?.p99_ms), "ms"),
     figure("Fast path", share == null ? "–" : whole(100 * share), "%"),
     figure("Nodes up", whole(nodes.length - down.length), `of ${whole(nodes.length)}`, down.length ? "degraded" : ""),
-    figure("Ranges", whole(ranges.length), moving > 0 && `${whole(moving)} moving`),
+    figure("Ranges", whole(ranges.length), moving > 0 && `· ${whole(moving)} moving`),
     figure("Epoch", whole(epoch)),
   );
 }

@@ -1,6 +1,6 @@
 // One tile for each range, in key order, as large as fits. A canvas draws thousands in a few milliseconds.
 
-import { colour, count, element, hideTip, highest, shade, short, showTip } from "./show.js";
+import { colour, count, element, hideTip, shade, short, showTip } from "./show.js";
 
 const canvas = document.querySelector("#mosaic");
 /** Below this the busiest range is not called hot. */
@@ -13,8 +13,8 @@ function grid(tiles, width, height) {
   return { columns, wide: width / columns, high: height / Math.ceil(tiles / columns) };
 }
 
-/** `isLit` says which ranges stay bright. `onPoint` hears of the range under the pointer. */
-export function drawMosaic({ ranges, nodes }, isLit, onPoint) {
+/** `isChosen`, if given, says which ranges stay bright. `onPoint` hears of the range under the pointer. */
+export function drawMosaic({ ranges, nodes }, isChosen, onPoint) {
   const { clientWidth: width, clientHeight: height } = canvas;
   [canvas.width, canvas.height] = [width * devicePixelRatio, height * devicePixelRatio];
   const pen = canvas.getContext("2d");
@@ -22,18 +22,24 @@ export function drawMosaic({ ranges, nodes }, isLit, onPoint) {
 
   const { columns, wide, high } = grid(ranges.length, width, height);
   const gap = Math.min(5, Math.max(wide < 4 ? 0 : 1, wide / 12));
-  const most = highest(ranges.map((range) => range.load), LOAD_SHOWN_MIN);
-  const tones = { moving: colour("move"), degraded: colour("warn"), unavailable: colour("bad") };
+  // Among thousands, the hottest few share the brightest colour, so that they do not dim all the rest.
+  const loads = ranges.map((range) => range.load).sort((one, other) => other - one);
+  const most = Math.max(LOAD_SHOWN_MIN, loads[Math.floor(loads.length / 200)]);
+  const tones = { moving: colour("move"), degraded: colour("warn"), unavailable: colour("bad"), text: colour("text") };
   ranges.forEach((range, index) => {
     const tile = [(index % columns) * wide, Math.floor(index / columns) * high, wide - gap, high - gap];
-    pen.globalAlpha = isLit(range) ? 1 : 0.13;
+    pen.globalAlpha = !isChosen || isChosen(range) ? 1 : 0.13;
     // A square root keeps lukewarm ranges apart beside one that is very hot.
     drawTile(pen, range, tile, Math.sqrt(range.load / most), tones);
+    if (isChosen?.(range) && wide < LABELLED_WIDTH_MIN) {
+      [pen.strokeStyle, pen.lineWidth] = [tones.text, 1.5];
+      pen.strokeRect(...tile);
+    }
   });
 
   const ramp = element("b");
   ramp.style.background = `linear-gradient(90deg, ${[0, 0.25, 0.5, 0.75, 1].map(shade)})`;
-  document.querySelector("#scale").replaceChildren("0", ramp, `${short(most)}/s`);
+  document.querySelector("#scale").replaceChildren("0", ramp, `${short(most)}${loads[0] > most ? "+" : ""}/s`);
   canvas.ariaLabel = `${count(ranges.length, "range")} by load`;
 
   canvas.onpointerleave = () => (hideTip(), onPoint(null));
@@ -74,13 +80,13 @@ function drawTile(pen, range, [x, y, width, height], heat, tones) {
     pen.fill();
   }
   if (range.step) {
-    [pen.strokeStyle, pen.lineWidth] = labelled ? [tones.moving, 3] : [colour("text"), 1];
+    [pen.strokeStyle, pen.lineWidth] = labelled ? [tones.moving, 3] : [tones.text, 1];
     outline(pen.lineWidth / 2);
     pen.stroke();
   }
   if (labelled) {
     const { fontFamily } = getComputedStyle(canvas);
-    pen.fillStyle = heat > 0.6 || unavailable ? colour("page") : colour("text");
+    pen.fillStyle = heat > 0.55 || unavailable ? colour("page") : tones.text;
     pen.font = `600 12px ${fontFamily}`;
     pen.fillText(range.start == null ? "map" : range.id, x + 8, y + 18);
     pen.globalAlpha *= 0.75;

@@ -59,6 +59,7 @@ export function chooseNodes(chosen) {
 
 function card(node, held) {
   const state = node.state === "serving" ? count(held, "range") : node.state;
-  const work = isUp(node) ? `${short(node.answered)}/s · p99 ${milliseconds(node.p99_ms)} ms` : count(held, "range");
+  const tail = node.p99_ms == null ? "" : ` · p99 ${milliseconds(node.p99_ms)} ms`;
+  const work = isUp(node) ? `${short(node.answered)}/s${tail}` : count(held, "range");
   return [element("p", "", element("span", "", node.name), element("small", "", state)), element("small", "", work)];
 }

@@ -4,7 +4,7 @@
 
 use std::io;
 use std::path::Path;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use axum::extract::State;
 use axum::http::header;
@@ -19,6 +19,8 @@ use crate::Host;
 use crate::exposition::{CONTENT_TYPE, Exposition};
 
 const STUCK_MAX: usize = 100;
+/// The protocol stops waiting for a peer within milliseconds, which a busy one often takes.
+const QUIET_MIN: Duration = Duration::from_secs(1);
 const QUIET_PEERS_MAX: usize = 16;
 /// A data folder is shallow. This only ends the walk if it is not.
 const FOLDER_DEPTH_MAX: usize = 8;
@@ -120,7 +122,8 @@ fn cluster(out: &mut Exposition, map: &Map, report: &Report) {
     out.gauge("tessera_oldest_move_epoch", "The epoch that began the oldest move under way, or 0.")
         .value(oldest.unwrap_or(0));
 
-    let answers = |node| map.is_present(node) && !report.quiet.iter().any(|&(quiet, _)| quiet == node);
+    let quiet = || report.quiet.iter().filter(|&&(peer, quiet)| map.is_present(peer) && quiet >= QUIET_MIN);
+    let answers = |node| map.is_present(node) && !quiet().any(|&(peer, _)| peer == node);
     let held = || report.ranges.iter().filter_map(|replica| map.range(replica.range));
     let degraded = held().filter(|range| !range.replicas().iter().all(|&node| answers(node)));
     out.gauge("tessera_ranges_degraded", "This node's ranges with a replica that is quiet or lost.")
@@ -129,13 +132,15 @@ fn cluster(out: &mut Exposition, map: &Map, report: &Report) {
     out.gauge("tessera_ranges_unavailable", "This node's ranges in which it hears from no majority.")
         .value(unavailable.count());
 
-    out.gauge("tessera_quiet_peers", "Peers that owe this node an answer.").value(report.quiet.len());
-    let quiet = report.quiet.iter().filter(|&&(peer, _)| map.is_present(peer)).take(QUIET_PEERS_MAX);
+    out.gauge("tessera_quiet_peers", "Peers that owe this node an answer.").value(quiet().count());
     out.gauge(
         "tessera_peer_quiet_seconds",
         &format!("How long each has been quiet, for up to {QUIET_PEERS_MAX}."),
     )
-    .by("peer", quiet.map(|&(peer, quiet)| (name_of(map, peer), quiet.as_secs_f64())));
+    .by(
+        "peer",
+        quiet().take(QUIET_PEERS_MAX).map(|&(peer, quiet)| (name_of(map, peer), quiet.as_secs_f64())),
+    );
 }
 
 fn runtime(out: &mut Exposition, meters: &Meters) {

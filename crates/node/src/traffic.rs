@@ -38,18 +38,6 @@ pub enum AnswerKind {
 }
 
 impl AnswerKind {
-    /// Whether the cluster, and not the request, is why there is no verdict.
-    pub fn is_failure(self) -> bool {
-        matches!(
-            self,
-            Self::Aborted | Self::Unreachable | Self::Overloaded | Self::NotServing | Self::Unknown
-        )
-    }
-
-    pub fn all() -> impl Iterator<Item = Self> {
-        Self::iter()
-    }
-
     fn of(reply: &Reply) -> Self {
         match reply {
             Ok(Answer::Ran { outcome, .. }) => match outcome.verdict {

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, HashMap};
 use std::time::Instant;
 
 use tessera_api::pb::ReportResponse;
-use tessera_node::{AnswerKind, LATENCY_BOUNDS_US};
+use tessera_node::AnswerKind::{self, *};
+use tessera_node::LATENCY_BOUNDS_US;
 
 #[derive(Default)]
 pub struct Activity {
-    /// Requests that got a verdict.
+    /// Transactions that ran. Replays are left out, or each resend would count as throughput.
     pub answered: f64,
     pub failed: f64,
     pub fast_path: f64,
@@ -30,15 +31,14 @@ impl Activity {
         let named = |before: &BTreeMap<String, u64>, after: &BTreeMap<String, u64>, name: &str| {
             rate(*before.get(name).unwrap_or(&0), *after.get(name).unwrap_or(&0))
         };
-        let answers = |failures: bool| {
-            let kinds = AnswerKind::all().filter(|kind| kind.is_failure() == failures);
-            kinds.map(|kind| named(&before.answers, &after.answers, kind.into())).sum::<Option<f64>>()
+        let answers = |kinds: &[AnswerKind]| {
+            kinds.iter().map(|kind| named(&before.answers, &after.answers, kind.into())).sum::<Option<f64>>()
         };
         let applied: HashMap<_, _> = before.ranges.iter().map(|range| (range.range, range.applied)).collect();
         let latencies = before.latencies.iter().zip(&after.latencies);
         Some(Self {
-            answered: answers(false)?,
-            failed: answers(true)?,
+            answered: answers(&[Committed, GuardFailed, OperationFailed])?,
+            failed: answers(&[Aborted, Unreachable, Overloaded, NotServing, Unknown])?,
             fast_path: named(&before.counters, &after.counters, "fast_path")?,
             slow_path: named(&before.counters, &after.counters, "slow_path")?,
             cores: rate(before.cpu_us, after.cpu_us)? / 1e6,

@@ -41,7 +41,7 @@ impl Script {
         Self::traced(plan, Trace::new(Duration::ZERO..=Duration::MAX, |line| println!("{line}")))
     }
 
-    pub(crate) fn traced(plan: Plan, trace: Trace) -> Self {
+    pub fn traced(plan: Plan, trace: Trace) -> Self {
         let mut script = Self { world: World::new(plan, trace), writes: 0 };
         script.checked(World::found);
         script

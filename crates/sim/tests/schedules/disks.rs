@@ -52,3 +52,14 @@ fn a_rollback_goes_unnoticed_while_every_witness_is_unreachable() {
     cluster.lift(partition);
     cluster.run_until(|cluster| cluster.count(Event::RollbackFound) > 0);
 }
+
+/// The other edge. A witness journals how far its peers have come about once a second, so its own
+/// restart may leave it with nothing to show against a disk from that last second.
+#[test]
+fn a_short_rollback_goes_unnoticed_if_every_witness_restarts() {
+    let mut cluster = after_a_rollback();
+    cluster.crash(1);
+    [1, 2].into_iter().for_each(|machine| cluster.start(machine));
+    cluster.run_for(FORGETTING);
+    assert!(cluster.report(2).serving && cluster.count(Event::RollbackFound) == 0);
+}

@@ -1,0 +1,43 @@
+# Showing that the tests can fail
+
+**Problem.** A million passing seeds say little unless a broken rule would have failed one. The
+simulator had been tried on five breakages by hand, and caught two of them once in a thousand seeds.
+
+## Mutants
+
+1. *Flags in the protocol.* One build, but the code that ships could switch its rules off. Not tried.
+2. *A patch and a build for each.* A release build of the simulator took 57 s, and there are over fifty
+   mutants. Patches also rot with every nearby change. Not tried.
+3. *All mutants grafted into one scratch copy*, each marked expression becoming
+   `if is_mutant(name) { broken } else { original }`. Chosen: one build of 46 s, and 10 s when only
+   tests changed. Quotes are matched without spaces, comments or file names. The price is that a
+   mutant must replace an expression with one of the same type, which all so far could.
+
+On the first run, with 1,500 seeds each, four mutants survived: accepts that are not synced, fences that
+a restart forgets, writes that are not voted above a scan, and H8. Each now has a script.
+
+**Wrong guesses.** Three scripts passed with their rule broken, which only the mutants showed. H8's let
+a second copy of the decision reach the replica after its crash, so it witnessed again. The fast path's
+let the decision arrive late. The fence's began before the streams were live, so no floor was reached.
+
+## Exploration
+
+A node cannot be cloned, and its state holds clocks, so states would rarely repeat. A search over
+states, as stateright does it, was therefore not tried. The search is over schedules: replay the run
+from the start, with every choice of up to so many mishaps. A run takes 0.7 to 1.4 ms of CPU, founding and
+settling included, and no second model of the network or the disk was needed.
+
+At first a crash struck only the recipient of an envelope, and all nodes only during a sync. One such
+mishap caught no breakage of R4. Adding the sender's crash in the middle of a broadcast, and a blackout
+at any point, caught two.
+
+## What reading found
+
+These came from reading the protocol against its rules, after tens of thousands of seeds had passed.
+Each was confirmed by a script, which is now in `crates/sim/tests/schedules/regressions.rs`.
+
+- A scan laid over its transaction's own writes could report that there was no more. It takes values
+  of a megabyte, which no seed draws.
+- A replica that had missed a generation went on forgetting, and could then hand on what it had
+  neither by block nor by copy. With one peer dead and the other behind, the range never recovered.
+- A burst of more than 256 attempts was never recovered if its coordinator died and the range fell idle.

@@ -1,8 +1,10 @@
 //! What both ends of the admin service must read alike: maps, profiles and refusals.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use tessera_protocol::NodeId;
-use tessera_protocol::map::{Map, Profile, Range, Refusal, Settings};
+use tessera_protocol::map::{Autopilot, Map, Profile, Range, Refusal, Settings, Usage};
 use tonic::{Code, Status};
 
 use crate::{Invalid, pb};
@@ -44,7 +46,26 @@ impl pb::SettingsChange {
             replicas: self.replicas.map_or(now.replicas, |replicas| replicas as usize),
             copy_bytes_per_second: self.copy_bytes_per_second.unwrap_or(now.copy_bytes_per_second),
             moves_per_node: self.moves_per_node.map_or(now.moves_per_node, |moves| moves as usize),
+            autopilot: self.autopilot(now.autopilot),
             ..now.clone()
+        }
+    }
+
+    fn autopilot(&self, now: Autopilot) -> Autopilot {
+        Autopilot {
+            repair: self.repair.unwrap_or(now.repair),
+            split: self.split.unwrap_or(now.split),
+            merge: self.merge.unwrap_or(now.merge),
+            balance: self.balance.unwrap_or(now.balance),
+            repair_after: self.repair_after_ms.map_or(now.repair_after, Duration::from_millis),
+            merge_after: self.merge_after_ms.map_or(now.merge_after, Duration::from_millis),
+            range_max: Usage {
+                bytes: self.range_bytes_max.unwrap_or(now.range_max.bytes),
+                load: self.range_load_max.unwrap_or(now.range_max.load),
+            },
+            ranges_per_node_min: self
+                .ranges_per_node_min
+                .map_or(now.ranges_per_node_min, |ranges| ranges as usize),
         }
     }
 }

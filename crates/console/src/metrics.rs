@@ -11,7 +11,8 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use tessera_api::name_of;
 use tessera_node::{LATENCY_BOUNDS_US, Meters, Traffic};
-use tessera_protocol::map::{Map, Standing, Step};
+use tessera_protocol::map::{Health, Map, Member, Standing, Step};
+use tessera_protocol::placement::outage;
 use tessera_protocol::report::{Condition, Report, Stuck};
 use tessera_server::process;
 
@@ -113,6 +114,21 @@ fn cluster(out: &mut Exposition, map: &Map, report: &Report) {
     let members = |standing| map.members().filter(|member| member.standing == standing).count();
     out.gauge("tessera_members", "Nodes in the map, by standing.")
         .by("standing", standings.map(|(name, standing)| (name, members(standing))));
+
+    let flagged = |test: fn(&Member) -> bool| map.members().filter(|member| test(member)).count();
+    out.gauge("tessera_members_flagged", "Nodes that the autopilot finds quiet, down or nearly full.").by(
+        "flag",
+        [
+            ("quiet", flagged(|member| member.health == Health::Quiet)),
+            ("down", flagged(|member| member.health == Health::Down)),
+            ("filling", flagged(|member| member.filling)),
+        ],
+    );
+    out.gauge(
+        "tessera_autopilot_holding_back",
+        "Whether too many nodes are quiet for it to repair or balance.",
+    )
+    .value(u8::from(outage(map).is_some()));
 
     let steps: Vec<_> = map.ranges().filter_map(|range| range.step()).collect();
     let all = [Step::Copying, Step::Joint, Step::New, Step::Splitting, Step::Merging];

@@ -102,7 +102,7 @@ impl<'scope, 'env> DiskThreads<'scope, 'env> {
             let workers = match work {
                 ReadWork::Load(_) => &self.loads,
                 ReadWork::Scan(..) => &self.scans,
-                ReadWork::Chunk { .. } | ReadWork::Measure(_) => &self.copies,
+                ReadWork::Chunk { .. } | ReadWork::Measure(_) | ReadWork::Survey { .. } => &self.copies,
             };
             workers.give([work])?;
         }

@@ -77,6 +77,24 @@ pub enum ReadWork {
     Chunk { copy: CopyId, span: Span, cursor: Option<Opaque>, bytes: usize },
     /// Estimate the bytes that the span takes. Ends in [`Completion::Measured`].
     Measure(Span),
+    /// The same for several spans, with a middle for each that takes more than `halve_above` bytes.
+    /// Ends in [`Completion::Surveyed`].
+    Survey { spans: Vec<Span>, halve_above: u64 },
+}
+
+#[derive(Debug)]
+pub struct Survey {
+    pub sizes: Vec<Size>,
+    /// Of the disk that the store is on.
+    pub free_percent: u8,
+}
+
+#[derive(Debug)]
+pub struct Size {
+    pub span: Span,
+    pub bytes: u64,
+    /// A key with rows on both sides, and about half of the bytes.
+    pub middle: Option<Key>,
 }
 
 /// Reads value cells until it has `rows_max` rows, or keys and values of `bytes_max` bytes or more,
@@ -142,6 +160,7 @@ pub enum Completion {
         span: Span,
         bytes: u64,
     },
+    Surveyed(Survey),
     Staged(CopyId),
     Sealed(CopyId),
     /// `None` if the block was dropped or cannot be read.

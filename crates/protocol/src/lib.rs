@@ -24,6 +24,7 @@ pub mod placement;
 mod proposer;
 mod replica;
 pub mod report;
+mod survey;
 mod transaction;
 
 pub use config::{Config, Limits, Timing};

@@ -3,6 +3,7 @@
 //! A map is complete in itself, so a node needs the newest and no history. It is persistent in the
 //! functional sense: cloning one is free, and a [`Delta`] costs only what it touches.
 
+mod autopilot;
 mod census;
 mod change;
 mod member;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
+pub use self::autopilot::{Autopilot, Gauge, Health, Usage};
 use self::census::Census;
 pub use self::change::{Change, Refusal, Vacancy};
 pub use self::member::{Address, Candidate, Member, Profile, Settings, Standing};
@@ -31,9 +33,11 @@ pub struct Map {
     by_generation: OrdMap<GenerationId, Arc<Range>>,
     /// By holder and first key.
     by_holder: OrdMap<(NodeId, Key), Arc<Range>>,
+    /// Apart from the ranges, so that a new figure is no news to their replicas.
+    gauges: OrdMap<RangeId, Gauge>,
     census: Census,
     removed_names: OrdSet<String>,
-    /// The sum of the digests of all members, ranges and removed names.
+    /// The sum of the digests of all members, ranges, gauges and removed names.
     contents: u64,
 }
 
@@ -65,6 +69,7 @@ enum Edit {
     PutRange(Arc<Range>),
     RemoveRange(RangeId),
     RemoveName(String),
+    PutGauge(RangeId, Gauge),
 }
 
 impl Delta {
@@ -101,16 +106,22 @@ impl Map {
             last_range: RangeId(layout.len() as u64),
             last_generation: GenerationId(layout.len() as u64),
         };
-        let members = (1..).zip(founders).map(|(id, Candidate { profile, token })| {
-            Arc::new(Member { id: NodeId(id), profile, token, standing: Standing::Active })
-        });
+        let members = (1..)
+            .zip(founders)
+            .map(|(id, founder)| Arc::new(Member::new(NodeId(id), founder, Standing::Active)));
         let ranges = (1..).zip(layout).map(|(id, (span, replicas))| {
             let sets = vec![union(replicas)];
-            let first = Generation { id: GenerationId(id), span: span.clone(), sets, parents: vec![] };
-            Arc::new(Range { id: RangeId(id), span, current: vec![first], closing: vec![], movement: None })
+            let first = Generation { id: GenerationId(id), span, sets, parents: vec![] };
+            Arc::new(Range::resting(RangeId(id), first, None))
         });
-        Flat { header, members: members.collect(), ranges: ranges.collect(), removed_names: OrdSet::new() }
-            .into()
+        Flat {
+            header,
+            members: members.collect(),
+            ranges: ranges.collect(),
+            gauges: vec![],
+            removed_names: OrdSet::new(),
+        }
+        .into()
     }
 
     pub fn cluster(&self) -> ClusterId {
@@ -136,6 +147,15 @@ impl Map {
 
     pub fn member(&self, id: NodeId) -> Option<&Arc<Member>> {
         self.members.get(&id)
+    }
+
+    /// The members that are not both active and up.
+    pub fn unsettled_members(&self) -> impl Iterator<Item = &Arc<Member>> {
+        self.census.unsettled.iter().map(|id| &self.members[id])
+    }
+
+    pub(crate) fn member_count(&self) -> usize {
+        self.members.len()
     }
 
     /// The member that has the name now.
@@ -203,6 +223,21 @@ impl Map {
         self.census.moving.iter().map(|id| &self.by_id[id])
     }
 
+    /// All zero until a replica has had something to report.
+    pub fn gauge(&self, range: RangeId) -> Gauge {
+        self.gauges.get(&range).copied().unwrap_or_default()
+    }
+
+    /// What the node will hold once all moves have ended.
+    pub fn usage(&self, node: NodeId) -> Usage {
+        self.census.usage(node)
+    }
+
+    /// How many different replica sets the data ranges will have once all moves have ended.
+    pub fn replica_sets(&self) -> usize {
+        self.census.sets.len()
+    }
+
     pub(crate) fn census(&self) -> &Census {
         &self.census
     }
@@ -228,10 +263,12 @@ impl Map {
                 self.edit(&Edit::RemoveMember(member.id));
                 self.contents = self.contents.wrapping_add(digest(member));
                 self.members.insert(member.id, member.clone());
+                self.census.add_member(member);
             }
             Edit::RemoveMember(id) => {
                 let Some(member) = self.members.remove(id) else { return };
                 self.contents = self.contents.wrapping_sub(digest(&member));
+                self.census.unsettled.remove(id);
             }
             Edit::PutRange(range) => {
                 self.edit(&Edit::RemoveRange(range.id));
@@ -242,19 +279,30 @@ impl Map {
                 for node in range.holders() {
                     self.by_holder.insert((node, range.span.start.clone()), range.clone());
                 }
-                self.census.add(range);
+                self.census.add(range, self.gauge(range.id));
             }
             Edit::RemoveRange(id) => {
                 let Some(range) = self.by_id.remove(id) else { return };
                 self.contents = self.contents.wrapping_sub(digest(&range));
                 self.ranges.remove(&range.span.start);
-                self.census.remove(&range);
+                self.census.remove(&range, self.gauge(*id));
                 for generation in range.generations() {
                     self.by_generation.remove(&generation.id);
                 }
                 for node in range.holders() {
                     self.by_holder.remove(&(node, range.span.start.clone()));
                 }
+            }
+            &Edit::PutGauge(id, gauge) => {
+                let (old, Some(range)) = (self.gauge(id), self.by_id.get(&id)) else { return };
+                self.census.remove(range, old);
+                self.census.add(range, gauge);
+                let part = |gauge| if gauge == Gauge::default() { 0 } else { digest(&(id, gauge)) };
+                self.contents = self.contents.wrapping_sub(part(old)).wrapping_add(part(gauge));
+                match gauge == Gauge::default() {
+                    true => self.gauges.remove(&id),
+                    false => self.gauges.insert(id, gauge),
+                };
             }
             Edit::RemoveName(name) => {
                 if self.removed_names.insert(name.clone()).is_none() {
@@ -271,6 +319,7 @@ struct Flat {
     header: Header,
     members: Vec<Arc<Member>>,
     ranges: Vec<Arc<Range>>,
+    gauges: Vec<(RangeId, Gauge)>,
     removed_names: OrdSet<String>,
 }
 
@@ -279,6 +328,7 @@ impl From<Map> for Flat {
         Self {
             members: map.members().cloned().collect(),
             ranges: map.ranges().cloned().collect(),
+            gauges: map.gauges.into_iter().collect(),
             header: map.header,
             removed_names: map.removed_names,
         }
@@ -286,7 +336,7 @@ impl From<Map> for Flat {
 }
 
 impl From<Flat> for Map {
-    fn from(Flat { header, members, ranges, removed_names }: Flat) -> Self {
+    fn from(Flat { header, members, ranges, gauges, removed_names }: Flat) -> Self {
         let mut map = Map {
             header,
             members: OrdMap::new(),
@@ -294,11 +344,13 @@ impl From<Flat> for Map {
             by_id: OrdMap::new(),
             by_generation: OrdMap::new(),
             by_holder: OrdMap::new(),
+            gauges: OrdMap::new(),
             census: Census::default(),
             removed_names: OrdSet::new(),
             contents: 0,
         };
         let edits = members.into_iter().map(Edit::PutMember).chain(ranges.into_iter().map(Edit::PutRange));
+        let edits = edits.chain(gauges.into_iter().map(|(id, gauge)| Edit::PutGauge(id, gauge)));
         edits.chain(removed_names.into_iter().map(Edit::RemoveName)).for_each(|edit| map.edit(&edit));
         map
     }

@@ -1,5 +1,6 @@
 //! A node that has a place in a cluster. It hands each input to the part that it concerns.
 
+mod autopilot;
 mod checkpoint;
 mod epochs;
 mod mail;
@@ -33,6 +34,7 @@ pub(crate) struct Member {
     recent: VecDeque<Arc<Delta>>,
     mail: mail::Mail,
     steward: steward::Steward,
+    pilot: autopilot::Pilot,
     checkpoint: Option<checkpoint::Pending>,
 }
 
@@ -48,6 +50,7 @@ impl Member {
             recent: VecDeque::new(),
             mail: mail::Mail::default(),
             steward: steward::Steward::default(),
+            pilot: autopilot::Pilot::default(),
             checkpoint: None,
         }
     }
@@ -85,6 +88,7 @@ impl Member {
                 self.replicas.stir_all(std::mem::take(&mut context.awaiting_store));
             }
             Completion::Flushed(position) => self.on_flushed(position),
+            Completion::Surveyed(survey) => self.on_surveyed(&survey),
             completion => self.replicas.on_completion(context, completion),
         }
     }
@@ -112,6 +116,7 @@ impl Member {
                 }
             }
             Message::Welcome => {}
+            Message::Findings(findings) => self.on_findings(findings),
         }
     }
 
@@ -150,6 +155,7 @@ impl Member {
                 self.advance_checkpoint();
                 self.gossip();
                 self.plan();
+                self.watch();
             }
         }
     }

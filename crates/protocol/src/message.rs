@@ -9,7 +9,7 @@ use crate::attempt::{Effect, OVERHEAD_BYTES, Part, Ruling, weigh};
 use crate::disk::{BlockId, Writes};
 use crate::evaluate::{Results, entry_bytes};
 use crate::floor::Floors;
-use crate::map::Range;
+use crate::map::{Change, Range};
 use crate::{BootId, CopyId, GenerationId, Instant, Opaque, RangeId, Span, Timestamp};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +29,8 @@ pub enum Message {
     Echo(Probe),
     /// Says nothing. The letter around it says that the recipient's boot is on the sender's disk.
     Welcome,
+    /// To a replica of the system range: what the sender has seen that the map does not show.
+    Findings(Vec<Change>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

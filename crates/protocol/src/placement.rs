@@ -1,18 +1,24 @@
 //! Where ranges go: pure functions from a map to the changes that it calls for.
 //!
 //! Nothing is remembered between calls, so any node may plan at any time. A move is planned only
-//! for a cause that the map shows (a member that is lost, draining or joining, or a range with the
+//! for a cause that the map shows (a member that is lost, down, draining or joining, or a range with the
 //! wrong number of replicas) and each move lessens its cause. So plans end, and a steady cluster
 //! keeps its ranges wherever operators put them. A plan may also arrive late: [`Map::draft`]
 //! refuses whatever in it could undo a later decision.
 //!
 //! The work is in three layers. The `ledger` keeps the books while a plan grows, `target` chooses
 //! among nodes, and `repair` and `welcome` decide which replicas should move at all.
+//!
+//! The autopilot's repairs are part of [`plan`]. Its optional moves come from [`steer`], by way of
+//! `balance` and `tidy`, and it makes neither kind during an `outage`.
 
+mod balance;
 mod founding;
 mod ledger;
+mod outage;
 mod repair;
 mod target;
+mod tidy;
 mod welcome;
 mod zones;
 
@@ -20,7 +26,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::founding::founding_layout;
 use self::ledger::Ledger;
-use crate::map::{Change, Map, Move, Range, Reason, Refusal, Standing, Step};
+pub use self::outage::{Outage, outage};
+use crate::map::{Change, Health, Map, Move, Range, Reason, Refusal, Standing, Step};
 use crate::{NodeId, RangeId};
 
 /// Why a range that has to move has no move yet.
@@ -32,7 +39,9 @@ pub enum Obstacle {
     NoMajority,
     #[error("{0} lost its disk, and is awaited with an empty one; start it again, or switch it off")]
     AwaitsReturn(String),
-    #[error("no node that is up can take the range; add a node, or start those that are down")]
+    #[error(
+        "no node that is up can take the range; add a node, start those that are down, or free some disk"
+    )]
     NoTarget,
     #[error("the nodes that would keep the range's zones apart are down; start them again, or drain them")]
     ZoneDown,
@@ -46,15 +55,17 @@ pub enum Obstacle {
 /// call again after each epoch.
 pub fn plan(map: &Map, is_down: &dyn Fn(NodeId) -> bool) -> Vec<Change> {
     let mut changes: Vec<_> = map.moving().filter_map(|range| abandon(map, range)).collect();
-    let (mut staying, mut unsettled) = (0, !map.census().all_have(map.settings().replicas));
-    for member in map.members() {
-        staying += usize::from(member.standing.stays());
+    let (mut staying, mut unsettled) = (map.member_count(), !map.census().all_have(map.settings().replicas));
+    for member in map.unsettled_members() {
+        let down = member.health == Health::Down && map.settings().autopilot.repair;
+        staying -= usize::from(down || !member.standing.stays());
         match member.standing {
-            Standing::Active => {}
-            Standing::Joining => unsettled = true,
+            Standing::Active | Standing::Joining if !down => {
+                unsettled |= member.standing == Standing::Joining
+            }
             _ if map.held_by(member.id).next().is_some() => unsettled = true,
             Standing::Lost => changes.push(Change::Remove(member.id)),
-            Standing::Draining => {}
+            _ => {}
         }
     }
     if unsettled || map.system_range().replicas().len() != system_replicas(staying) {
@@ -64,6 +75,26 @@ pub fn plan(map: &Map, is_down: &dyn Fn(NodeId) -> bool) -> Vec<Change> {
         changes.extend(ledger.close());
     }
     changes
+}
+
+/// What the autopilot would like to do, for when [`plan`] has nothing. It looks at a sample of the
+/// nodes and replica sets, and at another for each `seed`.
+pub fn steer(map: &Map, seed: u64) -> Vec<Change> {
+    let autopilot = map.settings().autopilot;
+    let mut ledger = Ledger::open(map, &|_| false).with_seed(seed);
+    let welcoming = ledger.accounts.iter().any(|account| account.is_joining() && account.takes_ranges());
+    if welcoming || outage(map).is_some() {
+        return vec![];
+    }
+    if autopilot.merge {
+        ledger.merge();
+    }
+    if autopilot.balance && !ledger.has_changes() {
+        ledger.spread();
+        ledger.balance();
+        ledger.consolidate();
+    }
+    ledger.close()
 }
 
 /// Where each of the node's ranges would go if it were drained now, in key order. `None` means that
@@ -86,7 +117,7 @@ pub fn drain_plan(map: &Map, node: NodeId) -> Result<Vec<(RangeId, Option<NodeId
     map.held_by(node).map(|range| &**range).map(destination).collect()
 }
 
-/// What holds up each range of a draining or lost node, in key order. Ranges that are on their way
+/// What holds up each range of a draining, lost or down node, in key order. Ranges that are on their way
 /// from it, or that the next plan can start on, are left out.
 pub fn drain_obstacles(
     map: &Map,
@@ -98,11 +129,13 @@ pub fn drain_obstacles(
     remaining.filter_map(|range| Some((range.id, ledger.remedy(range).err()?))).collect()
 }
 
-/// Drops a copy whose newcomer is itself leaving, or whose drain was called off.
+/// Drops a copy whose newcomer is itself leaving, whose drain was called off, or whose dead node is back.
 fn abandon(map: &Map, range: &Range) -> Option<Change> {
     let Move { from, to, since, reason, .. } = *range.movement.as_ref()?;
     let stays = |node: Option<NodeId>| node.and_then(|id| map.member(id)).is_some_and(|m| m.standing.stays());
-    let pointless = !stays(to) || (reason == Reason::Drain && stays(from));
+    let is_back = from.and_then(|id| map.member(id)).is_some_and(|member| member.health == Health::Up);
+    let pointless =
+        !stays(to) || (reason == Reason::Drain && stays(from)) || (reason == Reason::NodeDown && is_back);
     (pointless && range.step() == Some(Step::Copying)).then_some(Change::Abandon(range.id, since))
 }
 

@@ -12,7 +12,8 @@
 //! - `backlog`: it replays what the others forgot while it was away;
 //! - `take`, `give`: it is filled by a copy, or is the source of one;
 //! - `follow`: it follows its range from map to map, and takes the range's change a step on;
-//! - `restore`, `describe`: it is written to the journal and read back, and explains itself.
+//! - `restore`, `describe`: it is written to the journal and read back, and explains itself;
+//! - `sample`: it tells the autopilot how busy it is, and where.
 
 mod backlog;
 
@@ -26,6 +27,7 @@ mod queue;
 mod read;
 mod record;
 mod restore;
+mod sample;
 mod set;
 mod slots;
 mod stream;

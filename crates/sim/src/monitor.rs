@@ -121,7 +121,7 @@ impl World {
                 ReadWork::Load(cells) => cells.iter().map(|(_, cell)| only(cell.key())).collect(),
                 ReadWork::Scan(_, scans) => scans.iter().map(|scan| scan.span.clone()).collect(),
                 ReadWork::Chunk { span, .. } => vec![span.clone()],
-                ReadWork::Measure(_) => vec![],
+                ReadWork::Measure(_) | ReadWork::Survey { .. } => vec![],
             };
             spans.iter().filter(|span| !span.is_empty()).try_for_each(|span| check(span, read))?;
         }

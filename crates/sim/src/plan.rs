@@ -9,7 +9,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use strum::IntoEnumIterator;
 use tessera_check::{Keys, Mix};
-use tessera_protocol::map::{Nodes, Settings};
+use tessera_protocol::map::{Autopilot, Nodes, Settings, Usage};
 use tessera_protocol::{Key, Limits, NodeId, Span, Timing};
 
 use crate::dice::{Dice, ms, us};
@@ -161,6 +161,7 @@ impl Plan {
                 },
                 copy_bytes_per_second: rng.one_of(&[100_000, 1 << 20, 256 << 20]),
                 moves_per_node: rng.usize(1..=4),
+                autopilot: draw_autopilot(seed, &timing),
             },
             limits: if has(Fault::TinyLimits) { tiny } else { small_limits() },
             backlog_bytes: rng.one_of(&[0, 1 << 10, 8 << 10, 1 << 20, 1 << 20]),
@@ -252,6 +253,25 @@ fn draw_timing(rng: &mut Rng, slowest: Duration) -> Timing {
         newcomer: rng.spread(quiet * 16..=quiet * 128),
     };
     if rng.percent(15) { Timing::default() } else { drawn }
+}
+
+/// On in one seed of four, with limits that a few rows exceed.
+fn draw_autopilot(seed: u64, timing: &Timing) -> Autopilot {
+    let rng = &mut Rng::with_seed(xxhash_rust::xxh3::xxh3_64(&seed.to_be_bytes()));
+    let drawn = Autopilot {
+        repair: rng.percent(80),
+        split: rng.percent(80),
+        merge: rng.percent(80),
+        balance: rng.percent(80),
+        repair_after: timing.gossip * rng.u32(0..4),
+        merge_after: timing.gossip * rng.u32(0..8),
+        range_max: Usage {
+            bytes: rng.one_of(&[512, 4 << 10, 64 << 10]),
+            load: rng.one_of(&[8, 100, 10_000]),
+        },
+        ranges_per_node_min: rng.usize(0..=1),
+    };
+    if rng.percent(25) { drawn } else { Autopilot::OFF }
 }
 
 /// The default limits, without a table that would take longer to allocate than a run takes.

@@ -7,7 +7,7 @@ use std::ops::Bound;
 use fastrand::Rng;
 use serde::Serialize;
 use tessera_protocol::disk::{
-    BlockId, BulkWork, Completion, Page, ReadWork, ScanRead, StoreBatch, StoreEdit, Writes,
+    BlockId, BulkWork, Completion, Page, ReadWork, ScanRead, Size, StoreBatch, StoreEdit, Survey, Writes,
 };
 use tessera_protocol::{Block, Cell, CopyId, Key, Opaque, Position, Row, Span, Timestamp, Version};
 
@@ -220,7 +220,19 @@ impl Store {
                 let rows = self.durable.iter().filter(|(cell, _)| span.contains(cell.key()));
                 Completion::Measured { bytes: rows.map(weight).sum::<usize>() as u64, span }
             }
+            ReadWork::Survey { spans, halve_above } => {
+                let sizes = spans.into_iter().map(|span| self.size(span, halve_above)).collect();
+                Completion::Surveyed(Survey { sizes, free_percent: 100 })
+            }
         }
+    }
+
+    fn size(&self, span: Span, halve_above: u64) -> Size {
+        let rows = self.rows.iter().filter(|(cell, _)| span.contains(cell.key()));
+        let bytes = rows.clone().map(weight).sum::<usize>() as u64;
+        let keys: Vec<_> = rows.filter(|(cell, _)| matches!(cell, Cell::Value(_))).collect();
+        let middle = (bytes > halve_above && keys.len() > 1).then(|| keys[keys.len() / 2].0.key().clone());
+        Size { span, bytes, middle }
     }
 
     fn page(&self, scan: &ScanRead, total_bytes: &mut usize) -> Page {

@@ -22,6 +22,7 @@ mod recent;
 mod reclaim;
 mod rows;
 mod staging;
+mod survey;
 mod tuning;
 mod write;
 
@@ -134,6 +135,9 @@ impl Store {
             ReadWork::Scan(id, scans) => Completion::Scanned(id, read::scan(&self.rows, &scans)?),
             ReadWork::Measure(span) => {
                 Completion::Measured { bytes: read::measure(&self.rows, &span)?, span }
+            }
+            ReadWork::Survey { spans, halve_above } => {
+                Completion::Surveyed(survey::survey(&self.rows, spans, halve_above)?)
             }
             ReadWork::Chunk { copy, span, cursor, bytes } => {
                 let (rows, cursor) = chunk::read(&self.rows, &span, cursor.as_deref(), bytes)?;

@@ -5,7 +5,7 @@ use tessera_protocol::disk::{Page, ReadId, ScanRead};
 use tessera_protocol::{Cell, Key, Row, Span};
 
 use crate::Error;
-use crate::cell::{self, Family};
+use crate::cell::{self, Bounds, Family};
 use crate::rows::Rows;
 
 /// RocksDB's estimates leave out unflushed rows, so a span is counted row by row up to this size.
@@ -76,6 +76,12 @@ pub fn measure(rows: &Rows, span: &Span) -> Result<u64, Error> {
     Family::ALL.into_iter().map(|family| measure_family(rows, family, span)).sum()
 }
 
+/// Of the rows that have been flushed.
+pub fn estimate(rows: &Rows, family: Family, bounds: &Bounds) -> u64 {
+    rows.db.get_approximate_sizes_cf(rows.family(family), &[rocksdb::Range::new(&bounds.start, &bounds.end)])
+        [0]
+}
+
 fn measure_family(rows: &Rows, family: Family, span: &Span) -> Result<u64, Error> {
     let bounds = family.bounds(span);
     let mut iterator = rows.iterator(family, bounds.clone(), ReadOptions::default());
@@ -84,8 +90,7 @@ fn measure_family(rows: &Rows, family: Family, span: &Span) -> Result<u64, Error
     while let Some((key, stored)) = iterator.item() {
         counted += (key.len() + stored.len()) as u64;
         if counted > COUNTED_BYTES_MAX {
-            let range = rocksdb::Range::new(&bounds.start, &bounds.end);
-            return Ok(rows.db.get_approximate_sizes_cf(rows.family(family), &[range])[0].max(counted));
+            return Ok(estimate(rows, family, &bounds).max(counted));
         }
         iterator.next();
     }

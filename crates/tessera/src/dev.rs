@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tessera_access::Role;
+use tessera_protocol::map::Autopilot;
 
 use self::fleet::Fleet;
 pub use self::folder::Folder;
@@ -47,6 +48,9 @@ pub struct Args {
     /// Give a new cluster mutual TLS, with its authority in DIR/certs and an admin's folder in DIR/certs/admin
     #[arg(long)]
     tls: bool,
+    /// Let a new cluster repair, split, merge and balance its ranges; `tessera settings` changes this later
+    #[arg(long)]
+    autopilot: bool,
     #[command(flatten)]
     folder: Folder,
     #[command(flatten)]
@@ -58,7 +62,8 @@ pub struct Args {
 
 pub async fn run(args: Args, common: &Common) -> Result<()> {
     let stop_requested = signals::stop_requested()?;
-    let Args { nodes, zones, base_port, tls, folder, founding, serve_options } = args;
+    let Args { nodes, zones, base_port, tls, autopilot, folder, founding, serve_options } = args;
+    let autopilot = if autopilot { Autopilot::ON } else { Autopilot::OFF };
     founding.check(nodes)?;
     let (folder, _lock) = folder.claim()?;
     let plan = match folder.plan()? {
@@ -73,19 +78,19 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
     }
     let mut fleet = Fleet::new(folder, plan, serve_options)?;
     let result = tokio::select! {
-        result = tend(&mut fleet, &founding, common) => result,
+        result = tend(&mut fleet, &founding, autopilot, common) => result,
         () = stop_requested => Ok(()),
     };
     fleet.stop().await;
     result
 }
 
-async fn tend(fleet: &mut Fleet, founding: &Founding, common: &Common) -> Result<()> {
+async fn tend(fleet: &mut Fleet, founding: &Founding, autopilot: Autopilot, common: &Common) -> Result<()> {
     let addresses = fleet.start_all().await?;
     let identities = attend(fleet, RollCall::answering(&addresses)).await?.into_answers();
     if identities.iter().all(is_candidate) {
         founding.check(identities.len())?;
-        founding.found(identities).await?;
+        founding.found(identities, autopilot).await?;
     }
     attend(fleet, RollCall::serving(&fleet.addresses())).await?;
     let listing = fleet.publish()?;

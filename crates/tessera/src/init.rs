@@ -13,7 +13,7 @@ use serde_json::json;
 use tessera_access::Privilege;
 use tessera_api::pb::identify_response::Place;
 use tessera_api::{checked_key, encode_map, pb};
-use tessera_protocol::map::{Candidate, Map, Settings};
+use tessera_protocol::map::{Autopilot, Candidate, Map, Settings};
 use tessera_protocol::placement::founding_layout;
 use tessera_protocol::{ClusterId, Key};
 use tonic::Code;
@@ -63,7 +63,7 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
         tls.identity().may(Privilege::Administer).map_err(|denied| Exit::Denied.because(denied))?;
     }
     let identities = wait_for(RollCall::answering(&common.addr), args.timeout, Exit::Unreachable).await?;
-    let map = args.founding.found(identities).await?;
+    let map = args.founding.found(identities, Autopilot::ON).await?;
     wait_for(RollCall::serving(&common.addr), args.timeout, Exit::Unknown).await?;
     let (cluster, ranges) = (format!("{:016x}", map.cluster().0), map.ranges().count() - 1);
     let nodes: Vec<_> = map.members().map(|member| &member.profile.name).collect();
@@ -106,14 +106,15 @@ impl Founding {
         self.boundaries().map(drop)
     }
 
-    pub async fn found(&self, mut identities: Vec<Identity>) -> Result<Map> {
+    pub async fn found(&self, mut identities: Vec<Identity>, autopilot: Autopilot) -> Result<Map> {
         identities.sort_by_cached_key(|(_, identity)| {
             identity.profile.as_ref().map(|profile| (profile.name.len(), profile.name.clone()))
         });
         let (addresses, identities): (Vec<_>, Vec<_>) = identities.into_iter().unzip();
         let founders = candidates(identities)?;
         let layout = founding_layout(&founders, &self.boundaries()?, self.replicas);
-        let settings = Settings { replicas: self.replicas, retention: self.retention, ..Settings::default() };
+        let settings =
+            Settings { replicas: self.replicas, retention: self.retention, autopilot, ..Settings::default() };
         let map = Map::found(ClusterId(fastrand::u64(1..)), settings, founders, layout);
 
         let request = pb::FoundRequest { map: encode_map(&map) };

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytesize::ByteSize;
 use serde::Serialize;
 use tessera_api::{is_moving, name_of, pb};
-use tessera_protocol::map::{Map, Range, Standing, Step};
+use tessera_protocol::map::{Health, Map, Range, Standing, Step};
 use tessera_protocol::placement::drain_obstacles;
 use tessera_protocol::{NodeId, RangeId};
 
@@ -193,10 +193,11 @@ async fn describe(cluster: &Cluster, pending: Pending) -> String {
     }
 }
 
-/// Why ranges of draining or lost nodes have no move yet, with one line for each reason.
+/// Why ranges of draining, lost or down nodes have no move yet, with one line for each reason.
 pub fn held_up(map: &Map, is_down: impl Fn(NodeId) -> bool, wanted: impl Fn(NodeId) -> bool) -> Vec<String> {
     let mut reasons = BTreeMap::<_, Vec<_>>::new();
-    let leaving = map.members().filter(|member| !member.standing.stays()).map(|member| member.id);
+    let leaving = map.members().filter(|member| !member.standing.stays() || member.health == Health::Down);
+    let leaving = leaving.map(|member| member.id);
     for node in leaving.filter(|&node| wanted(node)) {
         for (range, obstacle) in drain_obstacles(map, node, &is_down) {
             reasons.entry((holder_name(map, node), obstacle.to_string())).or_default().push(range);

@@ -1,18 +1,23 @@
 //! `tessera settings`: the settings that live in the map, and so change on every node without a restart.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use bytesize::ByteSize;
+use humantime::format_duration;
 use serde_json::json;
 use tessera_api::pb;
 use tessera_api::pb::change_request::Change;
-use tessera_protocol::map::Map;
+use tessera_protocol::map::{Autopilot, Map};
 
 use crate::Common;
 use crate::cluster::Cluster;
 
 /// Show the cluster's settings, or change them while it runs
 #[derive(clap::Args)]
-#[command(after_help = "Examples:\n  tessera settings\n  tessera settings --copy-rate 64MiB")]
+#[command(
+    after_help = "Examples:\n  tessera settings\n  tessera settings --copy-rate 64MiB\n  tessera settings --balance paused"
+)]
 pub struct Args {
     /// Replicas of each range: 3 or 5
     #[arg(long)]
@@ -23,6 +28,86 @@ pub struct Args {
     /// Moves that the cluster starts by itself towards one node, at once
     #[arg(long, value_name = "MOVES")]
     moves_per_node: Option<u32>,
+    #[command(flatten)]
+    autopilot: AutopilotArgs,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Autopilot")]
+struct AutopilotArgs {
+    /// All four parts at once
+    #[arg(long)]
+    autopilot: Option<Switch>,
+    /// Replace the replicas of nodes that stay down
+    #[arg(long)]
+    repair: Option<Switch>,
+    /// Split large and busy ranges
+    #[arg(long)]
+    split: Option<Switch>,
+    /// Merge small, cold ranges
+    #[arg(long)]
+    merge: Option<Switch>,
+    /// Even out bytes and load, and keep replica sets few
+    #[arg(long)]
+    balance: Option<Switch>,
+    /// How long a node is quiet before its replicas are replaced
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    repair_after: Option<Duration>,
+    /// How long a range stays below an eighth of both limits before it may be merged
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    merge_after: Option<Duration>,
+    /// The size above which a range is split
+    #[arg(long, value_name = "BYTES")]
+    range_size: Option<ByteSize>,
+    /// The transactions a second above which a range is split
+    #[arg(long, value_name = "RATE")]
+    range_load: Option<u64>,
+    /// Merges leave at least this many ranges for each node
+    #[arg(long, value_name = "RANGES")]
+    ranges_per_node: Option<u32>,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Switch {
+    On,
+    #[value(alias = "off")]
+    Paused,
+}
+
+impl AutopilotArgs {
+    fn change(&self) -> pb::SettingsChange {
+        let switch = |part: Option<Switch>| part.or(self.autopilot).map(|switch| switch == Switch::On);
+        let millis = |duration: Duration| duration.as_millis().try_into().unwrap_or(u64::MAX);
+        pb::SettingsChange {
+            repair: switch(self.repair),
+            split: switch(self.split),
+            merge: switch(self.merge),
+            balance: switch(self.balance),
+            repair_after_ms: self.repair_after.map(millis),
+            merge_after_ms: self.merge_after.map(millis),
+            range_bytes_max: self.range_size.map(|size| size.as_u64()),
+            range_load_max: self.range_load,
+            ranges_per_node_min: self.ranges_per_node,
+            ..Default::default()
+        }
+    }
+}
+
+fn describe(autopilot: &Autopilot) -> String {
+    let switch = |on| if on { "on" } else { "paused" };
+    [
+        ("repair", switch(autopilot.repair).into()),
+        ("split", switch(autopilot.split).into()),
+        ("merge", switch(autopilot.merge).into()),
+        ("balance", switch(autopilot.balance).into()),
+        ("repair-after", format_duration(autopilot.repair_after).to_string()),
+        ("merge-after", format_duration(autopilot.merge_after).to_string()),
+        ("range-size", ByteSize(autopilot.range_max.bytes).to_string()),
+        ("range-load", format!("{}/s", autopilot.range_max.load)),
+        ("ranges-per-node", autopilot.ranges_per_node_min.to_string()),
+    ]
+    .map(|(name, value)| format!("{name}\t{value}"))
+    .join("\n")
 }
 
 pub async fn run(args: Args, common: &Common) -> Result<()> {
@@ -31,12 +116,14 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
         replicas: args.replicas,
         copy_bytes_per_second: args.copy_rate.map(|rate| rate.as_u64()),
         moves_per_node: args.moves_per_node,
+        ..args.autopilot.change()
     };
     if change != pb::SettingsChange::default() {
         let made = |map: &Map| change.applied_to(map.settings()) == *map.settings();
         cluster.change(Change::Configure(change), made).await?;
     }
     let settings = cluster.map.settings();
+    let autopilot = &settings.autopilot;
     common.print(
         json!({
             "epoch": cluster.map.epoch(),
@@ -44,13 +131,23 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
             "copy_bytes_per_second": settings.copy_bytes_per_second,
             "moves_per_node": settings.moves_per_node,
             "retention_seconds": settings.retention.as_secs(),
+            "repair": autopilot.repair,
+            "split": autopilot.split,
+            "merge": autopilot.merge,
+            "balance": autopilot.balance,
+            "repair_after_seconds": autopilot.repair_after.as_secs(),
+            "merge_after_seconds": autopilot.merge_after.as_secs(),
+            "range_bytes_max": autopilot.range_max.bytes,
+            "range_load_max": autopilot.range_max.load,
+            "ranges_per_node_min": autopilot.ranges_per_node_min,
         }),
         format_args!(
-            "replicas\t{}\ncopy-rate\t{}/s\nmoves-per-node\t{}\nretention\t{} (fixed at `tessera init`)",
+            "replicas\t{}\ncopy-rate\t{}/s\nmoves-per-node\t{}\nretention\t{} (fixed at `tessera init`)\n{}",
             settings.replicas,
             ByteSize(settings.copy_bytes_per_second),
             settings.moves_per_node,
-            humantime::format_duration(settings.retention),
+            format_duration(settings.retention),
+            describe(autopilot),
         ),
     );
     Ok(())

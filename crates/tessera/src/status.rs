@@ -1,12 +1,15 @@
 //! `tessera status`: one node's map, and what the other nodes add to it.
 
+mod autopilot;
+
 use anyhow::Result;
 use bytesize::ByteSize;
 use serde::Serialize;
 use tessera_api::{is_moving, name_of};
-use tessera_protocol::map::{Map, Member, Range, Standing};
+use tessera_protocol::map::{Health, Map, Member, Range, Standing};
 use tessera_protocol::{Epoch, RangeId};
 
+use self::autopilot::AutopilotStatus;
 use crate::Common;
 use crate::cluster::{Cluster, Reports};
 use crate::output::{count, escape};
@@ -42,6 +45,7 @@ struct Status {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     held_up: Vec<String>,
     open_generations: usize,
+    autopilot: AutopilotStatus,
 }
 
 #[derive(Serialize)]
@@ -51,6 +55,12 @@ struct NodeStatus {
     zone: String,
     addr: String,
     ranges: usize,
+    /// By the autopilot's gauges, once all moves have ended.
+    bytes: u64,
+    load: u64,
+    /// What the autopilot holds against it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    flag: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     health: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -64,6 +74,8 @@ struct RangeStatus {
     end: String,
     replicas: Vec<String>,
     moving: bool,
+    bytes: u64,
+    load: u64,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     system: bool,
 }
@@ -83,6 +95,7 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
             .map(|reports| held_up(map, |node| !reports.contains_key(&node), |_| true))
             .unwrap_or_default(),
         open_generations: map.ranges().map(|range| range.generations().count()).sum(),
+        autopilot: AutopilotStatus::of(map),
     };
     status.nodes.sort_by_cached_key(|node| (node.name.len(), node.name.clone()));
     common.print(serde_json::to_value(&status)?, status.text(args.all));
@@ -105,6 +118,13 @@ impl NodeStatus {
             zone: member.profile.zone.clone(),
             addr: member.profile.client_address.to_string(),
             ranges,
+            bytes: map.usage(member.id).bytes,
+            load: map.usage(member.id).load,
+            flag: match member.health {
+                Health::Up => member.filling.then_some("filling"),
+                Health::Quiet => Some("quiet"),
+                Health::Down => Some("down"),
+            },
             health: report.map(|report| match report {
                 Some(report) if report.serving => "serving",
                 Some(_) => "starting",
@@ -123,6 +143,8 @@ impl RangeStatus {
             end: escape(&range.span.end),
             replicas: range.replicas().iter().map(|&node| name_of(map, node)).collect(),
             moving: is_moving(map, range),
+            bytes: map.gauge(range.id).usage.bytes,
+            load: map.gauge(range.id).usage.load,
             system: range.is_system(),
         }
     }
@@ -143,8 +165,10 @@ impl Status {
             let NodeStatus { name, state, zone, addr, ranges, .. } = node;
             let health = node.health.unwrap_or("-");
             let memory = node.resident_bytes.map_or("-".into(), |bytes| ByteSize(bytes).to_string());
-            let row = format!("{name}\t{zone}\t{addr}\t{state}\t{health}\t{ranges}\t{memory}");
-            (row, (*state, health) != ("active", "serving"))
+            let flag = node.flag.map_or(String::new(), |flag| format!(", {flag}"));
+            let data = if node.bytes > 0 { ByteSize(node.bytes).to_string() } else { "-".into() };
+            let row = format!("{name}\t{zone}\t{addr}\t{state}\t{health}{flag}\t{ranges}\t{data}\t{memory}");
+            (row, (*state, health, node.flag) != ("active", "serving", None))
         });
         let ranges = self.ranges.iter().map(|range| {
             let start = match range.start.as_str() {
@@ -156,14 +180,15 @@ impl Status {
             (format!("{}\t{start}\t{}{moving}", range.id, range.replicas.join(" ")), range.moving)
         });
         let mut sections = vec![
-            summary,
-            table("node", "NODE\tZONE\tADDRESS\tSTATE\tHEALTH\tRANGES\tMEMORY", nodes, all),
+            format!("{summary}\n{}", self.autopilot),
+            table("node", "NODE\tZONE\tADDRESS\tSTATE\tHEALTH\tRANGES\tDATA\tMEMORY", nodes, all),
             table("range", "RANGE\tFIRST KEY\tREPLICAS", ranges, all),
         ];
         let moves: Vec<_> = self.moves.iter().map(Progress::to_string).chain(self.held_up.clone()).collect();
         if !moves.is_empty() {
             sections.push(format!("MOVES\n{}", moves.join("\n")));
         }
+        sections.extend(self.autopilot.history(all));
         sections.join("\n\n")
     }
 }

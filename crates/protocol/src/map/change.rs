@@ -3,12 +3,15 @@
 //! This is where R9 is kept: a range gets a new generation only when it has none closing, or in
 //! the very epoch that retires the closing one, and consecutive generations always share a set.
 
+mod findings;
+
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Candidate, Delta, Edit, Generation, Map, Member, Move, Nodes, Range, Reason, Settings, Standing, Step,
+    Candidate, Delta, Edit, Gauge, Generation, Health, Map, Member, Move, Nodes, Range, Reason, Settings,
+    Standing, Step, Usage,
 };
 use crate::{Epoch, GenerationId, Key, NodeId, RangeId, Span};
 
@@ -47,6 +50,12 @@ pub enum Change {
     Filled(RangeId, Epoch),
     /// The generations closing under this current one are settled. Only replicas propose it.
     Settled(GenerationId),
+    /// New figures for the range that rests in this generation.
+    Gauge(GenerationId, Gauge),
+    /// Splits the range that rests in this generation. Unlike `Split`, this lapses if it arrives late.
+    Divide(GenerationId, Key),
+    Health(NodeId, Health),
+    Filling(NodeId, bool),
 }
 
 /// The cluster as a candidate found it. An application that was delayed no longer matches, so it
@@ -141,26 +150,30 @@ impl Draft {
             Change::Configure(ref settings) => self.configure(settings),
             Change::Filled(range, since) => self.filled(range, since),
             Change::Settled(current) => self.settled(current),
+            Change::Gauge(current, gauge) => self.gauge(current, gauge),
+            Change::Divide(current, ref key) => self.divide(current, key),
+            Change::Health(node, health) => self.set_health(node, health),
+            Change::Filling(node, filling) => self.set_filling(node, filling),
         }
     }
 
     fn join(&mut self, candidate: &Candidate, vacancy: Vacancy) -> Result<(), Refusal> {
-        let Candidate { profile, token } = candidate.clone();
+        let Candidate { profile, token } = candidate;
         let namesake = self.map.member_named(&profile.name).cloned();
-        if self.map.vacancy(&profile.name) != vacancy || self.map.members().any(|m| m.token == token) {
+        if self.map.vacancy(&profile.name) != vacancy || self.map.members().any(|m| m.token == *token) {
             return Err(Refusal::Outdated);
         }
         let mut standing = Standing::Joining;
         if let Some(namesake) = namesake {
             if namesake.profile.peer_address != profile.peer_address {
-                return Err(Refusal::NameTaken(profile.name));
+                return Err(Refusal::NameTaken(profile.name.clone()));
             }
             standing = namesake.standing;
             self.set_standing(namesake.id, Standing::Lost)?;
         }
         let id = self.map.header.last_node.next();
         self.map.header.last_node = id;
-        self.edit(Edit::PutMember(Arc::new(Member { id, profile, token, standing })));
+        self.edit(Edit::PutMember(Arc::new(Member::new(id, candidate.clone(), standing))));
         Ok(())
     }
 
@@ -206,7 +219,8 @@ impl Draft {
     }
 
     fn configure(&mut self, settings: &Settings) -> Result<(), Refusal> {
-        let positive = settings.copy_bytes_per_second > 0 && settings.moves_per_node > 0;
+        let Usage { bytes, load } = settings.autopilot.range_max;
+        let positive = settings.copy_bytes_per_second.min(bytes).min(load) > 0 && settings.moves_per_node > 0;
         if !positive
             || ![3, 5].contains(&settings.replicas)
             || settings.retention != self.map.settings().retention
@@ -230,6 +244,10 @@ impl Draft {
         let reason_holds = match movement.reason {
             Reason::Drain => self.stands(from, Standing::Draining),
             Reason::NewNode => self.stands(to, Standing::Joining),
+            Reason::NodeDown => {
+                from.and_then(|from| self.map.member(from)).is_some_and(|from| from.health == Health::Down)
+            }
+            Reason::Bytes | Reason::Load | Reason::ReplicaSets => self.map.settings().autopilot.balance,
             _ => true,
         };
         if !reason_holds {
@@ -290,19 +308,17 @@ impl Draft {
             self.put(range);
             return Ok(());
         }
+        let (Usage { bytes, load }, parts) = (self.map.gauge(range.id).usage, range.current.len() as u64);
+        let last_move = range.movement.or(range.last_move);
         for (index, generation) in range.current.into_iter().enumerate() {
             if index > 0 {
                 self.map.header.last_range = self.map.header.last_range.next();
                 range.id = self.map.header.last_range;
             }
-            let span = generation.span.clone();
-            self.put(Range {
-                id: range.id,
-                span,
-                current: vec![generation],
-                closing: vec![],
-                movement: None,
-            });
+            self.put(Range::resting(range.id, generation, last_move.clone()));
+            if parts > 1 {
+                self.guess_usage(range.id, Usage { bytes: bytes / parts, load: load / parts });
+            }
         }
         Ok(())
     }
@@ -333,6 +349,8 @@ impl Draft {
         if *right.replicas() != replicas {
             return Err(Refusal::Apart(id));
         }
+        self.guess_usage(id, self.map.gauge(id).usage + self.map.gauge(right.id).usage);
+        self.guess_usage(right.id, Usage::default());
         self.edit(Edit::RemoveRange(right.id));
         range.span.end = right.span.end;
         range.current.extend(right.current);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::{Autopilot, Health};
 use crate::NodeId;
 
 /// `HOST:PORT`.
@@ -35,6 +36,15 @@ pub struct Member {
     pub profile: Profile,
     pub token: u64,
     pub standing: Standing,
+    pub health: Health,
+    /// Its disk is nearly full, so the cluster gives it no more ranges.
+    pub filling: bool,
+}
+
+impl Member {
+    pub(super) fn new(id: NodeId, Candidate { profile, token }: Candidate, standing: Standing) -> Self {
+        Self { id, profile, token, standing, health: Health::Up, filling: false }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +76,7 @@ pub struct Settings {
     pub copy_bytes_per_second: u64,
     /// Moves that the cluster starts by itself with one node as their newcomer, at once.
     pub moves_per_node: usize,
+    pub autopilot: Autopilot,
 }
 
 impl Default for Settings {
@@ -75,6 +86,7 @@ impl Default for Settings {
             retention: Duration::from_secs(24 * 60 * 60),
             copy_bytes_per_second: 256 << 20,
             moves_per_node: 4,
+            autopilot: Autopilot::OFF,
         }
     }
 }

@@ -63,6 +63,8 @@ pub struct Range {
     /// The generations before those, until they are settled: one, or during a merge two.
     pub closing: Vec<Generation>,
     pub movement: Option<Move>,
+    /// The last move that was retired, for operators who ask why the range is where it is.
+    pub last_move: Option<Move>,
 }
 
 /// Replaces one replica by another. With only one end, it adds or removes a replica.
@@ -91,6 +93,26 @@ pub enum Reason {
     Bytes,
     Load,
     Merge,
+    ReplicaSets,
+}
+
+impl Reason {
+    pub fn explanation(self) -> &'static str {
+        match self {
+            Self::Operator => "an operator asked for it",
+            Self::Drain => "the old node was being drained",
+            Self::LostDisk => "the old node had lost its disk",
+            Self::Damaged => "the old replica was damaged",
+            Self::NodeDown => "the old node had been quiet for longer than repair-after",
+            Self::NewNode => "the new node was taking on its share",
+            Self::Zones => "too many of the range's replicas were in one zone",
+            Self::ReplicaCount => "the range had the wrong number of replicas",
+            Self::Bytes => "the old node had more than its share of bytes, and the new one less",
+            Self::Load => "the old node had more than its share of transactions, and the new one less",
+            Self::Merge => "the range was joining its left neighbour, to be merged with it",
+            Self::ReplicaSets => "the cluster had too many different replica sets",
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
@@ -107,6 +129,11 @@ pub enum Step {
 }
 
 impl Range {
+    pub(super) fn resting(id: RangeId, generation: Generation, last_move: Option<Move>) -> Self {
+        let span = generation.span.clone();
+        Self { id, span, current: vec![generation], closing: vec![], movement: None, last_move }
+    }
+
     pub fn is_system(&self) -> bool {
         self.span.start.first() == Some(&0xFF)
     }

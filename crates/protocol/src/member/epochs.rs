@@ -98,10 +98,7 @@ impl Member {
     /// Probes one neighbour or fellow holder. That mends what a lost letter left undone: a map that
     /// did not arrive, or a gap that nothing else would show.
     pub(super) fn gossip(&mut self) {
-        let context = &mut self.context;
-        let fellows = context.map.held_by(context.me).flat_map(|range| range.holders());
-        let mut peers = union(fellows.chain(neighbours(&context.map, context.me)));
-        peers.retain(|node| *node != context.me && context.map.is_present(*node));
+        let (peers, context) = (self.gossip_peers(), &mut self.context);
         let longest_unprobed =
             peers.iter().min_by_key(|node| context.links.get(node).and_then(|link| link.probed_at));
         let lonely = !context.clock.is_checked();
@@ -112,6 +109,14 @@ impl Member {
         }
         let pause = context.jitter(if lonely { context.timing.quiet * 4 } else { context.timing.gossip });
         context.wake(context.now() + pause, Timer::Gossip);
+    }
+
+    pub(super) fn gossip_peers(&self) -> Nodes {
+        let (map, me) = (&self.context.map, self.context.me);
+        let fellows = map.held_by(me).flat_map(|range| range.holders());
+        let mut peers = union(fellows.chain(neighbours(map, me)));
+        peers.retain(|node| *node != me && map.is_present(*node));
+        peers
     }
 }
 

@@ -48,26 +48,35 @@ impl Member {
 
     pub(super) fn plan(&mut self) {
         self.steward.plan_at = None;
-        let context = &mut self.context;
-        let (map, now) = (context.map.clone(), context.now());
+        let (map, now) = (self.context.map.clone(), self.context.now());
         let stewards = map.system_range().replicas();
-        if !stewards.contains(&context.me) || context.rank(stewards) > 0 || !self.amender.is_idle() {
+        if !stewards.contains(&self.context.me) {
+            return self.pilot.stand_down();
+        }
+        let (overdue, context) = (self.overdue_members(), &mut self.context);
+        if context.rank(stewards) > 0 || !self.amender.is_idle() {
             return;
         }
         // A member that is disowned is usually back in a moment, with an empty disk.
-        let lost = map.members().filter(|member| member.standing == Standing::Lost);
+        let lost = map.unsettled_members().filter(|member| member.standing == Standing::Lost);
         let since = |id| self.steward.lost_since.get(&id).copied().unwrap_or(now);
         self.steward.lost_since = lost.map(|member| (member.id, since(member.id))).collect();
         let is_down = |node| match self.steward.lost_since.get(&node) {
             Some(&since) => now - since >= context.timing.newcomer,
             None => context.is_down(node),
         };
-        let changes = placement::plan(&map, &is_down);
+        let mut changes = placement::plan(&map, &is_down);
 
         // Silence lasts until a probe is answered, so the next plan knows more than this one.
         let silent: Vec<_> = context.links.keys().copied().filter(|&node| context.is_quiet(node)).collect();
         let newcomers = map.moving().filter_map(|range| range.newcomer());
         silent.into_iter().chain(newcomers).for_each(|node| context.suspect(node));
-        changes.into_iter().for_each(|change| self.amender.wish(context, None, change));
+        if changes.is_empty() {
+            changes = self.steer();
+        }
+        changes
+            .into_iter()
+            .chain(overdue)
+            .for_each(|change| self.amender.wish(&mut self.context, None, change));
     }
 }

@@ -7,9 +7,12 @@ use std::ops::Index;
 
 use foldhash::HashMap;
 
+use super::balance::Measure;
 use super::zones::{Share, Zone, Zones};
-use super::{Obstacle, lot, system_replicas};
-use crate::map::{Change, Map, Member, Nodes, Range, Reason, Standing, Step, majority, replace};
+use super::{Obstacle, lot, outage, system_replicas};
+use crate::map::{
+    Change, Health, Map, Member, Nodes, Range, Reason, Standing, Step, Usage, majority, replace,
+};
 use crate::{NodeId, RangeId};
 
 /// Bounds the size of an epoch, and the time that one plan takes.
@@ -39,9 +42,14 @@ pub(super) struct Account<'a> {
     pub zone: Zone,
     /// Neither lost nor known to be down.
     pub up: bool,
+    /// It has been down for so long that the autopilot replaces its replicas.
+    pub given_up: bool,
     /// Data ranges. A lost member's are counted as its heir's.
     pub load: usize,
     pub share: Share,
+    /// What those ranges take, and what its fair share would.
+    pub usage: Usage,
+    pub fair: Usage,
     /// Moves that have it as their newcomer.
     pub arriving: usize,
     /// Copies of which it may be the source.
@@ -67,11 +75,11 @@ impl Account<'_> {
     }
 
     pub fn stays(&self) -> bool {
-        self.member.standing.stays()
+        self.member.standing.stays() && !self.given_up
     }
 
     pub fn takes_ranges(&self) -> bool {
-        self.up && self.stays()
+        self.up && self.stays() && !self.member.filling
     }
 
     pub fn is_joining(&self) -> bool {
@@ -100,7 +108,14 @@ pub(super) struct Ledger<'a> {
     system_shape: Shape,
     /// Differences in load up to this are given up for fewer replica sets.
     pub slack: isize,
+    /// How many members keep their ranges.
+    pub staying: usize,
+    /// Nodes are filled by bytes, and not by the number of their ranges.
+    pub weighs: bool,
     moves_per_node: usize,
+    seed: u64,
+    /// How many ranges this plan has added to each replica set.
+    set_changes: BTreeMap<Nodes, isize>,
     started: BTreeSet<RangeId>,
     changes: Vec<Change>,
 }
@@ -115,14 +130,21 @@ impl<'a> Index<NodeId> for Ledger<'a> {
 impl<'a> Ledger<'a> {
     pub fn open(map: &'a Map, is_down: &dyn Fn(NodeId) -> bool) -> Self {
         let mut zones = Zones::default();
+        let (autopilot, total) = (map.settings().autopilot, map.census().total);
+        let repairs = autopilot.repair && outage(map).is_none();
         let account = |member: &'a Member| {
             let (lost, down) = (member.standing == Standing::Lost, is_down(member.id));
+            let given_up =
+                member.health == Health::Down && (repairs || map.held_by(member.id).next().is_none());
             Account {
                 member,
-                zone: zones.add(&member.profile.zone, member.standing.stays()),
-                up: !lost && !down,
+                zone: zones.add(&member.profile.zone, member.standing.stays() && !given_up),
+                up: !lost && !down && member.health == Health::Up,
+                given_up,
                 load: map.census().load(member.id),
                 share: Share::default(),
+                usage: map.usage(member.id),
+                fair: Usage::default(),
                 arriving: 0,
                 sending: 0,
                 succession: if lost && !down { Succession::Awaited } else { Succession::Anyone },
@@ -132,8 +154,13 @@ impl<'a> Ledger<'a> {
         let mut accounts: Vec<_> = map.members().map(|member| &**member).map(account).collect();
 
         let (ranges, replicas) = (map.census().data_ranges(), map.settings().replicas);
-        let shares = zones.shares(ranges, replicas);
-        accounts.iter_mut().for_each(|account| account.share = shares[account.zone]);
+        let [shares, bytes, loads] =
+            [ranges, total.bytes as usize, total.load as usize].map(|whole| zones.shares(whole, replicas));
+        for account in &mut accounts {
+            account.share = shares[account.zone];
+            account.fair =
+                Usage { bytes: bytes[account.zone].least as u64, load: loads[account.zone].least as u64 };
+        }
         let staying = accounts.iter().filter(|account| account.stays()).count();
         let slack = if staying > SMALL_CLUSTER { ranges * replicas / staying / SLACK_DIVISOR } else { 0 };
 
@@ -147,7 +174,13 @@ impl<'a> Ledger<'a> {
             data_shape: shape(replicas),
             system_shape: shape(system_replicas(for_system).max(replicas)),
             slack: slack as isize,
+            staying,
+            weighs: autopilot.balance
+                && (total.bytes * replicas as u64) as f64
+                    > Measure::Bytes.floor(autopilot.range_max) * staying as f64,
             moves_per_node: map.settings().moves_per_node,
+            seed: map.epoch().0,
+            set_changes: BTreeMap::new(),
             started: BTreeSet::new(),
             changes: vec![],
         };
@@ -169,6 +202,14 @@ impl<'a> Ledger<'a> {
         Self { moves_per_node: usize::MAX, ..self }
     }
 
+    pub fn with_seed(self, seed: u64) -> Self {
+        Self { seed, ..self }
+    }
+
+    pub fn has_changes(&self) -> bool {
+        !self.changes.is_empty()
+    }
+
     pub fn close(self) -> Vec<Change> {
         self.changes
     }
@@ -182,6 +223,8 @@ impl<'a> Ledger<'a> {
                 if self[namesake.id].takes_ranges() {
                     self.account(lost).succession = Succession::Heir(namesake.id);
                     self.account(namesake.id).load += std::mem::take(&mut self.account(lost).load);
+                    self.account(namesake.id).usage =
+                        self[namesake.id].usage + std::mem::take(&mut self.account(lost).usage);
                 } else {
                     self.account(lost).succession = Succession::Anyone;
                 }
@@ -216,9 +259,33 @@ impl<'a> Ledger<'a> {
         })
     }
 
+    /// How far the node is above its share, in ranges of the mean size.
+    pub fn fullness(&self, account: &Account) -> isize {
+        let census = self.map.census();
+        match self.weighs {
+            true => {
+                (Measure::Bytes.surplus(account) / census.total.bytes as f64 * census.data_ranges() as f64)
+                    as isize
+            }
+            false => account.surplus(),
+        }
+    }
+
+    /// How many data ranges will be on exactly these nodes.
+    pub fn ranges_on(&self, set: &Nodes) -> usize {
+        let before = self.map.census().sets.get(set).copied().unwrap_or(0);
+        before.strict_add_signed(self.set_changes.get(set).copied().unwrap_or(0))
+    }
+
+    /// At most how many replica sets there will be.
+    pub fn sets(&self) -> usize {
+        let sets = &self.map.census().sets;
+        sets.len() + self.set_changes.keys().filter(|set| !sets.contains_key(*set)).count()
+    }
+
     /// Orders equally good choices, differently in each epoch.
     pub fn lot(&self, range: RangeId, node: NodeId) -> u64 {
-        lot(self.map.epoch().0, range.0.rotate_left(32) ^ u64::from(node.0))
+        lot(self.seed, range.0.rotate_left(32) ^ u64::from(node.0))
     }
 
     pub fn is_full(&self) -> bool {
@@ -247,13 +314,17 @@ impl<'a> Ledger<'a> {
     }
 
     pub fn start(&mut self, Errand { range, from, to, reason }: Errand) {
-        let load = usize::from(!range.is_system());
+        let (load, usage) = (usize::from(!range.is_system()), self.map.gauge(range.id).usage);
+        *self.set_changes.entry(range.destination()).or_default() -= load as isize;
+        *self.set_changes.entry(replace(&range.destination(), from, to)).or_default() += load as isize;
         if let Some(from) = from {
             let owner = if let Succession::Heir(heir) = self[from].succession { heir } else { from };
             self.account(owner).load -= load;
+            self.account(owner).usage = self[owner].usage - usage;
         }
         if let Some(to) = to {
             self.account(to).load += load;
+            self.account(to).usage = self[to].usage + usage;
             self.occupy(range, to);
             let set = replace(range.replicas(), from, Some(to));
             for &node in &set {

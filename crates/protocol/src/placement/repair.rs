@@ -1,4 +1,4 @@
-//! Moves that have to happen: off members that are lost or draining, and towards the right number
+//! Moves that have to happen: off members that are lost, down or draining, and towards the right number
 //! of replicas. A range makes one move at a time, so each gets the one that it needs most.
 
 use super::Obstacle;
@@ -10,7 +10,7 @@ impl<'a> Ledger<'a> {
     /// Starts what can be started: the system range first, then the ranges with the fewest live replicas.
     pub fn repair(&mut self) {
         let map = self.map;
-        let leavers = map.members().filter(|member| !member.standing.stays());
+        let leavers = map.unsettled_members().filter(|member| !self[member.id].stays());
         let mut left: Vec<_> = leavers.flat_map(|member| map.held_by(member.id)).collect();
         left.sort_by_cached_key(|range| {
             let replicas = range.replicas().iter().map(|&node| &self[node]);
@@ -76,7 +76,7 @@ impl<'a> Ledger<'a> {
         Ok(Errand { range, from, to, reason })
     }
 
-    /// The replica that should go first: a lost one, else a draining one, and of those one that is down.
+    /// The replica that should go first: a lost one, else one that is down, else a draining one.
     fn leaver(&self, range: &Range) -> Result<Option<(NodeId, Reason)>, Obstacle> {
         let leavers = range.replicas().iter().map(|&node| &self[node]).filter(|account| !account.stays());
         let first = leavers.min_by_key(|account| {
@@ -86,6 +86,7 @@ impl<'a> Ledger<'a> {
         match (first.member.standing, first.succession) {
             (_, Succession::Awaited) => Err(Obstacle::AwaitsReturn(first.member.profile.name.clone())),
             (Standing::Lost, _) => Ok(Some((first.id(), Reason::LostDisk))),
+            _ if first.given_up => Ok(Some((first.id(), Reason::NodeDown))),
             _ => Ok(Some((first.id(), Reason::Drain))),
         }
     }

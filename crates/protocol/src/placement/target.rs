@@ -31,7 +31,7 @@ impl Ledger<'_> {
         // A replica in a crowded zone is better than none, but a drain can afford to wait.
         if targets.iter().any(fits) {
             targets.retain(fits);
-        } else if reason != Reason::LostDisk && !range.is_system() {
+        } else if !matches!(reason, Reason::LostDisk | Reason::NodeDown) && !range.is_system() {
             return Err(Obstacle::ZoneDown);
         }
 
@@ -54,7 +54,7 @@ impl Ledger<'_> {
         let (replicas, shape) = (range.replicas(), self.shape(range));
         let rank = |&&node: &&NodeId| {
             let crowding = self.crowding(&replace(replicas, Some(node), None), shape);
-            (crowding, self[node].up, Reverse(self[node].surplus()), self.lot(range.id, node))
+            (crowding, self[node].up, Reverse(self.fullness(&self[node])), self.lot(range.id, node))
         };
         *replicas.iter().min_by_key(rank).expect("a range has replicas")
     }
@@ -67,12 +67,12 @@ impl Ledger<'_> {
     ) -> Option<&'t Account<'t>> {
         let peers: Vec<_> = others.iter().filter(|_| self.slack > 0).map(|&node| self.peers(node)).collect();
         loop {
-            let acceptable = targets.iter().map(|account| account.surplus()).min()? + self.slack;
+            let acceptable = targets.iter().map(|account| self.fullness(account)).min()? + self.slack;
             let rank = |account: &Account| {
                 let strangers = peers.iter().filter(|peers| !peers.contains(&account.id())).count();
-                (strangers, account.surplus(), self.lot(range.id, account.id()))
+                (strangers, self.fullness(account), self.lot(range.id, account.id()))
             };
-            let close = (0..targets.len()).filter(|&index| targets[index].surplus() <= acceptable);
+            let close = (0..targets.len()).filter(|&index| self.fullness(targets[index]) <= acceptable);
             let best = targets.swap_remove(close.min_by_key(|&index| rank(targets[index]))?);
             let passed_over =
                 self.can_receive(best) && self.lot(range.id, best.id()).is_multiple_of(PASS_OVER);

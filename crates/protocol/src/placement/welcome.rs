@@ -3,11 +3,12 @@
 //! Shares are those of the cluster as it will be, with every joining node in and every leaver out.
 //! A joining node takes ranges from the nodes furthest above theirs until it has its own, so hardly
 //! any replica moves twice. Last, it takes the replicas that crowd another zone and would not crowd
-//! its own.
+//! its own. Once the autopilot knows of enough bytes, shares are of bytes, and `balance` picks the ranges.
 
 use std::cell::LazyCell;
 use std::cmp::Reverse;
 
+use super::balance::Measure;
 use super::ledger::{Account, Errand, Ledger, MOVES_PER_PLAN};
 use crate::map::{Change, Range, Reason, replace};
 use crate::{NodeId, RangeId};
@@ -26,7 +27,7 @@ impl<'a> Ledger<'a> {
     pub fn welcome(&mut self) {
         let joining = self.accounts.iter().filter(|a| a.is_joining() && a.up && self.can_receive(a));
         let mut joining: Vec<_> = joining.map(Account::id).collect();
-        joining.sort_by_cached_key(|&node| (self[node].surplus(), self.lot(RangeId(0), node)));
+        joining.sort_by_cached_key(|&node| (self.fullness(&self[node]), self.lot(RangeId(0), node)));
         joining.truncate(MOVES_PER_PLAN);
         let mut crowded = None;
         while !joining.is_empty() {
@@ -35,6 +36,7 @@ impl<'a> Ledger<'a> {
                     return false;
                 }
                 let next = match self.donation(&self[node]) {
+                    _ if self[node].member.filling => Next::Nothing,
                     Next::Nothing => self.relief(&self[node], crowded.get_or_insert_with(|| self.crowded())),
                     next => next,
                 };
@@ -50,11 +52,23 @@ impl<'a> Ledger<'a> {
 
     fn expects_more(&self, taker: &Account) -> bool {
         let leavers_hold_ranges = || self.accounts.iter().any(|account| !account.stays() && account.load > 0);
-        taker.arriving > 0 || (taker.surplus() < 0 && leavers_hold_ranges())
+        taker.arriving > 0 || (self.fullness(taker) < 0 && !taker.member.filling && leavers_hold_ranges())
     }
 
     /// A replica from a node that has more than its share.
     fn donation(&self, taker: &Account) -> Next<'a> {
+        if self.weighs {
+            let lacks = Measure::Bytes.surplus(taker) < 0.0;
+            // A donor or a range that is busy now may have something to give later.
+            let is_for_new_node =
+                |range: &Range| range.movement.as_ref().is_some_and(|one| one.reason == Reason::NewNode);
+            let busy = self.has_changes() || self.map.moving().any(|range| is_for_new_node(range));
+            return match lacks.then(|| self.trade(taker, Measure::Bytes)).flatten() {
+                Some(errand) => Next::Take(errand),
+                None if busy && self.fullness(taker) < 0 => Next::Wait,
+                None => Next::Nothing,
+            };
+        }
         let donors = self.donors(taker);
         let (ready, busy): (Vec<_>, Vec<_>) = donors.into_iter().partition(|donor| self.can_send(donor));
         let mut tried = 0;
@@ -173,14 +187,14 @@ impl<'a> Ledger<'a> {
         next
     }
 
-    fn is_ready(&self, range: &Range) -> bool {
+    pub fn is_ready(&self, range: &Range) -> bool {
         self.check_movable(range).is_ok()
             && self.busy_source(range).is_none()
             && range.replicas().len() == self.shape(range).replicas
     }
 
     /// How many of the replicas would share a range with the newcomer for the first time, where that matters.
-    fn strangers(&self, errand: &Errand) -> usize {
+    pub fn strangers(&self, errand: &Errand) -> usize {
         let Some(newcomer) = errand.to.filter(|_| self.slack > 0) else { return 0 };
         let others = errand.range.replicas().iter().filter(|&&node| Some(node) != errand.from);
         others.filter(|node| !self.peers(newcomer).contains(node)).count()

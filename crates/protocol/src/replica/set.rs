@@ -48,6 +48,11 @@ impl Replicas {
         self.stir(*self.by_generation.get(&generation)?)
     }
 
+    /// The range must be one that the node holds.
+    pub fn get(&self, range: RangeId) -> &Replica {
+        &self.by_range[&range]
+    }
+
     pub fn are_stirred(&self) -> bool {
         !self.stirred.is_empty()
     }
@@ -139,8 +144,11 @@ impl Replicas {
             }
             Completion::Staged(copy) => self.stir_each(|replica| replica.on_staged(context, copy)),
             Completion::Sealed(copy) => self.stir_each(|replica| replica.on_sealed(context, copy)),
-            Completion::Synced(_) | Completion::Stored(_) | Completion::Flushed(_) => {
-                unreachable!("the journal's and the store's progress is the member's business")
+            Completion::Synced(_)
+            | Completion::Stored(_)
+            | Completion::Flushed(_)
+            | Completion::Surveyed(_) => {
+                unreachable!("what concerns the whole disk is the member's business")
             }
         }
     }

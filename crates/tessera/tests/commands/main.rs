@@ -1,6 +1,7 @@
 //! The `tessera` command, run as a person would, against real processes.
 
 mod access;
+mod autopilot;
 mod bench;
 mod certificates;
 mod client;

@@ -1,0 +1,64 @@
+//! The changes that record what nodes have seen. One that is stale or no news is refused, and costs no epoch.
+
+use std::sync::Arc;
+
+use super::{Draft, Refusal};
+use crate::map::{Edit, Gauge, Health, Member, Range, Standing, Usage};
+use crate::{GenerationId, Key, NodeId, RangeId};
+
+impl Draft {
+    pub(super) fn gauge(&mut self, current: GenerationId, gauge: Gauge) -> Result<(), Refusal> {
+        let range = self.resting_in(current)?;
+        if range.is_system() || self.map.gauge(range.id) == gauge {
+            return Err(Refusal::Outdated);
+        }
+        self.edit(Edit::PutGauge(range.id, gauge));
+        Ok(())
+    }
+
+    /// For a range of a new shape, until it has been surveyed.
+    pub(super) fn guess_usage(&mut self, id: RangeId, usage: Usage) {
+        let gauge = Gauge { usage, dormant: false };
+        if self.map.gauge(id) != gauge {
+            self.edit(Edit::PutGauge(id, gauge));
+        }
+    }
+
+    pub(super) fn divide(&mut self, current: GenerationId, key: &Key) -> Result<(), Refusal> {
+        if !self.resting_in(current)?.span.contains(key) || !self.map.settings().autopilot.split {
+            return Err(Refusal::Outdated);
+        }
+        self.split(key)
+    }
+
+    /// A node that returns to find that it has been replaced takes on a share as a new one does.
+    pub(super) fn set_health(&mut self, node: NodeId, health: Health) -> Result<(), Refusal> {
+        let mut member = Member::clone(&*self.member(node)?);
+        match (std::mem::replace(&mut member.health, health), health) {
+            (Health::Down, Health::Up)
+                if member.standing == Standing::Active && self.map.census().load(node) == 0 =>
+            {
+                member.standing = Standing::Joining
+            }
+            (Health::Up, Health::Quiet)
+            | (Health::Quiet, Health::Down)
+            | (Health::Quiet | Health::Down, Health::Up) => {}
+            _ => return Err(Refusal::Outdated),
+        }
+        self.edit(Edit::PutMember(Arc::new(member)));
+        Ok(())
+    }
+
+    pub(super) fn set_filling(&mut self, node: NodeId, filling: bool) -> Result<(), Refusal> {
+        let member = self.member(node)?;
+        if member.filling == filling {
+            return Err(Refusal::Outdated);
+        }
+        self.edit(Edit::PutMember(Arc::new(Member { filling, ..(*member).clone() })));
+        Ok(())
+    }
+
+    fn resting_in(&self, current: GenerationId) -> Result<Range, Refusal> {
+        self.resting(self.map.generation(current).ok_or(Refusal::Outdated)?.0.id)
+    }
+}

@@ -1,0 +1,138 @@
+//! A member's part in the autopilot: telling the map what it sees nearby.
+//!
+//! Every node watches the few peers that it gossips with, and surveys its own ranges. What it finds
+//! goes to a replica of the system range, which gathers many nodes' findings into one epoch. Nothing
+//! is acknowledged: a finding is sent again for as long as the map does not show it. The moves that
+//! follow are a matter for [`placement`], which reads only the map.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::Member;
+use crate::disk::Survey;
+use crate::map::{Change, Health};
+use crate::message::Message;
+use crate::survey::Surveyor;
+use crate::{Epoch, Instant, NodeId, placement};
+
+/// Findings that wait for an epoch, and suspects that wait for a verdict. More are dropped.
+const FINDINGS_MAX: usize = 512;
+/// A plan looks at a sample. After this many have found nothing, the next waits for a new epoch.
+const FRUITLESS_MAX: u32 = 8;
+
+#[derive(Default)]
+pub(super) struct Pilot {
+    surveyor: Surveyor,
+    // The rest is used only on the replicas of the system range.
+    findings: VecDeque<Change>,
+    /// Nodes that a peer could not reach, and since when this node has been trying.
+    suspects: BTreeMap<NodeId, Instant>,
+    /// Timed here and not in the map, where a wrong clock could hasten a repair.
+    quiet_since: BTreeMap<NodeId, Instant>,
+    steer_at: Instant,
+    fruitless: (Epoch, u32),
+}
+
+impl Pilot {
+    /// A node that does not follow every epoch cannot tell for how long another has been quiet.
+    pub fn stand_down(&mut self) {
+        self.quiet_since.clear();
+    }
+}
+
+impl Member {
+    /// Once in each gossip period.
+    pub(super) fn watch(&mut self) {
+        self.pilot.surveyor.begin(&mut self.context, &self.replicas);
+        let (context, mut findings) = (&self.context, vec![]);
+        let is_up = |node| context.map.member(node).is_some_and(|member| member.health == Health::Up);
+        if !is_up(context.me) {
+            findings.push(Change::Health(context.me, Health::Up));
+        }
+        if context.map.settings().autopilot.is_on() {
+            let silent = self.gossip_peers().into_iter().filter(|&node| context.is_down(node) && is_up(node));
+            findings.extend(silent.map(|node| Change::Health(node, Health::Quiet)));
+        }
+        self.submit_findings(findings);
+        self.judge_suspects();
+        for finding in std::mem::take(&mut self.pilot.findings) {
+            self.amender.wish(&mut self.context, None, finding);
+        }
+    }
+
+    pub(super) fn on_surveyed(&mut self, survey: &Survey) {
+        let findings = self.pilot.surveyor.finish(&self.context, &self.replicas, survey);
+        self.submit_findings(findings);
+    }
+
+    fn submit_findings(&mut self, findings: Vec<Change>) {
+        let context = &mut self.context;
+        if findings.is_empty() {
+            return;
+        }
+        for node in context.map.system_range().replicas().clone() {
+            let answers = !context.is_down(node);
+            context.suspect(node);
+            if answers {
+                return context.send(node, Message::Findings(findings));
+            }
+        }
+    }
+
+    pub(super) fn on_findings(&mut self, findings: Vec<Change>) {
+        let (pilot, context) = (&mut self.pilot, &mut self.context);
+        for finding in findings {
+            if pilot.findings.len() + pilot.suspects.len() >= FINDINGS_MAX {
+                return;
+            } else if let Change::Health(node, Health::Quiet) = finding {
+                pilot.suspects.entry(node).or_insert(context.now());
+                context.suspect(node);
+            } else {
+                pilot.findings.push_back(finding);
+            }
+        }
+    }
+
+    /// One broken link must not condemn a node, so it is quiet only if it does not answer here either.
+    fn judge_suspects(&mut self) {
+        let (pilot, context) = (&mut self.pilot, &mut self.context);
+        let (now, patience) = (context.now(), context.timing.straggler.max(context.timing.quiet) * 2);
+        pilot.suspects.retain(|&node, &mut since| {
+            let unheard = context.links.get(&node).is_some_and(|link| link.heard_at < since);
+            let waits = now - since < patience;
+            if unheard && waits {
+                context.suspect(node);
+            } else if unheard && context.is_down(node) {
+                pilot.findings.push_back(Change::Health(node, Health::Quiet));
+            }
+            unheard && waits
+        });
+    }
+
+    /// The members whose time is up. It starts afresh after an outage, from which they return one by one.
+    pub(super) fn overdue_members(&mut self) -> Vec<Change> {
+        let (map, now) = (&self.context.map, self.context.now());
+        let quiet = map.unsettled_members().filter(|member| member.health == Health::Quiet);
+        let since = |id| self.pilot.quiet_since.get(&id).copied().unwrap_or(now);
+        self.pilot.quiet_since = quiet.map(|member| (member.id, since(member.id))).collect();
+        if !self.pilot.quiet_since.is_empty() && placement::outage(map).is_some() {
+            self.pilot.quiet_since.clear();
+        }
+        let repair_after = map.settings().autopilot.repair_after;
+        let overdue = self.pilot.quiet_since.iter().filter(|(_, since)| now - **since >= repair_after);
+        overdue.map(|(&node, _)| Change::Health(node, Health::Down)).collect()
+    }
+
+    /// The autopilot's optional moves, at most once in a gossip period.
+    pub(super) fn steer(&mut self) -> Vec<Change> {
+        let (pilot, context) = (&mut self.pilot, &mut self.context);
+        let (epoch, now, autopilot) = (context.map.epoch(), context.now(), context.map.settings().autopilot);
+        let fruitless = if pilot.fruitless.0 == epoch { pilot.fruitless.1 } else { 0 };
+        if !(autopilot.balance || autopilot.merge) || now < pilot.steer_at || fruitless >= FRUITLESS_MAX {
+            return vec![];
+        }
+        let changes = placement::steer(&context.map, context.random.u64(..));
+        pilot.steer_at = now + context.timing.gossip;
+        pilot.fruitless = (epoch, fruitless + u32::from(changes.is_empty()));
+        changes
+    }
+}

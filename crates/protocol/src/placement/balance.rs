@@ -1,0 +1,167 @@
+//! Evening out bytes and load.
+//!
+//! Each node has a fair share of both, and a band around it in which nothing is done. How far a node
+//! is outside its bands, squared, is its *strain*. A replica moves only if that lowers the sum of all
+//! strains, so while the figures stand still no placement can come round again. It moves only from
+//! above a share to below one, so it seldom moves twice; and only across a gap well over its own
+//! weight, so the figures must change by more than noise to send it back.
+
+use std::cmp::Reverse;
+
+use super::ledger::{Account, Errand, Ledger};
+use crate::map::{Range, Reason, Usage, replace};
+use crate::{NodeId, RangeId};
+
+/// Strained nodes that one plan looks at, in each measure.
+const NODES_PER_PLAN: usize = 8;
+/// Nodes from the far end of the scale that each is compared with, in its zone and again in all.
+const PARTNERS: usize = 4;
+/// The gap between two nodes must be this many times what moves.
+const MARGIN: f64 = 1.5;
+
+#[derive(Clone, Copy)]
+pub(super) enum Measure {
+    Bytes,
+    Load,
+}
+
+impl Measure {
+    const ALL: [Self; 2] = [Self::Bytes, Self::Load];
+
+    fn of(self, usage: Usage) -> f64 {
+        match self {
+            Self::Bytes => usage.bytes as f64,
+            Self::Load => usage.load as f64,
+        }
+    }
+
+    /// As a part of the node's share. A joining node is filled right up to that.
+    fn band(self, account: &Account) -> f64 {
+        match self {
+            Self::Bytes if account.is_joining() => 0.0,
+            Self::Bytes => 0.05,
+            Self::Load => 0.2,
+        }
+    }
+
+    /// A share counts as at least this, so that a nearly empty or idle cluster is left alone.
+    pub fn floor(self, range_max: Usage) -> f64 {
+        match self {
+            Self::Bytes => self.of(range_max) / 16.0,
+            Self::Load => self.of(range_max) / 4.0,
+        }
+    }
+
+    pub fn surplus(self, account: &Account) -> f64 {
+        self.of(account.usage) - self.of(account.fair)
+    }
+}
+
+impl<'a> Ledger<'a> {
+    pub fn balance(&mut self) {
+        for measure in Measure::ALL {
+            let strained = |account: &&Account| {
+                account.up && account.stays() && self.strain_in(measure, account, account.usage) > 0.0
+            };
+            let mut nodes: Vec<_> = self.accounts.iter().filter(strained).map(Account::id).collect();
+            nodes.sort_by_cached_key(|&node| self.lot(RangeId(0), node));
+            for node in nodes.into_iter().take(NODES_PER_PLAN) {
+                if let Some(errand) = self.trade(&self[node], measure) {
+                    self.start(errand);
+                }
+            }
+        }
+    }
+
+    /// The best move that takes the node towards its share.
+    pub fn trade(&self, account: &Account, measure: Measure) -> Option<Errand<'a>> {
+        let gives = measure.surplus(account) > 0.0;
+        let offers = self.partners(account, measure).into_iter().flat_map(|partner| {
+            let (donor, taker) = if gives { (account.id(), partner) } else { (partner, account.id()) };
+            self.map.held_by(donor).filter_map(move |range| self.bargain(range, donor, taker, measure))
+        });
+        let best = offers.min_by(|(one, _), (other, _)| one.partial_cmp(other).expect("strains are finite"));
+        best.map(|(_, errand)| errand)
+    }
+
+    /// Nodes on the other side of their shares: the furthest, and those that it has ranges with.
+    fn partners(&self, account: &Account, measure: Measure) -> Vec<NodeId> {
+        let side = measure.surplus(account).signum();
+        let mut opposite: Vec<_> = (self.accounts.iter())
+            .filter(|other| other.up && other.stays() && measure.surplus(other) * side < 0.0)
+            .filter(|other| if side > 0.0 { self.has_room(other) } else { self.can_send(other) })
+            .collect();
+        opposite.sort_by_cached_key(|other| {
+            (Reverse(measure.surplus(other).abs() as u64), self.lot(RangeId(0), other.id()))
+        });
+        let in_zone = opposite.iter().filter(|other| other.zone == account.zone);
+        let peers = self.peers(account.id());
+        let nearby = in_zone.clone().filter(|other| !peers.is_disjoint(self.peers(other.id())));
+        let chosen =
+            opposite.iter().take(PARTNERS).chain(in_zone.take(PARTNERS)).chain(nearby.take(PARTNERS));
+        crate::map::union(chosen.map(|other| other.id())).into_vec()
+    }
+
+    /// The move if it is worth making, with a rank that is lower for a better one.
+    fn bargain(
+        &self,
+        range: &'a Range,
+        donor: NodeId,
+        taker: NodeId,
+        measure: Measure,
+    ) -> Option<((bool, usize, bool, f64), Errand<'a>)> {
+        let (from, to, gauge) = (&self[donor], &self[taker], self.map.gauge(range.id));
+        let weight = measure.of(gauge.usage);
+        let gap = measure.surplus(from) - measure.surplus(to);
+        // A dormant range is left to merges, which would only bring it back.
+        let spoken_for = gauge.dormant && self.map.settings().autopilot.merge && self.has_ranges_to_spare();
+        if weight == 0.0 || gap <= weight * MARGIN || (spoken_for && !to.is_joining()) {
+            return None;
+        }
+        let reason = match measure {
+            _ if to.is_joining() => Reason::NewNode,
+            Measure::Bytes => Reason::Bytes,
+            Measure::Load => Reason::Load,
+        };
+        let errand = self.optional(range, donor, taker, reason)?;
+        let (change, adds_set) = (self.change_in_strain(&errand), self.adds_set(&errand));
+        if change >= 0.0 || (adds_set && self.sets() >= self.sets_max() && !to.is_joining()) {
+            return None;
+        }
+        let overshoots = measure.surplus(from).min(-measure.surplus(to)) < weight / 2.0;
+        Some(((overshoots, self.strangers(&errand), adds_set, change), errand))
+    }
+
+    /// A move that nothing forces, if every node concerned is well and has a slot, and zones allow it.
+    pub fn optional(&self, range: &'a Range, from: NodeId, to: NodeId, reason: Reason) -> Option<Errand<'a>> {
+        let (replicas, from, to) = (range.replicas(), Some(from), Some(to));
+        let crowding = |set| self.crowding(set, self.shape(range));
+        let allowed = !range.is_system()
+            && to.is_some_and(|to| !replicas.contains(&to) && self.has_room(&self[to]))
+            && replicas.iter().all(|&node| self[node].up && self[node].stays())
+            && self.is_ready(range)
+            && crowding(&replace(replicas, from, to)) <= crowding(replicas);
+        allowed.then_some(Errand { range, from, to, reason })
+    }
+
+    pub fn has_room(&self, account: &Account) -> bool {
+        account.takes_ranges() && self.can_receive(account)
+    }
+
+    pub fn change_in_strain(&self, errand: &Errand) -> f64 {
+        let moved = self.map.gauge(errand.range.id).usage;
+        let change = |node: NodeId, usage| {
+            let strain = |usage| Measure::ALL.map(|measure| self.strain_in(measure, &self[node], usage));
+            strain(usage).iter().sum::<f64>() - strain(self[node].usage).iter().sum::<f64>()
+        };
+        errand.from.map_or(0.0, |from| change(from, self[from].usage - moved))
+            + errand.to.map_or(0.0, |to| change(to, self[to].usage + moved))
+    }
+
+    fn strain_in(&self, measure: Measure, account: &Account, usage: Usage) -> f64 {
+        let fair = measure.of(account.fair);
+        let scale = fair.max(measure.floor(self.map.settings().autopilot.range_max));
+        let outside = ((measure.of(usage) - fair).abs() / scale - measure.band(account)).max(0.0);
+        outside * outside
+    }
+}

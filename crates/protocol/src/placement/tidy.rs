@@ -1,0 +1,109 @@
+//! Keeping the map in shape: few ranges that hold nothing, few replica sets, and none that crowds a zone.
+
+use super::ledger::{Errand, Ledger};
+use crate::map::{Change, Nodes, Range, Reason, replace};
+use crate::{NodeId, RangeId};
+
+/// With this many sets for each node, two nodes out of 600 share a range one time in seventeen at worst.
+const SETS_PER_NODE: usize = 6;
+/// Bounds the time that one plan takes. The next looks at others.
+const SETS_PER_PLAN: usize = 16;
+const PAIRS_PER_PLAN: usize = 64;
+
+impl<'a> Ledger<'a> {
+    /// Pairs dormant neighbours off from the left, brings the right one of each pair to the nodes of
+    /// the left one, and merges them. Only a merge or a new gauge changes the pairs.
+    pub fn merge(&mut self) {
+        let map = self.map;
+        let mut spare = map.census().data_ranges().saturating_sub(self.ranges_min());
+        let mut dormant = map.census().dormant.iter().map(|start| &**map.range_of(start)).peekable();
+        spare = spare.min(PAIRS_PER_PLAN);
+        while let Some(left) = dormant.next().filter(|_| spare > 0 && !self.is_full()) {
+            let Some(right) = dormant.next_if(|right| right.span.start == left.span.end) else { continue };
+            spare -= 1;
+            if self.check_movable(left).and(self.check_movable(right)).is_err() {
+                continue;
+            }
+            if left.replicas() == right.replicas() {
+                self.propose(Change::Merge(left.id));
+            } else if let Some(errand) = self.approach(right, left.replicas()) {
+                self.start(errand);
+            }
+        }
+    }
+
+    pub fn has_ranges_to_spare(&self) -> bool {
+        self.map.census().data_ranges() > self.ranges_min()
+    }
+
+    fn ranges_min(&self) -> usize {
+        self.staying * self.map.settings().autopilot.ranges_per_node_min
+    }
+
+    fn approach(&self, range: &'a Range, goal: &Nodes) -> Option<Errand<'a>> {
+        let leavers = range.replicas().iter().filter(|node| !goal.contains(node));
+        let mut swaps = leavers.flat_map(|&from| goal.iter().map(move |&to| (from, to)));
+        swaps.find_map(|(from, to)| self.optional(range, from, to, Reason::Merge))
+    }
+
+    /// Moves replicas out of crowded zones, where a repair may have had to put them.
+    pub fn spread(&mut self) {
+        let crowded = |set: &&Nodes| self.crowding(set, self.data_shape) > 0;
+        for range in self.sample(self.map.census().sets.keys().filter(crowded).map(|set| (0, set))) {
+            let from = self.spare(range);
+            let errand = self.target(range, Some(from), Reason::Zones).ok().and_then(|to| {
+                let crowding = |set| self.crowding(set, self.data_shape);
+                let helps =
+                    crowding(&replace(range.replicas(), Some(from), Some(to))) < crowding(range.replicas());
+                self.optional(range, from, to, Reason::Zones).filter(|_| helps)
+            });
+            errand.into_iter().for_each(|errand| self.start(errand));
+        }
+    }
+
+    /// While there are too many sets, moves ranges from the rarest to more common ones, at no cost in strain.
+    pub fn consolidate(&mut self) {
+        let sets = &self.map.census().sets;
+        if sets.len() <= self.sets_max() {
+            return;
+        }
+        for range in self.sample(sets.iter().map(|(set, &ranges)| (ranges, set))) {
+            let replicas = range.replicas();
+            let nearby = replicas.iter().flat_map(|&node| self.peers(node));
+            let swaps = nearby.flat_map(|&to| replicas.iter().map(move |&from| (from, to)));
+            let errand = swaps
+                .filter(|&(from, to)| {
+                    self.ranges_on(&replace(replicas, Some(from), Some(to))) >= self.ranges_on(replicas)
+                })
+                .filter(|&(_, to)| self.weighs || self[to].surplus() <= self.slack)
+                .filter_map(|(from, to)| self.optional(range, from, to, Reason::ReplicaSets))
+                .find(|errand| self.change_in_strain(errand) <= 0.0);
+            errand.into_iter().for_each(|errand| self.start(errand));
+        }
+    }
+
+    /// One resting range of each of a few sets. Sets with lower numbers are the likelier.
+    fn sample<'s>(&self, sets: impl Iterator<Item = (usize, &'s Nodes)>) -> Vec<&'a Range> {
+        let draw = |set: &Nodes| {
+            let name = set.iter().fold(0, |name: u64, node| name.rotate_left(12) ^ u64::from(node.0));
+            self.lot(RangeId(name), NodeId(0)) >> 32
+        };
+        let mut sets: Vec<_> = sets.map(|(rank, set)| (draw(set) * (rank as u64 + 1), set)).collect();
+        sets.sort_unstable();
+        let map = self.map;
+        let resting = |set: &Nodes| {
+            map.held_by(set[0])
+                .find(|range| range.replicas() == set && range.step().is_none() && !range.is_system())
+        };
+        sets.into_iter().take(SETS_PER_PLAN).filter_map(|(_, set)| Some(&**resting(set)?)).collect()
+    }
+
+    pub fn sets_max(&self) -> usize {
+        self.staying * SETS_PER_NODE
+    }
+
+    pub fn adds_set(&self, errand: &Errand) -> bool {
+        let replicas = errand.range.replicas();
+        self.ranges_on(replicas) > 1 && self.ranges_on(&replace(replicas, errand.from, errand.to)) == 0
+    }
+}

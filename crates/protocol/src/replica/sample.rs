@@ -1,0 +1,22 @@
+//! What a replica can say of its range's traffic, from the records that it keeps anyway.
+
+use super::Replica;
+use crate::Key;
+
+impl Replica {
+    /// `None` while it is catching up, when the count says nothing about its clients.
+    pub(crate) fn applied_so_far(&self) -> Option<u64> {
+        self.is_current().then_some(self.applied_count)
+    }
+
+    /// The lowest and the highest key of each of the latest attempts.
+    pub(crate) fn recent_extents(&self) -> impl Iterator<Item = (Key, Key)> {
+        self.records.values().rev().filter_map(|record| {
+            let keys: Vec<_> = match (&record.share, &record.applied) {
+                (Some(share), _) => share.touches().iter().map(|touch| touch.cell.key().clone()).collect(),
+                (None, effect) => effect.as_ref()?.cells.iter().map(|(cell, _)| cell.key().clone()).collect(),
+            };
+            Some((keys.iter().min()?.clone(), keys.iter().max()?.clone()))
+        })
+    }
+}

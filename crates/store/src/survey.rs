@@ -1,0 +1,72 @@
+//! Sizes of spans, keys that halve them, and the room left on the disk.
+
+use std::path::Path;
+
+use rocksdb::ReadOptions;
+use tessera_protocol::disk::{Size, Survey};
+use tessera_protocol::{Key, Span};
+
+use crate::cell::{Bounds, Family};
+use crate::rows::Rows;
+use crate::{Error, read};
+
+/// How many times the search for a middle narrows down before it takes the best so far.
+const DEPTH_MAX: usize = 32;
+
+pub fn survey(rows: &Rows, spans: Vec<Span>, halve_above: u64) -> Result<Survey, Error> {
+    let size = |span| {
+        let bytes = read::measure(rows, &span)?;
+        let middle = if bytes > halve_above { middle(rows, &span)? } else { None };
+        Ok(Size { span, bytes, middle })
+    };
+    let sizes = spans.into_iter().map(size).collect::<Result<_, Error>>()?;
+    Ok(Survey { sizes, free_percent: free_percent(rows.db.path())? })
+}
+
+/// The shortest key that has two to three fifths of the span's bytes below it. Being short, it keeps
+/// together rows that share a long prefix, such as an account and its ledger.
+///
+/// Each round tries the cuts at the first byte in which the keys of a part differ, and goes on with
+/// the part between two cuts that holds the true middle. Only table indexes are read.
+fn middle(rows: &Rows, span: &Span) -> Result<Option<Key>, Error> {
+    let below = |end: &[u8]| -> u64 {
+        let lower = Span { start: span.start.clone(), end: Key::new(end) };
+        Family::ALL.into_iter().map(|family| read::estimate(rows, family, &family.bounds(&lower))).sum()
+    };
+    let total = below(&span.end);
+    let error = |cut: &[u8]| (below(cut) * 2).abs_diff(total);
+    let (mut part, mut best) = (Family::Values.bounds(span), None::<Vec<u8>>);
+    for _ in 0..DEPTH_MAX {
+        let cuts = cuts(rows, part.clone())?;
+        let index = cuts.partition_point(|cut| below(cut) * 2 < total);
+        let (before, after) = (cuts[..index].last(), cuts.get(index));
+        best = best.iter().chain(before).chain(after).min_by_key(|cut| error(cut)).cloned();
+        if cuts.is_empty() || best.as_ref().is_some_and(|best| error(best) * 5 <= total) {
+            break;
+        }
+        part = before.cloned().unwrap_or(part.start)..after.cloned().unwrap_or(part.end);
+    }
+    Ok(best.filter(|_| total > 0).map(Key::new))
+}
+
+/// The shortest keys that have rows of the part on both sides, in order.
+fn cuts(rows: &Rows, part: Bounds) -> Result<Vec<Vec<u8>>, Error> {
+    let mut iterator = rows.iterator(Family::Values, part, ReadOptions::default());
+    iterator.seek_to_first();
+    let first = iterator.key().map(<[u8]>::to_vec);
+    iterator.seek_to_last();
+    iterator.status()?;
+    let Some((first, last)) = first.zip(iterator.key()).filter(|(first, last)| first[..] < **last) else {
+        return Ok(vec![]);
+    };
+    let shared = first.iter().zip(last).take_while(|(a, b)| a == b).count();
+    let lowest = first.get(shared).map_or(0, |byte| byte + 1);
+    Ok((lowest..=last[shared]).map(|byte| [&last[..shared], &[byte]].concat()).collect())
+}
+
+/// As `df` counts it: space that is reserved for others is neither used nor free.
+fn free_percent(folder: &Path) -> Result<u8, Error> {
+    let disk = rustix::fs::statvfs(folder).map_err(std::io::Error::from)?;
+    let usable = disk.f_blocks.saturating_sub(disk.f_bfree) + disk.f_bavail;
+    Ok((disk.f_bavail * 100).checked_div(usable).map_or(100, |percent| percent as u8))
+}

@@ -116,7 +116,7 @@ impl Member {
                 }
             }
             Message::Welcome => {}
-            Message::Findings(findings) => self.on_findings(findings),
+            Message::Petition(changes) => self.on_petition(changes),
         }
     }
 
@@ -170,7 +170,7 @@ impl Member {
             for errand in std::mem::take(&mut self.context.errands) {
                 match errand {
                     Errand::Recover(share, above) => self.recover(&share, above),
-                    Errand::Amend(change) => self.amender.wish(&mut self.context, None, change),
+                    Errand::Amend(change) => self.petition(vec![change]),
                     Errand::Adopt(delta) => self.adopt_delta(delta),
                     Errand::Read(call, row, at) => self.coordinator.on_read(&mut self.context, call, row, at),
                 }

@@ -29,8 +29,8 @@ pub enum Message {
     Echo(Probe),
     /// Says nothing. The letter around it says that the recipient's boot is on the sender's disk.
     Welcome,
-    /// To a replica of the system range: what the sender has seen that the map does not show.
-    Findings(Vec<Change>),
+    /// To a replica of the system range: changes that the sender wants, and will ask for again.
+    Petition(Vec<Change>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

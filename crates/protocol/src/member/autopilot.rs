@@ -5,12 +5,11 @@
 //! is acknowledged: a finding is sent again for as long as the map does not show it. The moves that
 //! follow are a matter for [`placement`], which reads only the map.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use super::Member;
 use crate::disk::Survey;
 use crate::map::{Change, Health};
-use crate::message::Message;
 use crate::survey::Surveyor;
 use crate::{Epoch, Instant, NodeId, placement};
 
@@ -23,7 +22,7 @@ const FRUITLESS_MAX: u32 = 8;
 pub(super) struct Pilot {
     surveyor: Surveyor,
     // The rest is used only on the replicas of the system range.
-    findings: VecDeque<Change>,
+    findings: Vec<Change>,
     /// Nodes that a peer could not reach, and since when this node has been trying.
     suspects: BTreeMap<NodeId, Instant>,
     /// Timed here and not in the map, where a wrong clock could hasten a repair.
@@ -52,7 +51,7 @@ impl Member {
             let silent = self.gossip_peers().into_iter().filter(|&node| context.is_down(node) && is_up(node));
             findings.extend(silent.map(|node| Change::Health(node, Health::Quiet)));
         }
-        self.submit_findings(findings);
+        self.petition(findings);
         self.judge_suspects();
         for finding in std::mem::take(&mut self.pilot.findings) {
             self.amender.wish(&mut self.context, None, finding);
@@ -61,34 +60,18 @@ impl Member {
 
     pub(super) fn on_surveyed(&mut self, survey: &Survey) {
         let findings = self.pilot.surveyor.finish(&self.context, &self.replicas, survey);
-        self.submit_findings(findings);
+        self.petition(findings);
     }
 
-    fn submit_findings(&mut self, findings: Vec<Change>) {
-        let context = &mut self.context;
-        if findings.is_empty() {
-            return;
-        }
-        for node in context.map.system_range().replicas().clone() {
-            let answers = !context.is_down(node);
-            context.suspect(node);
-            if answers {
-                return context.send(node, Message::Findings(findings));
-            }
-        }
-    }
-
-    pub(super) fn on_findings(&mut self, findings: Vec<Change>) {
+    pub(super) fn on_finding(&mut self, finding: Change) {
         let (pilot, context) = (&mut self.pilot, &mut self.context);
-        for finding in findings {
-            if pilot.findings.len() + pilot.suspects.len() >= FINDINGS_MAX {
-                return;
-            } else if let Change::Health(node, Health::Quiet) = finding {
+        match finding {
+            _ if pilot.findings.len() + pilot.suspects.len() >= FINDINGS_MAX => {}
+            Change::Health(node, Health::Quiet) => {
                 pilot.suspects.entry(node).or_insert(context.now());
                 context.suspect(node);
-            } else {
-                pilot.findings.push_back(finding);
             }
+            finding => pilot.findings.push(finding),
         }
     }
 
@@ -102,7 +85,7 @@ impl Member {
             if unheard && waits {
                 context.suspect(node);
             } else if unheard && context.is_down(node) {
-                pilot.findings.push_back(Change::Health(node, Health::Quiet));
+                pilot.findings.push(Change::Health(node, Health::Quiet));
             }
             unheard && waits
         });

@@ -1,7 +1,9 @@
-//! What a member does for the cluster as a whole: admitting nodes, and planning moves.
+//! What a member does for the cluster as a whole: admitting nodes, planning moves, and writing epochs.
 //!
 //! The plan is made by whichever replica of the system range comes first among those that answer.
-//! That is no office: nothing is handed over, and it does no harm if two plan at once.
+//! The same one is *petitioned* for the steps that nodes want, and puts them all in one epoch: each
+//! writing its own, they would only defeat one another. That is no office: nothing is handed over,
+//! and it does no harm if two plan or write at once.
 
 use std::collections::BTreeMap;
 
@@ -9,11 +11,14 @@ use super::Member;
 use crate::context::Timer;
 use crate::envelope::Contents;
 use crate::map::{Candidate, Change, Refusal, Standing, Vacancy};
-use crate::{Envelope, Instant, NodeId, placement};
+use crate::message::Message;
+use crate::{Envelope, Epoch, Instant, NodeId, placement};
 
 #[derive(Default)]
 pub(super) struct Steward {
     plan_at: Option<Instant>,
+    /// The epoch in which this node last petitioned, and when it first did so.
+    petitioning: (Epoch, Instant),
     /// When each lost member was first seen to be lost.
     lost_since: BTreeMap<NodeId, Instant>,
 }
@@ -31,10 +36,43 @@ impl Member {
             let join = Change::Join { candidate, vacancy };
             match map.draft([&join]).1.remove(0) {
                 Err(refusal @ Refusal::NameTaken(_)) => Contents::Refuse(token, refusal),
-                _ => return self.amender.wish(&mut self.context, None, join),
+                _ => return self.petition(vec![join]),
             }
         };
         self.context.output.envelopes.push((address, Envelope(answer)));
+    }
+
+    /// A replica may answer and yet be unable to write, so while no epoch comes each is tried in turn.
+    pub(super) fn petition(&mut self, changes: Vec<Change>) {
+        let (context, petitioning) = (&mut self.context, &mut self.steward.petitioning);
+        if changes.is_empty() {
+            return;
+        } else if petitioning.0 != context.map.epoch() {
+            *petitioning = (context.map.epoch(), context.now());
+        }
+        let turns =
+            (context.now() - petitioning.1).as_nanos() / (context.timing.request / 2).as_nanos().max(1);
+        let mut writers = context.map.system_range().replicas().clone();
+        let first = turns as usize % writers.len();
+        writers.rotate_left(first);
+        for node in writers {
+            let answers = !context.is_quiet(node);
+            context.suspect(node);
+            if answers {
+                return context.send(node, Message::Petition(changes));
+            }
+        }
+    }
+
+    pub(super) fn on_petition(&mut self, changes: Vec<Change>) {
+        for change in changes {
+            match change {
+                Change::Gauge(..) | Change::Divide(..) | Change::Health(..) | Change::Filling(..) => {
+                    self.on_finding(change)
+                }
+                change => self.amender.wish(&mut self.context, None, change),
+            }
+        }
     }
 
     pub(super) fn plan_soon(&mut self) {

@@ -9,14 +9,17 @@ impl Replica {
         self.is_current().then_some(self.applied_count)
     }
 
-    /// The lowest and the highest key of each of the latest attempts.
+    /// The lowest and the highest key of each attempt that is not yet forgotten.
     pub(crate) fn recent_extents(&self) -> impl Iterator<Item = (Key, Key)> {
-        self.records.values().rev().filter_map(|record| {
+        self.records.values().filter_map(|record| {
             let keys: Vec<_> = match (&record.share, &record.applied) {
-                (Some(share), _) => share.touches().iter().map(|touch| touch.cell.key().clone()).collect(),
-                (None, effect) => effect.as_ref()?.cells.iter().map(|(cell, _)| cell.key().clone()).collect(),
+                (Some(share), _) => {
+                    let used = share.operations.iter().filter_map(|(_, operation)| operation.key());
+                    share.guards.iter().map(|(_, guard)| &guard.key).chain(used).collect()
+                }
+                (None, effect) => effect.as_ref()?.cells.iter().map(|(cell, _)| cell.key()).collect(),
             };
-            Some((keys.iter().min()?.clone(), keys.iter().max()?.clone()))
+            Some((Key::clone(keys.iter().min()?), Key::clone(keys.iter().max()?)))
         })
     }
 }

@@ -261,6 +261,11 @@ impl Context {
         self.silence(node) >= usual.min(self.timing.straggler).max(self.timing.quiet / 2)
     }
 
+    /// Not worth starting an attempt that needs it.
+    pub fn is_absent(&self, node: NodeId) -> bool {
+        self.silence(node) >= (self.timing.quiet * 5).min(self.timing.straggler) && self.is_quiet(node)
+    }
+
     /// Not worth counting on.
     pub fn is_down(&self, node: NodeId) -> bool {
         self.silence(node) >= self.timing.straggler.max(self.timing.quiet)

@@ -3,12 +3,14 @@
 //! A coordinator keeps nothing on disk, and nothing depends on it once its shares are sent: if it
 //! dies, the replicas finish the attempt. It only listens for their parts in order to answer.
 
+mod door;
 mod shares;
 
 use std::time::Duration;
 
 use slotmap::SlotMap;
 
+use self::door::Door;
 use self::shares::Shares;
 use crate::attempt::{Bar, Decision, Intent, Part, ShareId};
 use crate::context::{Context, Timer};
@@ -19,8 +21,8 @@ use crate::proposer::{Proposer, Turn};
 use crate::replica::Replicas;
 use crate::report::Event;
 use crate::{
-    Answer, AttemptId, Cell, Failure, HashMap, Instant, NodeId, Operation, OperationResult, Outcome, RangeId,
-    Reply, Request, RequestId, Row, Ticket, Timestamp, Transaction, Verdict,
+    Answer, AttemptId, Cell, Failure, Guard, HashMap, Instant, Key, NodeId, Operation, OperationResult,
+    Outcome, RangeId, Reply, Request, RequestId, Row, Ticket, Timestamp, Transaction, Verdict,
 };
 
 /// How far ahead of the cluster's time a request id may be.
@@ -44,9 +46,7 @@ pub(crate) enum Caller {
 pub(crate) struct Coordinator {
     calls: SlotMap<CallId, Call>,
     by_attempt: HashMap<AttemptId, CallId>,
-    bytes: usize,
-    /// Ranges whose writers are held back for a copy's sake, and until when.
-    slowed: HashMap<RangeId, Instant>,
+    door: Door,
     /// Answers for the amender.
     pub amended: Option<Reply>,
 }
@@ -74,6 +74,7 @@ struct Attempt {
     awaits_last_vote: bool,
     /// What to tell the client if the attempt is invalid, where trying again would not help.
     failure: Option<Failure>,
+    jammed: Option<Box<Key>>,
 }
 
 impl Coordinator {
@@ -93,13 +94,13 @@ impl Coordinator {
             Caller::Client(_) => (weigh(&request), context.timing.request),
             Caller::Amender => (0, context.timing.straggler.max(context.timing.request / 4)),
         };
-        let full = self.calls.len() >= context.limits.requests || self.bytes > context.limits.request_bytes;
+        let admitted = self.door.admit(context, self.calls.len(), bytes, &request);
         let from_the_future =
             request_id(&request).is_some_and(|id| id.uuid.time() > context.clock.latest() + ID_LEAD_MAX);
         let scan_width = if writes(&request) { usize::MAX } else { SCAN_WIDTH };
         let lone_cell = lone_cell(&request);
         let deadline = now + patience;
-        self.bytes += bytes;
+
         let call = Call {
             caller,
             request,
@@ -112,7 +113,7 @@ impl Coordinator {
             attempt: None,
         };
         let id = self.calls.insert(call);
-        if full && caller != Caller::Amender {
+        if !admitted && caller != Caller::Amender {
             context.count(Event::RefusedAtDoor);
             self.finish(context, id, Err(Failure::Overloaded));
         } else if from_the_future {
@@ -133,19 +134,19 @@ impl Coordinator {
         let shares = Shares::cut(&call.request, attempt, &context.map, call.scan_width, is_local);
         let ranges = || shares.shares.iter().map(|(range, _)| range);
 
-        if let Some(range) = ranges().find(|range| !range.current[0].quorum(|node| !context.is_down(node))) {
+        if let Some(range) = ranges().find(|range| !range.current[0].quorum(|node| !context.is_absent(node)))
+        {
             range.holders().into_iter().for_each(|node| context.suspect(node));
             context.count(Event::RefusedAtDoor);
             return self.finish(context, id, Err(Failure::Unreachable(range.id)));
         }
-        self.slowed.retain(|_, until| now < *until);
         if let Some(until) =
-            ranges().find_map(|range| self.slowed.get(&range.id)).filter(|_| writes(&call.request))
+            ranges().find_map(|range| self.door.slowed_until(now, range.id)).filter(|_| writes(&call.request))
         {
-            if crowded || call.deadline <= *until {
+            if crowded || call.deadline <= until {
                 return self.finish(context, id, Err(Failure::Overloaded));
             }
-            return call.wake(context, id, *until - now);
+            return call.wake(context, id, until - now);
         }
         if shares.shares.is_empty() {
             let outcome = Outcome { verdict: Verdict::Committed, epoch: context.map.epoch() };
@@ -164,6 +165,7 @@ impl Coordinator {
             evaluated,
             awaits_last_vote: false,
             failure: None,
+            jammed: None,
         });
         call.wake(context, id, context.timing.quiet * 2);
         self.by_attempt.insert(attempt, id);
@@ -186,7 +188,10 @@ impl Coordinator {
                 context.links.entry(from).and_modify(|link| link.lagging = false);
             }
             ToProposer::Late(time) | ToProposer::Gone(time) => context.clock.observe(time),
-            ToProposer::Busy => attempt.failure = Some(Failure::Overloaded),
+            ToProposer::Busy(ref key) => {
+                attempt.failure = Some(Failure::Overloaded);
+                attempt.jammed = key.clone().or(attempt.jammed.take());
+            }
             _ => {}
         }
         match attempt.proposer.on_reply(context, from, share, reply) {
@@ -197,7 +202,10 @@ impl Coordinator {
                 call.wake(context, id, wait.max(context.timing.last_vote));
             }
             Some(Turn::Decided(Decision::Invalid)) => match attempt.failure.take() {
-                Some(failure) => self.finish(context, id, Err(failure)),
+                Some(failure) => {
+                    attempt.jammed.take().into_iter().for_each(|key| self.door.jam(context, *key));
+                    self.finish(context, id, Err(failure));
+                }
                 None => self.retry(context, replicas, id),
             },
             Some(Turn::Lost) => {
@@ -298,7 +306,7 @@ impl Coordinator {
     }
 
     pub fn on_slow(&mut self, context: &Context, range: RangeId) {
-        self.slowed.insert(range, context.now() + context.timing.quiet);
+        self.door.slow(context, range);
     }
 
     /// Answers every call, for a node that is ending.
@@ -310,7 +318,7 @@ impl Coordinator {
 
     fn finish(&mut self, context: &mut Context, id: CallId, mut reply: Reply) {
         let call = self.calls.remove(id).expect("a call is answered once");
-        self.bytes -= call.bytes;
+        self.door.leave(context, call.bytes, reply.is_ok());
         if let Some(attempt) = call.attempt {
             self.by_attempt.remove(&attempt.id);
         }
@@ -366,7 +374,10 @@ fn writes(request: &Request) -> bool {
     operations(request).iter().any(Operation::writes)
 }
 
+fn guards(request: &Request) -> &[Guard] {
+    if let Request::Transact(transaction) = request { &transaction.guards } else { &[] }
+}
+
 fn weigh(request: &Request) -> usize {
-    let guards = if let Request::Transact(transaction) = request { &transaction.guards[..] } else { &[] };
-    guards.iter().map(|guard| guard.weight()).chain(operations(request).iter().map(Operation::weight)).sum()
+    guards(request).iter().map(Guard::weight).chain(operations(request).iter().map(Operation::weight)).sum()
 }

@@ -52,16 +52,18 @@ pub(crate) fn bar(
     })
 }
 
-/// What the store must read for the share's scans. The share's own deletes may hide some rows.
+/// What the store must read for the share's scans. The share's own writes may hide or replace some
+/// rows, and one key beyond those must still show whether there are more.
 pub(crate) fn scan_reads(share: &Share) -> Vec<ScanRead> {
     let deletes =
         share.operations.iter().filter(|(_, operation)| matches!(operation, Operation::Delete(_))).count();
+    let writes = share.operations.iter().filter(|(_, operation)| operation.writes()).count();
     let read = |scan: &Scan| ScanRead {
         span: scan.span.clone(),
         reverse: scan.reverse,
         rows_max: scan.limit as usize + deletes,
         bytes_max: ANSWER_BYTES_MAX,
-        further_max: deletes + 1,
+        further_max: writes + 1,
     };
     share.scans().map(read).collect()
 }

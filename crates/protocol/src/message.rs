@@ -10,7 +10,7 @@ use crate::disk::{BlockId, Writes};
 use crate::evaluate::{Results, entry_bytes};
 use crate::floor::Floors;
 use crate::map::{Change, Range};
-use crate::{BootId, CopyId, GenerationId, Instant, Opaque, RangeId, Span, Timestamp};
+use crate::{BootId, CopyId, GenerationId, Instant, Key, Opaque, RangeId, Span, Timestamp};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -69,8 +69,8 @@ pub enum ToProposer {
     Vote(Timestamp),
     /// No vote, because of a fence or a promise. Ids above this time may fare better.
     Late(Timestamp),
-    /// No vote, for lack of room.
-    Busy,
+    /// No vote, for lack of room: in the queue for this key, or in the whole node.
+    Busy(Option<Box<Key>>),
     Promise {
         ballot: Ballot,
         vote: Option<Timestamp>,

@@ -156,7 +156,7 @@ impl Proposer {
                 tally.count(from, true);
                 self.highest_vote = self.highest_vote.max(vote);
             }
-            (Phase::Voting, ToProposer::Late(_) | ToProposer::Busy | ToProposer::Gone(_)) => {
+            (Phase::Voting, ToProposer::Late(_) | ToProposer::Busy(_) | ToProposer::Gone(_)) => {
                 tally.count(from, false)
             }
             (Phase::Preparing, &ToProposer::Promise { ballot, vote, accepted }) if ballot == self.ballot => {
@@ -252,7 +252,7 @@ impl Proposer {
             }
             self.propose(context, Decision::Commit(self.highest_vote));
         } else if let Some(tally) = self.tallies.iter().find(|tally| {
-            let may_vote = |node| !tally.no.contains(&node) && !context.is_down(node);
+            let may_vote = |node| !tally.no.contains(&node) && !context.is_absent(node);
             !tally.generation().quorum(|node| tally.yes.contains(&node) || may_vote(node))
         }) {
             let range = tally.no.is_empty().then_some(tally.range.id);

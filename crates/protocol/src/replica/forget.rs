@@ -118,7 +118,8 @@ impl Replica {
         if self.rounds.floor_may_rise {
             self.reach(context, false);
         }
-        if std::mem::take(&mut self.rounds.may_forget) {
+        // Without its rows, a replica could pass on what it forgets only while its backlog lasts.
+        if self.filled && std::mem::take(&mut self.rounds.may_forget) {
             self.forget_what_a_quorum_has(context);
         }
     }

@@ -53,7 +53,8 @@ impl Replica {
         let age = context.now() - work.since;
         let (proposer, lost) = proposer(context, id, record);
         // Where no letter was lost and nobody died, what is awaited is on its way.
-        let overdue = lost || context.is_disturbed_since(work.since) || age >= context.timing.straggler / 2;
+        let disturbed = context.is_disturbed_since(work.since);
+        let overdue = lost || disturbed || age >= context.timing.straggler / 2;
         let mut asked = Route::new();
         match (record.committed_at(), &work.stage) {
             (Some(_), _) if record.applied.is_some() => {
@@ -72,12 +73,15 @@ impl Replica {
             (Some(at), Stage::Waiting) if !self.is_certified(id, at, &work.witnesses) => {
                 asked.push(id.generation)
             }
-            // It waits for an earlier attempt, which is nudged in its own right, or for the disk.
-            (Some(_), Stage::Waiting | Stage::Ready(_)) => {
+            // An earlier attempt that it waits for is nudged in its own right. But lost parts are
+            // asked for now, or a long queue would move up by one attempt a round trip.
+            (Some(_), stage) => {
                 self.lagging |= work.ruling.is_some();
-                return age;
-            }
-            (Some(_), Stage::Evaluated(_)) => {
+                if work.ruling.is_some()
+                    || !(matches!(stage, Stage::Evaluated(_)) || disturbed && route.len() > 1)
+                {
+                    return age;
+                }
                 let missing =
                     |other: &GenerationId| work.sibling(*other).is_none_or(|sibling| sibling.part.is_none());
                 asked.extend(route.iter().copied().filter(missing));

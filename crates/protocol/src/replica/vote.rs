@@ -59,7 +59,7 @@ impl Replica {
         let reply = match self.records.get(&id).and_then(|record| record.vote) {
             Some(vote) => ToProposer::Vote(vote),
             None if full && self.records.len() >= RECORDS_RESERVED && !self.range.is_system() => {
-                ToProposer::Busy
+                ToProposer::Busy(None)
             }
             None => match self.record(context, id).map(drop) {
                 Err(closed) => self.answer_for(closed),
@@ -97,8 +97,8 @@ impl Replica {
         let jammed = |touch: &Touch| {
             self.slots[touch.slot].queue.is_jammed(id.attempt.time, touch.writes, &context.timing)
         };
-        if self.is_current() && touches.iter().any(jammed) {
-            return ToProposer::Busy;
+        if let Some(touch) = touches.iter().find(|touch| jammed(touch)).filter(|_| self.is_current()) {
+            return ToProposer::Busy(Some(Box::new(self.slots[touch.slot].cell.key().clone())));
         }
         let mut conflict = self.progress.votes_above.max(context.witnessed.before_start);
         for touch in touches {

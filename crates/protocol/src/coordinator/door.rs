@@ -1,0 +1,64 @@
+//! Refusing work before it costs anything.
+//!
+//! A request that is let in must be seen through, so an overloaded cluster stays useful only if the
+//! excess is turned away here. How much is let in follows how much has lately come out.
+
+use super::{guards, operations};
+use crate::context::Context;
+use crate::{HashMap, Instant, Key, Operation, RangeId, Request};
+
+/// There is room for this share of the limit on requests however slowly they are answered.
+const ROOM_MIN_DIVISOR: usize = 8;
+
+#[derive(Default)]
+pub(super) struct Door {
+    bytes: usize,
+    /// Requests answered in this period of `Timing::fence`, and in the one before.
+    answered: [usize; 2],
+    period_start: Instant,
+    /// Keys whose replicas have no room for more attempts, and until when that is believed.
+    jammed: HashMap<Key, Instant>,
+    /// Ranges whose writers are held back for a copy's sake, and until when.
+    slowed: HashMap<RangeId, Instant>,
+}
+
+impl Door {
+    /// Whether there is room beside the requests that are `inside`. Either way it must `leave`.
+    pub fn admit(&mut self, context: &Context, inside: usize, bytes: usize, request: &Request) -> bool {
+        let (limits, now) = (&context.limits, context.now());
+        // Half a period's answers: a longer queue would add to the waits and not to the throughput.
+        let earned = self.answered[0].max(self.answered[1]) / 2;
+        let room = earned.max(limits.requests.div_ceil(ROOM_MIN_DIVISOR)).min(limits.requests);
+        let full = inside >= room || self.bytes > limits.request_bytes;
+        self.bytes += bytes;
+        if self.jammed.is_empty() {
+            return !full;
+        }
+        let tested = guards(request).iter().map(|guard| &guard.key);
+        let mut keys = tested.chain(operations(request).iter().filter_map(Operation::key));
+        !full && !keys.any(|key| self.jammed.get(key).is_some_and(|until| now < *until))
+    }
+
+    pub fn leave(&mut self, context: &Context, bytes: usize, answered: bool) {
+        let now = context.now();
+        if now - self.period_start >= context.timing.fence {
+            (self.answered, self.period_start) = ([0, self.answered[0]], now);
+            self.jammed.retain(|_, until| now < *until);
+            self.slowed.retain(|_, until| now < *until);
+        }
+        self.bytes -= bytes;
+        self.answered[0] += usize::from(answered);
+    }
+
+    pub fn jam(&mut self, context: &Context, key: Key) {
+        self.jammed.insert(key, context.now() + context.timing.quiet);
+    }
+
+    pub fn slow(&mut self, context: &Context, range: RangeId) {
+        self.slowed.insert(range, context.now() + context.timing.quiet);
+    }
+
+    pub fn slowed_until(&self, now: Instant, range: RangeId) -> Option<Instant> {
+        self.slowed.get(&range).copied().filter(|until| now < *until)
+    }
+}

@@ -167,7 +167,7 @@ class Cluster:
         self.folder = Path(tempfile.mkdtemp(prefix="tessera-benchmark-"))
         self.listing = self.folder / "cluster/cluster.json"
         self.nodes, self.loads = [], []
-        command = [*pinned(shape.server_cores), options.tessera.resolve(), "dev", "--dir", self.listing.parent]
+        command = [*pinned(shape.server_cores), options.tessera, "dev", "--dir", self.listing.parent]
         command += [f"--nodes={shape.nodes}", f"--ranges={shape.ranges}", f"--base-port={options.base_port}"]
         with (self.folder / "log").open("w") as log:
             self.dev = subprocess.Popen(command, stdout=log, stderr=log)

@@ -1,0 +1,17 @@
+# Not making overload worse
+
+**Problem.** The first version collapsed. Offered 50,000 Zipf transfers a second on a crowded machine it committed 11,700,
+and 4,096 closed-loop clients on a quiet one got 10,700 with a p99 of 2.3 s and no thread saturated. Under the fault
+harness, a fixed delay on a few links wedged the whole cluster, system range included. Every cause was a feedback:
+
+| what was slow | what it set off | now |
+|---|---|---|
+| An echo took over 20 ms | The peer counted as dead, and all its attempts were recovered | A peer is allowed twice what its last echo took |
+| An attempt took over 80 ms | Its messages were sent again, and every replica asked about it | Links lose nothing unnoticed, so this starts only after a gap or a death, or much later |
+| A chain of conflicts drained one hop at a time | New attempts lined up behind it, to be executed long after their clients had gone | A queue takes about as many as it has lately served; the coordinator then refuses that key at the door |
+| A floor was late | Thousands of exceptions, compared again and again | Only stuck attempts are exceptions |
+| Records lingered | Each checkpoint wrote them again, which brought on the next | Checkpoints are spaced by the records' size |
+| Up to 4,096 requests were let in however few came out | Longer waits, more reordering, more slow paths | The door admits about an eighth of a second of recent answers |
+
+Timers that assume a fast network were the wrong guess behind most of this. The simulator did not show it, because its
+nodes have all the CPU they want.

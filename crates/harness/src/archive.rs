@@ -35,8 +35,9 @@ impl Archive {
         Ok(Self { rows: read(cluster, &span).await?, span, outcomes })
     }
 
-    /// Fills the span with random rows, which give copies their bulk and stores their files.
-    pub async fn ballast(cluster: &Cluster, span: Span) -> Result<Self> {
+    /// Writes random rows, which give copies their bulk and stores their files.
+    pub async fn ballast(cluster: &Cluster) -> Result<Self> {
+        let span = Span { start: Key::new("harness-c"), end: Key::new("harness-d") };
         clear(cluster, &span).await?;
         let put = |number| {
             let key = Key::new([&span.start, format!("{number:04}").as_bytes()].concat());

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use tessera_check::{Keys, Mix};
-use tessera_protocol::{Key, Span};
+use tessera_protocol::Key;
 use tokio::time::{Instant, sleep_until};
 
 use crate::archive::{self, Archive};
@@ -73,8 +73,7 @@ impl Campaign<'_> {
     async fn run(&self, mut nemesis: Option<Nemesis<'_>>, mut damages: Deck<Fault>) -> Result<()> {
         let Self { options, cluster, .. } = self;
         cluster.map_where(|_| true, PATIENCE).await.context("no node has a map")?;
-        let ballast = Span { start: Key::new("harness-c"), end: Key::new("harness-d") };
-        let ballast = Archive::ballast(cluster, ballast).await?;
+        let ballast = Archive::ballast(cluster).await?;
         let (mut rng, mut left_behind) = (Rng::with_seed(self.seed), None::<Archive>);
         let last_start = Instant::now() + options.time;
         for (round, keys) in (1..).zip(self.regions().iter().cycle()) {
@@ -97,7 +96,7 @@ impl Campaign<'_> {
             let left = Archive::take(cluster, keys.span(), outcomes).await?;
             match &mut nemesis {
                 Some(nemesis) => nemesis.make_good(cluster, &before).await?,
-                None => cluster.rest().await?,
+                None => cluster.rest(&cluster.all()).await?,
             }
             for archive in left_behind.replace(left).iter().chain([&ballast]) {
                 archive.verify(cluster).await?;

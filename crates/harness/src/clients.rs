@@ -49,11 +49,13 @@ pub struct Clients {
     /// Writes that were sent a moment ago.
     recent: Mutex<VecDeque<Transaction>>,
     jobs: Arc<Semaphore>,
+    coordinators: Mutex<Vec<usize>>,
 }
 
 impl Clients {
     pub fn new(cluster: Arc<Cluster>, keys: Keys, load: Load, mix: Mix, seed: u64) -> Arc<Self> {
         Arc::new(Self {
+            coordinators: cluster.all().into(),
             cluster,
             workload: Workload::new(keys.clone(), mix, seed).into(),
             keys,
@@ -113,8 +115,12 @@ impl Clients {
         }
     }
 
+    pub fn ask_only(&self, nodes: Vec<usize>) {
+        *self.coordinators.lock() = nodes;
+    }
+
     fn any(&self) -> usize {
-        fastrand::usize(..self.cluster.nodes.len())
+        *fastrand::choice(&*self.coordinators.lock()).expect("there is a node to ask")
     }
 
     /// Whether the reply was final. The call is recorded even if nobody waits for it.

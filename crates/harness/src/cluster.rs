@@ -47,6 +47,10 @@ impl Cluster {
         Ok(Self { nodes, tally: Tally::default(), newest: Default::default(), hashes: Default::default() })
     }
 
+    pub fn all(&self) -> Vec<usize> {
+        (0..self.nodes.len()).collect()
+    }
+
     pub fn any(&self) -> &Node {
         &self.nodes[fastrand::usize(..self.nodes.len())]
     }
@@ -122,17 +126,18 @@ impl Cluster {
         .await
     }
 
-    /// Waits until every change has ended, and every node has the newest map, holds just what that
-    /// gives it, and has forgotten every attempt.
-    pub async fn rest(&self) -> Result<()> {
+    /// Waits until every change has ended, and each of these nodes has the newest map, holds just what
+    /// that gives it, and has forgotten every attempt.
+    pub async fn rest(&self, nodes: &[usize]) -> Result<()> {
         eventually("the cluster is at rest", async || {
             let map = self.map();
             for member in map.members().filter(|member| member.standing == Standing::Draining) {
                 self.any().change(Change::Activate(member.profile.name.clone())).await;
             }
-            for (index, report) in join_all(self.nodes.iter().map(Node::report)).await.iter().enumerate() {
-                let report = report.as_ref().with_context(|| format!("n{} does not answer", index + 1))?;
-                is_at_rest(report, &map).with_context(|| report.name.clone())?;
+            for &index in nodes {
+                let report = self.nodes[index].report().await;
+                let report = report.with_context(|| format!("n{} does not answer", index + 1))?;
+                is_at_rest(&report, &map).with_context(|| report.name.clone())?;
             }
             ensure!(!map.ranges().any(|range| is_moving(&map, range)), "a range is still changing");
             ensure!(map.members().all(|member| member.standing.stays()), "a member is lost or draining");

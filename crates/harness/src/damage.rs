@@ -64,7 +64,7 @@ impl Nemesis<'_> {
     /// Waits for the cluster to be whole, and checks that only a damaged disk was given up. Damage
     /// that nothing has read yet must not meet the next round's, so that disk is replaced too.
     pub async fn make_good(&mut self, cluster: &Cluster, before: &Map) -> Result<()> {
-        cluster.rest().await?;
+        cluster.rest(&cluster.all()).await?;
         let (fleet, damaged) = (self.fleet, self.damaged.take());
         let kept = |map: &Map, index| fleet.member_on(map, index) == fleet.member_on(before, index);
         for index in fleet.all_but(damaged.as_slice()) {
@@ -79,7 +79,7 @@ impl Nemesis<'_> {
                 .map_where(|map| !kept(map, damaged), PATIENCE)
                 .await
                 .context("an empty disk did not join")?;
-            cluster.rest().await?;
+            cluster.rest(&cluster.all()).await?;
         }
         Ok(())
     }

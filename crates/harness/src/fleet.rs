@@ -7,8 +7,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use tessera_protocol::map::Map;
 use tessera_protocol::{Key, NodeId};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
+use crate::cluster::PATIENCE;
 use crate::machine::Machine;
 use crate::network::{Network, address_of};
 use crate::shim::Dial;
@@ -74,8 +75,9 @@ impl Fleet {
     pub async fn command(&self, line: &str, via: impl IntoIterator<Item = usize>) -> Result<String> {
         let addresses: Vec<_> = via.into_iter().map(|index| self.addresses[index].as_str()).collect();
         let mut command = tokio::process::Command::new(&self.tessera);
-        command.args(line.split(' ')).args(["--addr", &addresses.join(",")]).kill_on_drop(true);
-        let output = command.output().await?;
+        command.args(line.split_whitespace()).args(["--addr", &addresses.join(",")]).kill_on_drop(true);
+        let output = timeout(PATIENCE * 2, command.output()).await;
+        let output = output.with_context(|| format!("`tessera {line}` never ended"))??;
         let [printed, complaint] = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
         ensure!(output.status.success(), "`tessera {line}` failed: {printed}{complaint}");
         Ok(printed.into())

@@ -22,6 +22,7 @@ mod nemesis;
 mod network;
 mod node;
 mod operator;
+mod scenario;
 mod shim;
 mod tally;
 mod trial;
@@ -40,6 +41,7 @@ use crate::campaign::Campaign;
 use crate::cluster::Cluster;
 use crate::fleet::Fleet;
 use crate::nemesis::Fault;
+use crate::scenario::{Scenario, Stage};
 
 /// Breaks real Tessera nodes under load, and checks every promise against what clients saw
 #[derive(Parser)]
@@ -70,6 +72,13 @@ enum Command {
         /// Not these faults
         #[arg(long, value_delimiter = ',', value_name = "FAULTS")]
         except: Vec<Fault>,
+    },
+    /// Play scripted stories, each on a cluster of its own
+    Scenario {
+        /// [default: all]
+        scenarios: Vec<Scenario>,
+        #[command(flatten)]
+        fleet: fleet::Options,
     },
     /// Load, move and check a cluster that something else breaks. It writes keys that begin with "harness-"
     Record {
@@ -102,6 +111,17 @@ async fn run(Args { command, seed, dir }: Args) -> Result<()> {
             let cluster = &Arc::new(Cluster::new(&fleet.addresses)?);
             let campaign = Campaign { options: &campaign, cluster, folder, seed };
             supervise(cluster, Some(&fleet), folder, campaign.with_faults(&fleet, &faults)).await?;
+        }
+        Command::Scenario { scenarios, fleet } => {
+            for scenario in if scenarios.is_empty() { Scenario::iter().collect() } else { scenarios } {
+                say!("{scenario}");
+                let folder = &folder.join(scenario.to_string());
+                fs::create_dir(folder)?;
+                let fleet = &Fleet::new(&fleet, folder, scenario.machines()).await?;
+                let cluster = &Arc::new(Cluster::new(&fleet.addresses)?);
+                let stage = Stage { fleet, cluster, folder, seed };
+                supervise(cluster, Some(fleet), folder, scenario.play(&stage)).await?;
+            }
         }
         Command::Record { campaign, addr } => {
             let cluster = &Arc::new(Cluster::new(&addr)?);

@@ -52,7 +52,7 @@ fn draw(map: &Map, keys: &Keys, rng: &mut Rng) -> Option<Change> {
     }
 }
 
-pub fn random_move(map: &Map, range: &Range, rng: &mut Rng) -> Option<Change> {
+fn random_move(map: &Map, range: &Range, rng: &mut Rng) -> Option<Change> {
     let from = name_of(map, *rng.choice(range.replicas())?);
     let to = any_member(map, |node| !range.replicas().contains(&node), rng)?;
     Some(Change::Move(pb::MoveRange { range: range.id.0, from, to, for_merge: false }))

@@ -1,0 +1,72 @@
+//! Scripted stories on real processes. Each fails on a wrong answer or a wait without end, and only
+//! prints how long things took.
+
+mod absence;
+mod majority;
+mod turnover;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use tessera_check::Mix;
+
+use crate::campaign::{region, splits};
+use crate::clients::{Clients, Load};
+use crate::cluster::{Cluster, PATIENCE};
+use crate::fleet::Fleet;
+
+const LOAD: Load = Load { rate: 300, clients: 32 };
+
+#[derive(Clone, Copy, Debug, strum::EnumIter, strum::Display, clap::ValueEnum)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Scenario {
+    /// A transaction crosses into a range that has lost two replicas of three
+    LostMajority,
+    /// A move loses the majority of its old set, and then one of its new set
+    StalledMove,
+    /// Five ranges a second move while a coordinator hears of everything late
+    OldMap,
+    /// Every founder is replaced and switched off
+    Replacement,
+    /// A node sleeps through a thousand epochs
+    FrozenNode,
+}
+
+pub struct Stage<'a> {
+    pub fleet: &'a Fleet,
+    pub cluster: &'a Arc<Cluster>,
+    pub folder: &'a Path,
+    pub seed: u64,
+}
+
+impl Scenario {
+    pub fn machines(self) -> usize {
+        if let Self::Replacement = self { 10 } else { 7 }
+    }
+
+    pub async fn play(self, stage: &Stage<'_>) -> Result<()> {
+        match self {
+            Self::LostMajority => stage.lost_majority().await,
+            Self::StalledMove => stage.stalled_move().await,
+            Self::OldMap => stage.old_map().await,
+            Self::Replacement => stage.replacement().await,
+            Self::FrozenNode => stage.frozen_node().await,
+        }
+    }
+}
+
+impl Stage<'_> {
+    /// Founds a cluster, with four ranges for the benchmark's accounts and four for the clients' keys.
+    async fn open(&self, founders: usize) -> Result<Arc<Clients>> {
+        let keys = region("harness-a", LOAD.rate);
+        self.fleet.found(founders, 4, &splits(&keys).collect::<Vec<_>>()).await?;
+        self.cluster.map_where(|_| true, PATIENCE).await.context("no node has a map")?;
+        Ok(Clients::new(self.cluster.clone(), keys, LOAD, Mix::default(), self.seed))
+    }
+
+    async fn close(&self, clients: &Arc<Clients>, machines: &[usize]) -> Result<()> {
+        clients.judge(self.folder).await?;
+        self.cluster.rest(machines).await
+    }
+}

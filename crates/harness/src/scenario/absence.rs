@@ -1,0 +1,80 @@
+//! Nothing waits for a node that is away, and nothing piles up for it.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use fastrand::Rng;
+use rustix::process::Signal;
+use tessera_protocol::map::Map;
+use tokio::time::{Instant, sleep};
+
+use super::Stage;
+use crate::cluster::{PATIENCE, eventually};
+use crate::damage::size_of;
+use crate::operator::operate;
+
+const SLEEPER: usize = 0;
+const EPOCHS: u64 = 1000;
+const EPOCHS_PER_LINE: usize = 200;
+const CHANGES_PER_SECOND: u32 = 100;
+/// Requests gather in the sleeper's sockets for this long, and are the first thing that it sees.
+const AMBUSH: Duration = Duration::from_millis(200);
+
+impl Stage<'_> {
+    pub(super) async fn frozen_node(&self) -> Result<()> {
+        let (fleet, cluster, clients) = (self.fleet, self.cluster, self.open(7).await?);
+        let (before, others) = (cluster.map(), fleet.all_but(&[SLEEPER]));
+        let sleeper = fleet.member_on(&before, SLEEPER).context("the sleeper is no member")?;
+        let story = async {
+            clients.ask_only(others.clone());
+            fleet.machines[SLEEPER].freeze();
+            tokio::select! {
+                never = operate(cluster, &clients.keys, CHANGES_PER_SECOND, Rng::with_seed(self.seed)) => never,
+                end = self.watch_epochs_pass(before.epoch().0, &others) => end?,
+            }
+            let at_rest = |map: &Map| map.ranges().all(|range| range.step().is_none());
+            let after = cluster.map_where(at_rest, PATIENCE).await.context("moves wait for the sleeper")?;
+            let [had, has] = [&before, &after].map(|map| map.held_by(sleeper).count());
+            say!("every move has ended; the sleeper held {had} ranges, and now holds {has}");
+            ensure!(has < had, "none of its ranges moved");
+
+            clients.ask_only(vec![SLEEPER]);
+            sleep(AMBUSH).await;
+            fleet.machines[SLEEPER].signal(Signal::CONT);
+            let woken = Instant::now();
+            eventually("the sleeper has the newest map", async || {
+                let epoch = cluster.nodes[SLEEPER].report().await.context("it does not answer")?.epoch;
+                ensure!(epoch >= after.epoch().0, "it has epoch {epoch}");
+                Ok(())
+            })
+            .await?;
+            say!("woken, it had epoch {} after {:.0?}", after.epoch(), woken.elapsed());
+            clients.ask_only(fleet.all());
+            sleep(AMBUSH * 5).await;
+            Ok(())
+        };
+        clients.work_during(story).await?;
+        self.close(&clients, &fleet.all()).await
+    }
+
+    async fn watch_epochs_pass(&self, first: u64, machines: &[usize]) -> Result<()> {
+        for passed in (0..=EPOCHS).step_by(EPOCHS_PER_LINE) {
+            let map = self.cluster.map_where(|map| map.epoch().0 >= first + passed, PATIENCE).await;
+            let map = map.context("the map has stopped changing")?;
+            let (mut memory, mut disk, mut records) = (0, 0, 0);
+            for &index in machines {
+                let report = self.cluster.nodes[index].report().await.unwrap_or_default();
+                memory = memory.max(report.resident_bytes >> 20);
+                records = records.max(report.records);
+                disk = disk.max(size_of(&self.fleet.machines[index].data()) >> 20);
+            }
+            let open: usize = map.ranges().map(|range| range.generations().count()).sum();
+            say!(
+                "after {passed} epochs: {open} open generations in {} ranges; \
+                 at most {memory} MiB of memory, {disk} MiB of disk and {records} records on a node",
+                map.ranges().count()
+            );
+        }
+        Ok(())
+    }
+}

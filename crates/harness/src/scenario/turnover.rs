@@ -1,0 +1,69 @@
+//! Ranges and nodes change hands under load, and clients notice nothing.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tokio::time::{Instant, sleep};
+
+use super::Stage;
+use crate::archive::Archive;
+use crate::cluster::MOMENT;
+use crate::network::Flaw;
+
+const BENCHMARK: &str = "bench transfer --accounts 10000 --skew uniform --cross-range 0.5 --rate 500 \
+                         --seconds 15 --timeout 90 --moves-per-second 5 --json";
+const LATENESS: Duration = Duration::from_millis(300);
+
+impl Stage<'_> {
+    pub(super) async fn old_map(&self) -> Result<()> {
+        let (fleet, clients, late) = (self.fleet, self.open(7).await?, 6);
+        fleet.network.spoil(&fleet.all(), &[late], Flaw::Delay(LATENESS));
+        let mut lag_max = 0;
+        let measure_lag = async {
+            loop {
+                let newest = self.cluster.map().epoch().0;
+                let epoch = self.cluster.nodes[late].report().await.map_or(newest, |report| report.epoch);
+                lag_max = lag_max.max(newest.saturating_sub(epoch));
+                sleep(MOMENT).await;
+            }
+        };
+        let printed = tokio::select! {
+            printed = clients.work_during(fleet.command(BENCHMARK, fleet.all())) => printed?,
+            never = measure_lag => never,
+        };
+        let result: serde_json::Value = serde_json::from_str(&printed)?;
+        say!("a coordinator was up to {lag_max} epochs behind");
+        for figure in ["moves_completed", "errors", "audit", "p99_ms", "moving_p99_ms", "longest_stall_ms"] {
+            say!("{figure}: {}", result[figure]);
+        }
+        ensure!(result["errors"] == 0 && result["audit"] == "ok", "the transfers went wrong: {result}");
+        ensure!(lag_max > 0 && result["moves_completed"] != 0, "no coordinator had an old map");
+        fleet.network.heal();
+        self.close(&clients, &fleet.all()).await
+    }
+
+    pub(super) async fn replacement(&self) -> Result<()> {
+        let (fleet, all) = (self.fleet, self.fleet.all());
+        let (founders, successors) = all.split_at(all.len() / 2);
+        let clients = self.open(founders.len()).await?;
+        let ballast = Archive::ballast(self.cluster).await?;
+        let replace_all = async {
+            for (&founder, &successor) in founders.iter().zip(successors) {
+                let (began, name) = (Instant::now(), &fleet.machines[founder].name);
+                fleet.machines[successor].start(false)?;
+                self.cluster.serving(&[successor]).await?;
+                clients.ask_only((founder..=successor).collect());
+                fleet.command(&format!("node drain {name}"), [successor]).await?;
+                fleet.machines[founder].kill();
+                std::fs::remove_dir_all(fleet.machines[founder].data())?;
+                fleet.command(&format!("node remove {name}"), [successor]).await?;
+                say!("{name} was replaced and switched off in {:.1?}", began.elapsed());
+            }
+            anyhow::Ok(())
+        };
+        clients.work_during(replace_all).await?;
+        self.close(&clients, successors).await?;
+        ensure!(self.cluster.map().members().count() == successors.len(), "a founder is still a member");
+        ballast.verify(self.cluster).await
+    }
+}

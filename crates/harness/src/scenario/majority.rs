@@ -4,20 +4,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::join_all;
 use rustix::process::Signal;
 use tessera_api::pb::{self, change_request::Change};
 use tessera_check::Show;
 use tessera_protocol::map::{Map, Range, Step};
-use tessera_protocol::{Answer, Key, Operation, RangeId, Request, Transaction, Verdict};
+use tessera_protocol::{Answer, Failure, Key, Operation, RangeId, Reply, Request, Transaction, Verdict};
 use tokio::time::{Instant, sleep};
 
 use super::Stage;
 use crate::archive::fresh_id;
 use crate::clients::Clients;
-use crate::cluster::{MOMENT, PATIENCE, eventually};
+use crate::cluster::{PATIENCE, eventually};
 use crate::trial::{Trial, home_in};
 
-const OUTAGE: Duration = Duration::from_secs(3);
+const OUTAGE: Duration = Duration::from_secs(4);
+const PROBES: u32 = 40;
 /// The joint step is short, and may be over before the nodes are stopped.
 const TRIES_MAX: usize = 10;
 
@@ -107,23 +109,27 @@ impl Stage<'_> {
         let change = Change::Move(pb::MoveRange { range: id.0, from, to, for_merge: false });
         let voting = |map: &Map| map.range(id).is_some_and(|now| now.current != range.current);
         let stopped = [stayer, if set == "old" { source } else { target }];
-        let (_, joint) = tokio::join!(cluster.any().change(change), async {
-            let joint = cluster.map_where(voting, PATIENCE).await;
-            stopped.iter().for_each(|&index| fleet.machines[index].freeze());
-            joint.map(|map| map.epoch()).context("the move never began")
+        let ask = eventually("the move is accepted", async || {
+            ensure!(cluster.any().change(change.clone()).await, "it is refused");
+            std::future::pending().await
         });
-        let (joint, alive) = (joint?, fleet.all_but(&stopped));
+        let joint = tokio::select! {
+            joint = cluster.map_where(voting, PATIENCE) => joint.context("the move never began")?.epoch(),
+            Err(refusal) = ask => return Err(refusal),
+        };
+        stopped.iter().for_each(|&index| fleet.machines[index].freeze());
+        let alive = fleet.all_but(&stopped);
 
-        let (began, mut refused, mut committed) = (Instant::now(), 0, 0);
-        while began.elapsed() < OUTAGE {
-            let via = &cluster.nodes[fastrand::choice(alive.clone()).context("no machine is alive")?];
-            match via.ask(&Request::Close(fresh_id(home_in(range)))).await {
-                Ok(Answer::Recorded(outcome)) if outcome.epoch < joint => {}
-                Ok(_) => committed += 1,
-                Err(_) => refused += 1,
-            }
-            sleep(MOMENT).await;
-        }
+        let probes = (0..PROBES).map(async |number| {
+            sleep(OUTAGE * number / PROBES).await;
+            let via = &cluster.nodes[alive[number as usize % alive.len()]];
+            via.ask(&Request::Close(fresh_id(home_in(range)))).await
+        });
+        let replies = join_all(probes).await;
+        let count = |test: &dyn Fn(&Reply) -> bool| replies.iter().filter(|reply| test(reply)).count();
+        let committed =
+            count(&|reply| matches!(reply, Ok(Answer::Recorded(outcome)) if outcome.epoch >= joint));
+        let refused = count(&|reply| *reply == Err(Failure::Aborted));
         Trial { fleet, clients, sound: alive.clone(), alive }.run().await?;
         let caught = step(&cluster.map()) == Some(Step::Joint);
         ensure!(!caught || committed == 0, "{committed} committed without a majority of the {set} set");
@@ -137,8 +143,11 @@ impl Stage<'_> {
         if caught {
             let arrived =
                 after.range(id).is_some_and(|range| self.machines_of(&after, range).contains(&target));
+            ensure!(refused > 0, "nothing was refused without a majority of the {set} set");
             ensure!(arrived, "the move did not go on to its target");
-            say!("without a majority of the {set} set the move waited, and {refused} transactions failed");
+            say!(
+                "without a majority of the {set} set the move waited, and {refused} of {PROBES} transactions were refused outright"
+            );
             say!(
                 "with it back, one committed in {committing:.0?} and the move ended in {:.0?}",
                 woken.elapsed()

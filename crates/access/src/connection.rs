@@ -68,7 +68,11 @@ impl AsyncRead for Secured {
     ) -> Poll<io::Result<()>> {
         self.check()?;
         let mut room = buffer.remaining();
-        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        match ready!(Pin::new(&mut self.stream).poll_read(context, buffer)) {
+            // Every protocol above has frames of its own, so hanging up without notice can hide nothing.
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {}
+            read => read?,
+        }
         while (1..room).contains(&buffer.remaining()) {
             room = buffer.remaining();
             // A broken stream stays broken, so the next read reports what this one finds.

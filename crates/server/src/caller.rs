@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use tessera_access::{Denied, Identity, Privilege, Role};
 use tessera_node::Handle;
 use tessera_protocol::Request;
-use tonic::Status;
+use tonic::{Code, Status};
 use tracing::{info, warn};
 
 /// The target of the audit log's lines.
@@ -83,6 +83,9 @@ impl Caller {
         let result = async { self.may(Privilege::Administer, node).map(|()| work)?.await }.await;
         match &result {
             Ok(_) => info!(target: AUDIT, who, %from, action, "done"),
+            Err(status) if status.code() == Code::Unavailable => {
+                warn!(target: AUDIT, who, %from, action, reason = status.message(), "unconfirmed")
+            }
             Err(status) => warn!(target: AUDIT, who, %from, action, reason = status.message(), "failed"),
         }
         result

@@ -107,6 +107,16 @@ impl Cluster {
         self.address = members[fastrand::usize(..members.len())].profile.client_address.to_string();
     }
 
+    /// Goes on through any other node that answers.
+    pub async fn avoid(&mut self, name: &str) {
+        let others = self.present().filter(|member| member.profile.name != name);
+        let addresses: Vec<_> = others.map(|member| member.profile.client_address.to_string()).collect();
+        let is_followed = self.node(name).is_ok_and(|member| *member.profile.client_address == self.address);
+        if is_followed && let Ok(other) = Self::open(&addresses).await {
+            self.address = other.address;
+        }
+    }
+
     /// Returns with a map that has the change. If the answer is lost, the change is not sent again,
     /// since a second merge would take a second neighbour: the map is watched until `made` holds.
     pub async fn change(&mut self, change: Change, made: impl Fn(&Map) -> bool) -> Result<()> {

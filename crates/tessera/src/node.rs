@@ -173,6 +173,8 @@ async fn call_off(cluster: &mut Cluster, name: &str, common: &Common) -> Result<
 
 async fn remove(cluster: &mut Cluster, name: &str, common: &Common) -> Result<()> {
     cluster.node(name)?;
+    // The node itself would end before it could confirm its removal, or write that in the audit log.
+    cluster.avoid(name).await;
     cluster.change(Change::Remove(name.into()), |map| standing(map, name).is_none()).await?;
     common.print(
         json!({"name": name, "state": "removed", "epoch": cluster.map.epoch()}),

@@ -90,7 +90,12 @@ fn a_removed_node_s_certificate_is_void() {
     let mut dev = Dev::start("--nodes 4 --ranges 2 --tls");
     dev.run_as("n4", "status").succeeds();
     dev.run("node drain n4").succeeds();
+    dev.via = "n4";
     dev.run("node remove n4").succeeds();
+    dev.via = "n1";
+    let done = r#"done who="admin (admin)""#;
+    let logs = ["n1", "n2", "n3"].map(|name| dev.log(name)).concat();
+    assert!(logs.lines().any(|line| line.contains(done) && line.contains("node remove n4")), "{logs}");
     dev.wait_for_end("n4");
     let (argv, data) = (dev.node("n4")["argv"].clone(), dev.text("n4", "data_dir"));
     let start_n4 = || Process::start(strings(&argv).into_iter().skip(1)).wait();

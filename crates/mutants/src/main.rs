@@ -23,7 +23,7 @@ struct Options {
     #[arg(long, default_value_t = 20_000)]
     seeds: u64,
     /// How many seeds to try on the rest.
-    #[arg(long, default_value_t = 500)]
+    #[arg(long, default_value_t = 200)]
     seeds_if_caught: u64,
 }
 

@@ -87,6 +87,9 @@ impl Scratch {
             let failed =
                 output.lines().filter_map(|line| line.strip_prefix("test ")?.strip_suffix(" ... FAILED"));
             failing.extend(failed.map(|test| format!("{suite}::{test}")));
+            if !output.contains("\ntest result: ") {
+                failing.push(format!("{suite}::{suite} never ends"));
+            }
         }
         failing.sort();
         Ok(failing)
@@ -107,6 +110,7 @@ impl Scratch {
     fn campaign(&self, mutant: &str, from: u64, to: u64) -> Result<Option<Catch>> {
         let output =
             self.run("tessera-sim", mutant, &["run", "--stop-after=1", &format!("--seeds={from}..{to}")])?;
+        ensure!(output.contains(" seeds failed"), "the simulator did not get through seeds {from}..{to}");
         let catch = output.split_once("\n  smallest seeds [").and_then(|(before, after)| {
             let (_, breach) = before.lines().last()?.split_once(" x ")?;
             Some(Catch { seed: after.split([',', ']']).next()?.parse().ok()?, breach: breach.into() })

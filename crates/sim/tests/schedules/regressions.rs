@@ -1,10 +1,12 @@
 //! Bugs that Tessera once had.
 
 use tessera_protocol::map::{Change, Standing};
-use tessera_protocol::message::{Message, ToRange, ToShare};
+use tessera_protocol::message::{Message, ToProposer, ToRange, ToShare};
 use tessera_protocol::report::{Condition, Event};
-use tessera_protocol::{Answer, NodeId};
-use tessera_sim::Script;
+use tessera_protocol::{
+    Answer, Key, NodeId, Operation, Request, RequestId, Scan, Span, Transaction, Uuid, VALUE_BYTES_MAX, Value,
+};
+use tessera_sim::{Script, Trace};
 
 use super::*;
 
@@ -130,5 +132,62 @@ fn a_block_answers_only_the_request_that_asked_for_it() {
     cluster.run_for(ms(1));
     restart(&mut cluster, &[3]);
     assert_eq!(cluster.read(3, "k0"), "1,");
+    cluster.finish();
+}
+
+/// 3 misses X, of a generation that is then retired, and 1 misses Y, of the next. If 3 forgot Y, it
+/// could hand it on only by a copy, which it is unfit to give until 1 has given it one.
+#[test]
+fn a_replica_that_is_unfilled_keeps_what_it_has_applied() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    let gaps = [cluster.withhold(4, &[3], pre_accept), cluster.withhold(5, &[1], pre_accept)];
+    let unserved = cluster.discard_messages(|_, message| asks_for_help(message));
+    cluster.commit(4, &["k0"]);
+    cluster.propose(OPERATOR, Change::Split(Key::new("z")));
+    cluster.run_for(ms(200));
+    cluster.commit(5, &["k0.1"]);
+    cluster.run_for(FORGETTING * 2);
+    assert_eq!(replica(&cluster, 3).unwrap().condition, Condition::Unfilled);
+    cluster.destroy(2);
+    restart(&mut cluster, &[3]);
+    gaps.into_iter().chain([unserved]).for_each(|rule| cluster.lift(rule));
+    cluster.finish();
+}
+
+/// The store stops reading after four large values, and names only the fifth key. All five are
+/// then overwritten by small ones, so nothing in the page shows that there is a sixth.
+#[test]
+fn a_scan_over_its_own_writes_does_not_end_early() {
+    let mut cluster = Script::traced(Plan::calm(3, &[&[1, 2, 3]]), Trace::default());
+    let key = |index: u8| Key::new([b'/', b'a' + index]);
+    let puts =
+        |count, value: Value| (0..count).map(|index| Operation::Put(key(index), value.clone())).collect();
+    let mut transact = |number: u8, operations| {
+        let uuid = Uuid((1_000_000_000 << 80 | u128::from(number)).to_be_bytes());
+        let id = Some(RequestId { home: key(0), uuid });
+        let call = cluster.submit(1, Request::Transact(Transaction { id, guards: vec![], operations }));
+        let Ok(Answer::Ran { mut results, .. }) = cluster.await_reply(call) else { panic!("it did not run") };
+        results.pop().unwrap()
+    };
+    transact(1, puts(6, Value::new(vec![b'x'; VALUE_BYTES_MAX])));
+    let mut operations: Vec<_> = puts(5, Value::new("small"));
+    operations.push(Operation::Scan(Scan { span: Span::data(), limit: 10, reverse: false }));
+    let page = transact(2, operations);
+    assert!(page.more || page.entries.len() == 6, "{} entries, and no more", page.entries.len());
+}
+
+/// All the ids are close to the highest, and no later attempt comes to make them look old.
+#[test]
+fn a_burst_is_recovered_though_the_range_then_falls_idle() {
+    let mut cluster = Script::new(4, &[&[1, 2, 3]]);
+    let votes =
+        cluster.hold_messages(|_, message| matches!(message, Message::Proposer(_, ToProposer::Vote(_))));
+    for _ in 0..300 {
+        cluster.get(4, &["k0", "k0.1"]);
+    }
+    cluster.run_until(|cluster| cluster.held(votes).len() == 3);
+    cluster.destroy(4);
+    cluster.lift(votes);
+    cluster.run_until(|cluster| cluster.count(Event::Applied) == 900);
     cluster.finish();
 }

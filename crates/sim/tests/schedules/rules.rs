@@ -2,7 +2,7 @@
 
 use tessera_protocol::message::{Message, ToRange, ToShare};
 use tessera_protocol::report::Event;
-use tessera_protocol::{Answer, Operation, Request, Scan, Span, Transaction};
+use tessera_protocol::{Answer, Failure, Operation, Request, Scan, Span, Transaction};
 
 use super::*;
 
@@ -23,7 +23,21 @@ fn the_fast_path_needs_every_vote() {
     cluster.finish();
 }
 
-/// R3. The same, but 2's accept waits behind a sync that never ends.
+/// R2. 6 never votes, so the second range can choose *invalid* by itself until it has accepted.
+#[test]
+fn a_commit_is_accepted_by_every_range() {
+    let mut cluster = cluster(&[&[1, 2, 3], &[4, 5, 6]]);
+    cluster.cut(&[4, 5, 6], &[1, 2, 3]);
+    cluster.cut(&[6], &[7]);
+    cluster.discard_messages(|parcel, message| {
+        parcel.from.0 == 7 && parcel.to.0 > 3 && matches!(message, Message::Share(..)) && !pre_accept(message)
+    });
+    cluster.append(7, &["k0", "k1"]);
+    cluster.run_until(|cluster| cluster.count(Event::InvalidByBallot) > 0);
+    cluster.finish();
+}
+
+/// R3. As for the fast path, but 2's accept waits behind a sync that never ends.
 #[test]
 fn an_accept_is_synced_before_it_counts() {
     let mut cluster = cluster(&[&[1, 2, 3]]);
@@ -80,6 +94,20 @@ fn a_write_is_ordered_after_a_scan_that_has_begun_to_run() {
     cluster.lift(delay);
     let reply = cluster.await_reply(scan);
     assert!(matches!(&reply, Ok(Answer::Ran { results, .. }) if results[0].entries.is_empty()), "{reply:?}");
+    cluster.finish();
+}
+
+/// R8. The coordinator hears no vote, and when it asks again, 1 and 2 have applied X and forgotten it.
+#[test]
+fn refusals_alone_do_not_make_an_attempt_invalid() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    let ignorance = cluster.withhold(4, &[4], nothing);
+    let call = cluster.append(4, &["k0"]);
+    cluster.run_until(|cluster| cluster.count(Event::Applied) == 3);
+    cluster.discard(|parcel| parcel.from.0 == 3 || parcel.to.0 == 3 && parcel.from.0 != 4);
+    cluster.run_for(FORGETTING);
+    cluster.lift(ignorance);
+    assert_eq!(cluster.await_reply(call), Err(Failure::Unknown));
     cluster.finish();
 }
 

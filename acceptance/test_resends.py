@@ -25,6 +25,7 @@ class Scripted:
         self.script: list[StatusCode | None] = []
         """`None` is silence."""
         self.writes: list[bytes] = []
+        self.delay = 0.0
         self.ended = Event()
         store: Handlers = {"Transact": grpc.unary_unary_rpc_method_handler(self.transact)}
         admin: Handlers = {"Routing": grpc.unary_unary_rpc_method_handler(self.routing)}
@@ -43,6 +44,7 @@ class Scripted:
         if tessera_pb2.TransactRequest.FromString(body).HasField("id"):
             self.writes.append(body)
             code = self.script.pop(0) if len(self.script) > 1 else self.script[0]
+            time.sleep(self.delay)
             if code is None:
                 self.ended.wait()
             elif code is not StatusCode.OK:
@@ -86,6 +88,18 @@ def test_a_refusal_does_not_speak_for_an_earlier_sending(
 ) -> None:
     nodes.script = script
     with Client(nodes.addresses, timeout=PATIENCE, slow=60) as client, pytest.raises(error):
+        client.transact(WRITE)
+
+
+def test_a_call_that_every_node_rejects_is_not_in_doubt_though_hedged(nodes: Scripted) -> None:
+    nodes.script, nodes.delay = [StatusCode.PERMISSION_DENIED], 0.1
+    with Client(nodes.addresses, timeout=PATIENCE) as client, pytest.raises(Rejected):
+        client.transact(WRITE)
+
+
+def test_a_rejection_leaves_a_silent_nodes_sending_in_doubt(nodes: Scripted) -> None:
+    nodes.script = [None, StatusCode.OUT_OF_RANGE]
+    with Client(nodes.addresses, timeout=PATIENCE) as client, pytest.raises(Unknown):
         client.transact(WRITE)
 
 

@@ -14,6 +14,7 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 use tessera_api::pb;
 use tessera_api::pb::admin_client::AdminClient;
 use tessera_protocol::map::{Address, Map};
@@ -108,13 +109,17 @@ impl Watch {
     }
 
     async fn ask_all(&self, map: &Map, connections: &mut HashMap<Address, AdminClient<Channel>>) -> Heard {
+        // The node needs its file descriptors more. Nodes beyond this are dialled anew in each round.
+        let kept_max = getrlimit(Resource::Nofile).current.map_or(u64::MAX, |files| files / 4);
         let mut earlier = std::mem::take(connections);
         let calls = map.members().filter(|member| map.is_present(member.id)).filter_map(|member| {
             let address = &member.profile.client_address;
             let mut admin = earlier
                 .remove(address)
                 .or_else(|| tessera_client::admin(address, self.host.tls.as_ref()).ok())?;
-            connections.insert(address.clone(), admin.clone());
+            if (connections.len() as u64) < kept_max {
+                connections.insert(address.clone(), admin.clone());
+            }
             Some(async move {
                 let report = timeout(CALL_TIMEOUT, admin.report(pb::ReportRequest { brief: false })).await;
                 let report = report.ok()?.ok()?.into_inner();

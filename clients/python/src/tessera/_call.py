@@ -31,6 +31,8 @@ REJECTIONS = {
 }
 # That sending applied nothing and never will. Any other failure leaves its fate unknown.
 HARMLESS = REJECTIONS | {StatusCode.ABORTED, StatusCode.RESOURCE_EXHAUSTED}
+# A rejected call waits this long for its other sendings, since until they answer it is in doubt.
+LAST_REJECTIONS = 1.0
 
 
 class Call:
@@ -50,6 +52,7 @@ class Call:
         self._failures: dict[Link, int] = {}
         self._in_doubt = False
         self._free = True
+        self._rejection: Rejected | None = None
         self._cause = "no node answered before the deadline"
 
     def run(self, deadline: float) -> bytes:
@@ -69,7 +72,9 @@ class Call:
                     self._pace.verdict(now - sent, was_refused=bool(self._failures))
                     return sending.result()
                 due = now + self._failed(link, *failure)
-            raise self._given_up(NotApplied(self._cause))
+                if self._rejection:
+                    due = deadline = min(deadline, now + LAST_REJECTIONS) if self._open else now
+            raise self._given_up(self._rejection or NotApplied(self._cause))
         except (ValueError, OSError) as error:
             # The client has been closed, or its certificates cannot be read.
             self._cause = str(error)
@@ -99,8 +104,7 @@ class Call:
     def _failed(self, link: Link, code: StatusCode, message: str) -> float:
         """Returns how long to wait before sending again."""
         if code in REJECTIONS:
-            self._cause = message
-            raise self._given_up(Rejected(code.name, message))
+            self._rejection = Rejected(code.name, message)
         if code in HARMLESS:
             link.heard_at = time.monotonic()
         else:

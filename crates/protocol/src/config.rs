@@ -71,8 +71,6 @@ pub struct Limits {
     pub chunk_bytes: usize,
     /// Bytes of writes waiting to follow a copy before the range's writers are slowed.
     pub tail_bytes: usize,
-    /// Buckets in the table of witnessed timestamps. Fewer mean more needless slow paths.
-    pub witness_buckets: usize,
 }
 
 impl Default for Limits {
@@ -86,7 +84,6 @@ impl Default for Limits {
             checkpoint_bytes: 256 << 20,
             chunk_bytes: 512 << 10,
             tail_bytes: 16 << 20,
-            witness_buckets: 1 << 16,
         }
     }
 }

@@ -16,7 +16,7 @@ use crate::journal::{Fact, Journal};
 use crate::link::Link;
 use crate::map::{Change, Delta, Map};
 use crate::message::Message;
-use crate::replica::{SlotId, Witnessed};
+use crate::replica::SlotId;
 use crate::report::{Counters, Event};
 use crate::{
     BootId, Cell, Config, HashMap, Instant, Limits, NodeId, Now, Output, Position, RangeId, Row, Timestamp,
@@ -56,12 +56,19 @@ pub(crate) struct Context {
     pub awaiting_echo: Vec<RangeId>,
 
     // What the replicas have in common.
-    pub witnessed: Witnessed,
+    /// The highest timestamp witnessed, and the highest from before this start, which counts for every cell.
+    pub witnessed: Timestamp,
+    pub witnessed_before_start: Timestamp,
 
     pub record_bytes: usize,
     pub next_block: BlockId,
     /// When the rate limit lets the next piece of any copy go.
     pub copy_pace: Instant,
+    /// When any replica that lacks many bodies may next ask for some.
+    pub fetch_pace: Instant,
+
+    /// Many replicas are replaying blocks, so other nodes will answer clients sooner.
+    pub catching_up_until: Instant,
     pub block_permits: Permits,
     pub copy_permits: Permits,
 }
@@ -83,6 +90,8 @@ pub(crate) enum Errand {
     Amend(Change),
     /// The system range has applied this.
     Adopt(Arc<Delta>),
+    /// An attempt of this coordinator came as an effect, so its replica here has no results for it.
+    Unevaluated(ShareId),
     /// A read without consensus has its answer, which holds at this time.
     Read(CallId, Option<Row>, Timestamp),
 }
@@ -101,8 +110,12 @@ pub(crate) struct Permits(Arc<()>);
 pub(crate) struct Permit(#[expect(dead_code, reason = "it counts by existing")] Arc<()>);
 
 impl Permits {
+    pub fn taken(&self) -> usize {
+        Arc::strong_count(&self.0) - 1
+    }
+
     pub fn take(&self, limit: usize) -> Option<Permit> {
-        (Arc::strong_count(&self.0) <= limit).then(|| Permit(self.0.clone()))
+        (self.taken() < limit).then(|| Permit(self.0.clone()))
     }
 }
 
@@ -132,11 +145,14 @@ impl Context {
             output: Output::default(),
             awaiting_store: Vec::new(),
             awaiting_echo: Vec::new(),
-            witnessed: Witnessed::new(config.limits.witness_buckets),
+            witnessed: Timestamp::default(),
+            witnessed_before_start: Timestamp::default(),
 
             record_bytes: 0,
             next_block: BlockId::default(),
             copy_pace: Instant::default(),
+            fetch_pace: Instant::default(),
+            catching_up_until: Instant::default(),
             block_permits: Permits::default(),
             copy_permits: Permits::default(),
         }

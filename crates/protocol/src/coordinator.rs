@@ -232,12 +232,14 @@ impl Coordinator {
         let Some(call) = self.calls.get_mut(id).filter(|call| call.due <= now) else { return };
         let Some(attempt) = &mut call.attempt else { return self.begin(context, replicas, id) };
         let (age, disturbed) = (now - attempt.started_at, context.is_disturbed_since(attempt.started_at));
-        // Results are sent once. If they may be lost, the client does better to ask again.
+        // Results are sent only once.
         let lost = disturbed
             && attempt.proposer.has_ended()
             && age >= context.timing.straggler.max(context.timing.quiet * 8);
-        if now >= call.deadline || lost {
+        if now >= call.deadline {
             return self.finish(context, id, Err(Failure::Unknown));
+        } else if lost {
+            return self.do_without_results(context, replicas, id);
         }
         let resend = disturbed || age >= context.timing.fence;
         if let Some(range) = attempt.proposer.on_timeout(context, &attempt.shares.shares, resend) {
@@ -245,6 +247,25 @@ impl Coordinator {
         }
         let pause = age.min(context.timing.straggler / 2).max(context.timing.quiet * 2);
         call.wake(context, id, pause);
+    }
+
+    pub fn on_unevaluated(&mut self, context: &mut Context, replicas: &Replicas, share: ShareId) {
+        let Some(&id) = self.by_attempt.get(&share.attempt) else { return };
+        let attempt = self.calls[id].attempt.as_ref().expect("an indexed call has its attempt");
+        let mut shares = attempt.shares.shares.iter().zip(&attempt.evaluated);
+        if shares.any(|((_, ours), evaluated)| ours.id == share && ours.local && evaluated.is_none()) {
+            self.do_without_results(context, replicas, id);
+        }
+    }
+
+    /// A read can be run again. A client that wrote does better to ask again, and hear the outcome.
+    fn do_without_results(&mut self, context: &mut Context, replicas: &Replicas, id: CallId) {
+        self.calls[id].in_doubt = true;
+        if writes(&self.calls[id].request) {
+            self.finish(context, id, Err(Failure::Unknown));
+        } else {
+            self.retry(context, replicas, id);
+        }
     }
 
     /// R6: the answer waits for the part of every range.

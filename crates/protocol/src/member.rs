@@ -61,7 +61,7 @@ impl Member {
     }
 
     pub fn submit(&mut self, ticket: Ticket, request: Request) {
-        if self.takes_requests() {
+        if self.takes_requests() && self.context.now() >= self.context.catching_up_until {
             self.coordinator.submit(&mut self.context, &mut self.replicas, Caller::Client(ticket), request);
         } else {
             self.context.output.replies.push((ticket, Err(Failure::NotServing)));
@@ -172,6 +172,9 @@ impl Member {
                     Errand::Recover(share, above) => self.recover(&share, above),
                     Errand::Amend(change) => self.petition(vec![change]),
                     Errand::Adopt(delta) => self.adopt_delta(delta),
+                    Errand::Unevaluated(share) => {
+                        self.coordinator.on_unevaluated(&mut self.context, &self.replicas, share)
+                    }
                     Errand::Read(call, row, at) => self.coordinator.on_read(&mut self.context, call, row, at),
                 }
             }

@@ -40,7 +40,7 @@ use std::sync::Arc;
 pub(crate) use self::restore::Durable;
 pub(crate) use self::set::Replicas;
 pub(crate) use self::slots::SlotId;
-pub(crate) use self::vote::Witnessed;
+
 use self::{record::Record, stream::Peer};
 use crate::attempt::ShareId;
 use crate::context::{Context, Timer};

@@ -163,7 +163,7 @@ impl Plan {
                 moves_per_node: rng.usize(1..=4),
                 autopilot: draw_autopilot(seed, &timing),
             },
-            limits: if has(Fault::TinyLimits) { tiny } else { small_limits() },
+            limits: if has(Fault::TinyLimits) { tiny } else { Limits::default() },
             backlog_bytes: rng.one_of(&[0, 1 << 10, 8 << 10, 1 << 20, 1 << 20]),
             hop,
             sync,
@@ -198,7 +198,7 @@ impl Plan {
             layout,
             settings: Settings { replicas: ranges[0].len(), ..Settings::default() },
             timing: Timing::default(),
-            limits: small_limits(),
+            limits: Limits::default(),
             backlog_bytes: 1 << 20,
             hop: us(200),
             sync: us(200),
@@ -274,13 +274,8 @@ fn draw_autopilot(seed: u64, timing: &Timing) -> Autopilot {
     if rng.percent(25) { drawn } else { Autopilot::OFF }
 }
 
-/// The default limits, without a table that would take longer to allocate than a run takes.
-fn small_limits() -> Limits {
-    Limits { witness_buckets: 256, ..Limits::default() }
-}
-
 fn draw_tiny_limits(rng: &mut Rng) -> Limits {
-    let usual = small_limits();
+    let usual = Limits::default();
     let mut either =
         |tiny: &[usize], usual, chance| if rng.percent(chance) { rng.one_of(tiny) } else { usual };
     Limits {
@@ -292,7 +287,6 @@ fn draw_tiny_limits(rng: &mut Rng) -> Limits {
         checkpoint_bytes: either(&[2 << 10, 8 << 10, 32 << 10], usual.checkpoint_bytes, 70),
         chunk_bytes: either(&[1, 128, 1 << 10], usual.chunk_bytes, 70),
         tail_bytes: either(&[64, 512], usual.tail_bytes, 50),
-        witness_buckets: either(&[1, 4], usual.witness_buckets, 30),
     }
 }
 

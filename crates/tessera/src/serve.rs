@@ -264,7 +264,6 @@ impl Size {
                 checkpoint_bytes: 8 << 20,
                 chunk_bytes: 256 << 10,
                 tail_bytes: 4 << 20,
-                witness_buckets: 1 << 12,
             };
         }
         let chosen = |flag: Option<NonZeroUsize>, default| flag.map_or(default, NonZeroUsize::get);

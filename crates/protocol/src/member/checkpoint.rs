@@ -70,11 +70,9 @@ impl Member {
     fn restore(&mut self, position: Position, fact: Fact) {
         let context = &mut self.context;
         match fact {
-            Fact::Checkpoint(checkpoint) => {
-                context.witnessed.highest = context.witnessed.highest.max(checkpoint.highest)
-            }
+            Fact::Checkpoint(checkpoint) => context.witnessed = context.witnessed.max(checkpoint.highest),
             Fact::Booted(boot) => context.chain.push(boot),
-            Fact::Witnessed(at) => context.witnessed.highest = context.witnessed.highest.max(at),
+            Fact::Witnessed(at) => context.witnessed = context.witnessed.max(at),
             Fact::Sighted(node, sighting) => {
                 let address = context.map.member(node).map(|member| member.profile.peer_address.clone());
                 let link = context
@@ -100,7 +98,7 @@ impl Member {
         context.started_at = now.monotonic;
         context.counters = Default::default();
         context.output = Output::default();
-        context.witnessed.before_start = context.witnessed.highest;
+        context.witnessed_before_start = context.witnessed;
         let start = context.journal.synced().next();
         let boot = context.chain.successor(context.boot, start);
         context.chain.push(boot);
@@ -124,7 +122,7 @@ impl Member {
             me: context.me,
             chain: context.chain.clone(),
             map: context.map.clone(),
-            highest: context.witnessed.highest,
+            highest: context.witnessed,
             sightings: sightings.collect(),
             ranges: self.replicas.durable(),
         };

@@ -8,6 +8,7 @@
 use std::collections::VecDeque;
 
 use super::Replica;
+use super::stream::Peer;
 use crate::attempt::{Effect, ShareId};
 use crate::context::{Context, Permit, Reading};
 use crate::disk::{BlockId, BulkWork};
@@ -20,7 +21,7 @@ use crate::{Instant, NodeId};
 /// Blocks that one replica keeps track of.
 const BLOCKS_MAX: usize = 1 << 13;
 /// Blocks that one node has asked for at once.
-const REQUESTS_MAX: usize = 8;
+const BLOCK_REQUESTS_MAX: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Backlog {
@@ -127,7 +128,8 @@ impl Replica {
 
     /// Asks for the next block, or for a copy if nobody has it.
     pub(super) fn catch_up(&mut self, context: &mut Context) {
-        if self.taking.is_under_way() || (self.filled && !self.behind) {
+        let lags = self.behind || self.peers.iter().any(Peer::is_out_of_reach);
+        if self.taking.is_under_way() || (self.filled && !lags) {
             self.backlog.request = None;
             return self.backlog.exhausted.clear();
         }
@@ -145,7 +147,8 @@ impl Replica {
         let mut sources = self.others(context);
         sources.iter().for_each(|&node| context.suspect(node));
         sources.retain(|node| !self.backlog.exhausted.contains(node) && !context.is_down(*node));
-        if sources.is_empty() {
+        // Short of being behind, it can also get there by fetching bodies.
+        if sources.is_empty() && self.behind {
             return self.begin_copy(context);
         }
         sources.retain(|node| !context.is_quiet(*node));
@@ -153,7 +156,7 @@ impl Replica {
         let cursor =
             self.backlog.cursor.filter(|(source, _)| sources.contains(source) && previous != Some(*source));
         let source = cursor.map(|(source, _)| source).or(sources.first().copied());
-        if let (Some(source), Some(_permit)) = (source, context.block_permits.take(REQUESTS_MAX)) {
+        if let (Some(source), Some(_permit)) = (source, context.block_permits.take(BLOCK_REQUESTS_MAX)) {
             let (nonce, span, reached) =
                 (context.random.u64(..), self.range.span.clone(), self.progress.reached.clone());
             let after = self.backlog.cursor.filter(|(last, _)| *last == source).map(|(_, cursor)| cursor);
@@ -163,7 +166,7 @@ impl Replica {
         }
     }
 
-    /// The backlogs are worth another try, since a copy could not be had.
+    /// The backlogs are worth another try.
     pub(super) fn retry_backlog(&mut self) {
         self.backlog.exhausted.clear();
     }
@@ -185,6 +188,9 @@ impl Replica {
             return;
         }
         context.count(Event::BlockReplayed);
+        if context.block_permits.taken() >= BLOCK_REQUESTS_MAX / 2 {
+            context.catching_up_until = context.now() + context.timing.fence;
+        }
         self.backlog.cursor = Some((source, cursor));
         self.backlog.exhausted.clear();
         for effect in block.effects {

@@ -189,6 +189,7 @@ impl Replica {
             if self.filled && !self.behind {
                 context.count(Event::FellBehind);
                 context.disturbed_at = context.now();
+                self.retry_backlog();
             }
             self.progress.gone.join(&gone);
             self.sweep(context);

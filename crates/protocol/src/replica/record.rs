@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use super::Replica;
 use super::slots::Footprint;
 use crate::attempt::{Ballot, Decision, Effect, Part, Route, Ruling, Share, ShareId};
-use crate::context::Context;
+use crate::context::{Context, Errand};
 use crate::disk::{Page, ReadId};
 use crate::evaluate::Evaluation;
 use crate::map::Nodes;
@@ -152,7 +152,11 @@ impl Replica {
     /// Gives a record to an attempt that another replica has applied, even if it is gone there.
     /// Returns false if it is applied here as well.
     pub(super) fn reopen(&mut self, context: &mut Context, id: ShareId) -> bool {
-        !self.progress.reached.covers(id) && self.open(context, id).applied.is_none()
+        let unapplied = !self.progress.reached.covers(id) && self.open(context, id).applied.is_none();
+        if unapplied && id.attempt.coordinator == context.me {
+            context.errands.push(Errand::Unevaluated(id));
+        }
+        unapplied
     }
 
     pub(super) fn open(&mut self, context: &mut Context, id: ShareId) -> &mut Record {

@@ -83,6 +83,7 @@ impl Replica {
     /// Lines up afresh whatever is unapplied, after a replay or a change of shape.
     pub(super) fn line_up(&mut self) {
         (self.slots, self.scans) = Default::default();
+        self.progress.votes_above = self.progress.votes_above.max(self.highest_witnessed);
         self.unfinished.clone().into_iter().for_each(|id| self.enqueue(id));
         self.restart_execution();
     }

@@ -16,7 +16,7 @@ use super::queue::Queue;
 use crate::attempt::{Intent, Share};
 use crate::context::{Context, Reading};
 use crate::disk::ReadId;
-use crate::{Cell, Operation, Position, RangeId, Row, Span};
+use crate::{Cell, Operation, Position, RangeId, Row, Span, Timestamp};
 
 slotmap::new_key_type! {
     pub(crate) struct SlotId;
@@ -28,16 +28,33 @@ pub(super) struct Slots {
     index: HashTable<SlotId>,
     /// One pin for each write, until the store has come to its position.
     unstored: VecDeque<(Position, SlotId)>,
+    /// What was witnessed for slots that are gone. It counts for every cell (H4), and is by then old
+    /// enough that few attempts come in below it.
+    released: Witnessed,
 }
 
 pub(super) struct Slot {
     pub cell: Cell,
-    pub hash: u64,
     pub queue: Queue,
+    hash: u64,
+    witnessed: Witnessed,
     content: Content,
     pins: u32,
     /// Where it is in the footprint that was made last, if it is there.
     touch: u16,
+}
+
+/// The highest timestamps witnessed.
+#[derive(Clone, Copy, Default)]
+struct Witnessed {
+    any: Timestamp,
+    write: Timestamp,
+}
+
+impl Witnessed {
+    fn max(self, other: Self) -> Self {
+        Self { any: self.any.max(other.any), write: self.write.max(other.write) }
+    }
 }
 
 enum Content {
@@ -79,8 +96,15 @@ impl Slots {
     pub fn pin(&mut self, cell: Cell) -> SlotId {
         let (slots, hash) = (&mut self.slots, foldhash::fast::FixedState::default().hash_one(&cell));
         let entry = self.index.entry(hash, |&id| slots[id].cell == cell, |&id| slots[id].hash);
-        let slot =
-            || Slot { cell, hash, queue: Queue::default(), content: Content::Unknown, pins: 0, touch: 0 };
+        let slot = || Slot {
+            cell,
+            hash,
+            queue: Queue::default(),
+            witnessed: Witnessed::default(),
+            content: Content::Unknown,
+            pins: 0,
+            touch: 0,
+        };
         let id = *entry.or_insert_with(|| slots.insert(slot())).get();
         slots[id].pins += 1;
         id
@@ -90,6 +114,7 @@ impl Slots {
         let slot = &mut self.slots[id];
         slot.pins -= 1;
         if slot.pins == 0 {
+            self.released = self.released.max(slot.witnessed);
             self.index.find_entry(slot.hash, |&other| other == id).expect("every slot is indexed").remove();
             self.slots.remove(id);
         }
@@ -124,6 +149,18 @@ impl Slots {
             touches.push(Touch { slot: id, reads, writes });
         }
         uses.push(slot.touch);
+    }
+
+    pub fn witness(&mut self, touch: &Touch, at: Timestamp) {
+        let witnessed = &mut self.slots[touch.slot].witnessed;
+        *witnessed =
+            witnessed.max(Witnessed { any: at, write: if touch.writes { at } else { Timestamp(0) } });
+    }
+
+    /// The highest timestamp witnessed for anything that may conflict with the touch.
+    pub fn conflicting(&self, touch: &Touch) -> Timestamp {
+        let witnessed = self.slots[touch.slot].witnessed.max(self.released);
+        if touch.writes { witnessed.any } else { witnessed.write }
     }
 
     /// Returns whether the content is known, and has it loaded if not. If it is `awaited`, the
@@ -167,7 +204,7 @@ impl Slots {
         }
         // Every scan walks the whole table, so the memory of a burst is given back.
         if self.slots.is_empty() && self.slots.capacity() > 256 {
-            *self = Self::default();
+            *self = Self { released: self.released, ..Self::default() };
         }
     }
 

@@ -25,7 +25,9 @@ use crate::{GenerationId, Instant, NodeId, Span, Timestamp};
 
 /// A stream that is held up behind this many notices is cheaper to begin again.
 const NOTICES_MAX: usize = 1 << 20;
+/// How far into a stream one tick looks for missing bodies.
 const FETCHES_MAX: usize = 4096;
+const FETCHES_FEW: usize = 32;
 
 pub(super) struct Peer {
     pub node: NodeId,
@@ -66,6 +68,11 @@ impl Peer {
     /// There is something to do about its stream, even if the range is idle.
     pub fn is_unsettled(&self, context: &Context) -> bool {
         !self.is_followed() && !context.is_down(self.node)
+    }
+
+    /// Its stream waits for an attempt that it has finished, along with who knows how many more.
+    pub fn is_out_of_reach(&self) -> bool {
+        matches!(self.notices.front(), Some(&Notice::Witnessed { id, .. }) if self.reports.latest.reached.covers(id))
     }
 
     pub fn break_off(&mut self) {
@@ -196,12 +203,29 @@ impl Replica {
     }
 
     /// A body usually arrives by itself, from the coordinator. If not, the voter has it.
+    ///
+    /// A node that has been away lacks thousands, and their effects are far cheaper to get in blocks.
+    /// So it asks for only a few, unless the others cannot finish anything without it.
     pub(super) fn fetch_bodies(&mut self, context: &mut Context) {
         let now = context.now();
+        let others_suffice = self
+            .range
+            .generations()
+            .all(|open| open.quorum(|node| node != context.me && !context.is_quiet(node)));
+        if others_suffice && !self.is_current() && self.range.newcomer() != Some(context.me) {
+            return;
+        }
         for peer in 0..self.peers.len() {
             let node = self.peers[peer].node;
-            let votes =
-                self.peers[peer].notices.iter().take(FETCHES_MAX).filter_map(|notice| match *notice {
+            let sparing = others_suffice && self.peers[peer].notices.len() > FETCHES_FEW;
+            if sparing && now < context.fetch_pace {
+                continue;
+            }
+            let votes = self.peers[peer]
+                .notices
+                .iter()
+                .take(if sparing { FETCHES_FEW } else { FETCHES_MAX })
+                .filter_map(|notice| match *notice {
                     Notice::Witnessed { id, voted: true, .. } => {
                         self.range.generation(id.generation).map(|_| id)
                     }
@@ -217,6 +241,8 @@ impl Replica {
                     if !context.is_quiet(node) {
                         work.nudge_at =
                             now + (now - work.since).min(context.timing.straggler).max(context.timing.quiet);
+                        context.fetch_pace =
+                            if sparing { now + context.timing.quiet / 8 } else { context.fetch_pace };
                         context.send(
                             node,
                             Message::Share(id, ToShare::Ask { asker: id.generation, body: true }),

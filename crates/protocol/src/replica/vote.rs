@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use super::Replica;
 use super::record::Closed;
-use super::slots::{Slot, Touch};
+use super::slots::Touch;
 use crate::attempt::{Ballot, Decision, Share, ShareId};
 use crate::context::Context;
 use crate::journal::Fact;
@@ -17,39 +17,6 @@ use crate::{NodeId, Timestamp};
 
 /// A replica always has room for this many, so that a full node starves none of its ranges.
 const RECORDS_RESERVED: usize = 4;
-
-/// The highest timestamps that a node has witnessed, by the hash of the cell.
-///
-/// Cells that share a bucket seem to conflict, which at worst costs a slow path. In return the table
-/// never grows and never forgets (H4).
-pub(crate) struct Witnessed {
-    /// For any use of the cell, and for writes.
-    buckets: Vec<[u64; 2]>,
-    /// Counts for every cell: the highest timestamp from before the last start.
-    pub before_start: Timestamp,
-    pub highest: Timestamp,
-}
-
-impl Witnessed {
-    pub fn new(buckets: usize) -> Self {
-        Self { buckets: vec![[0; 2]; buckets], before_start: Timestamp(0), highest: Timestamp(0) }
-    }
-
-    fn bucket(&mut self, slot: &Slot) -> &mut [u64; 2] {
-        let index = ((slot.hash >> 32) * self.buckets.len() as u64) >> 32;
-        &mut self.buckets[index as usize]
-    }
-
-    fn conflicting(&mut self, slot: &Slot, writes: bool) -> Timestamp {
-        Timestamp(self.bucket(slot)[usize::from(!writes)])
-    }
-
-    fn raise(&mut self, slot: &Slot, writes: bool, at: Timestamp) {
-        let [any, written] = self.bucket(slot);
-        *any = at.0.max(*any);
-        *written = if writes { at.0.max(*written) } else { *written };
-    }
-}
 
 impl Replica {
     pub(super) fn on_pre_accept(&mut self, context: &mut Context, from: NodeId, share: Arc<Share>) {
@@ -100,9 +67,9 @@ impl Replica {
         if let Some(touch) = touches.iter().find(|touch| jammed(touch)).filter(|_| self.is_current()) {
             return ToProposer::Busy(Some(Box::new(self.slots[touch.slot].cell.key().clone())));
         }
-        let mut conflict = self.progress.votes_above.max(context.witnessed.before_start);
+        let mut conflict = self.progress.votes_above.max(context.witnessed_before_start);
         for touch in touches {
-            conflict = conflict.max(context.witnessed.conflicting(&self.slots[touch.slot], touch.writes));
+            conflict = conflict.max(self.slots.conflicting(touch));
             conflict = conflict.max(if touch.writes { self.scanned } else { conflict });
         }
         if share.scans().next().is_some() {
@@ -187,9 +154,7 @@ impl Replica {
         let notice = Notice::Witnessed { id, at: record.witnessed, voted: record.vote.is_some() };
         match (&record.share, record.work.as_ref().filter(|work| work.place.is_some())) {
             (Some(share), Some(work)) => {
-                for touch in &work.footprint.touches {
-                    context.witnessed.raise(&self.slots[touch.slot], touch.writes, at);
-                }
+                work.footprint.touches.iter().for_each(|touch| self.slots.witness(touch, at));
                 if share.scans().next().is_some() {
                     self.scanned = self.scanned.max(at);
                 }
@@ -212,7 +177,7 @@ impl Replica {
     fn raise_highest(&mut self, context: &mut Context, at: Timestamp) {
         self.highest = self.highest.max(at);
         self.highest_witnessed = self.highest_witnessed.max(at);
-        context.witnessed.highest = context.witnessed.highest.max(at);
+        context.witnessed = context.witnessed.max(at);
     }
 
     fn answer_for(&self, closed: Closed) -> ToProposer {

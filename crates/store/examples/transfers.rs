@@ -1,14 +1,18 @@
-//! What one replica's store does for standard transfers, at a steady rate; then a copy of it all.
+//! What one replica's store does for standard transfers, at a steady rate and beside a few
+//! statement scans; then a copy of it all.
 //!
-//!     cargo run --release -p tessera-store --example transfers -- [PER_SECOND] [SECONDS] [ACCOUNTS]
+//!     cargo run --release -p tessera-store --example transfers -- [PER_SECOND] [SECONDS] [ACCOUNTS] [CACHE_MB]
 
 use std::error::Error;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use fastrand::Rng;
-use tessera_protocol::disk::{BulkWork, Completion, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
+use tessera_protocol::disk::{
+    BulkWork, Completion, ReadId, ReadWork, ScanRead, StoreBatch, StoreEdit, Writes,
+};
 use tessera_protocol::{Cell, CopyId, Key, Position, RequestId, Span, Timestamp, Uuid, Value, Version};
 use tessera_store::{Options, Store};
 
@@ -16,18 +20,23 @@ use tessera_store::{Options, Store};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const TURNS_PER_SECOND: u64 = 1_000;
+/// About how often a node checkpoints.
+const TRANSFERS_PER_FLUSH: u64 = 300_000;
+const SCAN_EVERY: Duration = Duration::from_millis(5);
 
 type Outcome<T = ()> = Result<T, Box<dyn Error>>;
 
 fn main() -> Outcome {
     let argument =
         |index, default| std::env::args().nth(index).map_or(Ok(default), |text| text.parse::<u64>());
-    let (rate, seconds, accounts) = (argument(1, 90_000)?, argument(2, 30)?, argument(3, 40_000_000)?);
+    let (rate, seconds, accounts) = (argument(1, 75_000)?, argument(2, 30)?, argument(3, 20_000_000)?);
     let directory = tempfile::tempdir()?;
-    let store = Store::open(&directory.path().join("source"), &Options::default())?;
+    let cache_megabytes = argument(4, Options::default().cache_bytes as u64 >> 20)?;
+    let options = Options { cache_bytes: (cache_megabytes as usize) << 20, ..Options::default() };
+    let store = Store::open(&directory.path().join("source"), &options)?;
     for first in (0..accounts).step_by(1_000) {
-        let balances =
-            (first..first + 1_000).map(|account| (Cell::Value(balance(account)), Some(10_000.into())));
+        let balances = (first..first + 1_000)
+            .map(|account| (Cell::Value(balance(account)), Some(1_000_000_000_000.into())));
         let writes = Writes { version: Version::default(), cells: balances.collect() };
         store
             .write(&[StoreBatch { position: store.mark().next(), edits: vec![StoreEdit::Write(writes)] }])?;
@@ -56,7 +65,7 @@ fn draw_transfer(random: &mut Rng, accounts: u64, now: Timestamp) -> ([Cell; 3],
     let rows = [ledger(&payer), ledger(&payee)];
     let outcome = Cell::Outcome(RequestId { home: payer.clone(), uuid: Uuid(uuid.to_be_bytes()) });
     let loads = [Cell::Value(payer), Cell::Value(payee), outcome];
-    let cells = loads.iter().cloned().chain(rows).zip([5, 5, 48, 100, 100]).map(|(cell, bytes)| {
+    let cells = loads.iter().cloned().chain(rows).zip([13, 13, 48, 100, 100]).map(|(cell, bytes)| {
         let value = &mut [0; 100][..bytes];
         random.fill(value);
         (cell, Some(Value::new(value)))
@@ -69,7 +78,11 @@ fn transfer(store: &Store, rate: u64, seconds: u64, accounts: u64) -> Outcome {
     let (began, cpu_before, mut random) = (Instant::now(), cpu_time()?, Rng::with_seed(1));
     let (mut drawing, mut loading) = (Duration::ZERO, Duration::ZERO);
     let (sender, receiver) = mpsc::sync_channel::<(Instant, StoreBatch)>(64);
-    let (writing, mut delays) = thread::scope(|scope| -> Outcome<_> {
+    let (written_before, running) = (bytes_written()?, AtomicBool::new(true));
+    let ((writing, delays), scans) = thread::scope(|scope| -> Outcome<_> {
+        let scanner = scope.spawn(|| scan(store, accounts, &running));
+        let (flush, flushes) = mpsc::sync_channel(1);
+        let flusher = scope.spawn(move || flushes.iter().try_for_each(|()| store.flush()));
         let writer = scope.spawn(move || {
             let (mut writing, mut delays) = (Duration::ZERO, Vec::new());
             while let Ok(first) = receiver.recv() {
@@ -90,24 +103,53 @@ fn transfer(store: &Store, rate: u64, seconds: u64, accounts: u64) -> Outcome {
             let loads = (0..).map(ReadId).zip(loads.into_iter().flatten()).collect();
             timed(&mut loading, || store.read(ReadWork::Load(loads)))?;
             sender.send((Instant::now(), StoreBatch { position: Position(first.0 + turn), edits }))?;
+            if (turn + 1) % (TRANSFERS_PER_FLUSH * TURNS_PER_SECOND / rate) == 0 {
+                flush.try_send(()).ok();
+            }
         }
-        drop(sender);
-        Ok(writer.join().expect("the writer does not panic")?)
+        drop((sender, flush));
+        running.store(false, Ordering::Relaxed);
+        let panicked = "no thread panics";
+        flusher.join().expect(panicked)?;
+        Ok((writer.join().expect(panicked)?, scanner.join().expect(panicked)?))
     })?;
 
     let transfers = (rate * seconds) as u32;
     let [cpu, loading, writing] =
         [cpu_time()? - cpu_before - drawing, loading, writing].map(|time| time / transfers);
-    delays.sort();
-    let (p99, max, usage) = (delays[delays.len() * 99 / 100], delays[delays.len() - 1], store.usage());
+    let usage = store.usage();
     println!(
-        "{:.0}/s; each: CPU {cpu:.1?}, loading {loading:.1?}, writing {writing:.1?}; stored after p99 {p99:.1?}, \
-         max {max:.1?}; {} MB of tables, {} MB to compact",
+        "{:.0}/s; each: CPU {cpu:.1?}, loading {loading:.1?}, writing {writing:.1?}, {} bytes to disk",
         f64::from(transfers) / began.elapsed().as_secs_f64(),
-        usage.table_bytes / 1_000_000,
-        usage.compaction_debt_bytes / 1_000_000,
+        (bytes_written()? - written_before) / u64::from(transfers),
     );
+    println!("stored after {}; scans took {}", spread(delays), spread(scans));
+    let megabytes =
+        [usage.table_bytes, usage.compaction_debt_bytes, usage.memory_bytes].map(|bytes| bytes >> 20);
+    println!("MiB of tables, to compact, in memory: {megabytes:?}");
     Ok(())
+}
+
+/// Reads the newest rows of some account's ledger, and returns how long that took each time.
+fn scan(store: &Store, accounts: u64, running: &AtomicBool) -> Result<Vec<Duration>, tessera_store::Error> {
+    let (mut random, mut times) = (Rng::with_seed(2), Vec::new());
+    while running.load(Ordering::Relaxed) {
+        let account = balance(draw_account(&mut random, accounts));
+        let [start, end] = [b"/", b"0"].map(|suffix| Key::new([&account[..], suffix].concat()));
+        let span = Span { start, end };
+        let scan = ScanRead { span, reverse: true, rows_max: 20, bytes_max: 1 << 20, further_max: 1 };
+        let began = Instant::now();
+        store.read(ReadWork::Scan(ReadId(0), vec![scan]))?;
+        times.push(began.elapsed());
+        thread::sleep(SCAN_EVERY);
+    }
+    Ok(times)
+}
+
+fn spread(mut times: Vec<Duration>) -> String {
+    times.sort();
+    let [median, p99, max] = [50, 99, 100].map(|percent| times[(times.len() - 1) * percent / 100]);
+    format!("p50 {median:.1?}, p99 {p99:.1?}, max {max:.1?}")
 }
 
 fn copy(source: &Store, taker: &Store) -> Outcome {
@@ -143,6 +185,15 @@ fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
     let result = work();
     *total += began.elapsed();
     result
+}
+
+fn bytes_written() -> Outcome<u64> {
+    let counts = std::fs::read_to_string("/proc/self/io")?;
+    Ok(counts
+        .lines()
+        .find_map(|line| line.strip_prefix("wchar: "))
+        .ok_or("no count of bytes written")?
+        .parse()?)
 }
 
 /// Of all threads, RocksDB's included. Linux counts it in hundredths of a second.

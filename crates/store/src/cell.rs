@@ -1,9 +1,14 @@
 //! How cells are laid out as RocksDB keys and values.
 //!
 //! ```text
-//! values     key                              -> version, value
+//! short      key                              -> version, value
+//! long       key                              -> version, value
 //! outcomes   escaped home key, 00 00, UUID    -> value
 //! ```
+//!
+//! Values are kept apart by the length of their key. Short keys tend to name things that are loaded and
+//! overwritten, like balances, and long ones what piles up under them, like ledger rows. Apart, the
+//! first lie densely, and compacting either does not rewrite the other. Any key works in either.
 //!
 //! Escaping turns each 00 into 00 FF. Outcomes then sort by home key even when one home key is a
 //! prefix of another, so the escaped ends of a span select exactly its outcomes.
@@ -16,10 +21,14 @@ use tessera_protocol::{AttemptId, BootId, Cell, NodeId, Row, Span, Timestamp, Uu
 
 use crate::Error;
 
+/// Too short for a name with a UUID in hex under it.
+const SHORT_KEY_BYTES_MAX: usize = 40;
+
 /// A column family that holds cells.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Family {
-    Values,
+    Short,
+    Long,
     Outcomes,
 }
 
@@ -27,18 +36,21 @@ pub enum Family {
 pub type Bounds = Range<Vec<u8>>;
 
 impl Family {
-    pub const ALL: [Self; 2] = [Self::Values, Self::Outcomes];
+    pub const ALL: [Self; 3] = [Self::Short, Self::Long, Self::Outcomes];
+    pub const VALUES: [Self; 2] = [Self::Short, Self::Long];
 
     pub fn of(cell: &Cell) -> Self {
         match cell {
-            Cell::Value(_) => Self::Values,
+            Cell::Value(key) if key.len() <= SHORT_KEY_BYTES_MAX => Self::Short,
+            Cell::Value(_) => Self::Long,
             Cell::Outcome(_) => Self::Outcomes,
         }
     }
 
     pub fn name(self) -> &'static str {
         match self {
-            Self::Values => "values",
+            Self::Short => "short",
+            Self::Long => "long",
             Self::Outcomes => "outcomes",
         }
     }
@@ -46,23 +58,24 @@ impl Family {
     pub fn bounds(self, span: &Span) -> Bounds {
         let end = (&span.end).max(&span.start);
         match self {
-            Self::Values => span.start.to_vec()..end.to_vec(),
+            Self::Short | Self::Long => span.start.to_vec()..end.to_vec(),
             Self::Outcomes => escape(&span.start)..escape(end),
         }
     }
 
     /// Replaces the contents of `stored`.
-    pub fn encode_row(self, version: Version, value: &Value, stored: &mut Vec<u8>) {
+    pub fn encode_row<'a>(self, version: Version, value: &Value, stored: &'a mut Vec<u8>) -> &'a [u8] {
         stored.clear();
-        if self == Self::Values {
+        if self != Self::Outcomes {
             stored.extend_from_slice(&version.to_bytes());
         }
         stored.extend_from_slice(value);
+        stored
     }
 
     pub fn decode_row(self, stored: &[u8]) -> Result<Row, Error> {
         let (version, value) = match self {
-            Self::Values => {
+            Self::Short | Self::Long => {
                 split_version(stored).ok_or_else(|| Error::Corrupt("a row has no version".into()))?
             }
             Self::Outcomes => (Version::default(), stored),

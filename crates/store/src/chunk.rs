@@ -1,4 +1,4 @@
-//! The pieces in which a span travels from one store to another: values first, then outcomes.
+//! The pieces in which a span travels from one store to another: one family after another.
 //!
 //! Rows travel as they are stored, so neither end decodes them. Each chunk is read afresh and no
 //! snapshot is held: the copy's tail makes up for whatever changes meanwhile.
@@ -9,14 +9,14 @@
 //! cursor   family, the next key
 //! ```
 
-use rocksdb::ReadOptions;
 use tessera_protocol::{Opaque, Span};
 
 use crate::cell::Family;
+use crate::merge::Walk;
 use crate::rows::Rows;
 use crate::{Error, checksum};
 
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 const DAMAGED: Error = Error::BadCopy("arrived damaged");
 
 pub type StoredRow<'a> = (Family, &'a [u8], &'a [u8]);
@@ -32,18 +32,17 @@ pub fn read(
     let mut chunk = Vec::with_capacity(bytes.min(16 << 20) + 4096);
     chunk.push(FORMAT);
     for family in Family::ALL {
-        let mut options = ReadOptions::default();
-        options.fill_cache(false);
-        let mut iterator = rows.iterator(family, family.bounds(span), options);
+        let mut keys = family.bounds(span);
         match resume {
             Some((resumed, _)) if resumed > family => continue,
-            Some((resumed, key)) if resumed == family => iterator.seek(key),
-            _ => iterator.seek_to_first(),
+            Some((resumed, key)) if resumed == family => keys.start = key.to_vec(),
+            _ => {}
         }
-        while let Some((key, stored)) = iterator.item() {
+        let mut cursor = None;
+        Walk { families: &[family], keys, reverse: false, fill_cache: false }.run(rows, |key, stored| {
             if chunk.len() > bytes.max(size_of_val(&FORMAT)) {
-                let cursor = Opaque::new([&[family as u8], key].concat());
-                return Ok((Opaque::new(checksum::append(chunk)), Some(cursor)));
+                cursor = Some(Opaque::new([&[family as u8], key].concat()));
+                return Ok(false);
             }
             chunk.push(family as u8);
             chunk.extend_from_slice(
@@ -51,9 +50,11 @@ pub fn read(
             );
             chunk.extend_from_slice(key);
             chunk.extend_from_slice(stored);
-            iterator.next();
+            Ok(true)
+        })?;
+        if cursor.is_some() {
+            return Ok((Opaque::new(checksum::append(chunk)), cursor));
         }
-        iterator.status()?;
     }
     Ok((Opaque::new(checksum::append(chunk)), None))
 }

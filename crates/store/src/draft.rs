@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tessera_protocol::disk::Writes;
 
 use crate::cell::{self, Bounds, Family};
+use crate::times::Times;
 use crate::{Error, chunk, tuning};
 
 /// Large, because adopted files may all land in level 0, where their number slows writers.
@@ -26,6 +27,7 @@ pub struct Table {
     pub name: String,
     pub family: Family,
     pub keys: Bounds,
+    pub times: Times,
 }
 
 pub struct Draft {
@@ -123,7 +125,12 @@ impl Files {
             return Ok(open);
         }
         self.count += 1;
-        let table = Table { name: format!("{}.sst", self.count), family, keys: key.to_vec()..key.to_vec() };
+        let table = Table {
+            name: format!("{}.sst", self.count),
+            family,
+            keys: key.to_vec()..key.to_vec(),
+            times: Times::default(),
+        };
         Ok(open.insert(TableWriter { file: create_table(&self.folder.join(&table.name))?, table }))
     }
 }
@@ -137,6 +144,7 @@ struct TableWriter {
 impl TableWriter {
     fn add(&mut self, key: &[u8], stored: Option<&[u8]>) -> Result<(), Error> {
         key.clone_into(&mut self.table.keys.end);
+        self.table.times.note(self.table.family, key);
         match stored {
             Some(stored) => Ok(self.file.put(key, stored)?),
             None => Ok(self.file.delete(key)?),

@@ -1,46 +1,52 @@
 //! One node's rows, staged copies and backlog. Every call blocks, and any thread may make it.
 //!
-//! This carries out [`tessera_protocol::disk`] on RocksDB. RocksDB's own log is off, because the
+//! This carries out [`tessera_protocol::disk`] on RocksDB, behind a write buffer of our own
+//! (`rows.rs` has the layers). RocksDB's own log is off, because the
 //! journal already holds every write. What a crash leaves is one atomic flush, with its mark.
 //!
 //! ```text
 //! lock        held while the store is open
-//! rows-v1/    RocksDB: values, outcomes, and notes such as the mark
+//! rows-v2/    RocksDB: values, outcomes, and notes such as the mark
 //! staged/     a folder of table files for each copy
 //! backlog/    scratch files
 //! ```
 
 mod backlog;
+mod buffer;
 mod cell;
 mod checksum;
 mod chunk;
 mod draft;
+mod drainer;
 mod error;
 mod expiry;
+mod leaves;
+mod merge;
 mod read;
 mod recent;
 mod reclaim;
 mod rows;
 mod staging;
 mod survey;
+mod tables;
+mod times;
 mod tuning;
-mod write;
 
 use std::fs::{self, File, TryLockError};
+use std::mem;
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use tessera_protocol::Position;
 use tessera_protocol::disk::{BulkWork, Completion, ReadWork, StoreBatch, StoreEdit};
 
 use crate::backlog::Backlog;
+use crate::drainer::Drainer;
 pub use crate::error::Error;
 use crate::reclaim::Reclaimer;
 use crate::rows::Rows;
 use crate::staging::Staging;
 pub use crate::tuning::Options;
-use crate::write::Pending;
 
 /// For metrics.
 #[derive(Clone, Debug, Default)]
@@ -53,11 +59,12 @@ pub struct Usage {
 }
 
 pub struct Store {
+    /// First, so that a drain ends before RocksDB is stopped.
+    drainer: Mutex<Drainer>,
     reclaimer: Reclaimer,
     rows: Arc<Rows>,
     staging: Staging,
     backlog: Mutex<Backlog>,
-    mark: AtomicU64,
     /// Last, so that it is released last.
     _lock: File,
 }
@@ -76,7 +83,7 @@ impl Store {
         let staging = Staging::open(folder.join("staged"))?;
         folder.ancestors().take(2).try_for_each(sync_folder)?;
         Ok(Self {
-            mark: rows.mark()?.0.into(),
+            drainer: Mutex::default(),
             reclaimer: Reclaimer::start(rows.clone())?,
             backlog: Backlog::open(folder.join("backlog"), options.backlog_bytes)?.into(),
             rows,
@@ -87,7 +94,7 @@ impl Store {
 
     /// The position of the last batch held, or 0.
     pub fn mark(&self) -> Position {
-        Position(self.mark.load(Ordering::Acquire))
+        self.rows.newest().mark()
     }
 
     /// Drops the staged copies that a crash left. Call it once the replayed batches are written.
@@ -97,52 +104,56 @@ impl Store {
 
     /// One thread at a time. The more batches at once, the cheaper each is.
     pub fn write(&self, batches: &[StoreBatch]) -> Result<(), Error> {
-        let mut pending = Pending::new(&self.rows, self.mark());
-        for batch in batches {
-            for edit in &batch.edits {
+        lock(&self.drainer).make_room(&self.rows)?;
+        let (rows, _writing) = (&*self.rows, self.rows.begin_writing());
+        let mut pending = Vec::new();
+        for StoreBatch { position, edits } in batches {
+            for edit in edits {
                 match edit {
                     StoreEdit::Write(writes) => pending.push(writes),
-                    StoreEdit::Expire(span, before) => self.rows.expiry.set(span, *before),
+                    StoreEdit::Expire(span, before) => rows.tables.expiry.set(span, *before),
                     StoreEdit::Clear(span) => {
-                        pending.commit()?;
-                        self.rows.forget(span);
-                        self.reclaimer.clear(span, batch.position)?;
+                        rows.write(&mem::take(&mut pending));
+                        rows.replace(span, || self.reclaimer.clear(span, *position))?;
                     }
                     StoreEdit::Install(copy, span) => {
-                        pending.commit()?;
-                        self.rows.forget(span);
-                        self.staging.install(&self.rows, *copy, span, batch.position)?;
+                        rows.write(&mem::take(&mut pending));
+                        rows.replace(span, || self.staging.install(rows, *copy, span, *position))?;
                     }
                 }
             }
-            pending.mark = batch.position;
         }
-        pending.commit()?;
-        self.mark.store(pending.mark.0, Ordering::Release);
+        rows.write(&pending);
+        if let Some(last) = batches.last() {
+            rows.newest().set_mark(last.position);
+        }
         Ok(())
     }
 
     /// Returns once all earlier writes are durable. Other threads may go on writing.
     pub fn flush(&self) -> Result<(), Error> {
         let mark = self.mark();
-        self.rows.flush()?;
+        self.rows.drain()?;
         self.staging.release(mark)
     }
 
     pub fn read(&self, work: ReadWork) -> Result<Completion, Error> {
-        Ok(match work {
-            ReadWork::Load(cells) => Completion::Loaded(read::load(&self.rows, &cells)?),
-            ReadWork::Scan(id, scans) => Completion::Scanned(id, read::scan(&self.rows, &scans)?),
-            ReadWork::Measure(span) => {
-                Completion::Measured { bytes: read::measure(&self.rows, &span)?, span }
-            }
-            ReadWork::Survey { spans, halve_above } => {
-                Completion::Surveyed(survey::survey(&self.rows, spans, halve_above)?)
-            }
-            ReadWork::Chunk { copy, span, cursor, bytes } => {
-                let (rows, cursor) = chunk::read(&self.rows, &span, cursor.as_deref(), bytes)?;
-                Completion::Chunk { copy, rows, cursor }
-            }
+        let rows = &*self.rows;
+        rows.steadily(|| {
+            Ok(match &work {
+                ReadWork::Load(cells) => Completion::Loaded(read::load(rows, cells)?),
+                ReadWork::Scan(id, scans) => Completion::Scanned(*id, read::scan(rows, scans)?),
+                ReadWork::Measure(span) => {
+                    Completion::Measured { bytes: read::measure(rows, span)?, span: span.clone() }
+                }
+                ReadWork::Survey { spans, halve_above } => {
+                    Completion::Surveyed(survey::survey(rows, spans.clone(), *halve_above)?)
+                }
+                ReadWork::Chunk { copy, span, cursor, bytes } => {
+                    let (rows, cursor) = chunk::read(rows, span, cursor.as_deref(), *bytes)?;
+                    Completion::Chunk { copy: *copy, rows, cursor }
+                }
+            })
         })
     }
 
@@ -175,9 +186,9 @@ impl Store {
 
     pub fn usage(&self) -> Usage {
         Usage {
-            table_bytes: self.rows.total("rocksdb.total-sst-files-size"),
+            table_bytes: self.rows.tables.total("rocksdb.total-sst-files-size"),
             memory_bytes: self.rows.memory_bytes(),
-            compaction_debt_bytes: self.rows.total("rocksdb.estimate-pending-compaction-bytes"),
+            compaction_debt_bytes: self.rows.tables.total("rocksdb.estimate-pending-compaction-bytes"),
             backlog_bytes: lock(&self.backlog).bytes(),
         }
     }

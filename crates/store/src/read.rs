@@ -1,39 +1,53 @@
 //! Loads, scans and estimates of size.
 
-use rocksdb::ReadOptions;
 use tessera_protocol::disk::{Page, ReadId, ScanRead};
 use tessera_protocol::{Cell, Key, Row, Span};
 
 use crate::Error;
 use crate::cell::{self, Bounds, Family};
+use crate::merge::Walk;
 use crate::rows::Rows;
 
-/// RocksDB's estimates leave out unflushed rows, so a span is counted row by row up to this size.
+/// Estimates are coarse and include overwritten rows, so a span is counted row by row up to this size.
 const COUNTED_BYTES_MAX: u64 = 64 << 10;
+/// So many cells are looked up under one hold of a lock that the writer needs.
+const LOADS_AT_ONCE: usize = 256;
 
 /// Answers in the order of asking.
 pub fn load(rows: &Rows, cells: &[(ReadId, Cell)]) -> Result<Vec<(ReadId, Option<Row>)>, Error> {
     let mut loaded = Vec::with_capacity(cells.len());
-    let mut wanted = Family::ALL.map(|_| (Vec::new(), Vec::new()));
-    for (index, (id, cell)) in cells.iter().enumerate() {
-        let recent = match cell {
-            Cell::Value(key) => {
-                rows.recent.get(key, |stored| Family::Values.decode_row(stored)).transpose()?
-            }
-            Cell::Outcome(_) => None,
-        };
-        if recent.is_none() {
-            let (indexes, keys) = &mut wanted[Family::of(cell) as usize];
-            indexes.push(index);
-            keys.push(cell::key(cell));
+    for cells in cells.chunks(LOADS_AT_ONCE) {
+        let recent = rows.recent.read();
+        recent.warm(cells.iter().map(|(_, cell)| cell));
+        for (id, cell) in cells {
+            let stored = if Family::of(cell) == Family::Short { recent.get(cell.key()) } else { None };
+            loaded.push((*id, stored.map(|stored| Family::Short.decode_row(stored)).transpose()?));
         }
-        loaded.push((*id, recent));
+    }
+
+    let buffers = rows.buffers();
+    let mut wanted = Family::ALL.map(|_| (Vec::new(), Vec::new()));
+    for (index, (_, cell)) in cells.iter().enumerate() {
+        if loaded[index].1.is_some() {
+            continue;
+        }
+        let (family, key) = (Family::of(cell), cell::key(cell));
+        match buffers.iter().find_map(|buffer| buffer.get(family, &key, |stored| family.decode_row(stored))) {
+            Some(row) => loaded[index].1 = row.transpose()?,
+            None if matches!(cell, Cell::Outcome(id) if !rows.tables.times.read().may_hold(id.uuid.time())) =>
+                {}
+            None => {
+                let (indexes, keys) = &mut wanted[family as usize];
+                indexes.push(index);
+                keys.push(key);
+            }
+        }
     }
     for (family, (indexes, keys)) in Family::ALL.into_iter().zip(wanted) {
         if keys.is_empty() {
             continue;
         }
-        let found = rows.db.batched_multi_get_cf(rows.family(family), &keys, false);
+        let found = rows.tables.db.batched_multi_get_cf(rows.tables.family(family), &keys, false);
         for (index, stored) in indexes.into_iter().zip(found) {
             loaded[index].1 = stored?.map(|stored| family.decode_row(&stored)).transpose()?;
         }
@@ -47,27 +61,23 @@ pub fn scan(rows: &Rows, scans: &[ScanRead]) -> Result<Vec<Page>, Error> {
 }
 
 fn page(rows: &Rows, scan: &ScanRead, shared_bytes_left: &mut usize) -> Result<Page, Error> {
-    let mut iterator =
-        rows.iterator(Family::Values, Family::Values.bounds(&scan.span), ReadOptions::default());
-    if scan.reverse {
-        iterator.seek_to_last()
-    } else {
-        iterator.seek_to_first()
-    }
     let (mut page, mut bytes) = (Page::default(), 0);
-    while let Some((key, stored)) = iterator.item() {
-        if page.rows.len() < scan.rows_max && bytes < scan.bytes_max.min(*shared_bytes_left) {
-            let row = Family::Values.decode_row(stored)?;
-            bytes += key.len() + row.value.len();
-            page.rows.push((Key::new(key), row));
-        } else if page.further.len() < scan.further_max {
-            page.further.push(Key::new(key));
-        } else {
-            break;
-        }
-        if scan.reverse { iterator.prev() } else { iterator.next() }
-    }
-    iterator.status()?;
+    let keys = Family::Short.bounds(&scan.span);
+    Walk { families: &Family::VALUES, keys, reverse: scan.reverse, fill_cache: true }.run(
+        rows,
+        |key, stored| {
+            if page.rows.len() < scan.rows_max && bytes < scan.bytes_max.min(*shared_bytes_left) {
+                let row = Family::Short.decode_row(stored)?;
+                bytes += key.len() + row.value.len();
+                page.rows.push((Key::new(key), row));
+            } else if page.further.len() < scan.further_max {
+                page.further.push(Key::new(key));
+            } else {
+                return Ok(false);
+            }
+            Ok(true)
+        },
+    )?;
     *shared_bytes_left = shared_bytes_left.saturating_sub(bytes);
     Ok(page)
 }
@@ -76,24 +86,20 @@ pub fn measure(rows: &Rows, span: &Span) -> Result<u64, Error> {
     Family::ALL.into_iter().map(|family| measure_family(rows, family, span)).sum()
 }
 
-/// Of the rows that have been flushed.
-pub fn estimate(rows: &Rows, family: Family, bounds: &Bounds) -> u64 {
-    rows.db.get_approximate_sizes_cf(rows.family(family), &[rocksdb::Range::new(&bounds.start, &bounds.end)])
-        [0]
+fn measure_family(rows: &Rows, family: Family, span: &Span) -> Result<u64, Error> {
+    let (keys, mut counted) = (family.bounds(span), 0);
+    Walk { families: &[family], keys: keys.clone(), reverse: false, fill_cache: false }.run(
+        rows,
+        |key, stored| {
+            counted += (key.len() + stored.len()) as u64;
+            Ok(counted <= COUNTED_BYTES_MAX)
+        },
+    )?;
+    Ok(if counted <= COUNTED_BYTES_MAX { counted } else { estimate(rows, family, &keys).max(counted) })
 }
 
-fn measure_family(rows: &Rows, family: Family, span: &Span) -> Result<u64, Error> {
-    let bounds = family.bounds(span);
-    let mut iterator = rows.iterator(family, bounds.clone(), ReadOptions::default());
-    iterator.seek_to_first();
-    let mut counted = 0;
-    while let Some((key, stored)) = iterator.item() {
-        counted += (key.len() + stored.len()) as u64;
-        if counted > COUNTED_BYTES_MAX {
-            return Ok(estimate(rows, family, &bounds).max(counted));
-        }
-        iterator.next();
-    }
-    iterator.status()?;
-    Ok(counted)
+pub fn estimate(rows: &Rows, family: Family, keys: &Bounds) -> u64 {
+    let buffered: usize = rows.buffers().iter().map(|buffer| buffer.bytes_within(family, keys)).sum();
+    let range = rocksdb::Range::new(&keys.start, &keys.end);
+    buffered as u64 + rows.tables.db.get_approximate_sizes_cf(rows.tables.family(family), &[range])[0]
 }

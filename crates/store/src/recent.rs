@@ -1,86 +1,175 @@
-//! The small values that were written last, such as balances, each one hash lookup away.
+//! The small values of short keys that were written last, such as balances, each one miss away.
 //!
 //! Only the writer fills this table, and it passes every write through, so a slow load can never put
-//! a stale row back. A key has one slot, which it takes from whatever was there.
+//! a stale row back. A key belongs to one *set* of a few cache lines, which keeps its newest entries.
+//! The table grows a shard at a time, as entries begin to be pushed out.
+//!
+//! ```text
+//! entry    row length (never 0, which ends the set), key length, era (u32), key, row
+//! ```
 
-use std::sync::{Mutex, RwLock};
+use std::hint::black_box;
 
 use rangemap::RangeMap;
-use tessera_protocol::{Key, Span};
+use tessera_protocol::disk::Writes;
+use tessera_protocol::{Cell, Key, Span, Version};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::lock;
+use crate::cell::Family;
 
-const SHARDS: usize = 256;
-/// A slot holds its era (u32), the lengths of its key and row (a byte each), the key and the row.
-/// A row is never empty, so zeros are an empty slot.
-const SLOT_BYTES: usize = 128;
+const SET_BYTES: usize = 256;
 const HEADER_BYTES: usize = 6;
+const ENTRY_BYTES_MAX: usize = SET_BYTES / 2;
+/// Growing a shard holds up loads, so none is much larger than this.
+const SHARD_BYTES: usize = 1 << 20;
+/// A shard doubles once it has pushed out an entry for every so many sets.
+const SETS_PER_EVICTION: usize = 16;
 
-pub struct Recent {
-    /// Plain zeroed bytes, which take no memory until they are written.
-    shards: Vec<Mutex<Vec<u8>>>,
-    slots_per_shard: usize,
-    eras: RwLock<Eras>,
+#[derive(Clone)]
+#[repr(align(256))]
+struct Set([u8; SET_BYTES]);
+
+#[derive(Clone)]
+struct Shard {
+    sets: Box<[Set]>,
+    evictions: usize,
 }
 
-/// Forgetting a span begins a new era for it, which spares a sweep of the table.
-#[derive(Default)]
-struct Eras {
-    current: u32,
-    began: RangeMap<Key, u32>,
+pub struct Recent {
+    shards: Vec<Shard>,
+    sets_per_shard_max: usize,
+    /// Forgetting a span begins a new era for it, which spares a sweep of the table.
+    era: u32,
+    eras_began: RangeMap<Key, u32>,
 }
 
 impl Recent {
-    pub fn new(bytes: usize) -> Self {
-        let slots_per_shard = (bytes / SLOT_BYTES / SHARDS).max(1);
-        let shards = (0..SHARDS).map(|_| vec![0; slots_per_shard * SLOT_BYTES].into()).collect();
-        Self { shards, slots_per_shard, eras: RwLock::default() }
+    pub fn new(bytes_max: usize) -> Self {
+        let count = bytes_max.div_ceil(SHARD_BYTES).max(1);
+        let (shards, sets_per_shard_max) = (vec![Shard::new(1); count], bytes_max / count / SET_BYTES);
+        Self { shards, sets_per_shard_max, era: 0, eras_began: RangeMap::new() }
     }
 
-    /// `None` says nothing about the key.
-    pub fn get<T>(&self, key: &Key, decode: impl FnOnce(&[u8]) -> T) -> Option<T> {
-        let (era, row) =
-            self.with_slot(key, |slot| held(slot, key).map(|(era, stored)| (era, decode(stored))))?;
-        let eras = self.eras.read().expect("a panic ends the process");
-        eras.began.get(key).is_none_or(|began| era >= *began).then_some(row)
+    pub fn bytes(&self) -> usize {
+        self.shards.iter().map(|shard| shard.sets.len() * SET_BYTES).sum()
     }
 
-    /// `None` deletes.
-    pub fn set(&self, key: &[u8], stored: Option<&[u8]>) {
-        let stored = stored.filter(|stored| HEADER_BYTES + key.len() + stored.len() <= SLOT_BYTES);
-        self.with_slot(key, |slot| match stored {
-            Some(stored) => {
-                let era = self.eras.read().expect("a panic ends the process").current;
-                let mut free = slot;
-                for part in [&era.to_le_bytes()[..], &[key.len() as u8, stored.len() as u8], key, stored] {
-                    free.split_off_mut(..part.len()).expect("the row fits").copy_from_slice(part);
+    /// Brings the cells' sets into the processor's cache, all at once and not one after another.
+    pub fn warm<'a>(&self, cells: impl Iterator<Item = &'a Cell>) {
+        let short = cells.filter(|cell| Family::of(cell) == Family::Short);
+        let sets: Vec<_> = short.map(|cell| self.set(cell.key())).collect();
+        black_box(sets.iter().fold(0, |sum, set| set.0.iter().step_by(64).fold(sum, |sum, byte| sum ^ byte)));
+    }
+
+    /// The stored row. `None` says nothing about the key.
+    pub fn get(&self, key: &Key) -> Option<&[u8]> {
+        let entry = self.set(key).entries().find(|entry| entry.key() == &key[..])?;
+        self.eras_began.get(key).is_none_or(|began| entry.era() >= *began).then(|| entry.stored())
+    }
+
+    pub fn write(&mut self, writes: &[&Writes]) {
+        self.warm(writes.iter().flat_map(|writes| writes.cells.iter().map(|(cell, _)| cell)));
+        let (mut entry, mut crowded) = (Vec::with_capacity(ENTRY_BYTES_MAX), None);
+        for Writes { version, cells } in writes {
+            for (cell, value) in cells.iter().filter(|(cell, _)| Family::of(cell) == Family::Short) {
+                let key = cell.key();
+                let room = ENTRY_BYTES_MAX - HEADER_BYTES - Version::BYTES - key.len();
+                entry.clear();
+                if let Some(value) = value.as_ref().filter(|value| value.len() <= room) {
+                    let lengths = [(Version::BYTES + value.len()) as u8, key.len() as u8];
+                    for part in [&lengths[..], &self.era.to_le_bytes(), key, &version.to_bytes(), value] {
+                        entry.extend_from_slice(part);
+                    }
+                }
+                let index = self.shard_of(key);
+                let shard = &mut self.shards[index];
+                shard.replace(key, &entry);
+                let sets = shard.sets.len();
+                if shard.evictions * SETS_PER_EVICTION > sets && sets < self.sets_per_shard_max {
+                    crowded = Some(index);
                 }
             }
-            None if held(slot, key).is_some() => slot[..HEADER_BYTES].fill(0),
-            None => {}
-        });
-    }
-
-    pub fn forget(&self, span: &Span) {
-        if !span.is_empty() {
-            let Eras { current, began } = &mut *self.eras.write().expect("a panic ends the process");
-            *current += 1;
-            began.insert(span.start.clone()..span.end.clone(), *current);
+        }
+        if let Some(index) = crowded {
+            self.shards[index].grow(self.sets_per_shard_max);
         }
     }
 
-    fn with_slot<T>(&self, key: &[u8], visit: impl FnOnce(&mut [u8]) -> T) -> T {
-        let hash = xxh3_64(key) as usize;
-        let offset = hash / SHARDS % self.slots_per_shard * SLOT_BYTES;
-        visit(&mut lock(&self.shards[hash % SHARDS])[offset..offset + SLOT_BYTES])
+    pub fn forget(&mut self, span: &Span) {
+        if !span.is_empty() {
+            self.era += 1;
+            self.eras_began.insert(span.start.clone()..span.end.clone(), self.era);
+        }
+    }
+
+    fn shard_of(&self, key: &[u8]) -> usize {
+        scale((xxh3_64(key) >> 32) as u32, self.shards.len())
+    }
+
+    fn set(&self, key: &[u8]) -> &Set {
+        let shard = &self.shards[self.shard_of(key)];
+        &shard.sets[shard.set_of(key)]
     }
 }
 
-/// The era and the row, if the slot holds this key.
-fn held<'a>(slot: &'a [u8], key: &[u8]) -> Option<(u32, &'a [u8])> {
-    let (era, rest) = slot.split_first_chunk()?;
-    let (&[key_length, row_length], rest) = rest.split_first_chunk()?;
-    let stored = rest.strip_prefix(key).filter(|_| usize::from(key_length) == key.len() && row_length > 0)?;
-    Some((u32::from_le_bytes(*era), &stored[..row_length.into()]))
+impl Shard {
+    fn new(sets: usize) -> Self {
+        Self { sets: vec![Set([0; SET_BYTES]); sets].into(), evictions: 0 }
+    }
+
+    fn set_of(&self, key: &[u8]) -> usize {
+        scale(xxh3_64(key) as u32, self.sets.len())
+    }
+
+    /// An empty entry only removes the key.
+    fn replace(&mut self, key: &[u8], entry: &[u8]) {
+        let (mut set, mut used, index) = (Set([0; SET_BYTES]), entry.len(), self.set_of(key));
+        set.0[..used].copy_from_slice(entry);
+        for Entry(other) in self.sets[index].entries().filter(|other| other.key() != key) {
+            match set.0.get_mut(used..used + other.len()) {
+                Some(free) => {
+                    free.copy_from_slice(other);
+                    used += other.len();
+                }
+                None => self.evictions += 1,
+            }
+        }
+        self.sets[index] = set;
+    }
+
+    fn grow(&mut self, sets_max: usize) {
+        let old = std::mem::replace(self, Self::new(sets_max.min(2 * self.sets.len())));
+        old.sets.iter().flat_map(Set::entries).for_each(|entry| self.replace(entry.key(), entry.0));
+    }
+}
+
+impl Set {
+    fn entries(&self) -> impl Iterator<Item = Entry<'_>> {
+        let mut rest = &self.0[..];
+        std::iter::from_fn(move || {
+            let &[row_length @ 1..=u8::MAX, key_length, ..] = rest else { return None };
+            rest.split_off(..HEADER_BYTES + usize::from(key_length) + usize::from(row_length)).map(Entry)
+        })
+    }
+}
+
+struct Entry<'a>(&'a [u8]);
+
+impl<'a> Entry<'a> {
+    fn era(&self) -> u32 {
+        u32::from_le_bytes(self.0[2..HEADER_BYTES].try_into().expect("an era has four bytes"))
+    }
+
+    fn key(&self) -> &'a [u8] {
+        &self.0[HEADER_BYTES..][..self.0[1].into()]
+    }
+
+    fn stored(&self) -> &'a [u8] {
+        &self.0[HEADER_BYTES + usize::from(self.0[1])..]
+    }
+}
+
+/// Spreads hashes evenly over `0..count`.
+fn scale(hash: u32, count: usize) -> usize {
+    ((u64::from(hash) * count as u64) >> 32) as usize
 }

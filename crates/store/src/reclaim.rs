@@ -55,18 +55,18 @@ impl Reclaimer {
             return Ok(());
         }
         for family in Family::ALL {
-            let (handle, keys) = (self.rows.family(family), family.bounds(span));
+            let (handle, keys) = (self.rows.tables.family(family), family.bounds(span));
             // This keeps the dropped files alive to the end, and then a background thread unlinks them.
-            let mut iterator = self.rows.iterator(family, keys.clone(), ReadOptions::default());
+            let mut iterator = self.rows.tables.iterator(family, keys.clone(), ReadOptions::default());
             iterator.seek_to_last();
             iterator.status()?;
             let mut batch = WriteBatch::default();
             batch.delete_range_cf(handle, &keys.start, &keys.end);
             batch.put(Note { position, family, keys: keys.clone() }.key(), []);
-            self.rows.write(batch)?;
+            self.rows.tables.write(batch)?;
             // This call includes its upper end, so the span's own end would take a neighbour's row.
             if let Some(last) = iterator.key() {
-                self.rows.db.delete_file_in_range_cf(handle, &keys.start[..], last)?;
+                self.rows.tables.db.delete_file_in_range_cf(handle, &keys.start[..], last)?;
             }
         }
         if let Some((wake, _)) = &self.thread {
@@ -80,7 +80,7 @@ impl Drop for Reclaimer {
     fn drop(&mut self) {
         if let Some((wake, thread)) = self.thread.take() {
             drop(wake);
-            self.rows.db.cancel_all_background_work(false);
+            self.rows.tables.db.cancel_all_background_work(false);
             thread.join().ok();
         }
     }
@@ -94,7 +94,7 @@ pub fn is_pending(rows: &Rows, family: Family, keys: &Bounds) -> Result<bool, Er
 }
 
 fn notes(rows: &Rows) -> Result<Vec<Note>, Error> {
-    let mut iterator = rows.db.raw_iterator();
+    let mut iterator = rows.tables.db.raw_iterator();
     iterator.seek(NOTE_PREFIX);
     let mut notes = Vec::new();
     while let Some(note) = iterator.key().and_then(|key| key.strip_prefix(NOTE_PREFIX)) {
@@ -128,17 +128,22 @@ fn run(rows: &Rows, woken: &Receiver<()>) {
 fn reclaim(rows: &Rows) -> Result<(), Error> {
     let notes = notes(rows)?;
     if !notes.is_empty() {
-        rows.flush()?;
+        rows.flush_tables()?;
     }
     let mut options = CompactOptions::default();
     options.set_exclusive_manual_compaction(false);
     options.set_bottommost_level_compaction(BottommostLevelCompaction::Skip);
     for note in notes {
         let Bounds { start, end } = &note.keys;
-        rows.db.compact_range_cf_opt(rows.family(note.family), Some(start), Some(end), &options);
+        rows.tables.db.compact_range_cf_opt(
+            rows.tables.family(note.family),
+            Some(start),
+            Some(end),
+            &options,
+        );
         let mut batch = WriteBatch::default();
         batch.delete(note.key());
-        rows.write(batch)?;
+        rows.tables.write(batch)?;
     }
     Ok(())
 }

@@ -1,104 +1,162 @@
-//! The open RocksDB, and the few ways in which the other modules reach into it.
+//! The layers that hold rows, and how rows sink through them: recent, buffers, tables.
+//!
+//! Writes go to the newest buffer. A *drain* starts a new one, pours the old into RocksDB in key order,
+//! which is the one cheap way to fill a memtable, and flushes it with its mark. Only then is the old
+//! buffer dropped, so a read that looks from the top down cannot miss a row on its way.
 
-use std::fs;
 use std::path::Path;
+use std::sync::Arc;
 
-use rocksdb::{
-    Cache, ColumnFamily, ColumnFamilyDescriptor, DB, DBRawIterator, DEFAULT_COLUMN_FAMILY_NAME, FlushOptions,
-    ReadOptions, WriteBatch,
-};
-use tessera_protocol::{Position, Span};
+use parking_lot::{Mutex, MutexGuard, RwLock};
+use rocksdb::WriteBatch;
+use tessera_protocol::Span;
+use tessera_protocol::disk::Writes;
 
+use crate::buffer::Buffer;
 use crate::cell::{Bounds, Family};
-use crate::expiry::Expiry;
 use crate::recent::Recent;
+use crate::tables::Tables;
+use crate::times::Times;
 use crate::{Error, Options, tuning};
 
-const FOLDER_PREFIX: &str = "rows-";
-const FOLDER: &str = "rows-v1";
-const MARK: &[u8] = b"mark";
+/// A clear or an install waits for one such piece of a drain.
+const PIECE_BYTES: usize = 256 << 10;
+/// So many transactions are written under one hold of the locks that loads need.
+const WRITES_AT_ONCE: usize = 64;
 
-/// The default column family holds *notes*: the mark, and the spans whose space is to be reclaimed.
+/// The locks are listed in the order in which they are taken.
 pub struct Rows {
-    pub db: DB,
-    pub expiry: Expiry,
-    pub recent: Recent,
-    cache: Cache,
+    /// Held for a whole drain, so that a flush does not take half of one.
+    draining: Mutex<()>,
+    /// Held while batches are written, so that a buffer ends with a whole batch.
+    writing: Mutex<()>,
+    /// Held from reading a piece of a buffer until RocksDB has it.
+    pouring: Mutex<()>,
+    /// How often a span was taken out of the buffers. Held while one is.
+    removals: Mutex<u64>,
+    /// Newest first, and never none.
+    buffers: Mutex<Arc<[Arc<Buffer>]>>,
+    pub recent: RwLock<Recent>,
+    pub tables: Tables,
+    pub buffer_bytes: usize,
 }
 
 impl Rows {
     pub fn open(parent: &Path, options: &Options) -> Result<Self, Error> {
-        for entry in fs::read_dir(parent)? {
-            let name = entry?.file_name();
-            if name.to_string_lossy().starts_with(FOLDER_PREFIX) && name != FOLDER {
-                return Err(Error::UnknownFormat(parent.join(name).display().to_string()));
+        let tables = Tables::open(parent, options)?;
+        let buffer = Buffer::new(options.write_buffer_bytes, tables.mark()?);
+        Ok(Self {
+            draining: Mutex::default(),
+            writing: Mutex::default(),
+            pouring: Mutex::default(),
+            buffers: Mutex::new([buffer.into()].into()),
+            recent: Recent::new(tuning::recent_bytes(options)).into(),
+            tables,
+            removals: Mutex::default(),
+            buffer_bytes: options.write_buffer_bytes,
+        })
+    }
+
+    /// Newest first. Take them before looking in the tables.
+    pub fn buffers(&self) -> Arc<[Arc<Buffer>]> {
+        self.buffers.lock().clone()
+    }
+
+    pub fn newest(&self) -> Arc<Buffer> {
+        self.buffers.lock()[0].clone()
+    }
+
+    /// The newest buffer stays the same while this is held.
+    pub fn begin_writing(&self) -> MutexGuard<'_, ()> {
+        self.writing.lock()
+    }
+
+    pub fn write(&self, writes: &[&Writes]) {
+        for writes in writes.chunks(WRITES_AT_ONCE) {
+            self.newest().write(writes);
+            self.recent.write().write(writes);
+        }
+    }
+
+    /// Lets `change` clear or replace a span in the tables, then drops what lay above it.
+    ///
+    /// The tables may thus be flushed with this change and an earlier mark, and without earlier
+    /// writes to the span. A replay makes the change again, so those are not missed.
+    pub fn replace(&self, span: &Span, change: impl FnOnce() -> Result<(), Error>) -> Result<(), Error> {
+        let _pouring = self.pouring.lock();
+        self.tables.expiry.unset(span);
+        self.recent.write().forget(span);
+        change()?;
+        let mut removals = self.removals.lock();
+        *removals += 1;
+        self.buffers().iter().for_each(|buffer| buffer.remove(span));
+        Ok(())
+    }
+
+    /// Repeats a read that may have seen an old row, uncovered as a span was taken out of the buffers.
+    pub fn steadily<T>(&self, mut read: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
+        loop {
+            let before = *self.removals.lock();
+            let result = read()?;
+            if *self.removals.lock() == before {
+                return Ok(result);
             }
         }
-        let (cache, expiry) = (tuning::cache(options), Expiry::default());
-        let mut outcomes = tuning::family(options, &cache);
-        outcomes.set_compaction_filter_factory(expiry.clone());
-        let families = [
-            ColumnFamilyDescriptor::new(DEFAULT_COLUMN_FAMILY_NAME, tuning::notes(options, &cache)),
-            ColumnFamilyDescriptor::new(Family::Values.name(), tuning::family(options, &cache)),
-            ColumnFamilyDescriptor::new(Family::Outcomes.name(), outcomes),
-        ];
-        let db = DB::open_cf_descriptors(&tuning::database(options), parent.join(FOLDER), families)?;
-        Ok(Self { db, expiry, recent: Recent::new(options.cache_bytes / 2), cache })
     }
 
-    pub fn family(&self, family: Family) -> &ColumnFamily {
-        self.db.cf_handle(family.name()).expect("every family was opened")
+    /// Makes all earlier writes durable.
+    pub fn drain(&self) -> Result<(), Error> {
+        let _draining = self.draining.lock();
+        let fresh = Arc::new(Buffer::new(self.buffer_bytes, Default::default()));
+        let full = {
+            let (_writing, mut buffers) = (self.writing.lock(), self.buffers.lock());
+            let full = buffers.clone();
+            fresh.set_mark(full[0].mark());
+            *buffers = [&fresh].into_iter().chain(&*full).cloned().collect();
+            full
+        };
+        // There is more than one only after a drain that failed.
+        for buffer in full.iter().rev() {
+            Family::ALL.into_iter().try_for_each(|family| self.pour(buffer, family))?;
+        }
+        self.tables.write_mark(full[0].mark())?;
+        self.tables.flush()?;
+        *self.buffers.lock() = [fresh].into();
+        Ok(())
     }
 
-    pub fn mark(&self) -> Result<Position, Error> {
-        let Some(stored) = self.db.get(MARK)? else { return Ok(Position(0)) };
-        let bytes = stored.try_into().map_err(|_| Error::Corrupt("its mark is unreadable".into()))?;
-        Ok(Position(u64::from_be_bytes(bytes)))
+    /// Flushes what RocksDB has been given, such as tombstones, and leaves the buffers alone.
+    pub fn flush_tables(&self) -> Result<(), Error> {
+        let _draining = self.draining.lock();
+        self.tables.flush()
     }
 
-    pub fn write_marked(&self, mut batch: WriteBatch, mark: Position) -> Result<(), Error> {
-        batch.put(MARK, mark.0.to_be_bytes());
-        self.write(batch)
-    }
-
-    pub fn write(&self, batch: WriteBatch) -> Result<(), Error> {
-        Ok(self.db.write_without_wal(batch)?)
-    }
-
-    /// Drops what is kept in memory about a span that is about to be cleared or replaced.
-    pub fn forget(&self, span: &Span) {
-        self.expiry.unset(span);
-        self.recent.forget(span);
-    }
-
-    pub fn flush(&self) -> Result<(), Error> {
-        let notes = self.db.cf_handle(DEFAULT_COLUMN_FAMILY_NAME).expect("every family was opened");
-        let families = [notes, self.family(Family::Values), self.family(Family::Outcomes)];
-        Ok(self.db.flush_cfs_opt(&families, &FlushOptions::default())?)
-    }
-
-    /// Not yet positioned.
-    pub fn iterator(&self, family: Family, bounds: Bounds, mut options: ReadOptions) -> DBRawIterator<'_> {
-        options.set_iterate_range(bounds);
-        self.db.raw_iterator_cf_opt(self.family(family), options)
-    }
-
-    pub fn is_empty(&self, family: Family, bounds: Bounds) -> Result<bool, Error> {
-        let mut iterator = self.iterator(family, bounds, ReadOptions::default());
-        iterator.seek_to_first();
-        iterator.status()?;
-        Ok(!iterator.valid())
-    }
-
-    /// A numeric property, summed over the families.
-    pub fn total(&self, property: &str) -> u64 {
-        let read = |family| self.db.property_int_value_cf(self.family(family), property).ok().flatten();
-        Family::ALL.into_iter().filter_map(read).sum()
+    fn pour(&self, buffer: &Buffer, family: Family) -> Result<(), Error> {
+        let (handle, mut times) = (self.tables.family(family), Times::default());
+        let mut unread: Bounds = Vec::new()..buffer.end(family);
+        while !unread.is_empty() {
+            let pouring = self.pouring.lock();
+            let mut batch = WriteBatch::with_capacity_bytes(PIECE_BYTES + PIECE_BYTES / 4);
+            while !unread.is_empty() && batch.size_in_bytes() < PIECE_BYTES {
+                let leaf = buffer.read_leaf(family, &mut unread, false);
+                for (key, stored) in leaf.sorted().into_iter().map(|offset| leaf.at(offset)) {
+                    times.note(family, key);
+                    match stored {
+                        Some(stored) => batch.put_cf(handle, key, stored),
+                        None => batch.delete_cf(handle, key),
+                    }
+                }
+            }
+            self.tables.write(batch)?;
+            MutexGuard::unlock_fair(pouring);
+        }
+        self.tables.times.write().merge(&times);
+        Ok(())
     }
 
     pub fn memory_bytes(&self) -> u64 {
-        self.cache.get_usage() as u64
-            + self.total("rocksdb.size-all-mem-tables")
-            + self.total("rocksdb.estimate-table-readers-mem")
+        let buffered: usize = self.buffers().iter().map(|buffer| buffer.bytes()).sum();
+        let recent = self.recent.read().bytes();
+        (buffered + recent) as u64 + self.tables.memory_bytes()
     }
 }

@@ -60,8 +60,8 @@ impl Staging {
         }
         // An install has to flush a memtable that overlaps it, and all writes would wait for that.
         for Table { family, keys, .. } in tables {
-            if reclaim::is_pending(rows, family, &keys)? || !rows.is_empty(family, keys)? {
-                return rows.flush();
+            if reclaim::is_pending(rows, family, &keys)? || !rows.tables.is_empty(family, keys)? {
+                return rows.flush_tables();
             }
         }
         Ok(())
@@ -78,7 +78,7 @@ impl Staging {
         for family in Family::ALL {
             let bounds = family.bounds(span);
             let mut paths = Vec::new();
-            if !rows.is_empty(family, bounds.clone())? {
+            if !rows.tables.is_empty(family, bounds.clone())? {
                 let path = offered.join(format!("old-{}.sst", family.name()));
                 let mut tombstone = draft::create_table(&path)?;
                 tombstone.delete_range(&bounds.start, &bounds.end)?;
@@ -89,6 +89,7 @@ impl Staging {
                 if table.keys.start < bounds.start || table.keys.end > bounds.end {
                     return Err(Error::BadCopy("holds rows of another range"));
                 }
+                rows.tables.times.write().merge(&table.times);
                 let path = offered.join(&table.name);
                 fs::hard_link(folder.join(&table.name), &path).map_err(|error| unreadable(copy, error))?;
                 paths.push(path);
@@ -96,7 +97,7 @@ impl Staging {
             if !paths.is_empty() {
                 let mut options = IngestExternalFileOptions::default();
                 options.set_move_files(true);
-                rows.db.ingest_external_file_cf_opts(rows.family(family), &options, paths)?;
+                rows.tables.db.ingest_external_file_cf_opts(rows.tables.family(family), &options, paths)?;
             }
         }
         Ok(())

@@ -2,11 +2,11 @@
 
 use std::path::Path;
 
-use rocksdb::ReadOptions;
 use tessera_protocol::disk::{Size, Survey};
 use tessera_protocol::{Key, Span};
 
 use crate::cell::{Bounds, Family};
+use crate::merge::Walk;
 use crate::rows::Rows;
 use crate::{Error, read};
 
@@ -20,14 +20,14 @@ pub fn survey(rows: &Rows, spans: Vec<Span>, halve_above: u64) -> Result<Survey,
         Ok(Size { span, bytes, middle })
     };
     let sizes = spans.into_iter().map(size).collect::<Result<_, Error>>()?;
-    Ok(Survey { sizes, free_percent: free_percent(rows.db.path())? })
+    Ok(Survey { sizes, free_percent: free_percent(rows.tables.db.path())? })
 }
 
 /// The shortest key that has two to three fifths of the span's bytes below it. Being short, it keeps
 /// together rows that share a long prefix, such as an account and its ledger.
 ///
 /// Each round tries the cuts at the first byte in which the keys of a part differ, and goes on with
-/// the part between two cuts that holds the true middle. Only table indexes are read.
+/// the part between two cuts that holds the true middle. Only estimates are compared.
 fn middle(rows: &Rows, span: &Span) -> Result<Option<Key>, Error> {
     let below = |end: &[u8]| -> u64 {
         let lower = Span { start: span.start.clone(), end: Key::new(end) };
@@ -35,7 +35,7 @@ fn middle(rows: &Rows, span: &Span) -> Result<Option<Key>, Error> {
     };
     let total = below(&span.end);
     let error = |cut: &[u8]| (below(cut) * 2).abs_diff(total);
-    let (mut part, mut best) = (Family::Values.bounds(span), None::<Vec<u8>>);
+    let (mut part, mut best) = (Family::Short.bounds(span), None::<Vec<u8>>);
     for _ in 0..DEPTH_MAX {
         let cuts = cuts(rows, part.clone())?;
         let index = cuts.partition_point(|cut| below(cut) * 2 < total);
@@ -51,15 +51,18 @@ fn middle(rows: &Rows, span: &Span) -> Result<Option<Key>, Error> {
 
 /// The shortest keys that have rows of the part on both sides, in order.
 fn cuts(rows: &Rows, part: Bounds) -> Result<Vec<Vec<u8>>, Error> {
-    let mut iterator = rows.iterator(Family::Values, part, ReadOptions::default());
-    iterator.seek_to_first();
-    let first = iterator.key().map(<[u8]>::to_vec);
-    iterator.seek_to_last();
-    iterator.status()?;
-    let Some((first, last)) = first.zip(iterator.key()).filter(|(first, last)| first[..] < **last) else {
+    let (mut first, mut last) = (None, None);
+    for (end, reverse) in [(&mut first, false), (&mut last, true)] {
+        let walk = Walk { families: &Family::VALUES, keys: part.clone(), reverse, fill_cache: true };
+        walk.run(rows, |key, _| {
+            *end = Some(key.to_vec());
+            Ok(false)
+        })?;
+    }
+    let Some((first, last)) = first.zip(last).filter(|(first, last)| first < last) else {
         return Ok(vec![]);
     };
-    let shared = first.iter().zip(last).take_while(|(a, b)| a == b).count();
+    let shared = first.iter().zip(&last).take_while(|(a, b)| a == b).count();
     let lowest = first.get(shared).map_or(0, |byte| byte + 1);
     Ok((lowest..=last[shared]).map(|byte| [&last[..shared], &[byte]].concat()).collect())
 }

@@ -2,12 +2,15 @@
 
 use rocksdb::{BlockBasedOptions, Cache, DBCompressionType, LogLevel};
 
+use crate::cell::Family;
+
 /// Memory is taken only as it is used.
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// Half for blocks, and half for the small values written last. Indexes and filters come on top.
+    /// An eighth for blocks, and the rest for small values, about 70 bytes for each balance. Indexes and
+    /// filters come on top.
     pub cache_bytes: usize,
-    /// The size of one memtable. Values and outcomes each fill one while up to three more are flushed.
+    /// The rows that are gathered for one flush. While it lasts, about four times this is in memory.
     pub write_buffer_bytes: usize,
     /// For flushes and compactions together; at least two are used.
     pub background_threads: usize,
@@ -17,8 +20,8 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Self {
         Self {
-            cache_bytes: 512 << 20,
-            write_buffer_bytes: 64 << 20,
+            cache_bytes: 2 << 30,
+            write_buffer_bytes: 192 << 20,
             background_threads: 4,
             backlog_bytes: 1 << 30,
         }
@@ -37,8 +40,12 @@ impl Options {
     }
 }
 
+pub fn recent_bytes(options: &Options) -> usize {
+    options.cache_bytes / 8 * 7
+}
+
 pub fn cache(options: &Options) -> Cache {
-    Cache::new_hyper_clock_cache(options.cache_bytes / 2, 0)
+    Cache::new_hyper_clock_cache(options.cache_bytes / 8, 0)
 }
 
 pub fn database(options: &Options) -> rocksdb::Options {
@@ -67,8 +74,8 @@ pub fn notes(options: &Options, cache: &Cache) -> rocksdb::Options {
     let mut notes = rocksdb::Options::default();
     notes.set_block_based_table_factory(&tables);
     notes.set_compression_type(DBCompressionType::None);
-    // The families flush together, so this one must never be the first to fill or to stall.
-    notes.set_write_buffer_size(options.write_buffer_bytes);
+    // A drain ends in a flush, and no memtable should fill before that.
+    notes.set_write_buffer_size(4 * options.write_buffer_bytes);
     notes.set_arena_block_size(64 << 10);
     notes.set_max_write_buffer_number(4);
     // Installed copies may put many files in level 0 at once, which do not overlap and cost little.
@@ -77,13 +84,17 @@ pub fn notes(options: &Options, cache: &Cache) -> rocksdb::Options {
     notes
 }
 
-pub fn family(options: &Options, cache: &Cache) -> rocksdb::Options {
+pub fn family(family: Family, options: &Options, cache: &Cache) -> rocksdb::Options {
     let mut cells = notes(options, cache);
     cells.set_arena_block_size((options.write_buffer_bytes / 32).min(1 << 20));
-    cells.set_memtable_whole_key_filtering(true);
-    cells.set_memtable_prefix_bloom_ratio(0.02);
-    cells.set_level_zero_file_num_compaction_trigger(8);
-    cells.set_max_bytes_for_level_base(8 * options.write_buffer_bytes as u64);
+    // Level 1 is about as large as what level 0 brings it. Outcomes are seldom read, so more may pile up.
+    let (files, level_buffers) = match family {
+        Family::Short => (8, 1),
+        Family::Long => (12, 6),
+        Family::Outcomes => (24, 3),
+    };
+    cells.set_level_zero_file_num_compaction_trigger(files);
+    cells.set_max_bytes_for_level_base(level_buffers * options.write_buffer_bytes as u64);
     cells
 }
 

@@ -364,6 +364,6 @@ fn damage_is_told_from_other_failures() {
     assert!(matches!(node.load(&cells), Err(Error::Corrupt(_))));
 
     let future = tempfile::tempdir().unwrap();
-    fs::create_dir(future.path().join("rows-v2")).unwrap();
+    fs::create_dir(future.path().join("rows-v3")).unwrap();
     assert!(matches!(Store::open(future.path(), &Options::small()), Err(Error::UnknownFormat(_))));
 }

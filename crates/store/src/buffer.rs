@@ -1,0 +1,128 @@
+//! The writes that RocksDB has not been given yet, and a filter that spares most loads a look at them.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::RwLock;
+use tessera_protocol::disk::Writes;
+use tessera_protocol::{Position, Span};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::cell::{self, Bounds, Family};
+use crate::leaves::{Leaves, Log, Record};
+
+/// Bytes of rows for each word of the filter, which is about twelve bits for a row of a transfer.
+const BYTES_PER_WORD: usize = 640;
+
+pub struct Buffer {
+    families: RwLock<[Leaves; Family::ALL.len()]>,
+    /// A Bloom filter with all of a key's bits in one word. There is one writer, and a load learns of
+    /// a write through a completion, so nothing here needs an ordering of its own.
+    filter: Box<[AtomicU64]>,
+    /// The last batch that this buffer and those before it hold whole.
+    mark: AtomicU64,
+}
+
+impl Buffer {
+    pub fn new(bytes: usize, mark: Position) -> Self {
+        let filter = (0..=bytes / BYTES_PER_WORD).map(|_| AtomicU64::new(0)).collect();
+        Self { families: RwLock::default(), filter, mark: mark.0.into() }
+    }
+
+    pub fn mark(&self) -> Position {
+        Position(self.mark.load(Ordering::Acquire))
+    }
+
+    pub fn set_mark(&self, mark: Position) {
+        self.mark.store(mark.0, Ordering::Release);
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.families.read().iter().map(Leaves::bytes).sum()
+    }
+
+    pub fn bytes_within(&self, family: Family, keys: &Bounds) -> usize {
+        self.families.read()[family as usize].bytes_within(keys)
+    }
+
+    /// One thread at a time.
+    pub fn write(&self, writes: &[&Writes]) {
+        let (mut stored, mut places) = (Vec::new(), Vec::with_capacity(8 * writes.len()));
+        let mut families = self.families.write();
+        for Writes { version, cells } in writes {
+            for (cell, value) in cells.iter() {
+                let (family, key) = (Family::of(cell), cell::key(cell));
+                let stored = value.as_ref().map(|value| family.encode_row(*version, value, &mut stored));
+                families[family as usize].push((&key, stored));
+                places.push(self.place(&key));
+            }
+        }
+        drop(families);
+        // In a loop of their own, these misses of the cache overlap.
+        for (word, bits) in places {
+            word.store(word.load(Ordering::Relaxed) | bits, Ordering::Relaxed);
+        }
+    }
+
+    pub fn remove(&self, span: &Span) {
+        let mut families = self.families.write();
+        Family::ALL.into_iter().for_each(|family| families[family as usize].remove(&family.bounds(span)));
+    }
+
+    /// `None` if the key was not written here.
+    pub fn get<T>(&self, family: Family, key: &[u8], decode: impl Fn(&[u8]) -> T) -> Option<Option<T>> {
+        let (word, bits) = self.place(key);
+        if word.load(Ordering::Relaxed) & bits != bits {
+            return None;
+        }
+        self.families.read()[family as usize].get(key).map(|(_, stored)| stored.map(decode))
+    }
+
+    pub fn end(&self, family: Family) -> Vec<u8> {
+        self.families.read()[family as usize].end()
+    }
+
+    pub fn read_leaf(&self, family: Family, unread: &mut Bounds, reverse: bool) -> Log {
+        self.families.read()[family as usize].read_leaf(unread, reverse)
+    }
+
+    pub fn cursor(&self, family: Family, keys: Bounds, reverse: bool) -> Cursor<'_> {
+        let mut cursor =
+            Cursor { buffer: self, family, reverse, unread: keys, leaf: Log::default(), offsets: Vec::new() };
+        cursor.advance();
+        cursor
+    }
+
+    fn place(&self, key: &[u8]) -> (&AtomicU64, u64) {
+        let hash = xxh3_64(key);
+        let bits = (0..5).fold(0, |bits, index| bits | 1 << (hash >> (6 * index) & 63));
+        (&self.filter[(((hash >> 32) * self.filter.len() as u64) >> 32) as usize], bits)
+    }
+}
+
+/// Reads in key order. It sorts a copy of one leaf at a time, and holds no lock in between.
+pub struct Cursor<'a> {
+    buffer: &'a Buffer,
+    family: Family,
+    reverse: bool,
+    unread: Bounds,
+    leaf: Log,
+    /// The current record is the last.
+    offsets: Vec<usize>,
+}
+
+impl Cursor<'_> {
+    pub fn record(&self) -> Option<Record<'_>> {
+        self.offsets.last().map(|offset| self.leaf.at(*offset))
+    }
+
+    pub fn advance(&mut self) {
+        self.offsets.pop();
+        while self.offsets.is_empty() && !self.unread.is_empty() {
+            self.leaf = self.buffer.read_leaf(self.family, &mut self.unread, self.reverse);
+            self.offsets = self.leaf.sorted();
+            if !self.reverse {
+                self.offsets.reverse();
+            }
+        }
+    }
+}

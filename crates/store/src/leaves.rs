@@ -1,0 +1,195 @@
+//! Rows in memory, in leaves that are in key order but are each only an unsorted log.
+//!
+//! A write is a search of one small array and an append, where a tree or a skip list would miss the
+//! cache at every level. Sorting waits until a leaf is full or is read, and then fits in the cache.
+//!
+//! ```text
+//! record   key length (u32), row length (u32, all ones for a delete), key, row
+//! ```
+
+use std::mem;
+
+use crate::cell::Bounds;
+
+const LEAF_BYTES: usize = 32 << 10;
+const HEADER_BYTES: usize = 8;
+const DELETED: u32 = u32::MAX;
+
+/// A key and its stored row. `None` is a delete, which hides whatever lies beneath.
+pub type Record<'a> = (&'a [u8], Option<&'a [u8]>);
+
+/// Records, oldest first.
+#[derive(Default)]
+pub struct Log(Vec<u8>);
+
+impl Log {
+    fn push(&mut self, (key, stored): Record) {
+        let lengths = [key.len() as u32, stored.map_or(DELETED, |stored| stored.len() as u32)];
+        self.0.extend_from_slice(lengths.map(u32::to_le_bytes).as_flattened());
+        self.0.extend_from_slice(key);
+        self.0.extend_from_slice(stored.unwrap_or_default());
+    }
+
+    pub fn at(&self, offset: usize) -> Record<'_> {
+        let (lengths, rest) = self.0[offset..].split_at(HEADER_BYTES);
+        let [key_length, row_length] = [0, 1].map(|index| u32::from_le_bytes(lengths.as_chunks().0[index]));
+        let (key, rest) = rest.split_at(key_length as usize);
+        (key, (row_length != DELETED).then(|| &rest[..row_length as usize]))
+    }
+
+    /// Each with its offset.
+    fn records(&self) -> impl Iterator<Item = (usize, Record<'_>)> {
+        let mut next = 0;
+        std::iter::from_fn(move || {
+            let record = (next < self.0.len()).then(|| self.at(next))?;
+            let offset = next;
+            next += size(record);
+            Some((offset, record))
+        })
+    }
+
+    /// The offset of each key's last record, in key order.
+    pub fn sorted(&self) -> Vec<usize> {
+        let mut keys: Vec<_> = self.records().map(|(offset, (key, _))| (key, offset)).collect();
+        keys.sort_by_key(|(key, _)| *key);
+        keys.chunk_by(|older, newer| older.0 == newer.0).map(|same| same[same.len() - 1].1).collect()
+    }
+
+    fn filter(&self, keep: impl Fn(&[u8]) -> bool) -> Self {
+        let mut kept = Self(Vec::with_capacity(self.0.len()));
+        self.records().filter(|(_, (key, _))| keep(key)).for_each(|(_, record)| kept.push(record));
+        kept
+    }
+}
+
+fn size((key, stored): Record) -> usize {
+    HEADER_BYTES + key.len() + stored.map_or(0, <[u8]>::len)
+}
+
+fn is_within(keys: &Bounds, key: &[u8]) -> bool {
+    *keys.start <= *key && *key < *keys.end
+}
+
+struct Leaf {
+    /// It holds the keys from here up to the next leaf's fence.
+    fence: Box<[u8]>,
+    log: Log,
+    /// Well above what the last sort left, so that a large row is not copied for every small one.
+    bytes_max: usize,
+}
+
+pub struct Leaves {
+    /// The first bytes of each fence, which settle most searches without a look at the leaves.
+    heads: Vec<u128>,
+    leaves: Vec<Leaf>,
+    bytes: usize,
+}
+
+impl Default for Leaves {
+    fn default() -> Self {
+        let first = Leaf { fence: Box::default(), log: Log::default(), bytes_max: LEAF_BYTES };
+        Self { heads: vec![0], leaves: vec![first], bytes: 0 }
+    }
+}
+
+impl Leaves {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Above every key that is held.
+    pub fn end(&self) -> Vec<u8> {
+        let last = &self.leaves[self.leaves.len() - 1];
+        [last.log.records().map(|(_, (key, _))| key).max().unwrap_or(&last.fence), &[0]].concat()
+    }
+
+    pub fn push(&mut self, record: Record) {
+        let mut index = self.find(record.0);
+        let leaf = &self.leaves[index];
+        if leaf.log.0.len() + size(record) > leaf.bytes_max {
+            self.split(index);
+            index = self.find(record.0);
+        }
+        self.leaves[index].log.push(record);
+        self.bytes += size(record);
+    }
+
+    pub fn get(&self, key: &[u8]) -> Option<Record<'_>> {
+        let records = self.leaves[self.find(key)].log.records();
+        records.map(|(_, record)| record).filter(|(other, _)| *other == key).last()
+    }
+
+    /// Copies out the records of the first or last leaf that `unread` touches, and narrows it past them.
+    pub fn read_leaf(&self, unread: &mut Bounds, reverse: bool) -> Log {
+        let mut index = self.find(if reverse { &unread.end } else { &unread.start });
+        if reverse && *self.leaves[index].fence == *unread.end {
+            index = index.saturating_sub(1);
+        }
+        let log = self.leaves[index].log.filter(|key| is_within(unread, key));
+        if reverse {
+            unread.end = self.leaves[index].fence.to_vec();
+        } else {
+            unread.start = self.leaves.get(index + 1).map_or(&unread.end[..], |next| &next.fence).to_vec();
+        }
+        log
+    }
+
+    /// Counts a key more than once if it was written again since its leaf was last sorted.
+    pub fn bytes_within(&self, keys: &Bounds) -> usize {
+        let (first, last) = (self.find(&keys.start), self.find(&keys.end));
+        let bytes = |index: usize| match &self.leaves[index].log {
+            log if index == first || index == last => log.filter(|key| is_within(keys, key)).0.len(),
+            log => log.0.len(),
+        };
+        (first..=last).map(bytes).sum()
+    }
+
+    pub fn remove(&mut self, keys: &Bounds) {
+        let (first, last) = (self.find(&keys.start), self.find(&keys.end));
+        for index in first..=last {
+            let log = mem::take(&mut self.leaves[index].log);
+            self.bytes -= log.0.len();
+            if index == first || index == last {
+                self.leaves[index].log = log.filter(|key| !is_within(keys, key));
+                self.bytes += self.leaves[index].log.0.len();
+            }
+        }
+    }
+
+    fn find(&self, key: &[u8]) -> usize {
+        let head = head(key);
+        let after = self.heads.partition_point(|other| *other <= head);
+        if self.heads[after - 1] < head {
+            return after - 1;
+        }
+        let tied = self.heads[..after].partition_point(|other| *other < head);
+        tied + self.leaves[tied..after].partition_point(|leaf| *leaf.fence <= *key) - 1
+    }
+
+    /// Drops overwritten records, and halves the leaf unless that has made room.
+    fn split(&mut self, index: usize) {
+        let old = mem::take(&mut self.leaves[index].log);
+        let sorted = old.sorted();
+        let live_bytes: usize = sorted.iter().map(|offset| size(old.at(*offset))).sum();
+        self.bytes -= old.0.len() - live_bytes;
+        let leaf_of = |fence: &[u8], offsets: &[usize]| {
+            let mut log = Log(Vec::with_capacity(LEAF_BYTES));
+            offsets.iter().for_each(|offset| log.push(old.at(*offset)));
+            Leaf { fence: fence.into(), bytes_max: LEAF_BYTES.max(log.0.len() * 3 / 2), log }
+        };
+        let halve = live_bytes > LEAF_BYTES / 2 && sorted.len() > 1;
+        let (lower, upper) = sorted.split_at(if halve { sorted.len() / 2 } else { sorted.len() });
+        self.leaves[index] = leaf_of(&self.leaves[index].fence, lower);
+        if let Some((fence, _)) = upper.first().map(|offset| old.at(*offset)) {
+            self.heads.insert(index + 1, head(fence));
+            self.leaves.insert(index + 1, leaf_of(fence, upper));
+        }
+    }
+}
+
+fn head(key: &[u8]) -> u128 {
+    let mut head = [0; size_of::<u128>()];
+    let length = key.len().min(head.len());
+    head[..length].copy_from_slice(&key[..length]);
+    u128::from_be_bytes(head)
+}

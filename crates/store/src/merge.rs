@@ -1,0 +1,92 @@
+//! Reads a span in key order across the buffers and RocksDB. The newest record of a key wins.
+
+use rocksdb::{DBRawIterator, ReadOptions};
+
+use crate::Error;
+use crate::buffer::Cursor;
+use crate::cell::{Bounds, Family};
+use crate::leaves::Record;
+use crate::rows::Rows;
+
+pub struct Walk<'a> {
+    /// Their keys must compare with each other, and no key may be in two.
+    pub families: &'a [Family],
+    pub keys: Bounds,
+    pub reverse: bool,
+    pub fill_cache: bool,
+}
+
+impl Walk<'_> {
+    /// Gives each key and stored row to `visit` until it returns false. Call it within [`Rows::steadily`].
+    pub fn run(
+        self,
+        rows: &Rows,
+        mut visit: impl FnMut(&[u8], &[u8]) -> Result<bool, Error>,
+    ) -> Result<(), Error> {
+        let (buffers, mut sources) = (rows.buffers(), Vec::new());
+        for &family in self.families {
+            let cursors = buffers.iter().map(|buffer| buffer.cursor(family, self.keys.clone(), self.reverse));
+            sources.extend(cursors.map(Source::Buffer));
+            let mut options = ReadOptions::default();
+            options.fill_cache(self.fill_cache);
+            let mut iterator = rows.tables.iterator(family, self.keys.clone(), options);
+            if self.reverse {
+                iterator.seek_to_last()
+            } else {
+                iterator.seek_to_first()
+            }
+            iterator.status()?;
+            sources.push(Source::Tables(iterator));
+        }
+        sources.retain(|source| source.record().is_some());
+
+        let mut passed = Vec::new();
+        loop {
+            let records = sources.iter().filter_map(Source::record);
+            let next = records.reduce(|first, other| {
+                if if self.reverse { other.0 > first.0 } else { other.0 < first.0 } { other } else { first }
+            });
+            let Some((key, stored)) = next else { return Ok(()) };
+            if !stored.map_or(Ok(true), |stored| visit(key, stored))? {
+                return Ok(());
+            }
+            key.clone_into(&mut passed);
+            for source in &mut sources {
+                if source.record().is_some_and(|(key, _)| key == passed) {
+                    source.advance(self.reverse)?;
+                }
+            }
+        }
+    }
+}
+
+enum Source<'a> {
+    Buffer(Cursor<'a>),
+    Tables(DBRawIterator<'a>),
+}
+
+impl Source<'_> {
+    fn record(&self) -> Option<Record<'_>> {
+        match self {
+            Self::Buffer(cursor) => cursor.record(),
+            Self::Tables(iterator) => iterator.item().map(|(key, stored)| (key, Some(stored))),
+        }
+    }
+
+    fn advance(&mut self, reverse: bool) -> Result<(), Error> {
+        match self {
+            Self::Buffer(cursor) => cursor.advance(),
+            Self::Tables(iterator) => {
+                if reverse {
+                    iterator.prev()
+                } else {
+                    iterator.next()
+                }
+                if !iterator.valid() {
+                    iterator.status()?;
+                }
+            }
+        }
+        Ok(())
+    }
+}

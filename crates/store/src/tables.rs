@@ -1,0 +1,108 @@
+//! The open RocksDB, and the few ways in which the other modules reach into it.
+
+use std::fs;
+use std::path::Path;
+
+use parking_lot::RwLock;
+use rocksdb::{
+    Cache, ColumnFamily, ColumnFamilyDescriptor, DB, DBRawIterator, DEFAULT_COLUMN_FAMILY_NAME, FlushOptions,
+    ReadOptions, WriteBatch,
+};
+use tessera_protocol::Position;
+
+use crate::cell::{Bounds, Family};
+use crate::expiry::Expiry;
+use crate::times::Times;
+use crate::{Error, Options, tuning};
+
+const FOLDER_PREFIX: &str = "rows-";
+const FOLDER: &str = "rows-v2";
+const MARK: &[u8] = b"mark";
+const TIMES: &[u8] = b"times";
+
+/// The default column family holds *notes*: the mark, the times of outcomes, and spans to be reclaimed.
+pub struct Tables {
+    pub db: DB,
+    pub expiry: Expiry,
+    /// Covers all outcomes here, but for those that a buffer also holds or that a replay brings again.
+    pub times: RwLock<Times>,
+    cache: Cache,
+}
+
+impl Tables {
+    pub fn open(parent: &Path, options: &Options) -> Result<Self, Error> {
+        for entry in fs::read_dir(parent)? {
+            let name = entry?.file_name();
+            if name.to_string_lossy().starts_with(FOLDER_PREFIX) && name != FOLDER {
+                return Err(Error::UnknownFormat(parent.join(name).display().to_string()));
+            }
+        }
+        let (cache, expiry) = (tuning::cache(options), Expiry::default());
+        let cells = Family::ALL.map(|family| {
+            let mut cells = tuning::family(family, options, &cache);
+            if family == Family::Outcomes {
+                cells.set_compaction_filter_factory(expiry.clone());
+            }
+            ColumnFamilyDescriptor::new(family.name(), cells)
+        });
+        let notes = ColumnFamilyDescriptor::new(DEFAULT_COLUMN_FAMILY_NAME, tuning::notes(options, &cache));
+        let families = [notes].into_iter().chain(cells);
+        let db = DB::open_cf_descriptors(&tuning::database(options), parent.join(FOLDER), families)?;
+        let times =
+            db.get(TIMES)?.map_or_else(|| Ok(Times::default()), |stored| postcard::from_bytes(&stored));
+        let times = times.map_err(|_| Error::Corrupt("the times of its outcomes are unreadable".into()))?;
+        Ok(Self { db, expiry, times: times.into(), cache })
+    }
+
+    pub fn family(&self, family: Family) -> &ColumnFamily {
+        self.db.cf_handle(family.name()).expect("every family was opened")
+    }
+
+    pub fn mark(&self) -> Result<Position, Error> {
+        let Some(stored) = self.db.get(MARK)? else { return Ok(Position(0)) };
+        let bytes = stored.try_into().map_err(|_| Error::Corrupt("its mark is unreadable".into()))?;
+        Ok(Position(u64::from_be_bytes(bytes)))
+    }
+
+    pub fn write_mark(&self, mark: Position) -> Result<(), Error> {
+        let mut batch = WriteBatch::default();
+        batch.put(TIMES, postcard::to_stdvec(&*self.times.read()).expect("times can be encoded"));
+        batch.put(MARK, mark.0.to_be_bytes());
+        self.write(batch)
+    }
+
+    pub fn write(&self, batch: WriteBatch) -> Result<(), Error> {
+        Ok(self.db.write_without_wal(batch)?)
+    }
+
+    pub fn flush(&self) -> Result<(), Error> {
+        let notes = self.db.cf_handle(DEFAULT_COLUMN_FAMILY_NAME).expect("every family was opened");
+        let families = [&[notes][..], &Family::ALL.map(|family| self.family(family))].concat();
+        Ok(self.db.flush_cfs_opt(&families, &FlushOptions::default())?)
+    }
+
+    /// Not yet positioned.
+    pub fn iterator(&self, family: Family, bounds: Bounds, mut options: ReadOptions) -> DBRawIterator<'_> {
+        options.set_iterate_range(bounds);
+        self.db.raw_iterator_cf_opt(self.family(family), options)
+    }
+
+    pub fn is_empty(&self, family: Family, bounds: Bounds) -> Result<bool, Error> {
+        let mut iterator = self.iterator(family, bounds, ReadOptions::default());
+        iterator.seek_to_first();
+        iterator.status()?;
+        Ok(!iterator.valid())
+    }
+
+    /// A numeric property, summed over the families.
+    pub fn total(&self, property: &str) -> u64 {
+        let read = |family| self.db.property_int_value_cf(self.family(family), property).ok().flatten();
+        Family::ALL.into_iter().filter_map(read).sum()
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        self.cache.get_usage() as u64
+            + self.total("rocksdb.size-all-mem-tables")
+            + self.total("rocksdb.estimate-table-readers-mem")
+    }
+}

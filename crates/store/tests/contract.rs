@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -17,6 +18,7 @@ type Model = BTreeMap<Cell, Row>;
 
 struct Node {
     store: Store,
+    options: Options,
     folder: TempDir,
     journal: Vec<Vec<Edit>>,
 }
@@ -31,8 +33,12 @@ enum Edit {
 
 impl Node {
     fn new() -> Self {
+        Self::with(Options::small())
+    }
+
+    fn with(options: Options) -> Self {
         let folder = tempfile::tempdir().unwrap();
-        Self { store: Store::open(folder.path(), &Options::small()).unwrap(), folder, journal: Vec::new() }
+        Self { store: Store::open(folder.path(), &options).unwrap(), options, folder, journal: Vec::new() }
     }
 
     fn apply(&mut self, edits: Vec<Edit>) {
@@ -53,7 +59,7 @@ impl Node {
         self.store.write(&batches.collect::<Vec<_>>()).unwrap();
     }
 
-    /// Loses the memtables, by carrying on from the files as they are at one moment.
+    /// Loses what is in memory, by carrying on from the files as they are at one moment.
     fn crash(&mut self) {
         let image = loop {
             let (image, before) = (tempfile::tempdir().unwrap(), files(self.folder.path()));
@@ -66,7 +72,7 @@ impl Node {
                 break image;
             }
         };
-        self.store = Store::open(image.path(), &Options::small()).unwrap();
+        self.store = Store::open(image.path(), &self.options).unwrap();
         self.folder = image;
         self.replay();
         self.store.finish_replay().unwrap();
@@ -122,12 +128,14 @@ fn files(folder: &Path) -> BTreeMap<PathBuf, u64> {
     found.collect()
 }
 
-/// Keys that are prefixes of each other, from the bytes that escaping cares about.
+/// Keys that are prefixes of each other, from the bytes that escaping cares about. Short ones
+/// alternate with long ones, which tie in their first bytes.
 fn keys() -> Vec<Key> {
     let longer = |key: &Vec<u8>| [0, 1, 0xFF].map(|byte| [&key[..], &[byte]].concat());
     let lengths =
         std::iter::successors(Some(vec![vec![]]), |keys| Some(keys.iter().flat_map(longer).collect()));
-    lengths.take(4).flatten().map(Key::new).collect()
+    let long = |key: &[u8]| [0, 1].map(|last| Key::new([key, &[1; 40], &[last]].concat()));
+    lengths.take(4).flatten().flat_map(|key| long(&key).into_iter().chain([Key::new(key)])).collect()
 }
 
 fn outcome(home: &Key, uuid_byte: u8) -> Cell {
@@ -135,7 +143,8 @@ fn outcome(home: &Key, uuid_byte: u8) -> Cell {
 }
 
 fn cells() -> Vec<Cell> {
-    keys().iter().flat_map(|key| [Cell::Value(key.clone()), outcome(key, 0), outcome(key, 0xFF)]).collect()
+    let cells = |(key, byte): (&Key, u8)| [Cell::Value(key.clone()), outcome(key, byte), outcome(key, !byte)];
+    keys().iter().zip(0..).flat_map(cells).collect()
 }
 
 fn draw_span(random: &mut Rng) -> Span {
@@ -150,7 +159,8 @@ fn draw_writes(random: &mut Rng, among: &[Cell], model: &mut Model) -> Writes {
     let version = Version { at: Timestamp(random.u64(..)), attempt };
     let mut cells = Vec::new();
     for cell in random.choose_multiple(among, 20) {
-        let value = (random.u8(..4) > 0).then(|| Value::new(vec![random.u8(..); random.usize(..20)]));
+        let bytes_max = random.choice([20, 20, 20, 150, 150, 3_000, 3_000, 40_000]).unwrap();
+        let value = (random.u8(..4) > 0).then(|| Value::new(vec![random.u8(..); random.usize(..bytes_max)]));
         let version = if matches!(cell, Cell::Value(_)) { version } else { Version::default() };
         match value.clone() {
             Some(value) => model.insert(cell.clone(), Row { value, version }),
@@ -166,7 +176,7 @@ fn stage(source: &mut Node, model: &mut Model, taker: &Node, copy: CopyId, span:
     let inside: Vec<_> = cells().into_iter().filter(|cell| span.contains(cell.key())).collect();
     let mut cursor = None;
     loop {
-        let (rows, next) = source.chunk(span, cursor, random.usize(..300));
+        let (rows, next) = source.chunk(span, cursor, random.usize(..30_000));
         taker.bulk(BulkWork::StageChunk(copy, rows));
         if random.u8(..8) == 0 {
             let writes = draw_writes(random, &inside, model);
@@ -184,7 +194,7 @@ fn check(node: &Node, model: &Model, random: &mut Rng) {
     let expected: Vec<_> = cells().iter().map(|cell| model.get(cell).cloned()).collect();
     assert_eq!(node.load(&cells()).unwrap(), expected);
 
-    let (span, reverse, rows_max) = (draw_span(random), random.bool(), random.usize(..8));
+    let (span, reverse, rows_max) = (draw_span(random), random.bool(), random.usize(..40));
     let inside = model.iter().filter(|(cell, _)| matches!(cell, Cell::Value(key) if span.contains(key)));
     let mut expected: Vec<_> = inside.map(|(cell, row)| (cell.key().clone(), row.clone())).collect();
     if reverse {
@@ -198,10 +208,12 @@ fn check(node: &Node, model: &Model, random: &mut Rng) {
 
 #[test]
 fn writes_clears_and_copies_survive_crashes() {
-    for seed in 0..4 {
+    // From buffers that are always draining and a cache of one set, to ones that never fill.
+    for (seed, bytes) in (0..).zip([300, 30_000, 300_000, 30_000_000]) {
+        let options = Options { cache_bytes: bytes, write_buffer_bytes: bytes, ..Options::small() };
         let random = &mut Rng::with_seed(seed);
-        let (mut source, mut source_model) = (Node::new(), Model::new());
-        let (mut node, mut model) = (Node::new(), Model::new());
+        let (mut source, mut source_model) = (Node::with(options.clone()), Model::new());
+        let (mut node, mut model) = (Node::with(options.clone()), Model::new());
         for step in 0..100 {
             let mut edits = Vec::new();
             for index in 0..random.u64(..4) {
@@ -233,6 +245,77 @@ fn writes_clears_and_copies_survive_crashes() {
         }
         node.store.flush().unwrap();
         assert_eq!(node.staged_copies(), 0);
+    }
+}
+
+#[test]
+fn reads_never_go_back_while_buffers_drain_and_spans_are_cleared() {
+    let node = Node::with(Options { cache_bytes: 1_000, write_buffer_bytes: 100_000, ..Options::small() });
+    let (stored, rounds) = (AtomicU32::new(0), 300);
+    let round_of = |row: &Row| u32::from_be_bytes(*row.value.first_chunk().unwrap());
+    let cells: Vec<_> = (0..200).map(numbered).map(Cell::Value).collect();
+    let cleared = Span { start: numbered(100), end: numbered(200) };
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for round in 1..=rounds {
+                let writes = put(cells.clone(), &u32::to_be_bytes(round).repeat(100));
+                let clear = (round % 3 == 0).then(|| StoreEdit::Clear(cleared.clone()));
+                let edits = clear.into_iter().chain([StoreEdit::Write(writes)]).collect();
+                node.store.write(&[StoreBatch { position: Position(round.into()), edits }]).unwrap();
+                stored.store(round, Ordering::SeqCst);
+            }
+        });
+        while let round = stored.load(Ordering::SeqCst)
+            && round < rounds
+        {
+            let all = ScanRead {
+                span: Span::data(),
+                reverse: round % 2 == 0,
+                rows_max: 200,
+                bytes_max: usize::MAX,
+                further_max: 0,
+            };
+            let scanned = node.scan(vec![all]).remove(0).rows.into_iter().map(|(_, row)| row).collect();
+            let loaded: Vec<_> = node.load(&cells).unwrap().into_iter().flatten().collect();
+            for rows in [scanned, loaded] {
+                assert!(round == 0 || rows.len() >= 100);
+                assert!(rows.iter().all(|row| round_of(row) >= round));
+            }
+        }
+    });
+}
+
+#[test]
+fn outcomes_of_any_time_are_found_after_a_flush_a_copy_and_a_crash() {
+    let named = |millis: u32| {
+        let uuid = Uuid((u128::from(millis) << 80).to_be_bytes());
+        Cell::Outcome(RequestId { home: numbered(millis % 7), uuid })
+    };
+    let cells: Vec<_> = (0..1_000).chain([3_600_000]).map(named).collect();
+    let (mut source, mut taker) = (Node::new(), Node::new());
+    source.apply(vec![Edit::Write(put(cells.clone(), b"done"))]);
+    taker.bulk(BulkWork::StageChunk(CopyId(1), source.chunk(&Span::data(), None, 1 << 20).0));
+    taker.bulk(BulkWork::Seal(CopyId(1)));
+    taker.apply(vec![Edit::Install(CopyId(1), Span::data())]);
+    for node in [&mut source, &mut taker] {
+        for step in
+            [|_: &mut Node| {}, Node::crash, |node: &mut Node| node.store.flush().unwrap(), Node::crash]
+        {
+            step(node);
+            assert!(node.load(&cells).unwrap().iter().all(Option::is_some));
+        }
+    }
+}
+
+#[test]
+fn a_measure_counts_rows_whether_or_not_they_are_flushed() {
+    let mut node = Node::new();
+    node.apply(vec![Edit::Write(put_numbered(0..1_000, &[1; 1_000]))]);
+    for _ in 0..2 {
+        assert!(
+            (450_000..600_000).contains(&node.measure(Span { start: numbered(200), end: numbered(700) }))
+        );
+        node.store.flush().unwrap();
     }
 }
 

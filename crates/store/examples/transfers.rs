@@ -10,6 +10,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use fastrand::Rng;
+use rustix::time::{ClockId, clock_gettime};
 use tessera_protocol::disk::{
     BulkWork, Completion, ReadId, ReadWork, ScanRead, StoreBatch, StoreEdit, Writes,
 };
@@ -75,7 +76,8 @@ fn draw_transfer(random: &mut Rng, accounts: u64, now: Timestamp) -> ([Cell; 3],
 }
 
 fn transfer(store: &Store, rate: u64, seconds: u64, accounts: u64) -> Outcome {
-    let (began, cpu_before, mut random) = (Instant::now(), cpu_time()?, Rng::with_seed(1));
+    let (began, cpu_before, mut random) =
+        (Instant::now(), cpu_time(ClockId::ProcessCPUTime), Rng::with_seed(1));
     let (mut drawing, mut loading) = (Duration::ZERO, Duration::ZERO);
     let (sender, receiver) = mpsc::sync_channel::<(Instant, StoreBatch)>(64);
     let (written_before, running) = (bytes_written()?, AtomicBool::new(true));
@@ -116,7 +118,8 @@ fn transfer(store: &Store, rate: u64, seconds: u64, accounts: u64) -> Outcome {
 
     let transfers = (rate * seconds) as u32;
     let [cpu, loading, writing] =
-        [cpu_time()? - cpu_before - drawing, loading, writing].map(|time| time / transfers);
+        [cpu_time(ClockId::ProcessCPUTime) - cpu_before - drawing, loading, writing]
+            .map(|time| time / transfers);
     let usage = store.usage();
     println!(
         "{:.0}/s; each: CPU {cpu:.1?}, loading {loading:.1?}, writing {writing:.1?}, {} bytes to disk",
@@ -157,21 +160,21 @@ fn copy(source: &Store, taker: &Store) -> Outcome {
     let (copy, mut position, mut bytes) = (CopyId(1), None, 0);
     loop {
         let work = ReadWork::Chunk { copy, span: Span::data(), cursor: position, bytes: 1 << 20 };
-        let Completion::Chunk { rows, cursor, .. } = timed(&mut reading, || source.read(work))? else {
+        let Completion::Chunk { rows, cursor, .. } = waited(&mut reading, || source.read(work))? else {
             unreachable!()
         };
         bytes += rows.len();
-        timed(&mut staging, || taker.bulk(BulkWork::StageChunk(copy, rows)))?;
+        waited(&mut staging, || taker.bulk(BulkWork::StageChunk(copy, rows)))?;
         position = cursor;
         if position.is_none() {
             break;
         }
     }
-    timed(&mut staging, || taker.bulk(BulkWork::Seal(copy)))?;
+    waited(&mut staging, || taker.bulk(BulkWork::Seal(copy)))?;
     let edit =
         |store: &Store, edit| store.write(&[StoreBatch { position: store.mark().next(), edits: vec![edit] }]);
-    timed(&mut installing, || edit(taker, StoreEdit::Install(copy, Span::data())))?;
-    timed(&mut clearing, || edit(source, StoreEdit::Clear(Span::data())))?;
+    waited(&mut installing, || edit(taker, StoreEdit::Install(copy, Span::data())))?;
+    waited(&mut clearing, || edit(source, StoreEdit::Clear(Span::data())))?;
     let [read, staged] = [reading, staging].map(|time| bytes as u128 / time.as_micros());
     println!(
         "copied {} MB: read at {read} MB/s, staged at {staged} MB/s, installed in {installing:.1?}, cleared in {clearing:.1?}",
@@ -180,7 +183,15 @@ fn copy(source: &Store, taker: &Store) -> Outcome {
     Ok(())
 }
 
+/// Adds the CPU time that this thread spends on the work.
 fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
+    let began = cpu_time(ClockId::ThreadCPUTime);
+    let result = work();
+    *total += cpu_time(ClockId::ThreadCPUTime) - began;
+    result
+}
+
+fn waited<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
     let began = Instant::now();
     let result = work();
     *total += began.elapsed();
@@ -196,9 +207,6 @@ fn bytes_written() -> Outcome<u64> {
         .parse()?)
 }
 
-/// Of all threads, RocksDB's included. Linux counts it in hundredths of a second.
-fn cpu_time() -> Outcome<Duration> {
-    let stat = std::fs::read_to_string("/proc/self/stat")?;
-    let ticks: Result<u64, _> = stat.split(' ').skip(13).take(2).map(str::parse::<u64>).sum();
-    Ok(Duration::from_millis(10 * ticks?))
+fn cpu_time(clock: ClockId) -> Duration {
+    clock_gettime(clock).try_into().expect("CPU time is not negative")
 }

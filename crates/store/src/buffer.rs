@@ -3,11 +3,10 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::RwLock;
-use tessera_protocol::disk::Writes;
 use tessera_protocol::{Position, Span};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::cell::{self, Bounds, Family};
+use crate::cell::{self, Bounds, Change, Family};
 use crate::leaves::{Leaves, Log, Record};
 
 /// Bytes of rows for each word of the filter, which is about twelve bits for a row of a transfer.
@@ -45,16 +44,14 @@ impl Buffer {
     }
 
     /// One thread at a time.
-    pub fn write(&self, writes: &[&Writes]) {
-        let (mut stored, mut places) = (Vec::new(), Vec::with_capacity(8 * writes.len()));
+    pub fn write(&self, changes: &[Change]) {
+        let (mut stored, mut places) = (Vec::new(), Vec::with_capacity(changes.len()));
         let mut families = self.families.write();
-        for Writes { version, cells } in writes {
-            for (cell, value) in cells.iter() {
-                let (family, key) = (Family::of(cell), cell::key(cell));
-                let stored = value.as_ref().map(|value| family.encode_row(*version, value, &mut stored));
-                families[family as usize].push((&key, stored));
-                places.push(self.place(&key));
-            }
+        for Change { cell, version, value } in changes {
+            let (family, key) = (Family::of(cell), cell::key(cell));
+            let stored = value.map(|value| family.encode_row(**version, value, &mut stored));
+            families[family as usize].push((&key, stored));
+            places.push(self.place(&key));
         }
         drop(families);
         // In a loop of their own, these misses of the cache overlap.

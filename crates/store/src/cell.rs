@@ -32,6 +32,13 @@ pub enum Family {
     Outcomes,
 }
 
+/// One cell of a transaction's writes. `None` deletes.
+pub struct Change<'a> {
+    pub cell: &'a Cell,
+    pub version: &'a Version,
+    pub value: Option<&'a Value>,
+}
+
 /// RocksDB keys within one family.
 pub type Bounds = Range<Vec<u8>>;
 

@@ -11,11 +11,10 @@
 use std::hint::black_box;
 
 use rangemap::RangeMap;
-use tessera_protocol::disk::Writes;
 use tessera_protocol::{Cell, Key, Span, Version};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::cell::Family;
+use crate::cell::{Change, Family};
 
 const SET_BYTES: usize = 256;
 const HEADER_BYTES: usize = 6;
@@ -46,7 +45,9 @@ pub struct Recent {
 impl Recent {
     pub fn new(bytes_max: usize) -> Self {
         let count = bytes_max.div_ceil(SHARD_BYTES).max(1);
-        let (shards, sets_per_shard_max) = (vec![Shard::new(1); count], bytes_max / count / SET_BYTES);
+        let sets_per_shard_max = (bytes_max / count / SET_BYTES).max(1);
+        // Shards of different sizes do not all grow at the same time.
+        let shards = (0..count).map(|index| Shard::new(sets_per_shard_max.min(4 + index % 4))).collect();
         Self { shards, sets_per_shard_max, era: 0, eras_began: RangeMap::new() }
     }
 
@@ -67,31 +68,29 @@ impl Recent {
         self.eras_began.get(key).is_none_or(|began| entry.era() >= *began).then(|| entry.stored())
     }
 
-    pub fn write(&mut self, writes: &[&Writes]) {
-        self.warm(writes.iter().flat_map(|writes| writes.cells.iter().map(|(cell, _)| cell)));
-        let (mut entry, mut crowded) = (Vec::with_capacity(ENTRY_BYTES_MAX), None);
-        for Writes { version, cells } in writes {
-            for (cell, value) in cells.iter().filter(|(cell, _)| Family::of(cell) == Family::Short) {
-                let key = cell.key();
-                let room = ENTRY_BYTES_MAX - HEADER_BYTES - Version::BYTES - key.len();
-                entry.clear();
-                if let Some(value) = value.as_ref().filter(|value| value.len() <= room) {
-                    let lengths = [(Version::BYTES + value.len()) as u8, key.len() as u8];
-                    for part in [&lengths[..], &self.era.to_le_bytes(), key, &version.to_bytes(), value] {
-                        entry.extend_from_slice(part);
-                    }
-                }
-                let index = self.shard_of(key);
-                let shard = &mut self.shards[index];
-                shard.replace(key, &entry);
-                let sets = shard.sets.len();
-                if shard.evictions * SETS_PER_EVICTION > sets && sets < self.sets_per_shard_max {
-                    crowded = Some(index);
+    pub fn write(&mut self, changes: &[Change]) {
+        self.warm(changes.iter().map(|change| change.cell));
+        let mut entry = Vec::with_capacity(ENTRY_BYTES_MAX);
+        for Change { cell, version, value } in changes {
+            if Family::of(cell) != Family::Short {
+                continue;
+            }
+            let key = cell.key();
+            let room = ENTRY_BYTES_MAX - HEADER_BYTES - Version::BYTES - key.len();
+            entry.clear();
+            if let Some(value) = value.filter(|value| value.len() <= room) {
+                let lengths = [(Version::BYTES + value.len()) as u8, key.len() as u8];
+                for part in [&lengths[..], &self.era.to_le_bytes(), key, &version.to_bytes(), value] {
+                    entry.extend_from_slice(part);
                 }
             }
-        }
-        if let Some(index) = crowded {
-            self.shards[index].grow(self.sets_per_shard_max);
+            let index = self.shard_of(key);
+            let shard = &mut self.shards[index];
+            shard.replace(key, &entry);
+            let sets = shard.sets.len();
+            if shard.evictions * SETS_PER_EVICTION > sets && sets < self.sets_per_shard_max {
+                shard.grow(self.sets_per_shard_max);
+            }
         }
     }
 

@@ -13,7 +13,7 @@ use tessera_protocol::Span;
 use tessera_protocol::disk::Writes;
 
 use crate::buffer::Buffer;
-use crate::cell::{Bounds, Family};
+use crate::cell::{Bounds, Change, Family};
 use crate::recent::Recent;
 use crate::tables::Tables;
 use crate::times::Times;
@@ -21,8 +21,8 @@ use crate::{Error, Options, tuning};
 
 /// A clear or an install waits for one such piece of a drain.
 const PIECE_BYTES: usize = 256 << 10;
-/// So many transactions are written under one hold of the locks that loads need.
-const WRITES_AT_ONCE: usize = 64;
+/// So many cells are written under one hold of the locks that loads need.
+const CHANGES_AT_ONCE: usize = 256;
 
 /// The locks are listed in the order in which they are taken.
 pub struct Rows {
@@ -72,9 +72,13 @@ impl Rows {
     }
 
     pub fn write(&self, writes: &[&Writes]) {
-        for writes in writes.chunks(WRITES_AT_ONCE) {
-            self.newest().write(writes);
-            self.recent.write().write(writes);
+        let changes = writes.iter().flat_map(|Writes { version, cells }| {
+            cells.iter().map(move |(cell, value)| Change { cell, version, value: value.as_ref() })
+        });
+        let buffer = self.newest();
+        for changes in changes.collect::<Vec<_>>().chunks(CHANGES_AT_ONCE) {
+            buffer.write(changes);
+            self.recent.write().write(changes);
         }
     }
 

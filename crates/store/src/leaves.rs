@@ -7,6 +7,7 @@
 //! record   key length (u32), row length (u32, all ones for a delete), key, row
 //! ```
 
+use std::hint::black_box;
 use std::mem;
 
 use crate::cell::Bounds;
@@ -39,6 +40,8 @@ impl Log {
 
     /// Each with its offset.
     fn records(&self) -> impl Iterator<Item = (usize, Record<'_>)> {
+        // Each record tells where the next is, so without this the misses of the cache would not overlap.
+        black_box(self.0.iter().step_by(64).take(LEAF_BYTES / 64).fold(0, |sum, byte| sum ^ byte));
         let mut next = 0;
         std::iter::from_fn(move || {
             let record = (next < self.0.len()).then(|| self.at(next))?;

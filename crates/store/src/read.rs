@@ -1,5 +1,6 @@
 //! Loads, scans and estimates of size.
 
+use rocksdb::ReadOptions;
 use tessera_protocol::disk::{Page, ReadId, ScanRead};
 use tessera_protocol::{Cell, Key, Row, Span};
 
@@ -47,7 +48,11 @@ pub fn load(rows: &Rows, cells: &[(ReadId, Cell)]) -> Result<Vec<(ReadId, Option
         if keys.is_empty() {
             continue;
         }
-        let found = rows.tables.db.batched_multi_get_cf(rows.tables.family(family), &keys, false);
+        // Rows are cached above the store and files below it, so a block is seldom wanted twice.
+        let mut options = ReadOptions::default();
+        options.fill_cache(false);
+        let found =
+            rows.tables.db.batched_multi_get_cf_opt(rows.tables.family(family), &keys, false, &options);
         for (index, stored) in indexes.into_iter().zip(found) {
             loaded[index].1 = stored?.map(|stored| family.decode_row(&stored)).transpose()?;
         }

@@ -188,10 +188,17 @@ pub async fn scan(client: &Client, scope: Scope, part: Part) -> Result<Findings>
 
 async fn scan_slice(client: Client, scope: Arc<Scope>, numbers: Range<u32>) -> Result<Findings> {
     let bound = |number| if number == NUMBERS { b"acct/:".to_vec() } else { Number(number).key().to_vec() };
-    let mut pages = client.scan(Scan::new(bound(numbers.start), bound(numbers.end)).limit(SCAN_ENTRIES_MAX));
+    let (start, end, routing) = (bound(numbers.start), bound(numbers.end), client.routing());
+    // One range at a time, since all the replicas under one scan must talk to each other.
+    let later = routing.ranges[routing.range_of(&start) + 1..].iter().map(|range| &range.start[..]);
+    let cuts: Vec<_> =
+        [&start[..]].into_iter().chain(later.take_while(|cut| **cut < *end)).chain([&end[..]]).collect();
     let mut auditor = Auditor::new(&scope, numbers);
-    while let Some(page) = pages.next().await? {
-        page.iter().for_each(|entry| auditor.take(&entry.key, &entry.value));
+    for piece in cuts.windows(2) {
+        let mut pages = client.scan(Scan::new(piece[0], piece[1]).limit(SCAN_ENTRIES_MAX));
+        while let Some(page) = pages.next().await? {
+            page.iter().for_each(|entry| auditor.take(&entry.key, &entry.value));
+        }
     }
     Ok(auditor.finish())
 }

@@ -1,10 +1,15 @@
 //! A node with an empty disk. It never founds a cluster or assumes a place in one (R14): it asks,
 //! and becomes a member only on seeing a map with its own token in it.
 
+use std::sync::Arc;
+
 use crate::envelope::Contents;
 use crate::map::{Address, Candidate, Map, Vacancy};
 use crate::member::Member;
 use crate::{Config, Envelope, Exit, Instant, Now, Output};
+
+/// Founders to whom each passes the first map. One that gets none applies, and is given it then.
+const INVITES_MAX: usize = 8;
 
 pub(crate) struct Applicant {
     config: Config,
@@ -54,7 +59,9 @@ impl Applicant {
 
     pub fn found(&mut self, map: Map) -> Option<Box<Member>> {
         let mut member = self.join(map.clone())?;
-        let others = map.members().filter(|other| other.token != self.candidate.token);
+        let is_other = |other: &&Arc<crate::map::Member>| other.token != self.candidate.token;
+        let onward = map.members().skip_while(is_other).skip(1).chain(map.members().take_while(is_other));
+        let others = onward.take(INVITES_MAX);
         let invite = |address: &Address| (address.clone(), Envelope(Contents::Invite(Box::new(map.clone()))));
         member.context.output.envelopes.extend(others.map(|other| invite(&other.profile.peer_address)));
         Some(member)

@@ -58,7 +58,8 @@ impl World {
                 if let Some(step) = range.step().filter(|&step| was.and_then(|was| was.step()) != Some(step))
                 {
                     self.count(if range.is_system() { "system step" } else { "step" }, step_name(step), 1);
-                    if let Some(movement) = range.movement.as_ref().filter(|movement| movement.since == epoch) {
+                    if let Some(movement) = range.movement.as_ref().filter(|movement| movement.since == epoch)
+                    {
                         self.count("reason", movement.reason, 1);
                     }
                 }

@@ -9,18 +9,22 @@ use std::collections::BTreeMap;
 
 use super::Member;
 use crate::disk::Survey;
-use crate::map::{Change, Health};
+use crate::map::{Change, Health, Nodes};
 use crate::survey::Surveyor;
 use crate::{Epoch, Instant, NodeId, placement};
 
 /// Findings that wait for an epoch, and suspects that wait for a verdict. More are dropped.
 const FINDINGS_MAX: usize = 512;
+/// A peer is reported after this many gossip periods of silence, and again after as many more.
+const SILENT_PERIODS: u32 = 3;
 /// A plan looks at a sample. After this many have found nothing, the next waits for a new epoch.
 const FRUITLESS_MAX: u32 = 8;
 
 #[derive(Default)]
 pub(super) struct Pilot {
     surveyor: Surveyor,
+    /// Peers that do not answer, and for how many gossip periods they have not.
+    silent: BTreeMap<NodeId, u32>,
     // The rest is used only on the replicas of the system range.
     findings: Vec<Change>,
     /// Nodes that a peer could not reach, and since when this node has been trying.
@@ -47,9 +51,17 @@ impl Member {
         if !is_up(context.me) {
             findings.push(Change::Health(context.me, Health::Up));
         }
-        if context.map.settings().autopilot.is_on() {
-            let silent = self.gossip_peers().into_iter().filter(|&node| context.is_down(node) && is_up(node));
-            findings.extend(silent.map(|node| Change::Health(node, Health::Quiet)));
+        let watched =
+            if context.map.settings().autopilot.is_on() { self.gossip_peers() } else { Nodes::new() };
+        let silent = watched.into_iter().filter(|&node| context.is_down(node) && is_up(node));
+        self.pilot.silent = silent
+            .map(|node| (node, self.pilot.silent.get(&node).map_or(1, |periods| periods + 1)))
+            .collect();
+        for (&node, periods) in &self.pilot.silent {
+            self.context.suspect(node);
+            findings.extend(
+                periods.is_multiple_of(SILENT_PERIODS).then_some(Change::Health(node, Health::Quiet)),
+            );
         }
         self.petition(findings);
         self.judge_suspects();

@@ -30,8 +30,9 @@ recoverer. We let the coordinator use it too, and for every refusal. A refusal t
 needs no sync, "busy" is a refusal like any other, and an attempt that meets a dead range gets out of the
 living ranges' way.
 
-**What the shape costs.** An attempt over n ranges sends parts from each to each, so a scan that has to
-widen over hundreds of ranges is slow. Transactions that chain through two hot keys on different nodes
+**What the shape costs.** An attempt over n ranges sends parts from each to each, 9n² messages. At 1,000 nodes, 64
+scans over 13 ranges each wedged the cluster for 80 s, so an attempt over more than eight ranges now goes through
+one of them, for an extra hop and a sync. Transactions that chain through two hot keys on different nodes
 advance one network hop at a time. We looked at sending a part early when no earlier verdict could
 change it, as escrow does. It breaks real-time order unless all of an attempt's predecessors are known to
 be decided, and learning that takes the same hops.

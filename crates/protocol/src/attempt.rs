@@ -1,6 +1,7 @@
 //! An attempt, as its replicas see it: one share for each generation that it touches.
 
 use std::hash::{Hash, Hasher};
+use std::ops::Deref;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -41,7 +42,44 @@ impl ShareId {
 }
 
 /// Every generation that an attempt is stamped with. It never changes.
-pub type Route = SmallVec<[GenerationId; 2]>;
+///
+/// Its ranges tell each other of their parts, and that they have applied. Each to each is quickest,
+/// but grows with the square of their number, so a wide attempt goes through its first, the *hub*.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Route {
+    generations: SmallVec<[GenerationId; 2]>,
+    wide: bool,
+}
+
+impl Route {
+    pub(crate) fn new(generations: impl Iterator<Item = GenerationId>, direct_max: usize) -> Self {
+        let generations: SmallVec<_> = generations.collect();
+        Self { wide: generations.len() > direct_max, generations }
+    }
+
+    pub(crate) fn hub(&self) -> Option<GenerationId> {
+        self.wide.then(|| self.generations[0])
+    }
+
+    /// The other generations that this one deals with.
+    pub(crate) fn partners(&self, own: GenerationId) -> impl Iterator<Item = GenerationId> {
+        let known = if self.hub().is_some_and(|hub| hub != own) { &self[..1] } else { self };
+        known.iter().copied().filter(move |&other| other != own)
+    }
+}
+
+impl Deref for Route {
+    type Target = [GenerationId];
+    fn deref(&self) -> &[GenerationId] {
+        &self.generations
+    }
+}
+
+impl Clone for Route {
+    fn clone(&self) -> Self {
+        Self { generations: SmallVec::from_slice(self), wide: self.wide }
+    }
+}
 
 /// The guards and operations of a transaction that fall in one generation, with their indexes.
 #[derive(Debug, Serialize, Deserialize)]

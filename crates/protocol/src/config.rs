@@ -65,6 +65,8 @@ pub struct Limits {
     /// Bytes journaled but not yet in the store. Beyond this replicas refuse to vote.
     pub unstored_bytes: usize,
 
+    /// Ranges of one attempt that deal with each other directly. More go through one of them.
+    pub direct_ranges: usize,
     /// Bytes of journal between checkpoints.
     pub checkpoint_bytes: usize,
     /// Bytes in one piece of a copy.
@@ -81,6 +83,7 @@ impl Default for Limits {
             record_bytes: 1 << 30,
             unstored_bytes: 256 << 20,
 
+            direct_ranges: 8,
             checkpoint_bytes: 256 << 20,
             chunk_bytes: 512 << 10,
             tail_bytes: 16 << 20,

@@ -131,7 +131,7 @@ impl Coordinator {
         let call = &mut self.calls[id];
         let attempt = AttemptId { time: context.clock.issue(), coordinator: context.me, boot: context.boot };
         let is_local = |range: &Range| context.disk_is_prompt() && replicas.is_prompt(context, range.id);
-        let shares = Shares::cut(&call.request, attempt, &context.map, call.scan_width, is_local);
+        let shares = Shares::cut(&call.request, attempt, context, call.scan_width, is_local);
         let ranges = || shares.shares.iter().map(|(range, _)| range);
 
         if let Some(range) = ranges().find(|range| !range.current[0].quorum(|node| !context.is_absent(node)))

@@ -54,6 +54,8 @@ pub enum ToShare {
         at: Timestamp,
         ruling: Ruling,
     },
+    /// From the hub, in this generation: a quorum of each other generation has applied the attempt.
+    Secure(GenerationId),
     /// The share in this generation is gone from the sender, which proves that it is over there.
     Over(GenerationId),
     /// The holder of the share in generation `asker` wants to hear again what it may have missed.

@@ -145,7 +145,12 @@ impl Replica {
             ToShare::Applied { generation, at, ruling } => {
                 self.on_applied(context, from, id, generation, at, ruling)
             }
-            ToShare::Over(generation) => self.on_over(context, id, generation),
+            ToShare::Secure(generation) => {
+                self.hear_of_sibling(context, id, generation, |hub| hub.secure = true)
+            }
+            ToShare::Over(generation) => {
+                self.hear_of_sibling(context, id, generation, |sibling| sibling.over = true)
+            }
             ToShare::Ask { asker, body } => self.on_ask(context, from, id, asker, body),
             ToShare::Body(share) => self.on_body(context, share),
         }

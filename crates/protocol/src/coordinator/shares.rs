@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use crate::attempt::{Claim, Intent, Part, Route, Share, ShareId};
+use crate::context::Context;
 use crate::evaluate::{ENTRIES_BYTES_MAX, Results, entry_bytes};
 use crate::map::{Map, Range};
 use crate::{AttemptId, GenerationId, Key, Operation, OperationResult, Request, Scan, Transaction};
@@ -19,11 +20,11 @@ impl Shares {
     pub fn cut(
         request: &Request,
         attempt: AttemptId,
-        map: &Map,
+        context: &Context,
         width: usize,
         is_local: impl Fn(&Range) -> bool,
     ) -> Self {
-        let mut cutter = Cutter { attempt, map, shares: Vec::with_capacity(2) };
+        let mut cutter = Cutter { attempt, map: &context.map, shares: Vec::with_capacity(2) };
         let mut narrowed = Vec::new();
         let claim = match request {
             Request::Close(id) => Some((id, Intent::Close)),
@@ -50,7 +51,10 @@ impl Shares {
             cutter.share_of(&id.home).claim = Some(Claim { id: id.clone(), intent });
         }
         cutter.shares.sort_unstable_by(|a, b| start(a).cmp(start(b)));
-        let route: Route = cutter.shares.iter().map(|(_, share)| share.id.generation).collect();
+        let route = Route::new(
+            cutter.shares.iter().map(|(_, share)| share.id.generation),
+            context.limits.direct_ranges,
+        );
         let seal = |(range, share): (&Arc<Range>, Share)| {
             (range.clone(), Arc::new(Share { route: route.clone(), local: is_local(range), ..share }))
         };
@@ -141,7 +145,7 @@ impl<'a> Cutter<'a> {
                     let share = Share {
                         id,
                         epoch,
-                        route: Route::new(),
+                        route: Route::default(),
                         local: false,
                         claim: None,
                         guards: vec![],

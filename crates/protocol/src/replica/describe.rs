@@ -95,10 +95,8 @@ impl Replica {
             }
             (_, Stage::Ready(_)) => Wait::Disk,
             (_, Stage::Evaluated(_)) => {
-                let has_part = |other| {
-                    other == id.generation || work.sibling(other).is_some_and(|known| known.part.is_some())
-                };
-                Wait::Parts(ranges(&mut route.iter().copied().filter(|&other| !has_part(other))))
+                let has_part = |other| work.sibling(other).is_some_and(|known| known.part.is_some());
+                Wait::Parts(ranges(&mut route.partners(id.generation).filter(|&other| !has_part(other))))
             }
         })
     }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use super::Replica;
-use super::record::{Pages, Record, Stage};
+use super::record::{Pages, Record, Sibling, Stage};
 use super::slots::{Footprint, SlotId, Slots};
 use crate::attempt::{Decision, Effect, Part, Route, Ruling, ShareId};
 use crate::context::{Context, Errand, Reading};
@@ -45,6 +45,10 @@ impl Replica {
         let (route, at, ruling) = (effect.route.clone(), effect.at, effect.ruling);
         self.apply(context, effect, &slots);
         if route.len() > 1 && self.generation(id.generation).has_voter(context.me) {
+            // The hub's word is what the other ranges go by.
+            if route.hub() == Some(id.generation) {
+                context.journal.hurry();
+            }
             for (node, sibling) in siblings(context, id, &route) {
                 let applied = ToShare::Applied { generation: id.generation, at, ruling };
                 context.send_when_synced(node, Message::Share(sibling, applied));
@@ -103,7 +107,7 @@ impl Replica {
         if let Some(results) = results {
             context.send(coordinator, Message::Evaluated(id, evaluation.part.clone(), results));
         }
-        if share.route.len() > 1 && votes {
+        if share.route.len() > 1 && votes && share.route.hub() != Some(id.generation) {
             for (node, sibling) in siblings(context, id, &share.route) {
                 context.send(
                     node,
@@ -134,10 +138,7 @@ impl Replica {
             .iter()
             .zip(&mut updates[..])
             .map(|(&slot, (_, value))| (self.slots[slot].cell.clone(), value.take()));
-        Some((
-            Effect { id, route: Route::from_slice(&share.route), at, ruling, cells: cells.collect() },
-            slots,
-        ))
+        Some((Effect { id, route: share.route.clone(), at, ruling, cells: cells.collect() }, slots))
     }
 
     /// `slots` are those of the effect's cells.
@@ -230,9 +231,15 @@ impl Replica {
         }
     }
 
-    pub(super) fn on_over(&mut self, context: &mut Context, id: ShareId, generation: GenerationId) {
+    pub(super) fn hear_of_sibling(
+        &mut self,
+        context: &mut Context,
+        id: ShareId,
+        generation: GenerationId,
+        news: fn(&mut Sibling),
+    ) {
         if let Some(work) = self.records.get_mut(&id).and_then(|record| record.work.as_mut()) {
-            work.sibling_mut(generation).over = true;
+            news(work.sibling_mut(generation));
             self.finish_if_secure(context, id);
         }
     }
@@ -281,10 +288,10 @@ impl Inputs for Pinned<'_> {
     }
 }
 
-/// Who holds the attempt's other shares.
-fn siblings(context: &Context, id: ShareId, route: &Route) -> SmallVec<[(NodeId, ShareId); 4]> {
+/// Who holds the shares that this one deals with.
+pub(super) fn siblings(context: &Context, id: ShareId, route: &Route) -> SmallVec<[(NodeId, ShareId); 4]> {
     let mut siblings = SmallVec::new();
-    for &other in route.iter().filter(|&&other| other != id.generation) {
+    for other in route.partners(id.generation) {
         if let Some((range, _)) = context.map.generation(other) {
             range.holders().iter().for_each(|&node| siblings.push((node, id.sibling(other))));
         }

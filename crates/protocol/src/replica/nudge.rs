@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::Replica;
 use super::record::{Closed, Record, Stage, Work};
-use crate::attempt::{Ballot, Decision, Route, ShareId};
+use crate::attempt::{Ballot, Decision, ShareId};
 use crate::context::{Context, Errand};
 use crate::message::{Message, ToShare};
 use crate::{GenerationId, NodeId};
@@ -55,7 +55,7 @@ impl Replica {
         // Where no letter was lost and nobody died, what is awaited is on its way.
         let disturbed = context.is_disturbed_since(work.since);
         let overdue = lost || disturbed || age >= context.timing.straggler / 2;
-        let mut asked = Route::new();
+        let mut asked = Vec::new();
         match (record.committed_at(), &work.stage) {
             (Some(_), _) if record.applied.is_some() => {
                 asked
@@ -84,7 +84,7 @@ impl Replica {
                 }
                 let missing =
                     |other: &GenerationId| work.sibling(*other).is_none_or(|sibling| sibling.part.is_none());
-                asked.extend(route.iter().copied().filter(missing));
+                asked.extend(route.partners(id.generation).filter(missing).chain([id.generation]));
             }
         }
         for generation in asked {
@@ -145,6 +145,9 @@ impl Replica {
         if let Some(applied) = &record.applied {
             let (at, ruling) = (applied.at, applied.ruling);
             context.send_when_synced(from, to(ToShare::Applied { generation: id.generation, at, ruling }));
+            if record.work.is_none() && applied.route.hub() == Some(id.generation) && asker != id.generation {
+                context.send(from, to(ToShare::Secure(id.generation)));
+            }
         } else if let Some(Stage::Evaluated(evaluation)) = record.work.as_ref().map(|work| &work.stage)
             && asker != id.generation
         {

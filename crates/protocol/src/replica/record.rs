@@ -5,12 +5,14 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use super::Replica;
+use super::execute::siblings;
 use super::slots::Footprint;
 use crate::attempt::{Ballot, Decision, Effect, Part, Route, Ruling, Share, ShareId};
 use crate::context::{Context, Errand};
 use crate::disk::{Page, ReadId};
 use crate::evaluate::Evaluation;
 use crate::map::Nodes;
+use crate::message::{Message, Progress, ToShare};
 use crate::{GenerationId, Instant, NodeId, Position, Timestamp, Version};
 
 #[derive(Default)]
@@ -70,6 +72,8 @@ pub(super) struct Sibling {
     pub applied_by: Nodes,
     /// It is gone there, so a quorum applied it.
     pub over: bool,
+    /// It is the hub, and vouches for all the others.
+    pub secure: bool,
 }
 
 impl Record {
@@ -118,8 +122,10 @@ impl Work {
             .siblings
             .binary_search_by_key(&generation, |sibling| sibling.generation)
             .unwrap_or_else(|index| {
-                self.siblings
-                    .insert(index, Sibling { generation, part: None, applied_by: Nodes::new(), over: false });
+                self.siblings.insert(
+                    index,
+                    Sibling { generation, part: None, applied_by: Nodes::new(), over: false, secure: false },
+                );
                 index
             });
         &mut self.siblings[index]
@@ -137,7 +143,7 @@ pub(super) enum Closed {
 
 impl Replica {
     pub(super) fn closed(&self, id: ShareId) -> Option<Closed> {
-        let crate::message::Progress { gone, reached, .. } = &self.progress;
+        let Progress { gone, reached, .. } = &self.progress;
         gone.covers(id).then_some(Closed::Gone).or_else(|| reached.covers(id).then_some(Closed::Invalid))
     }
 
@@ -208,21 +214,27 @@ impl Replica {
         route: &'a Route,
         work: &'a Work,
     ) -> impl Iterator<Item = GenerationId> + 'a {
-        route.iter().copied().filter(move |&other| other != id.generation).filter(|&other| {
+        route.partners(id.generation).filter(|&other| {
             context.map.generation(other).is_some_and(|(_, generation)| {
                 !work.sibling(other).is_some_and(|known| {
-                    known.over || generation.quorum(|node| known.applied_by.contains(&node))
+                    let applied = generation.quorum(|node| known.applied_by.contains(&node));
+                    known.over || applied && (known.secure || route.hub() != Some(other))
                 })
             })
         })
     }
 
     /// R12: until then another range may need the decision and the ruling, so no floor may cover it.
-    pub(super) fn finish_if_secure(&mut self, context: &Context, id: ShareId) {
+    pub(super) fn finish_if_secure(&mut self, context: &mut Context, id: ShareId) {
         if let Some(Record { applied: Some(applied), work: Some(work), .. }) =
             self.records.get(&id).map(Box::as_ref)
             && Self::insecure(context, id, &applied.route, work).next().is_none()
         {
+            if applied.route.hub() == Some(id.generation) {
+                for (node, sibling) in siblings(context, id, &applied.route) {
+                    context.send(node, Message::Share(sibling, ToShare::Secure(id.generation)));
+                }
+            }
             self.finish(id);
         }
     }

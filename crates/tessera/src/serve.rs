@@ -264,6 +264,7 @@ impl Size {
                 checkpoint_bytes: 8 << 20,
                 chunk_bytes: 256 << 10,
                 tail_bytes: 4 << 20,
+                ..limits
             };
         }
         let chosen = |flag: Option<NonZeroUsize>, default| flag.map_or(default, NonZeroUsize::get);

@@ -71,7 +71,7 @@ cache, because one that does not fit a small cache would be read again for every
 **The limit that remains.** At 90,000/s the one writer is nearly 90% busy, mostly in the skip list, and
 a batch can wait 100 to 200 ms to be stored; at 50,000/s the p99 was 7 to 15 ms. With the machine's
 load average near 28 the benchmark reached only 77,000/s. Going further means a write buffer of our
-own that is handed to RocksDB as sorted files.
+own, which [store-buffer.md](store-buffer.md) describes. It replaced the memtable and level 0 settings above.
 
 **Idle.** With `Options::small` and 100 rows, a process has 5 threads, 172 KiB on disk and 8.0 MB of
 its own memory, or 3.2 MB with `MIMALLOC_ALLOW_THP=0`.

@@ -1,8 +1,8 @@
 //! One node's rows, staged copies and backlog. Every call blocks, and any thread may make it.
 //!
-//! This carries out [`tessera_protocol::disk`] on RocksDB, behind a write buffer of our own
-//! (`rows.rs` has the layers). RocksDB's own log is off, because the
-//! journal already holds every write. What a crash leaves is one atomic flush, with its mark.
+//! This carries out [`tessera_protocol::disk`] on RocksDB, behind a write buffer of our own; `rows.rs`
+//! has the layers. RocksDB's own log is off, because the journal already holds every write. What a
+//! crash leaves is one atomic flush, with its mark.
 //!
 //! ```text
 //! lock        held while the store is open
@@ -102,7 +102,7 @@ impl Store {
         self.staging.discard_all()
     }
 
-    /// One thread at a time. The more batches at once, the cheaper each is.
+    /// One thread at a time.
     pub fn write(&self, batches: &[StoreBatch]) -> Result<(), Error> {
         lock(&self.drainer).make_room(&self.rows)?;
         let (rows, _writing) = (&*self.rows, self.rows.begin_writing());

@@ -21,6 +21,8 @@ use crate::nemesis::{Deck, Fault, Nemesis};
 use crate::operator::operate;
 
 const RANGES_PER_REGION: usize = 4;
+/// Impatient enough to act within a round.
+const AUTOPILOT: &str = "settings --autopilot on --repair-after 2s --merge-after 5s --range-size 3MiB";
 
 #[derive(Clone, clap::Args)]
 pub struct Options {
@@ -81,6 +83,11 @@ impl Campaign<'_> {
             say!("round {round}");
             let mix = if round % 3 == 0 { Mix::draw(&mut rng) } else { Mix::default() };
             let clients = Clients::new(Arc::clone(cluster), keys.clone(), options.load, mix, rng.u64(..));
+            let piloted = nemesis.as_ref().map(|nemesis| nemesis.fleet).filter(|_| round % 4 == 0);
+            if let Some(fleet) = piloted {
+                say!("the autopilot is on");
+                fleet.configure(AUTOPILOT).await?;
+            }
             let (before, damage) = (cluster.map(), damages.deal(&mut rng));
             let storm = async {
                 tokio::select! {
@@ -94,6 +101,9 @@ impl Campaign<'_> {
             let outcomes = clients.judge(self.folder).await?;
             ensure!(!outcomes.is_empty(), "nothing was written");
             let left = Archive::take(cluster, keys.span(), outcomes).await?;
+            if let Some(fleet) = piloted {
+                fleet.configure("settings --autopilot paused").await?;
+            }
             match &mut nemesis {
                 Some(nemesis) => nemesis.make_good(cluster, &before).await?,
                 None => cluster.rest(&cluster.all()).await?,
@@ -105,6 +115,9 @@ impl Campaign<'_> {
             let (calls, faults, moves) =
                 (tally.total("calls"), tally.total("faults"), tally.get("changes", "moves"));
             say!("round {round} kept every promise; so far {calls} calls, {faults} faults, {moves} moves");
+            if let Some(nemesis) = &nemesis {
+                say!("  {}", nemesis.fleet.usage(cluster, &cluster.all()).await);
+            }
             if Instant::now() >= last_start {
                 break;
             }

@@ -175,23 +175,26 @@ impl Clients {
     /// Returns the outcomes that clients were told.
     pub async fn judge(self: &Arc<Self>, evidence: &Path) -> Result<Vec<(RequestId, Outcome)>> {
         let _idle = self.jobs.acquire_many(self.load.clients).await?;
-        let in_doubt = self.outcomes().into_iter().filter(|(_, outcome)| outcome.is_none());
-        self.insist(in_doubt.map(|(id, _)| Request::Close(id)).collect()).await?;
-        let reads = self.workload.lock().final_reads();
-        self.insist(reads).await?;
-
+        let completed = self.complete().await;
         let outcomes = self.outcomes().into_iter().filter_map(|(id, outcome)| Some((id, outcome?))).collect();
         let history = std::mem::take(&mut *self.history.lock());
         history.calls.iter().for_each(|call| self.cluster.tally.add("calls", describe(call)));
         let file = evidence.join("history");
         tokio::task::spawn_blocking(move || {
-            check(&history).or_else(|breach| {
+            check(&history, completed).or_else(|breach| {
                 history.write_to(BufWriter::new(File::create(file)?))?;
                 Err(breach)
             })
         })
         .await??;
         Ok(outcomes)
+    }
+
+    async fn complete(self: &Arc<Self>) -> Result<()> {
+        let in_doubt = self.outcomes().into_iter().filter(|(_, outcome)| outcome.is_none());
+        self.insist(in_doubt.map(|(id, _)| Request::Close(id)).collect()).await?;
+        let reads = self.workload.lock().final_reads();
+        self.insist(reads).await
     }
 
     async fn insist(self: &Arc<Self>, requests: Vec<Request>) -> Result<()> {
@@ -218,11 +221,13 @@ impl Clients {
     }
 }
 
-fn check(history: &History) -> Result<()> {
+/// A wrong answer is worse news than a record that could not be `completed`, and so comes first.
+fn check(history: &History, completed: Result<()>) -> Result<()> {
     if let Some(call) = history.calls.iter().find(|call| call.reply == Err(Failure::IdExpired)) {
         bail!("a fresh id was refused as expired, with at most one clock wrong: {call}");
     }
     let summary = tessera_check::check(history)?;
+    completed?;
     ensure!(summary.unjudged == 0 && summary.undecided == 0, "the record has gaps: {summary:?}");
     Ok(())
 }

@@ -9,7 +9,8 @@ use tessera_protocol::map::Map;
 use tessera_protocol::{Key, NodeId};
 use tokio::time::{sleep, timeout};
 
-use crate::cluster::PATIENCE;
+use crate::cluster::{Cluster, PATIENCE, eventually};
+use crate::damage::size_of;
 use crate::machine::Machine;
 use crate::network::{Network, address_of};
 use crate::shim::Dial;
@@ -63,12 +64,30 @@ impl Fleet {
         Ok(Self { machines, network, addresses: (0..size).map(|index| address(index, 0)).collect(), tessera })
     }
 
-    /// Starts the first few machines, and makes a cluster of them.
+    /// Starts the first few machines, and makes a cluster of them that leaves its ranges where they are.
     pub async fn found(&self, founders: usize, account_ranges: usize, splits: &[Key]) -> Result<()> {
         self.machines[..founders].iter().try_for_each(|machine| machine.start(false))?;
         let splits = splits.iter().map(|key| format!(" --split-at {}", key.escape_ascii()));
         let line = format!("init --ranges {account_ranges} --retention {RETENTION}");
-        self.command(&(line + &splits.collect::<String>()), 0..founders).await.map(drop)
+        self.command(&(line + &splits.collect::<String>()), 0..founders).await?;
+        self.configure("settings --autopilot paused").await
+    }
+
+    /// Runs a command that does no harm if it takes effect twice, until it is known to have done so.
+    pub async fn configure(&self, line: &str) -> Result<()> {
+        eventually("the settings change", async || self.command(line, self.all()).await.map(drop)).await
+    }
+
+    /// The most that any of these machines uses, in words.
+    pub async fn usage(&self, cluster: &Cluster, machines: &[usize]) -> String {
+        let (mut memory, mut disk, mut records) = (0, 0, 0);
+        for &index in machines {
+            let report = cluster.nodes[index].report().await.unwrap_or_default();
+            memory = memory.max(report.resident_bytes >> 20);
+            records = records.max(report.records);
+            disk = disk.max(size_of(&self.machines[index].data().join("current")) >> 20);
+        }
+        format!("at most {memory} MiB of memory, {disk} MiB of disk and {records} records on a node")
     }
 
     /// Runs `tessera` against these machines, and returns what it printed.

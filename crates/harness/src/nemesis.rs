@@ -45,6 +45,7 @@ pub enum Fault {
     SlowDisk,
     StalledDisk,
     FullDisk,
+    AllDisksFull,
     FailingSync,
     OutcomeFlood,
     ResendFlood,
@@ -252,12 +253,9 @@ impl<'a> Nemesis<'a> {
                 machine.shim.set(Dial::DiskStalled, 1);
                 self.down.insert(target);
             }
-            Fault::FullDisk | Fault::FailingSync => {
-                machine.excuse();
-                machine.shim.set(if fault == Fault::FullDisk { Dial::DiskFull } else { Dial::SyncsFail }, 1);
-                self.failing_disks.insert(target);
-                self.down.insert(target);
-            }
+            Fault::FullDisk => self.fail_disks(&[target], Dial::DiskFull),
+            Fault::AllDisksFull => self.fail_disks(&fleet.all(), Dial::DiskFull),
+            Fault::FailingSync => self.fail_disks(&[target], Dial::SyncsFail),
             Fault::OutcomeFlood | Fault::ResendFlood => {
                 tokio::spawn(clients.clone().flood(fault == Fault::ResendFlood, Duration::from_millis(700)));
             }
@@ -286,6 +284,15 @@ impl<'a> Nemesis<'a> {
 
     fn pause(&mut self, machines: &[usize]) {
         machines.iter().for_each(|&index| self.fleet.machines[index].freeze());
+        self.down.extend(machines);
+    }
+
+    fn fail_disks(&mut self, machines: &[usize], how: Dial) {
+        for machine in machines.iter().map(|&index| &self.fleet.machines[index]) {
+            machine.excuse();
+            machine.shim.set(how, 1);
+        }
+        self.failing_disks.extend(machines);
         self.down.extend(machines);
     }
 

@@ -10,7 +10,6 @@ use tokio::time::{Instant, sleep};
 
 use super::Stage;
 use crate::cluster::{PATIENCE, eventually};
-use crate::damage::size_of;
 use crate::operator::operate;
 
 const SLEEPER: usize = 0;
@@ -61,19 +60,9 @@ impl Stage<'_> {
         for passed in (0..=EPOCHS).step_by(EPOCHS_PER_LINE) {
             let map = self.cluster.map_where(|map| map.epoch().0 >= first + passed, PATIENCE).await;
             let map = map.context("the map has stopped changing")?;
-            let (mut memory, mut disk, mut records) = (0, 0, 0);
-            for &index in machines {
-                let report = self.cluster.nodes[index].report().await.unwrap_or_default();
-                memory = memory.max(report.resident_bytes >> 20);
-                records = records.max(report.records);
-                disk = disk.max(size_of(&self.fleet.machines[index].data()) >> 20);
-            }
             let open: usize = map.ranges().map(|range| range.generations().count()).sum();
-            say!(
-                "after {passed} epochs: {open} open generations in {} ranges; \
-                 at most {memory} MiB of memory, {disk} MiB of disk and {records} records on a node",
-                map.ranges().count()
-            );
+            let (ranges, usage) = (map.ranges().count(), self.fleet.usage(self.cluster, machines).await);
+            say!("after {passed} epochs: {open} open generations in {ranges} ranges; {usage}");
         }
         Ok(())
     }

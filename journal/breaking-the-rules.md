@@ -27,9 +27,11 @@ states, as stateright does it, was therefore not tried. The search is over sched
 from the start, with every choice of up to so many mishaps. A run takes 0.7 to 1.4 ms of CPU, founding and
 settling included, and no second model of the network or the disk was needed.
 
-At first a crash struck only the recipient of an envelope, and all nodes only during a sync. One such
-mishap caught no breakage of R4. Adding the sender's crash in the middle of a broadcast, and a blackout
-at any point, caught two.
+At first a crash struck only the recipient of an envelope, and all nodes only during a sync. The
+sender's crash in the middle of a broadcast, and a blackout at any point, were added because breakages
+of R4 seemed to get past. That was at least partly a bug in the tooling: a failing schedule was
+replayed for its trace while the test was already panicking, so a failed assertion aborted the suite,
+and a suite without a result counted as passed. It now counts as failed.
 
 ## What reading found
 
@@ -41,3 +43,6 @@ Each was confirmed by a script, which is now in `crates/sim/tests/schedules/regr
 - A replica that had missed a generation went on forgetting, and could then hand on what it had
   neither by block nor by copy. With one peer dead and the other behind, the range never recovered.
 - A burst of more than 256 attempts was never recovered if its coordinator died and the range fell idle.
+
+A campaign aimed at the second, with every request for a block lost during the storm, restarts at its
+end and a healthy node killed, passed 12,000 seeds without the fix. It was not kept.

@@ -22,7 +22,7 @@ use crate::drive::{Job, Lane};
 use crate::network::Target;
 use crate::story::Mishap;
 use crate::world::{Checked, Happening, World};
-use crate::{Breach, MachineId, Parcel, Script, Story, Trace};
+use crate::{Breach, Line, MachineId, Parcel, Script, Story, Trace};
 
 /// Mishaps, each with the number of its occasion.
 type Schedule = Vec<(usize, Mishap)>;
@@ -37,7 +37,8 @@ pub struct Exploration {
     story: Story,
     /// How many schedules were run with no mishap, with one, and so on.
     counts: Vec<usize>,
-    failure: Option<(Schedule, Breach)>,
+    /// The first schedule that failed, how, and its trace.
+    failure: Option<(Schedule, Breach, Vec<Line>)>,
 }
 
 /// Uses all cores, and stops at the first schedule that fails.
@@ -68,7 +69,13 @@ pub fn explore(story: Story, mishaps_max: usize) -> Exploration {
         counts.push(next.into_inner().min(level.len()));
         level = longer;
     }
-    Exploration { story, counts, failure: failure.into_inner() }
+    let failure = failure.into_inner().map(|(schedule, breach)| {
+        let (sender, lines) = std::sync::mpsc::channel();
+        let trace = Trace::new(Duration::ZERO..=Duration::MAX, move |line| drop(sender.send(line)));
+        catching(true, || play(story, &schedule, trace)).ok();
+        (schedule, breach, lines.try_iter().collect())
+    });
+    Exploration { story, counts, failure }
 }
 
 /// Returns every mishap that could follow those of the schedule.
@@ -188,16 +195,13 @@ impl Exploration {
 impl fmt::Display for Exploration {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Self { story, counts, failure } = self;
-        let Some((schedule, breach)) = failure else {
+        let Some((schedule, breach, lines)) = failure else {
             return write!(
                 f,
                 "{story:?}: every schedule passes; by their number of mishaps there are {counts:?}"
             );
         };
-        let (sender, lines) = std::sync::mpsc::channel();
-        let trace = Trace::new(Duration::ZERO..=Duration::MAX, move |line| drop(sender.send(line)));
-        catching(true, || play(*story, schedule, trace)).ok();
-        lines.try_iter().try_for_each(|line| writeln!(f, "{line}"))?;
+        lines.iter().try_for_each(|line| writeln!(f, "{line}"))?;
         write!(f, "{story:?} FAILED after {counts:?} schedules, with {schedule:?}: {breach}")
     }
 }

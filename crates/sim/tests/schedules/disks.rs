@@ -53,8 +53,8 @@ fn a_rollback_goes_unnoticed_while_every_witness_is_unreachable() {
     cluster.run_until(|cluster| cluster.count(Event::RollbackFound) > 0);
 }
 
-/// The other edge. A witness journals how far its peers have come about once a second, so its own
-/// restart may leave it with nothing to show against a disk from that last second.
+/// The other edge. A witness journals how far its peers have come only now and then, so its own
+/// restart may leave it with nothing to show against a disk that is only a little older.
 #[test]
 fn a_short_rollback_goes_unnoticed_if_every_witness_restarts() {
     let mut cluster = after_a_rollback();

@@ -70,7 +70,7 @@ fn h3_a_floor_speaks_for_one_generation() {
     cluster.finish();
 }
 
-/// The table of witnessed timestamps never forgets, so it takes a restart to lose X's. A new
+/// X is forgotten, and a restart takes what was left in memory of its timestamp. A new
 /// generation keeps the old fence from refusing Y, whose id is lower.
 #[test]
 fn h4_votes_stay_above_what_is_forgotten() {

@@ -26,6 +26,9 @@ and what it leaves is compared again a round later, so that a loss after the che
 stopped for good in the second episode of every run: in 90 s a node applied about 1,000 attempts and refused
 up to 734,000 votes, and the system range starved too. The settings stayed, and the protocol changed (`bugs.md`).
 
+**Can it fail?** A build whose reads of one key ask nobody (R7) was caught in the first round, as a `stale-read`.
+It is the only broken rule that has been tried on real processes.
+
 **Wrong guesses.** That stall was first blamed on a lack of admission control, which existed, and then on lost
 parts alone: asking for them sooner did not cure it on a machine short of CPU. The lost parts were a bug all
 the same, and showed by themselves in the first power cuts, on idle machines.

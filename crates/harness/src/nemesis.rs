@@ -183,7 +183,7 @@ impl<'a> Nemesis<'a> {
             (Fault::ClockJump | Fault::ClockJumpAcrossRestart, _) => self.wild_clock,
             (_, Some(((target, role, range), step))) => {
                 say!("  range {range} is at {step}, with n{} as {role}", target + 1);
-                cluster.tally.add("aimed at steps", step_name(step));
+                cluster.tally.add("aimed at steps", &step.to_string());
                 cluster.tally.add("aimed at roles", role);
                 target
             }
@@ -341,15 +341,5 @@ impl<'a> Nemesis<'a> {
     fn names(&self, machines: &[usize]) -> String {
         let names: Vec<_> = machines.iter().map(|&index| self.fleet.machines[index].name.as_str()).collect();
         format!("[{}]", names.join(" "))
-    }
-}
-
-fn step_name(step: Step) -> &'static str {
-    match step {
-        Step::Copying => "copying",
-        Step::Joint => "joint",
-        Step::New => "new",
-        Step::Splitting => "splitting",
-        Step::Merging => "merging",
     }
 }

@@ -6,15 +6,11 @@ use std::fmt;
 use parking_lot::Mutex;
 
 #[derive(Default)]
-pub struct Tally(Mutex<BTreeMap<&'static str, BTreeMap<&'static str, usize>>>);
+pub struct Tally(Mutex<BTreeMap<&'static str, BTreeMap<String, usize>>>);
 
 impl Tally {
-    pub fn add(&self, heading: &'static str, what: &'static str) {
-        self.add_many(heading, what, 1);
-    }
-
-    pub fn add_many(&self, heading: &'static str, what: &'static str, count: usize) {
-        *self.0.lock().entry(heading).or_default().entry(what).or_default() += count;
+    pub fn add(&self, heading: &'static str, what: &str) {
+        *self.0.lock().entry(heading).or_default().entry(what.into()).or_default() += 1;
     }
 
     pub fn get(&self, heading: &str, what: &str) -> usize {

@@ -15,3 +15,7 @@ harness, a fixed delay on a few links wedged the whole cluster, system range inc
 
 Timers that assume a fast network were the wrong guess behind most of this. The simulator did not show it, because its
 nodes have all the CPU they want.
+
+**A second collapse**, with each node on a tenth of a core: some 3,000 attempts a range were each asked about once a second,
+which kept round trips at 2 to 4 s, which kept them from finishing. Asking is now limited for each peer and round trip, so a
+slow peer is asked less; and a range with many exceptions has fewer rounds.

@@ -23,6 +23,8 @@ use crate::{
     Timing,
 };
 
+const NUDGES_PER_ROUND_TRIP: usize = 512;
+
 pub(crate) struct Context {
     pub me: NodeId,
     pub boot: BootId,
@@ -273,7 +275,7 @@ impl Context {
 
     /// Not worth waiting for. A peer that is far away, or busy, is allowed what it took last time.
     pub fn is_quiet(&self, node: NodeId) -> bool {
-        let usual = self.links.get(&node).map_or(Duration::ZERO, |link| link.round_trip * 2);
+        let usual = self.round_trip(node) * 2;
         self.silence(node) >= usual.min(self.timing.straggler).max(self.timing.quiet / 2)
     }
 
@@ -285,6 +287,25 @@ impl Context {
     /// Not worth counting on.
     pub fn is_down(&self, node: NodeId) -> bool {
         self.silence(node) >= self.timing.straggler.max(self.timing.quiet)
+    }
+
+    /// Counts a nudge against what the peer is sent in one round trip, and says whether it may go.
+    /// The slower a peer answers, the less it is asked, so asking cannot be what keeps it slow.
+    pub fn may_nudge(&mut self, node: NodeId) -> bool {
+        let (now, quiet) = (self.now(), self.timing.quiet);
+        let Some(Link { nudges: (count, since), round_trip, .. }) = self.links.get_mut(&node) else {
+            return true;
+        };
+        if now - *since >= (*round_trip).min(self.timing.request).max(quiet / 2) {
+            (*count, *since) = (0, now);
+        }
+        *count += 1;
+        *count <= NUDGES_PER_ROUND_TRIP
+    }
+
+    /// The time that the peer's last echo took.
+    pub fn round_trip(&self, node: NodeId) -> Duration {
+        self.links.get(&node).map_or(Duration::ZERO, |link| link.round_trip)
     }
 
     /// Whether a message about something that began at this time may have gone missing.

@@ -46,6 +46,8 @@ pub(crate) struct Link {
     pub unanswered_since: Option<Instant>,
     /// What the last echo took.
     pub round_trip: Duration,
+    /// How many attempts it has been nudged about in this round trip, and when that began.
+    pub nudges: (usize, Instant),
     /// The latest turn whose probe was echoed.
     pub echoed: u64,
     /// The connection broke, and nothing has been heard since.

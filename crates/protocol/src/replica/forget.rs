@@ -23,7 +23,7 @@ const EXCEPTIONS_MAX: usize = 1 << 16;
 
 #[derive(Default)]
 pub(super) struct Rounds {
-    last_at: Instant,
+    next_at: Instant,
     /// Where the next round puts the fence: above every id that the last one saw.
     next_bound: Timestamp,
     /// A peer has raised a fence since the last round, so this replica need not.
@@ -37,7 +37,7 @@ pub(super) struct Rounds {
 
 impl Rounds {
     pub fn next_at(&self, context: &Context) -> Instant {
-        (self.last_at + context.timing.fence).max(context.now())
+        self.next_at.max(context.now())
     }
 }
 
@@ -75,7 +75,9 @@ impl Replica {
         if now < self.rounds.next_at(context) || !(self.has_round_work() || self.range.step().is_some()) {
             return;
         }
-        self.rounds.last_at = now;
+        // Every report lists every exception, so the more there are, the fewer rounds.
+        let exceptions: usize = self.progress.reached.iter().map(|(_, floor)| floor.except.len()).sum();
+        self.rounds.next_at = now + context.timing.fence * (1 + exceptions / 128).min(16) as u32;
 
         // A report or a notice that was lost shows only when its sender writes again.
         self.holders.iter().for_each(|&node| context.suspect(node));

@@ -40,7 +40,7 @@ impl Replica {
         for id in due {
             let pause = self.nudge_one(context, id);
             if let Some(work) = self.records.get_mut(&id).and_then(|record| record.work.as_mut()) {
-                work.nudge_at = now + pause.min(context.timing.straggler).max(context.timing.quiet / 4);
+                work.nudge_at = now + pause.min(context.timing.straggler * 4).max(context.timing.quiet / 4);
             }
             self.finish_if_secure(context, id);
         }
@@ -65,9 +65,12 @@ impl Replica {
                 if proposer.round > 0 && proposer.node == context.me && !lost
                     || self.may_recover(context, work, proposer, lost) =>
             {
+                if !self.holders.iter().all(|&node| context.is_quiet(node) || self.may_nudge(context, node)) {
+                    return Duration::ZERO;
+                }
                 let share = record.share.clone().expect("an unapplied attempt has its route from its body");
                 context.errands.push(Errand::Recover(share, record.promised));
-                return (age / 2).max(context.timing.quiet);
+                return (age / 2).min(context.timing.straggler).max(context.timing.quiet);
             }
             (None, _) => asked.push(id.generation),
             (Some(at), Stage::Waiting) if !self.is_certified(id, at, &work.witnesses) => {
@@ -94,6 +97,9 @@ impl Replica {
                 if !overdue || context.is_quiet(node) || (node, generation) == (context.me, id.generation) {
                     continue;
                 }
+                if !self.may_nudge(context, node) {
+                    return Duration::ZERO;
+                }
                 let there = id.sibling(generation);
                 if let Some(decision) = record.decision {
                     context.send(node, Message::Share(there, ToShare::Decide(decision)));
@@ -101,7 +107,12 @@ impl Replica {
                 context.send(node, Message::Share(there, ToShare::Ask { asker: id.generation, body: false }));
             }
         }
-        if overdue && record.decision.is_some() { age } else { age / 4 }
+        if overdue && record.decision.is_some() { age } else { (age / 4).min(context.timing.straggler) }
+    }
+
+    /// The system range is never kept waiting, since moves that would end the trouble depend on it.
+    fn may_nudge(&self, context: &mut Context, node: NodeId) -> bool {
+        self.range.is_system() || context.may_nudge(node)
     }
 
     /// Whether the attempt's proposer has had its time, and it is this replica's turn.
@@ -109,11 +120,14 @@ impl Replica {
         &self,
         context: &mut Context,
         work: &Work,
-        Ballot { round, .. }: Ballot,
+        Ballot { round, node, .. }: Ballot,
         lost: bool,
     ) -> bool {
-        let patience =
-            if lost { context.timing.quiet * round } else { context.timing.straggler * (1 + round) };
+        let patience = if lost {
+            context.timing.quiet * round
+        } else {
+            context.timing.straggler * (1 + round) + context.round_trip(node) * 4
+        };
         let waited = (context.now() - work.ballot_since).checked_sub(patience.min(context.timing.request));
         waited.is_some_and(|waited| waited >= context.timing.quiet * context.rank(&self.holders))
     }

@@ -13,7 +13,7 @@ ROWS = {}
 SMALL = {"ranges": 8, "accounts": 100_000}
 EVEN = {"skew": "uniform", "cross_range": 0}
 COPY_RATE = 5000
-FILL_ROW_BYTES, FILL_MB_PER_SECOND = 20_000, 100
+FILL_ROW_BYTES, FILL_MB_PER_SECOND = 20_000, 30
 
 
 def row(function):

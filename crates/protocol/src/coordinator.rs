@@ -127,7 +127,7 @@ impl Coordinator {
     }
 
     fn begin(&mut self, context: &mut Context, replicas: &Replicas, id: CallId) {
-        let (now, crowded) = (context.now(), self.calls.len() * 2 > context.limits.requests);
+        let (now, crowded) = (context.now(), self.door.is_half_full(context, self.calls.len()));
         let call = &mut self.calls[id];
         let attempt = AttemptId { time: context.clock.issue(), coordinator: context.me, boot: context.boot };
         let is_local = |range: &Range| context.disk_is_prompt() && replicas.is_prompt(context, range.id);

@@ -25,11 +25,8 @@ pub(super) struct Door {
 impl Door {
     /// Whether there is room beside the requests that are `inside`. Either way it must `leave`.
     pub fn admit(&mut self, context: &Context, inside: usize, bytes: usize, request: &Request) -> bool {
-        let (limits, now) = (&context.limits, context.now());
-        // Half a period's answers: a longer queue would add to the waits and not to the throughput.
-        let earned = self.answered[0].max(self.answered[1]) / 2;
-        let room = earned.max(limits.requests.div_ceil(ROOM_MIN_DIVISOR)).min(limits.requests);
-        let full = inside >= room || self.bytes > limits.request_bytes;
+        let now = context.now();
+        let full = inside >= self.room(context) || self.bytes > context.limits.request_bytes;
         self.bytes += bytes;
         if self.jammed.is_empty() {
             return !full;
@@ -37,6 +34,17 @@ impl Door {
         let tested = guards(request).iter().map(|guard| &guard.key);
         let mut keys = tested.chain(operations(request).iter().filter_map(Operation::key));
         !full && !keys.any(|key| self.jammed.get(key).is_some_and(|until| now < *until))
+    }
+
+    /// Half a period's answers: a longer queue would add to the waits and not to the throughput.
+    fn room(&self, context: &Context) -> usize {
+        let (earned, limit) = (self.answered[0].max(self.answered[1]) / 2, context.limits.requests);
+        earned.max(limit.div_ceil(ROOM_MIN_DIVISOR)).min(limit)
+    }
+
+    /// Requests that would only wait are refused from here on, to leave room for the others.
+    pub fn is_half_full(&self, context: &Context, inside: usize) -> bool {
+        inside * 2 > self.room(context) || self.bytes > context.limits.tail_bytes / 4
     }
 
     pub fn leave(&mut self, context: &Context, bytes: usize, answered: bool) {

@@ -19,6 +19,9 @@ use crate::{CopyId, Instant, NodeId, Opaque, Position, Span};
 
 /// Pieces that are sent and not yet staged.
 const WINDOW: usize = 8;
+/// Bytes of rows sent for each byte of tail. Slowed writers get the tail's share, and since they also
+/// add rows ahead of the pass, it must be well below the rows'.
+const ROWS_PER_TAIL: usize = 3;
 /// A tail this many times its limit means that writers cannot be slowed, and the copy is given up.
 const TAIL_OVERRUN: usize = 4;
 
@@ -183,8 +186,9 @@ impl Replica {
                 let (copy, span, cursor) = (gift.copy, self.range.span.clone(), cursor.take());
                 context.output.reads.push(ReadWork::Chunk { copy, span, cursor, bytes: chunk_bytes });
                 gift.pass = Pass::Reading;
-                if gift.tail_bytes >= chunk_bytes {
-                    gift.cut_tail(chunk_bytes);
+                let share = chunk_bytes.div_ceil(ROWS_PER_TAIL).min(context.limits.tail_bytes);
+                if gift.tail_bytes >= share {
+                    gift.cut_tail(share);
                 }
             }
             Pass::Read => {

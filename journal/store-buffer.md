@@ -43,6 +43,7 @@ Side by side, a little earlier:
 
 Every run ended with 0.5 to 2.5 GiB still to compact, and a larger store will compact more for each
 row. Copies were read at 317 MB/s and staged at 430 MB/s, against 324 and 391 before.
+One copy of 6 GB, at a load average near 800, was read at 108 MB/s and staged at 58.
 
 **The price.** A scan takes twice as long, since it seeks in the files of two families. A busy node's
 store holds about 2.2 GiB of memory, not 0.3; with the smaller cache it held 0.6.

@@ -18,6 +18,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const WORD_BYTES: usize = size_of::<u64>();
 pub const HEADER_BYTES: usize = 7 * WORD_BYTES;
+/// No journal counts this far, and counting on from here cannot overflow.
+const NUMBER_MAX: u64 = 1 << 62;
 
 /// A place where a replay can begin: the first page of a group, and the first record to yield.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,7 +55,7 @@ pub fn encode(page: &mut [u8], header: &Header, payload: &[u8]) {
 pub fn decode(page: &[u8]) -> Option<(Header, &[u8])> {
     let ([checksum, number, first, end, start_page, position, length], body) = split_words(page)?;
     let sensible = (first..end).contains(&number) && start_page <= first && position > 0;
-    if !sensible || checksum != xxh3_64(&page[WORD_BYTES..]) {
+    if !sensible || end.max(position) > NUMBER_MAX || checksum != xxh3_64(&page[WORD_BYTES..]) {
         return None;
     }
     let start = Start { page: start_page, position: Position(position) };

@@ -42,6 +42,9 @@ impl<F: Folder> Replay<F> {
             newest = newest.into_iter().chain(found).max_by_key(|header| header.number);
         }
         segments.sort_by_key(|segment| segment.pages.start);
+        if let Some(pair) = segments.windows(2).find(|pair| pair[0].pages.end > pair[1].pages.start) {
+            return Err(Error::Corrupt(format!("two files claim page {}", pair[1].pages.start)));
+        }
 
         let mut reader = Reader { segments, buffer, buffered: 0..0 };
         let (start, end) = match reader.last_whole_group(newest)? {

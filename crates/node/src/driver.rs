@@ -5,7 +5,7 @@ use std::{mem, thread};
 
 use foldhash::HashMap;
 use tessera_protocol::map::Refusal;
-use tessera_protocol::{Epoch, Failure, Node, Output, Ticket};
+use tessera_protocol::{Comparison, Epoch, Failure, Node, Output, Ticket};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::Meter;
@@ -28,6 +28,7 @@ pub struct Driver<'scope, 'env> {
     clock: Clock,
     callers: Callers,
     proposers: HashMap<Ticket, (oneshot::Sender<Result<Epoch, Refusal>>, OwnedSemaphorePermit)>,
+    comparers: HashMap<Ticket, oneshot::Sender<Option<Comparison>>>,
     /// Of the map last published.
     epoch: Option<Epoch>,
 }
@@ -35,7 +36,7 @@ pub struct Driver<'scope, 'env> {
 impl<'scope, 'env> Driver<'scope, 'env> {
     pub fn new(process: &'env Process, disk: DiskThreads<'scope, 'env>, node: Node, clock: Clock) -> Self {
         let (callers, proposers) = (Callers::new(process.inbox.traffic.clone()), HashMap::default());
-        Self { process, disk, node, clock, callers, proposers, epoch: None }
+        Self { process, disk, node, clock, callers, proposers, comparers: HashMap::default(), epoch: None }
     }
 
     /// Returns `Ok` when the node was asked to stop, and has.
@@ -88,6 +89,11 @@ impl<'scope, 'env> Driver<'scope, 'env> {
         for (command, permit) in input.commands {
             match command {
                 Command::Call(call) => call(node),
+                Command::Compare(span, sender) => {
+                    let ticket = self.callers.new_ticket();
+                    self.comparers.insert(ticket, sender);
+                    node.compare(ticket, span);
+                }
                 Command::Propose(change, sender) => {
                     let ticket = self.callers.new_ticket();
                     self.proposers.insert(ticket, (sender, permit));
@@ -112,6 +118,9 @@ impl<'scope, 'env> Driver<'scope, 'env> {
         for (ticket, result) in output.changes {
             let (sender, _) = self.proposers.remove(&ticket).expect("a proposal gets one answer");
             _ = sender.send(result);
+        }
+        for (ticket, comparison) in output.comparisons {
+            _ = self.comparers.remove(&ticket).expect("a comparison gets one answer").send(comparison);
         }
         output.exit.map_or(Ok(()), |exit| Err(exit.into()))
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tessera_protocol::map::{Candidate, Change, Map, Refusal};
 use tessera_protocol::report::{Report, Stuck};
-use tessera_protocol::{Epoch, Failure, Node, Reply, Request};
+use tessera_protocol::{Comparison, Epoch, Failure, Node, Reply, Request, Span};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use crate::inbox::{Command, Inbox};
@@ -74,6 +74,11 @@ impl Handle {
     pub async fn propose(&self, change: Change) -> Result<Epoch, Refusal> {
         let made = self.command(|sender| Command::Propose(change, sender)).await;
         made.unwrap_or(Err(Refusal::Unknown))
+    }
+
+    /// Compares the replicas on the first page of a span. `None` if the node cannot do so now.
+    pub async fn compare(&self, span: Span) -> Option<Comparison> {
+        self.command(|sender| Command::Compare(span, sender)).await.ok()?
     }
 
     /// Gives a candidate the map of epoch 1. False if the map does not name this candidate.

@@ -15,7 +15,7 @@ use std::time::Instant;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tessera_protocol::disk::Completion;
 use tessera_protocol::map::{Address, Change, Map, Refusal};
-use tessera_protocol::{Envelope, Epoch, Exit, Failure, Limits, Node};
+use tessera_protocol::{Comparison, Envelope, Epoch, Exit, Failure, Limits, Node, Span};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::Traffic;
@@ -32,6 +32,7 @@ const TRICKLE_REQUESTS: usize = 2;
 
 pub enum Command {
     Propose(Change, oneshot::Sender<Result<Epoch, Refusal>>),
+    Compare(Span, oneshot::Sender<Option<Comparison>>),
     Call(Box<dyn FnOnce(&mut Node) + Send>),
 }
 

@@ -35,6 +35,7 @@ pub use error::{Error, NotRunning};
 pub use handle::{Handle, Replies, Submitter, Tag};
 pub use meters::{Meter, Meters};
 pub use options::{Options, Resources};
+pub use peers::decode_frame;
 pub use traffic::{AnswerKind, LATENCY_BOUNDS_US, Traffic};
 
 use crate::folder::DataFolder;

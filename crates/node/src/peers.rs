@@ -18,6 +18,8 @@ mod outgoing;
 mod tests;
 mod wire;
 
+pub use self::wire::decode as decode_frame;
+
 use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;

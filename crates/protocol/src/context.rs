@@ -80,6 +80,7 @@ pub(crate) enum Timer {
     Call(CallId),
     Replica(RangeId),
     Amend,
+    Compare,
     Plan,
     News,
     Gossip,
@@ -102,6 +103,7 @@ pub(crate) enum Errand {
 pub(crate) enum Reading {
     Load(SlotId),
     Scan(ShareId),
+    PageEnd,
     Block { asker: NodeId, nonce: u64, block: BlockId },
 }
 

@@ -5,6 +5,8 @@ mod applicant;
 mod attempt;
 mod boot;
 mod clock;
+mod comparer;
+mod comparison;
 mod config;
 mod context;
 mod coordinator;
@@ -27,6 +29,7 @@ pub mod report;
 mod survey;
 mod transaction;
 
+pub use comparison::{Comparison, Finding};
 pub use config::{Config, Limits, Timing};
 pub use id::*;
 pub use key::{Cell, Key, Opaque, RequestId, Row, Span, Uuid, Value};

@@ -6,6 +6,7 @@
 mod autopilot;
 mod census;
 mod change;
+mod flat;
 mod member;
 mod range;
 
@@ -17,13 +18,14 @@ use serde::{Deserialize, Serialize};
 pub use self::autopilot::{Autopilot, Gauge, Health, Usage};
 use self::census::Census;
 pub use self::change::{Change, Refusal, Vacancy};
+use self::flat::Flat;
 pub use self::member::{Address, Candidate, Member, Profile, Settings, Standing};
 pub use self::range::{Generation, Move, Nodes, Range, Reason, Step};
 pub(crate) use self::range::{majority, replace, union};
 use crate::{ClusterId, Epoch, GenerationId, Key, NodeId, RangeId, Span, digest};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(from = "Flat", into = "Flat")]
+#[serde(try_from = "Flat", into = "Flat")]
 pub struct Map {
     header: Header,
     members: OrdMap<NodeId, Arc<Member>>,
@@ -121,7 +123,7 @@ impl Map {
             gauges: vec![],
             removed_names: OrdSet::new(),
         }
-        .into()
+        .index()
     }
 
     pub fn cluster(&self) -> ClusterId {
@@ -310,48 +312,5 @@ impl Map {
                 }
             }
         }
-    }
-}
-
-/// A map without its indexes, for the wire and the disk.
-#[derive(Serialize, Deserialize)]
-struct Flat {
-    header: Header,
-    members: Vec<Arc<Member>>,
-    ranges: Vec<Arc<Range>>,
-    gauges: Vec<(RangeId, Gauge)>,
-    removed_names: OrdSet<String>,
-}
-
-impl From<Map> for Flat {
-    fn from(map: Map) -> Self {
-        Self {
-            members: map.members().cloned().collect(),
-            ranges: map.ranges().cloned().collect(),
-            gauges: map.gauges.into_iter().collect(),
-            header: map.header,
-            removed_names: map.removed_names,
-        }
-    }
-}
-
-impl From<Flat> for Map {
-    fn from(Flat { header, members, ranges, gauges, removed_names }: Flat) -> Self {
-        let mut map = Map {
-            header,
-            members: OrdMap::new(),
-            ranges: OrdMap::new(),
-            by_id: OrdMap::new(),
-            by_generation: OrdMap::new(),
-            by_holder: OrdMap::new(),
-            gauges: OrdMap::new(),
-            census: Census::default(),
-            removed_names: OrdSet::new(),
-            contents: 0,
-        };
-        let edits = members.into_iter().map(Edit::PutMember).chain(ranges.into_iter().map(Edit::PutRange));
-        let edits = edits.chain(gauges.into_iter().map(|(id, gauge)| Edit::PutGauge(id, gauge)));
-        edits.chain(removed_names.into_iter().map(Edit::RemoveName)).for_each(|edit| map.edit(&edit));
-        map
     }
 }

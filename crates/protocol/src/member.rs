@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use crate::amend::Amender;
 use crate::attempt::{Ballot, Share, ShareId};
+use crate::comparer::Comparer;
 use crate::context::{Context, Errand, Timer};
 use crate::coordinator::{Caller, Coordinator};
 use crate::disk::{Completion, ReadWork, StoreWork};
@@ -20,7 +21,7 @@ use crate::message::{Message, ToProposer};
 use crate::proposer::{Proposer, Turn};
 use crate::replica::Replicas;
 use crate::report::{Report, Stuck};
-use crate::{AttemptId, Failure, Instant, NodeId, Output, Request, Ticket};
+use crate::{AttemptId, Failure, Instant, NodeId, Output, Request, Span, Ticket};
 
 pub(crate) struct Member {
     pub context: Context,
@@ -30,6 +31,7 @@ pub(crate) struct Member {
     recoveries: BTreeMap<AttemptId, (Proposer, Instant)>,
     ballots: u32,
     amender: Amender,
+    comparer: Comparer,
     /// The deltas that led to the map, oldest first, for peers that are a little behind.
     recent: VecDeque<Arc<Delta>>,
     mail: mail::Mail,
@@ -47,6 +49,7 @@ impl Member {
             recoveries: BTreeMap::new(),
             ballots: 0,
             amender: Amender::default(),
+            comparer: Comparer::default(),
             recent: VecDeque::new(),
             mail: mail::Mail::default(),
             steward: steward::Steward::default(),
@@ -72,6 +75,14 @@ impl Member {
         self.amender.wish(&mut self.context, Some(ticket), change);
     }
 
+    pub fn compare(&mut self, ticket: Ticket, span: Span) {
+        if self.takes_requests() {
+            self.comparer.begin(&mut self.context, &self.replicas, ticket, span);
+        } else {
+            self.context.output.comparisons.push((ticket, None));
+        }
+    }
+
     pub fn complete(&mut self, completion: Completion) {
         let context = &mut self.context;
         match completion {
@@ -89,18 +100,27 @@ impl Member {
             }
             Completion::Flushed(position) => self.on_flushed(position),
             Completion::Surveyed(survey) => self.on_surveyed(&survey),
+            Completion::Scanned(read, pages) if self.comparer.is_sizing_by(read) => {
+                self.comparer.on_sized(context, pages)
+            }
             completion => self.replicas.on_completion(context, completion),
         }
     }
 
     fn handle(&mut self, from: NodeId, message: Message) {
-        let Self { context, coordinator, replicas, .. } = self;
+        let Self { context, coordinator, comparer, replicas, .. } = self;
         match message {
             Message::Share(id, message) => replicas.on_share(context, from, id, message),
             Message::Range(generation, message) => replicas.on_range(context, from, generation, message),
             Message::Proposer(id, reply) => {
                 coordinator.on_reply(context, replicas, from, id, &reply);
+                if comparer.is_asking(id) {
+                    comparer.on_reply(context, from, &reply);
+                }
                 self.on_recovery_reply(from, id, &reply);
+            }
+            Message::Evaluated(id, _, results) if comparer.is_asking(id) => {
+                comparer.on_evaluated(context, from, results)
             }
             Message::Evaluated(id, part, results) => {
                 coordinator.on_evaluated(context, replicas, id, part, results)
@@ -147,6 +167,7 @@ impl Member {
             Timer::Call(call) => self.coordinator.on_timer(&mut self.context, &self.replicas, call),
             Timer::Replica(range) => self.replicas.on_timer(&mut self.context, range),
             Timer::Amend => {}
+            Timer::Compare => self.comparer.on_timer(&mut self.context),
             Timer::Plan => self.plan(),
             Timer::News => self.ask_for_news(),
             Timer::Gossip => {

@@ -6,7 +6,9 @@ use crate::journal::Fact;
 use crate::map::{Address, Candidate, Change, Map, Refusal};
 use crate::member::Member;
 use crate::report::{Report, Stuck};
-use crate::{Config, Entry, Envelope, Epoch, Failure, Instant, Now, Position, Reply, Request, Ticket};
+use crate::{
+    Comparison, Config, Entry, Envelope, Epoch, Failure, Instant, Now, Position, Reply, Request, Span, Ticket,
+};
 
 /// What a turn asks for. Whatever had to be durable first already is, so the parts can be carried
 /// out in any order.
@@ -16,6 +18,8 @@ pub struct Output {
     pub replies: Vec<(Ticket, Reply)>,
     /// For each proposed change, the epoch that made it.
     pub changes: Vec<(Ticket, Result<Epoch, Refusal>)>,
+    /// `None` if the node is not serving, or is busy with another.
+    pub comparisons: Vec<(Ticket, Option<Comparison>)>,
     pub journal: Vec<JournalWork>,
     pub store: Vec<StoreWork>,
     pub reads: Vec<ReadWork>,
@@ -129,6 +133,15 @@ impl Node {
         match &mut self.0 {
             Life::Applicant(applicant) => applicant.output.changes.push((ticket, Err(Refusal::Unknown))),
             Life::Member(member) => member.propose(ticket, change),
+        }
+    }
+
+    /// Compares the replicas on the first page of a span. One entry in [`Output::comparisons`] follows,
+    /// unless the node exits first.
+    pub fn compare(&mut self, ticket: Ticket, span: Span) {
+        match &mut self.0 {
+            Life::Applicant(applicant) => applicant.output.comparisons.push((ticket, None)),
+            Life::Member(member) => member.compare(ticket, span),
         }
     }
 

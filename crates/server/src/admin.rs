@@ -1,6 +1,7 @@
 //! The service that operators call, and from which clients learn where keys are.
 
 mod change;
+mod compare;
 mod report;
 mod routing;
 
@@ -124,6 +125,11 @@ impl pb::admin_server::Admin for AdminService {
         let stuck = self.node.stuck(request.get_ref().limit.min(STUCK_MAX) as usize).await;
         let names = Names(self.map().ok());
         Ok(Response::new(pb::StuckResponse { attempts: stuck.iter().map(|one| names.stuck(one)).collect() }))
+    }
+
+    async fn compare(&self, request: Request<pb::CompareRequest>) -> Answer<pb::CompareResponse> {
+        self.require(Privilege::Administer, &request)?;
+        compare::page(&self.node, request.get_ref()).await.map(Response::new)
     }
 
     async fn change(&self, request: Request<pb::ChangeRequest>) -> Answer<pb::ChangeResponse> {

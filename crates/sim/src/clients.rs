@@ -96,6 +96,9 @@ impl World {
     }
 
     pub fn start_job(&mut self) {
+        if self.plan.compares && self.is_stormy() {
+            self.start_comparison();
+        }
         if self.is_stormy() && self.clients.tasks.len() < self.plan.clients {
             for request in self.clients.workload.next(WALL_ORIGIN + self.now) {
                 let delay = self.rng.spread(us(1)..=self.plan.hop * 4);

@@ -11,7 +11,7 @@
 //! | `plan` | what a seed draws |
 //! | `world` | the agenda of what happens next |
 //! | `machine`, `drive`, `store`, `network` | what a node runs on |
-//! | `clients`, `operator`, `nemesis`, `censor`, `damage` | who acts on the cluster |
+//! | `clients`, `operator`, `comparisons`, `nemesis`, `censor`, `damage` | who acts on the cluster |
 //! | `monitor`, `settle` | what must hold at each step, and at the end |
 //! | `trace`, `campaign`, `script` | one seed told in full, many seeds, and a schedule by hand |
 //! | `explore`, `story` | every schedule of a small story, up to some number of mishaps |
@@ -22,6 +22,7 @@ mod trace;
 mod campaign;
 mod censor;
 mod clients;
+mod comparisons;
 mod damage;
 mod dice;
 mod drive;

@@ -10,7 +10,7 @@ use tessera_protocol::disk::Completion;
 use tessera_protocol::map::{Address, Change, Map, Profile};
 use tessera_protocol::report::Report;
 use tessera_protocol::{
-    Config, Exit, Instant, Node, NodeId, Now, Output, Replay, Request, Ticket, Timestamp,
+    Config, Exit, Instant, Node, NodeId, Now, Output, Replay, Request, Span, Ticket, Timestamp,
 };
 
 use crate::dice::{Dice, ms, us};
@@ -42,6 +42,7 @@ pub enum Input {
     Unreachable(MachineId),
     Request(Ticket, Request),
     Change(Ticket, Box<Change>),
+    Compare(Span),
     Done(Completion),
     Found(Box<Map>),
 }
@@ -255,6 +256,7 @@ impl World {
                 note!(self, id, Client, "proposes {change:?}");
                 self.process(id).node.propose(ticket, *change);
             }
+            Input::Compare(span) => self.process(id).node.compare(Ticket::default(), span),
             Input::Done(completion) => {
                 note!(self, id, Done, "{completion:?}");
                 match completion {
@@ -274,13 +276,14 @@ impl World {
     }
 
     fn carry_out(&mut self, id: MachineId, output: Output) -> Checked {
-        let Output { envelopes, replies, changes, journal, store, reads, bulk, exit } = output;
+        let Output { envelopes, replies, changes, comparisons, journal, store, reads, bulk, exit } = output;
         let counts = [id.0 as usize, envelopes.len(), replies.len(), store.len(), reads.len(), bulk.len()];
         self.absorb(&self.now.as_nanos().to_le_bytes());
         self.absorb(&counts.map(|count| count as u8));
         envelopes.into_iter().try_for_each(|(address, envelope)| self.send(id, &address, envelope))?;
         replies.into_iter().try_for_each(|(ticket, reply)| self.answer(id, ticket, reply))?;
         changes.into_iter().try_for_each(|(ticket, result)| self.answer_change(id, ticket, result))?;
+        comparisons.iter().flat_map(|(_, one)| one).try_for_each(|one| self.watch_comparison(id, one))?;
         journal.into_iter().for_each(|work| self.queue_journal(id, work));
         store.into_iter().try_for_each(|work| self.queue_store(id, work))?;
         reads.into_iter().for_each(|work| self.queue_read(id, work));

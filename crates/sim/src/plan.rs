@@ -101,6 +101,8 @@ pub struct Plan {
     pub gather: Duration,
     /// Envelopes cross the network as bytes.
     pub encoded: bool,
+    /// Replicas are compared during the storm.
+    pub compares: bool,
 
     pub keys: Keys,
     pub mix: Mix,
@@ -170,6 +172,7 @@ impl Plan {
             access,
             gather: hop / rng.one_of(&[1, 10, 1000]),
             encoded: rng.percent(30),
+            compares: false,
             keys,
             mix: Mix::draw(rng),
             jobs: rng.one_of(&[8, 15, 30, 60, 200]),
@@ -205,6 +208,7 @@ impl Plan {
             access: us(50),
             gather: Duration::ZERO,
             encoded: true,
+            compares: false,
             keys,
             mix: Mix::default(),
             jobs: 0,

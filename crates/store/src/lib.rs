@@ -41,6 +41,7 @@ use tessera_protocol::Position;
 use tessera_protocol::disk::{BulkWork, Completion, ReadWork, StoreBatch, StoreEdit};
 
 use crate::backlog::Backlog;
+pub use crate::chunk::for_each_row;
 use crate::drainer::Drainer;
 pub use crate::error::Error;
 use crate::reclaim::Reclaimer;

@@ -117,6 +117,16 @@ impl Cluster {
         }
     }
 
+    /// Takes the followed node's map if it is newer, and does not wait for one.
+    pub async fn refresh(&mut self) {
+        if let Ok(Ok(Some(map))) = timeout(GLANCE, newer_map(&self.address, Epoch(0))).await
+            && map.cluster() == self.map.cluster()
+            && map.epoch() > self.map.epoch()
+        {
+            self.map = map;
+        }
+    }
+
     /// Returns with a map that has the change. If the answer is lost, the change is not sent again,
     /// since a second merge would take a second neighbour: the map is watched until `made` holds.
     pub async fn change(&mut self, change: Change, made: impl Fn(&Map) -> bool) -> Result<()> {

@@ -11,6 +11,8 @@ Exit codes:
   6      a transaction did not commit, or a move, merge or drain was called off
   7      no such key
   8      the certificate does not allow it; nothing changed
+  9      replicas differ
+  10     some replicas could not be checked
   65     the data folder is another node's, or in an unknown format; it was left as it is
   69     a port is taken
   71     out of threads
@@ -28,6 +30,8 @@ pub enum Exit {
     Declined = 6,
     Absent = 7,
     Denied = 8,
+    Differ = 9,
+    Unchecked = 10,
     PortTaken = 69,
     Misconfigured = 78,
 }

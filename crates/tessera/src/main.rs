@@ -2,6 +2,7 @@
 
 mod bench;
 mod cert;
+mod check;
 mod cluster;
 mod completions;
 mod config;
@@ -77,6 +78,7 @@ enum Command {
     Cert(cert::Args),
     Status(status::Args),
     Explain(explain::Args),
+    Check(check::Args),
     #[command(subcommand)]
     Range(range::Command),
     #[command(subcommand)]
@@ -136,6 +138,7 @@ fn run(Cli { command, common }: Cli) -> Result<()> {
             Command::Cert(args) => cert::run(args, &common),
             Command::Completions(args) => completions::run(args),
             Command::Status(args) => status::run(args, &common).await,
+            Command::Check(args) => check::run(args, &common).await,
             Command::Explain(args) => explain::run(args, &common).await,
             Command::Range(command) => range::run(command, &common).await,
             Command::Node(command) => node::run(command, &common).await,

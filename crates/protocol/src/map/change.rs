@@ -56,6 +56,8 @@ pub enum Change {
     Divide(GenerationId, Key),
     Health(NodeId, Health),
     Filling(NodeId, bool),
+    /// Disowns a member, unless one of its ranges needs it for a majority.
+    Condemn(NodeId),
 }
 
 /// The cluster as a candidate found it. An application that was delayed no longer matches, so it
@@ -101,6 +103,8 @@ pub enum Refusal {
     Outdated,
     #[error("the system range did not answer, so the change may or may not be made; see `tessera status`")]
     Unknown,
+    #[error("range {0} would have no majority without {1}; bring its other replicas back first")]
+    Needed(RangeId, String),
 }
 
 impl Map {
@@ -154,6 +158,7 @@ impl Draft {
             Change::Divide(current, ref key) => self.divide(current, key),
             Change::Health(node, health) => self.set_health(node, health),
             Change::Filling(node, filling) => self.set_filling(node, filling),
+            Change::Condemn(node) => self.condemn(node),
         }
     }
 
@@ -184,6 +189,18 @@ impl Draft {
         }
         self.edit(Edit::PutMember(Arc::new(Member { standing, ..(*member).clone() })));
         Ok(())
+    }
+
+    fn condemn(&mut self, node: NodeId) -> Result<(), Refusal> {
+        let name = self.member(node)?.profile.name.clone();
+        let is_up = |other| self.map.member(other).is_some_and(|member| member.health == Health::Up);
+        let remains = |other| other != node && self.map.is_present(other) && is_up(other);
+        let needs_it =
+            |range: &&Arc<Range>| !range.generations().all(|generation| generation.quorum(remains));
+        if let Some(range) = self.map.held_by(node).find(needs_it) {
+            return Err(Refusal::Needed(range.id, name));
+        }
+        self.set_standing(node, Standing::Lost)
     }
 
     fn joined(&mut self, node: NodeId) -> Result<(), Refusal> {

@@ -163,6 +163,13 @@ fn a_lost_disk_whose_node_stays_away_is_refilled_elsewhere_even_in_a_crowded_zon
 }
 
 #[test]
+fn two_replicas_of_a_range_are_never_condemned_together() {
+    let cluster = Cluster::found(3, 3, 2, 3);
+    let (_, results) = cluster.map.draft(&[Change::Condemn(FIRST), Change::Condemn(NodeId(2))]);
+    assert!(matches!(results[..], [Ok(()), Err(Refusal::Needed(..))]), "{results:?}");
+}
+
+#[test]
 fn what_operators_move_stays_moved() {
     let mut cluster = Cluster::found(6, 3, 12, 3);
     let range = cluster.map.range_of(&key(0)).clone();

@@ -4,6 +4,7 @@ mod access;
 mod autopilot;
 mod bench;
 mod certificates;
+mod check;
 mod client;
 mod data;
 mod harness;

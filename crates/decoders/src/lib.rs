@@ -1,0 +1,103 @@
+//! Each function feeds arbitrary bytes to one of Tessera's decoders, and panics only if that misbehaves.
+//!
+//! A fuzzer never guesses a checksum, so wherever one guards a decoder, the bytes are also offered
+//! under the right one.
+
+use prost::Message;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tessera_api::{decode_map, limits, pb};
+use tessera_journal::{File, Folder, Journal, MemoryFolder, Options};
+use tessera_protocol::{Entry, Envelope, Key, Operation, Request, Span};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// What a client may send, through validation, and the map that founds a cluster.
+pub fn request(bytes: &[u8]) {
+    if let Ok(sent) = pb::TransactRequest::decode(bytes) {
+        Request::try_from(&sent).iter().for_each(keeps_the_contract);
+    }
+    if let Ok(sent) = pb::GetOutcomeRequest::decode(bytes) {
+        Request::try_from(&sent).iter().for_each(keeps_the_contract);
+    }
+    _ = (pb::RequestBatch::decode(bytes), pb::ChangeRequest::decode(bytes));
+    decode_map(bytes).iter().for_each(survives_encoding);
+}
+
+/// What the protocol takes for granted of a request.
+fn keeps_the_contract(request: &Request) {
+    let usable = |key: &Key| Span::data().contains(key) && (1..=limits::KEY_BYTES_MAX).contains(&key.len());
+    let transaction = match request {
+        Request::Transact(transaction) => transaction,
+        Request::Close(id) | Request::Peek(id) => return assert!(usable(&id.home)),
+    };
+    assert_eq!(transaction.id.is_some(), transaction.operations.iter().any(Operation::writes));
+    assert!(transaction.id.iter().all(|id| usable(&id.home)));
+    assert!(transaction.guards.iter().all(|guard| usable(&guard.key)));
+    assert!(transaction.operations.iter().all(|operation| match operation {
+        Operation::Scan(scan) => scan.limit > 0 && scan.span.end <= Span::data().end,
+        other => other.key().is_some_and(usable),
+    }));
+}
+
+/// The frames that follow the greeting on a connection between nodes, and the envelopes in them.
+pub fn frame(bytes: &[u8]) {
+    let sealed = [&(bytes.len() as u32).to_le_bytes()[..], &xxh3_64(bytes).to_le_bytes(), bytes].concat();
+    for mut stream in [bytes, &sealed] {
+        while let Ok(Some(envelope)) = tessera_node::decode_frame::<Envelope>(&mut stream) {
+            _ = (envelope.weight(), envelope.author(None));
+            survives_encoding(&envelope);
+        }
+    }
+}
+
+/// One record of the journal.
+pub fn entries(bytes: &[u8]) {
+    postcard::from_bytes::<Vec<Entry>>(bytes).iter().for_each(survives_encoding);
+}
+
+/// A journal's folder. Each page is a byte of flags, a byte of length and that many bytes, which follow
+/// the checksum. A journal that opens must take a record, and give it back after a crash.
+pub fn segments(mut bytes: &[u8]) {
+    const NEW_FILE: u8 = 1;
+    const TORN: u8 = 2;
+    let mut files = vec![vec![]];
+    while let [flags, length, rest @ ..] = bytes {
+        let given;
+        (given, bytes) = rest.split_at(rest.len().min(usize::from(*length)));
+        let mut covered = given.to_vec();
+        covered.resize(MemoryFolder::PAGE_BYTES - size_of::<u64>(), 0);
+        let checksum = xxh3_64(&covered) ^ u64::from(flags & TORN);
+        files.extend((flags & NEW_FILE != 0).then(Vec::new));
+        files.last_mut().expect("never empty").extend(checksum.to_le_bytes().into_iter().chain(covered));
+    }
+    let folder = MemoryFolder::new(0);
+    for (id, pages) in files.iter().enumerate() {
+        let file = folder.create(&format!("v1-{id:08}.segment")).expect("the name is new");
+        file.write(0, pages).expect("the disk is sound");
+    }
+
+    let open = || Journal::open(folder.clone(), Options::tiny());
+    let Ok(mut journal) = open().and_then(|replay| replay.finish()) else { return };
+    let position = journal.last().next();
+    journal.append(position, b"a vote");
+    journal.sync().expect("the disk is sound");
+    folder.crash();
+    if let Ok(records) = open().and_then(Iterator::collect::<Result<Vec<_>, _>>) {
+        assert_eq!(records.last(), Some(&(position, b"a vote".to_vec())));
+    }
+}
+
+/// A piece of a copy of a range, and the rows in it.
+pub fn chunk(bytes: &[u8]) {
+    for chunk in [bytes, &[bytes, &xxh3_64(bytes).to_le_bytes()].concat()] {
+        _ = tessera_store::for_each_row(chunk, |(family, _, stored)| family.decode_row(stored).map(drop));
+    }
+}
+
+/// What was decoded can be passed on, and the next node reads the same.
+fn survives_encoding<T: Serialize + DeserializeOwned>(decoded: &T) {
+    let encode = |value: &T| postcard::to_stdvec(value).expect("what was decoded can be encoded");
+    let once = encode(decoded);
+    let again: T = postcard::from_bytes(&once).expect("what was encoded can be decoded");
+    assert_eq!(once, encode(&again));
+}

@@ -1,0 +1,166 @@
+//! Having all voters of a range read the same page, to see whether they hold the same.
+//!
+//! The page is an ordinary read-only attempt, so every voter evaluates it at the same point of the
+//! order. Only the waiting differs: a coordinator takes the first results, and a comparer wants all.
+//!
+//! While a scan is in flight, later writes anywhere in its span wait for it. So the comparer first
+//! looks in its own store, outside the order, for a span that holds about one page.
+
+use std::sync::Arc;
+
+use crate::attempt::{Decision, Route, Share, ShareId};
+use crate::context::{Context, Reading, Timer};
+use crate::disk::{Page, ReadId, ReadWork, ScanRead};
+use crate::evaluate::Results;
+use crate::map::{Generation, Range};
+use crate::message::ToProposer;
+use crate::proposer::{Proposer, Turn};
+use crate::replica::Replicas;
+use crate::{
+    AttemptId, Comparison, HashMap, Instant, NodeId, Operation, OperationResult, Scan, Span, Ticket,
+};
+
+const PAGE_ROWS: usize = 512;
+const PAGE_BYTES: usize = 128 << 10;
+
+/// Compares one page at a time.
+#[derive(Default)]
+pub(crate) enum Comparer {
+    #[default]
+    Idle,
+    Sizing(Ticket, ReadId, Span),
+    Asking(Box<Inquiry>),
+}
+
+pub(crate) struct Inquiry {
+    ticket: Ticket,
+    span: Span,
+    share: [(Arc<Range>, Arc<Share>); 1],
+    proposer: Proposer,
+    started_at: Instant,
+    /// When its timer is due. Earlier timers are stale.
+    due: Instant,
+    pages: HashMap<NodeId, OperationResult>,
+}
+
+impl Inquiry {
+    fn id(&self) -> ShareId {
+        self.share[0].1.id
+    }
+
+    fn generation(&self) -> &Generation {
+        self.share[0]
+            .0
+            .generation(self.id().generation)
+            .expect("a share is stamped with its range's generation")
+    }
+
+    fn wake(&mut self, context: &mut Context, due: Instant) {
+        self.due = due;
+        context.wake(due, Timer::Compare);
+    }
+}
+
+impl Comparer {
+    pub fn begin(&mut self, context: &mut Context, replicas: &Replicas, ticket: Ticket, span: Span) {
+        let range = context.map.range_of(&span.start).clone();
+        let span = span.intersect(&range.span);
+        if !matches!(self, Self::Idle) || span.is_empty() {
+            context.output.comparisons.push((ticket, None));
+        } else if context.disk_is_prompt() && replicas.is_prompt(context, range.id) {
+            let read = context.begin_read(range.id, Reading::PageEnd);
+            let (rows_max, bytes_max) = (PAGE_ROWS, PAGE_BYTES);
+            let scan = ScanRead { span: span.clone(), reverse: false, rows_max, bytes_max, further_max: 1 };
+            context.output.reads.push(ReadWork::Scan(read, vec![scan]));
+            *self = Self::Sizing(ticket, read, span);
+        } else {
+            self.ask(context, ticket, &span);
+        }
+    }
+
+    pub fn is_sizing_by(&self, read: ReadId) -> bool {
+        matches!(self, Self::Sizing(_, awaited, _) if *awaited == read)
+    }
+
+    pub fn on_sized(&mut self, context: &mut Context, pages: Vec<Page>) {
+        let Self::Sizing(ticket, read, Span { start, end }) = std::mem::take(self) else { return };
+        context.end_read(read);
+        let end = pages.into_iter().flat_map(|page| page.further).next().unwrap_or(end);
+        self.ask(context, ticket, &Span { start, end });
+    }
+
+    fn ask(&mut self, context: &mut Context, ticket: Ticket, span: &Span) {
+        let range = context.map.range_of(&span.start).clone();
+        let generation = range.current_for(&span.start);
+        let span = span.intersect(&generation.span);
+        let attempt = AttemptId { time: context.clock.issue(), coordinator: context.me, boot: context.boot };
+        let scan = Scan { span: span.clone(), limit: 2 * PAGE_ROWS as u32, reverse: false };
+        let share = Share {
+            id: ShareId { generation: generation.id, attempt },
+            epoch: context.map.epoch(),
+            route: Route::new([generation.id].into_iter(), context.limits.direct_ranges),
+            local: false,
+            claim: None,
+            guards: vec![],
+            operations: vec![(0, Operation::Scan(scan))],
+        };
+        let (share, now) = ([(range, Arc::new(share))], context.now());
+        let proposer = Proposer::coordinate(context, &share);
+        let pages = HashMap::default();
+        let mut inquiry = Inquiry { ticket, span, share, proposer, started_at: now, due: now, pages };
+        inquiry.wake(context, now + context.timing.quiet * 2);
+        *self = Self::Asking(Box::new(inquiry));
+    }
+
+    pub fn is_asking(&self, id: ShareId) -> bool {
+        matches!(self, Self::Asking(inquiry) if inquiry.id() == id)
+    }
+
+    pub fn on_reply(&mut self, context: &mut Context, from: NodeId, reply: &ToProposer) {
+        let Self::Asking(inquiry) = self else { return };
+        if let ToProposer::Vote(time) | ToProposer::Late(time) | ToProposer::Gone(time) = *reply {
+            context.clock.observe(time);
+        }
+        match inquiry.proposer.on_reply(context, from, inquiry.id(), reply) {
+            Some(Turn::AwaitsLastVote) => inquiry.wake(context, context.now() + context.timing.last_vote),
+            Some(Turn::Decided(Decision::Invalid) | Turn::Lost) => self.finish(context),
+            _ => {}
+        }
+    }
+
+    pub fn on_evaluated(&mut self, context: &mut Context, from: NodeId, results: Results) {
+        let Self::Asking(inquiry) = self else { return };
+        if inquiry.generation().has_voter(from) {
+            inquiry.pages.extend(results.into_iter().map(|(_, page)| (from, page)));
+            self.finish_if_heard(context);
+        }
+    }
+
+    pub fn on_timer(&mut self, context: &mut Context) {
+        let now = context.now();
+        let Self::Asking(inquiry) = self else { return };
+        let age = now - inquiry.started_at;
+        if age >= context.timing.request / 2 {
+            self.finish(context);
+        } else if inquiry.due <= now {
+            inquiry.proposer.on_timeout(context, &inquiry.share, age >= context.timing.fence);
+            inquiry.generation().voters().into_iter().for_each(|node| context.suspect(node));
+            inquiry.wake(context, now + context.timing.quiet * 2);
+            self.finish_if_heard(context);
+        }
+    }
+
+    fn finish_if_heard(&mut self, context: &mut Context) {
+        let Self::Asking(inquiry) = self else { return };
+        let done = |node| inquiry.pages.contains_key(&node) || context.is_down(node);
+        if inquiry.proposer.has_ended() && inquiry.generation().voters().into_iter().all(done) {
+            self.finish(context);
+        }
+    }
+
+    fn finish(&mut self, context: &mut Context) {
+        let Self::Asking(inquiry) = std::mem::take(self) else { return };
+        let comparison = Comparison::of(inquiry.generation(), inquiry.span.clone(), &inquiry.pages);
+        context.output.comparisons.push((inquiry.ticket, Some(comparison)));
+    }
+}

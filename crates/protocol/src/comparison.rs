@@ -1,0 +1,108 @@
+//! What the voters of a range hold on one page of its keys, and which of them are in the wrong.
+
+use crate::map::{Generation, Nodes};
+use crate::{HashMap, Key, NodeId, OperationResult, Row, Span};
+
+/// The voters' keys, values and versions, all at one point of the order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Comparison {
+    /// The keys that the findings are about. The next page starts at its end.
+    pub span: Span,
+    /// As the majority counts them.
+    pub rows: usize,
+    /// One for each voter.
+    pub findings: Vec<(NodeId, Finding)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Finding {
+    /// It is one of a majority that hold the same.
+    Sound,
+    /// It did not answer, or too few others did.
+    Unchecked,
+    /// It differs from a majority, first at this key.
+    Damaged(Key),
+    /// It differs from another voter, first at this key, and no majority says who is right.
+    Disputed(Key),
+}
+
+impl Comparison {
+    /// `pages` are the results of one scan of `span`, from the voters that sent them.
+    pub(crate) fn of(generation: &Generation, span: Span, pages: &HashMap<NodeId, OperationResult>) -> Self {
+        // A voter that has rows too many fills its page early, and has said nothing of the rest.
+        let full = pages.values().filter(|page| page.more).filter_map(|page| page.entries.last());
+        let end = full.map(|(last, _)| Key::new([last, &[0][..]].concat())).fold(span.end, Key::min);
+        let rows = |node| {
+            let entries = &pages.get(&node)?.entries;
+            Some(&entries[..entries.partition_point(|(key, _)| *key < end)])
+        };
+        let voters: Nodes = generation.voters();
+        let answers = || voters.iter().filter_map(|&node| rows(node));
+        let agreed = answers().find(|&ours| generation.quorum(|node| rows(node) == Some(ours)));
+        let judge = |node| match (rows(node), agreed) {
+            (None, _) => Finding::Unchecked,
+            (Some(ours), Some(agreed)) => {
+                first_difference(ours, agreed).map_or(Finding::Sound, Finding::Damaged)
+            }
+            (Some(ours), None) => {
+                let first = answers().filter_map(|theirs| first_difference(ours, theirs)).min();
+                first.map_or(Finding::Unchecked, Finding::Disputed)
+            }
+        };
+        let findings = voters.iter().map(|&node| (node, judge(node))).collect();
+        Self { rows: agreed.map_or(0, <[_]>::len), findings, span: Span { start: span.start, end } }
+    }
+}
+
+fn first_difference(ours: &[(Key, Row)], theirs: &[(Key, Row)]) -> Option<Key> {
+    let index = ours.iter().zip(theirs).take_while(|(ours, theirs)| ours == theirs).count();
+    ours.get(index).into_iter().chain(theirs.get(index)).map(|(key, _)| key).min().cloned()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Finding::*;
+    use super::*;
+    use crate::{GenerationId, Value, Version};
+
+    /// A page is its keys, in capitals where the value is wrong, and `+` if there are more. `?` is no answer.
+    fn compare(pages: [&str; 3]) -> (Vec<Finding>, Key) {
+        let entry = |letter: u8| {
+            let row = Row { value: Value::new([letter]), version: Version::default() };
+            (Key::new([letter.to_ascii_lowercase()]), row)
+        };
+        let page = |text: &str| OperationResult {
+            entries: text.trim_end_matches('+').bytes().map(entry).collect(),
+            more: text.ends_with('+'),
+        };
+        let nodes = [1, 2, 3].map(NodeId);
+        let answers = nodes.into_iter().zip(pages).filter(|(_, text)| *text != "?");
+        let sets = vec![Nodes::from_slice(&nodes)];
+        let generation = Generation { id: GenerationId(1), span: Span::data(), sets, parents: vec![] };
+        let pages = answers.map(|(node, text)| (node, page(text))).collect();
+        let Comparison { findings, span, .. } = Comparison::of(&generation, Span::data(), &pages);
+        (findings.into_iter().map(|(_, finding)| finding).collect(), span.end)
+    }
+
+    #[test]
+    fn a_changed_missing_or_extra_row_is_named() {
+        assert_eq!(compare(["abc", "abc", "abc"]), (vec![Sound; 3], Span::data().end));
+        for (damaged, key) in [("aBc", "b"), ("ac", "b"), ("ab", "c"), ("abcd", "d"), ("", "a")] {
+            assert_eq!(compare([damaged, "abc", "abc"]).0, [Damaged(Key::new(key)), Sound, Sound]);
+        }
+    }
+
+    #[test]
+    fn only_what_every_page_covers_is_judged() {
+        assert_eq!(compare(["ab+", "abC", "abc"]), (vec![Sound; 3], Key::new("b\0")));
+    }
+
+    #[test]
+    fn nobody_is_cleared_or_blamed_without_a_majority() {
+        let disputed = || Disputed(Key::new("b"));
+        assert_eq!(compare(["ab", "ab", "?"]).0, [Sound, Sound, Unchecked]);
+        assert_eq!(compare(["ab", "?", "?"]).0, vec![Unchecked; 3]);
+        assert_eq!(compare(["ab", "aB", "?"]).0, [disputed(), disputed(), Unchecked]);
+        assert_eq!(compare(["ab", "aB", "a"]).0, vec![disputed(); 3]);
+    }
+}

@@ -1,0 +1,30 @@
+//! An operator who compares replicas all through the storm. No fault of the simulator changes a row
+//! unnoticed, so any difference is a false accusation.
+
+use tessera_protocol::{Comparison, Finding};
+
+use crate::MachineId;
+use crate::dice::Dice;
+use crate::machine::Input;
+use crate::world::{Breach, Checked, World};
+
+impl World {
+    pub fn start_comparison(&mut self) -> Option<()> {
+        let machine = self.any_running()?;
+        let range = self.rng.pick(self.monitor.newest.as_ref()?.ranges())?;
+        self.give(machine, Input::Compare(range.span.clone()));
+        Some(())
+    }
+
+    pub fn watch_comparison(&mut self, id: MachineId, comparison: &Comparison) -> Checked {
+        for (_, finding) in &comparison.findings {
+            match finding {
+                Finding::Sound => self.count("comparison", "sound", 1),
+                Finding::Unchecked => self.count("comparison", "unchecked", 1),
+                _ => return Err(Breach::new("false damage", format!("{id} finds {comparison:?}"))),
+            }
+        }
+        self.count("comparison", "rows", comparison.rows as u64);
+        Ok(())
+    }
+}

@@ -1,0 +1,149 @@
+//! `tessera check`: finds replicas that differ from their peers, and has them filled afresh.
+
+mod walk;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::Result;
+use serde_json::json;
+use tessera_api::pb::Finding;
+use tessera_api::pb::change_request::Change;
+use tessera_api::{is_moving, name_of};
+use tessera_protocol::map::{Map, Range};
+use tessera_protocol::{NodeId, RangeId};
+
+use self::walk::{Checked, walk};
+use crate::Common;
+use crate::cluster::Cluster;
+use crate::exit::Exit;
+use crate::output::{count, escape, note};
+use crate::progress::{Pending, wait};
+
+/// Compare the replicas of every range, and replace those that are damaged
+///
+/// Keys, values and versions are compared while the cluster serves; the outcomes of request ids are not.
+/// A node with a damaged replica sets its whole disk aside and is filled again. That is done only if
+/// each of its ranges has a sound majority without it.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  tessera check\n  tessera check --range 3 --dry-run")]
+pub struct Args {
+    /// Check this range alone
+    #[arg(long, value_name = "ID")]
+    range: Option<u64>,
+    /// Only name damaged replicas
+    #[arg(long)]
+    dry_run: bool,
+}
+
+pub async fn run(args: Args, common: &Common) -> Result<()> {
+    let cluster = &mut Cluster::open(&common.addr).await?;
+    let only = args.range.map(|id| cluster.range(RangeId(id))).transpose()?;
+    let wanted = |range: &Range| only.as_ref().is_none_or(|only| only.span.overlaps(&range.span));
+    let mut checked = walk(cluster, wanted).await?;
+    let mut replaced = BTreeMap::new();
+    let mut spared = BTreeSet::new();
+    // A node is replaced once at most, so a disk that goes on doing damage ends the command.
+    while let Some((node, name)) = damaged(&checked)
+        .into_iter()
+        .find(|(node, name)| !args.dry_run && !spared.contains(node) && !replaced.contains_key(name))
+    {
+        let flaws: Vec<_> = flaws(&checked).filter(|flaw| flaw.node == name).collect();
+        flaws.iter().for_each(note);
+        if replace(cluster, node).await? {
+            replaced.insert(name, flaws);
+            checked = walk(cluster, wanted).await?;
+        } else {
+            spared.insert(node);
+        }
+    }
+    report(&checked, replaced.into_values().flatten().collect(), common)
+}
+
+fn damaged(checked: &[Checked]) -> BTreeMap<NodeId, String> {
+    let replicas = checked.iter().flat_map(|range| &range.replicas);
+    replicas
+        .filter(|(_, it)| it.finding == Finding::Damaged)
+        .map(|(&node, it)| (node, it.name.clone()))
+        .collect()
+}
+
+/// Returns whether the node was replaced. The ranges that it holds are compared once more first, since
+/// each will depend on its other replicas, and be copied from one of them.
+async fn replace(cluster: &mut Cluster, node: NodeId) -> Result<bool> {
+    let name = name_of(&cluster.map, node);
+    let held = walk(cluster, |range| range.holders().contains(&node)).await?;
+    if let Some(weak) = held.iter().find(|range| !range.is_sound_without(node)) {
+        note(format_args!(
+            "{name} is left as it is: range {} has no sound majority without it",
+            weak.range.id
+        ));
+        return Ok(false);
+    }
+    note(format_args!("{name} sets its disk aside, and is filled again"));
+    cluster.avoid(&name).await;
+    match cluster.change(Change::Condemn(node.0), |map| !map.is_present(node)).await {
+        Err(refusal) if Exit::of(&refusal) == Some(Exit::Refused) => {
+            note(format_args!("{name} is left as it is: {refusal}"));
+            return Ok(false);
+        }
+        made => made?,
+    }
+    wait(cluster, |map: &Map| {
+        let ranges = held.iter().flat_map(|checked| map.ranges_over(&checked.range.span));
+        let ranges: Vec<_> = ranges.filter(|range| is_moving(map, range)).map(|range| range.id).collect();
+        map.held_by(node).next().map(|_| Pending { summary: None, ranges, leaving: vec![node] })
+    })
+    .await;
+    Ok(true)
+}
+
+/// A replica that is not known to be sound.
+#[derive(serde::Serialize)]
+struct Flaw {
+    range: RangeId,
+    node: String,
+    finding: &'static str,
+    first_difference: Option<String>,
+}
+
+impl std::fmt::Display for Flaw {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "range {} on {} is {}", self.range, self.node, self.finding)?;
+        self.first_difference.iter().try_for_each(|key| write!(f, ", first at key {key}"))
+    }
+}
+
+fn flaws(checked: &[Checked]) -> impl Iterator<Item = Flaw> {
+    checked.iter().flat_map(|checked| {
+        checked.replicas.values().filter_map(|replica| {
+            let key = Some(escape(&replica.first_difference));
+            let (finding, first_difference) = match replica.finding {
+                Finding::Sound => return None,
+                Finding::Unspecified | Finding::Unchecked => ("unchecked", None),
+                Finding::Damaged => ("damaged", key),
+                Finding::Disputed => ("disputed", key),
+            };
+            Some(Flaw { range: checked.range.id, node: replica.name.clone(), finding, first_difference })
+        })
+    })
+}
+
+fn report(checked: &[Checked], replaced: Vec<Flaw>, common: &Common) -> Result<()> {
+    let (left, rows): (Vec<_>, u64) = (flaws(checked).collect(), checked.iter().map(|it| it.rows).sum());
+    let mut lines: Vec<_> = replaced.iter().map(|flaw| format!("{flaw}; it was replaced")).collect();
+    lines.extend(left.iter().map(Flaw::to_string));
+    let (all, some) = (count(rows as usize, "row"), count(checked.len(), "range"));
+    lines.push(format!(
+        "compared {all} in {some}{}",
+        if left.is_empty() { "; all replicas agree" } else { "" }
+    ));
+    let json = json!({"ranges": checked.len(), "rows": rows, "replaced": replaced, "flaws": left});
+    common.print(json, lines.join("\n"));
+    if left.iter().any(|flaw| flaw.first_difference.is_some()) {
+        Err(Exit::Differ.because("replicas differ; see \"Check the replicas\" in the runbook"))
+    } else if !left.is_empty() {
+        Err(Exit::Unchecked.because("some replicas did not answer; check again once they are up and current"))
+    } else {
+        Ok(())
+    }
+}

@@ -28,11 +28,19 @@ pub(crate) struct Cluster {
     pub options: Options,
     pub routing: watch::Sender<Arc<Routing>>,
     channels: Mutex<HashMap<Arc<str>, Channel>>,
+    /// Picks the informants, so that each client keeps to a few nodes, and not all to the same.
+    lot: usize,
 }
 
 impl Cluster {
     pub fn new(seeds: Vec<Arc<str>>, options: Options) -> Self {
-        Self { seeds, options, routing: watch::Sender::default(), channels: Mutex::default() }
+        Self {
+            seeds,
+            options,
+            routing: watch::Sender::default(),
+            channels: Mutex::default(),
+            lot: fastrand::usize(..),
+        }
     }
 
     pub fn routing(&self) -> Arc<Routing> {
@@ -42,8 +50,9 @@ impl Cluster {
     /// Asks for a newer map, first from the node that is said to have one.
     pub async fn refresh(&self, hint: Option<Arc<str>>) -> Result<(), Error> {
         let known = self.routing();
-        let mut informants: Vec<_> =
-            known.nodes.iter().take(INFORMANTS).map(|node| node.address.clone()).collect();
+        let stride = (known.nodes.len() / INFORMANTS).max(1);
+        let spread = known.nodes.iter().skip(self.lot % stride).step_by(stride);
+        let mut informants: Vec<_> = spread.take(INFORMANTS).map(|node| node.address.clone()).collect();
         fastrand::shuffle(&mut informants);
         let addresses: Vec<_> = hint.into_iter().chain(informants).chain(self.seeds.clone()).collect();
         let request = pb::RoutingRequest { known_epoch: known.epoch.0 };

@@ -93,16 +93,14 @@ impl Mover<'_> {
             candidates.iter().filter(|range| !range.moving && !busy.contains(&range.id)).collect();
         let range = fastrand::choice(free)?;
         let back = last.filter(|_| self.only.is_some());
-        let pick = |holds: bool, wanted: Option<&Node>| {
-            let nodes = routing.nodes.iter().enumerate();
-            let fit = nodes
-                .filter(|(index, node)| range.replicas.contains(index) == holds && (holds || !node.draining));
-            let fit: Vec<_> = fit.map(|(_, node)| node).collect();
-            let same = fit.iter().find(|node| wanted.is_some_and(|wanted| wanted.name == node.name));
-            same.or_else(|| fastrand::choice(&fit)).map(|&node| node.clone())
-        };
-        let from = pick(true, back.map(|last| &last.to))?;
-        Some(Plan { range: range.clone(), from, to: pick(false, back.map(|last| &last.from))? })
+        let holders = range.replicas.iter().map(|&node| &routing.nodes[node]);
+        let from = pick(holders.collect(), back.map(|last| &last.to))?;
+        let others = (routing.nodes.iter().enumerate())
+            .filter(|(index, node)| !range.replicas.contains(index) && !node.draining);
+        // A replica that stays in its zone leaves the range as safe from a zone's loss as it was.
+        let (near, far): (Vec<_>, _) = others.map(|(_, node)| node).partition(|node| node.zone == from.zone);
+        let to = pick(if near.is_empty() { far } else { near }, back.map(|last| &last.from))?;
+        Some(Plan { range: range.clone(), from, to })
     }
 
     /// Returns how long it took. The newcomer is the one asked, so that no move goes to a dead node.
@@ -128,4 +126,10 @@ impl Mover<'_> {
             }
         }
     }
+}
+
+/// The wanted node if it is among the fit ones, or else any of them.
+fn pick(fit: Vec<&Node>, wanted: Option<&Node>) -> Option<Node> {
+    let same = fit.iter().find(|node| wanted.is_some_and(|wanted| wanted.name == node.name));
+    same.or_else(|| fastrand::choice(&fit)).map(|&node| node.clone())
 }

@@ -23,6 +23,7 @@ pub struct Routing {
 #[derive(Clone, Debug)]
 pub struct Node {
     pub name: String,
+    pub zone: String,
     pub address: Arc<str>,
     pub draining: bool,
 }
@@ -48,6 +49,7 @@ impl Routing {
         let nodes: Vec<_> = (response.nodes.into_iter())
             .map(|node| Node {
                 name: node.name,
+                zone: node.zone,
                 address: node.client_address.into(),
                 draining: node.draining,
             })

@@ -28,7 +28,8 @@ def arguments():
     size = commands.add_parser("size", help="costs when idle, per transfer and per epoch")
     size.add_argument("--nodes", type=int, required=True)
     size.add_argument("--ranges", type=int, required=True)
-    size.add_argument("--stress", action="store_true", help="also move ranges under load, and freeze nodes")
+    stress = "also freeze 50 nodes, then move ranges under this many transfers a second; may be repeated"
+    size.add_argument("--stress-rate", type=int, action="append", help=stress)
     commands.add_parser("epochs", help="memory over 10,000 epochs of moves")
     commands.add_parser("autopilot", help="30 nodes grow to 60, rest, and lose one")
     commands.add_parser("plots", help="draw the figures")

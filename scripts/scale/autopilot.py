@@ -81,7 +81,7 @@ def story(options):
         observer.await_rest()
         yield "filled", {**observer.take_stock(), "bench": filled()}
 
-        load = cluster.bench(f"{ACCOUNTS} --skew uniform --rate 500 --seconds {LOAD_SECONDS}")
+        load = cluster.bench(f"{ACCOUNTS} --skew uniform --rate 200 --seconds {LOAD_SECONDS}")
         installed = copies(cluster)
         for _ in range(30):
             cluster.add_node()

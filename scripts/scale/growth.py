@@ -23,12 +23,14 @@ def size(options):
         rest = idle(cluster)
         yield "idle", rest
         yield "per_epoch", per_epoch(cluster, rest)
-        yield "spread_s", [spread(cluster) for _ in range(5)]
+        yield "spread_s", [spread(cluster) for _ in range(10)]
         yield "per_transfer", per_transfer(cluster, rest)
-        if options.stress:
+        if options.stress_rate:
             cluster.run("settings --balance paused")
-            yield "moving", cluster.bench(f"{ACCOUNTS} --rate 2000 --seconds 20 --moves-per-second 5")()
             yield "thaw", thaw(cluster, rest)
+            for rate in options.stress_rate:
+                flags = f"{ACCOUNTS} --rate {rate} --seconds 20 --moves-per-second 5"
+                yield f"moving_at_{rate}", cluster.bench(flags)()
 
 
 def idle(cluster):
@@ -88,19 +90,19 @@ def arrivals(nodes, epoch, began):
 
 
 def spread(cluster):
-    """From the start of the command that makes an epoch until 99% of the nodes have it."""
-    began = time.monotonic()
-    seen = arrivals(cluster.nodes, next_epoch(cluster), began)
-    return round(seen[-1 - len(seen) // 100], 2)
+    """From the start of the command that makes an epoch until 100 nodes, drawn at random, all have it."""
+    sample, began = random.sample(cluster.nodes, min(100, len(cluster.nodes))), time.monotonic()
+    return round(arrivals(sample, next_epoch(cluster), began)[-1], 2)
 
 
 def per_transfer(cluster, rest):
-    """At two transfers a second for each node, so that every size shares letters alike."""
+    """At one transfer in five seconds for each node, so that every size shares letters alike."""
     nodes = len(cluster.nodes)
-    cluster.bench(f"{ACCOUNTS} --rate 10 --seconds 1")()
-    result = cluster.bench(f"{ACCOUNTS} --rate {2 * nodes} --seconds 25")
+    cluster.bench(f"{ACCOUNTS} --rate 1 --seconds 1")()
+    time.sleep(3)
+    result = cluster.bench(f"{ACCOUNTS} --rate {nodes / 5} --seconds 25")
     opened = cluster.committed(cluster.nodes[:20])
-    while cluster.committed(cluster.nodes[:20]) < opened + 40:
+    while cluster.committed(cluster.nodes[:20]) < opened + 3:
         time.sleep(0.5)
     before = scrape(cluster.nodes)
     time.sleep(15)

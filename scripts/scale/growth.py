@@ -140,7 +140,7 @@ def thaw(cluster, rest):
 
 def epochs(options):
     with Cluster(options, 10, 300) as cluster:
-        cluster.bench("--accounts 1000 --skew uniform --rate 5 --seconds 3600 --moves-per-second 60")
+        cluster.bench("--accounts 1000 --skew uniform --rate 5 --seconds 3600 --moves-per-second 30")
         timeline = []
         while not timeline or timeline[-1]["epoch"] < 10_000:
             heaps = [memory_mib(node, "Anonymous") for node in cluster.nodes]

@@ -32,7 +32,11 @@ pub(crate) struct Amender {
     drafted: Option<(Arc<Delta>, Vec<Wish>)>,
     /// The delta that the coordinator is working on, which may be for an epoch that is past.
     submitted: Option<Arc<Delta>>,
+    submitted_at: Instant,
     resume_at: Instant,
+    /// A node that wrote epoch after epoch would always know the newest first, and shut operators at
+    /// other nodes out. So its own wishes wait for as long as its last epoch took.
+    yield_until: Instant,
 }
 
 struct Wish {
@@ -69,6 +73,12 @@ impl Amender {
         if self.is_idle() || self.submitted.is_some() || now < self.resume_at {
             return None;
         }
+        if self.drafted.is_none()
+            && now < self.yield_until
+            && self.pending.iter().all(|wish| wish.ticket.is_none())
+        {
+            return None;
+        }
         if self.drafted.as_ref().is_some_and(|(_, wishes)| wishes.iter().any(|wish| wish.deadline <= now)) {
             self.resolve(context, |wish, context| wish.answer(context, Err(Refusal::Unknown)));
         }
@@ -84,6 +94,7 @@ impl Amender {
             self.drafted = Some((Arc::new(delta?), wishes));
         }
         let delta = self.submitted.insert(self.drafted.as_ref()?.0.clone());
+        self.submitted_at = now;
         let (key, count) = (Key::new(COUNT_KEY), delta.epoch().0 as i64 - 2);
         let guards = [Test::AtLeast(count), Test::AtMost(count)].map(|test| Guard { key: key.clone(), test });
         let encoded = Value::new(postcard::to_stdvec(&**delta).expect("a delta can be encoded"));
@@ -95,6 +106,9 @@ impl Amender {
     pub fn on_reply(&mut self, context: &mut Context, reply: &Reply) -> Option<Arc<Delta>> {
         let delta = self.submitted.take()?;
         if matches!(reply, Ok(Answer::Ran { outcome, .. }) if outcome.verdict == Verdict::Committed) {
+            self.yield_until =
+                context.now() + (context.now() - self.submitted_at).min(context.timing.quiet * 4);
+            context.wake(self.yield_until, Timer::Amend);
             return Some(delta);
         }
         let pause = if reply.is_ok() { context.timing.quiet / 4 } else { context.timing.quiet * 4 };

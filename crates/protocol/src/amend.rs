@@ -5,6 +5,7 @@
 //! it, so the proposer may die at any point. It learns whether it won by seeing which delta came next.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::attempt::Cells;
 use crate::context::{Context, Timer};
@@ -17,6 +18,8 @@ use crate::{
 const COUNT_KEY: &[u8] = b"\xffcount";
 const DELTA_KEY: &[u8] = b"\xffdelta";
 const PENDING_MAX: usize = 4096;
+/// Every member pays for every epoch, so a large cluster gathers more steps into fewer of them.
+const REST_PER_MEMBER: Duration = Duration::from_micros(200);
 
 /// The delta that a transaction on the system range wrote.
 pub(crate) fn delta_in(cells: &Cells) -> Option<Delta> {
@@ -35,7 +38,7 @@ pub(crate) struct Amender {
     submitted_at: Instant,
     resume_at: Instant,
     /// A node that wrote epoch after epoch would always know the newest first, and shut operators at
-    /// other nodes out. So its own wishes wait for as long as its last epoch took.
+    /// other nodes out. So its own wishes wait at least as long as its last epoch took.
     yield_until: Instant,
 }
 
@@ -106,8 +109,8 @@ impl Amender {
     pub fn on_reply(&mut self, context: &mut Context, reply: &Reply) -> Option<Arc<Delta>> {
         let delta = self.submitted.take()?;
         if matches!(reply, Ok(Answer::Ran { outcome, .. }) if outcome.verdict == Verdict::Committed) {
-            self.yield_until =
-                context.now() + (context.now() - self.submitted_at).min(context.timing.quiet * 4);
+            let took = (context.now() - self.submitted_at).min(context.timing.quiet * 4);
+            self.yield_until = context.now() + took.max(REST_PER_MEMBER * context.map.member_count() as u32);
             context.wake(self.yield_until, Timer::Amend);
             return Some(delta);
         }

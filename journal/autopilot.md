@@ -34,7 +34,10 @@ one wild clock start a repair at once.
   the system range: each writer's guard defeated the others'. Nodes now petition one replica of the system range, which
   puts all their steps in one epoch. The same growth then took 42 s and ended at epoch 375; the first try was stuck at
   616. That writer then always knew the newest map first, and operators' moves at other nodes timed out, so it now rests
-  between epochs for as long as the last one took. The gain from that rest has not been measured.
+  between epochs for as long as the last one took.
+- *Epochs were written as fast as they could be.* Each costs every node most of a millisecond, and 1,000 processes with five
+  moves a second committed 31 of 300 transfers a second. With a rest of at least 0.2 ms for each member they committed 298,
+  at two epochs a move. The machine was less busy then too, so not all of that gain is the rest's.
 - *A silent peer was reported at once.* While 1,000 processes started, nodes all over the cluster turned to the system
   range. Now the silence must last three gossip periods. A start still costs 13 epochs of false alarms on a starved
   machine, and no move.

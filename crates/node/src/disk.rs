@@ -163,6 +163,7 @@ impl Disk {
             inbox.complete([Completion::Synced(synced)]);
         }
         meters.add(Meter::JournalSyncs, 1);
+        meters.note_if_slow("sync", start.elapsed());
         meters.add(Meter::JournalSyncMicroseconds, start.elapsed().as_micros());
         Ok(())
     }
@@ -180,6 +181,7 @@ impl Disk {
             let start = Instant::now();
             self.store.write(&batches).map_err(|error| Fault::of_store("writing rows", error))?;
             inbox.complete(batches.iter().map(|batch| Completion::Stored(batch.position)));
+            meters.note_if_slow("store write", start.elapsed());
             meters.add(Meter::StoreWriteMicroseconds, start.elapsed().as_micros());
         }
         Ok(flushes)

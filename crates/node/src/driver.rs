@@ -54,6 +54,7 @@ impl<'scope, 'env> Driver<'scope, 'env> {
             self.hand_off(output)?;
             let end = Instant::now();
             meters.add(Meter::Turns, 1);
+            meters.note_if_slow("turn", end - start);
             meters.add(Meter::TurnMicroseconds, (end - start).as_micros());
 
             due = self.clock.deadline(self.node.wake_at());

@@ -2,7 +2,11 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use std::time::Duration;
+
 use strum::{EnumCount, EnumIter, IntoEnumIterator, IntoStaticStr};
+
+const SLOW: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount, EnumIter, IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
@@ -29,6 +33,13 @@ pub struct Meters([AtomicU64; Meter::COUNT]);
 impl Meters {
     pub(crate) fn add(&self, meter: Meter, amount: impl TryInto<u64>) {
         self.0[meter as usize].fetch_add(amount.try_into().unwrap_or_default(), Ordering::Relaxed);
+    }
+
+    /// A total hides the one step that makes a spike in the waits.
+    pub(crate) fn note_if_slow(&self, step: &str, took: Duration) {
+        if took >= SLOW {
+            tracing::debug!(target: "tessera_node::slow", step, ms = took.as_millis());
+        }
     }
 
     pub fn get(&self, meter: Meter) -> u64 {

@@ -86,7 +86,7 @@ impl Transfers {
 
 impl Job for Transfers {
     type Notes = Books;
-    const RATE_PER_THREAD: f64 = 50_000.0;
+    const RATE_PER_THREAD: f64 = 20_000.0;
 
     async fn run(&self, lane: &Lane<Books>, Turn { due, deadline }: Turn) -> Fate {
         let ranges = &self.workload.ranges;

@@ -126,7 +126,8 @@ impl Member {
             sightings: sightings.collect(),
             ranges: self.replicas.durable(),
         };
-        context.journal.grown_bytes = 0;
+        // The replicas of a range grow alike, and must not all flush their stores at once.
+        context.journal.grown_bytes = context.random.usize(..=context.limits.checkpoint_bytes / 4);
         context.write(Fact::Checkpoint(Box::new(checkpoint)))
     }
 

@@ -232,10 +232,8 @@ impl Coordinator {
         let Some(call) = self.calls.get_mut(id).filter(|call| call.due <= now) else { return };
         let Some(attempt) = &mut call.attempt else { return self.begin(context, replicas, id) };
         let (age, disturbed) = (now - attempt.started_at, context.is_disturbed_since(attempt.started_at));
-        // Results are sent only once.
-        let lost = disturbed
-            && attempt.proposer.has_ended()
-            && age >= context.timing.straggler.max(context.timing.quiet * 8);
+        let lost = age >= context.timing.straggler.max(context.timing.quiet * 8)
+            && attempt.may_have_lost_results(context);
         if now >= call.deadline {
             return self.finish(context, id, Err(Failure::Unknown));
         } else if lost {
@@ -350,6 +348,20 @@ impl Coordinator {
             Caller::Client(ticket) => context.output.replies.push((ticket, reply)),
             Caller::Amender => self.amended = Some(reply),
         }
+    }
+}
+
+impl Attempt {
+    /// Each voter sends its results once. They are lost if a letter of every one of them was.
+    fn may_have_lost_results(&self, context: &Context) -> bool {
+        let failed = |node| {
+            let gap_at = context.links.get(&node).and_then(|link| link.gap_at);
+            context.is_down(node) || gap_at >= Some(self.started_at)
+        };
+        let mut awaited =
+            self.shares.shares.iter().zip(&self.evaluated).filter(|(_, results)| results.is_none());
+        self.proposer.has_ended()
+            && awaited.any(|((range, share), _)| !share.local && range.holders().into_iter().all(failed))
     }
 }
 

@@ -25,6 +25,9 @@ pub(crate) struct Link {
     /// The last letter of the peer's present boot that was read.
     pub received: Option<u64>,
 
+    /// When one of its letters was last found to be missing.
+    pub gap_at: Option<Instant>,
+
     /// The latest that the peer has shown of its life, and the batch that journaled that boot.
     pub sighting: Option<(Sighting, Position)>,
     /// The peer has this node's boot on its disk.

@@ -3,7 +3,7 @@
 //! A request that is let in must be seen through, so an overloaded cluster stays useful only if the
 //! excess is turned away here. How much is let in follows how much has lately come out.
 
-use super::{guards, operations};
+use super::{guards, operations, writes};
 use crate::context::Context;
 use crate::{HashMap, Instant, Key, Operation, RangeId, Request};
 
@@ -16,7 +16,7 @@ pub(super) struct Door {
     /// Requests answered in this period of `Timing::fence`, and in the one before.
     answered: [usize; 2],
     period_start: Instant,
-    /// Keys whose replicas have no room for more attempts, and until when that is believed.
+    /// Keys whose replicas have no room for more writers, and until when that is believed.
     jammed: HashMap<Key, Instant>,
     /// Ranges whose writers are held back for a copy's sake, and until when.
     slowed: HashMap<RangeId, Instant>,
@@ -28,7 +28,7 @@ impl Door {
         let now = context.now();
         let full = inside >= self.room(context) || self.bytes > context.limits.request_bytes;
         self.bytes += bytes;
-        if self.jammed.is_empty() {
+        if self.jammed.is_empty() || !writes(request) {
             return !full;
         }
         let tested = guards(request).iter().map(|guard| &guard.key);

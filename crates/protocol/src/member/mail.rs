@@ -147,6 +147,7 @@ impl Member {
             return;
         }
         if link.received.replace(letter.sequence) != Some(letter.sequence - 1) {
+            link.gap_at = Some(self.context.clock.monotonic());
             self.replicas.on_gap(&mut self.context, letter.from);
         }
         for message in letter.messages {

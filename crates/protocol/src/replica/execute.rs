@@ -132,7 +132,9 @@ impl Replica {
 
         let (at, Footprint { touches, uses }) = (work.place?.at, &work.footprint);
         let mut updates = std::mem::take(evaluation).into_updates(share, uses, ruling);
-        touches.iter().for_each(|touch| self.slots[touch.slot].queue.count_served(at, &context.timing));
+        for touch in touches.iter().filter(|touch| touch.writes) {
+            self.slots[touch.slot].queue.count_served(at, &context.timing);
+        }
         let slots: SmallVec<_> = updates.iter().map(|(touch, _)| touches[usize::from(*touch)].slot).collect();
         let cells = slots
             .iter()

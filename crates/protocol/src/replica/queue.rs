@@ -11,13 +11,14 @@ use super::slots::Touch;
 use crate::attempt::{Share, ShareId};
 use crate::{GenerationId, Timestamp, Timing, Version};
 
-/// However slowly a queue moves, it has room for this many.
-const LENGTH_MIN: usize = 16;
+/// However slowly a queue moves, it has room for this many writers.
+const WRITERS_MIN: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Queue {
     waiters: SmallVec<[Waiter; 1]>,
-    /// About how many attempts it has let through lately, and when that was last halved.
+    writers: usize,
+    /// About how many writers it has let through lately, and when that was last halved.
     served: usize,
     served_at: Timestamp,
 }
@@ -60,6 +61,7 @@ impl Queue {
     fn remove(&mut self, place: Version, freed: &mut Vec<ShareId>) {
         let index = self.index(place);
         let left = self.waiters.remove(index);
+        self.writers -= usize::from(left.writes);
         match self.waiters.first() {
             Some(_) if left.writes && self.ahead(place, false).is_none() => freed.extend(self.front()),
             Some(first) if index == 0 && first.writes => freed.push(first.id()),
@@ -82,7 +84,8 @@ impl Queue {
     /// hold up its other cells meanwhile, and be executed long after its client had given up.
     pub fn is_jammed(&self, time: Timestamp, writes: bool, timing: &Timing) -> bool {
         let waits_for = |age| self.ahead(Version { at: time - age, ..Version::default() }, writes).is_some();
-        let long = self.waiters.len() > LENGTH_MIN + self.served;
+        // Readers wait side by side. Refusing them too would starve any that reads many busy keys.
+        let long = writes && self.writers > WRITERS_MIN + self.served;
         self.waiters.len() > 1 && waits_for(if long { timing.quiet * 2 } else { timing.straggler * 2 })
     }
 }
@@ -114,6 +117,7 @@ impl Replica {
         for touch in &work.footprint.touches {
             let queue = &mut self.slots[touch.slot].queue;
             queue.waiters.insert(queue.index(place), waiter(touch.writes));
+            queue.writers += usize::from(touch.writes);
         }
         self.scans.extend(share.scans().map(|scan| (waiter(false), scan.span.clone())));
     }

@@ -69,6 +69,8 @@ pub struct Limits {
     pub direct_ranges: usize,
     /// Bytes of journal between checkpoints.
     pub checkpoint_bytes: usize,
+    /// Bytes of the backlog that are kept track of. The store has a budget of its own.
+    pub backlog_bytes: u64,
     /// Bytes in one piece of a copy.
     pub chunk_bytes: usize,
     /// Bytes of writes waiting to follow a copy before the range's writers are slowed.
@@ -85,6 +87,7 @@ impl Default for Limits {
 
             direct_ranges: 8,
             checkpoint_bytes: 256 << 20,
+            backlog_bytes: 1 << 30,
             chunk_bytes: 512 << 10,
             tail_bytes: 16 << 20,
         }

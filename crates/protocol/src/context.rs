@@ -64,6 +64,7 @@ pub(crate) struct Context {
 
     pub record_bytes: usize,
     pub next_block: BlockId,
+    pub spilled_bytes: u64,
     /// When the rate limit lets the next piece of any copy go.
     pub copy_pace: Instant,
     /// When any replica that lacks many bodies may next ask for some.
@@ -154,6 +155,7 @@ impl Context {
 
             record_bytes: 0,
             next_block: BlockId::default(),
+            spilled_bytes: 0,
             copy_pace: Instant::default(),
             fetch_pace: Instant::default(),
             catching_up_until: Instant::default(),
@@ -194,6 +196,14 @@ impl Context {
     /// The disk is keeping up, so this node's replicas can be relied on for results.
     pub fn disk_is_prompt(&self) -> bool {
         self.journal.syncing_since().is_none_or(|since| self.now() - since < self.timing.quiet / 2)
+    }
+
+    /// Whatever the node took on now would pile up, and flood its peers when the disk came back.
+    /// It had better seem dead, and catch up later.
+    pub fn disk_has_stalled(&self) -> bool {
+        let patience = self.timing.straggler.max(self.timing.quiet * 16);
+        self.journal.syncing_since().is_some_and(|since| self.now() - since >= patience)
+            || self.journal.pending_bytes > 2 * self.limits.unstored_bytes.max(4 << 20)
     }
 
     pub fn disk_is_swamped(&self) -> bool {

@@ -64,7 +64,8 @@ impl Member {
     }
 
     pub fn submit(&mut self, ticket: Ticket, request: Request) {
-        if self.takes_requests() && self.context.now() >= self.context.catching_up_until {
+        let fit = self.context.now() >= self.context.catching_up_until && !self.context.disk_has_stalled();
+        if self.takes_requests() && fit {
             self.coordinator.submit(&mut self.context, &mut self.replicas, Caller::Client(ticket), request);
         } else {
             self.context.output.replies.push((ticket, Err(Failure::NotServing)));

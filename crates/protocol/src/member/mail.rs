@@ -62,9 +62,8 @@ impl Member {
 
     fn on_letter(&mut self, mut letter: Box<Letter>) {
         let (from, context) = (letter.from, &self.context);
-        // With its disk this far behind, a node had better seem dead than run out of memory.
-        let drowning = context.journal.pending_bytes > 2 * context.limits.unstored_bytes.max(LETTER_BYTES);
-        if letter.cluster != context.map.cluster() || letter.to != context.me || drowning {
+
+        if letter.cluster != context.map.cluster() || letter.to != context.me || context.disk_has_stalled() {
             return;
         }
         match std::mem::take(&mut letter.news) {

@@ -6,6 +6,7 @@
 //! budget may take away: the straggler then takes a copy.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use super::Replica;
 use super::stream::Peer;
@@ -18,20 +19,29 @@ use crate::message::{Block, BlockCursor, BlockRequest, ToRange};
 use crate::report::Event;
 use crate::{Instant, NodeId};
 
-/// Blocks that one replica keeps track of.
-const BLOCKS_MAX: usize = 1 << 13;
+/// What a block counts for beside its effects, so that the index is bounded along with the backlog.
+const BLOCK_BYTES_MIN: usize = 4 << 10;
 /// Blocks that one node has asked for at once.
-const BLOCK_REQUESTS_MAX: usize = 8;
+const BLOCK_REQUESTS_MAX: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Backlog {
-    /// Each block with its `from`, and the floors at the end of its run of blocks. Oldest first.
-    index: VecDeque<(BlockId, Floors, Floors)>,
+    /// Oldest first.
+    index: VecDeque<Run>,
     request: Option<Request>,
     /// The last block replayed.
     cursor: Option<(NodeId, BlockCursor)>,
     /// Those who do not have the next block.
     exhausted: Nodes,
+}
+
+/// Blocks that together lead from some floors to others.
+struct Run {
+    blocks: Range<BlockId>,
+    from: Floors,
+    to: Floors,
+    /// The bytes that the node had spilled before it.
+    offset: u64,
 }
 
 struct Request {
@@ -63,20 +73,25 @@ impl Replica {
 
     /// Writes the blocks that lead from what is forgotten to floors that are reached.
     fn spill(&mut self, context: &mut Context, to: &Floors) {
-        let from = &self.progress.forgotten;
+        let (from, first, offset) = (&self.progress.forgotten, context.next_block, context.spilled_bytes);
         let effects = self.effects_in_order(|id| to.covers(id));
         let bundles = crate::bundles(effects, context.limits.chunk_bytes, Effect::weight);
         for (left, effects) in (0..bundles.len()).rev().zip(bundles) {
+            context.spilled_bytes +=
+                effects.iter().map(Effect::weight).sum::<usize>().max(BLOCK_BYTES_MIN) as u64;
             let block = Block { from: from.clone(), to: if left == 0 { to } else { from }.clone(), effects };
             context.count(Event::BlockSpilled);
             context.output.bulk.push(BulkWork::Spill(context.next_block, block));
-            self.backlog.index.push_back((context.next_block, from.clone(), to.clone()));
             context.next_block.0 += 1;
         }
-        while self.backlog.index.len() > BLOCKS_MAX {
-            let (_, from, _) = self.backlog.index.pop_front().expect("it is too long");
-            while self.backlog.index.pop_front_if(|(_, same_run, _)| *same_run == from).is_some() {}
-        }
+        let kept_from = context.spilled_bytes.saturating_sub(context.limits.backlog_bytes);
+        while self.backlog.index.pop_front_if(|run| run.offset < kept_from).is_some() {}
+        self.backlog.index.push_back(Run {
+            blocks: first..context.next_block,
+            from: from.clone(),
+            to: to.clone(),
+            offset,
+        });
     }
 
     pub(super) fn on_want_block(
@@ -89,9 +104,11 @@ impl Replica {
         let has = |floors: &Floors| reached.includes_within(floors, &range);
         let replayed = after.filter(|cursor| cursor.boot == context.boot).map(|cursor| cursor.block);
         let next = |backlog: &Backlog| {
-            let useful =
-                |(id, from, to): &&(BlockId, Floors, Floors)| Some(*id) > replayed && has(from) && !has(to);
-            backlog.index.iter().find(useful).filter(|_| span == range.span).map(|(id, ..)| *id)
+            let unplayed = |run: &Run| {
+                replayed.map_or(run.blocks.start, |last| BlockId(last.0 + 1).max(run.blocks.start))
+            };
+            let useful = |run: &&Run| unplayed(run) < run.blocks.end && has(&run.from) && !has(&run.to);
+            backlog.index.iter().find(useful).filter(|_| span == range.span).map(unplayed)
         };
         // A replica that has since died may have forgotten what this one has only reached.
         if next(&self.backlog).is_none() && has(&self.progress.forgotten) && !has(&self.progress.reached) {
@@ -117,10 +134,7 @@ impl Replica {
         let cursor = BlockCursor { boot: context.boot, block: id };
         if block.is_none() {
             // The store drops its oldest blocks first, and a run without its start is of no use.
-            let lost = self.backlog.index.iter().find(|(other, ..)| *other == id).cloned();
-            self.backlog.index.retain(|(other, from, to)| {
-                *other > id && lost.as_ref().is_none_or(|lost| (&lost.1, &lost.2) != (from, to))
-            });
+            self.backlog.index.retain(|run| run.blocks.start > id);
         }
         let found = block.map(|block| Box::new((cursor, block)));
         context.send(asker, self.address(ToRange::Block(nonce, found)));

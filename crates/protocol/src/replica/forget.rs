@@ -70,8 +70,7 @@ impl Replica {
 
     pub(super) fn round(&mut self, context: &mut Context) {
         let now = context.now();
-        self.rounds.may_forget |=
-            self.rounds.ripening.front().is_some_and(|(since, _)| now - *since >= context.timing.straggler);
+        self.rounds.may_forget |= self.is_ripe(context);
         if now < self.rounds.next_at(context) || !(self.has_round_work() || self.range.step().is_some()) {
             return;
         }
@@ -222,9 +221,10 @@ impl Replica {
                 self.rounds.ripening.push_back((now, floors.clone()));
             }
         }
+        let ripe = self.is_ripe(context);
         for (since, floors) in &mut self.rounds.ripening {
             floors.confine(&self.range);
-            if now - *since >= context.timing.straggler {
+            if ripe && now - *since >= context.timing.straggler {
                 target.join(floors);
             }
         }
@@ -232,6 +232,13 @@ impl Replica {
         if !self.progress.forgotten.includes(&target) {
             self.forget(context, &target);
         }
+    }
+
+    /// Whether the stragglers have had their time. A range at rest lets more gather, since a few
+    /// large blocks are quicker to replay than many small ones.
+    fn is_ripe(&self, context: &Context) -> bool {
+        let patience = context.timing.straggler * if self.range.closing.is_empty() { 2 } else { 1 };
+        self.rounds.ripening.front().is_some_and(|(since, _)| context.now() - *since >= patience)
     }
 
     /// The holders that are not known to have reached these floors.

@@ -207,6 +207,7 @@ impl Member {
             return;
         }
         self.journal_sightings();
+        let mute = self.context.disk_has_stalled();
         let reply_to = self
             .context
             .map
@@ -249,10 +250,8 @@ impl Member {
                     wants_news: std::mem::take(&mut link.ask_for_news),
                     messages,
                 };
-                context
-                    .output
-                    .envelopes
-                    .push((link.address.clone(), Envelope(Contents::Letter(Box::new(letter)))));
+                let envelope = (link.address.clone(), Envelope(Contents::Letter(Box::new(letter))));
+                context.output.envelopes.extend((!mute).then_some(envelope));
             }
         }
     }

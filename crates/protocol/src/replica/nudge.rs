@@ -129,7 +129,9 @@ impl Replica {
             context.timing.straggler * (1 + round) + context.round_trip(node) * 4
         };
         let waited = (context.now() - work.ballot_since).checked_sub(patience.min(context.timing.request));
+        // A node that cannot hear would only keep outbidding those that can.
         waited.is_some_and(|waited| waited >= context.timing.quiet * context.rank(&self.holders))
+            && self.range.current[0].quorum(|node| !context.is_quiet(node))
     }
 
     /// Says again whatever is known here of the attempt.

@@ -12,3 +12,30 @@ One line for each: what was wrong, how it was found, and the test that now guard
   Found by the `segments` fuzzer, which forges checksums. Guarded by `fuzz/crashes.hex`.
 - A journal page with a valid checksum and a position of 2^64 - 1 made the replay overflow. Found by reading, while
   fixing the last one. Guarded by `fuzz/crashes.hex`.
+
+In the protocol. Scripts are in `crates/sim/tests/schedules/regressions.rs`.
+
+- **Wrong answer.** A stream's summary was in id order, so an attempt could be certified before the vote for an earlier
+  one was heard. Found in the first 500 seeds. Guarded by a script.
+- **Lost write.** A replica lifted a floor's exceptions that it had from a copy and had no record of, and then called a
+  committed attempt invalid. Found in the first 500 seeds. Guarded by a script.
+- **Lost write.** A block of the backlog was in the order of application, which a restart changes. Found by seed 5498, and
+  by review. Guarded by the simulator's check that versions rise.
+- **Lost write.** The answer to a request for a block could be taken for that of a later boot's request, which skipped a
+  block. Found by reading. Guarded by a script.
+- **Wrong answer.** A scan after its own transaction's puts could say that there were no more keys. Found by review.
+  Guarded by a script.
+- **Range dead with a majority alive**, in three ways: two survivors both behind (seed 3185); a replica without rows that
+  went on forgetting (review); an evicted block that stayed in the index (review). See [floors.md](floors.md).
+- A delayed application admitted a node that had since been removed. Found by seed 16392. Guarded by a script.
+- A taker waited for ever for a source that had left the range. Found by seed 11672. Guarded by a script.
+- A wide scan filled a small budget for records by itself, and was refused for ever. Found by seed 389. Guarded by a script.
+- A burst of attempts was never recovered if the range then fell idle. Found by review. Guarded by a script.
+- A call hung until its timeout if the coordinator's own replica got the attempt in a block, and so never evaluated it. Found
+  by `a_slow_witness_is_waited_for`, which guards it.
+- On links that broke twice a second, a read of many busy keys never succeeded in 90 s. Either of two rules could starve it:
+  full queues refused readers, and a coordinator gave up on results after any lost letter. Both are changed. Found five
+  minutes into the first hour of the harness (`--seed 550205565`), whose trials guard it.
+- A node whose disk had stalled went on voting into its queue, and flooded its peers when the disk came back (p99 270 ms).
+  Making it deaf was worse (3.5 s): it took all its peers for dead, and kept outbidding their coordinators. It is now mute
+  too, and no node that cannot hear a quorum starts a recovery (23 ms). Found by `scripts/benchmark stalled-disk`.

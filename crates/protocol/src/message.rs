@@ -160,9 +160,10 @@ pub struct BlockRequest {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BlockCursor {
-    pub boot: BootId,
-    pub block: BlockId,
+pub enum BlockCursor {
+    Spilled(BootId, BlockId),
+    /// In a run that was made from memory, and is known by a nonce.
+    Remembered(u64, usize),
 }
 
 /// Says what the taker has applied, all of which the source must have applied too (H6).

@@ -17,3 +17,10 @@ fn tracing_does_not_change_a_run() {
         assert_eq!(traced.fingerprint, run(Plan::draw(seed), Trace::default()).fingerprint, "seed {seed}");
     }
 }
+
+/// Two survivors were each behind the other, and had no room in their backlogs.
+#[test]
+fn survivors_help_each_other_without_a_backlog() {
+    let findings = Campaign::new(186_047..186_048).run(|_| {});
+    assert!(findings.failed() == 0, "{findings}");
+}

@@ -28,6 +28,9 @@ const BLOCK_REQUESTS_MAX: usize = 16;
 pub(super) struct Backlog {
     /// Oldest first.
     index: VecDeque<Run>,
+    /// A run up to the floors that are reached, made on request, and its nonce. Two survivors may
+    /// depend on it, so it is not left to the backlog.
+    remembered: Option<(u64, Vec<Block>)>,
     request: Option<Request>,
     /// The last block replayed.
     cursor: Option<(NodeId, BlockCursor)>,
@@ -54,6 +57,7 @@ struct Request {
 impl Replica {
     /// Keeps what forgetting up to these floors would drop, if any holder still needs it.
     pub(super) fn spill_for_stragglers(&mut self, context: &mut Context, forgotten: &Floors) {
+        self.backlog.remembered = None;
         if self.stragglers(context, forgotten).all(|node| node == context.me) {
             self.backlog.index.clear();
         } else {
@@ -71,15 +75,23 @@ impl Replica {
         run.into_iter().cloned().collect()
     }
 
-    /// Writes the blocks that lead from what is forgotten to floors that are reached.
+    /// The blocks that lead from what is forgotten to floors that are reached.
+    fn blocks(&self, context: &Context, to: &Floors) -> Vec<Block> {
+        let (from, effects) = (&self.progress.forgotten, self.effects_in_order(|id| to.covers(id)));
+        let bundles = crate::bundles(effects, context.limits.chunk_bytes, Effect::weight);
+        let block = |(left, effects)| Block {
+            from: from.clone(),
+            to: if left == 0 { to } else { from }.clone(),
+            effects,
+        };
+        (0..bundles.len()).rev().zip(bundles).map(block).collect()
+    }
+
     fn spill(&mut self, context: &mut Context, to: &Floors) {
         let (from, first, offset) = (&self.progress.forgotten, context.next_block, context.spilled_bytes);
-        let effects = self.effects_in_order(|id| to.covers(id));
-        let bundles = crate::bundles(effects, context.limits.chunk_bytes, Effect::weight);
-        for (left, effects) in (0..bundles.len()).rev().zip(bundles) {
+        for block in self.blocks(context, to) {
             context.spilled_bytes +=
-                effects.iter().map(Effect::weight).sum::<usize>().max(BLOCK_BYTES_MIN) as u64;
-            let block = Block { from: from.clone(), to: if left == 0 { to } else { from }.clone(), effects };
+                block.effects.iter().map(Effect::weight).sum::<usize>().max(BLOCK_BYTES_MIN) as u64;
             context.count(Event::BlockSpilled);
             context.output.bulk.push(BulkWork::Spill(context.next_block, block));
             context.next_block.0 += 1;
@@ -102,25 +114,45 @@ impl Replica {
     ) {
         let range = self.range.clone();
         let has = |floors: &Floors| reached.includes_within(floors, &range);
-        let replayed = after.filter(|cursor| cursor.boot == context.boot).map(|cursor| cursor.block);
-        let next = |backlog: &Backlog| {
-            let unplayed = |run: &Run| {
-                replayed.map_or(run.blocks.start, |last| BlockId(last.0 + 1).max(run.blocks.start))
-            };
-            let useful = |run: &&Run| unplayed(run) < run.blocks.end && has(&run.from) && !has(&run.to);
-            backlog.index.iter().find(useful).filter(|_| span == range.span).map(unplayed)
-        };
-        // A replica that has since died may have forgotten what this one has only reached.
-        if next(&self.backlog).is_none() && has(&self.progress.forgotten) && !has(&self.progress.reached) {
-            self.spill(context, &self.progress.reached.clone());
-        }
-        match next(&self.backlog) {
-            Some(id) => {
-                let read = context.begin_read(self.range.id, Reading::Block { asker, nonce, block: id });
-                context.output.bulk.push(BulkWork::Recall(read, id));
+        let unplayed = |run: &Run| match after {
+            Some(BlockCursor::Spilled(boot, last)) if boot == context.boot => {
+                BlockId(last.0 + 1).max(run.blocks.start)
             }
-            None => context.send(asker, self.address(ToRange::Block(nonce, None))),
+            _ => run.blocks.start,
+        };
+        let useful = |run: &&Run| unplayed(run) < run.blocks.end && has(&run.from) && !has(&run.to);
+        if let Some(block) =
+            self.backlog.index.iter().find(useful).filter(|_| span == range.span).map(unplayed)
+        {
+            let read = context.begin_read(self.range.id, Reading::Block { asker, nonce, block });
+            return context.output.bulk.push(BulkWork::Recall(read, block));
         }
+        // A replica that has since died may have forgotten what this one has only reached.
+        let can_help = span == range.span && has(&self.progress.forgotten) && !has(&self.progress.reached);
+        let found = can_help.then(|| Box::new(self.remembered_block(context, after)));
+        context.send(asker, self.address(ToRange::Block(nonce, found)));
+    }
+
+    fn remembered_block(
+        &mut self,
+        context: &mut Context,
+        after: Option<BlockCursor>,
+    ) -> (BlockCursor, Block) {
+        let next = match (after, &self.backlog.remembered) {
+            (Some(BlockCursor::Remembered(run, last)), Some((ours, blocks)))
+                if run == *ours && last + 1 < blocks.len() =>
+            {
+                last + 1
+            }
+            (_, Some((_, blocks))) if blocks.last().is_some_and(|last| last.to == self.progress.reached) => 0,
+            _ => {
+                self.backlog.remembered =
+                    Some((context.random.u64(..), self.blocks(context, &self.progress.reached)));
+                0
+            }
+        };
+        let (run, blocks) = self.backlog.remembered.as_ref().expect("just made sure");
+        (BlockCursor::Remembered(*run, next), blocks[next].clone())
     }
 
     pub(super) fn on_recalled(
@@ -131,7 +163,7 @@ impl Replica {
         id: BlockId,
         block: Option<Block>,
     ) {
-        let cursor = BlockCursor { boot: context.boot, block: id };
+        let cursor = BlockCursor::Spilled(context.boot, id);
         if block.is_none() {
             // The store drops its oldest blocks first, and a run without its start is of no use.
             self.backlog.index.retain(|run| run.blocks.start > id);

@@ -79,7 +79,8 @@ impl World {
             return;
         };
         let unharmed = self.is_vouched_for(machine) && self.machines[machine].node == Some(node);
-        let back = self.machines[machine].is_serving() || !self.machines[machine].wanted;
+        let dismissed = self.machines[machine].node.is_some_and(|now| self.operator.dismissed.contains(&now));
+        let back = self.machines[machine].is_serving() || (dismissed && !self.machines[machine].wanted);
         let replaced = map.member(node).is_none() && !has_lost(map) && back;
         if fault == Fault::Disown && map.is_present(node) {
             if !self.operator.awaits(&Change::Disown(node)) {

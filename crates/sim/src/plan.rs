@@ -175,7 +175,7 @@ impl Plan {
             compares: false,
             keys,
             mix: Mix::draw(rng),
-            jobs: rng.one_of(&[8, 15, 30, 60, 200]),
+            jobs: rng.one_of(&[8, 20, 50, 100, 200]),
             clients: rng.one_of(&[2, 6, 12, 24]),
             storm,
             lull: storm / rng.one_of(&[4, 10, 20, 40]),

@@ -2,6 +2,7 @@
 
 mod disks;
 mod holes;
+mod hub;
 mod regressions;
 mod rules;
 
@@ -13,7 +14,7 @@ use tessera_protocol::{NodeId, RangeId};
 use tessera_sim::{Plan, Script};
 
 /// Long enough for a quorum to fence, reach a floor, wait for a straggler, and forget without it.
-const FORGETTING: Duration = ms(2500);
+const FORGETTING: Duration = ms(3500);
 /// A machine that holds the system range and no data.
 const OPERATOR: u32 = 12;
 

@@ -4,9 +4,10 @@ use tessera_protocol::map::{Change, Standing};
 use tessera_protocol::message::{Message, ToProposer, ToRange, ToShare};
 use tessera_protocol::report::{Condition, Event};
 use tessera_protocol::{
-    Answer, Key, NodeId, Operation, Request, RequestId, Scan, Span, Transaction, Uuid, VALUE_BYTES_MAX, Value,
+    Answer, Failure, Key, NodeId, Operation, Request, RequestId, Scan, Span, Transaction, Uuid,
+    VALUE_BYTES_MAX, Value,
 };
-use tessera_sim::{Script, Trace};
+use tessera_sim::{RuleId, Script, Trace};
 
 use super::*;
 
@@ -98,10 +99,9 @@ fn a_transaction_that_fills_the_record_budget_by_itself_still_runs() {
     cluster.finish();
 }
 
-/// 1 has reached a floor without X and 3 one without Y. 2 forgets both, and dies.
-#[test]
-fn two_replicas_that_are_both_behind_complete_each_other() {
-    let mut cluster = cluster(&[&[1, 2, 3]]);
+/// 1 has reached a floor without X and 3 one without Y. 2 forgets both, and dies. Returns the rule
+/// that keeps the two from asking for help.
+fn leave_two_replicas_behind(cluster: &mut Script) -> RuleId {
     let gaps = [cluster.withhold(4, &[1], pre_accept), cluster.withhold(5, &[3], pre_accept)];
     let unserved = cluster.discard_messages(|_, message| asks_for_help(message));
     cluster.commit(4, &["k0"]);
@@ -110,7 +110,17 @@ fn two_replicas_that_are_both_behind_complete_each_other() {
         [1, 3].map(|machine| replica(cluster, machine).unwrap().condition) == [Condition::Behind; 2]
     });
     cluster.destroy(2);
-    gaps.into_iter().chain([unserved]).for_each(|rule| cluster.lift(rule));
+    gaps.into_iter().for_each(|rule| cluster.lift(rule));
+    unserved
+}
+
+/// The restart takes their backlogs, so one of them must hand on what it has only reached.
+#[test]
+fn two_replicas_that_are_both_behind_complete_each_other() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    let unserved = leave_two_replicas_behind(&mut cluster);
+    restart(&mut cluster, &[1, 3]);
+    cluster.lift(unserved);
     assert_eq!(cluster.read(1, "k0"), "1,");
     cluster.finish();
 }
@@ -189,5 +199,110 @@ fn a_burst_is_recovered_though_the_range_then_falls_idle() {
     cluster.destroy(4);
     cluster.lift(votes);
     cluster.run_until(|cluster| cluster.count(Event::Applied) == 900);
+    cluster.finish();
+}
+
+/// T has the lower id and the higher timestamp, and a restart loses the order in which the two ran.
+#[test]
+fn a_block_is_in_the_order_of_timestamps_after_a_restart() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    let absence = cluster.isolate(&[3]);
+    let delay = cluster.hold(|parcel| parcel.from.0 == 4);
+    let t = cluster.append(4, &["k0"]);
+    cluster.run_for(ms(1));
+    cluster.commit(5, &["k0"]);
+    cluster.lift(delay);
+    assert!(cluster.await_reply(t).is_ok());
+    cluster.run_for(ms(10));
+    restart(&mut cluster, &[1, 2]);
+    cluster.run_until(|cluster| [1, 2].map(|machine| cluster.report(machine).records) == [0; 2]);
+    cluster.lift(absence);
+    cluster.run_until(|cluster| cluster.count(Event::BlockReplayed) > 0);
+    assert_eq!(cluster.read(3, "k0"), "2,1,");
+    cluster.finish();
+}
+
+/// 1 and 3 are both behind, and have written blocks for each other. Before those arrive, the blocks
+/// of another range push them out of the backlog.
+#[test]
+fn a_block_that_was_evicted_is_written_again() {
+    let mut cluster = Script::with(Plan { backlog_bytes: 1 << 10, ..plan(&[&[1, 2, 3], &[1, 3, 6]]) });
+    let unserved = leave_two_replicas_behind(&mut cluster);
+    let losses =
+        cluster.discard_messages(|_, message| matches!(message, Message::Range(_, ToRange::Block(..))));
+    let spilled = cluster.count(Event::BlockSpilled);
+    cluster.lift(unserved);
+    cluster.run_until(|cluster| cluster.count(Event::BlockSpilled) > spilled);
+    cluster.discard_messages(|_, message| asks_for_help(message));
+    cluster.lift(losses);
+    cluster.isolate(&[6]);
+    (0..40).for_each(|_| cluster.commit(7, &["k1"]));
+    cluster.run_for(FORGETTING * 2);
+    cluster.finish();
+}
+
+/// The read waits at 1 behind a write whose decision 1 never hears. 1 then gets both from a block,
+/// and the others have left the results to it.
+#[test]
+fn a_read_that_its_coordinator_gets_by_a_block_is_run_again() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    cluster.commit(1, &["k0"]);
+    cluster.withhold(4, &[1], pre_accept);
+    cluster.commit(4, &["k0"]);
+    let call = cluster.get(1, &["k0", "k0.1"]);
+    assert!(matches!(cluster.await_reply(call), Ok(Answer::Ran { .. })));
+    assert!(cluster.count(Event::BlockReplayed) > 0);
+    cluster.finish();
+}
+
+#[test]
+fn a_queue_that_is_full_of_writers_has_room_for_a_reader() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    let ignorance = cluster.withhold(4, &[1, 2, 3], pre_accept);
+    for coordinator in [4].into_iter().chain([5; 20]) {
+        cluster.append(coordinator, &["k0"]);
+        cluster.run_for(ms(1));
+    }
+    cluster.run_for(ms(100));
+    let writer = cluster.append(5, &["k0"]);
+    assert_eq!(cluster.await_reply(writer), Err(Failure::Overloaded));
+    let reader = cluster.get(5, &["k0", "k0.1"]);
+    cluster.run_for(ms(5));
+    cluster.lift(ignorance);
+    assert!(matches!(cluster.await_reply(reader), Ok(Answer::Ran { .. })));
+    cluster.finish();
+}
+
+/// 1 votes, and from then on hears nothing. Its ballots would still reach the others.
+#[test]
+fn a_node_that_cannot_hear_starts_no_recovery() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    let ignorance = cluster.withhold(4, &[1, 2, 3], pre_accept);
+    cluster.append(4, &["k0"]);
+    cluster.run_for(ms(5));
+    cluster.discard(|parcel| parcel.to.0 == 1);
+    cluster.run_for(ms(500));
+    cluster.destroy(4);
+    cluster.lift(ignorance);
+    cluster.run_for(FORGETTING);
+    assert_eq!(cluster.report(1).counters.get(Event::RecoveryStarted), 0);
+    assert_eq!(cluster.read(2, "k0"), "1,");
+    cluster.finish();
+}
+
+#[test]
+fn a_node_whose_disk_has_stalled_seems_dead() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    cluster.stall_journal(3, FORGETTING * 2);
+    cluster.commit(1, &["k0"]);
+    cluster.run_for(ms(1100));
+    let records = cluster.report(3).records;
+    let letters = cluster.hold(|parcel| parcel.from.0 == 3);
+    cluster.commit(1, &["k0"]);
+    assert_eq!(cluster.report(3).records, records);
+    let call = cluster.append(3, &["k0"]);
+    assert_eq!(cluster.await_reply(call), Err(Failure::NotServing));
+    cluster.run_for(FORGETTING);
+    assert!(cluster.held(letters).is_empty());
     cluster.finish();
 }

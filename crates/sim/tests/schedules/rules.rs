@@ -1,8 +1,9 @@
 //! Rules whose breach random search takes long to find.
 
+use tessera_protocol::map::Change;
 use tessera_protocol::message::{Message, ToRange, ToShare};
 use tessera_protocol::report::Event;
-use tessera_protocol::{Answer, Failure, Operation, Request, Scan, Span, Transaction};
+use tessera_protocol::{Answer, Failure, Key, Operation, Request, Scan, Span, Transaction};
 
 use super::*;
 
@@ -122,5 +123,19 @@ fn what_only_one_replica_has_applied_is_not_forgotten() {
     cluster.destroy(1);
     cluster.lift(ignorance);
     cluster.run_until(|cluster| cluster.count(Event::Applied) == 3);
+    cluster.finish();
+}
+
+/// R10. The same, while the range splits. Had 1 retired the generation, only it could fill the others.
+#[test]
+fn a_generation_that_only_one_replica_has_finished_is_not_retired() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    let ignorance = cluster.withhold(1, &[2, 3], pre_accept);
+    cluster.discard_messages(|parcel, message| parcel.to.0 == 1 && asks_for_help(message));
+    cluster.commit(1, &["k0"]);
+    cluster.propose(OPERATOR, Change::Split(Key::new("z")));
+    cluster.run_for(FORGETTING);
+    cluster.destroy(1);
+    cluster.lift(ignorance);
     cluster.finish();
 }

@@ -1,0 +1,48 @@
+//! Attempts so wide that their ranges deal only with the first of them.
+
+use tessera_protocol::report::Event;
+
+use super::*;
+
+const HUB: [u32; 3] = [1, 2, 3];
+const NEAR: [u32; 3] = [4, 5, 6];
+const FAR: [u32; 3] = [7, 8, 9];
+const LISTS: [&str; 3] = ["k0", "k1", "k2"];
+
+fn wide_cluster() -> Script {
+    let mut plan = plan(&[&HUB, &NEAR, &FAR]);
+    plan.limits.direct_ranges = 2;
+    Script::with(plan)
+}
+
+/// In the far range only 7 knows that X committed. If the near range forgot X as soon as the hub had
+/// applied it, 8 and 9 would hear that X is gone, and take it for invalid.
+#[test]
+fn a_wide_attempt_is_remembered_until_its_hub_vouches_for_every_range() {
+    let mut cluster = wide_cluster();
+    let ignorance = cluster.withhold(7, &[8, 9], pre_accept);
+    cluster.commit(7, &LISTS);
+    cluster.run_for(FORGETTING);
+    cluster.crash(7);
+    let partition = cluster.cut(&HUB, &FAR);
+    cluster.lift(ignorance);
+    cluster.run_for(FORGETTING * 4);
+    cluster.lift(partition);
+    cluster.run_until(|cluster| cluster.node(8).stuck(1).is_empty());
+    assert_eq!(cluster.read(8, "k2"), "1,");
+    cluster.finish();
+}
+
+/// The client has its answer, and the hub loses the one part that it had.
+#[test]
+fn a_hub_that_restarts_gathers_the_parts_again() {
+    let mut cluster = wide_cluster();
+    let partition = cluster.cut(&HUB, &FAR);
+    cluster.commit(10, &LISTS);
+    cluster.destroy(10);
+    restart(&mut cluster, &HUB);
+    assert_eq!(cluster.count(Event::Applied), 0);
+    cluster.lift(partition);
+    cluster.run_until(|cluster| cluster.count(Event::Applied) == 9);
+    cluster.finish();
+}

@@ -111,6 +111,7 @@ fn leave_two_replicas_behind(cluster: &mut Script) -> RuleId {
     });
     cluster.destroy(2);
     gaps.into_iter().for_each(|rule| cluster.lift(rule));
+    cluster.run_for(FORGETTING);
     unserved
 }
 
@@ -228,13 +229,11 @@ fn a_block_is_in_the_order_of_timestamps_after_a_restart() {
 fn a_block_that_was_evicted_is_written_again() {
     let mut cluster = Script::with(Plan { backlog_bytes: 1 << 10, ..plan(&[&[1, 2, 3], &[1, 3, 6]]) });
     let unserved = leave_two_replicas_behind(&mut cluster);
-    let losses =
-        cluster.discard_messages(|_, message| matches!(message, Message::Range(_, ToRange::Block(..))));
+    cluster.discard_messages(|_, message| matches!(message, Message::Range(_, ToRange::Block(..))));
     let spilled = cluster.count(Event::BlockSpilled);
     cluster.lift(unserved);
     cluster.run_until(|cluster| cluster.count(Event::BlockSpilled) > spilled);
     cluster.discard_messages(|_, message| asks_for_help(message));
-    cluster.lift(losses);
     cluster.isolate(&[6]);
     (0..40).for_each(|_| cluster.commit(7, &["k1"]));
     cluster.run_for(FORGETTING * 2);

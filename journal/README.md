@@ -1,0 +1,36 @@
+# Journal
+
+One note for each large choice: the problem, the options that were tried, and the wrong guesses.
+
+- [Who gets in, and where that is checked](access.md)
+- [What we took from Accord, and what we left](accord.md)
+- [An exact audit that remembers no transfer](audit.md)
+- [The autopilot: local eyes, one ledger](autopilot.md)
+- [Showing that the tests can fail](breaking-the-rules.md)
+- [Bugs](bugs.md)
+- [When the client sends again](client-resends.md)
+- [Commands watch, and the cluster acts](commands.md)
+- [Comparing replicas](comparing-replicas.md)
+- [The config file](config-file.md)
+- [Watching a cluster without loading it](console.md)
+- [A copy replaces the rows in one step](copy.md)
+- [The fault harness](fault-harness.md)
+- [Forgetting without a leader, and catching up](floors.md)
+- [Stopping without a client error](handover.md)
+- [One checker for lists, registers, accounts, scans and outcomes](history-checker.md)
+- [The journal is a row of self-describing pages](journal-format.md)
+- [A letter is read only under its sender's map](map-before-letters.md)
+- [Not making overload worse](overload.md)
+- [Links between nodes: receipts, and dropping the oldest](peer-links.md)
+- [Placement: even loads against few replica sets](placement.md)
+- [The shape of the Python client](python-client.md)
+- [Setting a disk aside](setting-a-disk-aside.md)
+- [What the simulator does to messages, and how we know that it can find bugs](simulator.md)
+- [What a transfer costs the protocol](slots.md)
+- [A write buffer of our own in front of RocksDB](store-buffer.md)
+- [Copies enter and leave the store as whole files](store-copies.md)
+- [Tuning RocksDB for transfers](store-tuning.md)
+- [The streaming call](streaming-call.md)
+- [Streams of notices in place of dependency lists](streams.md)
+- [A thousand processes under `tessera dev`](thousand-processes.md)
+- [Turns: how far apart, how large, and whose input first](turns.md)

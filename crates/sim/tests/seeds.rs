@@ -21,6 +21,5 @@ fn tracing_does_not_change_a_run() {
 /// Two survivors were each behind the other, and had no room in their backlogs.
 #[test]
 fn survivors_help_each_other_without_a_backlog() {
-    let findings = Campaign::new(186_047..186_048).run(|_| {});
-    assert!(findings.failed() == 0, "{findings}");
+    assert_eq!(run(Plan { jobs: 30, ..Plan::draw(186_047) }, Trace::default()).breach, None);
 }

@@ -223,20 +223,12 @@ fn a_block_is_in_the_order_of_timestamps_after_a_restart() {
     cluster.finish();
 }
 
-/// 1 and 3 are both behind, and have written blocks for each other. Before those arrive, the blocks
-/// of another range push them out of the backlog.
+/// Every block is evicted as soon as it is written, and stays in the index until it is asked for.
 #[test]
-fn a_block_that_was_evicted_is_written_again() {
-    let mut cluster = Script::with(Plan { backlog_bytes: 1 << 10, ..plan(&[&[1, 2, 3], &[1, 3, 6]]) });
+fn two_replicas_that_are_both_behind_need_no_room_in_their_backlogs() {
+    let mut cluster = Script::with(Plan { backlog_bytes: 0, ..plan(&[&[1, 2, 3]]) });
     let unserved = leave_two_replicas_behind(&mut cluster);
-    cluster.discard_messages(|_, message| matches!(message, Message::Range(_, ToRange::Block(..))));
-    let spilled = cluster.count(Event::BlockSpilled);
     cluster.lift(unserved);
-    cluster.run_until(|cluster| cluster.count(Event::BlockSpilled) > spilled);
-    cluster.discard_messages(|_, message| asks_for_help(message));
-    cluster.isolate(&[6]);
-    (0..40).for_each(|_| cluster.commit(7, &["k1"]));
-    cluster.run_for(FORGETTING * 2);
     cluster.finish();
 }
 

@@ -20,6 +20,10 @@ a restart forgets, writes that are not voted above a scan, and H8. Each now has 
 a second copy of the decision reach the replica after its crash, so it witnessed again. The fast path's
 let the decision arrive late. The fence's began before the streams were live, so no floor was reached.
 
+Scripts also go blind. When a range at rest began to wait twice as long for a straggler, the scripts' 2.5 s
+no longer brought on any forgetting, and those for R12 and H2 passed with their rule broken. Waiting 3.5 s
+blinded the one for R8, whose call then timed out by itself. It now waits for the forgetting, not for a time.
+
 ## Exploration
 
 A node cannot be cloned, and its state holds clocks, so states would rarely repeat. A search over

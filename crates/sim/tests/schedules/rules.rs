@@ -106,7 +106,7 @@ fn refusals_alone_do_not_make_an_attempt_invalid() {
     let call = cluster.append(4, &["k0"]);
     cluster.run_until(|cluster| cluster.count(Event::Applied) == 3);
     cluster.discard(|parcel| parcel.from.0 == 3 || parcel.to.0 == 3 && parcel.from.0 != 4);
-    cluster.run_for(FORGETTING);
+    cluster.run_until(|cluster| [1, 2].map(|machine| cluster.report(machine).records) == [0; 2]);
     cluster.lift(ignorance);
     assert_eq!(cluster.await_reply(call), Err(Failure::Unknown));
     cluster.finish();

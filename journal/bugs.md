@@ -25,9 +25,12 @@ In the protocol. Scripts are in `crates/sim/tests/schedules/regressions.rs`.
   block. Found by reading. Guarded by a script.
 - **Wrong answer.** A scan after its own transaction's puts could say that there were no more keys. Found by review.
   Guarded by a script.
-- **Range dead with a majority alive**, in four ways: two survivors both behind (seed 3185); a replica without rows that
+- **Range dead with a majority alive**, in five ways: two survivors both behind (seed 3185); a replica without rows that
   went on forgetting (review); an evicted block that stayed in the index (review); blocks made on request that
-  went through a backlog with no room for them (seed 186047, which guards it). See [floors.md](floors.md).
+  went through a backlog with no room for them (seed 186047, which guards it); a merge that dropped the
+  backlogs of two replicas which had each missed one half (seed 199613; guarded by a script). See [floors.md](floors.md).
+- A range that had the part of a wide attempt's hub never asked the hub again, so it waited for ever if the ruling was
+  lost. Found by review. Guarded by a script in `hub.rs`.
 - A delayed application admitted a node that had since been removed. Found by seed 16392. Guarded by a script.
 - A taker waited for ever for a source that had left the range. Found by seed 11672. Guarded by a script.
 - A wide scan filled a small budget for records by itself, and was refused for ever. Found by seed 389. Guarded by a script.

@@ -94,7 +94,7 @@ pub(crate) enum Errand {
     Amend(Change),
     /// The system range has applied this.
     Adopt(Arc<Delta>),
-    /// An attempt of this coordinator came as an effect, so its replica here has no results for it.
+    /// An attempt of this coordinator will come as an effect, so its replica here has no results for it.
     Unevaluated(ShareId),
     /// A read without consensus has its answer, which holds at this time.
     Read(CallId, Option<Row>, Timestamp),

@@ -39,6 +39,7 @@ pub(super) struct Backlog {
 }
 
 /// Blocks that together lead from some floors to others.
+#[derive(Clone)]
 struct Run {
     blocks: Range<BlockId>,
     from: Floors,
@@ -52,6 +53,14 @@ struct Request {
     source: NodeId,
     sent_at: Instant,
     _permit: Permit,
+}
+
+impl Backlog {
+    /// The halves of a merge forgot on their own, so each of two replicas may need the other's blocks.
+    pub fn inherit(&mut self, former: &Backlog) {
+        self.index.extend(former.index.iter().cloned());
+        self.index.make_contiguous().sort_by_key(|run| run.blocks.start);
+    }
 }
 
 impl Replica {

@@ -264,6 +264,7 @@ impl Replica {
         let followed = |node| self.peers.iter().any(|peer| peer.node == node && peer.is_live());
         self.is_current()
             && !self.lagging
+            && !context.disk_is_swamped()
             && self.range.current[0].has_voter(context.me)
             && self.range.current[0].quorum(followed)
     }

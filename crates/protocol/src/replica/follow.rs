@@ -103,6 +103,7 @@ impl Replica {
         };
         for old in &mut former {
             heir.progress.join(&old.progress, &range);
+            heir.backlog.inherit(&old.backlog);
             heir.fences.extend(old.fences.iter().filter(|(id, _)| range.generation(**id).is_some()));
             heir.highest = heir.highest.max(old.highest);
             heir.highest_witnessed = heir.highest_witnessed.max(old.highest_witnessed);

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use super::Replica;
 use crate::attempt::ShareId;
-use crate::context::Context;
+use crate::context::{Context, Errand};
 use crate::floor::{Floor, Floors};
 use crate::message::{Notice, Progress, ToRange};
 use crate::report::Event;
@@ -191,6 +191,8 @@ impl Replica {
                 context.count(Event::FellBehind);
                 context.disturbed_at = context.now();
                 self.retry_backlog();
+                let ours = self.unfinished.iter().filter(|id| id.attempt.coordinator == context.me);
+                context.errands.extend(ours.map(|&id| Errand::Unevaluated(id)));
             }
             self.progress.gone.join(&gone);
             self.sweep(context);

@@ -85,8 +85,11 @@ impl Replica {
                 {
                     return age;
                 }
-                let missing =
-                    |other: &GenerationId| work.sibling(*other).is_none_or(|sibling| sibling.part.is_none());
+                // The hub owes the ruling, even once it has given its part.
+                let missing = |other: &GenerationId| {
+                    route.hub() == Some(*other)
+                        || work.sibling(*other).is_none_or(|sibling| sibling.part.is_none())
+                };
                 asked.extend(route.partners(id.generation).filter(missing).chain([id.generation]));
             }
         }

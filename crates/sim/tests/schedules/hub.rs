@@ -46,3 +46,19 @@ fn a_hub_that_restarts_gathers_the_parts_again() {
     cluster.run_until(|cluster| cluster.count(Event::Applied) == 9);
     cluster.finish();
 }
+
+/// The near range asks while the hub still waits, and gets the hub's part. Then it misses the ruling.
+#[test]
+fn a_range_that_has_the_part_of_its_hub_still_asks_for_the_ruling() {
+    let mut cluster = wide_cluster();
+    let first = cluster.cut(&HUB, &FAR);
+    cluster.commit(10, &LISTS);
+    cluster.run_for(FORGETTING);
+    let second = cluster.cut(&HUB, &NEAR);
+    cluster.lift(first);
+    cluster.run_until(|cluster| cluster.count(Event::Applied) == 6);
+    cluster.run_for(ms(100));
+    cluster.lift(second);
+    cluster.run_until(|cluster| cluster.count(Event::Applied) == 9);
+    cluster.finish();
+}

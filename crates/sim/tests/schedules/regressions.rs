@@ -297,3 +297,21 @@ fn a_node_whose_disk_has_stalled_seems_dead() {
     assert!(cluster.held(letters).is_empty());
     cluster.finish();
 }
+
+/// 1 misses a write to the left range and 3 one to the right, and each forgets what the other lacks.
+#[test]
+fn backlogs_outlive_a_merge() {
+    let mut cluster = cluster(&[&[1, 2, 3], &[1, 2, 3]]);
+    let gaps = [cluster.withhold(4, &[1], pre_accept), cluster.withhold(5, &[3], pre_accept)];
+    let unserved = cluster.discard_messages(|_, message| asks_for_help(message));
+    cluster.commit(4, &["k0"]);
+    cluster.commit(5, &["k1"]);
+    cluster.run_for(FORGETTING * 2);
+    cluster.destroy(2);
+    cluster.propose(OPERATOR, Change::Merge(RangeId(1)));
+    cluster.run_for(ms(100));
+    gaps.into_iter().chain([unserved]).for_each(|rule| cluster.lift(rule));
+    cluster.run_until(|cluster| cluster.map().moving().next().is_none());
+    assert_eq!(cluster.read(1, "k0"), "1,");
+    cluster.finish();
+}

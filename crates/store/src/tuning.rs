@@ -5,7 +5,8 @@ use rocksdb::{BlockBasedOptions, Cache, DBCompressionType, LogLevel};
 use crate::cell::Family;
 
 /// A sync of the journal waits for whatever else the disk has been given since the last.
-const BACKGROUND_BYTES_PER_SECOND: i64 = 128 << 20;
+/// So flushes and compactions get a twentieth of this, and more only while they keep using it up.
+const BACKGROUND_BYTES_PER_SECOND_MAX: i64 = 20 * (128 << 20);
 
 /// Memory is taken only as it is used.
 #[derive(Clone, Debug)]
@@ -62,7 +63,7 @@ pub fn database(options: &Options) -> rocksdb::Options {
     database.set_avoid_unnecessary_blocking_io(true);
     // A trickle of writeback, where one burst at the end of each file would hold up journal syncs.
     database.set_bytes_per_sync(1 << 20);
-    database.set_ratelimiter(BACKGROUND_BYTES_PER_SECOND, 5_000, 10);
+    database.set_auto_tuned_ratelimiter(BACKGROUND_BYTES_PER_SECOND_MAX, 5_000, 10);
     database.set_manifest_preallocation_size(64 << 10);
     database.set_log_level(LogLevel::Warn);
     database.set_keep_log_file_num(2);

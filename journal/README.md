@@ -5,6 +5,7 @@ One note for each large choice: the problem, the options that were tried, and th
 - [Who gets in, and where that is checked](access.md)
 - [What we took from Accord, and what we left](accord.md)
 - [An exact audit that remembers no transfer](audit.md)
+- [The store's writes and the journal's syncs](background-writes.md)
 - [The autopilot: local eyes, one ledger](autopilot.md)
 - [Showing that the tests can fail](breaking-the-rules.md)
 - [Bugs](bugs.md)

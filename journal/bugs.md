@@ -20,7 +20,7 @@ In the protocol. Scripts are in `crates/sim/tests/schedules/regressions.rs`.
 - **Lost write.** A replica lifted a floor's exceptions that it had from a copy and had no record of, and then called a
   committed attempt invalid. Found in the first 500 seeds. Guarded by a script.
 - **Lost write.** A block of the backlog was in the order of application, which a restart changes. Found by seed 5498, and
-  by review. Guarded by the simulator's check that versions rise.
+  by review. Guarded by a script.
 - **Lost write.** The answer to a request for a block could be taken for that of a later boot's request, which skipped a
   block. Found by reading. Guarded by a script.
 - **Wrong answer.** A scan after its own transaction's puts could say that there were no more keys. Found by review.
@@ -39,7 +39,14 @@ In the protocol. Scripts are in `crates/sim/tests/schedules/regressions.rs`.
   by `a_slow_witness_is_waited_for`, which guards it.
 - On links that broke twice a second, a read of many busy keys never succeeded in 90 s. Either of two rules could starve it:
   full queues refused readers, and a coordinator gave up on results after any lost letter. Both are changed. Found five
-  minutes into the first hour of the harness (`--seed 550205565`), whose trials guard it.
+  minutes into the first hour of the harness (`--seed 550205565`), whose trials guard it, beside a script.
 - A node whose disk had stalled went on voting into its queue, and flooded its peers when the disk came back (p99 270 ms).
   Making it deaf was worse (3.5 s): it took all its peers for dead, and kept outbidding their coordinators. It is now mute
   too, and no node that cannot hear a quorum starts a recovery (23 ms). Found by `scripts/benchmark stalled-disk`.
+  Guarded by two scripts.
+- An empty node could be removed although a lost node's ranges had nowhere else to go, which left them a replica short.
+  Found by seed 297380. Guarded by `the_last_spare_node_is_not_removed`.
+- **Open.** A range can stay down with a majority alive. Two replicas each miss a different one of two ranges for long enough
+  that the others forget it, the ranges merge, the third replica dies for good, and a restart empties a backlog. Neither
+  survivor can then give a copy that only adds. No data is lost. Found by seed 490593, the only one in a million, which still
+  fails. A cure is a step before the merge in which all three replicas catch up, or a copy of one half.

@@ -212,18 +212,27 @@ impl Draft {
 
     fn drain(&mut self, node: NodeId) -> Result<(), Refusal> {
         self.member(node)?;
+        self.do_without(node)?;
+        self.set_standing(node, Standing::Draining)
+    }
+
+    fn do_without(&self, node: NodeId) -> Result<(), Refusal> {
         let stays = |member: &&Arc<Member>| member.id != node && member.standing.stays();
         let replicas = self.map.settings().replicas;
         if self.map.members().filter(stays).count() < replicas {
             return Err(Refusal::TooFewReplicas(replicas));
         }
-        self.set_standing(node, Standing::Draining)
+        Ok(())
     }
 
     fn remove(&mut self, node: NodeId) -> Result<(), Refusal> {
         let name = self.member(node)?.profile.name.clone();
         match self.map.held_by(node).count() {
             0 => {
+                // Though it holds nothing, it may be where a lost or draining node's ranges must go.
+                if self.member(node)?.standing.stays() {
+                    self.do_without(node)?;
+                }
                 self.map.header.removals += 1;
                 if self.map.is_present(node) {
                     self.edit(Edit::RemoveName(name));

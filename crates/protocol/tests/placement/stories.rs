@@ -193,3 +193,11 @@ fn a_late_plan_does_not_call_off_a_drain() {
     assert!(!cluster.offer(&late));
     assert_eq!(cluster.map.member(joined).unwrap().standing, Standing::Draining);
 }
+
+#[test]
+fn the_last_spare_node_is_not_removed() {
+    let mut cluster = Cluster::found(3, 1, 4, 3);
+    let spare = cluster.join(0);
+    cluster.make(Change::Disown(FIRST));
+    assert_eq!(cluster.map.draft([&Change::Remove(spare)]).1, [Err(Refusal::TooFewReplicas(3))]);
+}

@@ -50,3 +50,9 @@ In the protocol. Scripts are in `crates/sim/tests/schedules/regressions.rs`.
   that the others forget it, the ranges merge, the third replica dies for good, and a restart empties a backlog. Neither
   survivor can then give a copy that only adds. No data is lost. Found by seed 490593, the only one in a million, which still
   fails. A cure is a step before the merge in which all three replicas catch up, or a copy of one half.
+- **Open.** A read of every range timed out for 90 s, 43 minutes into the second hour of the harness (`--seed 550205565`). One
+  node had lost its disk, and another, which two ranges then needed for their majority, lost 19% of its packets and had its links
+  reset several times a second. Ranges held up to 5,000 records, and were waiting on attempts that were 15 to 30 s old: so
+  the queue moved, but was far longer than a call's 5 s. That is read from the nodes' last reports, and has not been reproduced.
+  It looks like the slow drain of seed 766663937, which we had taken for cured. The likely cure is to refuse by the age of
+  the queue's head, and not only by its length.

@@ -11,18 +11,23 @@ use tessera_sim::{RuleId, Script, Trace};
 
 use super::*;
 
-/// T has the lower id and the higher timestamp. In the order of ids, a summary would certify T
-/// before it told of X.
-#[test]
-fn a_summary_tells_every_vote_before_it_certifies_anything() {
-    let mut cluster = cluster(&[&[1, 2, 3]]);
-    let partition = cluster.cut(&[3], &[1, 2, 5]);
+/// Commits T and X on `k0`. T starts first, and is held up until X has committed.
+fn commit_against_the_order_of_ids(cluster: &mut Script) {
     let delay = cluster.hold(|parcel| parcel.from.0 == 4);
     let t = cluster.append(4, &["k0"]);
     cluster.run_for(ms(1));
     cluster.commit(5, &["k0"]);
     cluster.lift(delay);
     assert!(cluster.await_reply(t).is_ok());
+}
+
+/// T has the lower id and the higher timestamp. In the order of ids, a summary would certify T
+/// before it told of X.
+#[test]
+fn a_summary_tells_every_vote_before_it_certifies_anything() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    let partition = cluster.cut(&[3], &[1, 2, 5]);
+    commit_against_the_order_of_ids(&mut cluster);
     cluster.run_for(ms(5));
     cluster.lift(partition);
     cluster.run_until(|cluster| cluster.count(Event::Applied) == 6);
@@ -208,12 +213,7 @@ fn a_burst_is_recovered_though_the_range_then_falls_idle() {
 fn a_block_is_in_the_order_of_timestamps_after_a_restart() {
     let mut cluster = cluster(&[&[1, 2, 3]]);
     let absence = cluster.isolate(&[3]);
-    let delay = cluster.hold(|parcel| parcel.from.0 == 4);
-    let t = cluster.append(4, &["k0"]);
-    cluster.run_for(ms(1));
-    cluster.commit(5, &["k0"]);
-    cluster.lift(delay);
-    assert!(cluster.await_reply(t).is_ok());
+    commit_against_the_order_of_ids(&mut cluster);
     cluster.run_for(ms(10));
     restart(&mut cluster, &[1, 2]);
     cluster.run_until(|cluster| [1, 2].map(|machine| cluster.report(machine).records) == [0; 2]);

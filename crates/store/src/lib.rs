@@ -26,6 +26,7 @@ mod read;
 mod recent;
 mod reclaim;
 mod rows;
+mod shredder;
 mod staging;
 mod survey;
 mod tables;

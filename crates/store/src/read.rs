@@ -105,6 +105,5 @@ fn measure_family(rows: &Rows, family: Family, span: &Span) -> Result<u64, Error
 
 pub fn estimate(rows: &Rows, family: Family, keys: &Bounds) -> u64 {
     let buffered: usize = rows.buffers().iter().map(|buffer| buffer.bytes_within(family, keys)).sum();
-    let range = rocksdb::Range::new(&keys.start, &keys.end);
-    buffered as u64 + rows.tables.db.get_approximate_sizes_cf(rows.tables.family(family), &[range])[0]
+    buffered as u64 + rows.tables.estimate(family, keys)
 }

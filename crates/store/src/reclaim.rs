@@ -4,6 +4,9 @@
 //! shares a file with other spans needs a compaction, which RocksDB would put off for ever on a
 //! quiet node, and which blocks whoever asks for it. So a note is stored with the tombstone, and one
 //! more background thread works through the notes, after a restart too.
+//!
+//! Compacting even a small span rewrites much of the store, since every flushed file overlaps it. So
+//! the notes wait until there is much to gain, and a busy node's own compactions often get there first.
 
 use std::io;
 use std::sync::Arc;
@@ -15,13 +18,16 @@ use rocksdb::{BottommostLevelCompaction, CompactOptions, ReadOptions, WriteBatch
 use serde::{Deserialize, Serialize};
 use tessera_protocol::{Position, Span};
 
-use crate::Error;
 use crate::cell::{Bounds, Family};
 use crate::rows::Rows;
+use crate::{Error, survey};
 
 const NOTE_PREFIX: &[u8] = b"reclaim/";
 /// The thread rests this many times as long as it has worked, so that many moves share one round.
 const REST_RATIO: u32 = 9;
+/// A round begins when cleared spans take this much of the tables, or less than this of the disk is free.
+const PERCENT: u8 = 20;
+const NOTES_MAX: usize = 1024;
 
 #[derive(Serialize, Deserialize)]
 struct Note {
@@ -125,11 +131,20 @@ fn run(rows: &Rows, woken: &Receiver<()>) {
     }
 }
 
+fn is_due(rows: &Rows, notes: &[Note]) -> Result<bool, Error> {
+    let tables = &rows.tables;
+    let cleared_bytes: u64 = notes.iter().map(|note| tables.estimate(note.family, &note.keys)).sum();
+    Ok(cleared_bytes * 100 >= tables.total("rocksdb.live-sst-files-size") * u64::from(PERCENT)
+        || survey::free_percent(tables.db.path())? < PERCENT
+        || notes.len() > NOTES_MAX)
+}
+
 fn reclaim(rows: &Rows) -> Result<(), Error> {
     let notes = notes(rows)?;
-    if !notes.is_empty() {
-        rows.flush_tables()?;
+    if notes.is_empty() || !is_due(rows, &notes)? {
+        return Ok(());
     }
+    rows.flush_tables()?;
     let mut options = CompactOptions::default();
     options.set_exclusive_manual_compaction(false);
     options.set_bottommost_level_compaction(BottommostLevelCompaction::Skip);

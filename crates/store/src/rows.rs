@@ -87,6 +87,7 @@ impl Rows {
     /// The tables may thus be flushed with this change and an earlier mark, and without earlier
     /// writes to the span. A replay makes the change again, so those are not missed.
     pub fn replace(&self, span: &Span, change: impl FnOnce() -> Result<(), Error>) -> Result<(), Error> {
+        self.tables.shredder.watch();
         let _pouring = self.pouring.lock();
         self.tables.expiry.unset(span);
         self.recent.write().forget(span);

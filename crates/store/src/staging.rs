@@ -21,6 +21,9 @@ use crate::{Error, checksum, lock, reclaim, remove_folder, sync_folder};
 
 /// The file that lists the tables of a sealed copy.
 const SEAL: &str = "seal";
+/// RocksDB drops what it writes here from the page cache. So much of the short keys' rows is read back,
+/// or else the range's first loads would each wait for the disk.
+const WARM_BYTES_MAX: u64 = 64 << 20;
 
 pub struct Staging {
     folder: PathBuf,
@@ -55,8 +58,11 @@ impl Staging {
         sync_folder(&self.folder_of(copy))?;
         sync_folder(&self.folder)?;
 
-        for table in &tables {
-            warm(&self.folder_of(copy).join(&table.name))?;
+        let mut warm_bytes = WARM_BYTES_MAX;
+        for table in tables.iter().rev() {
+            let wanted_bytes = if table.family == Family::Short { warm_bytes } else { 0 };
+            let read_bytes = warm(&self.folder_of(copy).join(&table.name), wanted_bytes)?;
+            warm_bytes -= read_bytes.min(wanted_bytes);
         }
         // An install has to flush a memtable that overlaps it, and all writes would wait for that.
         for Table { family, keys, .. } in tables {
@@ -143,11 +149,11 @@ impl Staging {
     }
 }
 
-/// Brings the end of a table into the page cache, since an install waits for its index and filter.
-fn warm(table: &Path) -> io::Result<u64> {
+/// Brings the end of a table into the page cache: at least its index and filter, for which an install waits.
+fn warm(table: &Path, wanted_bytes: u64) -> io::Result<u64> {
     let mut file = File::open(table)?;
     let bytes = file.metadata()?.len();
-    file.seek(SeekFrom::Start(bytes - bytes / 32))?;
+    file.seek(SeekFrom::Start(bytes - wanted_bytes.clamp(bytes / 32, bytes)))?;
     io::copy(&mut file, &mut io::sink())
 }
 

@@ -68,7 +68,7 @@ fn cuts(rows: &Rows, part: Bounds) -> Result<Vec<Vec<u8>>, Error> {
 }
 
 /// As `df` counts it: space that is reserved for others is neither used nor free.
-fn free_percent(folder: &Path) -> Result<u8, Error> {
+pub fn free_percent(folder: &Path) -> Result<u8, Error> {
     let disk = rustix::fs::statvfs(folder).map_err(std::io::Error::from)?;
     let usable = disk.f_blocks.saturating_sub(disk.f_bfree) + disk.f_bavail;
     Ok((disk.f_bavail * 100).checked_div(usable).map_or(100, |percent| percent as u8))

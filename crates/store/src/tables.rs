@@ -12,6 +12,7 @@ use tessera_protocol::Position;
 
 use crate::cell::{Bounds, Family};
 use crate::expiry::Expiry;
+use crate::shredder::Shredder;
 use crate::times::Times;
 use crate::{Error, Options, tuning};
 
@@ -26,6 +27,7 @@ pub struct Tables {
     pub expiry: Expiry,
     /// Covers all outcomes here, but for those that a buffer also holds or that a replay brings again.
     pub times: RwLock<Times>,
+    pub shredder: Shredder,
     cache: Cache,
 }
 
@@ -51,7 +53,7 @@ impl Tables {
         let times =
             db.get(TIMES)?.map_or_else(|| Ok(Times::default()), |stored| postcard::from_bytes(&stored));
         let times = times.map_err(|_| Error::Corrupt("the times of its outcomes are unreadable".into()))?;
-        Ok(Self { db, expiry, times: times.into(), cache })
+        Ok(Self { db, expiry, times: times.into(), shredder: Shredder::new(parent.join(FOLDER)), cache })
     }
 
     pub fn family(&self, family: Family) -> &ColumnFamily {
@@ -76,6 +78,7 @@ impl Tables {
     }
 
     pub fn flush(&self) -> Result<(), Error> {
+        self.shredder.watch();
         let notes = self.db.cf_handle(DEFAULT_COLUMN_FAMILY_NAME).expect("every family was opened");
         let families = [&[notes][..], &Family::ALL.map(|family| self.family(family))].concat();
         Ok(self.db.flush_cfs_opt(&families, &FlushOptions::default())?)
@@ -92,6 +95,12 @@ impl Tables {
         iterator.seek_to_first();
         iterator.status()?;
         Ok(!iterator.valid())
+    }
+
+    /// The bytes that the files give to these keys, overwritten and cleared rows included.
+    pub fn estimate(&self, family: Family, keys: &Bounds) -> u64 {
+        let range = rocksdb::Range::new(&keys.start, &keys.end);
+        self.db.get_approximate_sizes_cf(self.family(family), &[range])[0]
     }
 
     /// A numeric property, summed over the families.

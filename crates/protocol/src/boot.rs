@@ -4,9 +4,11 @@
 //! have met and how far its journal had come. A disk whose chain does not contain that point is
 //! older than something it once said, and may have lost a promise.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{BootId, Position};
+use crate::{BootId, NodeId, Position};
 
 /// A peer whose memory is older than this many boots has nothing to check it against.
 const BOOTS_MAX: usize = 32;
@@ -25,6 +27,22 @@ pub struct Sighting {
     pub number: u64,
     pub boot: BootId,
     pub synced: Position,
+}
+
+/// The numbers of the latest boots that a node has met, of those peers that have had more than one.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Restarts {
+    /// Rises with each change.
+    pub edition: u64,
+    pub boots: BTreeMap<NodeId, u64>,
+}
+
+impl Restarts {
+    pub fn meet(&mut self, node: NodeId, sighting: Sighting) {
+        if sighting.number > 0 && self.boots.insert(node, sighting.number) != Some(sighting.number) {
+            self.edition += 1;
+        }
+    }
 }
 
 /// A node's latest boots, oldest first.

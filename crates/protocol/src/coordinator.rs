@@ -216,6 +216,12 @@ impl Coordinator {
         }
     }
 
+    pub fn on_restart(&mut self, context: &mut Context, node: NodeId) {
+        for attempt in self.calls.values_mut().filter_map(|call| call.attempt.as_mut()) {
+            attempt.proposer.on_restart(context, node);
+        }
+    }
+
     /// A new attempt is always safe, since the outcome row lets only one of them run (R8).
     fn retry(&mut self, context: &mut Context, replicas: &Replicas, id: CallId) {
         let call = &mut self.calls[id];

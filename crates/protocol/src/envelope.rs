@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::boot::{Chain, Sighting};
+use crate::boot::{Chain, Restarts, Sighting};
 use crate::map::{Address, Candidate, Delta, Map, Refusal, Vacancy};
 use crate::message::Message;
 use crate::{ClusterId, Epoch, NodeId, Timestamp};
@@ -43,6 +43,10 @@ pub(crate) struct Letter {
     pub chain: Option<Chain>,
     /// What the sender remembers of the recipient. The boot in it is on the sender's disk.
     pub recipient: Option<Sighting>,
+    /// The latest boots of the sender's peers. Sent until the recipient has confirmed them.
+    pub restarts: Option<Box<Restarts>>,
+    /// The edition of the recipient's restarts that the sender has.
+    pub restarts_heard: u64,
     /// The messages are read only under a map at least this new.
     pub epoch: Epoch,
     pub news: News,

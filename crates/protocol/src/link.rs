@@ -33,6 +33,10 @@ pub(crate) struct Link {
     /// The peer has this node's boot on its disk.
     pub has_met_us: bool,
 
+    /// The editions of the two lists of restarts: the peer's that is known here, and ours that it has.
+    pub restarts_heard: u64,
+    pub restarts_told: u64,
+
     /// The newest epoch that the peer has, or has been sent.
     pub epoch: Epoch,
     /// It has asked for all epochs after that one.

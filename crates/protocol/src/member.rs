@@ -175,6 +175,7 @@ impl Member {
                 let (now, patience) = (self.context.now(), self.context.timing.request);
                 self.recoveries.retain(|_, (_, asked_at)| now - *asked_at < patience);
                 self.advance_checkpoint();
+                self.forget_strangers();
                 self.gossip();
                 self.plan();
                 self.watch();

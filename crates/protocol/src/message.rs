@@ -1,5 +1,6 @@
 //! Everything that members say to each other, sorted by who listens.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -88,6 +89,9 @@ pub enum ToProposer {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToRange {
+    /// From a replica that has just started, with a nonce.
+    Recollect(u64),
+    Recollected(u64, Box<Memory>),
     Subscribe {
         span: Span,
         nonce: u64,
@@ -116,6 +120,25 @@ pub enum ToRange {
         resend: bool,
     },
     NoCopy(CopyId),
+}
+
+/// All that binds a replica, as far as it concerns the one that asked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Memory {
+    pub progress: Progress,
+    pub fences: BTreeMap<GenerationId, Timestamp>,
+    pub witnessed: Timestamp,
+    pub stances: Vec<(ShareId, Stance)>,
+}
+
+/// Where a replica stands on one attempt.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Stance {
+    pub vote: Option<Timestamp>,
+    pub promised: Ballot,
+    pub accepted: Option<(Ballot, Decision)>,
+    pub decision: Option<Decision>,
+    pub applied: bool,
 }
 
 /// Something that a replica has made durable. Notices leave in the order of its journal.
@@ -216,6 +239,7 @@ impl Message {
                     .map(|(key, row)| entry_bytes(key, row))
                     .sum(),
                 Message::Range(_, ToRange::Subscribed { notices, .. }) => notices.len() * OVERHEAD_BYTES,
+                Message::Range(_, ToRange::Recollected(_, memory)) => memory.stances.len() * OVERHEAD_BYTES,
                 Message::Range(_, ToRange::Piece { piece, .. }) => piece.weight(),
                 Message::Range(_, ToRange::Block(_, Some(found))) => {
                     found.1.effects.iter().map(Effect::weight).sum()

@@ -27,6 +27,8 @@ pub(crate) struct Proposer {
     accepted: Option<(Ballot, Decision)>,
     /// A promise came from a replica that had not voted, and now never will.
     unvoted: bool,
+    /// A voter has restarted, and may have lost a promise that rules out the fast path.
+    shaken: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -124,6 +126,7 @@ impl Proposer {
             highest_vote: attempt.time,
             accepted: None,
             unvoted: false,
+            shaken: false,
         }
     }
 
@@ -138,6 +141,18 @@ impl Proposer {
 
     pub fn highest_ballot(&self) -> Ballot {
         self.ballot.max(self.rival)
+    }
+
+    /// R14. A node that restarts is bound again by what its peers had done by then, and no more. So
+    /// its earlier answers must not make a quorum with their later ones.
+    pub fn on_restart(&mut self, context: &mut Context, node: NodeId) {
+        for tally in &mut self.tallies {
+            self.shaken |= tally.generation().has_voter(node);
+            if let Some(index) = tally.yes.iter().position(|&other| other == node) {
+                context.count(Event::AnswerDiscounted);
+                tally.yes.remove(index);
+            }
+        }
     }
 
     pub fn on_reply(
@@ -218,8 +233,9 @@ impl Proposer {
 
     /// R1 and R2, once every generation has a quorum of votes.
     fn count_votes(&mut self, context: &mut Context) -> Option<Turn> {
-        let agreed =
-            self.highest_vote == self.attempt.time && self.tallies.iter().all(|tally| tally.no.is_empty());
+        let agreed = !self.shaken
+            && self.highest_vote == self.attempt.time
+            && self.tallies.iter().all(|tally| tally.no.is_empty());
         if agreed && self.tallies.iter().all(|tally| tally.awaited().next().is_none()) {
             context.count(Event::FastPath);
             return Some(self.decide(context, Decision::Commit(self.attempt.time)));

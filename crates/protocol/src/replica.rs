@@ -3,6 +3,7 @@
 //! A replica keeps a *record* of each attempt from the moment it hears of it until it is forgotten.
 //! The modules here follow a record's life, and then what happens when a replica misses some of it:
 //!
+//! - `recollect`: after a start, it first takes on what the others have promised;
 //! - `vote`: the replica votes, promises and accepts, and so *witnesses* timestamps;
 //! - `stream`: it tells the other holders what it has witnessed, which replaces dependency lists;
 //! - `slots`, `queue`, `execute`: it runs committed attempts in order, key by key;
@@ -16,7 +17,6 @@
 //! - `sample`: it tells the autopilot how busy it is, and where.
 
 mod backlog;
-
 mod describe;
 mod execute;
 mod follow;
@@ -25,6 +25,7 @@ mod give;
 mod nudge;
 mod queue;
 mod read;
+mod recollect;
 mod record;
 mod restore;
 mod sample;
@@ -42,7 +43,7 @@ pub(crate) use self::set::Replicas;
 pub(crate) use self::slots::SlotId;
 
 use self::{record::Record, stream::Peer};
-use crate::attempt::ShareId;
+use crate::attempt::{Decision, ShareId};
 use crate::context::{Context, Timer};
 use crate::map::{Generation, Nodes, Range, majority};
 use crate::message::{Message, Progress, ToRange, ToShare};
@@ -53,6 +54,8 @@ pub(crate) struct Replica {
     holders: Nodes,
     /// Its peers have vouched for this node's disk (R14). Until then it does nothing.
     vouched: bool,
+    /// `None` once it has caught up with the promises of its peers, which comes before that.
+    recollection: Option<Box<recollect::Recollection>>,
     /// It holds the rows, and the effects of every retired generation (R11).
     filled: bool,
     /// It has not reached floors that others have forgotten, and must not execute.
@@ -99,13 +102,14 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    fn new(context: &Context, range: Arc<Range>) -> Self {
+    fn new(context: &mut Context, range: Arc<Range>) -> Self {
         let holders = range.holders();
         Self {
             peers: holders.iter().map(|&node| Peer::new(node)).collect(),
             holders,
             range,
             vouched: false,
+            recollection: Some(recollect::Recollection::begin(context)),
             filled: false,
             behind: false,
             fences: BTreeMap::new(),
@@ -137,6 +141,11 @@ impl Replica {
 
     fn on_share(&mut self, context: &mut Context, from: NodeId, id: ShareId, message: ToShare) {
         match message {
+            ToShare::Ask { asker, body } => self.on_ask(context, from, id, asker, body),
+            ToShare::Body(share) => self.on_body(context, share),
+            // What is asked for may turn out to be invalid.
+            ToShare::Decide(Decision::Invalid) => self.decide(context, id, Decision::Invalid),
+            _ if !self.vouched => {}
             ToShare::PreAccept(share) => self.on_pre_accept(context, from, share),
             ToShare::Prepare(ballot) => self.on_ballot(context, from, id, ballot, None),
             ToShare::Accept(ballot, decision) => self.on_ballot(context, from, id, ballot, Some(decision)),
@@ -151,20 +160,21 @@ impl Replica {
             ToShare::Over(generation) => {
                 self.hear_of_sibling(context, id, generation, |sibling| sibling.over = true)
             }
-            ToShare::Ask { asker, body } => self.on_ask(context, from, id, asker, body),
-            ToShare::Body(share) => self.on_body(context, share),
         }
     }
 
     fn on_range(&mut self, context: &mut Context, from: NodeId, message: ToRange) {
         let Some(peer) = self.peers.iter().position(|peer| peer.node == from) else { return };
         match message {
+            ToRange::Recollect(nonce) => self.on_recollect(context, from, nonce),
+            ToRange::Recollected(nonce, memory) => self.on_recollected(context, peer, nonce, *memory),
+            ToRange::Progress(progress) => self.on_progress(context, peer, &progress),
+            _ if !self.vouched => {}
             ToRange::Subscribe { span, nonce } => self.on_subscribe(context, from, &span, nonce),
             ToRange::Subscribed { nonce, progress, notices } => {
                 self.on_subscribed(context, peer, nonce, &progress, notices)
             }
             ToRange::Notice(notice) => self.on_notice(context, peer, notice),
-            ToRange::Progress(progress) => self.on_progress(context, peer, &progress),
             ToRange::WantBlock(request) => self.on_want_block(context, from, *request),
             ToRange::Block(nonce, found) => self.on_block(context, nonce, found.map(|found| *found)),
             ToRange::WantCopy(request) => self.on_want_copy(context, from, *request),
@@ -177,6 +187,7 @@ impl Replica {
     /// Does all that this turn's input has made possible.
     fn work(&mut self, context: &mut Context) {
         self.stirred = false;
+        self.recollect(context);
         self.vouched = self.vouched || self.is_vouched_for(context);
         if self.vouched {
             self.follow_streams(context);
@@ -224,14 +235,12 @@ impl Replica {
         }
     }
 
-    /// R14: after a start, wait a while for every holder, and for ever for a majority of each set.
+    /// R14: a majority of each set has this boot on its disk.
     fn is_vouched_for(&self, context: &Context) -> bool {
         let vouches =
             |node| node == context.me || context.links.get(&node).is_some_and(|link| link.has_met_us);
-        let waited = context.now() - context.started_at >= context.timing.straggler;
         let mut sets = self.range.generations().flat_map(|generation| &generation.sets);
-        (waited || self.holders.iter().all(|&node| vouches(node) || !context.map.is_present(node)))
-            && sets.all(|set| !set.contains(&context.me) || majority(set, vouches))
+        self.recollection.is_none() && sets.all(|set| !set.contains(&context.me) || majority(set, vouches))
     }
 
     /// It may execute.

@@ -39,6 +39,8 @@ pub enum Event {
     Checkpoint,
     RecordRewritten,
     RollbackFound,
+    VoteRecollected,
+    AnswerDiscounted,
 }
 
 #[derive(Clone, Debug)]

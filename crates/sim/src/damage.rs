@@ -1,15 +1,15 @@
 //! Faults that do not pass: a disk that is lost or lies, and a node that never returns.
 //!
 //! A range survives one of these at a time, so the next waits until the cluster has made good the
-//! last. A rollback is kept to what R14 can detect: the disk is that of an earlier start, and all
-//! its witnesses are within reach when it returns.
+//! last. A disk that returns to an earlier state finds all its peers within reach, as R14 asks. After
+//! a *rollback* they know better. After a *relapse*, which is shorter, they may have lost power too.
 
 use tessera_protocol::NodeId;
 use tessera_protocol::map::{Change, Map, Standing};
 
 use crate::dice::Dice;
 use crate::drive::Disk;
-use crate::world::{Breach, World};
+use crate::world::{Breach, Happening, World};
 use crate::{Fault, MachineId};
 
 #[derive(Clone, Copy, Debug)]
@@ -20,10 +20,15 @@ pub struct Injury {
 }
 
 impl World {
+    /// The machine's node, if the cluster can bear to lose it.
+    fn dispensable(&self, id: MachineId) -> Option<NodeId> {
+        let sound = self.injury.is_none() && !self.relapsed;
+        let map = self.monitor.newest.as_ref().filter(|map| sound && !has_lost(map))?;
+        self.machines[id].node.filter(|&node| map.is_present(node) && self.machines[id].is_serving())
+    }
+
     pub fn injure(&mut self, fault: Fault, id: MachineId) -> Option<()> {
-        let map = self.monitor.newest.as_ref().filter(|map| self.injury.is_none() && !has_lost(map))?;
-        let node =
-            self.machines[id].node.filter(|&node| map.is_present(node) && self.machines[id].is_serving())?;
+        let node = self.dispensable(id)?;
         let backup = if fault == Fault::Rollback { Some(self.machines[id].backup.take()) } else { None };
         if matches!(backup, Some(None)) {
             self.bounce(id);
@@ -42,6 +47,29 @@ impl World {
             None if fault == Fault::Corruption => self.machines[id].disk.flip_bit(),
             None => self.wipe(id),
         }
+        Some(())
+    }
+
+    pub fn prepare_relapse(&mut self, id: MachineId) -> Option<()> {
+        let node = self.dispensable(id)?;
+        let mut disk = self.machines[id].disk.copy();
+        disk.store.crash(&mut self.rng);
+        let length = self.rng.spread(self.plan.sync..=self.plan.timing.fence.max(self.plan.sync * 2));
+        self.after(length, Happening::Relapse(id, node, Box::new(disk)));
+        Some(())
+    }
+
+    pub fn relapse(&mut self, id: MachineId, node: NodeId, disk: Disk) -> Option<()> {
+        self.dispensable(id).filter(|&now| now == node && self.is_stormy())?;
+        note!(self, id, Fault, "relapses as n{node}");
+        let share = self.rng.one_of(&[60, 100, 100]);
+        for other in self.running().map(|(other, _)| other).collect::<Vec<_>>() {
+            if other == id || self.rng.percent(share) {
+                self.bounce(other);
+            }
+        }
+        (self.machines[id].disk, self.machines[id].backup) = (disk.suspect(), None);
+        (self.injury, self.relapsed) = (Some(Injury { fault: Fault::Rollback, machine: id, node }), true);
         Some(())
     }
 
@@ -105,7 +133,7 @@ impl World {
 
     pub fn kill_for_good(&mut self) {
         self.nurse();
-        if self.injury.is_some() || self.monitor.newest.as_ref().is_none_or(has_lost) {
+        if self.injury.is_some() || self.relapsed || self.monitor.newest.as_ref().is_none_or(has_lost) {
             return;
         }
         let members = self.machines.iter().filter(|machine| machine.wanted && machine.node.is_some());

@@ -117,6 +117,7 @@ impl World {
             Fault::Wipe | Fault::Corruption | Fault::Rollback | Fault::Disown => {
                 self.injure(fault, victim)?
             }
+            Fault::Relapse => self.prepare_relapse(victim)?,
             Fault::Join => self.add_machine()?,
             _ => self.operate(fault)?,
         }

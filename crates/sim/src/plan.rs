@@ -49,6 +49,8 @@ pub enum Fault {
     Wipe,
     Corruption,
     Rollback,
+    /// A disk loses its latest writes, while most or all other nodes lose power.
+    Relapse,
     Disown,
     Move,
     /// A move, and then at once a move back to the former owner.
@@ -128,7 +130,9 @@ impl Plan {
     pub fn draw_among(seed: u64, allowed: impl Fn(Fault) -> bool) -> Self {
         let rng = &mut Rng::with_seed(xxhash_rust::xxh3::xxh3_64(&seed.to_le_bytes()));
         let share = rng.one_of(&[8, 15, 30, 60]);
-        let drawn = Fault::iter().filter_map(|fault| {
+        // Drawn apart, so that a seed's other draws do not depend on it.
+        let relapse = Rng::with_seed(!seed).percent(share).then_some((Fault::Relapse, 4));
+        let drawn = Fault::iter().filter(|&fault| fault != Fault::Relapse).filter_map(|fault| {
             let share = if matches!(fault, Fault::Move | Fault::StalledAttempts | Fault::TinyLimits) {
                 25 + share
             } else {
@@ -136,7 +140,7 @@ impl Plan {
             };
             rng.percent(share).then(|| (fault, fault.weight() * rng.u32(1..=3)))
         });
-        let faults: Vec<_> = drawn.filter(|&(fault, _)| allowed(fault)).collect();
+        let faults: Vec<_> = drawn.chain(relapse).filter(|&(fault, _)| allowed(fault)).collect();
         let has = |wanted| faults.iter().any(|&(fault, _)| fault == wanted);
 
         let founders = rng.one_of(&[3, 3, 4, 4, 4, 5, 5, 5, 6, 7]);

@@ -7,13 +7,14 @@ use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use fastrand::Rng;
+use tessera_protocol::NodeId;
 use tessera_protocol::map::Map;
 use tessera_protocol::{ClusterId, Position};
 
 use crate::clients::{Clients, TaskId};
 use crate::damage::Injury;
 use crate::dice::{Dice, ms};
-use crate::drive::Job;
+use crate::drive::{Disk, Job};
 use crate::machine::{Input, Life, Machine};
 use crate::monitor::Monitor;
 use crate::nemesis::Nemesis;
@@ -50,6 +51,8 @@ pub enum Happening {
     Boot(MachineId),
     Lift(RuleId),
     Fault,
+    /// The machine returns to this copy of its disk, if it is still this node.
+    Relapse(MachineId, NodeId, Box<Disk>),
     Burst,
     Job,
     /// A client sends its request again, unless it has done so since this many calls.
@@ -98,6 +101,8 @@ pub struct World {
     pub operator: Operator,
     pub nemesis: Nemesis,
     pub injury: Option<Injury>,
+    /// A disk has relapsed. It may be found out at any later time, so nothing else is damaged.
+    pub relapsed: bool,
     pub monitor: Monitor,
     pub trace: Trace,
     /// When the storm ends. Zero until it begins.
@@ -141,6 +146,7 @@ impl World {
             operator: Operator::default(),
             nemesis: Nemesis::default(),
             injury: None,
+            relapsed: false,
             monitor: Monitor::default(),
             trace,
             storm_end: Duration::ZERO,
@@ -270,6 +276,7 @@ impl World {
             Happening::Boot(id) => self.boot(id)?,
             Happening::Lift(rule) => self.lift(rule),
             Happening::Fault => self.make_trouble(),
+            Happening::Relapse(id, node, disk) => _ = self.relapse(id, node, *disk),
             Happening::Burst => self.burst(),
             Happening::Job => self.start_job(),
             Happening::Resend(task, calls) => self.resend(task, calls),

@@ -80,6 +80,7 @@ impl Member {
                     .entry(node)
                     .or_insert_with(|| Link { address: address.unwrap_or_default(), ..Link::default() });
                 link.sighting = Some((sighting, position));
+                self.mail.restarts.meet(node, sighting);
             }
             Fact::Delta(delta) => {
                 let map = context.map.advance(&delta).expect("a journaled delta follows the journaled map");
@@ -92,9 +93,9 @@ impl Member {
 
     /// Begins a new life, after the last one has been replayed.
     pub fn boot(&mut self, config: &Config, now: Now) {
-        self.replicas.end_replay();
         let context = &mut self.context;
         context.clock.set(now);
+        self.replicas.end_replay(context);
         context.started_at = now.monotonic;
         context.counters = Default::default();
         context.output = Output::default();

@@ -4,7 +4,7 @@
 //! rule spares the rest of the protocol every case of an unknown range, generation or node.
 
 use super::Member;
-use crate::boot::Sighting;
+use crate::boot::{Restarts, Sighting};
 use crate::context::Timer;
 use crate::envelope::{Contents, Letter, News};
 use crate::journal::Fact;
@@ -12,7 +12,7 @@ use crate::link::Link;
 use crate::map::Address;
 use crate::message::{Message, Probe};
 use crate::report::Event;
-use crate::{Envelope, Exit, Instant, NodeId, Now};
+use crate::{Envelope, Exit, HashMap, Instant, NodeId, Now};
 
 /// A turn's messages to one peer are cut into letters of about this size.
 const LETTER_BYTES: usize = 4 << 20;
@@ -27,6 +27,10 @@ pub(super) struct Mail {
     news_due: Option<Instant>,
     /// When this node last journaled how far its peers had come.
     sighted_at: Instant,
+    /// What this node tells its peers, so that whoever counts its answers knows of the boots that it has vouched for.
+    pub restarts: Restarts,
+    /// The latest boot of each restarted node that it has met or been told of. Earlier ones are not heard.
+    boots: HashMap<NodeId, u64>,
 }
 
 impl Member {
@@ -127,6 +131,7 @@ impl Member {
                 let position =
                     context.journal.write(context.clock.monotonic(), Fact::Sighted(from, letter.sender));
                 *link = Link { sighting: Some((letter.sender, position)), ..link.for_new_boot() };
+                self.mail.restarts.meet(from, letter.sender);
             }
             // It is an old letter, or from a disk that was rolled back. The answer tells the sender which.
             _ => {
@@ -137,14 +142,38 @@ impl Member {
         if letter.chain.is_some() {
             context.promise(from, Message::Welcome);
         }
+        if has_met_us {
+            context.links.entry(from).and_modify(|link| link.restarts_told = letter.restarts_heard);
+        }
         true
     }
 
+    /// Discounts what the node said before this boot.
+    fn note_boot(&mut self, node: NodeId, number: u64) {
+        if number > self.mail.boots.get(&node).copied().unwrap_or_default()
+            && self.context.map.is_present(node)
+        {
+            self.mail.boots.insert(node, number);
+            self.coordinator.on_restart(&mut self.context, node);
+            self.recoveries
+                .values_mut()
+                .for_each(|(proposer, _)| proposer.on_restart(&mut self.context, node));
+            self.replicas.on_restart(node);
+        }
+    }
+
     fn read(&mut self, letter: Letter) {
+        let restarts = letter.restarts.iter().flat_map(|restarts| &restarts.boots);
+        restarts
+            .chain([(&letter.from, &letter.sender.number)])
+            .for_each(|(&node, &number)| self.note_boot(node, number));
+        let outlived = self.mail.boots.get(&letter.from).is_some_and(|&latest| letter.sender.number < latest);
         let Some(link) = self.context.links.get_mut(&letter.from) else { return };
-        if link.received.is_some_and(|last| letter.sequence <= last) {
+        if outlived || link.received.is_some_and(|last| letter.sequence <= last) {
             return;
         }
+        link.restarts_heard =
+            letter.restarts.as_ref().map_or(link.restarts_heard, |restarts| restarts.edition);
         if link.received.replace(letter.sequence) != Some(letter.sequence - 1) {
             link.gap_at = Some(self.context.clock.monotonic());
             self.replicas.on_gap(&mut self.context, letter.from);
@@ -199,6 +228,16 @@ impl Member {
         });
     }
 
+    /// Drops what it knows of nodes that are no longer members.
+    pub(super) fn forget_strangers(&mut self) {
+        let is_present = |node: &NodeId, _: &mut u64| self.context.map.is_present(*node);
+        self.mail
+            .restarts
+            .boots
+            .retain(|node, number| is_present(node, number) || *node > self.context.map.last_node());
+        self.mail.boots.retain(is_present);
+    }
+
     /// Ends the turn's correspondence.
     pub(super) fn post(&mut self) {
         let boot = self.context.chain.current();
@@ -245,6 +284,9 @@ impl Member {
                         .sighting
                         .filter(|(_, journaled)| *journaled <= synced)
                         .map(|(sighting, _)| sighting),
+                    restarts: (link.restarts_told < self.mail.restarts.edition)
+                        .then(|| Box::new(self.mail.restarts.clone())),
+                    restarts_heard: link.restarts_heard,
                     epoch: context.map.epoch(),
                     news: std::mem::take(&mut news),
                     wants_news: std::mem::take(&mut link.ask_for_news),

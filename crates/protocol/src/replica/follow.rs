@@ -101,6 +101,9 @@ impl Replica {
             let known = former.iter().flat_map(|old| old.range.generations());
             former.iter().all(|old| old.filled) && has_history(&range, known, &reached)
         };
+        if !former.is_empty() && former.iter().all(|old| old.recollection.is_none()) {
+            heir.recollection = None;
+        }
         for old in &mut former {
             heir.progress.join(&old.progress, &range);
             heir.backlog.inherit(&old.backlog);

@@ -12,7 +12,7 @@ use crate::context::{Context, Errand};
 use crate::disk::{Page, ReadId};
 use crate::evaluate::Evaluation;
 use crate::map::Nodes;
-use crate::message::{Message, Progress, ToShare};
+use crate::message::{Message, Progress, Stance, ToShare};
 use crate::{GenerationId, Instant, NodeId, Position, Timestamp, Version};
 
 #[derive(Default)]
@@ -79,6 +79,11 @@ pub(super) struct Sibling {
 impl Record {
     pub fn route(&self) -> Option<&Route> {
         self.share.as_ref().map(|share| &share.route).or(self.applied.as_ref().map(|applied| &applied.route))
+    }
+
+    pub fn stance(&self) -> Stance {
+        let Self { vote, promised, accepted, decision, .. } = *self;
+        Stance { vote, promised, accepted, decision, applied: self.applied.is_some() }
     }
 
     pub fn committed_at(&self) -> Option<Timestamp> {
@@ -222,6 +227,16 @@ impl Replica {
                 })
             })
         })
+    }
+
+    /// Takes back the node's word that it has applied anything. It will be asked again.
+    pub(super) fn discount(&mut self, node: NodeId) {
+        for id in &self.unfinished {
+            let work = self.records.get_mut(id).and_then(|record| record.work.as_mut());
+            for sibling in work.into_iter().flat_map(|work| &mut work.siblings) {
+                sibling.applied_by.retain(|other| *other != node);
+            }
+        }
     }
 
     /// R12: until then another range may need the decision and the ruling, so no floor may cover it.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use super::recollect::Recollection;
 use super::{Durable, Replica};
 use crate::attempt::ShareId;
 use crate::context::{Context, Reading};
@@ -67,7 +68,7 @@ impl Replicas {
 
     pub fn on_share(&mut self, context: &mut Context, from: NodeId, id: ShareId, message: ToShare) {
         match self.holding(id.generation) {
-            Some(replica) if replica.vouched => replica.on_share(context, from, id, message),
+            Some(replica) => replica.on_share(context, from, id, message),
             // R15: the map is at least as new as the sender's, so what it lacks is retired.
             None if context.map.generation(id.generation).is_none() => match message {
                 ToShare::PreAccept(_) | ToShare::Prepare(_) | ToShare::Accept(..) => {
@@ -75,7 +76,7 @@ impl Replicas {
                 }
                 _ => {}
             },
-            _ => {}
+            None => {}
         }
     }
 
@@ -86,7 +87,7 @@ impl Replicas {
         generation: GenerationId,
         message: ToRange,
     ) {
-        if let Some(replica) = self.holding(generation).filter(|replica| replica.vouched) {
+        if let Some(replica) = self.holding(generation) {
             replica.on_range(context, from, message);
         }
     }
@@ -102,6 +103,11 @@ impl Replicas {
     pub fn on_gap(&mut self, context: &mut Context, node: NodeId) {
         context.disturbed_at = context.now();
         self.stir_each(|replica| replica.break_stream(context, node));
+    }
+
+    /// What the node has said of applying may since have been lost.
+    pub fn on_restart(&mut self, node: NodeId) {
+        self.by_range.values_mut().for_each(|replica| replica.discount(node));
     }
 
     /// A peer has this boot on its disk.
@@ -242,8 +248,11 @@ impl Replicas {
             .restore(context, position, fact);
     }
 
-    pub fn end_replay(&mut self) {
-        self.by_range.values_mut().for_each(|replica| replica.line_up());
+    pub fn end_replay(&mut self, context: &mut Context) {
+        for replica in self.by_range.values_mut() {
+            replica.recollection = Some(Recollection::begin(context));
+            replica.line_up();
+        }
     }
 
     pub fn all_vouched(&self) -> bool {

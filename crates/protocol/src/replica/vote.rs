@@ -56,8 +56,7 @@ impl Replica {
         if let Some(decision) = record.decision {
             return ToProposer::Known(decision);
         }
-        let fenced = self.fences.get(&id.generation).is_some_and(|&fence| id.attempt.time < fence);
-        if fenced || record.promised > Ballot::default() {
+        if !self.may_vote(id) {
             return ToProposer::Late(self.highest);
         }
         let touches = &record.work.as_ref().expect("an undecided attempt is unfinished").footprint.touches;
@@ -76,12 +75,24 @@ impl Replica {
             conflict = conflict.max(self.highest_witnessed);
         }
         let vote = id.attempt.time.max(conflict.next());
+        self.cast(context, share, vote);
+        ToProposer::Vote(vote)
+    }
+
+    /// Neither a fence nor a promise forbids it.
+    pub(super) fn may_vote(&self, id: ShareId) -> bool {
+        let fenced = self.fences.get(&id.generation).is_some_and(|&fence| id.attempt.time < fence);
+        let promised = self.records.get(&id).is_some_and(|record| record.promised > Ballot::default());
+        !fenced && !promised
+    }
+
+    pub(super) fn cast(&mut self, context: &mut Context, share: Arc<Share>, vote: Timestamp) {
+        let id = share.id;
         let position = context.write(Fact::Voted(share, vote));
-        let record = self.records.get_mut(&id).expect("just read");
+        let record = self.records.get_mut(&id).expect("only a record is voted for");
         record.vote = Some(vote);
         record.journaled.get_or_insert(position);
         self.witness(context, id, vote);
-        ToProposer::Vote(vote)
     }
 
     /// Prepare, or with a `proposal` Accept. Neither needs the attempt's body.
@@ -93,15 +104,30 @@ impl Replica {
         ballot: Ballot,
         proposal: Option<Decision>,
     ) {
+        match self.take_ballot(context, id, ballot, proposal) {
+            reply @ (ToProposer::Promise { .. } | ToProposer::Accepted(..)) => {
+                context.promise(from, Message::Proposer(id, reply))
+            }
+            refusal => context.send(from, Message::Proposer(id, refusal)),
+        }
+    }
+
+    pub(super) fn take_ballot(
+        &mut self,
+        context: &mut Context,
+        id: ShareId,
+        ballot: Ballot,
+        proposal: Option<Decision>,
+    ) -> ToProposer {
         let record = match self.record(context, id) {
             Ok(record) => record,
-            Err(closed) => return context.send(from, Message::Proposer(id, self.answer_for(closed))),
+            Err(closed) => return self.answer_for(closed),
         };
         if let Some(decision) = record.decision {
-            return context.send(from, Message::Proposer(id, ToProposer::Known(decision)));
+            return ToProposer::Known(decision);
         }
         if ballot < record.promised {
-            return context.send(from, Message::Proposer(id, ToProposer::Outbid(record.promised)));
+            return ToProposer::Outbid(record.promised);
         }
         if let Some(work) = record.work.as_mut().filter(|_| ballot > record.promised) {
             work.ballot_since = context.now();
@@ -124,7 +150,7 @@ impl Replica {
         {
             self.witness(context, id, at);
         }
-        context.promise(from, Message::Proposer(id, reply));
+        reply
     }
 
     /// A decision need not be journaled: consensus can always find it again.

@@ -1,6 +1,6 @@
-//! What R14 detects of a disk that is rolled back, and what nothing can.
+//! What R14 detects of a disk that is rolled back, what it repairs, and what nothing can.
 //!
-//! In each story 1 and 2 acknowledge a write while 3 is cut off, and 2 then returns to a disk from
+//! In most stories 1 and 2 acknowledge a write while 3 is cut off, and 2 then returns to a disk from
 //! before it. So 1 is the only witness.
 
 use tessera_protocol::NodeId;
@@ -53,13 +53,57 @@ fn a_rollback_goes_unnoticed_while_every_witness_is_unreachable() {
     cluster.run_until(|cluster| cluster.count(Event::RollbackFound) > 0);
 }
 
-/// The other edge. A witness journals how far its peers have come only now and then, so its own
-/// restart may leave it with nothing to show against a disk that is only a little older.
+/// A witness journals how far its peers have come only now and then, so its own restart may leave it
+/// with nothing to show against a disk that is only a little older. The write is recollected, and
+/// outlives the witness.
 #[test]
-fn a_short_rollback_goes_unnoticed_if_every_witness_restarts() {
+fn a_short_rollback_loses_nothing_though_every_witness_restarts() {
     let mut cluster = after_a_rollback();
     cluster.crash(1);
     [1, 2].into_iter().for_each(|machine| cluster.start(machine));
-    cluster.run_for(FORGETTING);
-    assert!(cluster.report(2).serving && cluster.count(Event::RollbackFound) == 0);
+    cluster.run_until(|cluster| cluster.report(2).serving);
+    assert_eq!((cluster.count(Event::RollbackFound), cluster.count(Event::VoteRecollected)), (0, 1));
+    cluster.isolate(&[1]);
+    assert_eq!(cluster.read(3, "k0"), "1,");
+    cluster.finish();
+}
+
+/// All three vote for the id, and all lose power before any has journaled its effect. A recovery
+/// that found 2 without its vote would call it invalid.
+#[test]
+fn a_vote_that_completed_the_fast_path_is_recollected() {
+    let mut cluster = Script::new(4, &[&[1, 2, 3]]);
+    cluster.run_for(ms(10));
+    cluster.back_up(2);
+    cluster.commit(4, &["k0"]);
+    [1, 3, 4].into_iter().for_each(|machine| cluster.crash(machine));
+    cluster.roll_back(2);
+    [1, 2, 3].into_iter().for_each(|machine| cluster.start(machine));
+    cluster.run_until(|cluster| cluster.is_running(2) && cluster.report(2).serving);
+    assert_eq!((cluster.count(Event::RollbackFound), cluster.count(Event::VoteRecollected)), (0, 1));
+    cluster.isolate(&[1]);
+    assert_eq!(cluster.read(3, "k0"), "1,");
+    cluster.finish();
+}
+
+/// The only witness is the coordinator, which holds no range and is not asked. It has the vote of 2,
+/// and must not add to it one that 1 casts after 2 has recollected.
+#[test]
+fn an_answer_from_before_a_restart_makes_no_quorum() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    cluster.run_for(ms(10));
+    cluster.back_up(2);
+    let delay = cluster.hold(|parcel| parcel.from.0 == 4 && [1, 3].contains(&parcel.to.0));
+    let silence = cluster.discard(|parcel| parcel.from.0 == 2 && parcel.to.0 != 4);
+    cluster.append(4, &["k0"]);
+    cluster.run_for(ms(5));
+    cluster.roll_back(2);
+    cluster.lift(silence);
+    cluster.cut(&[4], &[2]);
+    cluster.start(2);
+    cluster.run_until(|cluster| cluster.report(2).serving);
+    cluster.lift(delay);
+    cluster.run_for(ms(20));
+    assert_eq!(cluster.count(Event::AnswerDiscounted), 1);
+    cluster.finish();
 }

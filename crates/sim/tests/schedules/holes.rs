@@ -179,12 +179,16 @@ fn h8_a_witness_remembers_through_a_crash() {
     let mut cluster = Script::with(plan);
     let one_way = cluster.hold(|parcel| (parcel.from.0, parcel.to.0) == (1, 2));
     cluster.withhold(4, &[2], nothing);
-    let a_is_late = cluster.withhold(4, &[3], nothing);
-    cluster.withhold(5, &[3], |message| matches!(message, Message::Share(_, ToShare::Decide(_))));
+    // A replica that starts waits for the bodies of what it recollects.
+    let body = |message: &Message| matches!(message, Message::Share(_, ToShare::Body(_)));
+    let a_is_late = cluster.withhold(4, &[3], body);
+    let only_decision =
+        cluster.withhold(5, &[3], |message| matches!(message, Message::Share(_, ToShare::Decide(_))));
     let a = cluster.append(4, &["k0"]);
     cluster.run_for(ms(2));
     cluster.commit(5, &["k0"]);
-    cluster.withhold(5, &[3], nothing);
+    cluster.lift(only_decision);
+    cluster.withhold(5, &[3], body);
     restart(&mut cluster, &[3]);
     cluster.lift(a_is_late);
     cluster.run_for(ms(200));

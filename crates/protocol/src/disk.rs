@@ -61,6 +61,16 @@ pub struct Writes {
     pub cells: Arc<[(Cell, Option<Value>)]>,
 }
 
+impl Writes {
+    pub(crate) fn within(&self, span: &Span) -> Self {
+        let inside = |(cell, _): &&(Cell, Option<Value>)| span.contains(cell.key());
+        if self.cells.iter().all(|cell| inside(&cell)) {
+            return self.clone();
+        }
+        Self { version: self.version, cells: self.cells.iter().filter(inside).cloned().collect() }
+    }
+}
+
 /// Tells apart reads that are under way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ReadId(pub u64);

@@ -22,7 +22,7 @@ impl Floor {
         attempt.time < self.bound && self.except.binary_search(&attempt).is_err()
     }
 
-    fn includes(&self, other: &Floor) -> bool {
+    pub fn includes(&self, other: &Floor) -> bool {
         self.bound >= other.bound && !self.except.iter().any(|&attempt| other.covers(attempt))
     }
 

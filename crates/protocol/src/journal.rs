@@ -15,7 +15,7 @@ use crate::disk::{JournalWork, StoreBatch, StoreEdit};
 use crate::map::{Delta, Map};
 use crate::message::Message;
 use crate::replica::Durable;
-use crate::{CopyId, Instant, NodeId, Position, RangeId, Timestamp};
+use crate::{CopyId, Instant, NodeId, Position, RangeId, Span, Timestamp};
 
 /// One fact in a node's journal.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,7 +30,7 @@ pub(crate) enum Fact {
     Delta(Arc<Delta>),
     Map(Box<Map>),
     Range(RangeId, Box<Durable>),
-    Installed(RangeId, CopyId),
+    Installed(RangeId, CopyId, Span),
     /// After a restart the node votes above every timestamp in its journal, so no keys are needed.
     Witnessed(Timestamp),
     Voted(Arc<Share>, Timestamp),

@@ -11,7 +11,7 @@
 //! - `nudge`: it chases whatever an attempt has waited for too long;
 //! - `forget`: it fences old ids, raises its floors and drops records;
 //! - `backlog`: it replays what the others forgot while it was away;
-//! - `take`, `give`: it is filled by a copy, or is the source of one;
+//! - `take`, `give`, `halves`: it is filled by a copy, or is the source of one;
 //! - `follow`: it follows its range from map to map, and takes the range's change a step on;
 //! - `restore`, `describe`: it is written to the journal and read back, and explains itself;
 //! - `sample`: it tells the autopilot how busy it is, and where.
@@ -22,6 +22,7 @@ mod execute;
 mod follow;
 mod forget;
 mod give;
+mod halves;
 mod nudge;
 mod queue;
 mod read;

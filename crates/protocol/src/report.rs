@@ -31,6 +31,7 @@ pub enum Event {
     BlockReplayed,
     MissedGeneration,
     CopyInstalled,
+    HalfInstalled,
     CopyAbandoned,
     WritersSlowed,
     GenerationRetired,

@@ -4,20 +4,23 @@
 
 use std::collections::BTreeSet;
 use std::mem::{Discriminant, discriminant};
+use std::time::Duration;
 
+use tessera_protocol::map::Change;
 use tessera_protocol::message::{Message, ShareId, ToProposer, ToRange, ToShare};
 
 use crate::MachineId;
 use crate::dice::Dice;
 use crate::network::{Parcel, Spell, Target};
 use crate::trace::names;
-use crate::world::World;
+use crate::world::{Happening, World};
 
 #[derive(Default)]
 pub struct Censor {
     /// The share of new attempts that are stalled.
     pub attempts: Spell,
     considered: BTreeSet<ShareId>,
+    lopsided_until: Duration,
     /// Kinds of message to let pass before one is picked, so that rare kinds are picked too.
     passes: Option<(u32, Vec<Kind>)>,
 }
@@ -125,6 +128,36 @@ impl World {
             move |parcel: &Parcel, message: &Message| kind(message) == censored && deaf.contains(&parcel.to);
         let until = self.lasting();
         self.impose(&story, holds, until, Target::Messages(Box::new(test)));
+    }
+
+    pub fn merge_lopsidedly(&mut self) -> Option<()> {
+        let map = self.monitor.newest.clone().filter(|_| self.now >= self.nemesis.censor.lopsided_until)?;
+        let pairs = map.ranges().zip(map.ranges().skip(1));
+        let (left, right) = self
+            .rng
+            .pick(pairs.filter(|(left, right)| !right.is_system() && left.replicas() == right.replicas()))?;
+        let replicas = self
+            .machines
+            .iter()
+            .filter(|machine| machine.node.is_some_and(|node| left.replicas().contains(&node)));
+        let mut replicas: Vec<_> = replicas.map(|machine| machine.id).collect();
+        self.rng.shuffle(&mut replicas);
+        let [first, second, third] = replicas[..] else { return None };
+
+        let gaps = [(first, left.current[0].id), (second, right.current[0].id)];
+        let test = move |parcel: &Parcel, message: &Message| match message {
+            Message::Share(share, ToShare::PreAccept(_) | ToShare::Body(_)) => {
+                gaps.contains(&(parcel.to, share.generation))
+            }
+            message => matches!(message, Message::Range(_, ToRange::WantBlock(_) | ToRange::WantCopy(_))),
+        };
+        let (length, overlap) = (self.plan.time_to_forget(), self.rng.around(self.plan.timing.quiet * 4));
+        let until = self.ending_after(length + overlap);
+        self.nemesis.censor.lopsided_until = until;
+        self.impose(&format!("these fall behind: {gaps:?}"), false, until, Target::Messages(Box::new(test)));
+        self.after(length, Happening::Propose(Box::new(Change::Merge(left.id))));
+        self.after(length + overlap, Happening::Isolate(third));
+        Some(())
     }
 
     fn some_machines(&mut self) -> Vec<MachineId> {

@@ -118,6 +118,7 @@ impl World {
                 self.injure(fault, victim)?
             }
             Fault::Relapse => self.prepare_relapse(victim)?,
+            Fault::LopsidedMerge => self.merge_lopsidedly()?,
             Fault::Join => self.add_machine()?,
             _ => self.operate(fault)?,
         }
@@ -190,6 +191,10 @@ impl World {
         self.obstruct(&story, holds, move |&Parcel { from, to, .. }| {
             crosses(from, to) || (fault != Fault::OneWay && crosses(to, from))
         });
+    }
+
+    pub fn isolate(&mut self, id: MachineId) {
+        self.obstruct(&format!("{id} is cut off"), false, move |parcel| parcel.from == id || parcel.to == id);
     }
 
     fn pause(&mut self, id: MachineId) {

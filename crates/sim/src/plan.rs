@@ -60,6 +60,8 @@ pub enum Fault {
     Resize,
     Split,
     Merge,
+    /// Two replicas fall behind in different ranges, which are then merged, and the third is cut off.
+    LopsidedMerge,
     Join,
     /// A drain, which is then called off, or followed by removal.
     Drain,
@@ -130,9 +132,11 @@ impl Plan {
     pub fn draw_among(seed: u64, allowed: impl Fn(Fault) -> bool) -> Self {
         let rng = &mut Rng::with_seed(xxhash_rust::xxh3::xxh3_64(&seed.to_le_bytes()));
         let share = rng.one_of(&[8, 15, 30, 60]);
-        // Drawn apart, so that a seed's other draws do not depend on it.
-        let relapse = Rng::with_seed(!seed).percent(share).then_some((Fault::Relapse, 4));
-        let drawn = Fault::iter().filter(|&fault| fault != Fault::Relapse).filter_map(|fault| {
+        // These are drawn apart, so that a seed's other draws do not depend on them.
+        let (apart, extras) =
+            (&mut Rng::with_seed(!seed), [(Fault::Relapse, share), (Fault::LopsidedMerge, 6)]);
+        let is_extra = |fault| extras.iter().any(|&(extra, _)| extra == fault);
+        let drawn = Fault::iter().filter(|&fault| !is_extra(fault)).filter_map(|fault| {
             let share = if matches!(fault, Fault::Move | Fault::StalledAttempts | Fault::TinyLimits) {
                 25 + share
             } else {
@@ -140,7 +144,8 @@ impl Plan {
             };
             rng.percent(share).then(|| (fault, fault.weight() * rng.u32(1..=3)))
         });
-        let faults: Vec<_> = drawn.chain(relapse).filter(|&(fault, _)| allowed(fault)).collect();
+        let extras = extras.iter().filter(|(_, share)| apart.percent(*share)).map(|&(fault, _)| (fault, 4));
+        let faults: Vec<_> = drawn.chain(extras).filter(|&(fault, _)| allowed(fault)).collect();
         let has = |wanted| faults.iter().any(|&(fault, _)| fault == wanted);
 
         let founders = rng.one_of(&[3, 3, 4, 4, 4, 5, 5, 5, 6, 7]);
@@ -152,7 +157,7 @@ impl Plan {
         let timing = draw_timing(rng, hop.max(sync).max(access));
         let (tiny, short_retention) = (draw_tiny_limits(rng), rng.spread(ms(100)..=ms(2000)));
         let storm = (timing.fence + timing.quiet * 4) * rng.u32(3..20);
-        Self {
+        let mut plan = Self {
             seed,
             founders,
             spares: if has(Fault::Join) { 2 } else { 0 },
@@ -186,7 +191,25 @@ impl Plan {
             one_wild_clock: rng.bool() || has(Fault::ShortRetention),
             timing,
             faults,
+        };
+        if plan.has(Fault::LopsidedMerge) {
+            plan.make_room_for_lopsided_merges();
         }
+        plan
+    }
+
+    /// Neighbours on the same nodes, time to forget, and no backlog to fall back on.
+    fn make_room_for_lopsided_merges(&mut self) {
+        let first = self.layout[0].1.clone();
+        let data = self.layout.iter_mut().filter(|(span, _)| *span != Span::system());
+        data.for_each(|(_, nodes)| *nodes = first.clone());
+        self.storm = self.storm.max(self.time_to_forget() * 3);
+        self.backlog_bytes = 0;
+    }
+
+    /// How long a quorum takes to forget an attempt without a straggler.
+    pub fn time_to_forget(&self) -> Duration {
+        (self.timing.straggler + self.timing.fence) * 3
     }
 
     /// Default timing and no faults. Range N + 1 holds the group `kN`, on the nodes given.

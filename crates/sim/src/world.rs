@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use tessera_protocol::NodeId;
+use tessera_protocol::map::Change;
 use tessera_protocol::map::Map;
 use tessera_protocol::{ClusterId, Position};
 
@@ -53,6 +54,8 @@ pub enum Happening {
     Fault,
     /// The machine returns to this copy of its disk, if it is still this node.
     Relapse(MachineId, NodeId, Box<Disk>),
+    Propose(Box<Change>),
+    Isolate(MachineId),
     Burst,
     Job,
     /// A client sends its request again, unless it has done so since this many calls.
@@ -277,6 +280,9 @@ impl World {
             Happening::Lift(rule) => self.lift(rule),
             Happening::Fault => self.make_trouble(),
             Happening::Relapse(id, node, disk) => _ = self.relapse(id, node, *disk),
+            Happening::Propose(change) if self.is_stormy() => self.propose(*change),
+            Happening::Isolate(id) if self.is_stormy() && !self.is_truce() => self.isolate(id),
+            Happening::Propose(_) | Happening::Isolate(_) => {}
             Happening::Burst => self.burst(),
             Happening::Job => self.start_job(),
             Happening::Resend(task, calls) => self.resend(task, calls),

@@ -248,16 +248,7 @@ impl Replica {
         }
         self.backlog.cursor = Some((source, cursor));
         self.backlog.exhausted.clear();
-        for effect in block.effects {
-            let (id, at) = (effect.id, effect.at);
-            if self.range.generation(id.generation).is_some() && self.reopen(context, id) {
-                self.vote_above(context, at);
-                let slots: Vec<_> =
-                    effect.cells.iter().map(|(cell, _)| self.slots.pin(cell.clone())).collect();
-                self.apply(context, effect, &slots);
-                slots.into_iter().for_each(|slot| self.slots.unpin(slot));
-            }
-        }
+        block.effects.into_iter().for_each(|effect| self.replay_effect(context, effect));
         if !self.progress.reached.includes(&block.to) {
             self.progress.reached.join(&block.to);
             if self.progress.gone.includes(&block.to) {
@@ -265,6 +256,17 @@ impl Replica {
             } else {
                 self.on_floors_raised(context);
             }
+        }
+    }
+
+    /// Applies what another replica has, unless this one has too.
+    pub(super) fn replay_effect(&mut self, context: &mut Context, effect: Effect) {
+        let (id, at) = (effect.id, effect.at);
+        if self.range.generation(id.generation).is_some() && self.reopen(context, id) {
+            self.vote_above(context, at);
+            let slots: Vec<_> = effect.cells.iter().map(|(cell, _)| self.slots.pin(cell.clone())).collect();
+            self.apply(context, effect, &slots);
+            slots.into_iter().for_each(|slot| self.slots.unpin(slot));
         }
     }
 }

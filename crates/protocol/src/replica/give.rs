@@ -28,6 +28,8 @@ const TAIL_OVERRUN: usize = 4;
 pub(super) struct Gift {
     copy: CopyId,
     taker: NodeId,
+    /// The range's, or one of its halves.
+    span: Span,
     heard_at: Instant,
     /// Writes up to here are in no tail, so the chunks must have them.
     start: Position,
@@ -77,14 +79,18 @@ impl Replica {
         };
         // H6: a copy only adds.
         let adds = self.progress.reached.includes(&request.reached) && request.applied.iter().all(has);
-        if !(self.is_current() && adds && request.span == self.range.span) {
+        let whole = self.is_current() && adds && request.span == self.range.span;
+        // Whether a half adds is for the taker to see.
+        let half = self.filled && self.halves().iter().any(|half| half.span == request.span);
+        if !(whole || half) {
             return context.send(taker, self.address(ToRange::NoCopy(copy)));
         }
-        context.output.reads.push(ReadWork::Measure(request.span));
+        context.output.reads.push(ReadWork::Measure(request.span.clone()));
         self.gifts.retain(|gift| gift.taker != taker);
         self.gifts.push(Gift {
             copy,
             taker,
+            span: request.span,
             heard_at: context.now(),
             start: self.last_edit,
             pass: Pass::At(None),
@@ -99,9 +105,9 @@ impl Replica {
 
     pub(super) fn extend_gifts(&mut self, writes: &Writes) {
         for gift in self.gifts.iter_mut().filter(|gift| !matches!(gift.pass, Pass::Ended)) {
+            let (writer, writes) = (writes.version.attempt.coordinator, writes.within(&gift.span));
             gift.tail_bytes += weigh(&writes.cells);
-            gift.tail.push_back(writes.clone());
-            let writer = writes.version.attempt.coordinator;
+            gift.tail.push_back(writes);
             if !gift.writers.contains(&writer) {
                 gift.writers = union(gift.writers.iter().copied().chain([writer]));
             }
@@ -119,7 +125,7 @@ impl Replica {
     }
 
     pub(super) fn on_measured(&mut self, span: &Span, bytes: u64) -> bool {
-        let passing = |gift: &&mut Gift| *span == self.range.span && !matches!(gift.pass, Pass::Ended);
+        let passing = |gift: &&mut Gift| *span == gift.span && !matches!(gift.pass, Pass::Ended);
         self.gifts
             .iter_mut()
             .filter(passing)
@@ -183,7 +189,7 @@ impl Replica {
             }
             // Rows and tail take turns, so the pass ends however fast the range is written to.
             Pass::At(cursor) if gift.pieces.len() < WINDOW => {
-                let (copy, span, cursor) = (gift.copy, self.range.span.clone(), cursor.take());
+                let (copy, span, cursor) = (gift.copy, gift.span.clone(), cursor.take());
                 context.output.reads.push(ReadWork::Chunk { copy, span, cursor, bytes: chunk_bytes });
                 gift.pass = Pass::Reading;
                 let share = chunk_bytes.div_ceil(ROWS_PER_TAIL).min(context.limits.tail_bytes);

@@ -39,9 +39,7 @@ impl Replica {
                 self.vote_above(context, self.progress.votes_above);
                 return self.sweep(context);
             }
-            Fact::Installed(_, copy) => {
-                return context.journal.edit(StoreEdit::Install(copy, self.range.span.clone()));
-            }
+            Fact::Installed(_, copy, span) => return context.journal.edit(StoreEdit::Install(copy, span)),
             Fact::Voted(share, vote) => {
                 let id = share.id;
                 let record = self.open(context, id);

@@ -237,7 +237,7 @@ impl Replicas {
     /// Replays a fact about a range or a record.
     pub fn restore(&mut self, context: &mut Context, position: Position, fact: Fact) {
         let replica = match &fact {
-            Fact::Range(range, _) | Fact::Installed(range, _) => self.stir(*range),
+            Fact::Range(range, _) | Fact::Installed(range, ..) => self.stir(*range),
             Fact::Voted(share, _) => self.holding(share.id.generation),
             Fact::Promised(id, _) | Fact::Accepted(id, ..) => self.holding(id.generation),
             Fact::Applied(effect) | Fact::Remembered(effect) => self.holding(effect.id.generation),

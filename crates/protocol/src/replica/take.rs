@@ -13,7 +13,7 @@ use crate::disk::{BulkWork, StoreEdit};
 use crate::journal::Fact;
 use crate::message::{CopyRequest, History, Piece, ToRange};
 use crate::report::{CopyProgress, Event};
-use crate::{CopyId, Instant, NodeId};
+use crate::{CopyId, Instant, NodeId, Span};
 
 /// Copies that one node takes at once.
 const COPIES_MAX: usize = 4;
@@ -27,6 +27,8 @@ pub(super) struct Taking {
 struct Copy {
     id: CopyId,
     source: NodeId,
+    /// `None` if it is of the whole range.
+    half: Option<Span>,
     started_at: Instant,
     pulled_at: Instant,
     /// Pieces that have come in order, how many had at the last pull, and how many the disk is busy with.
@@ -81,9 +83,11 @@ impl Replica {
         let id = CopyId(context.random.u64(..));
         let applied =
             self.records.iter().filter(|(_, record)| record.applied.is_some()).map(|(&id, _)| id).collect();
+        let reports = self.peers.iter().find(|peer| peer.node == source).map(|peer| &peer.reports);
+        let half = reports.and_then(|reports| self.half_to_take(&reports.latest));
         let request = CopyRequest {
             copy: id,
-            span: self.range.span.clone(),
+            span: half.as_ref().unwrap_or(&self.range.span).clone(),
             reached: self.progress.reached.clone(),
             applied,
         };
@@ -91,6 +95,7 @@ impl Replica {
         self.taking.copy = Some(Box::new(Copy {
             id,
             source,
+            half,
             started_at: now,
             pulled_at: now,
             received: 0,
@@ -121,13 +126,25 @@ impl Replica {
                 BulkWork::StageChunk(id, rows)
             }
             Piece::Tail(writes) => BulkWork::StageTail(id, writes),
-            Piece::End(history) => {
-                copy.history = Some(history);
-                BulkWork::Seal(id)
-            }
+            Piece::End(history) => return self.seal(context, history),
         };
         copy.staging += 1;
         context.output.bulk.push(work);
+    }
+
+    fn seal(&mut self, context: &mut Context, history: History) {
+        let Copy { id, half, remembered, .. } = self.taking.copy.as_deref().expect("a copy is under way");
+        let mut work = vec![BulkWork::Seal(*id)];
+        if let Some(half) = half {
+            if history.range != self.range || !self.is_complemented(half, &history.progress) {
+                return self.abandon_copy(context);
+            }
+            work.insert(0, BulkWork::StageTail(*id, self.surplus(half, &history.progress, remembered)));
+        }
+        let copy = self.taking.copy.as_mut().expect("a copy is under way");
+        copy.history = Some(history);
+        copy.staging += work.len() as u64;
+        context.output.bulk.append(&mut work);
     }
 
     /// Returns whether the copy is this replica's.
@@ -140,7 +157,7 @@ impl Replica {
 
     fn pull(&self, context: &mut Context, resend: bool) {
         if let Some(copy) = &self.taking.copy {
-            let staged = copy.received - copy.staging;
+            let staged = copy.received.saturating_sub(copy.staging);
             context.send(copy.source, self.address(ToRange::Pull { copy: copy.id, staged, resend }));
         }
     }
@@ -183,10 +200,14 @@ impl Replica {
         if !self.on_staged(context, id) {
             return false;
         }
-        let history =
-            self.taking.get(id).and_then(|copy| copy.history.take()).expect("a copy is sealed after its end");
+        let copy = self.taking.get(id).expect("just staged");
+        let history = copy.history.take().expect("a copy is sealed after its end");
         // A generation may have retired since the source was in it.
-        if has_history(&self.range, history.range.generations(), &history.progress.reached) {
+        let fits = match copy.half {
+            Some(_) => history.range == self.range,
+            None => has_history(&self.range, history.range.generations(), &history.progress.reached),
+        };
+        if fits {
             self.install(context, id, history);
         } else {
             self.abandon_copy(context);
@@ -196,14 +217,20 @@ impl Replica {
 
     fn install(&mut self, context: &mut Context, id: CopyId, History { progress, .. }: History) {
         context.count(Event::CopyInstalled);
-        let remembered = std::mem::take(&mut self.taking).copy.expect("a copy is under way").remembered;
+        let Copy { half, remembered, .. } =
+            *std::mem::take(&mut self.taking).copy.expect("a copy is under way");
+        if half.is_some() {
+            context.count(Event::HalfInstalled);
+            remembered.iter().for_each(|effect| self.replay_effect(context, effect.clone()));
+        }
+        let span = half.unwrap_or_else(|| self.range.span.clone());
         self.backlog = super::backlog::Backlog::default();
         self.gifts.clear();
         self.filled = true;
         self.change.filled_at = context.now();
-        self.last_edit = context.write(Fact::Installed(self.range.id, id));
+        self.last_edit = context.write(Fact::Installed(self.range.id, id, span.clone()));
         self.readable_at = self.last_edit;
-        context.journal.edit(StoreEdit::Install(id, self.range.span.clone()));
+        context.journal.edit(StoreEdit::Install(id, span));
 
         for effect in remembered {
             let id = effect.id;

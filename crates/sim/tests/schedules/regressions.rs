@@ -299,9 +299,8 @@ fn a_node_whose_disk_has_stalled_seems_dead() {
 }
 
 /// 1 misses a write to the left range and 3 one to the right, and each forgets what the other lacks.
-#[test]
-fn backlogs_outlive_a_merge() {
-    let mut cluster = cluster(&[&[1, 2, 3], &[1, 2, 3]]);
+/// Then 2 dies, and the ranges are merged.
+fn merge_after_opposite_gaps(mut cluster: Script) -> Script {
     let gaps = [cluster.withhold(4, &[1], pre_accept), cluster.withhold(5, &[3], pre_accept)];
     let unserved = cluster.discard_messages(|_, message| asks_for_help(message));
     cluster.commit(4, &["k0"]);
@@ -312,6 +311,22 @@ fn backlogs_outlive_a_merge() {
     cluster.run_for(ms(100));
     gaps.into_iter().chain([unserved]).for_each(|rule| cluster.lift(rule));
     cluster.run_until(|cluster| cluster.map().moving().next().is_none());
-    assert_eq!(cluster.read(1, "k0"), "1,");
+    assert_eq!([cluster.read(1, "k0"), cluster.read(3, "k1")], ["1,", "2,"]);
+    cluster
+}
+
+#[test]
+fn backlogs_outlive_a_merge() {
+    let cluster = merge_after_opposite_gaps(cluster(&[&[1, 2, 3], &[1, 2, 3]]));
+    assert_eq!(cluster.count(Event::CopyInstalled), 0);
+    cluster.finish();
+}
+
+#[test]
+fn without_backlogs_a_merge_is_completed_by_a_copy_of_one_half() {
+    let mut plan = plan(&[&[1, 2, 3], &[1, 2, 3]]);
+    plan.backlog_bytes = 0;
+    let cluster = merge_after_opposite_gaps(Script::with(plan));
+    assert!(cluster.count(Event::HalfInstalled) > 0);
     cluster.finish();
 }

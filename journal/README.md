@@ -17,6 +17,7 @@ One note for each large choice: the problem, the options that were tried, and th
 - [A copy replaces the rows in one step](copy.md)
 - [The fault harness](fault-harness.md)
 - [Forgetting without a leader, and catching up](floors.md)
+- [Copying half of a merge](half-copies.md)
 - [Stopping without a client error](handover.md)
 - [One checker for lists, registers, accounts, scans and outcomes](history-checker.md)
 - [The journal is a row of self-describing pages](journal-format.md)
@@ -25,6 +26,7 @@ One note for each large choice: the problem, the options that were tried, and th
 - [Links between nodes: receipts, and dropping the oldest](peer-links.md)
 - [Placement: even loads against few replica sets](placement.md)
 - [The shape of the Python client](python-client.md)
+- [Repairing a short rollback, since it cannot be detected](recollection.md)
 - [Setting a disk aside](setting-a-disk-aside.md)
 - [What the simulator does to messages, and how we know that it can find bugs](simulator.md)
 - [What a transfer costs the protocol](slots.md)

@@ -46,10 +46,10 @@ In the protocol. Scripts are in `crates/sim/tests/schedules/regressions.rs`.
   Guarded by two scripts.
 - An empty node could be removed although a lost node's ranges had nowhere else to go, which left them a replica short.
   Found by seed 297380. Guarded by `the_last_spare_node_is_not_removed`.
-- **Open.** A range can stay down with a majority alive. Two replicas each miss a different one of two ranges for long enough
-  that the others forget it, the ranges merge, the third replica dies for good, and a restart empties a backlog. Neither
-  survivor can then give a copy that only adds. No data is lost. Found by seed 490593, the only one in a million, which still
-  fails. A cure is a step before the merge in which all three replicas catch up, or a copy of one half.
+- A range stayed down with a majority alive, after a merge of two ranges in which different replicas were behind.
+  Found by seed 490593. Guarded by `without_backlogs_a_merge_is_completed_by_a_copy_of_one_half` ([more](half-copies.md)).
+- An acknowledged write was lost if one disk came back without its last syncs and all its witnesses restarted too. Found by
+  reading the rule. Guarded by three scripts in `disks.rs` and the fault `relapse` ([more](recollection.md)).
 - **Open.** A read of every range timed out for 90 s, 43 minutes into the second hour of the harness (`--seed 550205565`). One
   node had lost its disk, and another, which two ranges then needed for their majority, lost 19% of its packets and had its links
   reset several times a second. Ranges held up to 5,000 records, and were waiting on attempts that were 15 to 30 s old: so

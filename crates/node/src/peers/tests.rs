@@ -127,13 +127,16 @@ fn messages_of_any_size_arrive_in_order() {
 fn bad_bytes_close_their_connection_and_no_other() {
     let (sender, receiver) = (End::new(), End::new());
     let bad_frames = [vec![0xFF; 4], vec![0; 12], frame(&u64::MAX)];
-    let bad_greetings = [b"GET / HTTP/1.1\r\n\r\n".to_vec(), [greeting(2), frame(&"unheard")].concat()];
-    for bytes in bad_frames.map(|frame| [greeting(1), frame].concat()).into_iter().chain(bad_greetings) {
+    let bad_greetings =
+        [b"GET / HTTP/1.1\r\n\r\n".to_vec(), [greeting(wire::VERSION + 1), frame(&"unheard")].concat()];
+    for bytes in
+        bad_frames.map(|frame| [greeting(wire::VERSION), frame].concat()).into_iter().chain(bad_greetings)
+    {
         let mut stream = TcpStream::connect(&*receiver.address).unwrap();
         stream.write_all(&bytes).unwrap();
         let mut answer = Vec::new();
         _ = stream.read_to_end(&mut answer);
-        assert!(greeting(1).starts_with(&answer), "a receipt means that the connection lived on");
+        assert!(greeting(wire::VERSION).starts_with(&answer), "a receipt means that the connection lived on");
 
         sender.send(&receiver.address, "still here");
         receiver.hears("still here");

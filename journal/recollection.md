@@ -1,0 +1,36 @@
+# Repairing a short rollback, since it cannot be detected
+
+**Problem.** R14 found an old disk by its witnesses, which journal what they have seen every 250 ms. So if all nodes lose
+power and one disk comes back without its last syncs, or with its last group damaged, nobody can tell. A script showed it:
+1 and 2 acknowledge a write, both restart, 2 a millisecond older, and a quorum of 2 and 3 misses the write. We had written this
+down as a limit. But it takes only one bad disk and one power cut, and three replicas should bear that.
+
+**Options.** Only the last was built.
+
+- *Journal sightings in every batch.* This narrows the gap to one sync, and that sync is the one most likely to be lost.
+  A vote that was lost looks exactly like one that was never cast, since its peers sync at the same time as it does.
+- *Answer only when a peer has synced the sighting.* That closes it, for another sync and another hop in every transaction.
+- *Do not count a restarted node in quorums for old attempts.* After a power cut that leaves no quorum, and it needs a second set
+  of rules for recovery, streams and floors.
+- **Recollect.** A replica that starts takes on its peers' votes, accepts, promises and fences, as if the requests had come late.
+  Any replica may do that, so it adds no case to the other rules. It costs a round trip at each start and nothing afterwards.
+
+Two things do not follow from "as if they had come late":
+
+- A lost vote may have completed the fast path, and a late vote would be higher. So if all other voters voted for the id, so does
+  the replica. They are a quorum without it, so nothing is ordered wrongly.
+- A coordinator may hold an answer from before the restart, and add to it one that a peer gives after the recollection. So letters
+  name the boots that their sender has met, and answers from earlier boots are discounted. This is the *crash vector* of Michael,
+  Ports, Sharma and Szekeres, "Recovering shared objects without stable storage".
+
+**How we know.** The simulator has a new fault, `relapse`: a disk loses up to one fence period while most or all other nodes
+crash. Three scripts tell the cases above, each with a mutant.
+
+**Wrong guess.** To keep the exchange small we first skipped attempts that a quorum of the others had *applied*. Seed 8229 lost
+a write within 40,000 seeds: a replica can apply an attempt that it never voted for, and then its stream does not name it.
+The others must have voted for it as well.
+
+**Noticed.** Recollection also covers H8, since any majority holds the timestamp that a crash would take from a witness. The
+journal entry that H8 asks for is kept all the same.
+
+**What is left** is a rollback while every peer that shared the lost quorums is unreachable. That is two failures in three.

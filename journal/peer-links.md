@@ -22,3 +22,8 @@ Hanging up resets the connection, so that the kernel does not deliver its backlo
 
 **One direction for each connection.** Two nodes that talk hold two connections. Sharing one would
 need a rule for when both dial at once, and an identity in the greeting, which a candidate lacks.
+
+**After a reset.** At first a new connection began with new letters, and the protocol repaired the rest. On links that break
+several times a second that was not enough ([overload.md](overload.md)). A sender now keeps the last half second or more of what
+it wrote, up to about a megabyte, and begins the next connection with it. Receipts that count bytes would repeat less, but such a
+connection rarely lives until its first receipt, and letters are numbered anyway.

@@ -1,8 +1,8 @@
 //! Carries messages between nodes, in order and without promises.
 //!
 //! A connection carries messages one way, from the node that dialled it, so two nodes never have to
-//! agree on who dials. The protocol repairs any loss, so whatever is stale or in excess is dropped,
-//! and a sender never waits for a peer.
+//! agree on who dials. The protocol repairs any loss and ignores any repetition, so whatever is stale
+//! or in excess is dropped, what a reset may have cost is sent again, and a sender never waits for a peer.
 //!
 //! TCP takes minutes to give up on a silent peer, and never gives up on a frozen one. So a receiver
 //! sends back one byte, a *receipt*, soon after it has read anything, and a sender that is owed a
@@ -10,6 +10,7 @@
 //!
 //! Under TLS a removed node is told nothing of the map. In place of a receipt it gets a *dismissal*.
 
+mod frames;
 mod gate;
 mod incoming;
 mod outbox;

@@ -1,6 +1,5 @@
 //! One task for each peer that has recently been sent something: it dials, writes, and dials again.
 
-use std::io::Cursor;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,10 +11,11 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::either::Either;
 use tracing::{error, info, warn};
 
+use super::frames::Frames;
 use super::gate::Signer;
 use super::outbox::Link;
 use super::wire::{self, Stream};
-use super::{BUFFER_BYTES_KEPT, Break, DISMISSAL, IDLE_MAX, PATIENCE, Recipient, Shared};
+use super::{Break, DISMISSAL, IDLE_MAX, PATIENCE, Recipient, Shared};
 use crate::Meter;
 
 const BACKOFF_MIN: Duration = Duration::from_millis(5);
@@ -27,6 +27,7 @@ pub async fn serve<R: Recipient>(link: Link, shared: Arc<Shared<R>>) {
     let peer = &*link.address;
     // `None` while the peer is thought to be reachable.
     let mut backoff: Option<Duration> = None;
+    let mut frames = Frames::new();
     loop {
         let end = match timeout(PATIENCE, dial(peer, &shared)).await.unwrap_or(Err(Break::Silent)) {
             Ok((stream, signer)) => {
@@ -34,10 +35,11 @@ pub async fn serve<R: Recipient>(link: Link, shared: Arc<Shared<R>>) {
                 if backoff.take().is_some() {
                     info!(peer, "reached a peer again");
                 }
-                pump(stream, signer.as_ref(), &link, &shared).await
+                pump(stream, signer.as_ref(), &link, &mut frames, &shared).await
             }
             Err(reason) => {
                 shared.outbox.discard(&link);
+                frames = Frames::new();
                 Err(reason)
             }
         };
@@ -86,18 +88,21 @@ pub async fn pump<R: Recipient>(
     stream: impl Stream,
     signer: Option<&Signer>,
     link: &Link,
+    frames: &mut Frames,
     shared: &Shared<R>,
 ) -> Result<(), Break> {
     let (mut reader, mut writer) = tokio::io::split(stream);
-    let mut frames = Cursor::new(Vec::new());
+    frames.rewind();
+    let mut writing = !frames.are_written();
     let mut receipts = [0; 16];
     let mut owed_receipt = false;
     let mut timer = pin!(sleep(IDLE_MAX));
     loop {
-        if frames.get_ref().is_empty() {
-            fill(frames.get_mut(), link, shared);
+        if !writing {
+            frames.trim();
+            fill(frames.bytes.get_mut(), link, shared);
+            writing = !frames.are_written();
         }
-        let writing = !frames.get_ref().is_empty();
         if writing && !owed_receipt {
             owed_receipt = true;
             timer.as_mut().reset(Instant::now() + PATIENCE);
@@ -118,11 +123,9 @@ pub async fn pump<R: Recipient>(
                 timer.as_mut().reset(Instant::now() + IDLE_MAX);
             }
             () = &mut timer => return if owed_receipt { Err(Break::Silent) } else { Ok(()) },
-            written = async { writer.write_all_buf(&mut frames).await?; writer.flush().await }, if writing => {
+            written = async { writer.write_all_buf(&mut frames.bytes).await?; writer.flush().await }, if writing => {
                 written?;
-                frames.set_position(0);
-                frames.get_mut().clear();
-                frames.get_mut().shrink_to(BUFFER_BYTES_KEPT);
+                writing = false;
             }
             () = link.arrival.notified(), if !writing => {}
         }
@@ -130,12 +133,12 @@ pub async fn pump<R: Recipient>(
 }
 
 fn fill<R: Recipient>(frames: &mut Vec<u8>, link: &Link, shared: &Shared<R>) {
-    let messages = shared.outbox.take(link, WRITE_BYTES);
+    let (messages, start) = (shared.outbox.take(link, WRITE_BYTES), frames.len());
     shared.meters.add(Meter::EnvelopesSent, messages.len());
     for message in messages {
         if let Err(reason) = wire::encode(&message, frames) {
             error!(peer = &*link.address, "dropped an envelope: {reason}");
         }
     }
-    shared.meters.add(Meter::PeerBytesSent, frames.len());
+    shared.meters.add(Meter::PeerBytesSent, frames.len() - start);
 }

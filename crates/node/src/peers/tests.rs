@@ -2,9 +2,10 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::sync::mpsc;
 
-use tokio::io::duplex;
-use tokio::time::{Instant, advance};
+use tokio::io::{AsyncReadExt, duplex};
+use tokio::time::{Instant, advance, timeout};
 
+use super::frames::Frames;
 use super::wire::Error as WireError;
 use super::*;
 
@@ -170,7 +171,27 @@ fn a_peer_that_dies_is_reported_and_reached_when_it_is_back() {
 
     let receiver = End::on(&address);
     sender.send(&address, "second");
-    receiver.hears("second");
+    while receiver.next() != Heard::Message("second".into()) {}
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_connection_repeats_only_the_last_moment_of_the_one_before() {
+    for (pause, repeated) in [(RECEIPT_DELAY / 5, frame(&"lost")), (PATIENCE, vec![])] {
+        let (shared, mut frames) = (shared(1 << 20), Frames::new());
+        let link = shared.outbox.push("peer".into(), "lost".into(), 4).unwrap();
+        let mut carry = async || {
+            let ((near, mut far), mut bytes) = (duplex(1000), vec![]);
+            let reading = async move {
+                _ = timeout(RECEIPT_DELAY / 5, far.read_to_end(&mut bytes)).await;
+                bytes
+            };
+            tokio::join!(outgoing::pump(near, None, &link, &mut frames, &shared), reading).1
+        };
+        assert_eq!(carry().await, frame(&"lost"));
+        advance(pause).await;
+        shared.outbox.push("peer".into(), "next".into(), 4);
+        assert_eq!(carry().await, [repeated, frame(&"next")].concat());
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -180,7 +201,10 @@ async fn a_frozen_peer_is_given_up_whether_or_not_writes_block() {
         let link = shared.outbox.push("peer".into(), "x".repeat(bytes), bytes).unwrap();
         let (near, _frozen) = duplex(1000);
         let start = Instant::now();
-        assert!(matches!(outgoing::pump(near, None, &link, &shared).await, Err(Break::Silent)));
+        assert!(matches!(
+            outgoing::pump(near, None, &link, &mut Frames::new(), &shared).await,
+            Err(Break::Silent)
+        ));
         assert!(start.elapsed() < 2 * PATIENCE);
     }
 }
@@ -192,7 +216,7 @@ async fn receipts_keep_a_connection_until_it_is_idle() {
     let (mut near, far) = duplex(1000);
     let sending = async {
         wire::greet(&mut near, None).await?;
-        outgoing::pump(near, None, &link, &shared).await
+        outgoing::pump(near, None, &link, &mut Frames::new(), &shared).await
     };
     let (sent, received) = tokio::join!(sending, incoming::receive(far, None, &shared));
     assert!(matches!((sent, received), (Ok(()), Break::Closed)));

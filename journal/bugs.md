@@ -50,9 +50,7 @@ In the protocol. Scripts are in `crates/sim/tests/schedules/regressions.rs`.
   Found by seed 490593. Guarded by `without_backlogs_a_merge_is_completed_by_a_copy_of_one_half` ([more](half-copies.md)).
 - An acknowledged write was lost if one disk came back without its last syncs and all its witnesses restarted too. Found by
   reading the rule. Guarded by three scripts in `disks.rs` and the fault `relapse` ([more](recollection.md)).
-- **Open.** A read of every range timed out for 90 s, 43 minutes into the second hour of the harness (`--seed 550205565`). One
-  node had lost its disk, and another, which two ranges then needed for their majority, lost 19% of its packets and had its links
-  reset several times a second. Ranges held up to 5,000 records, and were waiting on attempts that were 15 to 30 s old: so
-  the queue moved, but was far longer than a call's 5 s. That is read from the nodes' last reports, and has not been reproduced.
-  It looks like the slow drain of seed 766663937, which we had taken for cured. The likely cure is to refuse by the age of
-  the queue's head, and not only by its length.
+- A read of every range timed out for 90 s, 43 minutes into the second hour of the harness (`--seed 550205565`), while a majority
+  needed a node whose connections kept breaking. Each reset lost a fifth of a second of letters, and admission did not see chains
+  that run through scans and fresh keys: see [overload.md](overload.md). Guarded by the scenario `lossy-majority`, by
+  `writers_that_scans_chain_together_…` and by `a_new_connection_repeats_…`.

@@ -19,3 +19,18 @@ nodes have all the CPU they want.
 **A second collapse**, with each node on a tenth of a core: some 3,000 attempts a range were each asked about once a second,
 which kept round trips at 2 to 4 s, which kept them from finishing. Asking is now limited for each peer and round trip, so a
 slow peer is asked less; and a range with many exceptions has fewer rounds.
+
+**A standing queue**, 15 to 30 s deep, failed the hour of the harness: one replica was gone, and the links of another kept breaking.
+We guessed that queues should refuse by the age of their head. They did already. There were two other causes.
+
+- *Chains that no queue shows.* The harness takes fresh keys every second and scans across them, so every queue was short and
+  young while the chain through them all was long. A writer that would stand behind a scan, or on a little-used key behind
+  anything, that is 160 ms old is now a *latecomer*, and a range takes eight of those beyond what it has lately served.
+- *A reset lost all the letters in flight.* Every step of every attempt then had to be asked for again, on the same links and
+  with a growing pause. A new connection now [repeats the last moment of the old one](peer-links.md).
+
+| `tessera-harness scenario lossy-majority`, on a busy machine | a trial took |
+|---|---|
+| before | 3.6 to 34 s |
+| latecomers limited | 1.3 s to over 90 s |
+| and letters repeated | 1.3 to 9.0 s |

@@ -2,6 +2,7 @@
 //! prints how long things took.
 
 mod absence;
+mod loss;
 mod majority;
 mod turnover;
 
@@ -25,6 +26,8 @@ pub enum Scenario {
     LostMajority,
     /// A move loses the majority of its old set, and then one of its new set
     StalledMove,
+    /// One replica is dead, and the other two have links that keep breaking
+    LossyMajority,
     /// Five ranges a second move while a coordinator hears of everything late
     OldMap,
     /// Every founder is replaced and switched off
@@ -49,6 +52,7 @@ impl Scenario {
         match self {
             Self::LostMajority => stage.lost_majority().await,
             Self::StalledMove => stage.stalled_move().await,
+            Self::LossyMajority => stage.lossy_majority().await,
             Self::OldMap => stage.old_map().await,
             Self::Replacement => stage.replacement().await,
             Self::FrozenNode => stage.frozen_node().await,

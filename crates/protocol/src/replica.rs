@@ -77,6 +77,7 @@ pub(crate) struct Replica {
     slots: slots::Slots,
     /// The scans that have yet to be applied.
     scans: Vec<(queue::Waiter, Span)>,
+    latecomers: queue::Latecomers,
     /// The attempts that may be able to go further.
     runnable: Vec<ShareId>,
     reads: Vec<read::Read>,
@@ -122,6 +123,7 @@ impl Replica {
             scanned: Timestamp::default(),
             slots: slots::Slots::default(),
             scans: Vec::new(),
+            latecomers: queue::Latecomers::default(),
             runnable: Vec::new(),
             reads: Vec::new(),
             scans_awaiting_store: Vec::new(),

@@ -156,7 +156,7 @@ impl Stage<'_> {
         Ok(caught)
     }
 
-    fn machines_of(&self, map: &Map, range: &Range) -> Vec<usize> {
+    pub(super) fn machines_of(&self, map: &Map, range: &Range) -> Vec<usize> {
         range.replicas().iter().filter_map(|&node| self.fleet.machine_of(map, node)).collect()
     }
 }

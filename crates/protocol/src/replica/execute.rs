@@ -135,6 +135,7 @@ impl Replica {
         for touch in touches.iter().filter(|touch| touch.writes) {
             self.slots[touch.slot].queue.count_served(at, &context.timing);
         }
+        self.latecomers.count_served(id, at, &context.timing);
         let slots: SmallVec<_> = updates.iter().map(|(touch, _)| touches[usize::from(*touch)].slot).collect();
         let cells = slots
             .iter()

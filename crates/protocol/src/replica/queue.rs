@@ -3,11 +3,16 @@
 //! A committed attempt stands at its timestamp. An undecided one stands at its id, the earliest
 //! place it can end up in, and so holds up whatever it might precede. Nothing waits for anything
 //! behind it, so there are no cycles. Scans stand in no queue, and are compared with all of them.
+//!
+//! What would wait for longer than it is worth gets no vote. Each queue sees to that for its own
+//! cell, and the replica for the chains that run from cell to cell, and through scans.
+
+use std::collections::BTreeSet;
 
 use smallvec::SmallVec;
 
 use super::Replica;
-use super::slots::Touch;
+use super::slots::{SlotId, Touch};
 use crate::attempt::{Share, ShareId};
 use crate::{GenerationId, Timestamp, Timing, Version};
 
@@ -18,9 +23,35 @@ const WRITERS_MIN: usize = 8;
 pub(super) struct Queue {
     waiters: SmallVec<[Waiter; 1]>,
     writers: usize,
-    /// About how many writers it has let through lately, and when that was last halved.
-    served: usize,
-    served_at: Timestamp,
+    served: Served,
+}
+
+/// About how many writers were let through lately, and when that was last halved.
+#[derive(Default)]
+struct Served {
+    count: usize,
+    halved_at: Timestamp,
+}
+
+impl Served {
+    fn add(&mut self, at: Timestamp, timing: &Timing) {
+        if at > self.halved_at + timing.straggler / 2 {
+            (self.count, self.halved_at) = (self.count / 2, at);
+        }
+        self.count += 1;
+    }
+
+    fn lately(&self, time: Timestamp, timing: &Timing) -> usize {
+        if time > self.halved_at + timing.straggler { 0 } else { self.count }
+    }
+}
+
+/// The writers that were given a vote behind something old. Each may be one more link of a chain
+/// that no single queue shows, so the range takes about as many as it has lately served.
+#[derive(Default)]
+pub(super) struct Latecomers {
+    waiting: BTreeSet<ShareId>,
+    served: Served,
 }
 
 #[derive(Clone, Copy)]
@@ -28,6 +59,14 @@ pub(super) struct Waiter {
     place: Version,
     generation: GenerationId,
     writes: bool,
+}
+
+impl Latecomers {
+    pub fn count_served(&mut self, id: ShareId, at: Timestamp, timing: &Timing) {
+        if self.waiting.contains(&id) {
+            self.served.add(at, timing);
+        }
+    }
 }
 
 impl Waiter {
@@ -39,6 +78,10 @@ impl Waiter {
 impl Queue {
     pub fn is_empty(&self) -> bool {
         self.waiters.is_empty()
+    }
+
+    pub fn count_served(&mut self, at: Timestamp, timing: &Timing) {
+        self.served.add(at, timing);
     }
 
     fn index(&self, place: Version) -> usize {
@@ -73,24 +116,41 @@ impl Queue {
         self.ahead(Version { at: at.next(), ..Version::default() }, false).is_some()
     }
 
-    pub fn count_served(&mut self, at: Timestamp, timing: &Timing) {
-        if at > self.served_at + timing.straggler / 2 {
-            (self.served, self.served_at) = (self.served / 2, at);
-        }
-        self.served += 1;
-    }
-
     /// Whether an attempt that began at `time` would wait here for longer than it is worth. It would
     /// hold up its other cells meanwhile, and be executed long after its client had given up.
-    pub fn is_jammed(&self, time: Timestamp, writes: bool, timing: &Timing) -> bool {
+    fn is_jammed(&self, time: Timestamp, writes: bool, timing: &Timing) -> bool {
         let waits_for = |age| self.ahead(Version { at: time - age, ..Version::default() }, writes).is_some();
         // Readers wait side by side. Refusing them too would starve any that reads many busy keys.
-        let long = writes && self.writers > WRITERS_MIN + self.served;
+        let long = writes && self.writers > WRITERS_MIN + self.served.count;
         self.waiters.len() > 1 && waits_for(if long { timing.quiet * 2 } else { timing.straggler * 2 })
     }
 }
 
 impl Replica {
+    /// Lets an attempt that is lined up have a vote, or names the cell at which it would wait too long.
+    pub(super) fn admit(&mut self, id: ShareId, timing: &Timing) -> Result<(), SlotId> {
+        let work = self.records[&id].work.as_ref().expect("an undecided attempt is unfinished");
+        let (touches, time) = (&work.footprint.touches, id.attempt.time);
+        let queue = |touch: &Touch| &self.slots[touch.slot].queue;
+        if let Some(touch) = touches.iter().find(|touch| queue(touch).is_jammed(time, touch.writes, timing)) {
+            return Err(touch.slot);
+        }
+        let old = Version { at: time - timing.quiet * 4, ..Version::default() };
+        let late = touches.iter().filter(|touch| touch.writes).find(|touch| {
+            // A busy cell has earned its own room.
+            let busy = queue(touch).served.lately(time, timing) > WRITERS_MIN;
+            !busy && queue(touch).ahead(old, true).is_some() || self.scan_ahead(touch, old).is_some()
+        });
+        if let Some(touch) = late {
+            let Latecomers { waiting, served } = &mut self.latecomers;
+            if waiting.len() >= WRITERS_MIN + served.lately(time, timing) {
+                return Err(touch.slot);
+            }
+            waiting.insert(id);
+        }
+        Ok(())
+    }
+
     /// Lines up an attempt, if it has a body and is still to be applied.
     pub(super) fn enqueue(&mut self, id: ShareId) {
         let record = self.records.get_mut(&id).expect("only a record is lined up");
@@ -125,6 +185,7 @@ impl Replica {
     /// Takes an attempt out of its queues for good.
     pub(super) fn dequeue(&mut self, id: ShareId) {
         self.leave_queues(id);
+        self.latecomers.waiting.remove(&id);
         if let Some(work) = &mut self.records.get_mut(&id).expect("only a record is lined up").work {
             work.footprint.touches.drain(..).for_each(|touch| self.slots.unpin(touch.slot));
         }
@@ -153,12 +214,13 @@ impl Replica {
     /// An attempt that conflicts with the share and stands ahead of it.
     pub(super) fn blocker(&self, share: &Share, touches: &[Touch], place: Version) -> Option<ShareId> {
         let on_cell = |touch: &Touch| self.slots[touch.slot].queue.ahead(place, touch.writes);
-        let scanning = |touch: &Touch| {
-            let mut scans = self.scans.iter().filter(|(waiter, _)| touch.writes && waiter.place < place);
-            scans.find(|(_, span)| self.slots[touch.slot].is_in(span)).map(|(waiter, _)| waiter.id())
-        };
         let writing = |span| self.slots.within(span).find_map(|slot| slot.queue.ahead(place, false));
-        (touches.iter().find_map(|touch| on_cell(touch).or_else(|| scanning(touch))))
+        (touches.iter().find_map(|touch| on_cell(touch).or_else(|| self.scan_ahead(touch, place))))
             .or_else(|| share.scans().find_map(|scan| writing(&scan.span)))
+    }
+
+    fn scan_ahead(&self, touch: &Touch, place: Version) -> Option<ShareId> {
+        let mut scans = self.scans.iter().filter(|(waiter, _)| touch.writes && waiter.place < place);
+        scans.find(|(_, span)| self.slots[touch.slot].is_in(span)).map(|(waiter, _)| waiter.id())
     }
 }

@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use super::Replica;
 use super::record::Closed;
-use super::slots::Touch;
 use crate::attempt::{Ballot, Decision, Share, ShareId};
 use crate::context::Context;
 use crate::journal::Fact;
@@ -59,13 +58,13 @@ impl Replica {
         if !self.may_vote(id) {
             return ToProposer::Late(self.highest);
         }
-        let touches = &record.work.as_ref().expect("an undecided attempt is unfinished").footprint.touches;
-        let jammed = |touch: &Touch| {
-            self.slots[touch.slot].queue.is_jammed(id.attempt.time, touch.writes, &context.timing)
-        };
-        if let Some(touch) = touches.iter().find(|touch| jammed(touch)).filter(|_| self.is_current()) {
-            return ToProposer::Busy(Some(Box::new(self.slots[touch.slot].cell.key().clone())));
+        if self.is_current()
+            && let Err(jammed) = self.admit(id, &context.timing)
+        {
+            return ToProposer::Busy(Some(Box::new(self.slots[jammed].cell.key().clone())));
         }
+        let work = self.records[&id].work.as_ref().expect("an undecided attempt is unfinished");
+        let touches = &work.footprint.touches;
         let mut conflict = self.progress.votes_above.max(context.witnessed_before_start);
         for touch in touches {
             conflict = conflict.max(self.slots.conflicting(touch));

@@ -264,6 +264,25 @@ fn a_queue_that_is_full_of_writers_has_room_for_a_reader() {
     cluster.finish();
 }
 
+/// No list has two writers, but scans chain them all together, and each link takes two slow hops.
+#[test]
+fn writers_that_scans_chain_together_are_refused_before_the_chain_outgrows_a_call() {
+    let mut cluster = Script::with(Plan { hop: ms(30), ..plan(&[&[1, 2, 3], &[4, 5, 6]]) });
+    let span = Span { start: Key::new("k0"), end: Key::new("k2") };
+    let operations = vec![Operation::Scan(Scan { span, limit: 1, reverse: false })];
+    let scan = Request::Transact(Transaction { operations, ..Transaction::default() });
+    let (mut scans, mut writes) = (vec![], vec![]);
+    for number in 0..400 {
+        writes.push(cluster.append(7, &[&format!("k0.{number}"), &format!("k1.{number}")]));
+        cluster.run_for(ms(10));
+        scans.push(cluster.submit(7, scan.clone()));
+        cluster.run_for(ms(10));
+    }
+    assert!(scans.into_iter().all(|scan| cluster.await_reply(scan).is_ok()));
+    assert!(writes[300..].iter().any(|&write| cluster.await_reply(write).is_ok()));
+    cluster.finish();
+}
+
 /// 1 votes, and from then on hears nothing. Its ballots would still reach the others.
 #[test]
 fn a_node_that_cannot_hear_starts_no_recovery() {

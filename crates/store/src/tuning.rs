@@ -53,7 +53,9 @@ pub fn cache(options: &Options) -> Cache {
 }
 
 pub fn database(options: &Options) -> rocksdb::Options {
-    let mut database = rocksdb::Options::default();
+    // What is reserved for a file and not used is freed as the file is closed, which holds up syncs.
+    let unreserved = rocksdb::Options::default().get_options_from_string("allow_fallocate=false");
+    let mut database = unreserved.expect("RocksDB knows this option");
     database.create_if_missing(true);
     database.create_missing_column_families(true);
     database.set_atomic_flush(true);
@@ -64,7 +66,6 @@ pub fn database(options: &Options) -> rocksdb::Options {
     // A trickle of writeback, where one burst at the end of each file would hold up journal syncs.
     database.set_bytes_per_sync(1 << 20);
     database.set_auto_tuned_ratelimiter(BACKGROUND_BYTES_PER_SECOND_MAX, 5_000, 10);
-    database.set_manifest_preallocation_size(64 << 10);
     database.set_log_level(LogLevel::Warn);
     database.set_keep_log_file_num(2);
     database.set_max_log_file_size(4 << 20);

@@ -93,13 +93,14 @@ pub fn notes(options: &Options, cache: &Cache) -> rocksdb::Options {
 pub fn family(family: Family, options: &Options, cache: &Cache) -> rocksdb::Options {
     let mut cells = notes(options, cache);
     cells.set_arena_block_size((options.write_buffer_bytes / 32).min(1 << 20));
-    // Level 1 is about as large as what level 0 brings it. Outcomes are seldom read, so more may pile up.
-    let (files, level_buffers) = match family {
-        Family::Short => (8, 1),
-        Family::Long => (12, 6),
-        Family::Outcomes => (24, 3),
+    // Each installed copy adds files that few reads touch, and a compaction costs far more than a filter.
+    cells.set_level_zero_file_num_compaction_trigger(24);
+    // Level 1 is about as large as what level 0 brings it.
+    let level_buffers = match family {
+        Family::Short => 4,
+        Family::Long => 6,
+        Family::Outcomes => 3,
     };
-    cells.set_level_zero_file_num_compaction_trigger(files);
     cells.set_max_bytes_for_level_base(level_buffers * options.write_buffer_bytes as u64);
     cells
 }

@@ -21,7 +21,7 @@ from . import ROOT, Failure, wait_until
 
 SHIM_SOURCE = ROOT / "crates/harness/shim/faults.c"
 # Places in the shim's file of dials.
-ADDRESS_DIAL, DISK_STALLED_DIAL = 0, 3
+ADDRESS_DIAL, DISK_DELAY_DIAL, DISK_STALLED_DIAL = 0, 2, 3
 SHIMMED_ADDRESS = IPv4Address("127.0.1.1")
 OWN_NETWORK = "TESSERA_BENCHMARK_OWN_NETWORK"
 LAGGING = re.compile(r'^tessera_replicas\{condition="(?:unvouched|unfilled|behind)"\} (\d+)', re.M)
@@ -77,6 +77,10 @@ class Node:
         except OSError:
             return ""
 
+    def events(self, name):
+        found = re.search(rf'^tessera_events_total{{\w+="{name}"}} (\d+)', self.metrics(), re.M)
+        return int(found[1]) if found else 0
+
     def await_recovery(self, seconds):
         """Seconds until it serves, and until all its replicas are current and stay so; None if not in time."""
         began, serving, current = time.monotonic(), None, None
@@ -131,6 +135,12 @@ class Node:
         signal.pidfd_send_signal(self.handle, signal.SIGSTOP)
         yield
         signal.pidfd_send_signal(self.handle, signal.SIGCONT)
+
+    @contextmanager
+    def disk_slowed(self, milliseconds):
+        self.set_dial(DISK_DELAY_DIAL, milliseconds * 1000)
+        yield
+        self.set_dial(DISK_DELAY_DIAL, 0)
 
     @contextmanager
     def disk_stalled(self):

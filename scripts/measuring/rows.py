@@ -13,6 +13,8 @@ ROWS = {}
 SMALL = {"ranges": 8, "accounts": 100_000}
 EVEN = {"skew": "uniform", "cross_range": 0}
 COPY_RATE = 5000
+# Added to each write and sync.
+SLOW_DISK_MS = 40
 FILL_ROW_BYTES, FILL_MB_PER_SECOND = 20_000, 30
 
 
@@ -202,6 +204,24 @@ family(copy, {
         {"share": 0.01, "row_bytes": 1000, "cap": "5MB"},
     ),
 })  # fmt: skip
+
+
+@row
+def slow_replica(clusters, options, rate):
+    """one range takes 60 MB/s, and for three quarters of the run one replica's disk cannot"""
+    clusters.stop()
+    cluster = clusters.get(nodes=3, ranges=1, accounts=100_000)
+    node, ends = cluster.nodes[-1], options.seconds * 3 / 4
+    node.restart_with_shim()
+    load = Load(cluster, rate=rate or 1500, row_bytes=FILL_ROW_BYTES, **EVEN)
+    load.sleep_until(0)
+    with node.disk_slowed(SLOW_DISK_MS):
+        load.sleep_until(ends)
+    recovery = node.await_recovery(load.remaining() + 60)
+    events = {name: node.events(name) for name in ("block_replayed", "copy_installed", "copy_abandoned")}
+    figures = load.figures() | {"per_s_while_slow": load.between(0, ends)[0], "current_s": recovery["current_s"]}
+    clusters.stop()
+    return figures | events
 
 
 @row

@@ -206,6 +206,11 @@ impl Context {
             || self.journal.pending_bytes > 2 * self.limits.unstored_bytes.max(4 << 20)
     }
 
+    /// Catching up goes no faster than this allows, or a slow disk would be given enough to stall.
+    pub fn disk_is_busy(&self) -> bool {
+        self.journal.pending_bytes > self.limits.unstored_bytes / 16
+    }
+
     pub fn disk_is_swamped(&self) -> bool {
         self.journal.pending_bytes > self.limits.unstored_bytes
     }

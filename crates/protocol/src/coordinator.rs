@@ -5,6 +5,7 @@
 
 mod door;
 mod shares;
+mod throttle;
 
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use slotmap::SlotMap;
 
 use self::door::Door;
 use self::shares::Shares;
+use self::throttle::Throttle;
 use crate::attempt::{Bar, Decision, Intent, Part, ShareId};
 use crate::context::{Context, Timer};
 use crate::evaluate::{self, Results};
@@ -22,7 +24,7 @@ use crate::replica::Replicas;
 use crate::report::Event;
 use crate::{
     Answer, AttemptId, Cell, Failure, Guard, HashMap, Instant, Key, NodeId, Operation, OperationResult,
-    Outcome, RangeId, Reply, Request, RequestId, Row, Ticket, Timestamp, Transaction, Verdict,
+    Outcome, Reply, Request, RequestId, Row, Ticket, Timestamp, Transaction, Verdict,
 };
 
 /// How far ahead of the cluster's time a request id may be.
@@ -47,6 +49,7 @@ pub(crate) struct Coordinator {
     calls: SlotMap<CallId, Call>,
     by_attempt: HashMap<AttemptId, CallId>,
     door: Door,
+    pub throttle: Throttle,
     /// Answers for the amender.
     pub amended: Option<Reply>,
 }
@@ -100,6 +103,7 @@ impl Coordinator {
         let scan_width = if writes(&request) { usize::MAX } else { SCAN_WIDTH };
         let lone_cell = lone_cell(&request);
         let deadline = now + patience;
+        let misplaced = home(&request).is_some_and(|key| replicas.is_outdone(context, key));
 
         let call = Call {
             caller,
@@ -116,6 +120,8 @@ impl Coordinator {
         if !admitted && caller != Caller::Amender {
             context.count(Event::RefusedAtDoor);
             self.finish(context, id, Err(Failure::Overloaded));
+        } else if misplaced && caller != Caller::Amender {
+            self.finish(context, id, Err(Failure::NotServing));
         } else if from_the_future {
             self.finish(context, id, Err(Failure::IdExpired));
         } else if lone_cell.is_some_and(|cell| replicas.read(context, id, cell)) {
@@ -127,7 +133,7 @@ impl Coordinator {
     }
 
     fn begin(&mut self, context: &mut Context, replicas: &Replicas, id: CallId) {
-        let (now, crowded) = (context.now(), self.door.is_half_full(context, self.calls.len()));
+        let now = context.now();
         let call = &mut self.calls[id];
         let attempt = AttemptId { time: context.clock.issue(), coordinator: context.me, boot: context.boot };
         let is_local = |range: &Range| context.disk_is_prompt() && replicas.is_prompt(context, range.id);
@@ -140,13 +146,11 @@ impl Coordinator {
             context.count(Event::RefusedAtDoor);
             return self.finish(context, id, Err(Failure::Unreachable(range.id)));
         }
-        if let Some(until) =
-            ranges().find_map(|range| self.door.slowed_until(now, range.id)).filter(|_| writes(&call.request))
+        if call.attempts == 0
+            && writes(&call.request)
+            && !self.throttle.admits(context, ranges().map(|range| &**range))
         {
-            if crowded || call.deadline <= until {
-                return self.finish(context, id, Err(Failure::Overloaded));
-            }
-            return call.wake(context, id, until - now);
+            return self.finish(context, id, Err(Failure::Overloaded));
         }
         if shares.shares.is_empty() {
             let outcome = Outcome { verdict: Verdict::Committed, epoch: context.map.epoch() };
@@ -330,10 +334,6 @@ impl Coordinator {
         self.finish(context, id, reply);
     }
 
-    pub fn on_slow(&mut self, context: &Context, range: RangeId) {
-        self.door.slow(context, range);
-    }
-
     /// Answers every call, for a node that is ending.
     pub fn abandon(&mut self, context: &mut Context) {
         for id in self.calls.keys().collect::<Vec<_>>() {
@@ -403,6 +403,11 @@ fn request_id(request: &Request) -> Option<&RequestId> {
         Request::Transact(transaction) => transaction.id.as_ref(),
         Request::Close(id) | Request::Peek(id) => Some(id),
     }
+}
+
+/// The key by which a client chooses the node to ask.
+fn home(request: &Request) -> Option<&Key> {
+    request_id(request).map(|id| &id.home).or_else(|| operations(request).first()?.key())
 }
 
 fn operations(request: &Request) -> &[Operation] {

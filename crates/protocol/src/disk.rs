@@ -171,7 +171,11 @@ pub enum Completion {
         bytes: u64,
     },
     Surveyed(Survey),
-    Staged(CopyId),
+    /// `room_bytes` is what the disk has free, less a reserve for the journal and the store.
+    Staged {
+        copy: CopyId,
+        room_bytes: u64,
+    },
     Sealed(CopyId),
     /// `None` if the block was dropped or cannot be read.
     Recalled(ReadId, Option<Block>),

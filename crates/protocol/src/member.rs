@@ -126,7 +126,7 @@ impl Member {
             Message::Evaluated(id, part, results) => {
                 coordinator.on_evaluated(context, replicas, id, part, results)
             }
-            Message::Slow(range) => coordinator.on_slow(context, range),
+            Message::Slow(range, admitted) => coordinator.throttle.slow(context, from, range, admitted),
             Message::Probe(probe) => context.send(from, Message::Echo(probe)),
             Message::Echo(probe) => {
                 if let Some(link) = context.links.get_mut(&from).filter(|_| probe.boot == context.boot) {

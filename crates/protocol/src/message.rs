@@ -23,8 +23,8 @@ pub enum Message {
     Proposer(ShareId, ToProposer),
     /// From a replica to the coordinator.
     Evaluated(ShareId, Part, Results),
-    /// From the source of a copy to a coordinator: hold back writes to the range.
-    Slow(RangeId),
+    /// From a holder that feeds another to a coordinator: let in this share of the range's writes.
+    Slow(RangeId, PerMille),
     /// Is answered at once, behind every notice that has left.
     Probe(Probe),
     Echo(Probe),
@@ -32,6 +32,28 @@ pub enum Message {
     Welcome,
     /// To a replica of the system range: changes that the sender wants, and will ask for again.
     Petition(Vec<Change>),
+}
+
+/// A share in thousandths, and never none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PerMille(u16);
+
+impl PerMille {
+    pub(crate) const ALL: Self = Self(1000);
+
+    pub(crate) fn of(share: f64) -> Self {
+        Self(((share * 1000.0).round() as u16).clamp(1, 1000))
+    }
+
+    pub(crate) fn share(self) -> f64 {
+        f64::from(self.0) / 1000.0
+    }
+}
+
+impl Default for PerMille {
+    fn default() -> Self {
+        Self::ALL
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -12,11 +12,13 @@
 //! - `forget`: it fences old ids, raises its floors and drops records;
 //! - `backlog`: it replays what the others forgot while it was away;
 //! - `take`, `give`, `halves`: it is filled by a copy, or is the source of one;
+//! - `brake`: it slows the range's writers for a holder that it cannot feed fast enough;
 //! - `follow`: it follows its range from map to map, and takes the range's change a step on;
 //! - `restore`, `describe`: it is written to the journal and read back, and explains itself;
 //! - `sample`: it tells the autopilot how busy it is, and where.
 
 mod backlog;
+mod brake;
 mod describe;
 mod execute;
 mod follow;
@@ -96,6 +98,7 @@ pub(crate) struct Replica {
     backlog: backlog::Backlog,
     taking: take::Taking,
     gifts: Vec<give::Gift>,
+    brake: brake::Brake,
     change: follow::ChangeTimes,
 
     /// It has had input this turn.
@@ -136,6 +139,7 @@ impl Replica {
             backlog: backlog::Backlog::default(),
             taking: take::Taking::default(),
             gifts: Vec::new(),
+            brake: brake::Brake::default(),
             change: follow::ChangeTimes::new(context.now()),
             stirred: false,
             tick_at: None,
@@ -217,12 +221,13 @@ impl Replica {
         self.expire_reads(context);
         self.tend_copy(context);
         self.tend_gifts(context);
+        self.tend_brake(context);
         self.round(context);
     }
 
     /// An idle replica has no timer, and so costs nothing.
     fn next_tick(&self, context: &Context) -> Option<Instant> {
-        let waiting = !self.unfinished.is_empty() || !self.reads.is_empty() || !self.gifts.is_empty();
+        let waiting = !self.unfinished.is_empty() || !self.reads.is_empty() || self.feeds_others();
         let streaming = self.peers.iter().any(|peer| peer.is_unsettled(context));
         if waiting || streaming || !self.is_current() || self.range.step().is_some() {
             Some(context.now() + context.timing.quiet / 2)
@@ -249,6 +254,16 @@ impl Replica {
     /// It may execute.
     fn is_current(&self) -> bool {
         self.vouched && self.filled && !self.behind && !self.taking.is_under_way()
+    }
+
+    /// The other voters that answer are a quorum.
+    fn others_suffice(&self, context: &Context) -> bool {
+        self.range.generations().all(|open| open.quorum(|node| node != context.me && !context.is_quiet(node)))
+    }
+
+    /// It needs the disk to catch up more than the range needs its votes.
+    fn spares_its_disk(&self, context: &Context) -> bool {
+        !self.is_current() && context.disk_is_busy() && self.others_suffice(context)
     }
 
     fn generation(&self, id: GenerationId) -> &Generation {

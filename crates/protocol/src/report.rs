@@ -33,6 +33,7 @@ pub enum Event {
     CopyInstalled,
     HalfInstalled,
     CopyAbandoned,
+    NoRoomForCopy,
     WritersSlowed,
     GenerationRetired,
     MoveTurnedBack,
@@ -119,6 +120,8 @@ pub struct CopyProgress {
 pub enum Obstacle {
     /// The newcomer is being filled.
     Copy(NodeId),
+    /// This node's disk lacks so many bytes for its copy.
+    Room(NodeId, u64),
     /// Too few replicas of the generation answer. These do not.
     Quorum(GenerationId, Vec<NodeId>),
     /// An attempt is unfinished.

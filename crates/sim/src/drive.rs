@@ -336,6 +336,7 @@ impl World {
 
     fn bulk(&mut self, id: MachineId) -> Checked {
         let unreadable = self.is_stormy() && self.rng.percent(3);
+        let room_bytes = if self.now < self.machines[id].crammed_until { 0 } else { u64::MAX };
         let drive = &mut self.process(id).drive;
         let work = drive.for_bulk.pop_front().expect("the bulk lane has a job only while it has work");
         let completion = match work {
@@ -343,7 +344,7 @@ impl World {
             BulkWork::Recall(read, number) => {
                 Some(Completion::Recalled(read, drive.backlog.recall(number).filter(|_| !unreadable)))
             }
-            staging => self.machines[id].disk.store.stage(staging)?,
+            staging => self.machines[id].disk.store.stage(staging, room_bytes)?,
         };
         if let Some(completion) = completion {
             self.give(id, Input::Done(completion));

@@ -65,6 +65,8 @@ pub struct Machine {
     pub paused_until: Duration,
     pub stalled_until: [Duration; Lane::ALL.len()],
     pub slow_until: Duration,
+    /// Until then its disk has no room for copies.
+    pub crammed_until: Duration,
 }
 
 pub struct Process {
@@ -97,6 +99,7 @@ impl Machine {
             paused_until: Duration::ZERO,
             stalled_until: Default::default(),
             slow_until: Duration::ZERO,
+            crammed_until: Duration::ZERO,
         }
     }
 

@@ -88,8 +88,9 @@ impl World {
                 lanes.iter().for_each(|&lane| self.machines[victim].stalled_until[lane as usize] = until);
             }
             Fault::SlowDisk => {
-                self.machines[victim].slow_until = self.lasting();
-                note!(self, victim, Fault, "disk is slow until {:.3?}", self.machines[victim].slow_until);
+                let until = self.lasting();
+                (self.machines[victim].slow_until, self.machines[victim].crammed_until) = (until, until);
+                note!(self, victim, Fault, "disk is slow and nearly full until {until:.3?}");
             }
             Fault::ClockJump => self.jump_clock(victim),
             Fault::Crash => self.bounce(victim),

@@ -60,11 +60,15 @@ impl Script {
         self.world.call(MachineId(machine), request, None)
     }
 
-    /// Submits one transaction that appends to each list. The Nth of a script appends `N,`.
-    pub fn append(&mut self, machine: u32, lists: &[&str]) -> usize {
+    pub fn fresh_uuid(&mut self) -> Uuid {
         self.writes += 1;
         let millis = u128::from((WALL_ORIGIN + self.world.now).0 / 1_000_000);
-        let uuid = Uuid((millis << 80 | u128::from(self.writes)).to_be_bytes());
+        Uuid((millis << 80 | u128::from(self.writes)).to_be_bytes())
+    }
+
+    /// Submits one transaction that appends to each list. The Nth of a script appends `N,`.
+    pub fn append(&mut self, machine: u32, lists: &[&str]) -> usize {
+        let uuid = self.fresh_uuid();
         let word = Value::new(format!("{},", self.writes));
         let operations = lists.iter().map(|list| Operation::Append(Key::new(list), word.clone())).collect();
         let id = Some(RequestId { home: Key::new(lists[0]), uuid });
@@ -236,6 +240,11 @@ impl Script {
     /// Stalls the staging of copies, and the backlog.
     pub fn stall_bulk(&mut self, machine: u32, length: Duration) {
         self.world.machines[MachineId(machine)].stalled_until[Lane::Bulk as usize] = self.world.now + length;
+    }
+
+    /// Leaves the disk no room for copies.
+    pub fn cram(&mut self, machine: u32, length: Duration) {
+        self.world.machines[MachineId(machine)].crammed_until = self.world.now + length;
     }
 
     /// Sets the wall clock this far ahead of the true time.

@@ -270,7 +270,7 @@ impl Store {
         (Opaque::new(encode(&rows)), cursor)
     }
 
-    pub fn stage(&mut self, work: BulkWork) -> Checked<Option<Completion>> {
+    pub fn stage(&mut self, work: BulkWork, room_bytes: u64) -> Checked<Option<Completion>> {
         Ok(match work {
             BulkWork::StageChunk(copy, chunk) => {
                 let rows: Vec<(Cell, Row)> = postcard::from_bytes(&chunk).expect("the chunk is a store's");
@@ -279,11 +279,11 @@ impl Store {
                     return Err(misuse(format!("a chunk of {copy:?} is staged out of order, or twice")));
                 }
                 chunks.extend(rows);
-                Some(Completion::Staged(copy))
+                Some(Completion::Staged { copy, room_bytes })
             }
             BulkWork::StageTail(copy, tail) => {
                 self.unsealed(copy)?.tail.extend(tail);
-                Some(Completion::Staged(copy))
+                Some(Completion::Staged { copy, room_bytes })
             }
             BulkWork::Seal(copy) => {
                 self.staged.entry(copy).or_default().sealed = true;
@@ -381,10 +381,12 @@ mod tests {
         let (mut source, mut taker, copy) = (Store::default(), Store::default(), CopyId(1));
         source.write(batch(1, StoreEdit::Write(writes(1, "a", Some("")))), true).unwrap();
         taker.write(batch(1, StoreEdit::Write(writes(1, "c", Some("")))), true).unwrap();
-        taker.stage(BulkWork::StageTail(copy, vec![writes(2, "a", None), writes(3, "b", Some(""))])).unwrap();
-        taker.stage(BulkWork::StageChunk(copy, source.chunk(&Span::data(), None, 99).0)).unwrap();
+        taker
+            .stage(BulkWork::StageTail(copy, vec![writes(2, "a", None), writes(3, "b", Some(""))]), 0)
+            .unwrap();
+        taker.stage(BulkWork::StageChunk(copy, source.chunk(&Span::data(), None, 99).0), 0).unwrap();
         assert!(taker.clone().write(batch(2, StoreEdit::Install(copy, Span::data())), true).is_err());
-        taker.stage(BulkWork::Seal(copy)).unwrap();
+        taker.stage(BulkWork::Seal(copy), 0).unwrap();
         taker.write(batch(2, StoreEdit::Install(copy, Span::data())), true).unwrap();
         assert_eq!(keys(&taker), "b");
     }

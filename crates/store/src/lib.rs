@@ -164,11 +164,11 @@ impl Store {
         Ok(match work {
             BulkWork::StageChunk(copy, chunk) => {
                 self.staging.with_draft(copy, |draft| draft.add_chunk(&chunk))?;
-                Some(Completion::Staged(copy))
+                Some(Completion::Staged { copy, room_bytes: survey::room_bytes(&self.rows)? })
             }
             BulkWork::StageTail(copy, writes) => {
                 self.staging.with_draft(copy, |draft| draft.add_tail(&writes))?;
-                Some(Completion::Staged(copy))
+                Some(Completion::Staged { copy, room_bytes: survey::room_bytes(&self.rows)? })
             }
             BulkWork::Seal(copy) => {
                 self.staging.seal(&self.rows, copy)?;

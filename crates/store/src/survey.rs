@@ -12,6 +12,9 @@ use crate::{Error, read};
 
 /// How many times the search for a middle narrows down before it takes the best so far.
 const DEPTH_MAX: usize = 32;
+/// Copies leave one part in this many of a disk free, up to a limit.
+const RESERVE_PARTS: u64 = 20;
+const RESERVE_BYTES_MAX: u64 = 2 << 30;
 
 pub fn survey(rows: &Rows, spans: Vec<Span>, halve_above: u64) -> Result<Survey, Error> {
     let size = |span| {
@@ -67,9 +70,20 @@ fn cuts(rows: &Rows, part: Bounds) -> Result<Vec<Vec<u8>>, Error> {
     Ok((lowest..=last[shared]).map(|byte| [&last[..shared], &[byte]].concat()).collect())
 }
 
-/// As `df` counts it: space that is reserved for others is neither used nor free.
 pub fn free_percent(folder: &Path) -> Result<u8, Error> {
+    let (free, usable) = free_and_usable_bytes(folder)?;
+    Ok((free * 100).checked_div(usable).map_or(100, |percent| percent as u8))
+}
+
+/// What copies may take of the disk.
+pub fn room_bytes(rows: &Rows) -> Result<u64, Error> {
+    let (free, usable) = free_and_usable_bytes(rows.tables.db.path())?;
+    Ok(free.saturating_sub((usable / RESERVE_PARTS).min(RESERVE_BYTES_MAX)))
+}
+
+/// As `df` counts it: space that is reserved for others is neither used nor free.
+fn free_and_usable_bytes(folder: &Path) -> Result<(u64, u64), Error> {
     let disk = rustix::fs::statvfs(folder).map_err(std::io::Error::from)?;
     let usable = disk.f_blocks.saturating_sub(disk.f_bfree) + disk.f_bavail;
-    Ok((disk.f_bavail * 100).checked_div(usable).map_or(100, |percent| percent as u8))
+    Ok((disk.f_bavail * disk.f_frsize, usable * disk.f_frsize))
 }

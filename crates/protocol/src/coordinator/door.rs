@@ -5,7 +5,7 @@
 
 use super::{guards, operations, writes};
 use crate::context::Context;
-use crate::{HashMap, Instant, Key, Operation, RangeId, Request};
+use crate::{HashMap, Instant, Key, Operation, Request};
 
 /// There is room for this share of the limit on requests however slowly they are answered.
 const ROOM_MIN_DIVISOR: usize = 8;
@@ -18,8 +18,6 @@ pub(super) struct Door {
     period_start: Instant,
     /// Keys whose replicas have no room for more writers, and until when that is believed.
     jammed: HashMap<Key, Instant>,
-    /// Ranges whose writers are held back for a copy's sake, and until when.
-    slowed: HashMap<RangeId, Instant>,
 }
 
 impl Door {
@@ -42,17 +40,11 @@ impl Door {
         earned.max(limit.div_ceil(ROOM_MIN_DIVISOR)).min(limit)
     }
 
-    /// Requests that would only wait are refused from here on, to leave room for the others.
-    pub fn is_half_full(&self, context: &Context, inside: usize) -> bool {
-        inside * 2 > self.room(context) || self.bytes > context.limits.tail_bytes / 4
-    }
-
     pub fn leave(&mut self, context: &Context, bytes: usize, answered: bool) {
         let now = context.now();
         if now - self.period_start >= context.timing.fence {
             (self.answered, self.period_start) = ([0, self.answered[0]], now);
             self.jammed.retain(|_, until| now < *until);
-            self.slowed.retain(|_, until| now < *until);
         }
         self.bytes -= bytes;
         self.answered[0] += usize::from(answered);
@@ -60,13 +52,5 @@ impl Door {
 
     pub fn jam(&mut self, context: &Context, key: Key) {
         self.jammed.insert(key, context.now() + context.timing.quiet);
-    }
-
-    pub fn slow(&mut self, context: &Context, range: RangeId) {
-        self.slowed.insert(range, context.now() + context.timing.quiet);
-    }
-
-    pub fn slowed_until(&self, now: Instant, range: RangeId) -> Option<Instant> {
-        self.slowed.get(&range).copied().filter(|until| now < *until)
     }
 }

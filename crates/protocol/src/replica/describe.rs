@@ -39,7 +39,8 @@ impl Replica {
             return Obstacle::Quorum(short.id, silent(short.voters()));
         }
         if let Some(newcomer) = self.range.newcomer().filter(|_| step == Step::Copying) {
-            return Obstacle::Copy(newcomer);
+            let shortage = self.taking.shortage.filter(|_| !self.is_current());
+            return shortage.map_or(Obstacle::Copy(newcomer), |bytes| Obstacle::Room(context.me, bytes));
         }
         let closing = |id: &&ShareId| self.range.closing.iter().any(|closing| closing.id == id.generation);
         if let Some(id) = self.unfinished.iter().filter(closing).find(|id| self.records[id].route().is_some())

@@ -9,12 +9,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::Replica;
+use super::brake::Flow;
 use crate::attempt::{Effect, weigh};
 use crate::context::Context;
 use crate::disk::{ReadWork, Writes};
-use crate::map::{Nodes, union};
-use crate::message::{CopyRequest, History, Message, Piece, ToRange};
-use crate::report::Event;
+use crate::message::{CopyRequest, History, PerMille, Piece, ToRange};
 use crate::{CopyId, Instant, NodeId, Opaque, Position, Span};
 
 /// Pieces that are sent and not yet staged.
@@ -22,6 +21,8 @@ const WINDOW: usize = 8;
 /// Bytes of rows sent for each byte of tail. Slowed writers get the tail's share, and since they also
 /// add rows ahead of the pass, it must be well below the rows'.
 const ROWS_PER_TAIL: usize = 3;
+/// Writers that want most of the link get one part in this many.
+const LINK_PARTS_IN_HASTE: f64 = 16.0;
 /// A tail this many times its limit means that writers cannot be slowed, and the copy is given up.
 const TAIL_OVERRUN: usize = 4;
 
@@ -40,8 +41,10 @@ pub(super) struct Gift {
     pieces: VecDeque<Piece>,
     staged: u64,
     sent: usize,
-    /// The coordinators that have written to the range since the copy began.
-    writers: Nodes,
+    /// The pieces as they are staged.
+    link: Flow,
+    /// The writers have lately wanted more than the tail's share of the link.
+    outrun: bool,
 }
 
 enum Pass {
@@ -49,7 +52,8 @@ enum Pass {
     At(Option<Opaque>),
     Reading,
     Read,
-    Ended,
+    /// What the copy lacks will be in the node's backlog, from this offset on.
+    Ended(u64),
 }
 
 impl Gift {
@@ -62,6 +66,30 @@ impl Gift {
         }
         self.tail_bytes -= taken;
         self.pieces.push_back(Piece::Tail(writes));
+    }
+
+    fn has_ended(&self) -> bool {
+        matches!(self.pass, Pass::Ended(_))
+    }
+
+    /// The share of the `wanted` bytes a second that may be written.
+    ///
+    /// A write costs the link one and a half times its size: once in the tail, and half of the time
+    /// again in a chunk. So writers that want over two thirds of the link lose least if the copy
+    /// ends soon, and the others if they get all that the tail can carry.
+    pub fn share(&mut self, context: &Context, elapsed: Duration, wanted: f64) -> f64 {
+        self.link.pass(elapsed, PerMille::ALL, context.timing.straggler);
+        let cap = context.map.settings().copy_bytes_per_second as f64;
+        let (link, parts) = (self.link.rate().min(cap), (ROWS_PER_TAIL + 1) as f64);
+        let fill = self.tail_bytes as f64 / context.limits.tail_bytes as f64;
+        // A link may only be faltering, and so gets the whole tail. The rate limit is certain.
+        let doomed = fill > 0.125 && wanted * parts > cap;
+        self.outrun = fill > 1.0 || doomed || self.outrun && wanted * parts > link;
+        if !self.outrun || self.has_ended() || context.is_down(self.taker) {
+            return 1.0;
+        }
+        let allowed = link / if wanted * 1.5 > link { LINK_PARTS_IN_HASTE } else { parts };
+        allowed * (2.0 - fill).clamp(0.0, 1.0) / wanted.max(1.0)
     }
 }
 
@@ -99,18 +127,20 @@ impl Replica {
             pieces: VecDeque::new(),
             staged: 0,
             sent: 0,
-            writers: Nodes::new(),
+            link: Flow::default(),
+            outrun: false,
         });
     }
 
     pub(super) fn extend_gifts(&mut self, writes: &Writes) {
-        for gift in self.gifts.iter_mut().filter(|gift| !matches!(gift.pass, Pass::Ended)) {
-            let (writer, writes) = (writes.version.attempt.coordinator, writes.within(&gift.span));
+        if !self.feeds_others() {
+            return;
+        }
+        self.brake.count_write(writes.version.attempt.coordinator, weigh(&writes.cells));
+        for gift in self.gifts.iter_mut().filter(|gift| !gift.has_ended()) {
+            let writes = writes.within(&gift.span);
             gift.tail_bytes += weigh(&writes.cells);
             gift.tail.push_back(writes);
-            if !gift.writers.contains(&writer) {
-                gift.writers = union(gift.writers.iter().copied().chain([writer]));
-            }
         }
     }
 
@@ -125,7 +155,7 @@ impl Replica {
     }
 
     pub(super) fn on_measured(&mut self, span: &Span, bytes: u64) -> bool {
-        let passing = |gift: &&mut Gift| *span == gift.span && !matches!(gift.pass, Pass::Ended);
+        let passing = |gift: &&mut Gift| *span == gift.span && !gift.has_ended();
         self.gifts
             .iter_mut()
             .filter(passing)
@@ -146,12 +176,16 @@ impl Replica {
             return context.send(from, self.address(ToRange::NoCopy(copy)));
         };
         gift.heard_at = context.now();
-        while gift.staged < staged && gift.pieces.pop_front().is_some() {
+        while let Some(piece) = gift.pieces.pop_front_if(|_| gift.staged < staged) {
+            gift.link.add(piece.weight());
             gift.staged += 1;
             gift.sent = gift.sent.saturating_sub(1);
         }
         if resend {
             gift.sent = 0;
+        }
+        if let Pass::Ended(offset) = gift.pass {
+            self.brake.follow(context, from, offset);
         }
     }
 
@@ -177,7 +211,7 @@ impl Replica {
                 gift.sent += 1;
             }
         }
-        gifts.retain(|gift| !(matches!(gift.pass, Pass::Ended) && gift.pieces.is_empty()));
+        gifts.retain(|gift| !(gift.has_ended() && gift.pieces.is_empty()));
         self.gifts = gifts;
     }
 
@@ -208,27 +242,18 @@ impl Replica {
                 let mut progress = self.progress.clone();
                 progress.votes_above = progress.votes_above.max(self.highest);
                 gift.pieces.push_back(Piece::End(History { range: self.range.clone(), progress }));
-                gift.pass = Pass::Ended;
+                gift.pass = Pass::Ended(context.spilled_bytes);
             }
             _ => {}
         }
     }
 
-    /// Slows the range's writers while a tail is too long, and drops gifts that are of no more use.
+    /// Drops gifts that are of no more use.
     pub(super) fn tend_gifts(&mut self, context: &mut Context) {
         let (now, limit) = (context.now(), context.limits.tail_bytes);
         self.gifts.retain(|gift| {
             now - gift.heard_at < context.timing.newcomer && gift.tail_bytes <= limit * TAIL_OVERRUN
         });
-        for gift in self
-            .gifts
-            .iter()
-            .filter(|gift| gift.tail_bytes > limit && !context.is_quiet(gift.taker))
-            .collect::<Vec<_>>()
-        {
-            context.count(Event::WritersSlowed);
-            gift.writers.iter().for_each(|&writer| context.send(writer, Message::Slow(self.range.id)));
-        }
         self.gifts.iter().for_each(|gift| context.suspect(gift.taker));
     }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::recollect::Recollection;
+use super::stream::Peer;
 use super::{Durable, Replica};
 use crate::attempt::ShareId;
 use crate::context::{Context, Reading};
@@ -12,7 +13,7 @@ use crate::journal::Fact;
 use crate::map::Range;
 use crate::message::{Message, ToProposer, ToRange, ToShare};
 use crate::report::{RangeReport, Stuck};
-use crate::{Cell, GenerationId, HashMap, NodeId, Position, RangeId, Timestamp};
+use crate::{Cell, GenerationId, HashMap, Key, NodeId, Position, RangeId, Timestamp};
 
 #[derive(Default)]
 pub(crate) struct Replicas {
@@ -148,7 +149,9 @@ impl Replicas {
             Completion::Measured { span, bytes } => {
                 self.stir_each(|replica| replica.on_measured(&span, bytes))
             }
-            Completion::Staged(copy) => self.stir_each(|replica| replica.on_staged(context, copy)),
+            Completion::Staged { copy, room_bytes } => {
+                self.stir_each(|replica| replica.on_staged(context, copy, room_bytes))
+            }
             Completion::Sealed(copy) => self.stir_each(|replica| replica.on_sealed(context, copy)),
             Completion::Synced(_)
             | Completion::Stored(_)
@@ -172,6 +175,21 @@ impl Replicas {
     /// Whether a replica here will have an attempt's results as soon as any other.
     pub fn is_prompt(&self, context: &Context, range: RangeId) -> bool {
         self.by_range.get(&range).is_some_and(|replica| replica.is_prompt(context))
+    }
+
+    /// Whether the key's replica here is busy catching up, while its peers can serve clients without it.
+    pub fn is_outdone(&self, context: &Context, key: &Key) -> bool {
+        self.by_range.get(&context.map.range_of(key).id).is_some_and(|replica| {
+            let is_fit = |peer: &Peer| {
+                peer.node != context.me
+                    && !context.is_quiet(peer.node)
+                    && peer.reports.latest.reached.includes(&replica.progress.gone)
+            };
+            (replica.behind || !replica.filled)
+                && replica.range.current[0].has_voter(context.me)
+                && replica.others_suffice(context)
+                && replica.peers.iter().any(is_fit)
+        })
     }
 
     /// Brings the set in line with the context's map, which the journal already has.

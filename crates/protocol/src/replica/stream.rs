@@ -208,10 +208,7 @@ impl Replica {
     /// So it asks for only a few, unless the others cannot finish anything without it.
     pub(super) fn fetch_bodies(&mut self, context: &mut Context) {
         let now = context.now();
-        let others_suffice = self
-            .range
-            .generations()
-            .all(|open| open.quorum(|node| node != context.me && !context.is_quiet(node)));
+        let others_suffice = self.others_suffice(context);
         if others_suffice && !self.is_current() && self.range.newcomer() != Some(context.me) {
             return;
         }

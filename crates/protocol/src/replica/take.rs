@@ -17,11 +17,15 @@ use crate::{CopyId, Instant, NodeId, Span};
 
 /// Copies that one node takes at once.
 const COPIES_MAX: usize = 4;
+/// A copy needs one part in this many beyond its size, for the tail and for compacting it.
+const SLACK_PARTS: u64 = 4;
 
 #[derive(Default)]
 pub(super) struct Taking {
     copy: Option<Box<Copy>>,
     retry_at: Instant,
+    /// The bytes that the disk was short of, unless a copy has since found room.
+    pub shortage: Option<u64>,
 }
 
 struct Copy {
@@ -147,11 +151,21 @@ impl Replica {
         context.output.bulk.append(&mut work);
     }
 
-    /// Returns whether the copy is this replica's.
-    pub(super) fn on_staged(&mut self, context: &mut Context, id: CopyId) -> bool {
+    /// Returns whether the copy is this replica's. One that will not fit is given up before it can
+    /// fill the disk, which would stop the whole node.
+    pub(super) fn on_staged(&mut self, context: &mut Context, id: CopyId, room_bytes: u64) -> bool {
         let Some(copy) = self.taking.get(id) else { return false };
         copy.staging -= 1;
-        self.pull(context, false);
+        let size = copy.bytes_expected.max(copy.bytes);
+        let needed = size - copy.bytes + size / SLACK_PARTS + 1;
+        self.taking.shortage = (needed > room_bytes).then(|| needed - room_bytes);
+        if self.taking.shortage.is_some() {
+            context.count(Event::NoRoomForCopy);
+            self.abandon_copy(context);
+            self.taking.retry_at = context.now() + context.timing.request;
+        } else {
+            self.pull(context, false);
+        }
         true
     }
 
@@ -164,13 +178,13 @@ impl Replica {
 
     /// Shows the source that the taker is alive, and notices when the source is not.
     pub(super) fn tend_copy(&mut self, context: &mut Context) {
-        let Some(copy) = self.taking.copy.as_mut().filter(|copy| copy.history.is_none()) else { return };
+        let Some(copy) = self.taking.copy.as_mut() else { return };
         context.suspect(copy.source);
         // The more there is to lose, the longer a silent source is waited for.
         let invested = (context.now() - copy.started_at) / 2;
         let silent = context.is_down(copy.source)
             && context.silence(copy.source) >= invested.min(context.timing.newcomer);
-        if silent || !self.holders.contains(&copy.source) {
+        if copy.history.is_none() && (silent || !self.holders.contains(&copy.source)) {
             self.abandon_copy(context);
         } else if context.now() - copy.pulled_at >= context.timing.straggler / 2 {
             copy.pulled_at = context.now();
@@ -197,15 +211,16 @@ impl Replica {
 
     /// Returns whether the copy is this replica's.
     pub(super) fn on_sealed(&mut self, context: &mut Context, id: CopyId) -> bool {
-        if !self.on_staged(context, id) {
-            return false;
-        }
-        let copy = self.taking.get(id).expect("just staged");
+        let Some(copy) = self.taking.get(id) else { return false };
         let history = copy.history.take().expect("a copy is sealed after its end");
+        copy.staging -= 1;
+        let is_half = copy.half.is_some();
+        self.pull(context, false);
         // A generation may have retired since the source was in it.
-        let fits = match copy.half {
-            Some(_) => history.range == self.range,
-            None => has_history(&self.range, history.range.generations(), &history.progress.reached),
+        let fits = if is_half {
+            history.range == self.range
+        } else {
+            has_history(&self.range, history.range.generations(), &history.progress.reached)
         };
         if fits {
             self.install(context, id, history);

@@ -21,7 +21,9 @@ impl Replica {
     pub(super) fn on_pre_accept(&mut self, context: &mut Context, from: NodeId, share: Arc<Share>) {
         let id = share.id;
         let votes = self.generation(id.generation).has_voter(context.me);
-        let full = context.record_bytes > context.limits.record_bytes || context.disk_is_swamped();
+        let full = context.record_bytes > context.limits.record_bytes
+            || context.disk_is_swamped()
+            || votes && self.spares_its_disk(context);
         let reply = match self.records.get(&id).and_then(|record| record.vote) {
             Some(vote) => ToProposer::Vote(vote),
             None if full && self.records.len() >= RECORDS_RESERVED && !self.range.is_system() => {

@@ -74,6 +74,9 @@ impl Names {
     fn obstacle(&self, obstacle: &Obstacle) -> String {
         match obstacle {
             Obstacle::Copy(node) => format!("{} to be filled", self.node(*node)),
+            Obstacle::Room(node, bytes) => {
+                format!("{} MiB more of free disk on {}", bytes.div_ceil(1 << 20), self.node(*node))
+            }
             Obstacle::Quorum(generation, silent) => {
                 format!("a majority of generation {generation}, with no answer from {}", self.nodes(silent))
             }

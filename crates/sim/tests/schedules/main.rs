@@ -1,6 +1,7 @@
 //! Schedules that need one rule each. `mutants.toml` names the breakage that each must catch.
 
 mod disks;
+mod feeding;
 mod holes;
 mod hub;
 mod regressions;

@@ -42,7 +42,7 @@ impl<'scope, 'env> Driver<'scope, 'env> {
     /// Returns `Ok` when the node was asked to stop, and has.
     pub fn run(mut self) -> Result<(), Fault> {
         let Process { options, inbox, meters, .. } = self.process;
-        let mut pace = Pace::new(options.resources.gather_max, Instant::now());
+        let mut pace = Pace::new(options.resources.gather_max, options.resources.busy_rate, Instant::now());
         let mut due = Instant::now();
         let mut stop_at: Option<Instant> = None;
         loop {

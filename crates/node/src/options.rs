@@ -29,17 +29,23 @@ pub struct Resources {
     pub peer_queue_bytes: usize,
     /// The longest that a busy node lets input gather between turns. A quiet node never does.
     pub gather_max: Duration,
+    /// Journal entries, loads and replies a second from which input gathers that long.
+    pub busy_rate: f64,
     pub journal: tessera_journal::Options,
     pub store: tessera_store::Options,
 }
 
 impl Default for Resources {
     fn default() -> Self {
+        // On a single core, the threads and packets that one turn sets off compete with the next turn.
+        let single_core = std::thread::available_parallelism().is_ok_and(|cores| cores.get() == 1);
+        let (gather_ms, busy_rate) = if single_core { (5, 2_000.0) } else { (1, 40_000.0) };
         Self {
             network_threads: 1,
             reader_threads: 4,
             peer_queue_bytes: 64 << 20,
-            gather_max: Duration::from_millis(1),
+            gather_max: Duration::from_millis(gather_ms),
+            busy_rate,
             journal: Default::default(),
             store: Default::default(),
         }

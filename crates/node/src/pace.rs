@@ -2,29 +2,29 @@
 //!
 //! Each turn wakes the journal, the store, the readers, the network and then every peer, and those
 //! wake-ups cost the same whether the turn holds one transaction or a hundred. So a busy node spaces
-//! its turns out. A lone client cannot keep a node that busy, and so never waits.
+//! its turns out. A lone client cannot keep a node of several cores that busy, and so never waits.
 
 use std::time::{Duration, Instant};
 
 use tessera_protocol::Output;
 use tessera_protocol::disk::{JournalWork, ReadWork};
 
-/// Pieces of work a second up to which turns are not spaced, and from which they are spaced most.
-const RATE_QUIET: f64 = 10_000.0;
-const RATE_BUSY: f64 = 40_000.0;
+/// Turns are not spaced below this share of the busy rate.
+const QUIET_SHARE: f64 = 0.25;
 /// The rate is measured afresh this often.
 const WINDOW: Duration = Duration::from_millis(20);
 
 pub struct Pace {
     spacing_max: Duration,
+    busy_rate: f64,
     spacing: Duration,
     window_start: Instant,
     work: usize,
 }
 
 impl Pace {
-    pub fn new(spacing_max: Duration, now: Instant) -> Self {
-        Self { spacing_max, spacing: Duration::ZERO, window_start: now, work: 0 }
+    pub fn new(spacing_max: Duration, busy_rate: f64, now: Instant) -> Self {
+        Self { spacing_max, busy_rate, spacing: Duration::ZERO, window_start: now, work: 0 }
     }
 
     /// Takes note of a turn, and returns the earliest start of the next.
@@ -33,7 +33,7 @@ impl Pace {
         let elapsed = start - self.window_start;
         if elapsed >= WINDOW {
             let rate = self.work as f64 / elapsed.as_secs_f64();
-            let busyness = ((rate - RATE_QUIET) / (RATE_BUSY - RATE_QUIET)).clamp(0.0, 1.0);
+            let busyness = ((rate / self.busy_rate - QUIET_SHARE) / (1.0 - QUIET_SHARE)).clamp(0.0, 1.0);
             self.spacing = self.spacing_max.mul_f64(busyness);
             (self.window_start, self.work) = (start, 0);
         }
@@ -62,7 +62,7 @@ mod tests {
     fn only_a_busy_node_spaces_its_turns() {
         let spacing_max = Duration::from_millis(1);
         let mut now = Instant::now();
-        let mut pace = Pace::new(spacing_max, now);
+        let mut pace = Pace::new(spacing_max, 40_000.0, now);
         let mut spacing_after = |elapsed: Duration, work| {
             now += elapsed;
             pace.after_turn(now, work) - now

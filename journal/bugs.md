@@ -54,3 +54,6 @@ In the protocol. Scripts are in `crates/sim/tests/schedules/regressions.rs`.
   needed a node whose connections kept breaking. Each reset lost a fifth of a second of letters, and admission did not see chains
   that run through scans and fresh keys: see [overload.md](overload.md). Guarded by the scenario `lossy-majority`, by
   `writers_that_scans_chain_together_…` and by `a_new_connection_repeats_…`.
+- Scans were never refused, and each writer that left a queue woke all of them. Behind a burst of writers they piled up by the
+  thousand, and slowed its drain until a split took over 90 s. Found by the harness (`--seed 618940278 --rate 20000 --serve=`).
+  Guarded by `scans_do_not_pile_up_…`.

@@ -12,12 +12,14 @@ use std::collections::BTreeSet;
 use smallvec::SmallVec;
 
 use super::Replica;
-use super::slots::{SlotId, Touch};
+use super::slots::{Slot, Touch};
 use crate::attempt::{Share, ShareId};
-use crate::{GenerationId, Timestamp, Timing, Version};
+use crate::{GenerationId, Key, Timestamp, Timing, Version};
 
 /// However slowly a queue moves, it has room for this many writers.
 const WRITERS_MIN: usize = 8;
+/// However long they wait, a range has room for this many scans.
+const SCANS_MIN: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Queue {
@@ -127,13 +129,21 @@ impl Queue {
 }
 
 impl Replica {
-    /// Lets an attempt that is lined up have a vote, or names the cell at which it would wait too long.
-    pub(super) fn admit(&mut self, id: ShareId, timing: &Timing) -> Result<(), SlotId> {
+    /// Lets an attempt that is lined up have a vote, or names the key at which it would wait too long.
+    pub(super) fn admit(&mut self, share: &Share, timing: &Timing) -> Result<(), Key> {
+        let id = share.id;
         let work = self.records[&id].work.as_ref().expect("an undecided attempt is unfinished");
         let (touches, time) = (&work.footprint.touches, id.attempt.time);
         let queue = |touch: &Touch| &self.slots[touch.slot].queue;
         if let Some(touch) = touches.iter().find(|touch| queue(touch).is_jammed(time, touch.writes, timing)) {
-            return Err(touch.slot);
+            return Err(self.slots[touch.slot].cell.key().clone());
+        }
+        // A scan meets the worst of many queues, so it is refused only when there is no hope.
+        let hopeless = |slot: &&Slot| slot.queue.has_writer_up_to(time - timing.request);
+        if self.scans.len() > SCANS_MIN
+            && let Some(slot) = share.scans().find_map(|scan| self.slots.within(&scan.span).find(hopeless))
+        {
+            return Err(slot.cell.key().clone());
         }
         let old = Version { at: time - timing.quiet * 4, ..Version::default() };
         let late = touches.iter().filter(|touch| touch.writes).find(|touch| {
@@ -144,7 +154,7 @@ impl Replica {
         if let Some(touch) = late {
             let Latecomers { waiting, served } = &mut self.latecomers;
             if waiting.len() >= WRITERS_MIN + served.lately(time, timing) {
-                return Err(touch.slot);
+                return Err(self.slots[touch.slot].cell.key().clone());
             }
             waiting.insert(id);
         }
@@ -204,10 +214,11 @@ impl Replica {
         }
         self.scans.retain(|(waiter, _)| waiter.id() != id);
         let writes_in = |span| touches.iter().any(|touch| touch.writes && self.slots[touch.slot].is_in(span));
-        self.runnable
-            .extend(self.scans.iter().filter(|(_, span)| writes_in(span)).map(|(waiter, _)| waiter.id()));
+        let freed = self.scans.iter().filter(|(waiter, span)| waiter.place > place && writes_in(span));
+        self.runnable.extend(freed.map(|(waiter, _)| waiter.id()));
         for scan in share.scans() {
-            self.runnable.extend(self.slots.within(&scan.span).flat_map(|slot| slot.queue.front()));
+            let firsts = self.slots.within(&scan.span).filter_map(|slot| slot.queue.waiters.first());
+            self.runnable.extend(firsts.filter(|first| first.writes && first.place > place).map(Waiter::id));
         }
     }
 

@@ -61,9 +61,9 @@ impl Replica {
             return ToProposer::Late(self.highest);
         }
         if self.is_current()
-            && let Err(jammed) = self.admit(id, &context.timing)
+            && let Err(jammed) = self.admit(&share, &context.timing)
         {
-            return ToProposer::Busy(Some(Box::new(self.slots[jammed].cell.key().clone())));
+            return ToProposer::Busy(Some(Box::new(jammed)));
         }
         let work = self.records[&id].work.as_ref().expect("an undecided attempt is unfinished");
         let touches = &work.footprint.touches;

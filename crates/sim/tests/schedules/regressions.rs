@@ -264,18 +264,35 @@ fn a_queue_that_is_full_of_writers_has_room_for_a_reader() {
     cluster.finish();
 }
 
+fn scan_of_both_ranges() -> Request {
+    let span = Span { start: Key::new("k0"), end: Key::new("k2") };
+    let operations = vec![Operation::Scan(Scan { span, limit: 1, reverse: false })];
+    Request::Transact(Transaction { operations, ..Transaction::default() })
+}
+
+#[test]
+fn scans_do_not_pile_up_behind_a_writer_that_has_outlasted_a_call() {
+    let mut cluster = cluster(&[&[1, 2, 3], &[4, 5, 6]]);
+    cluster.withhold(4, &[1, 2, 3], pre_accept);
+    cluster.append(4, &["k0"]);
+    for _ in 0..100 {
+        cluster.run_for(ms(60));
+        cluster.submit(7, scan_of_both_ranges());
+    }
+    let scan = cluster.submit(7, scan_of_both_ranges());
+    assert_eq!(cluster.await_reply(scan), Err(Failure::Overloaded));
+    cluster.finish();
+}
+
 /// No list has two writers, but scans chain them all together, and each link takes two slow hops.
 #[test]
 fn writers_that_scans_chain_together_are_refused_before_the_chain_outgrows_a_call() {
     let mut cluster = Script::with(Plan { hop: ms(30), ..plan(&[&[1, 2, 3], &[4, 5, 6]]) });
-    let span = Span { start: Key::new("k0"), end: Key::new("k2") };
-    let operations = vec![Operation::Scan(Scan { span, limit: 1, reverse: false })];
-    let scan = Request::Transact(Transaction { operations, ..Transaction::default() });
     let (mut scans, mut writes) = (vec![], vec![]);
     for number in 0..400 {
         writes.push(cluster.append(7, &[&format!("k0.{number}"), &format!("k1.{number}")]));
         cluster.run_for(ms(10));
-        scans.push(cluster.submit(7, scan.clone()));
+        scans.push(cluster.submit(7, scan_of_both_ranges()));
         cluster.run_for(ms(10));
     }
     assert!(scans.into_iter().all(|scan| cluster.await_reply(scan).is_ok()));

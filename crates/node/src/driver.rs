@@ -1,5 +1,6 @@
 //! The core thread's loop: wait for input, run one turn, hand its output to the other threads.
 
+use std::pin::pin;
 use std::time::{Duration, Instant};
 use std::{mem, thread};
 
@@ -7,6 +8,8 @@ use foldhash::HashMap;
 use tessera_protocol::map::Refusal;
 use tessera_protocol::{Comparison, Epoch, Failure, Node, Output, Ticket};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::task::yield_now;
+use tokio::time::sleep_until;
 
 use crate::Meter;
 use crate::clock::Clock;
@@ -40,13 +43,22 @@ impl<'scope, 'env> Driver<'scope, 'env> {
     }
 
     /// Returns `Ok` when the node was asked to stop, and has.
-    pub fn run(mut self) -> Result<(), Fault> {
+    pub async fn run(mut self) -> Result<(), Fault> {
         let Process { options, inbox, meters, .. } = self.process;
         let mut pace = Pace::new(options.resources.gather_max, options.resources.busy_rate, Instant::now());
         let mut due = Instant::now();
         let mut stop_at: Option<Instant> = None;
+        let mut timer = pin!(sleep_until(due.into()));
         loop {
-            let input = inbox.take(due);
+            if timer.deadline() > due.into() || timer.is_elapsed() {
+                timer.as_mut().reset(due.into());
+            }
+            tokio::select! {
+                biased;
+                () = inbox.news() => {}
+                () = &mut timer => if Instant::now() < due { continue },
+            }
+            let input = inbox.take();
             let (stop, more) = (input.stop, input.more);
             let start = Instant::now();
             let output = self.turn(input)?;
@@ -67,8 +79,15 @@ impl<'scope, 'env> Driver<'scope, 'env> {
                 }
                 due = due.min(limit);
             }
-            if !more {
-                thread::sleep(earliest - end);
+            // The letters leave.
+            yield_now().await;
+            let rest = earliest.saturating_duration_since(Instant::now());
+            if !more && !rest.is_zero() {
+                // Deaf to its sockets, the thread costs those who write to it no wake-up.
+                thread::sleep(rest);
+                // One yield finds the sockets that are ready, and the next reads them.
+                yield_now().await;
+                yield_now().await;
             }
         }
     }

@@ -12,11 +12,11 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Instant;
 
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::{Mutex, MutexGuard};
 use tessera_protocol::disk::Completion;
 use tessera_protocol::map::{Address, Change, Map, Refusal};
 use tessera_protocol::{Comparison, Envelope, Epoch, Exit, Failure, Limits, Node, Span};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::Traffic;
 use crate::error::Fault;
@@ -55,7 +55,7 @@ pub struct Input {
 pub struct Inbox {
     pub traffic: Arc<Traffic>,
     state: Mutex<State>,
-    arrival: Condvar,
+    arrival: Notify,
     peer_bytes: Arc<Semaphore>,
     requests_max: usize,
     request_bytes_max: usize,
@@ -88,7 +88,7 @@ impl Inbox {
         Self {
             traffic: Arc::default(),
             state: Mutex::default(),
-            arrival: Condvar::new(),
+            arrival: Notify::new(),
             peer_bytes: Arc::new(Semaphore::new(PEER_BYTES_MAX)),
             requests_max: limits.requests,
             request_bytes_max: limits.request_bytes,
@@ -153,10 +153,15 @@ impl Inbox {
         self.put(|queues| _ = queues.next.fault.get_or_insert(fault));
     }
 
-    /// Waits until there is input, or until the deadline.
-    pub fn take(&self, deadline: Instant) -> Input {
+    /// Returns once there is input.
+    pub async fn news(&self) {
+        while !self.state.lock().news {
+            self.arrival.notified().await;
+        }
+    }
+
+    pub fn take(&self) -> Input {
         let mut guard = self.state.lock();
-        self.arrival.wait_while_until(&mut guard, |state| !state.news, deadline);
         let State { stopping, news, queues, .. } = &mut *guard;
         let mut input = mem::take(&mut queues.next);
 
@@ -184,9 +189,11 @@ impl Inbox {
 
     /// Makes a system call only if the core thread is asleep.
     fn announce(&self, mut state: MutexGuard<State>) {
-        state.news = true;
+        let first = !mem::replace(&mut state.news, true);
         drop(state);
-        self.arrival.notify_one();
+        if first {
+            self.arrival.notify_one();
+        }
     }
 }
 
@@ -277,7 +284,7 @@ mod tests {
         assert_eq!(submit(&inbox, 1), Some(Failure::Overloaded));
         inbox.complete([Completion::Synced(Position(1))]);
 
-        let input = inbox.take(Instant::now());
+        let input = inbox.take();
         assert_eq!((input.completions.len(), input.submissions.len(), input.more), (1, 7, true));
         assert_eq!(submit(&inbox, 1), None);
     }
@@ -290,7 +297,7 @@ mod tests {
         for _ in 0..100 {
             inbox.deliver(vec![], TURN_PEER_BYTES).await;
         }
-        let turn = (1..100).find(|_| !inbox.take(Instant::now()).submissions.is_empty());
+        let turn = (1..100).find(|_| !inbox.take().submissions.is_empty());
         assert_eq!(turn, Some(TURN_REQUESTS / TRICKLE_REQUESTS));
     }
 
@@ -302,7 +309,7 @@ mod tests {
         assert_eq!(submit(&inbox, 1), None);
         inbox.stop();
         assert_eq!(submit(&inbox, 1), Some(Failure::NotServing));
-        let input = inbox.take(Instant::now());
+        let input = inbox.take();
         assert_eq!((input.submissions.len(), input.stop), (1, true));
     }
 
@@ -314,6 +321,6 @@ mod tests {
         inbox.close();
         inbox.complete([Completion::Synced(Position(2))]);
         inbox.open();
-        assert!(inbox.take(Instant::now()).completions.is_empty());
+        assert!(inbox.take().completions.is_empty());
     }
 }

@@ -29,6 +29,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::thread;
 
+use tokio::runtime;
 use tokio::sync::{oneshot, watch};
 
 pub use error::{Error, NotRunning};
@@ -61,9 +62,27 @@ pub fn start(options: Options) -> Result<(Handle, Running), Error> {
     let (map, map_receiver) = watch::channel(None);
     let handle = Handle::new(inbox.clone(), map_receiver, meters.clone());
     let run = move || {
-        let peers =
-            Peers::start(listener, options.tls.clone(), &options.resources, inbox.clone(), meters.clone())?;
-        Process { options, folder, inbox, peers, map, meters }.run()
+        let runtime = runtime::Builder::new_current_thread().enable_all().build().map_err(Error::Thread)?;
+        let network = match options.resources.network_threads {
+            0 => None,
+            threads => Some(
+                runtime::Builder::new_multi_thread()
+                    .worker_threads(threads)
+                    .thread_name("peers")
+                    .enable_all()
+                    .build()
+                    .map_err(Error::Thread)?,
+            ),
+        };
+        let peers = Peers::start(
+            network.as_ref().unwrap_or(&runtime).handle().clone(),
+            listener,
+            options.tls.clone(),
+            &options.resources,
+            inbox.clone(),
+            meters.clone(),
+        )?;
+        Process { runtime, options, folder, inbox, peers, map, meters }.run()
     };
     let (ended, end) = oneshot::channel();
     thread::Builder::new().name("core".into()).spawn(|| ended.send(run())).map_err(Error::Thread)?;

@@ -6,7 +6,8 @@ use std::thread;
 
 use tessera_protocol::Replay;
 use tessera_protocol::map::{Map, Member, Standing};
-use tokio::sync::watch;
+use tokio::runtime::Runtime;
+use tokio::sync::{oneshot, watch};
 use tracing::{debug, error, info};
 
 use crate::clock::Clock;
@@ -20,6 +21,8 @@ use crate::{Error, Meter, Meters, Options, replay};
 
 /// What lasts from one life to the next.
 pub struct Process {
+    /// Runs the driver and the connections to peers, on the core thread.
+    pub runtime: Runtime,
     pub options: Options,
     pub folder: DataFolder,
     pub inbox: Arc<Inbox>,
@@ -58,7 +61,7 @@ impl Process {
         let clock = Clock::start();
         let seed = RandomState::new().hash_one(clock.now().wall);
         let mut state = Replay::new(config.clone(), seed, clock.now());
-        let disk = self.open_disk(&mut state)?;
+        let disk = self.aside(|| self.open_disk(&mut state))?;
         let node = state.finish(clock.now());
         if node.candidate().is_some() {
             info!(seeds = ?config.seeds, "waiting for a place in a cluster, or for `tessera init`");
@@ -69,11 +72,21 @@ impl Process {
         thread::scope(|scope| {
             let threads = DiskThreads::new(scope, &disk, resources, &self.inbox, &self.meters);
             self.inbox.open();
-            let end = Driver::new(self, threads, node, clock).run();
+            let end = self.runtime.block_on(Driver::new(self, threads, node, clock).run());
             self.inbox.close();
             end
         })?;
-        disk.close()
+        self.aside(|| disk.close())
+    }
+
+    /// Does slow work on another thread. Peers are read meanwhile, so that nothing stale piles up.
+    fn aside<T: Send>(&self, work: impl FnOnce() -> Result<T, Fault> + Send) -> Result<T, Fault> {
+        let (done, result) = oneshot::channel();
+        thread::scope(|scope| {
+            let builder = thread::Builder::new().name("replay".into());
+            builder.spawn_scoped(scope, || _ = done.send(work())).map_err(Error::Thread)?;
+            self.runtime.block_on(result).expect("a panic ends the process")
+        })
     }
 
     fn open_disk(&self, state: &mut Replay) -> Result<Disk, Fault> {

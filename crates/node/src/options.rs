@@ -41,7 +41,7 @@ impl Default for Resources {
         let single_core = std::thread::available_parallelism().is_ok_and(|cores| cores.get() == 1);
         let (gather_ms, busy_rate) = if single_core { (5, 2_000.0) } else { (1, 40_000.0) };
         Self {
-            network_threads: 1,
+            network_threads: 0,
             reader_threads: 4,
             peer_queue_bytes: 64 << 20,
             gather_max: Duration::from_millis(gather_ms),

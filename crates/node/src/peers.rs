@@ -32,7 +32,7 @@ use serde::de::DeserializeOwned;
 use tessera_access::Tls;
 use tessera_protocol::ClusterId;
 use tessera_protocol::map::{Address, Map};
-use tokio::runtime::{self, Runtime};
+use tokio::runtime;
 
 use self::gate::Signer;
 use self::outbox::Outbox;
@@ -68,7 +68,7 @@ pub trait Recipient: Send + Sync + 'static {
 }
 
 pub struct Peers<R: Recipient> {
-    runtime: Runtime,
+    runtime: runtime::Handle,
     shared: Arc<Shared<R>>,
 }
 
@@ -101,18 +101,13 @@ enum Break {
 
 impl<R: Recipient> Peers<R> {
     pub fn start(
+        runtime: runtime::Handle,
         listener: TcpListener,
         tls: Option<Tls>,
         resources: &Resources,
         recipient: Arc<R>,
         meters: Arc<Meters>,
     ) -> Result<Self, Error> {
-        let runtime = runtime::Builder::new_multi_thread()
-            .worker_threads(resources.network_threads.max(1))
-            .thread_name("peers")
-            .enable_all()
-            .build()
-            .map_err(Error::Thread)?;
         let listener = {
             let _context = runtime.enter();
             listener.set_nonblocking(true).and_then(|()| listener.try_into()).map_err(Error::Thread)?

@@ -107,7 +107,7 @@ struct Size {
     client_threads: NonZeroUsize,
     /// Threads that talk to peers
     #[arg(long, env = "TESSERA_NETWORK_THREADS", value_name = "THREADS")]
-    network_threads: Option<NonZeroUsize>,
+    network_threads: Option<usize>,
     /// The most threads that read the store
     #[arg(long, env = "TESSERA_READER_THREADS", value_name = "THREADS")]
     reader_threads: Option<NonZeroUsize>,
@@ -269,7 +269,7 @@ impl Size {
             };
         }
         let chosen = |flag: Option<NonZeroUsize>, default| flag.map_or(default, NonZeroUsize::get);
-        resources.network_threads = chosen(self.network_threads, resources.network_threads);
+        resources.network_threads = self.network_threads.unwrap_or(resources.network_threads);
         resources.reader_threads = chosen(self.reader_threads, resources.reader_threads);
         resources.gather_max = self.gather.unwrap_or(resources.gather_max);
         limits.requests = chosen(self.requests_max, limits.requests);

@@ -120,10 +120,15 @@ async fn read_frames<R: Recipient>(
                     owes_receipt = true;
                     timer.as_mut().reset(Instant::now() + RECEIPT_DELAY);
                 }
-                if buffer.len() == buffer.capacity() && buffer.len() < READ_BYTES_MAX {
+                let filled = buffer.len() == buffer.capacity();
+                if filled && buffer.len() < READ_BYTES_MAX {
                     buffer.reserve(buffer.len());
                 }
                 deliver(&mut buffer, signer, shared).await?;
+                // A peer with much to say must not keep the thread from its turns.
+                if filled {
+                    tokio::task::yield_now().await;
+                }
             }
         }
     }

@@ -43,6 +43,7 @@ struct End {
     peers: Peers<Ear>,
     address: Address,
     heard: mpsc::Receiver<Heard>,
+    _runtime: runtime::Runtime,
 }
 
 impl End {
@@ -50,8 +51,16 @@ impl End {
         let listener = TcpListener::bind(address).unwrap();
         let address = listener.local_addr().unwrap().to_string().into();
         let (ear, heard) = mpsc::channel();
-        let peers = Peers::start(listener, None, &Resources::default(), Arc::new(Ear(ear)), Arc::default());
-        Self { peers: peers.unwrap(), address, heard }
+        let runtime = runtime::Runtime::new().unwrap();
+        let peers = Peers::start(
+            runtime.handle().clone(),
+            listener,
+            None,
+            &Resources::default(),
+            Arc::new(Ear(ear)),
+            Arc::default(),
+        );
+        Self { peers: peers.unwrap(), address, heard, _runtime: runtime }
     }
 
     fn new() -> Self {

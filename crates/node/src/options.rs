@@ -1,6 +1,7 @@
 //! What a node is started with.
 
 use std::path::PathBuf;
+use std::thread::available_parallelism;
 use std::time::Duration;
 
 use tessera_access::Tls;
@@ -21,7 +22,8 @@ pub struct Options {
 /// How much of the machine a node may use, beside the protocol's own limits.
 #[derive(Clone, Debug)]
 pub struct Resources {
-    /// Threads that encode, send, receive and decode envelopes.
+    /// Threads that encode, send, receive and decode envelopes. With none, the core thread does that
+    /// between turns, which takes less CPU in all, but leaves it less time for the protocol.
     pub network_threads: usize,
     /// The most threads that load cells, and the most that scan. Each starts when first needed.
     pub reader_threads: usize,
@@ -38,13 +40,13 @@ pub struct Resources {
 impl Default for Resources {
     fn default() -> Self {
         // On a single core, the threads and packets that one turn sets off compete with the next turn.
-        let single_core = std::thread::available_parallelism().is_ok_and(|cores| cores.get() == 1);
-        let (gather_ms, busy_rate) = if single_core { (5, 2_000.0) } else { (1, 40_000.0) };
+        let cores = available_parallelism().map_or(1, usize::from);
+        let (gather_us, busy_rate) = if cores == 1 { (5000, 2_000.0) } else { (500, 40_000.0) };
         Self {
-            network_threads: 0,
+            network_threads: usize::from(cores > 2),
             reader_threads: 4,
             peer_queue_bytes: 64 << 20,
-            gather_max: Duration::from_millis(gather_ms),
+            gather_max: Duration::from_micros(gather_us),
             busy_rate,
             journal: Default::default(),
             store: Default::default(),
@@ -56,6 +58,7 @@ impl Resources {
     /// For hundreds of nodes on one machine.
     pub fn small() -> Self {
         Self {
+            network_threads: 0,
             reader_threads: 1,
             peer_queue_bytes: 16 << 20,
             store: tessera_store::Options::small(),

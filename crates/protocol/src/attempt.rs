@@ -110,6 +110,11 @@ pub enum Intent {
 }
 
 impl Share {
+    /// Its client waits only for the coordinator's own replica to run it.
+    pub(crate) fn is_private(&self) -> bool {
+        self.local && self.route.len() == 1
+    }
+
     pub(crate) fn scans(&self) -> impl Iterator<Item = &Scan> {
         self.operations.iter().filter_map(|(_, operation)| match operation {
             Operation::Scan(scan) => Some(scan),

@@ -21,8 +21,10 @@ pub struct Timing {
     pub quiet: Duration,
     /// The least time that a coordinator with a quorum waits for the last vote.
     pub last_vote: Duration,
-    /// How long journal entries that nothing urgent waits for are held back, to share a sync.
+    /// How long entries and messages that no client waits for are held back, to share a sync or a letter.
     pub lazy_sync: Duration,
+    /// How long edits that nothing waits for are held back, to share a write to the store.
+    pub lazy_store: Duration,
     /// How often a busy range raises its fence, and so how old an attempt is when it is fenced.
     pub fence: Duration,
     /// How long a closing generation still takes attempts, while the new map spreads.
@@ -44,6 +46,7 @@ impl Default for Timing {
             quiet: ms(40),
             last_vote: ms(1),
             lazy_sync: ms(2),
+            lazy_store: ms(10),
             fence: ms(250),
             grace: ms(100),
             straggler: ms(1000),

@@ -13,10 +13,10 @@ use crate::clock::Clock;
 use crate::coordinator::CallId;
 use crate::disk::{BlockId, ReadId};
 use crate::journal::{Fact, Journal};
-use crate::link::Link;
+use crate::link::{Haste, Link};
 use crate::map::{Change, Delta, Map};
 use crate::message::Message;
-use crate::replica::SlotId;
+use crate::replica::{Litter, SlotId};
 use crate::report::{Counters, Event};
 use crate::{
     BootId, Cell, Config, HashMap, Instant, Limits, NodeId, Now, Output, Position, RangeId, Row, Timestamp,
@@ -45,6 +45,8 @@ pub(crate) struct Context {
     pub links: HashMap<NodeId, Link>,
     /// The links that have a letter due.
     pub correspondents: Vec<NodeId>,
+    /// Links whose messages can wait: until when, and how many letters each had sent by then.
+    pub dawdlers: VecDeque<(Instant, NodeId, u64)>,
     /// Messages from this node to itself.
     pub loopback: VecDeque<Message>,
     pub errands: Vec<Errand>,
@@ -63,6 +65,7 @@ pub(crate) struct Context {
     pub witnessed_before_start: Timestamp,
 
     pub record_bytes: usize,
+    pub litter: Litter,
     pub next_block: BlockId,
     pub spilled_bytes: u64,
     /// When the rate limit lets the next piece of any copy go.
@@ -142,6 +145,7 @@ impl Context {
             journal: Journal::default(),
             links: HashMap::default(),
             correspondents: Vec::new(),
+            dawdlers: VecDeque::new(),
             loopback: VecDeque::new(),
             errands: Vec::new(),
             timers: BinaryHeap::new(),
@@ -154,6 +158,7 @@ impl Context {
             witnessed_before_start: Timestamp::default(),
 
             record_bytes: 0,
+            litter: Litter::default(),
             next_block: BlockId::default(),
             spilled_bytes: 0,
             copy_pace: Instant::default(),
@@ -226,16 +231,41 @@ impl Context {
         }
     }
 
+    /// A message that can wait rides on the next letter, if one leaves soon. Either way it keeps its
+    /// place in the order.
+    pub fn send_with(&mut self, haste: Haste, to: NodeId, message: Message) {
+        if haste == Haste::Now || to == self.me {
+            return self.send(to, message);
+        }
+        let Some(link) = Self::open(&mut self.links, &self.map, to) else { return };
+        if link.outbox.is_empty() {
+            self.dawdlers.push_back((self.clock.monotonic() + self.timing.lazy_sync, to, link.sent));
+        }
+        link.outbox.push(message);
+    }
+
+    /// Has letters leave for the messages that have waited long enough.
+    pub fn hurry_dawdlers(&mut self) {
+        while let Some(&(due, node, sent)) = self.dawdlers.front() {
+            let waits = self.links.get(&node).is_some_and(|link| link.sent == sent && !link.due);
+            if waits && self.now() < due {
+                return;
+            } else if waits {
+                self.write_to(node);
+            }
+            self.dawdlers.pop_front();
+        }
+    }
+
     /// Sends once all that is journaled so far is synced, and starts that sync.
     pub fn promise(&mut self, to: NodeId, message: Message) {
         self.journal.hurry();
-        self.send_when_synced(to, message);
+        self.send_when_synced(Haste::Now, to, message);
     }
 
-    /// Like [`Context::promise`], for messages that no client is waiting for.
-    pub fn send_when_synced(&mut self, to: NodeId, message: Message) {
-        if let Some(message) = self.journal.hold(to, message) {
-            self.send(to, message);
+    pub fn send_when_synced(&mut self, haste: Haste, to: NodeId, message: Message) {
+        if let Some(message) = self.journal.hold(haste, to, message) {
+            self.send_with(haste, to, message);
         }
     }
 

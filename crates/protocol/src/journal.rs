@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::attempt::{Ballot, Decision, Effect, OVERHEAD_BYTES, Share, ShareId};
 use crate::boot::{Boot, Chain, Sighting};
 use crate::disk::{JournalWork, StoreBatch, StoreEdit};
+use crate::link::Haste;
 use crate::map::{Delta, Map};
 use crate::message::Message;
 use crate::replica::Durable;
@@ -75,8 +76,10 @@ pub(crate) struct Journal {
     synced: Position,
     stored: Position,
     unsynced: VecDeque<Batch>,
+    /// What is synced and has yet to be handed to the store.
+    ripe: Option<Batch>,
     unstored: VecDeque<(Position, usize)>,
-    held: VecDeque<(Position, NodeId, Message)>,
+    held: VecDeque<(Position, Haste, NodeId, Message)>,
     /// Bytes that have yet to reach the store.
     pub pending_bytes: usize,
     /// Bytes since the last checkpoint.
@@ -137,18 +140,18 @@ impl Journal {
     }
 
     /// Keeps a message until the tip is synced, or gives it back if it may leave now.
-    pub fn hold(&mut self, to: NodeId, message: Message) -> Option<Message> {
+    pub fn hold(&mut self, haste: Haste, to: NodeId, message: Message) -> Option<Message> {
         if self.tip() == self.synced && self.held.is_empty() {
             return Some(message);
         }
-        self.held.push_back((self.tip(), to, message));
+        self.held.push_back((self.tip(), haste, to, message));
         None
     }
 
-    pub fn release(&mut self) -> Option<(NodeId, Message)> {
+    pub fn release(&mut self) -> Option<(Haste, NodeId, Message)> {
         self.held
             .pop_front_if(|(position, ..)| *position <= self.synced)
-            .map(|(_, to, message)| (to, message))
+            .map(|(_, haste, to, message)| (haste, to, message))
     }
 
     /// Closes the open batch if someone waits for it, or if it is `overdue`.
@@ -163,21 +166,31 @@ impl Journal {
         Some(JournalWork::Append(self.appended, std::mem::replace(&mut self.entries, room)))
     }
 
-    /// Returns the edits that may now go to the store. With `mark`, even if there are none.
-    pub fn on_synced(&mut self, position: Position, mark: bool) -> Option<StoreBatch> {
-        let (mut edits, mut bytes) = (Vec::new(), 0);
+    pub fn on_synced(&mut self, now: Instant, position: Position) {
         while self.synced < position {
             let mut batch = self.unsynced.pop_front().expect("only what was appended is synced");
-            edits.append(&mut batch.edits);
-            bytes += batch.bytes;
             self.synced = self.synced.next();
+            if batch.edits.is_empty() {
+                self.pending_bytes -= batch.bytes;
+            } else if let Some(ripe) = &mut self.ripe {
+                ripe.edits.append(&mut batch.edits);
+                ripe.bytes += batch.bytes;
+            } else {
+                self.ripe = Some(Batch { started_at: now, ..batch });
+            }
         }
-        if edits.is_empty() && !mark {
-            self.pending_bytes -= bytes;
-            return None;
-        }
+    }
+
+    /// Since when edits have been waiting for the store.
+    pub fn ripe_since(&self) -> Option<Instant> {
+        self.ripe.as_ref().map(|ripe| ripe.started_at)
+    }
+
+    /// Takes the store to the last synced batch, even if there are no edits.
+    pub fn hand_over(&mut self) -> StoreBatch {
+        let Batch { edits, bytes, .. } = self.ripe.take().unwrap_or_default();
         self.unstored.push_back((self.synced, bytes));
-        Some(StoreBatch { position: self.synced, edits })
+        StoreBatch { position: self.synced, edits }
     }
 
     pub fn on_stored(&mut self, position: Position) {

@@ -15,6 +15,13 @@ use crate::{Epoch, Instant, Position};
 /// A peer that talks but does not echo is either busy or cannot hear us. It gets this much longer.
 const DEAF_PATIENCE: u32 = 16;
 
+/// Whether a client is waiting for a message.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Haste {
+    Now,
+    Soon,
+}
+
 #[derive(Default)]
 pub(crate) struct Link {
     pub address: Address,

@@ -88,10 +88,9 @@ impl Member {
         let context = &mut self.context;
         match completion {
             Completion::Synced(position) => {
-                let mark = self.checkpoint.as_ref().is_some_and(|pending| pending.needs_mark(position));
-                context.output.store.extend(context.journal.on_synced(position, mark).map(StoreWork::Write));
-                while let Some((to, message)) = context.journal.release() {
-                    context.send(to, message);
+                context.journal.on_synced(context.now(), position);
+                while let Some((haste, to, message)) = context.journal.release() {
+                    context.send_with(haste, to, message);
                 }
                 self.advance_checkpoint();
             }
@@ -175,6 +174,7 @@ impl Member {
                 let (now, patience) = (self.context.now(), self.context.timing.request);
                 self.recoveries.retain(|_, (_, asked_at)| now - *asked_at < patience);
                 self.advance_checkpoint();
+                self.context.litter.free_if_stale();
                 self.forget_strangers();
                 self.gossip();
                 self.plan();
@@ -245,9 +245,19 @@ impl Member {
         let overdue =
             context.journal.open_since().is_some_and(|since| now - since >= context.timing.lazy_sync);
         context.output.journal.extend(context.journal.cut(now, overdue));
+        let awaited =
+            !context.awaiting_store.is_empty() || context.journal.pending_bytes > context.limits.chunk_bytes;
+        if context
+            .journal
+            .ripe_since()
+            .is_some_and(|since| awaited || now - since >= context.timing.lazy_store)
+        {
+            context.output.store.push(StoreWork::Write(context.journal.hand_over()));
+        }
         if !context.loads.is_empty() {
             context.output.reads.push(ReadWork::Load(std::mem::take(&mut context.loads)));
         }
+        context.litter.free_some();
         context.turn += 1;
         std::mem::take(&mut context.output)
     }
@@ -256,7 +266,15 @@ impl Member {
         let context = &self.context;
         let timer = context.timers.peek().map(|Reverse((at, _))| *at);
         let sync = context.journal.open_since().map(|since| since + context.timing.lazy_sync);
-        timer.into_iter().chain(sync).min().expect("the gossip timer is always set")
+        let letter = context.dawdlers.front().map(|(due, ..)| *due);
+        let store = context.journal.ripe_since().map(|since| since + context.timing.lazy_store);
+        timer
+            .into_iter()
+            .chain(sync)
+            .chain(store)
+            .chain(letter)
+            .min()
+            .expect("the gossip timer is always set")
     }
 
     pub fn report(&self) -> Report {

@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 
 use crate::attempt::{Ballot, Decision, Share, ShareId};
 use crate::context::Context;
+use crate::link::Haste;
 use crate::map::{Generation, Nodes, Range};
 use crate::message::{Message, ToProposer, ToShare};
 use crate::report::Event;
@@ -29,6 +30,10 @@ pub(crate) struct Proposer {
     unvoted: bool,
     /// A voter has restarted, and may have lost a promise that rules out the fast path.
     shaken: bool,
+    /// Those whose votes would still complete the fast path, once the slow one has been begun beside it.
+    stragglers: SmallVec<[(GenerationId, NodeId); 2]>,
+    /// Of the decision.
+    haste: Haste,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -94,7 +99,8 @@ impl Proposer {
             }
         }
         let route = shares.iter().map(|(range, share)| (range.clone(), share.id.generation));
-        Self::new(shares[0].1.id.attempt, Ballot::default(), Phase::Voting, route)
+        let haste = if shares[0].1.is_private() { Haste::Soon } else { Haste::Now };
+        Self { haste, ..Self::new(shares[0].1.id.attempt, Ballot::default(), Phase::Voting, route) }
     }
 
     pub fn recover(context: &mut Context, share: &Share, ballot: Ballot) -> Self {
@@ -127,6 +133,8 @@ impl Proposer {
             accepted: None,
             unvoted: false,
             shaken: false,
+            stragglers: SmallVec::new(),
+            haste: Haste::Now,
         }
     }
 
@@ -170,6 +178,14 @@ impl Proposer {
             (Phase::Voting, &ToProposer::Vote(vote)) => {
                 tally.count(from, true);
                 self.highest_vote = self.highest_vote.max(vote);
+            }
+            (Phase::Accepting(decision), &ToProposer::Vote(vote)) if vote == self.attempt.time => {
+                let index = self.stragglers.iter().position(|&awaited| awaited == (id.generation, from))?;
+                self.stragglers.remove(index);
+                return (self.stragglers.is_empty() && !self.shaken).then(|| {
+                    context.count(Event::FastPath);
+                    self.decide(context, decision)
+                });
             }
             (Phase::Voting, ToProposer::Late(_) | ToProposer::Busy(_) | ToProposer::Gone(_)) => {
                 tally.count(from, false)
@@ -233,9 +249,7 @@ impl Proposer {
 
     /// R1 and R2, once every generation has a quorum of votes.
     fn count_votes(&mut self, context: &mut Context) -> Option<Turn> {
-        let agreed = !self.shaken
-            && self.highest_vote == self.attempt.time
-            && self.tallies.iter().all(|tally| tally.no.is_empty());
+        let agreed = self.is_agreed();
         if agreed && self.tallies.iter().all(|tally| tally.awaited().next().is_none()) {
             context.count(Event::FastPath);
             return Some(self.decide(context, Decision::Commit(self.attempt.time)));
@@ -245,8 +259,27 @@ impl Proposer {
         if agreed && self.tallies.iter().flat_map(Tally::awaited).all(prompt) {
             return Some(Turn::AwaitsLastVote);
         }
-        self.propose(context, Decision::Commit(self.highest_vote));
+        self.take_slow_path(context);
         None
+    }
+
+    /// Nothing so far rules out the fast path.
+    fn is_agreed(&self) -> bool {
+        !self.shaken
+            && self.highest_vote == self.attempt.time
+            && self.tallies.iter().all(|tally| tally.no.is_empty())
+    }
+
+    /// If it proposes the id, the missing votes may yet come first, and would decide the same.
+    fn take_slow_path(&mut self, context: &mut Context) {
+        if self.is_agreed() {
+            self.stragglers = self
+                .tallies
+                .iter()
+                .flat_map(|tally| tally.awaited().map(|node| (tally.generation, node)))
+                .collect();
+        }
+        self.propose(context, Decision::Commit(self.highest_vote));
     }
 
     /// Takes the slow path if there is a quorum, and otherwise may `resend`. Returns the range for
@@ -266,7 +299,7 @@ impl Proposer {
             for node in self.tallies.iter().flat_map(Tally::awaited) {
                 context.links.entry(node).and_modify(|link| link.lagging = true);
             }
-            self.propose(context, Decision::Commit(self.highest_vote));
+            self.take_slow_path(context);
         } else if let Some(tally) = self.tallies.iter().find(|tally| {
             let may_vote = |node| !tally.no.contains(&node) && !context.is_absent(node);
             !tally.generation().quorum(|node| tally.yes.contains(&node) || may_vote(node))
@@ -325,7 +358,7 @@ impl Proposer {
         for tally in &self.tallies {
             let id = ShareId { generation: tally.generation, attempt: self.attempt };
             for node in tally.range.holders() {
-                context.send(node, Message::Share(id, ToShare::Decide(decision)));
+                context.send_with(self.haste, node, Message::Share(id, ToShare::Decide(decision)));
             }
             if self.ballot.round > 0 {
                 context.send(self.attempt.coordinator, Message::Proposer(id, ToProposer::Known(decision)));

@@ -41,6 +41,7 @@ mod vote;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+pub(crate) use self::record::Litter;
 pub(crate) use self::restore::Durable;
 pub(crate) use self::set::Replicas;
 pub(crate) use self::slots::SlotId;

@@ -276,6 +276,7 @@ fn draw_timing(rng: &mut Rng, slowest: Duration) -> Timing {
         quiet,
         last_vote: rng.spread(us(10)..=quiet / 2),
         lazy_sync: rng.spread(us(100)..=quiet / 4),
+        lazy_store: quiet / 4,
         fence: rng.spread(quiet / 2..=quiet * 8),
         grace: rng.spread(quiet / 16..=quiet * 4),
         straggler: rng.spread(quiet..=quiet * 24),

@@ -28,13 +28,6 @@ enum Stage {
     Superseding(Position),
 }
 
-impl Pending {
-    /// The store's mark must reach the checkpoint, even if nothing was written to it.
-    pub fn needs_mark(&self, synced: Position) -> bool {
-        self.stage == Stage::Syncing && synced >= self.position
-    }
-}
-
 impl Member {
     /// A candidate takes its place. Its journal is empty.
     pub fn join(config: &Config, me: NodeId, map: Map, random: fastrand::Rng, now: Now) -> Self {
@@ -64,6 +57,7 @@ impl Member {
             self.context.journal.grown_bytes += fact.weight();
             self.restore(position, fact);
         }
+        self.context.litter = Default::default();
         self.context.journal.replayed(position)
     }
 
@@ -154,7 +148,11 @@ impl Member {
         let timing = &context.timing;
         match pending.stage {
             Stage::Syncing if synced >= pending.position => {
-                context.output.store.push(StoreWork::Flush(synced));
+                // The store's mark must reach the checkpoint, even if nothing was written to it.
+                context
+                    .output
+                    .store
+                    .extend([StoreWork::Write(context.journal.hand_over()), StoreWork::Flush(synced)]);
                 pending.stage = Stage::Flushing;
             }
             Stage::Lingering if context.now() - pending.since >= timing.fence * 4 + timing.straggler => {

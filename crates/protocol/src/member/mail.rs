@@ -241,6 +241,7 @@ impl Member {
     /// Ends the turn's correspondence.
     pub(super) fn post(&mut self) {
         let boot = self.context.chain.current();
+        self.context.hurry_dawdlers();
         // A peer must never see a boot that a crash could take back.
         if self.context.journal.synced() < boot.start {
             return;

@@ -17,6 +17,7 @@ use crate::context::{Context, Errand, Reading};
 use crate::disk::{Page, ReadId, ReadWork, StoreEdit};
 use crate::evaluate::{self, Evaluation, Inputs, Results};
 use crate::journal::Fact;
+use crate::link::Haste;
 use crate::message::{Message, ToShare};
 use crate::report::Event;
 use crate::{Cell, GenerationId, NodeId, Row, Timestamp, amend};
@@ -46,12 +47,15 @@ impl Replica {
         self.apply(context, effect, &slots);
         if route.len() > 1 && self.generation(id.generation).has_voter(context.me) {
             // The hub's word is what the other ranges go by.
-            if route.hub() == Some(id.generation) {
-                context.journal.hurry();
-            }
+            let is_hub = route.hub() == Some(id.generation);
             for (node, sibling) in siblings(context, id, &route) {
-                let applied = ToShare::Applied { generation: id.generation, at, ruling };
-                context.send_when_synced(node, Message::Share(sibling, applied));
+                let applied =
+                    Message::Share(sibling, ToShare::Applied { generation: id.generation, at, ruling });
+                if is_hub {
+                    context.promise(node, applied)
+                } else {
+                    context.send_when_synced(Haste::Soon, node, applied)
+                }
             }
         }
         Some(())

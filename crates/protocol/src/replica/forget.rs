@@ -15,6 +15,7 @@ use super::Replica;
 use crate::attempt::ShareId;
 use crate::context::{Context, Errand};
 use crate::floor::{Floor, Floors};
+use crate::link::Haste;
 use crate::message::{Notice, Progress, ToRange};
 use crate::report::Event;
 use crate::{GenerationId, Instant, NodeId, Timestamp};
@@ -76,7 +77,9 @@ impl Replica {
         }
         // Every report lists every exception, so the more there are, the fewer rounds.
         let exceptions: usize = self.progress.reached.iter().map(|(_, floor)| floor.except.len()).sum();
-        self.rounds.next_at = now + context.timing.fence * (1 + exceptions / 128).min(16) as u32;
+        let pause = context.timing.fence * (1 + exceptions / 128).min(16) as u32;
+        // Ranges that became busy together must not all have their rounds in the same turn.
+        self.rounds.next_at = now + context.jitter(pause * 4 / 3);
 
         // A report or a notice that was lost shows only when its sender writes again.
         self.holders.iter().for_each(|&node| context.suspect(node));
@@ -112,7 +115,7 @@ impl Replica {
             self.vote_above(context, Timestamp(bound.0 - 1));
         }
         self.save(context);
-        self.announce(context, generation, Notice::Fenced { generation, bound });
+        self.announce(context, generation, Notice::Fenced { generation, bound }, |_| Haste::Soon);
     }
 
     pub(super) fn raise_floors(&mut self, context: &mut Context) {
@@ -272,7 +275,11 @@ impl Replica {
     }
 
     pub(super) fn report_to(&self, context: &mut Context, node: NodeId) {
-        context.send_when_synced(node, self.address(ToRange::Progress(Arc::new(self.progress.clone()))));
+        context.send_when_synced(
+            Haste::Soon,
+            node,
+            self.address(ToRange::Progress(Arc::new(self.progress.clone()))),
+        );
     }
 
     /// Drops the records that the floors now speak for. That something is applied must be remembered

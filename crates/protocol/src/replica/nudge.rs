@@ -10,6 +10,7 @@ use super::Replica;
 use super::record::{Closed, Record, Stage, Work};
 use crate::attempt::{Ballot, Decision, ShareId};
 use crate::context::{Context, Errand};
+use crate::link::Haste;
 use crate::message::{Message, ToShare};
 use crate::{GenerationId, NodeId};
 
@@ -163,7 +164,11 @@ impl Replica {
         }
         if let Some(applied) = &record.applied {
             let (at, ruling) = (applied.at, applied.ruling);
-            context.send_when_synced(from, to(ToShare::Applied { generation: id.generation, at, ruling }));
+            context.send_when_synced(
+                Haste::Now,
+                from,
+                to(ToShare::Applied { generation: id.generation, at, ruling }),
+            );
             if record.work.is_none() && applied.route.hub() == Some(id.generation) && asker != id.generation {
                 context.send(from, to(ToShare::Secure(id.generation)));
             }

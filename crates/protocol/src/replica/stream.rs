@@ -19,6 +19,7 @@ use super::Replica;
 use super::forget::Reports;
 use crate::attempt::{Share, ShareId};
 use crate::context::Context;
+use crate::link::Haste;
 use crate::message::{Message, Notice, Progress, ToRange, ToShare};
 use crate::report::Event;
 use crate::{GenerationId, Instant, NodeId, Span, Timestamp};
@@ -83,9 +84,15 @@ impl Peer {
 
 impl Replica {
     /// Tells every holder, once what the notice reports is synced.
-    pub(super) fn announce(&self, context: &mut Context, generation: GenerationId, notice: Notice) {
+    pub(super) fn announce(
+        &self,
+        context: &mut Context,
+        generation: GenerationId,
+        notice: Notice,
+        haste: impl Fn(NodeId) -> Haste,
+    ) {
         for &node in &self.holders {
-            context.send_when_synced(node, Message::Range(generation, ToRange::Notice(notice)));
+            context.send_when_synced(haste(node), node, Message::Range(generation, ToRange::Notice(notice)));
         }
     }
 

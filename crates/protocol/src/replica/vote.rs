@@ -10,6 +10,7 @@ use super::record::Closed;
 use crate::attempt::{Ballot, Decision, Share, ShareId};
 use crate::context::Context;
 use crate::journal::Fact;
+use crate::link::Haste;
 use crate::message::{Message, Notice, ToProposer};
 use crate::report::Event;
 use crate::{NodeId, Timestamp};
@@ -179,6 +180,7 @@ impl Replica {
         let record = self.records.get_mut(&id).expect("only a record is witnessed");
         record.witnessed = record.witnessed.max(at);
         let notice = Notice::Witnessed { id, at: record.witnessed, voted: record.vote.is_some() };
+        let private = record.share.as_ref().is_some_and(|share| share.is_private());
         match (&record.share, record.work.as_ref().filter(|work| work.place.is_some())) {
             (Some(share), Some(work)) => {
                 work.footprint.touches.iter().for_each(|touch| self.slots.witness(touch, at));
@@ -191,7 +193,9 @@ impl Replica {
         }
         if self.generation(id.generation).has_voter(context.me) {
             context.journal.hurry();
-            self.announce(context, id.generation, notice);
+            let haste =
+                |node| if private && node != id.attempt.coordinator { Haste::Soon } else { Haste::Now };
+            self.announce(context, id.generation, notice, haste);
         }
     }
 

@@ -58,7 +58,7 @@ impl<'scope, 'env> Driver<'scope, 'env> {
                 () = inbox.news() => {}
                 () = &mut timer => if Instant::now() < due { continue },
             }
-            let input = inbox.take();
+            let input = inbox.take(self.node.room());
             let (stop, more) = (input.stop, input.more);
             let start = Instant::now();
             let output = self.turn(input)?;
@@ -69,6 +69,7 @@ impl<'scope, 'env> Driver<'scope, 'env> {
             meters.note_if_slow("turn", end - start);
             meters.add(Meter::TurnMicroseconds, (end - start).as_micros());
 
+            inbox.offer(self.node.room());
             due = self.clock.deadline(self.node.wake_at());
             if stop {
                 let finished = self.callers.is_empty() && self.proposers.is_empty();

@@ -10,7 +10,7 @@
 use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use tessera_protocol::disk::Completion;
@@ -29,6 +29,9 @@ const TURN_PEER_BYTES: usize = 128 << 10;
 const TURN_REQUESTS: usize = 64;
 /// The requests that each turn earns while envelopes wait. They are taken when they make a full turn.
 const TRICKLE_REQUESTS: usize = 2;
+/// How long a request waits for room in the protocol, before it is passed on to be refused. What gathers
+/// in a short stall then goes through in order, and none of it has to back off and come again.
+const ROOM_PATIENCE: Duration = Duration::from_millis(250);
 
 pub enum Command {
     Propose(Change, oneshot::Sender<Result<Epoch, Refusal>>),
@@ -76,11 +79,22 @@ struct Queues {
     /// What the next turn takes whole.
     next: Input,
     deliveries: VecDeque<(Vec<Envelope>, OwnedSemaphorePermit)>,
-    /// Each with its bytes and the time of its arrival.
-    submissions: VecDeque<(Submission, usize, Instant)>,
+    submissions: VecDeque<Waiting>,
     requests: usize,
     request_bytes: usize,
     allowance: usize,
+}
+
+struct Waiting {
+    submission: Submission,
+    bytes: usize,
+    arrived: Instant,
+}
+
+impl Waiting {
+    fn may_enter(&self, room: usize) -> bool {
+        self.submission.count() <= room || self.arrived.elapsed() >= ROOM_PATIENCE
+    }
 }
 
 impl Inbox {
@@ -108,7 +122,7 @@ impl Inbox {
             state.open = false;
             mem::take(&mut state.queues)
         };
-        queues.submissions.into_iter().for_each(|(submission, ..)| submission.refuse(Failure::NotServing));
+        queues.submissions.into_iter().for_each(|waiting| waiting.submission.refuse(Failure::NotServing));
     }
 
     pub fn stop(&self) {
@@ -133,7 +147,7 @@ impl Inbox {
         } else {
             state.queues.requests += submission.count();
             state.queues.request_bytes += bytes;
-            state.queues.submissions.push_back((submission, bytes, arrived));
+            state.queues.submissions.push_back(Waiting { submission, bytes, arrived });
             return self.announce(state);
         };
         drop(state);
@@ -160,7 +174,8 @@ impl Inbox {
         }
     }
 
-    pub fn take(&self) -> Input {
+    /// `room` is how many requests the protocol would admit.
+    pub fn take(&self, mut room: usize) -> Input {
         let mut guard = self.state.lock();
         let State { stopping, news, queues, .. } = &mut *guard;
         let mut input = mem::take(&mut queues.next);
@@ -169,14 +184,21 @@ impl Inbox {
         queues.allowance += if queues.deliveries.is_empty() { TURN_REQUESTS } else { TRICKLE_REQUESTS };
         if queues.allowance >= TURN_REQUESTS {
             queues.allowance = 0;
-            input.submissions = queues.take_submissions();
+            input.submissions = queues.take_submissions(&mut room);
         }
 
         input.stop = *stopping && queues.submissions.is_empty();
-        input.more = !queues.deliveries.is_empty() || !queues.submissions.is_empty();
+        input.more = !queues.deliveries.is_empty()
+            || queues.submissions.front().is_some_and(|next| next.may_enter(room));
         *news = input.more;
         drop(guard);
         input
+    }
+
+    /// The last turn has left this much room, for which requests may be waiting.
+    pub fn offer(&self, room: usize) {
+        let mut state = self.state.lock();
+        state.news |= state.queues.submissions.front().is_some_and(|next| next.may_enter(room));
     }
 
     fn put(&self, add: impl FnOnce(&mut Queues)) {
@@ -217,11 +239,13 @@ impl Queues {
         permits
     }
 
-    fn take_submissions(&mut self) -> Vec<(Submission, Instant)> {
+    fn take_submissions(&mut self, room: &mut usize) -> Vec<(Submission, Instant)> {
         let (mut count, mut taken) = (0, Vec::new());
         while count < TURN_REQUESTS
-            && let Some((submission, bytes, arrived)) = self.submissions.pop_front()
+            && let Some(Waiting { submission, bytes, arrived }) =
+                self.submissions.pop_front_if(|next| next.may_enter(*room))
         {
+            *room = room.saturating_sub(submission.count());
             count += submission.count();
             self.request_bytes -= bytes;
             taken.push((submission, arrived));
@@ -284,7 +308,7 @@ mod tests {
         assert_eq!(submit(&inbox, 1), Some(Failure::Overloaded));
         inbox.complete([Completion::Synced(Position(1))]);
 
-        let input = inbox.take();
+        let input = inbox.take(usize::MAX);
         assert_eq!((input.completions.len(), input.submissions.len(), input.more), (1, 7, true));
         assert_eq!(submit(&inbox, 1), None);
     }
@@ -297,8 +321,18 @@ mod tests {
         for _ in 0..100 {
             inbox.deliver(vec![], TURN_PEER_BYTES).await;
         }
-        let turn = (1..100).find(|_| !inbox.take().submissions.is_empty());
+        let turn = (1..100).find(|_| !inbox.take(usize::MAX).submissions.is_empty());
         assert_eq!(turn, Some(TURN_REQUESTS / TRICKLE_REQUESTS));
+    }
+
+    #[test]
+    fn requests_wait_for_room_and_then_go_in_order() {
+        let inbox = Inbox::new(&Limits::default());
+        inbox.open();
+        [10, 1].into_iter().for_each(|count| assert_eq!(submit(&inbox, count), None));
+        let counts =
+            |room| inbox.take(room).submissions.iter().map(|(taken, _)| taken.count()).collect::<Vec<_>>();
+        assert_eq!([counts(9), counts(11)].concat(), [10, 1]);
     }
 
     #[test]
@@ -309,7 +343,7 @@ mod tests {
         assert_eq!(submit(&inbox, 1), None);
         inbox.stop();
         assert_eq!(submit(&inbox, 1), Some(Failure::NotServing));
-        let input = inbox.take();
+        let input = inbox.take(usize::MAX);
         assert_eq!((input.submissions.len(), input.stop), (1, true));
     }
 
@@ -321,6 +355,6 @@ mod tests {
         inbox.close();
         inbox.complete([Completion::Synced(Position(2))]);
         inbox.open();
-        assert!(inbox.take().completions.is_empty());
+        assert!(inbox.take(usize::MAX).completions.is_empty());
     }
 }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::disk::Writes;
+use crate::map::Range;
 use crate::{
     AttemptId, BootId, Cell, Epoch, GenerationId, Guard, NodeId, Operation, Outcome, RequestId, Scan,
     Timestamp, Verdict,
@@ -110,9 +111,10 @@ pub enum Intent {
 }
 
 impl Share {
-    /// Its client waits only for the coordinator's own replica to run it.
-    pub(crate) fn is_private(&self) -> bool {
-        self.local && self.route.len() == 1
+    /// Only the coordinator's own replica is waited for. Not so in the system range, whose other
+    /// replicas must not refuse a change for lack of the last epoch.
+    pub(crate) fn is_private(&self, range: &Range) -> bool {
+        self.local && self.route.len() == 1 && !range.is_system()
     }
 
     pub(crate) fn scans(&self) -> impl Iterator<Item = &Scan> {

@@ -85,6 +85,10 @@ impl Coordinator {
         self.calls.len()
     }
 
+    pub fn room(&self, context: &Context) -> usize {
+        self.door.room(context).saturating_sub(self.calls.len())
+    }
+
     pub fn submit(
         &mut self,
         context: &mut Context,

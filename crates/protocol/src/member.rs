@@ -63,6 +63,10 @@ impl Member {
         self.context.clock.is_checked() && self.context.output.exit.is_none()
     }
 
+    pub fn room(&self) -> usize {
+        self.coordinator.room(&self.context)
+    }
+
     pub fn submit(&mut self, ticket: Ticket, request: Request) {
         let fit = self.context.now() >= self.context.catching_up_until && !self.context.disk_has_stalled();
         if self.takes_requests() && fit {

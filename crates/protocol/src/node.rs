@@ -120,6 +120,11 @@ impl Node {
         }
     }
 
+    /// How many more requests it would take before it refused one as overload.
+    pub fn room(&self) -> usize {
+        self.member().map_or(usize::MAX, Member::room)
+    }
+
     /// Exactly one reply follows.
     pub fn submit(&mut self, ticket: Ticket, request: Request) {
         match &mut self.0 {

@@ -99,7 +99,7 @@ impl Proposer {
             }
         }
         let route = shares.iter().map(|(range, share)| (range.clone(), share.id.generation));
-        let haste = if shares[0].1.is_private() { Haste::Soon } else { Haste::Now };
+        let haste = if shares[0].1.is_private(&shares[0].0) { Haste::Soon } else { Haste::Now };
         Self { haste, ..Self::new(shares[0].1.id.attempt, Ballot::default(), Phase::Voting, route) }
     }
 

@@ -78,6 +78,7 @@ impl Story {
             quiet: ms(8),
             last_vote: us(500),
             lazy_sync: us(500),
+            lazy_store: Duration::ZERO,
             fence: ms(32),
             grace: ms(2),
             straggler: ms(32),

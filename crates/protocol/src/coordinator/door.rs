@@ -35,7 +35,7 @@ impl Door {
     }
 
     /// Half a period's answers: a longer queue would add to the waits and not to the throughput.
-    fn room(&self, context: &Context) -> usize {
+    pub fn room(&self, context: &Context) -> usize {
         let (earned, limit) = (self.answered[0].max(self.answered[1]) / 2, context.limits.requests);
         earned.max(limit.div_ceil(ROOM_MIN_DIVISOR)).min(limit)
     }

@@ -180,7 +180,7 @@ impl Replica {
         let record = self.records.get_mut(&id).expect("only a record is witnessed");
         record.witnessed = record.witnessed.max(at);
         let notice = Notice::Witnessed { id, at: record.witnessed, voted: record.vote.is_some() };
-        let private = record.share.as_ref().is_some_and(|share| share.is_private());
+        let private = record.share.as_ref().is_some_and(|share| share.is_private(&self.range));
         match (&record.share, record.work.as_ref().filter(|work| work.place.is_some())) {
             (Some(share), Some(work)) => {
                 work.footprint.touches.iter().for_each(|touch| self.slots.witness(touch, at));

@@ -140,16 +140,19 @@ impl Replica {
         }
         // A scan meets the worst of many queues, so it is refused only when there is no hope.
         let hopeless = |slot: &&Slot| slot.queue.has_writer_up_to(time - timing.request);
-        if self.scans.len() > SCANS_MIN
+        let crowded = self.scans.len() > SCANS_MIN;
+        if crowded
             && let Some(slot) = share.scans().find_map(|scan| self.slots.within(&scan.span).find(hopeless))
         {
             return Err(slot.cell.key().clone());
         }
         let old = Version { at: time - timing.quiet * 4, ..Version::default() };
+        // Among many scans, a burst would make a long chain before any of it was old.
+        let old_scan = if crowded { Version { at: time, ..old } } else { old };
         let late = touches.iter().filter(|touch| touch.writes).find(|touch| {
             // A busy cell has earned its own room.
             let busy = queue(touch).served.lately(time, timing) > WRITERS_MIN;
-            !busy && queue(touch).ahead(old, true).is_some() || self.scan_ahead(touch, old).is_some()
+            !busy && queue(touch).ahead(old, true).is_some() || self.scan_ahead(touch, old_scan).is_some()
         });
         if let Some(touch) = late {
             let Latecomers { waiting, served } = &mut self.latecomers;

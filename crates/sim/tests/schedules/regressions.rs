@@ -300,6 +300,19 @@ fn writers_that_scans_chain_together_are_refused_before_the_chain_outgrows_a_cal
     cluster.finish();
 }
 
+#[test]
+fn a_burst_of_writers_and_scans_makes_no_chain_that_outlasts_a_call() {
+    let mut cluster = Script::with(Plan { hop: ms(15), ..plan(&[&[1, 2, 3], &[4, 5, 6]]) });
+    let mut scans = vec![];
+    for number in 0..240 {
+        cluster.append(7, &[&format!("k0.{number}"), &format!("k1.{number}")]);
+        scans.push(cluster.submit(7, scan_of_both_ranges()));
+        cluster.run_for(ms(1) / 10);
+    }
+    assert!(scans.into_iter().all(|scan| cluster.await_reply(scan).is_ok()));
+    cluster.finish();
+}
+
 /// 1 votes, and from then on hears nothing. Its ballots would still reach the others.
 #[test]
 fn a_node_that_cannot_hear_starts_no_recovery() {

@@ -10,8 +10,10 @@ use std::time::Duration;
 use crate::attempt::Cells;
 use crate::context::{Context, Timer};
 use crate::map::{Change, Delta, Refusal};
+use crate::message::Message;
 use crate::{
-    Answer, Guard, Instant, Key, Operation, Reply, Request, Test, Ticket, Transaction, Value, Verdict,
+    Answer, Epoch, Guard, Instant, Key, NodeId, Operation, Reply, Request, Test, Ticket, Transaction, Value,
+    Verdict,
 };
 
 /// Holds the number of epochs after the first.
@@ -31,6 +33,7 @@ pub(crate) fn delta_in(cells: &Cells) -> Option<Delta> {
 #[derive(Default)]
 pub(crate) struct Amender {
     pending: Vec<Wish>,
+    referred: Vec<Referral>,
     /// The delta for the next epoch, and the wishes that are in it.
     drafted: Option<(Arc<Delta>, Vec<Wish>)>,
     /// The delta that the coordinator is working on, which may be for an epoch that is past.
@@ -42,28 +45,68 @@ pub(crate) struct Amender {
     yield_until: Instant,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) enum Asker {
+    Operator(Ticket),
+    /// For an operator of its own, under this nonce.
+    Member(NodeId, u64),
+}
+
+/// An operator's change that another node is writing.
+struct Referral {
+    nonce: u64,
+    ticket: Ticket,
+    deadline: Instant,
+}
+
 struct Wish {
     change: Change,
     /// `None` for the node's own wishes, which it repeats for as long as it has them.
-    ticket: Option<Ticket>,
+    asker: Option<Asker>,
     deadline: Instant,
 }
 
 impl Wish {
-    fn answer(&self, context: &mut Context, result: Result<crate::Epoch, Refusal>) {
-        context.output.changes.extend(self.ticket.map(|ticket| (ticket, result)));
+    fn answer(&self, context: &mut Context, result: Result<Epoch, Refusal>) {
+        match self.asker {
+            Some(Asker::Operator(ticket)) => context.output.changes.push((ticket, result)),
+            Some(Asker::Member(node, nonce)) => context.send(node, Message::Ruled(nonce, Box::new(result))),
+            None => {}
+        }
     }
 }
 
 impl Amender {
-    pub fn wish(&mut self, context: &mut Context, ticket: Option<Ticket>, change: Change) {
-        let wish = Wish { change, ticket, deadline: context.now() + context.timing.request };
+    pub fn wish(&mut self, context: &mut Context, asker: Option<Asker>, change: Change) {
+        let wish = Wish { change, asker, deadline: context.now() + context.timing.request };
         let mut known = self.pending.iter().chain(self.drafted.iter().flat_map(|(_, wishes)| wishes));
         if self.pending.len() >= PENDING_MAX {
             wish.answer(context, Err(Refusal::Unknown));
-        } else if ticket.is_some() || !known.any(|other| other.change == wish.change) {
+        } else if asker.is_some() || !known.any(|other| other.change == wish.change) {
             self.pending.push(wish);
         }
+    }
+
+    pub fn refer(&mut self, context: &mut Context, writer: NodeId, ticket: Ticket, change: Change) {
+        if self.referred.len() >= PENDING_MAX {
+            return context.output.changes.push((ticket, Err(Refusal::Unknown)));
+        }
+        let (nonce, deadline) = (context.random.u64(..), context.now() + context.timing.request);
+        self.referred.push(Referral { nonce, ticket, deadline });
+        context.send(writer, Message::Refer(nonce, Box::new(change)));
+        context.wake(deadline, Timer::Amend);
+    }
+
+    pub fn on_ruled(&mut self, context: &mut Context, nonce: u64, result: Result<Epoch, Refusal>) {
+        if let Some(index) = self.referred.iter().position(|referral| referral.nonce == nonce) {
+            context.output.changes.push((self.referred.remove(index).ticket, result));
+        }
+    }
+
+    /// Gives up the referrals that were due by then.
+    pub fn expire(&mut self, context: &mut Context, time: Instant) {
+        let overdue = self.referred.extract_if(.., |referral| referral.deadline <= time);
+        context.output.changes.extend(overdue.map(|referral| (referral.ticket, Err(Refusal::Unknown))));
     }
 
     pub fn is_idle(&self) -> bool {
@@ -78,7 +121,7 @@ impl Amender {
         }
         if self.drafted.is_none()
             && now < self.yield_until
-            && self.pending.iter().all(|wish| wish.ticket.is_none())
+            && self.pending.iter().all(|wish| wish.asker.is_none())
         {
             return None;
         }
@@ -136,6 +179,7 @@ impl Amender {
     /// Answers every wish, for a node that is ending.
     pub fn abandon(&mut self, context: &mut Context) {
         self.on_epoch(context, None);
+        self.expire(context, context.now() + context.timing.request);
         self.pending.drain(..).for_each(|wish| wish.answer(context, Err(Refusal::Unknown)));
     }
 

@@ -80,6 +80,13 @@ pub struct Limits {
     pub tail_bytes: usize,
 }
 
+impl Limits {
+    /// The least that a sync counts for. A checkpoint's own few must not bring on the next.
+    pub(crate) fn page_bytes(&self) -> usize {
+        (self.checkpoint_bytes / 256).min(4 << 10)
+    }
+}
+
 impl Default for Limits {
     fn default() -> Self {
         Self {

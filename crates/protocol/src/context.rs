@@ -355,6 +355,10 @@ impl Context {
         self.links.get(&node).map_or(Duration::ZERO, |link| link.round_trip)
     }
 
+    pub fn is_far(&self, node: NodeId) -> bool {
+        self.round_trip(node) >= self.timing.quiet
+    }
+
     /// Whether a message about something that began at this time may have gone missing.
     pub fn is_disturbed_since(&self, time: Instant) -> bool {
         time <= self.disturbed_at + self.timing.quiet

@@ -166,10 +166,13 @@ impl Journal {
         Some(JournalWork::Append(self.appended, std::mem::replace(&mut self.entries, room)))
     }
 
-    pub fn on_synced(&mut self, now: Instant, position: Position) {
+    /// However little a sync holds, it takes `page_bytes` of the disk.
+    pub fn on_synced(&mut self, now: Instant, position: Position, page_bytes: usize) {
+        let mut page_left = page_bytes;
         while self.synced < position {
             let mut batch = self.unsynced.pop_front().expect("only what was appended is synced");
             self.synced = self.synced.next();
+            page_left = page_left.saturating_sub(batch.bytes);
             if batch.edits.is_empty() {
                 self.pending_bytes -= batch.bytes;
             } else if let Some(ripe) = &mut self.ripe {
@@ -179,6 +182,7 @@ impl Journal {
                 self.ripe = Some(Batch { started_at: now, ..batch });
             }
         }
+        self.grown_bytes += page_left;
     }
 
     /// Since when edits have been waiting for the store.

@@ -10,7 +10,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use crate::amend::Amender;
+use crate::amend::{Amender, Asker};
 use crate::attempt::{Ballot, Share, ShareId};
 use crate::comparer::Comparer;
 use crate::context::{Context, Errand, Timer};
@@ -77,7 +77,10 @@ impl Member {
     }
 
     pub fn propose(&mut self, ticket: Ticket, change: Change) {
-        self.amender.wish(&mut self.context, Some(ticket), change);
+        match self.nearer_writer() {
+            Some(writer) => self.amender.refer(&mut self.context, writer, ticket, change),
+            None => self.amender.wish(&mut self.context, Some(Asker::Operator(ticket)), change),
+        }
     }
 
     pub fn compare(&mut self, ticket: Ticket, span: Span) {
@@ -92,7 +95,7 @@ impl Member {
         let context = &mut self.context;
         match completion {
             Completion::Synced(position) => {
-                context.journal.on_synced(context.now(), position);
+                context.journal.on_synced(context.now(), position, context.limits.page_bytes());
                 while let Some((haste, to, message)) = context.journal.release() {
                     context.send_with(haste, to, message);
                 }
@@ -141,6 +144,10 @@ impl Member {
             }
             Message::Welcome => {}
             Message::Petition(changes) => self.on_petition(changes),
+            Message::Refer(nonce, change) => {
+                self.amender.wish(context, Some(Asker::Member(from, nonce)), *change)
+            }
+            Message::Ruled(nonce, result) => self.amender.on_ruled(context, nonce, *result),
         }
     }
 
@@ -170,7 +177,10 @@ impl Member {
         match timer {
             Timer::Call(call) => self.coordinator.on_timer(&mut self.context, &self.replicas, call),
             Timer::Replica(range) => self.replicas.on_timer(&mut self.context, range),
-            Timer::Amend => {}
+            Timer::Amend => {
+                let now = self.context.now();
+                self.amender.expire(&mut self.context, now);
+            }
             Timer::Compare => self.comparer.on_timer(&mut self.context),
             Timer::Plan => self.plan(),
             Timer::News => self.ask_for_news(),

@@ -10,8 +10,8 @@ use crate::attempt::{Effect, OVERHEAD_BYTES, Part, Ruling, weigh};
 use crate::disk::{BlockId, Writes};
 use crate::evaluate::{Results, entry_bytes};
 use crate::floor::Floors;
-use crate::map::{Change, Range};
-use crate::{BootId, CopyId, GenerationId, Instant, Key, Opaque, RangeId, Span, Timestamp};
+use crate::map::{Change, Range, Refusal};
+use crate::{BootId, CopyId, Epoch, GenerationId, Instant, Key, Opaque, RangeId, Span, Timestamp};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -32,6 +32,9 @@ pub enum Message {
     Welcome,
     /// To a replica of the system range: changes that the sender wants, and will ask for again.
     Petition(Vec<Change>),
+    /// To a replica of the system range: an operator's change, to be answered under this nonce.
+    Refer(u64, Box<Change>),
+    Ruled(u64, Box<Result<Epoch, Refusal>>),
 }
 
 /// A share in thousandths, and never none.

@@ -64,6 +64,18 @@ impl Member {
         }
     }
 
+    /// Who should write an operator's change, if this node is far from all the others who could.
+    /// Its own drafts would be out of date on arrival, and hold up everyone's while they were decided.
+    pub(super) fn nearer_writer(&self) -> Option<NodeId> {
+        let context = &self.context;
+        let answering =
+            context.map.system_range().replicas().iter().copied().filter(|&node| !context.is_quiet(node));
+        // A peer that was never probed may be anywhere.
+        let mut measured = answering.clone().filter(|&node| !context.round_trip(node).is_zero()).peekable();
+        let remote = measured.peek().is_some() && measured.all(|node| context.is_far(node));
+        answering.clone().next().filter(|&first| remote && first != context.me)
+    }
+
     pub(super) fn on_petition(&mut self, changes: Vec<Change>) {
         for change in changes {
             match change {

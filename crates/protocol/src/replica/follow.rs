@@ -180,7 +180,17 @@ impl Replica {
                     .is_some_and(|work| context.now() - work.since < context.timing.quiet)
             }
         };
-        self.is_current() && self.range.current[0].quorum(followed) && self.unfinished.iter().all(fresh)
+        // Attempts may be slow everywhere. Then it is enough to keep pace with the others' floors.
+        let matched = |node| {
+            self.peers
+                .iter()
+                .any(|peer| peer.node == node && self.progress.reached.includes(&peer.reports.latest.reached))
+        };
+        let keeps_pace = context.now() - self.change.filled_at >= context.timing.fence
+            && self.range.current[0].quorum(matched);
+        self.is_current()
+            && self.range.current[0].quorum(followed)
+            && (keeps_pace || self.unfinished.iter().all(fresh))
     }
 
     /// R10: a quorum of the generation that stays has forgotten the closing ones whole. So each of

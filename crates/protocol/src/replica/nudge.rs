@@ -54,13 +54,17 @@ impl Replica {
         let age = context.now() - work.since;
         let (proposer, lost) = proposer(context, id, record);
         // Where no letter was lost and nobody died, what is awaited is on its way.
-        let disturbed = context.is_disturbed_since(work.since);
+        // A newcomer, though, was told nothing of what came before it.
+        let inherited = work.since <= self.change.filled_at;
+        let disturbed = inherited || context.is_disturbed_since(work.since);
         let overdue = lost || disturbed || age >= context.timing.straggler / 2;
         let mut asked = Vec::new();
         match (record.committed_at(), &work.stage) {
             (Some(_), _) if record.applied.is_some() => {
-                asked
-                    .extend(Self::insecure(context, id, route, work).filter(|_| age >= context.timing.fence));
+                asked.extend(
+                    Self::insecure(context, id, route, work)
+                        .filter(|_| inherited || age >= context.timing.fence),
+                );
             }
             (None, _)
                 if proposer.round > 0 && proposer.node == context.me && !lost

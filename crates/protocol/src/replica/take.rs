@@ -24,6 +24,7 @@ const SLACK_PARTS: u64 = 4;
 pub(super) struct Taking {
     copy: Option<Box<Copy>>,
     retry_at: Instant,
+    refused: bool,
     /// The bytes that the disk was short of, unless a copy has since found room.
     pub shortage: Option<u64>,
 }
@@ -77,6 +78,10 @@ impl Replica {
         let mut sources = self.others(context);
         sources.iter().for_each(|&node| context.suspect(node));
         sources.retain(|node| !context.is_quiet(*node) && Some(*node) != self.range.newcomer());
+        // A near source may be unfit, so the others get their turn once one has refused.
+        if !std::mem::take(&mut self.taking.refused) && sources.iter().any(|&node| !context.is_far(node)) {
+            sources.retain(|node| !context.is_far(*node));
+        }
         let limit =
             COPIES_MAX.max(context.map.settings().moves_per_node) + usize::from(self.range.is_system());
         let (Some(source), Some(_permit)) =
@@ -196,6 +201,7 @@ impl Replica {
 
     pub(super) fn on_no_copy(&mut self, context: &mut Context, id: CopyId) {
         if self.taking.get(id).is_some_and(|copy| copy.history.is_none()) {
+            self.taking.refused = true;
             self.abandon_copy(context);
         }
     }
@@ -232,8 +238,10 @@ impl Replica {
 
     fn install(&mut self, context: &mut Context, id: CopyId, History { progress, .. }: History) {
         context.count(Event::CopyInstalled);
-        let Copy { half, remembered, .. } =
+        let Copy { half, remembered, bytes, .. } =
             *std::mem::take(&mut self.taking).copy.expect("a copy is under way");
+        // The staged files are kept until the next checkpoint, as if they were part of the journal.
+        context.journal.grown_bytes += bytes as usize;
         if half.is_some() {
             context.count(Event::HalfInstalled);
             remembered.iter().for_each(|effect| self.replay_effect(context, effect.clone()));

@@ -23,6 +23,8 @@ const LINGER: Duration = Duration::from_secs(15);
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Moves {
+    /// While the run was measured.
+    pub started: u64,
     /// How long each took that was retired while the run was measured.
     pub completed: Waits,
     /// Refused, unanswered or turned back.
@@ -55,20 +57,24 @@ impl Mover<'_> {
         let first = schedule.start + period.min(schedule.end - schedule.start) / 2;
         let mut ticks = interval_at(first.into(), period);
         let (mut running, mut busy, mut last) = (FuturesUnordered::new(), Vec::new(), None);
+        // A move that finds no range at rest waits for one, but is not made up for much later.
+        let (mut owed, owed_max) = (0, self.per_second.ceil() as u32);
         loop {
+            while owed > 0
+                && Instant::now() < schedule.end
+                && busy.len() < AT_ONCE_MAX
+                && let Some(plan) = self.plan(&self.client.routing(), &busy, last.as_ref())
+            {
+                owed -= 1;
+                moves.started += u64::from(schedule.measures(Instant::now()));
+                busy.push(plan.range.id);
+                last = Some(plan.clone());
+                running.push(async move { (plan.range.id, self.carry_out(plan).await) });
+            }
             let end = if running.is_empty() { schedule.end } else { schedule.end + LINGER };
             tokio::select! {
                 () = tokio::time::sleep_until(end.into()) => return moves,
-                now = ticks.tick() => {
-                    if now.into_std() < schedule.end
-                        && busy.len() < AT_ONCE_MAX
-                        && let Some(plan) = self.plan(&self.client.routing(), &busy, last.as_ref())
-                    {
-                        busy.push(plan.range.id);
-                        last = Some(plan.clone());
-                        running.push(async move { (plan.range.id, self.carry_out(plan).await) });
-                    }
-                }
+                _ = ticks.tick() => owed = owed_max.min(owed + 1),
                 Some((range, result)) = running.next() => {
                     busy.retain(|&other| other != range);
                     match result {

@@ -193,6 +193,7 @@ impl Results {
         report.ratio("fast_path_share", usage.fast_paths, (usage.fast_paths + usage.slow_paths) as f64, 4);
         report.ratio("server_cpu_us_per_transfer", usage.cpu_us, transfers.commits as f64, 1);
         report.set("node_resident_mib_max", usage.resident_bytes_max >> 20);
+        report.set("moves_started", self.moves.started);
         report.set("moves_completed", self.moves.completed.count());
         report.set("moves_failed", self.moves.failed);
         report.wait("move_p50_ms", self.moves.completed.quantile(0.5));

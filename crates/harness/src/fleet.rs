@@ -1,5 +1,6 @@
 //! A cluster of the harness's own: its machines, and the network between them.
 
+use std::fmt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
@@ -40,6 +41,34 @@ pub struct Fleet {
     tessera: PathBuf,
 }
 
+/// The most that any of some machines uses.
+#[derive(Clone, Copy, Default)]
+pub struct Usage {
+    pub memory_mib: u64,
+    pub disk_mib: u64,
+    pub records: u64,
+}
+
+impl Usage {
+    pub fn max(self, other: Self) -> Self {
+        Self {
+            memory_mib: self.memory_mib.max(other.memory_mib),
+            disk_mib: self.disk_mib.max(other.disk_mib),
+            records: self.records.max(other.records),
+        }
+    }
+}
+
+impl fmt::Display for Usage {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { memory_mib, disk_mib, records } = self;
+        write!(
+            f,
+            "at most {memory_mib} MiB of memory, {disk_mib} MiB of disk and {records} records on a node"
+        )
+    }
+}
+
 impl Fleet {
     pub async fn new(options: &Options, folder: &Path, size: usize) -> Result<Self> {
         let beside = std::env::current_exe()?.with_file_name("tessera");
@@ -78,16 +107,18 @@ impl Fleet {
         eventually("the settings change", async || self.command(line, self.all()).await.map(drop)).await
     }
 
-    /// The most that any of these machines uses, in words.
-    pub async fn usage(&self, cluster: &Cluster, machines: &[usize]) -> String {
-        let (mut memory, mut disk, mut records) = (0, 0, 0);
+    pub async fn usage(&self, cluster: &Cluster, machines: &[usize]) -> Usage {
+        let mut most = Usage::default();
         for &index in machines {
             let report = cluster.nodes[index].report().await.unwrap_or_default();
-            memory = memory.max(report.resident_bytes >> 20);
-            records = records.max(report.records);
-            disk = disk.max(size_of(&self.machines[index].data().join("current")) >> 20);
+            let disk_mib = size_of(&self.machines[index].data().join("current")) >> 20;
+            most = most.max(Usage {
+                memory_mib: report.resident_bytes >> 20,
+                disk_mib,
+                records: report.records,
+            });
         }
-        format!("at most {memory} MiB of memory, {disk} MiB of disk and {records} records on a node")
+        most
     }
 
     /// Runs `tessera` against these machines, and returns what it printed.

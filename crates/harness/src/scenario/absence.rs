@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use fastrand::Rng;
 use rustix::process::Signal;
 use tessera_protocol::map::Map;
@@ -10,11 +10,16 @@ use tokio::time::{Instant, sleep};
 
 use super::Stage;
 use crate::cluster::{PATIENCE, eventually};
+use crate::fleet::Usage;
 use crate::operator::operate;
 
 const SLEEPER: usize = 0;
 const EPOCHS: u64 = 1000;
 const EPOCHS_PER_LINE: usize = 200;
+/// After this many epochs, memory and disk stay within this share of the most that they were.
+const EPOCHS_SETTLING: u64 = 400;
+const LEVEL_PERCENT: u64 = 140;
+const WAKING_MAX: Duration = Duration::from_secs(5);
 const CHANGES_PER_SECOND: u32 = 100;
 /// Requests gather in the sleeper's sockets for this long, and are the first thing that it sees.
 const AMBUSH: Duration = Duration::from_millis(200);
@@ -47,7 +52,9 @@ impl Stage<'_> {
                 Ok(())
             })
             .await?;
-            say!("woken, it had epoch {} after {:.0?}", after.epoch(), woken.elapsed());
+            let waking = woken.elapsed();
+            say!("woken, it had epoch {} after {waking:.0?}", after.epoch());
+            ensure!(waking <= WAKING_MAX, "the sleeper took more than {WAKING_MAX:?} to get the newest map");
             clients.ask_only(fleet.all());
             sleep(AMBUSH * 5).await;
             Ok(())
@@ -56,13 +63,29 @@ impl Stage<'_> {
         self.close(&clients, &fleet.all()).await
     }
 
+    /// Fails unless what the machines use has levelled off, and generations keep being retired.
     async fn watch_epochs_pass(&self, first: u64, machines: &[usize]) -> Result<()> {
+        let (mut settling, mut maps) = (Usage::default(), Vec::new());
         for passed in (0..=EPOCHS).step_by(EPOCHS_PER_LINE) {
             let map = self.cluster.map_where(|map| map.epoch().0 >= first + passed, PATIENCE).await;
             let map = map.context("the map has stopped changing")?;
             let open: usize = map.ranges().map(|range| range.generations().count()).sum();
             let (ranges, usage) = (map.ranges().count(), self.fleet.usage(self.cluster, machines).await);
             say!("after {passed} epochs: {open} open generations in {ranges} ranges; {usage}");
+            if passed <= EPOCHS_SETTLING {
+                settling = settling.max(usage);
+            }
+            let is_level =
+                |measure: fn(Usage) -> u64| measure(usage) * 100 <= measure(settling) * LEVEL_PERCENT;
+            ensure!(is_level(|usage| usage.memory_mib), "memory is still growing; at first {settling}");
+            ensure!(is_level(|usage| usage.disk_mib), "disk use is still growing; at first {settling}");
+            let earlier = maps.iter().rev().nth(1).into_iter().flat_map(Map::ranges);
+            if let Some(old) =
+                earlier.flat_map(|range| &range.closing).find(|old| map.generation(old.id).is_some())
+            {
+                bail!("generation {} has been closing for {} epochs", old.id, 2 * EPOCHS_PER_LINE);
+            }
+            maps.push(map);
         }
         Ok(())
     }

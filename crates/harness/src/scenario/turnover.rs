@@ -12,6 +12,8 @@ use crate::network::Flaw;
 
 const BENCHMARK: &str = "bench transfer --accounts 10000 --skew uniform --cross-range 0.5 --rate 500 \
                          --seconds 15 --timeout 90 --moves-per-second 5 --json";
+/// Of the 75 that are due. Those of the last second may still be waiting for a range at rest.
+const MOVES_MIN: u64 = 70;
 const LATENESS: Duration = Duration::from_millis(300);
 
 impl Stage<'_> {
@@ -33,11 +35,21 @@ impl Stage<'_> {
         };
         let result: serde_json::Value = serde_json::from_str(&printed)?;
         say!("a coordinator was up to {lag_max} epochs behind");
-        for figure in ["moves_completed", "errors", "audit", "p99_ms", "moving_p99_ms", "longest_stall_ms"] {
+        for figure in [
+            "moves_started",
+            "moves_completed",
+            "errors",
+            "audit",
+            "p99_ms",
+            "moving_p99_ms",
+            "longest_stall_ms",
+        ] {
             say!("{figure}: {}", result[figure]);
         }
         ensure!(result["errors"] == 0 && result["audit"] == "ok", "the transfers went wrong: {result}");
         ensure!(lag_max > 0 && result["moves_completed"] != 0, "no coordinator had an old map");
+        let kept_pace = result["moves_started"].as_u64() >= Some(MOVES_MIN) && result["moves_failed"] == 0;
+        ensure!(kept_pace, "the moves did not keep pace: {result}");
         fleet.network.heal();
         self.close(&clients, &fleet.all()).await
     }

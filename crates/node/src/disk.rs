@@ -5,7 +5,7 @@
 //! spare segment, a write not behind a flush, a load not behind a scan or a copy.
 
 use std::mem;
-use std::thread::Scope;
+use std::thread::{self, Scope};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -27,6 +27,8 @@ const COPY_THREADS_MAX: usize = 2;
 const BULK_JOBS_MAX: usize = 4096;
 /// Until the journal is sealed, damage to its last group would pass for a torn write.
 const SEAL_AFTER: Duration = Duration::from_millis(500);
+/// A disk syncs nothing while it frees a file's blocks, so spare segments are removed this far apart.
+const REMOVAL_REST: Duration = Duration::from_millis(50);
 
 pub struct Disk {
     /// Used by one thread at a time, but not always by the same.
@@ -59,7 +61,8 @@ impl<'scope, 'env> DiskThreads<'scope, 'env> {
         inbox: &'env Inbox,
         meters: &'env Meters,
     ) -> Self {
-        let chores = Workers::pool(scope, "journal-chore", 1, Chore::run);
+        let chore = |chore: Chore<_>| chore.run_resting(|| thread::sleep(REMOVAL_REST));
+        let chores = Workers::pool(scope, "journal-chore", 1, chore);
         let append = until_fault(inbox, move |jobs| {
             disk.append(jobs, inbox, meters)?;
             Ok(chores.give(disk.journal.lock().chore())?)

@@ -7,7 +7,7 @@ use tessera_protocol::{Position, Span};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cell::{self, Bounds, Change, Family};
-use crate::leaves::{Leaves, Log, Record};
+use crate::leaves::{Leaves, Log, Record, Spares};
 
 /// Bytes of rows for each word of the filter, which is about twelve bits for a row of a transfer.
 const BYTES_PER_WORD: usize = 640;
@@ -19,12 +19,14 @@ pub struct Buffer {
     filter: Box<[AtomicU64]>,
     /// The last batch that this buffer and those before it hold whole.
     mark: AtomicU64,
+    spares: Spares,
 }
 
 impl Buffer {
-    pub fn new(bytes: usize, mark: Position) -> Self {
+    pub fn new(bytes: usize, mark: Position, spares: Spares) -> Self {
         let filter = (0..=bytes / BYTES_PER_WORD).map(|_| AtomicU64::new(0)).collect();
-        Self { families: RwLock::default(), filter, mark: mark.0.into() }
+        let families = Family::ALL.map(|_| Leaves::new(spares.clone())).into();
+        Self { families, filter, mark: mark.0.into(), spares }
     }
 
     pub fn mark(&self) -> Position {
@@ -93,6 +95,12 @@ impl Buffer {
         let hash = xxh3_64(key);
         let bits = (0..5).fold(0, |bits, index| bits | 1 << (hash >> (6 * index) & 63));
         (&self.filter[(((hash >> 32) * self.filter.len() as u64) >> 32) as usize], bits)
+    }
+}
+
+impl Drop for Buffer {
+    fn drop(&mut self) {
+        self.spares.trim_to(self.families.get_mut().iter_mut().map(Leaves::release).sum());
     }
 }
 

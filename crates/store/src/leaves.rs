@@ -9,6 +9,9 @@
 
 use std::hint::black_box;
 use std::mem;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
 
 use crate::cell::Bounds;
 
@@ -73,6 +76,36 @@ fn is_within(keys: &Bounds, key: &[u8]) -> bool {
     *keys.start <= *key && *key < *keys.end
 }
 
+/// Empty logs, which a drained buffer leaves to the next.
+///
+/// Were they freed, some thread would stop to hand them all back to the kernel, and the writer would
+/// then wait for each page to be mapped again.
+#[derive(Clone, Default)]
+pub struct Spares(Arc<Mutex<Vec<Log>>>);
+
+impl Spares {
+    fn take(&self) -> Log {
+        let spare = self.0.lock().pop();
+        spare.unwrap_or_else(|| Log(Vec::with_capacity(LEAF_BYTES)))
+    }
+
+    fn give(&self, mut log: Log) {
+        if log.0.capacity() == LEAF_BYTES {
+            log.0.clear();
+            self.0.lock().push(log);
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.lock().len() * LEAF_BYTES
+    }
+
+    /// Lets go of what a buffer would not need, even if it had half as many leaves again.
+    pub fn trim_to(&self, leaves: usize) {
+        self.0.lock().truncate(leaves + leaves / 2);
+    }
+}
+
 struct Leaf {
     /// It holds the keys from here up to the next leaf's fence.
     fence: Box<[u8]>,
@@ -86,16 +119,21 @@ pub struct Leaves {
     heads: Vec<u128>,
     leaves: Vec<Leaf>,
     bytes: usize,
-}
-
-impl Default for Leaves {
-    fn default() -> Self {
-        let first = Leaf { fence: Box::default(), log: Log::default(), bytes_max: LEAF_BYTES };
-        Self { heads: vec![0], leaves: vec![first], bytes: 0 }
-    }
+    spares: Spares,
 }
 
 impl Leaves {
+    pub fn new(spares: Spares) -> Self {
+        let first = Leaf { fence: Box::default(), log: Log::default(), bytes_max: LEAF_BYTES };
+        Self { heads: vec![0], leaves: vec![first], bytes: 0, spares }
+    }
+
+    /// Gives its logs to the spares, and returns how many it had.
+    pub fn release(&mut self) -> usize {
+        self.leaves.iter_mut().for_each(|leaf| self.spares.give(mem::take(&mut leaf.log)));
+        self.leaves.len()
+    }
+
     pub fn bytes(&self) -> usize {
         self.bytes
     }
@@ -176,7 +214,7 @@ impl Leaves {
         let live_bytes: usize = sorted.iter().map(|offset| size(old.at(*offset))).sum();
         self.bytes -= old.0.len() - live_bytes;
         let leaf_of = |fence: &[u8], offsets: &[usize]| {
-            let mut log = Log(Vec::with_capacity(LEAF_BYTES));
+            let mut log = self.spares.take();
             offsets.iter().for_each(|offset| log.push(old.at(*offset)));
             Leaf { fence: fence.into(), bytes_max: LEAF_BYTES.max(log.0.len() * 3 / 2), log }
         };
@@ -187,6 +225,7 @@ impl Leaves {
             self.heads.insert(index + 1, head(fence));
             self.leaves.insert(index + 1, leaf_of(fence, upper));
         }
+        self.spares.give(old);
     }
 }
 

@@ -14,6 +14,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
+use rangemap::RangeSet;
 use rocksdb::{BottommostLevelCompaction, CompactOptions, ReadOptions, WriteBatch};
 use serde::{Deserialize, Serialize};
 use tessera_protocol::{Position, Span};
@@ -133,8 +134,12 @@ fn run(rows: &Rows, woken: &Receiver<()>) {
 
 fn is_due(rows: &Rows, notes: &[Note]) -> Result<bool, Error> {
     let tables = &rows.tables;
-    let cleared_bytes: u64 = notes.iter().map(|note| tables.estimate(note.family, &note.keys)).sum();
-    Ok(cleared_bytes * 100 >= tables.total("rocksdb.live-sst-files-size") * u64::from(PERCENT)
+    let cleared_bytes = Family::ALL.into_iter().map(|family| {
+        let notes = notes.iter().filter(|note| note.family == family);
+        let cleared: RangeSet<_> = notes.map(|note| note.keys.clone()).collect();
+        cleared.iter().map(|keys| tables.estimate(family, keys)).sum::<u64>()
+    });
+    Ok(cleared_bytes.sum::<u64>() * 100 >= tables.total("rocksdb.live-sst-files-size") * u64::from(PERCENT)
         || survey::free_percent(tables.db.path())? < PERCENT
         || notes.len() > NOTES_MAX)
 }

@@ -14,6 +14,7 @@ use tessera_protocol::disk::Writes;
 
 use crate::buffer::Buffer;
 use crate::cell::{Bounds, Change, Family};
+use crate::leaves::Spares;
 use crate::recent::Recent;
 use crate::tables::Tables;
 use crate::times::Times;
@@ -39,12 +40,14 @@ pub struct Rows {
     pub recent: RwLock<Recent>,
     pub tables: Tables,
     pub buffer_bytes: usize,
+    spares: Spares,
 }
 
 impl Rows {
     pub fn open(parent: &Path, options: &Options) -> Result<Self, Error> {
         let tables = Tables::open(parent, options)?;
-        let buffer = Buffer::new(options.write_buffer_bytes, tables.mark()?);
+        let spares = Spares::default();
+        let buffer = Buffer::new(options.write_buffer_bytes, tables.mark()?, spares.clone());
         Ok(Self {
             draining: Mutex::default(),
             writing: Mutex::default(),
@@ -54,6 +57,7 @@ impl Rows {
             tables,
             removals: Mutex::default(),
             buffer_bytes: options.write_buffer_bytes,
+            spares,
         })
     }
 
@@ -112,7 +116,7 @@ impl Rows {
     /// Makes all earlier writes durable.
     pub fn drain(&self) -> Result<(), Error> {
         let _draining = self.draining.lock();
-        let fresh = Arc::new(Buffer::new(self.buffer_bytes, Default::default()));
+        let fresh = Arc::new(Buffer::new(self.buffer_bytes, Default::default(), self.spares.clone()));
         let full = {
             let (_writing, mut buffers) = (self.writing.lock(), self.buffers.lock());
             let full = buffers.clone();
@@ -162,6 +166,6 @@ impl Rows {
     pub fn memory_bytes(&self) -> u64 {
         let buffered: usize = self.buffers().iter().map(|buffer| buffer.bytes()).sum();
         let recent = self.recent.read().bytes();
-        (buffered + recent) as u64 + self.tables.memory_bytes()
+        (buffered + self.spares.bytes() + recent) as u64 + self.tables.memory_bytes()
     }
 }

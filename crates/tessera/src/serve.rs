@@ -174,6 +174,11 @@ pub async fn run(args: Args) -> Result<()> {
         http: bind(http.local, "HTTP").await?,
         tls: tls.clone(),
     };
+    // A small heap touches a little of more and more huge pages, and so would keep growing.
+    #[cfg(target_os = "linux")]
+    if size.small {
+        rustix::thread::disable_transparent_huge_pages(true).ok();
+    }
     let (resources, limits) = size.budget();
     let config = Config { profile: profile.clone(), seeds: join, timing: pace.timing(), limits };
     let (node, running) = tessera_node::start(Options {

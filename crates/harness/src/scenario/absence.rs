@@ -19,6 +19,8 @@ const EPOCHS_PER_LINE: usize = 200;
 /// After this many epochs, memory and disk stay within this share of the most that they were.
 const EPOCHS_SETTLING: u64 = 400;
 const LEVEL_PERCENT: u64 = 140;
+/// A small node's journal may take this much before it goes round, however early that is.
+const JOURNAL_MIB: u64 = 32;
 const WAKING_MAX: Duration = Duration::from_secs(5);
 const CHANGES_PER_SECOND: u32 = 100;
 /// Requests gather in the sleeper's sockets for this long, and are the first thing that it sees.
@@ -78,7 +80,10 @@ impl Stage<'_> {
             let is_level =
                 |measure: fn(Usage) -> u64| measure(usage) * 100 <= measure(settling) * LEVEL_PERCENT;
             ensure!(is_level(|usage| usage.memory_mib), "memory is still growing; at first {settling}");
-            ensure!(is_level(|usage| usage.disk_mib), "disk use is still growing; at first {settling}");
+            ensure!(
+                is_level(|usage| usage.disk_mib.max(JOURNAL_MIB)),
+                "disk use is still growing; at first {settling}"
+            );
             let earlier = maps.iter().rev().nth(1).into_iter().flat_map(Map::ranges);
             if let Some(old) =
                 earlier.flat_map(|range| &range.closing).find(|old| map.generation(old.id).is_some())

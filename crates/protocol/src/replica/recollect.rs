@@ -100,6 +100,10 @@ impl Replica {
     /// It waits a while for every holder, and for ever for a majority of each of its sets.
     fn has_heard_enough(&self, context: &Context, recollection: &Recollection) -> bool {
         let has_answered = |node| node == context.me || recollection.answered.contains(&node);
+        // Had a newcomer counted in any quorum, one of these would have told it of the joint step.
+        if self.range.generations().all(|open| !open.has_voter(context.me) && open.quorum(has_answered)) {
+            return true;
+        }
         let has_waited = |since| context.now() - since >= context.timing.straggler;
         // A peer that refuses connections just after a start may be starting too.
         let is_excused = |node| {

@@ -50,6 +50,11 @@ In the protocol. Scripts are in `crates/sim/tests/schedules/regressions.rs`.
   Found by seed 490593. Guarded by `without_backlogs_a_merge_is_completed_by_a_copy_of_one_half` ([more](half-copies.md)).
 - An acknowledged write was lost if one disk came back without its last syncs and all its witnesses restarted too. Found by
   reading the rule. Guarded by three scripts in `disks.rs` and the fault `relapse` ([more](recollection.md)).
+- **Wrong answer**, in two ways, with five replicas of which one had an old disk and one was cut off: a recollected vote went above
+  the id although the fast path had been taken, and a notice from before the restart completed a certificate. Found by review.
+  Guarded by scripts in `disks.rs`.
+- A replica that started just as another died kept its range waiting a second for each 1,024 attempts that it recollected.
+  Found by review. Guarded by a script in `disks.rs`.
 - A read of every range timed out for 90 s, 43 minutes into the second hour of the harness (`--seed 550205565`), while a majority
   needed a node whose connections kept breaking. Each reset lost a fifth of a second of letters, and admission did not see chains
   that run through scans and fresh keys: see [overload.md](overload.md). Guarded by the scenario `lossy-majority`, by

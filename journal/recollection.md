@@ -17,8 +17,8 @@ down as a limit. But it takes only one bad disk and one power cut, and three rep
 
 Two things do not follow from "as if they had come late":
 
-- A lost vote may have completed the fast path, and a late vote would be higher. So if all other voters voted for the id, so does
-  the replica. They are a quorum without it, so nothing is ordered wrongly.
+- A lost vote may have completed the fast path, and a late vote would be higher. So if a quorum of the other voters voted for the id,
+  so does the replica. They are a quorum without it, so nothing is ordered wrongly.
 - A coordinator may hold an answer from before the restart, and add to it one that a peer gives after the recollection. So letters
   name the boots that their sender has met, and answers from earlier boots are discounted. This is the *crash vector* of Michael,
   Ports, Sharma and Szekeres, "Recovering shared objects without stable storage".
@@ -30,7 +30,12 @@ crash. Three scripts tell the cases above, each with a mutant.
 a write within 40,000 seeds: a replica can apply an attempt that it never voted for, and then its stream does not name it.
 The others must have voted for it as well.
 
+Review found three more, which seeds cannot, since a relapsed disk always finds its peers within reach. We asked that *all* others
+had voted for the id, so one absent node of five had an attempt decided twice. We discounted answers but not notices, so an old
+boot's notice completed a certificate. And bodies were asked for by the tick, 1,024 a second, while the range waited.
+
 **Noticed.** Recollection also covers H8, since any majority holds the timestamp that a crash would take from a witness. The
 journal entry that H8 asks for is kept all the same.
 
 **What is left** is a rollback while every peer that shared the lost quorums is unreachable. That is two failures in three.
+So is a lost vote for the fast path while either peer is unreachable.

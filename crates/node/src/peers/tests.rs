@@ -180,7 +180,11 @@ fn a_peer_that_dies_is_reported_and_reached_when_it_is_back() {
 
     let receiver = End::on(&address);
     sender.send(&address, "second");
-    while receiver.next() != Heard::Message("second".into()) {}
+    let mut heard = receiver.next();
+    if heard == Heard::Message("first".into()) {
+        heard = receiver.next();
+    }
+    assert_eq!(heard, Heard::Message("second".into()));
 }
 
 #[tokio::test(start_paused = true)]

@@ -158,7 +158,7 @@ impl Member {
             self.recoveries
                 .values_mut()
                 .for_each(|(proposer, _)| proposer.on_restart(&mut self.context, node));
-            self.replicas.on_restart(node);
+            self.replicas.on_restart(&mut self.context, node);
         }
     }
 

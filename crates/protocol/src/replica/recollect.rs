@@ -17,14 +17,16 @@ use crate::message::{Memory, Message, Stance, ToRange, ToShare};
 use crate::report::Event;
 use crate::{GenerationId, Instant, NodeId, Timestamp};
 
-/// Bodies that one tick asks for.
-const FETCHES_MAX: usize = 256;
+/// Bodies that are asked for at once.
+const FETCHES_MAX: usize = 2048;
 
 pub(super) struct Recollection {
     nonce: u64,
     since: Instant,
     ask_at: Instant,
     answered: Nodes,
+    /// The last body that was asked for. The next are asked for as soon as it has come.
+    fetched_to: Option<ShareId>,
     stances: BTreeMap<ShareId, Vec<(NodeId, Stance)>>,
     fences: Vec<(GenerationId, Timestamp)>,
 }
@@ -32,8 +34,8 @@ pub(super) struct Recollection {
 impl Recollection {
     pub fn begin(context: &mut Context) -> Box<Self> {
         let (nonce, now) = (context.random.u64(..), context.now());
-        let (answered, stances, fences) = Default::default();
-        Box::new(Self { nonce, since: now, ask_at: now, answered, stances, fences })
+        let (answered, fetched_to, stances, fences) = Default::default();
+        Box::new(Self { nonce, since: now, ask_at: now, answered, fetched_to, stances, fences })
     }
 }
 
@@ -88,11 +90,12 @@ impl Replica {
             voters.find(|(node, _)| lacks && self.holders.contains(node)).map(|(node, _)| (id, *node))
         };
         let missing: Vec<_> = recollection.stances.iter().filter_map(sources).take(FETCHES_MAX).collect();
-        if missing.is_empty() {
-            return self.adopt(context, *recollection);
-        }
-        for (id, node) in missing.into_iter().filter(|_| may_ask) {
-            context.send(node, Message::Share(id, ToShare::Ask { asker: id.generation, body: true }));
+        let Some(&(first, _)) = missing.first() else { return self.adopt(context, *recollection) };
+        if may_ask || recollection.fetched_to < Some(first) {
+            for (id, node) in missing {
+                context.send(node, Message::Share(id, ToShare::Ask { asker: id.generation, body: true }));
+                recollection.fetched_to = Some(id);
+            }
         }
         self.recollection = Some(recollection);
     }
@@ -164,15 +167,13 @@ impl Replica {
         context.write(Fact::Witnessed(self.highest_witnessed));
     }
 
-    /// If all the others voted for the id, the lost vote may have completed the fast path, and
-    /// recovery must find the same again (R4). That orders nothing wrongly, since the others are a
-    /// quorum by themselves. Any other vote goes above all that may conflict.
+    /// The lost vote may have completed the fast path, and recovery must find the same again (R4).
+    /// So if a quorum of the others voted for the id, so does this replica, which then orders nothing
+    /// that they have not. Any other vote goes above all that may conflict.
     fn belated_vote(&self, context: &Context, id: ShareId, stances: &[(NodeId, Stance)]) -> Timestamp {
         let (generation, time) = (self.generation(id.generation), id.attempt.time);
         let agrees = |node| stances.iter().any(|(other, stance)| *other == node && stance.vote == Some(time));
-        if generation.quorum(agrees)
-            && generation.voters().into_iter().all(|node| node == context.me || agrees(node))
-        {
+        if generation.quorum(agrees) {
             return time;
         }
         time.max(self.highest_witnessed.max(context.witnessed_before_start).next())

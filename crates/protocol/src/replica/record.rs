@@ -256,14 +256,18 @@ impl Replica {
         })
     }
 
-    /// Takes back the node's word that it has applied anything. It will be asked again.
+    /// Takes back the node's word that it has witnessed, fenced or applied anything. It will be asked again.
     pub(super) fn discount(&mut self, node: NodeId) {
         for id in &self.unfinished {
-            let work = self.records.get_mut(id).and_then(|record| record.work.as_mut());
-            for sibling in work.into_iter().flat_map(|work| &mut work.siblings) {
+            let Some(work) = self.records.get_mut(id).and_then(|record| record.work.as_mut()) else {
+                continue;
+            };
+            work.witnesses.retain(|(witness, _)| *witness != node);
+            for sibling in &mut work.siblings {
                 sibling.applied_by.retain(|other| *other != node);
             }
         }
+        self.peers.iter_mut().filter(|peer| peer.node == node).for_each(|peer| peer.fences.clear());
     }
 
     /// R12: until then another range may need the decision and the ruling, so no floor may cover it.

@@ -106,9 +106,12 @@ impl Replicas {
         self.stir_each(|replica| replica.break_stream(context, node));
     }
 
-    /// What the node has said of applying may since have been lost.
-    pub fn on_restart(&mut self, node: NodeId) {
-        self.by_range.values_mut().for_each(|replica| replica.discount(node));
+    /// What the node has said may since have been lost.
+    pub fn on_restart(&mut self, context: &mut Context, node: NodeId) {
+        self.stir_each(|replica| {
+            replica.discount(node);
+            replica.break_stream(context, node)
+        });
     }
 
     /// A peer has this boot on its disk.

@@ -4,8 +4,8 @@
 //! before it. So 1 is the only witness.
 
 use tessera_protocol::NodeId;
-use tessera_protocol::report::Event;
-use tessera_sim::Script;
+use tessera_protocol::report::{Condition, Event};
+use tessera_sim::{Script, Trace};
 
 use super::*;
 
@@ -105,5 +105,78 @@ fn an_answer_from_before_a_restart_makes_no_quorum() {
     cluster.lift(delay);
     cluster.run_for(ms(20));
     assert_eq!(cluster.count(Event::AnswerDiscounted), 1);
+    cluster.finish();
+}
+
+/// As above, but five replicas must bear an old disk and an absent node. A vote above the id would have
+/// recovery commit at another timestamp than the one that the client was told.
+#[test]
+fn a_vote_for_the_id_is_recollected_though_one_of_five_is_cut_off() {
+    let mut cluster = Script::new(6, &[&[1, 2, 3, 4, 5]]);
+    cluster.run_for(ms(10));
+    cluster.back_up(2);
+    cluster.commit(6, &["k0"]);
+    cluster.isolate(&[5]);
+    [1, 3, 4, 6].into_iter().for_each(|machine| cluster.crash(machine));
+    cluster.roll_back(2);
+    cluster.withhold(6, &[4], nothing);
+    cluster.discard_messages(|parcel, message| parcel.from.0 == 4 && matches!(message, Message::Share(..)));
+    [1, 2, 3, 4].into_iter().for_each(|machine| cluster.start(machine));
+    cluster.run_until(|cluster| cluster.is_running(2) && cluster.report(2).serving);
+    assert_eq!((cluster.count(Event::RollbackFound), cluster.count(Event::VoteRecollected)), (0, 1));
+    assert_eq!(cluster.read(3, "k0"), "1,");
+    cluster.finish();
+}
+
+/// 2 comes back just as 3 dies, so the range waits until 2 has the body of all that 1 remembers.
+#[test]
+fn a_replica_that_has_much_to_recollect_is_not_long_about_it() {
+    let mut cluster = Script::traced(plan(&[&[1, 2, 3]]), Trace::default());
+    cluster.crash(2);
+    for round in 0..30 {
+        for number in 0..100 {
+            cluster.append(1, &[&format!("k0.{round}.{number}")]);
+        }
+        cluster.run_for(ms(2));
+    }
+    cluster.crash(3);
+    cluster.start(2);
+    cluster.run_for(ms(1100));
+    assert!(cluster.report(2).serving, "it has {} bodies", cluster.count(Event::BodyFetched));
+    assert!(cluster.count(Event::VoteRecollected) > 2500);
+    cluster.finish();
+}
+
+/// Only 1 has heard that 2 witnessed B, and 1 is out of reach when 2 returns without that. A then commits
+/// below B on 2, 4 and 5. So the old word of 2 must not make a certificate for B with those of 1 and 3.
+#[test]
+fn a_notice_from_before_a_restart_certifies_nothing() {
+    let mut plan = plan(&[&[1, 2, 3, 4, 5]]);
+    plan.timing.fence = FORGETTING;
+    let mut cluster = Script::with(plan);
+    cluster.run_for(ms(10));
+    cluster.back_up(2);
+    let silence = cluster.discard(|parcel| parcel.from.0 == 2 && parcel.to.0 != 1);
+    let a_is_late = cluster.hold(|parcel| parcel.from.0 == 7);
+    let b_is_late = cluster.hold(|parcel| parcel.from.0 == 6 && parcel.to.0 != 2);
+    for coordinator in [7, 6] {
+        cluster.append(coordinator, &["k0"]);
+        cluster.run_for(ms(1));
+        cluster.pause(coordinator, ms(1030));
+    }
+    cluster.run_until(|cluster| cluster.count(Event::BodyFetched) > 0);
+    cluster.run_for(ms(1));
+    cluster.roll_back(2);
+    cluster.lift(silence);
+    cluster.cut(&[1], &[2, 4, 5, 7]);
+    cluster.discard_messages(|parcel, message| parcel.from.0 == 1 && matches!(message, Message::Share(..)));
+    cluster.withhold(7, &[3], nothing);
+    cluster.start(2);
+    cluster.run_until(|cluster| replica(cluster, 2).unwrap().condition == Condition::Current);
+    cluster.lift(a_is_late);
+    cluster.run_for(ms(5));
+    cluster.lift(b_is_late);
+    cluster.run_for(ms(500));
+    assert_eq!(cluster.read(4, "k0"), "1,2,");
     cluster.finish();
 }

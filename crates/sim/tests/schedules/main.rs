@@ -2,6 +2,7 @@
 
 mod disks;
 mod feeding;
+mod halves;
 mod holes;
 mod hub;
 mod regressions;

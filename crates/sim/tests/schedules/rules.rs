@@ -24,6 +24,30 @@ fn the_fast_path_needs_every_vote() {
     cluster.finish();
 }
 
+/// R1. The votes of 4 and 5 come once the slow path has begun, and no accept ever does.
+#[test]
+fn a_late_vote_ends_the_slow_path_only_if_it_is_the_last_and_for_the_id() {
+    for overtaken in [false, true] {
+        let mut cluster = cluster(&[&[1, 2, 3, 4, 5]]);
+        cluster.withhold(6, &[1, 2, 3, 4, 5], pre_accept);
+        let delays = [4, 5].map(|late| cluster.hold(move |parcel| (parcel.from.0, parcel.to.0) == (6, late)));
+        cluster.append(6, &["k0"]);
+        cluster.run_for(ms(5));
+        if overtaken {
+            cluster.append(7, &["k0"]);
+            cluster.run_for(ms(5));
+        }
+        let before = cluster.count(Event::FastPath);
+        let decided = delays.map(|delay| {
+            cluster.lift(delay);
+            cluster.run_for(ms(2));
+            cluster.count(Event::FastPath) > before
+        });
+        assert_eq!(decided, [false, !overtaken]);
+        cluster.finish();
+    }
+}
+
 /// R2. 6 never votes, so the second range can choose *invalid* by itself until it has accepted.
 #[test]
 fn a_commit_is_accepted_by_every_range() {

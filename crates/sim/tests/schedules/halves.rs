@@ -1,0 +1,67 @@
+//! What a copy of half a range must not lose. In each story 2 dies, and 1 can only take from 3.
+
+use tessera_protocol::map::Change;
+use tessera_protocol::report::{Condition, Event};
+use tessera_sim::RuleId;
+
+use super::*;
+
+/// The two rules keep 1 and 3 from asking for help.
+fn two_ranges_without_backlogs() -> (Script, [RuleId; 2]) {
+    let mut cluster = Script::with(Plan { backlog_bytes: 0, ..plan(&[&[1, 2, 3], &[1, 2, 3]]) });
+    let unserved = [1, 3].map(|machine| {
+        cluster.discard_messages(move |parcel, message| parcel.from.0 == machine && asks_for_help(message))
+    });
+    (cluster, unserved)
+}
+
+/// Waits until 1 and 3 are both behind.
+fn merge_without_2(cluster: &mut Script) {
+    let is_behind = |cluster: &Script, machine| {
+        cluster.report(machine).ranges.iter().any(|range| range.condition == Condition::Behind)
+    };
+    cluster.run_until(|cluster| is_behind(cluster, 1) && is_behind(cluster, 3));
+    cluster.crash(2);
+    cluster.propose(OPERATOR, Change::Merge(RangeId(1)));
+    cluster.run_for(ms(100));
+}
+
+/// 1 takes the left half, in which it has applied a later write that 3 has not.
+#[test]
+fn a_half_copy_keeps_what_only_the_taker_has_applied() {
+    let (mut cluster, unserved) = two_ranges_without_backlogs();
+    cluster.withhold(4, &[1], pre_accept);
+    let gap = cluster.withhold(5, &[3], pre_accept);
+    cluster.commit(4, &["k0.1"]);
+    cluster.commit(5, &["k1"]);
+    cluster.run_for(ms(1000));
+    let lag = cluster.withhold(6, &[3], pre_accept);
+    cluster.commit(6, &["k0"]);
+    merge_without_2(&mut cluster);
+    cluster.lift(unserved[0]);
+    cluster.run_until(|cluster| cluster.count(Event::HalfInstalled) > 0);
+    [gap, lag, unserved[1]].into_iter().for_each(|rule| cluster.lift(rule));
+    cluster.run_until(|cluster| cluster.map().range(RangeId(1)).unwrap().step().is_none());
+    assert_eq!(["k0.1", "k1", "k0"].map(|list| cluster.read(1, list)), ["1,", "2,", "3,"]);
+    cluster.finish();
+}
+
+/// With a half come the floors of both, and 3 has forgotten a write to each that 1 lacks.
+#[test]
+fn one_half_is_not_taken_by_a_replica_that_lacks_something_of_both() {
+    let (mut cluster, unserved) = two_ranges_without_backlogs();
+    cluster.withhold(4, &[1], pre_accept);
+    cluster.commit(4, &["k0"]);
+    cluster.commit(4, &["k1"]);
+    cluster.run_for(ms(1000));
+    let lag = cluster.withhold(5, &[3], pre_accept);
+    cluster.commit(5, &["k0.1"]);
+    merge_without_2(&mut cluster);
+    cluster.lift(unserved[0]);
+    cluster.run_for(ms(3000));
+    [lag, unserved[1]].into_iter().for_each(|rule| cluster.lift(rule));
+    cluster.run_until(|cluster| cluster.map().range(RangeId(1)).unwrap().step().is_none());
+    assert_eq!(["k0", "k1", "k0.1"].map(|list| cluster.read(1, list)), ["1,", "2,", "3,"]);
+    assert_eq!(cluster.count(Event::HalfInstalled), 0);
+    cluster.finish();
+}

@@ -27,7 +27,7 @@ use tonic::Code;
 use self::health::Standing;
 pub(crate) use self::links::LinkId;
 use self::links::Links;
-use self::pace::{Pace, backoff};
+use self::pace::{Pace, Resend, backoff};
 use crate::error::is_rejection;
 use crate::wire::{Batch, Tagged};
 use crate::{Cause, Epoch, Error, Outcome, RequestId, Routing, receipt};
@@ -205,8 +205,10 @@ impl Dispatcher {
             }
             link.outbox.retain(|&id| self.calls.contains_key(id));
         }
-        let (quiet, mut affordable) = (self.pace.quiet(), 0..self.pace.resends_left());
+        let (quiet, mut retries, mut hedges) =
+            (self.pace.quiet(), 0..self.pace.left(Resend::Retry), 0..self.pace.left(Resend::Hedge));
         let calls = self.calls.iter().filter(|(_, call)| {
+            let affordable = if call.next_resend() == Resend::Hedge { &mut hedges } else { &mut retries };
             let mut wants_node = || {
                 call.is_stranded(&self.links, quiet) || (call.due <= self.now && affordable.next().is_some())
             };
@@ -223,7 +225,8 @@ impl Dispatcher {
             return self.give_up(id);
         }
         let stranded = call.is_stranded(&self.links, self.pace.quiet());
-        let affordable = call.due <= self.now && self.pace.resends_left() > 0;
+        let kind = call.next_resend();
+        let affordable = call.due <= self.now && self.pace.left(kind) > 0;
         if !stranded && !affordable {
             return;
         }
@@ -234,7 +237,7 @@ impl Dispatcher {
         if stranded && health.is_lively(self.pace.quiet()) {
             self.resend(id, link);
         } else if affordable && (health.standing == Standing::Trusted || !self.has_trusted_sending(id)) {
-            self.pace.spend();
+            self.pace.spend(kind);
             self.resend(id, link);
         }
     }
@@ -250,7 +253,11 @@ impl Dispatcher {
             let wait = self.now - sent;
             let late = wait > self.pace.hedge();
             if asked == link {
-                self.pace.verdict(wait, call.failures > 0);
+                let hedged = call.open[0].0 != link;
+                self.pace.verdict(
+                    wait,
+                    if hedged { Some(Resend::Hedge) } else { (call.failures > 0).then_some(Resend::Retry) },
+                );
             }
             if asked == link || late {
                 self.links[asked].health.served(!late, self.now);
@@ -354,6 +361,9 @@ impl Dispatcher {
 }
 
 impl Call {
+    fn next_resend(&self) -> Resend {
+        if self.open.is_empty() { Resend::Retry } else { Resend::Hedge }
+    }
     fn is_open_on(&self, link: LinkId) -> bool {
         self.open.iter().any(|&(asked, _)| asked == link)
     }

@@ -75,6 +75,8 @@ struct Attempt {
     proposer: Proposer,
     evaluated: Vec<Option<(Part, Results)>>,
     awaits_last_vote: bool,
+    /// This node's own replica was to give results, and will not.
+    unevaluated: bool,
     /// What to tell the client if the attempt is invalid, where trying again would not help.
     failure: Option<Failure>,
     jammed: Option<Box<Key>>,
@@ -172,6 +174,7 @@ impl Coordinator {
             proposer,
             evaluated,
             awaits_last_vote: false,
+            unevaluated: false,
             failure: None,
             jammed: None,
         });
@@ -216,6 +219,7 @@ impl Coordinator {
                 }
                 None => self.retry(context, replicas, id),
             },
+            Some(Turn::Decided(_)) if attempt.unevaluated => self.do_without_results(context, replicas, id),
             Some(Turn::Lost) => {
                 call.in_doubt = true;
                 self.retry(context, replicas, id);
@@ -263,9 +267,12 @@ impl Coordinator {
 
     pub fn on_unevaluated(&mut self, context: &mut Context, replicas: &Replicas, share: ShareId) {
         let Some(&id) = self.by_attempt.get(&share.attempt) else { return };
-        let attempt = self.calls[id].attempt.as_ref().expect("an indexed call has its attempt");
+        let attempt = self.calls[id].attempt.as_mut().expect("an indexed call has its attempt");
         let mut shares = attempt.shares.shares.iter().zip(&attempt.evaluated);
-        if shares.any(|((_, ours), evaluated)| ours.id == share && ours.local && evaluated.is_none()) {
+        attempt.unevaluated |=
+            shares.any(|((_, ours), evaluated)| ours.id == share && ours.local && evaluated.is_none());
+        // Left undecided by a node that is alive, it would hold up its keys for a second.
+        if attempt.unevaluated && attempt.proposer.has_ended() {
             self.do_without_results(context, replicas, id);
         }
     }

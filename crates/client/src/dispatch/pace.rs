@@ -8,14 +8,24 @@ const BACKOFF_MAX: Duration = Duration::from_millis(500);
 /// The median moves by one part in this many with each answer.
 const MEDIAN_INERTIA: u32 = 512;
 
-/// Resends are earned by verdicts, so they are a bounded share of the work that gets done.
-const RESENDS_PER_VERDICT: f64 = 0.1;
-/// A retry that gets through pays for more than itself, so a backlog clears quickly once there is
-/// room, while retries that mostly fail die out.
-const RESENDS_PER_RECOVERY: f64 = 1.5;
+/// Resends are earned by verdicts, so they are a bounded share of the work that gets done. Few are
+/// hedges: a request that is late because its key is busy would only join the same queue twice.
+const RETRIES_PER_VERDICT: f64 = 0.1;
+const HEDGES_PER_VERDICT: f64 = 0.002;
+/// A resend that brings the verdict pays for more than itself. So each kind multiplies while it
+/// mostly helps, and dies out while it does not.
+const RESENDS_PER_SUCCESS: f64 = 1.5;
 /// Lets a client that gets no verdicts find out that the cluster is back.
-const RESENDS_PER_SECOND: f64 = 100.0;
+const RESENDS_PER_SECOND: f64 = 50.0;
 pub(super) const RESENDS_SAVED_MAX: f64 = 1000.0;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Resend {
+    /// No node has the request.
+    Retry,
+    /// Some node has, and is late.
+    Hedge,
+}
 
 pub(super) struct Pace {
     slow: Duration,
@@ -23,15 +33,17 @@ pub(super) struct Pace {
     /// that it is there to expose.
     median: Duration,
     answers: u32,
-    resends: f64,
+    /// Of each kind.
+    resends: [f64; 2],
 }
 
 impl Pace {
     pub fn new(slow: Duration) -> Self {
-        Self { slow, median: Duration::ZERO, answers: 0, resends: RESENDS_SAVED_MAX }
+        Self { slow, median: Duration::ZERO, answers: 0, resends: [RESENDS_SAVED_MAX; 2] }
     }
 
-    pub fn verdict(&mut self, wait: Duration, was_refused: bool) {
+    /// It may have been brought by a resend.
+    pub fn verdict(&mut self, wait: Duration, brought_by: Option<Resend>) {
         self.answers = MEDIAN_INERTIA.min(self.answers + 1);
         let step = self.median / self.answers + Duration::from_nanos(1);
         self.median = match self.answers {
@@ -39,23 +51,28 @@ impl Pace {
             _ if wait > self.median => self.median + step,
             _ => self.median.saturating_sub(step),
         };
-        self.earn(if was_refused { RESENDS_PER_RECOVERY } else { RESENDS_PER_VERDICT });
+        self.earn(Resend::Retry, RETRIES_PER_VERDICT);
+        self.earn(Resend::Hedge, HEDGES_PER_VERDICT);
+        brought_by.into_iter().for_each(|kind| self.earn(kind, RESENDS_PER_SUCCESS));
     }
 
     pub fn pass(&mut self, elapsed: Duration) {
-        self.earn(RESENDS_PER_SECOND * elapsed.as_secs_f64());
+        for kind in [Resend::Retry, Resend::Hedge] {
+            self.earn(kind, RESENDS_PER_SECOND * elapsed.as_secs_f64());
+        }
     }
 
-    fn earn(&mut self, resends: f64) {
-        self.resends = RESENDS_SAVED_MAX.min(self.resends + resends);
+    fn earn(&mut self, kind: Resend, resends: f64) {
+        let saved = &mut self.resends[kind as usize];
+        *saved = RESENDS_SAVED_MAX.min(*saved + resends);
     }
 
-    pub fn resends_left(&self) -> usize {
-        self.resends as usize
+    pub fn left(&self, kind: Resend) -> usize {
+        self.resends[kind as usize] as usize
     }
 
-    pub fn spend(&mut self) {
-        self.resends -= 1.0;
+    pub fn spend(&mut self, kind: Resend) {
+        self.resends[kind as usize] -= 1.0;
     }
 
     /// One answer that takes longer than this is late.

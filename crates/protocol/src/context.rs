@@ -331,6 +331,11 @@ impl Context {
         self.silence(node) >= (self.timing.quiet * 5).min(self.timing.straggler) && self.is_quiet(node)
     }
 
+    /// Whatever the peer says next comes behind all that it said while this node was away.
+    pub fn has_piled_up(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.echoed < link.piled_until)
+    }
+
     /// Not worth counting on.
     pub fn is_down(&self, node: NodeId) -> bool {
         self.silence(node) >= self.timing.straggler.max(self.timing.quiet)

@@ -58,6 +58,7 @@ struct Call {
     caller: Caller,
     request: Request,
     bytes: usize,
+    arrived: Instant,
     deadline: Instant,
     /// When its timer is due. Earlier timers are stale.
     due: Instant,
@@ -115,6 +116,7 @@ impl Coordinator {
             caller,
             request,
             bytes,
+            arrived: now,
             deadline,
             due: now,
             attempts: 0,
@@ -151,6 +153,16 @@ impl Coordinator {
             range.holders().into_iter().for_each(|node| context.suspect(node));
             context.count(Event::RefusedAtDoor);
             return self.finish(context, id, Err(Failure::Unreachable(range.id)));
+        }
+        // An attempt holds up its keys everywhere until this node has read the votes.
+        let is_heard = |node| !context.is_absent(node) && !context.has_piled_up(node);
+        if let Some(range) = ranges().find(|range| !range.current[0].quorum(is_heard)) {
+            range.holders().into_iter().for_each(|node| context.suspect(node));
+            let waited = now - call.arrived;
+            if waited >= context.timing.fence {
+                return self.finish(context, id, Err(Failure::Overloaded));
+            }
+            return call.wake(context, id, (waited / 2).max(context.timing.last_vote));
         }
         if call.attempts == 0
             && writes(&call.request)

@@ -64,6 +64,8 @@ pub(crate) struct Link {
     pub nudges: (usize, Instant),
     /// The latest turn whose probe was echoed.
     pub echoed: u64,
+    /// Its letters may have piled up unread, until `echoed` has come this far.
+    pub piled_until: u64,
     /// The connection broke, and nothing has been heard since.
     pub disconnected: bool,
     /// Its last vote came too late to be worth waiting for.

@@ -44,6 +44,9 @@ impl Member {
                 *since = *since + asleep;
             }
         }
+        if asleep >= context.timing.quiet * 2 {
+            context.links.values_mut().for_each(|link| link.piled_until = context.turn);
+        }
         context.clock.set(now);
     }
 
@@ -90,6 +93,12 @@ impl Member {
         let (now, epoch) = (context.now(), context.map.epoch());
         let link = context.links.get_mut(&from).expect("just made");
         (link.heard_at, link.disconnected) = (now, false);
+        if link
+            .unanswered_since
+            .is_some_and(|since| now - since >= context.timing.fence + link.round_trip * 2)
+        {
+            link.piled_until = link.piled_until.max(link.echoed + 1);
+        }
         link.wants_news |= letter.wants_news;
         link.epoch = if letter.wants_news { letter.epoch } else { link.epoch.max(letter.epoch) };
         let (stale, probed) = (link.epoch < epoch, link.unanswered_since.is_some());

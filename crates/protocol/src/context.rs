@@ -90,7 +90,7 @@ pub(crate) enum Timer {
     Gossip,
 }
 
-/// What a replica needs of another part of its own node.
+/// What one part needs of another part of its own node.
 pub(crate) enum Errand {
     /// Get the attempt decided, above this ballot.
     Recover(Arc<Share>, Ballot),
@@ -362,6 +362,12 @@ impl Context {
 
     pub fn is_far(&self, node: NodeId) -> bool {
         self.round_trip(node) >= self.timing.quiet
+    }
+
+    /// The same, or longer if the next has already taken longer.
+    pub fn delay(&self, node: NodeId) -> Duration {
+        let unanswered_since = self.links.get(&node).and_then(|link| link.unanswered_since);
+        self.round_trip(node).max(self.now() - unanswered_since.unwrap_or(self.now()))
     }
 
     /// Whether a message about something that began at this time may have gone missing.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use crate::attempt::{Ballot, Decision, Share, ShareId};
-use crate::context::Context;
+use crate::context::{Context, Errand};
 use crate::link::Haste;
 use crate::map::{Generation, Nodes, Range};
 use crate::message::{Message, ToProposer, ToShare};
@@ -205,9 +205,9 @@ impl Proposer {
             (_, ToProposer::Gone(_)) if recovering => self.give_up_as_gone(context),
             (_, ToProposer::Gone(_)) => tally.count(from, false),
             // A coordinator that is outbid goes on asking, and so hears how it ended.
-            (_, &ToProposer::Outbid(ballot)) if recovering && ballot > self.ballot => {
-                self.rival = ballot;
-                return Some(self.lose());
+            (_, &ToProposer::Outbid(ballot)) if ballot > self.ballot => {
+                self.rival = self.rival.max(ballot);
+                return recovering.then(|| self.lose());
             }
             _ => return None,
         }
@@ -291,6 +291,10 @@ impl Proposer {
         resend: bool,
     ) -> Option<RangeId> {
         self.tallies.iter().flat_map(Tally::awaited).for_each(|node| context.suspect(node));
+        // Its rival may have given up, and the replicas would be slow to tell.
+        if self.phase != Phase::Ended && self.rival > self.ballot {
+            context.errands.push(Errand::Recover(shares[0].1.clone(), self.rival));
+        }
         if self.phase != Phase::Voting {
             if resend {
                 self.send(context);

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use super::Replica;
 use super::record::{Closed, Record, Stage, Work};
+use super::slots::Touch;
 use crate::attempt::{Ballot, Decision, ShareId};
 use crate::context::{Context, Errand};
 use crate::link::Haste;
@@ -17,6 +18,8 @@ use crate::{GenerationId, NodeId};
 /// In one tick of one replica.
 const NUDGES_MAX: usize = 1024;
 const LOOKS_MAX: usize = 4096;
+/// A queue that is longer is worth taking an attempt from a slow proposer for.
+const HELD_UP_MIN: usize = 8;
 
 impl Replica {
     pub(super) fn nudge(&mut self, context: &mut Context) {
@@ -53,6 +56,7 @@ impl Replica {
         let (Some(route), Some(work)) = (record.route(), &record.work) else { return Duration::ZERO };
         let age = context.now() - work.since;
         let (proposer, lost) = proposer(context, id, record);
+        let lost = lost || record.decision.is_none() && self.is_held_up_by(context, proposer.node, work);
         // Where no letter was lost and nobody died, what is awaited is on its way.
         // A newcomer, though, was told nothing of what came before it.
         let inherited = work.since <= self.change.filled_at;
@@ -118,6 +122,16 @@ impl Replica {
         if overdue && record.decision.is_some() { age } else { (age / 4).min(context.timing.straggler) }
     }
 
+    /// Whether a proposer that is alive, but far slower to answer than a quorum, holds up a queue.
+    /// Where all are slow, or nobody waits, taking over would only add to the load.
+    fn is_held_up_by(&self, context: &Context, proposer: NodeId, work: &Work) -> bool {
+        let (delay, quiet) = (context.delay(proposer), context.timing.quiet);
+        let is_long = |touch: &Touch| self.slots[touch.slot].queue.len() > HELD_UP_MIN;
+        delay >= quiet / 2
+            && work.footprint.touches.iter().any(is_long)
+            && self.range.current[0].quorum(|node| context.delay(node) * 4 < delay)
+    }
+
     /// The system range is never kept waiting, since moves that would end the trouble depend on it.
     fn may_nudge(&self, context: &mut Context, node: NodeId) -> bool {
         self.range.is_system() || context.may_nudge(node)
@@ -139,7 +153,7 @@ impl Replica {
         let waited = (context.now() - work.ballot_since).checked_sub(patience.min(context.timing.request));
         // A node that cannot hear would only keep outbidding those that can.
         waited.is_some_and(|waited| waited >= context.timing.quiet * context.rank(&self.holders))
-            && self.range.current[0].quorum(|node| !context.is_quiet(node))
+            && self.range.current[0].quorum(|node| !context.is_quiet(node) && !context.has_piled_up(node))
     }
 
     /// Says again whatever is known here of the attempt.

@@ -78,6 +78,10 @@ impl Waiter {
 }
 
 impl Queue {
+    pub fn len(&self) -> usize {
+        self.waiters.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.waiters.is_empty()
     }

@@ -62,3 +62,6 @@ In the protocol. Scripts are in `crates/sim/tests/schedules/regressions.rs`.
 - Scans were never refused, and each writer that left a queue woke all of them. Behind a burst of writers they piled up by the
   thousand, and slowed its drain until a split took over 90 s. Found by the harness (`--seed 618940278 --rate 20000 --serve=`).
   Guarded by `scans_do_not_pile_up_…`.
+- A range forgot only floors that some one replica had reported. Where a quorum takes three, their reports can each have an
+  exception that another lacks, again and again, and then nothing is forgotten and no generation retires. Found by the scenario
+  `lossy-majority`. Guarded by `a_quorum_whose_floors_have_different_exceptions_forgets_what_they_share`.

@@ -34,6 +34,15 @@ impl Floor {
         Floor { bound: self.bound.max(other.bound), except }
     }
 
+    fn meet(&self, other: &Floor) -> Floor {
+        let bound = self.bound.min(other.bound);
+        let mut except: Vec<_> =
+            self.except.iter().chain(&other.except).copied().filter(|attempt| attempt.time < bound).collect();
+        except.sort_unstable();
+        except.dedup();
+        Floor { bound, except }
+    }
+
     /// Whether it covers its whole generation.
     pub fn is_complete(&self) -> bool {
         self.bound == Timestamp::MAX && self.except.is_empty()
@@ -82,6 +91,12 @@ impl Floors {
         other.iter().for_each(|(generation, floor)| self.raise(*generation, floor));
     }
 
+    /// Covers what both do.
+    pub fn meet(&self, other: &Floors) -> Floors {
+        let met = self.iter().map(|(generation, floor)| (*generation, floor.meet(other.of(*generation))));
+        Floors(met.filter(|(_, floor)| *floor != NO_FLOOR).collect())
+    }
+
     /// Drops the floors of generations that are not open in the range.
     pub fn confine(&mut self, range: &Range) {
         self.0.retain(|(generation, _)| range.generation(*generation).is_some());
@@ -97,7 +112,7 @@ mod tests {
     }
 
     #[test]
-    fn a_join_covers_exactly_what_either_covers() {
+    fn a_join_covers_what_either_covers_and_a_meet_what_both_do() {
         let mut random = fastrand::Rng::with_seed(1);
         let mut draw = || {
             let bound = random.u64(0..8);
@@ -111,6 +126,7 @@ mod tests {
             let joined = a.join(&b);
             for id in (0..8).map(attempt) {
                 assert_eq!(joined.covers(id), a.covers(id) || b.covers(id));
+                assert_eq!(a.meet(&b).covers(id), a.covers(id) && b.covers(id));
                 assert!(!a.includes(&b) || a.covers(id) || !b.covers(id));
             }
             assert!(joined.includes(&a) && joined.includes(&b));

@@ -213,7 +213,11 @@ impl Replica {
             }
         }
         let mut target = self.progress.forgotten.clone();
-        for floors in self.peers.iter().map(|peer| &peer.reports.matched) {
+        // A quorum's reports may each lack something that another has, and go on doing so.
+        let heard = self.peers.iter().filter(|peer| !context.is_down(peer.node));
+        let ahead = heard.map(|peer| &peer.reports.matched).filter(|floors| !target.includes(floors));
+        let shared = ahead.cloned().reduce(|one, other| one.meet(&other));
+        for floors in self.peers.iter().map(|peer| &peer.reports.matched).chain(&shared) {
             let has = |node| {
                 self.peers.iter().any(|peer| peer.node == node && peer.reports.matched.includes(floors))
             };

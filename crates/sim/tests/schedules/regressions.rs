@@ -379,3 +379,20 @@ fn without_backlogs_a_merge_is_completed_by_a_copy_of_one_half() {
     assert!(cluster.count(Event::HalfInstalled) > 0);
     cluster.finish();
 }
+
+/// A quorum of range 1 takes all three survivors. 2 and 3 each miss that range 2 has applied a different attempt.
+#[test]
+fn a_quorum_whose_floors_have_different_exceptions_forgets_what_they_share() {
+    let mut cluster = cluster(&[&[1, 2, 3, 4, 5], &[6, 7, 8, 9, 10]]);
+    [4, 5].into_iter().for_each(|machine| cluster.crash(machine));
+    for (coordinator, deaf) in [(6, 2), (7, 3)] {
+        cluster.withhold(coordinator, &[deaf], |message| {
+            !matches!(message, Message::Share(_, ToShare::Applied { .. } | ToShare::Over(_)))
+        });
+        cluster.commit(coordinator, &["k0", "k1"]);
+    }
+    (0..20).for_each(|_| cluster.commit(1, &["k0"]));
+    cluster.run_for(FORGETTING * 2);
+    assert_eq!(replica(&cluster, 1).unwrap().records, 2);
+    cluster.finish();
+}

@@ -159,7 +159,7 @@ impl Coordinator {
         if let Some(range) = ranges().find(|range| !range.current[0].quorum(is_heard)) {
             range.holders().into_iter().for_each(|node| context.suspect(node));
             let waited = now - call.arrived;
-            if waited >= context.timing.fence {
+            if waited >= context.timing.fence || now >= call.deadline {
                 return self.finish(context, id, Err(Failure::Overloaded));
             }
             return call.wake(context, id, (waited / 2).max(context.timing.last_vote));

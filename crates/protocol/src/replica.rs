@@ -62,6 +62,8 @@ pub(crate) struct Replica {
     recollection: Option<Box<recollect::Recollection>>,
     /// It holds the rows, and the effects of every retired generation (R11).
     filled: bool,
+    /// Short of that, it may hold those of one half of a merge.
+    filled_half: Option<GenerationId>,
     /// It has not reached floors that others have forgotten, and must not execute.
     behind: bool,
     fences: BTreeMap<GenerationId, Timestamp>,
@@ -117,6 +119,7 @@ impl Replica {
             vouched: false,
             recollection: Some(recollect::Recollection::begin(context)),
             filled: false,
+            filled_half: None,
             behind: false,
             fences: BTreeMap::new(),
             progress: Progress::default(),

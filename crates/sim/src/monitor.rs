@@ -115,7 +115,11 @@ impl World {
                 maps.iter().chain(&process.map).filter(|map| map.ranges_over(span).all(|r| holds(r)));
             let kind = match maps.next() {
                 None => "reads what it does not hold",
-                Some(map) if map.ranges_over(span).any(|range| unfilled(range)) => "reads while unfilled",
+                Some(map)
+                    if map.ranges_over(span).any(|range| unfilled(range) && !copies_half(range, read)) =>
+                {
+                    "reads while unfilled"
+                }
                 Some(_) => return Ok(()),
             };
             Err(Breach::new(kind, format!("{id} asks for {span:?} in {read:?}")))
@@ -165,6 +169,13 @@ impl World {
         }
         Ok(())
     }
+}
+
+/// A replica that is unfilled in one half of a merge may give the other.
+fn copies_half(range: &Range, read: &ReadWork) -> bool {
+    let is_half =
+        |span: &Span| range.closing.len() == 2 && range.closing.iter().any(|half| half.span == *span);
+    matches!(read, ReadWork::Chunk { span, .. } if is_half(span))
 }
 
 fn step_name(step: tessera_protocol::map::Step) -> &'static str {

@@ -134,6 +134,11 @@ impl Range {
         Self { id, span, current: vec![generation], closing: vec![], movement: None, last_move }
     }
 
+    /// One half of a merge, as the range that it was.
+    pub(crate) fn half(&self, closing: &Generation) -> Self {
+        Self::resting(self.id, closing.clone(), None)
+    }
+
     pub fn is_system(&self) -> bool {
         self.span.start.first() == Some(&0xFF)
     }

@@ -49,6 +49,15 @@ pub(super) fn has_history<'a>(
     oldest.iter().all(follows_on) && known.clone().filter(retired).all(|old| reached.of(old.id).is_complete())
 }
 
+/// Whether these replicas, between them, leave a replica of the range filled.
+fn fill(former: &[&mut Box<Replica>], range: &Range) -> bool {
+    let former = || former.iter().filter(|old| old.range.span.overlaps(&range.span));
+    let mut reached = Floors::default();
+    former().for_each(|old| reached.join(&old.progress.reached));
+    former().all(|old| old.filled)
+        && has_history(range, former().flat_map(|old| old.range.generations()), &reached)
+}
+
 impl Replica {
     /// The range has changed, but not its span.
     pub(super) fn follow(&mut self, context: &mut Context, range: Arc<Range>, leap: bool) {
@@ -96,11 +105,10 @@ impl Replica {
             let oldest = if range.closing.is_empty() { &range.current } else { &range.closing };
             oldest.iter().all(|generation| generation.parents.is_empty() && generation.has_voter(context.me))
         } else {
-            let mut reached = Floors::default();
-            former.iter().for_each(|old| reached.join(&old.progress.reached));
-            let known = former.iter().flat_map(|old| old.range.generations());
-            former.iter().all(|old| old.filled) && has_history(&range, known, &reached)
+            fill(&former, &range)
         };
+        heir.filled_half =
+            heir.halves().iter().find(|half| fill(&former, &range.half(half))).map(|half| half.id);
         if !former.is_empty() && former.iter().all(|old| old.recollection.is_none()) {
             heir.recollection = None;
         }

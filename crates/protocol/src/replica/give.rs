@@ -109,7 +109,7 @@ impl Replica {
         let adds = self.progress.reached.includes(&request.reached) && request.applied.iter().all(has);
         let whole = self.is_current() && adds && request.span == self.range.span;
         // Whether a half adds is for the taker to see.
-        let half = self.filled && self.halves().iter().any(|half| half.span == request.span);
+        let half = self.holds_half(&request.span);
         if !(whole || half) {
             return context.send(taker, self.address(ToRange::NoCopy(copy)));
         }
@@ -258,6 +258,10 @@ impl Replica {
     }
 
     pub(super) fn drop_gifts_to_strangers(&mut self) {
-        self.gifts.retain(|gift| self.filled && self.holders.contains(&gift.taker));
+        let mut gifts = std::mem::take(&mut self.gifts);
+        gifts.retain(|gift| {
+            (self.filled || self.holds_half(&gift.span)) && self.holders.contains(&gift.taker)
+        });
+        self.gifts = gifts;
     }
 }

@@ -22,21 +22,27 @@ impl Replica {
         if self.range.step() == Some(Step::Merging) { &self.range.closing } else { &[] }
     }
 
-    /// The half that is worth taking from a source that is itself behind.
+    pub(super) fn holds_half(&self, span: &Span) -> bool {
+        self.halves()
+            .iter()
+            .any(|half| half.span == *span && (self.filled || self.filled_half == Some(half.id)))
+    }
+
+    /// A half that would leave this replica with more than it has.
     pub(super) fn half_to_take(&self, source: &Progress) -> Option<Span> {
         let helps = |half: &&Generation| {
-            let ours = self.progress.reached.of(half.id);
-            !ours.includes(source.gone.of(half.id)) && !ours.includes(source.reached.of(half.id))
+            !self.filled || !self.progress.reached.of(half.id).includes(source.reached.of(half.id))
         };
         let half =
             self.halves().iter().filter(helps).find(|half| self.is_complemented(&half.span, source))?;
-        (self.filled && !source.reached.includes(&source.gone)).then(|| half.span.clone())
+        Some(half.span.clone())
     }
 
     /// Whether each of the two has all that the other has forgotten, where its rows are the ones to last.
     pub(super) fn is_complemented(&self, half: &Span, source: &Progress) -> bool {
         let has = |one: &Progress, other: &Progress, id| one.reached.of(id).includes(other.forgotten.of(id));
-        self.halves().iter().any(|known| known.span == *half)
+        let mut kept = self.halves().iter().filter(|known| known.span != *half);
+        matches!((kept.next(), kept.next()), (Some(kept), None) if self.holds_half(&kept.span))
             && self.range.generations().all(|open| {
                 (!open.span.overlaps(half) || has(source, &self.progress, open.id))
                     && (open.span == *half || has(&self.progress, source, open.id))

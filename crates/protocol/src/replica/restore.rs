@@ -17,13 +17,19 @@ use crate::{GenerationId, Position, Timestamp};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Durable {
     filled: bool,
+    filled_half: Option<GenerationId>,
     fences: BTreeMap<GenerationId, Timestamp>,
     progress: Progress,
 }
 
 impl Replica {
     pub(super) fn durable(&self) -> Durable {
-        Durable { filled: self.filled, fences: self.fences.clone(), progress: self.progress.clone() }
+        Durable {
+            filled: self.filled,
+            filled_half: self.filled_half,
+            fences: self.fences.clone(),
+            progress: self.progress.clone(),
+        }
     }
 
     pub(super) fn save(&self, context: &mut Context) {
@@ -35,7 +41,12 @@ impl Replica {
     pub(super) fn restore(&mut self, context: &mut Context, position: Position, fact: Fact) {
         let (id, at) = match fact {
             Fact::Range(_, durable) => {
-                Durable { filled: self.filled, fences: self.fences, progress: self.progress } = *durable;
+                Durable {
+                    filled: self.filled,
+                    filled_half: self.filled_half,
+                    fences: self.fences,
+                    progress: self.progress,
+                } = *durable;
                 self.vote_above(context, self.progress.votes_above);
                 return self.sweep(context);
             }

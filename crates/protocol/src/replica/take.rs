@@ -24,6 +24,8 @@ const SLACK_PARTS: u64 = 4;
 pub(super) struct Taking {
     copy: Option<Box<Copy>>,
     retry_at: Instant,
+    /// The source that has just refused a whole copy.
+    refused_by: Option<NodeId>,
     refused: bool,
     /// The bytes that the disk was short of, unless a copy has since found room.
     pub shortage: Option<u64>,
@@ -93,7 +95,9 @@ impl Replica {
         let applied =
             self.records.iter().filter(|(_, record)| record.applied.is_some()).map(|(&id, _)| id).collect();
         let reports = self.peers.iter().find(|peer| peer.node == source).map(|peer| &peer.reports);
-        let half = reports.and_then(|reports| self.half_to_take(&reports.latest));
+        // A whole copy is better, so a half is asked for only from a source that has just refused one.
+        let refused = self.taking.refused_by.take() == Some(source);
+        let half = reports.filter(|_| refused).and_then(|reports| self.half_to_take(&reports.latest));
         let request = CopyRequest {
             copy: id,
             span: half.as_ref().unwrap_or(&self.range.span).clone(),
@@ -200,7 +204,8 @@ impl Replica {
     }
 
     pub(super) fn on_no_copy(&mut self, context: &mut Context, id: CopyId) {
-        if self.taking.get(id).is_some_and(|copy| copy.history.is_none()) {
+        if let Some(copy) = self.taking.get(id).filter(|copy| copy.history.is_none()) {
+            self.taking.refused_by = copy.half.is_none().then_some(copy.source);
             self.taking.refused = true;
             self.abandon_copy(context);
         }

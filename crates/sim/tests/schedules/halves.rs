@@ -65,3 +65,25 @@ fn one_half_is_not_taken_by_a_replica_that_lacks_something_of_both() {
     assert_eq!(cluster.count(Event::HalfInstalled), 0);
     cluster.finish();
 }
+
+/// 1 misses a whole generation of the right range, and 3 a write to the left. Between them they have all.
+#[test]
+fn a_merge_is_completed_though_a_replica_is_unfilled_in_one_half() {
+    let (mut cluster, unserved) = two_ranges_without_backlogs();
+    let gaps = [cluster.withhold(4, &[3], pre_accept), cluster.withhold(5, &[1], pre_accept)];
+    cluster.commit(4, &["k0"]);
+    cluster.commit(5, &["k1"]);
+    cluster.run_for(FORGETTING);
+    cluster.propose(OPERATOR, Change::Split(tessera_protocol::Key::new("k2")));
+    cluster.run_until(|cluster| {
+        cluster.count(Event::MissedGeneration) > 0 || cluster.map().ranges().count() == 4
+    });
+    cluster.run_for(ms(100));
+    cluster.crash(2);
+    cluster.propose(OPERATOR, Change::Merge(RangeId(1)));
+    cluster.run_for(ms(100));
+    gaps.into_iter().chain(unserved).for_each(|rule| cluster.lift(rule));
+    cluster.run_until(|cluster| cluster.map().range(RangeId(1)).unwrap().step().is_none());
+    assert_eq!(["k0", "k1"].map(|list| cluster.read(1, list)), ["1,", "2,"]);
+    cluster.finish();
+}

@@ -267,7 +267,20 @@ impl Replica {
 
     /// It needs the disk to catch up more than the range needs its votes.
     fn spares_its_disk(&self, context: &Context) -> bool {
-        !self.is_current() && context.disk_is_busy() && self.others_suffice(context)
+        context.disk_is_busy()
+            && (!self.is_current() || self.is_outpaced(context))
+            && self.others_suffice(context)
+    }
+
+    /// While one sync has dragged on here, a quorum has reported higher floors.
+    fn is_outpaced(&self, context: &Context) -> bool {
+        let reached =
+            |node| self.peers.iter().find(|peer| peer.node == node).map(|peer| &peer.reports.latest.reached);
+        let is_ahead = |node| {
+            reached(context.me).zip(reached(node)).is_some_and(|(ours, theirs)| !ours.includes(theirs))
+        };
+        context.journal.syncing_since().is_some_and(|since| context.now() - since >= context.timing.fence)
+            && self.range.current[0].quorum(is_ahead)
     }
 
     fn generation(&self, id: GenerationId) -> &Generation {

@@ -14,7 +14,7 @@ skip list, and in loads that searched files full of ledger rows. The aim was 35 
   up to most of a 2 GiB cache, which holds most of a node's 20 million balances.
 - The store knows the UUID times of its flushed outcomes, so a new request's load ends in memory.
 - Level 0 is compacted at 8, 12 and 24 files for short keys, long keys and outcomes. These were
-  reasoned from how often each is read, and not swept.
+  reasoned from how often each is read, and not swept. [freeing.md](freeing.md) raised all to 24.
 
 Ingesting our own table files was not built. RocksDB's writer of such files drops them from the page
 cache, so loads and compactions would go to the disk, and the families could not land with the mark.

@@ -28,6 +28,7 @@ One note for each large choice: the problem, the options that were tried, and th
 - [Placement: even loads against few replica sets](placement.md)
 - [The shape of the Python client](python-client.md)
 - [Repairing a short rollback, since it cannot be detected](recollection.md)
+- [One-core machines: packets cost more than transfers](separate-machines.md)
 - [Setting a disk aside](setting-a-disk-aside.md)
 - [What the simulator does to messages, and how we know that it can find bugs](simulator.md)
 - [What a transfer costs the protocol](slots.md)

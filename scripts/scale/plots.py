@@ -66,9 +66,36 @@ def growth(runs):
         yield panel(title, "nodes", {"mean of all nodes": points}, logarithmic=True)
 
 
+def machines(folder, runs):
+    """Each of a run's `seconds` is the second, its commits, and the worst p99 of its tenths."""
+    sizes = (12, 24, 36)
+    by_size = lambda run, figure, unit=1: [(nodes, runs[f"{run}-{nodes}"][figure] / unit) for nodes in sizes]
+
+    def peak(title, run):
+        measured = by_size(run, "committed_per_second", 1000)
+        linear = [(nodes, measured[0][1] * nodes / sizes[0]) for nodes in sizes]
+        return panel(title, "nodes", {"measured": measured, "linear": linear})
+
+    waits = {name: by_size("steady", f"{name}_ms") for name in ("p50", "p99")}
+    across = peak("Thousands/s, a fifth across ranges", "peak")
+    within = peak("Thousands/s, none across ranges", "peak-within-ranges")
+    draw(folder / "sizes.svg", [across, within, panel("Milliseconds, at 250/s a node", "nodes", waits)])
+
+    column = lambda run, index: [(second[0], second[index]) for second in runs[f"{run}-seconds"]]
+    commits = lambda series: panel("Commits a second", "seconds", series)
+    worst = lambda name, run: panel("Worst p99 of a tenth of a second, ms", "seconds", {name: column(run, 2)})
+    skews = {"uniform": "faults-uniform", "Zipf": "faults-zipf"}
+    both = commits({name: column(run, 1) for name, run in skews.items()})
+    draw(folder / "faults.svg", [both, *(worst(name, run) for name, run in skews.items())])
+
+    copied = panel("GiB copied", "seconds", {"newcomer": runs["move-copied-gib"]})
+    draw(folder / "move.svg", [commits({"transfers": column("move", 1)}), worst("transfers", "move"), copied])
+
+
 def draw_all(folder):
     read = lambda path: json.loads(path.read_text())
     draw(folder / "growth.svg", list(growth(map(read, folder.glob("size-*.json")))))
+    machines(folder, read(folder / "machines.json"))
 
     timeline = read(folder / "epochs.json")["timeline"]
     heaps = {kind: [(point["epoch"], point[kind]) for point in timeline] for kind in ("mean", "max")}

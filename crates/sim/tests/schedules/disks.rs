@@ -4,6 +4,7 @@
 //! before it. So 1 is the only witness.
 
 use tessera_protocol::NodeId;
+use tessera_protocol::message::{Decision, ToProposer};
 use tessera_protocol::report::{Condition, Event};
 use tessera_sim::{Script, Trace};
 
@@ -78,11 +79,18 @@ fn a_vote_that_completed_the_fast_path_is_recollected() {
     cluster.commit(4, &["k0"]);
     [1, 3, 4].into_iter().for_each(|machine| cluster.crash(machine));
     cluster.roll_back(2);
+    // No store has the write yet, so the monitors would not see it recovered at another timestamp.
+    let above_the_id = cluster.hold_messages(|_, message| match message {
+        Message::Proposer(id, ToProposer::Promise { vote, .. }) => *vote != Some(id.attempt.time),
+        Message::Share(id, ToShare::Accept(_, decision)) => *decision != Decision::Commit(id.attempt.time),
+        _ => false,
+    });
     [1, 2, 3].into_iter().for_each(|machine| cluster.start(machine));
     cluster.run_until(|cluster| cluster.is_running(2) && cluster.report(2).serving);
     assert_eq!((cluster.count(Event::RollbackFound), cluster.count(Event::VoteRecollected)), (0, 1));
     cluster.isolate(&[1]);
     assert_eq!(cluster.read(3, "k0"), "1,");
+    assert!(cluster.held(above_the_id).is_empty());
     cluster.finish();
 }
 

@@ -48,6 +48,8 @@ In the protocol. Scripts are in `crates/sim/tests/schedules/regressions.rs`.
   Found by seed 297380. Guarded by `the_last_spare_node_is_not_removed`.
 - A range stayed down with a majority alive, after a merge of two ranges in which different replicas were behind.
   Found by seed 490593. Guarded by `without_backlogs_a_merge_is_completed_by_a_copy_of_one_half` ([more](half-copies.md)).
+- The same if one of the two had missed a whole generation of its half, and so would give neither. Found by seed 13193.
+  Guarded by `a_merge_is_completed_though_a_replica_is_unfilled_in_one_half`.
 - An acknowledged write was lost if one disk came back without its last syncs and all its witnesses restarted too. Found by
   reading the rule. Guarded by three scripts in `disks.rs` and the fault `relapse` ([more](recollection.md)).
 - **Wrong answer**, in two ways, with five replicas of which one had an old disk and one was cut off: a recollected vote went above

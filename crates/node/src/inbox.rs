@@ -8,9 +8,9 @@
 //! then piles up at the door, and not inside the protocol, where late votes would make more work.
 
 use std::collections::VecDeque;
-use std::mem;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use std::{iter, mem};
 
 use parking_lot::{Mutex, MutexGuard};
 use tessera_protocol::disk::Completion;
@@ -29,9 +29,12 @@ const TURN_PEER_BYTES: usize = 128 << 10;
 const TURN_REQUESTS: usize = 64;
 /// The requests that each turn earns while envelopes wait. They are taken when they make a full turn.
 const TRICKLE_REQUESTS: usize = 2;
-/// How long a request waits for room in the protocol, before it is passed on to be refused. What gathers
+/// How long a request waits for room in the protocol before it is refused. What gathers
 /// in a short stall then goes through in order, and none of it has to back off and come again.
 const ROOM_PATIENCE: Duration = Duration::from_millis(250);
+/// A node whose envelopes wait longer begins nothing. It would be as late in reading the votes, and its
+/// attempts would hold up their keys on all the nodes that are keeping up.
+const LAG_MAX: Duration = Duration::from_millis(20);
 
 pub enum Command {
     Propose(Change, oneshot::Sender<Result<Epoch, Refusal>>),
@@ -78,7 +81,8 @@ struct State {
 struct Queues {
     /// What the next turn takes whole.
     next: Input,
-    deliveries: VecDeque<(Vec<Envelope>, OwnedSemaphorePermit)>,
+    /// Each with the time of its arrival.
+    deliveries: VecDeque<(Vec<Envelope>, OwnedSemaphorePermit, Instant)>,
     submissions: VecDeque<Waiting>,
     requests: usize,
     request_bytes: usize,
@@ -89,12 +93,6 @@ struct Waiting {
     submission: Submission,
     bytes: usize,
     arrived: Instant,
-}
-
-impl Waiting {
-    fn may_enter(&self, room: usize) -> bool {
-        self.submission.count() <= room || self.arrived.elapsed() >= ROOM_PATIENCE
-    }
 }
 
 impl Inbox {
@@ -151,6 +149,10 @@ impl Inbox {
             return self.announce(state);
         };
         drop(state);
+        self.refuse(submission, failure);
+    }
+
+    fn refuse(&self, submission: Submission, failure: Failure) {
         self.traffic.refused(&failure, submission.count());
         submission.refuse(failure);
     }
@@ -181,24 +183,32 @@ impl Inbox {
         let mut input = mem::take(&mut queues.next);
 
         let _room = queues.take_envelopes(&mut input.envelopes);
+        let now = Instant::now();
+        if queues.deliveries.front().is_some_and(|(.., arrived)| now - *arrived > LAG_MAX) {
+            room = 0;
+        }
         queues.allowance += if queues.deliveries.is_empty() { TURN_REQUESTS } else { TRICKLE_REQUESTS };
         if queues.allowance >= TURN_REQUESTS {
             queues.allowance = 0;
             input.submissions = queues.take_submissions(&mut room);
         }
 
+        let is_overdue =
+            |next: &Waiting| next.submission.count() > room && now - next.arrived >= ROOM_PATIENCE;
+        let overdue: Vec<_> = iter::from_fn(|| queues.pop_if(is_overdue)).collect();
+
         input.stop = *stopping && queues.submissions.is_empty();
-        input.more = !queues.deliveries.is_empty()
-            || queues.submissions.front().is_some_and(|next| next.may_enter(room));
+        input.more = !queues.deliveries.is_empty() || queues.has_request_for(room);
         *news = input.more;
         drop(guard);
+        overdue.into_iter().for_each(|waiting| self.refuse(waiting.submission, Failure::Overloaded));
         input
     }
 
     /// The last turn has left this much room, for which requests may be waiting.
     pub fn offer(&self, room: usize) {
         let mut state = self.state.lock();
-        state.news |= state.queues.submissions.front().is_some_and(|next| next.may_enter(room));
+        state.news |= state.queues.has_request_for(room);
     }
 
     fn put(&self, add: impl FnOnce(&mut Queues)) {
@@ -230,7 +240,7 @@ impl Queues {
     fn take_envelopes(&mut self, taken: &mut Vec<Envelope>) -> Vec<OwnedSemaphorePermit> {
         let (mut bytes, mut permits) = (0, Vec::new());
         while bytes < TURN_PEER_BYTES
-            && let Some((envelopes, permit)) = self.deliveries.pop_front()
+            && let Some((envelopes, permit, _)) = self.deliveries.pop_front()
         {
             taken.extend(envelopes);
             bytes += permit.num_permits();
@@ -242,16 +252,25 @@ impl Queues {
     fn take_submissions(&mut self, room: &mut usize) -> Vec<(Submission, Instant)> {
         let (mut count, mut taken) = (0, Vec::new());
         while count < TURN_REQUESTS
-            && let Some(Waiting { submission, bytes, arrived }) =
-                self.submissions.pop_front_if(|next| next.may_enter(*room))
+            && let Some(Waiting { submission, arrived, .. }) =
+                self.pop_if(|next| next.submission.count() <= *room)
         {
-            *room = room.saturating_sub(submission.count());
             count += submission.count();
-            self.request_bytes -= bytes;
+            *room -= submission.count();
             taken.push((submission, arrived));
         }
-        self.requests -= count;
         taken
+    }
+
+    fn has_request_for(&self, room: usize) -> bool {
+        self.submissions.front().is_some_and(|next| next.submission.count() <= room)
+    }
+
+    fn pop_if(&mut self, test: impl Fn(&Waiting) -> bool) -> Option<Waiting> {
+        let waiting = self.submissions.pop_front_if(|next| test(next))?;
+        self.requests -= waiting.submission.count();
+        self.request_bytes -= waiting.bytes;
+        Some(waiting)
     }
 }
 
@@ -273,7 +292,7 @@ impl Recipient for Inbox {
     async fn deliver(&self, envelopes: Vec<Envelope>, bytes: usize) {
         let room = self.peer_bytes.clone().acquire_many_owned(bytes.min(PEER_BYTES_MAX) as u32);
         let room = room.await.expect("the semaphore is never closed");
-        self.put(|queues| queues.deliveries.push_back((envelopes, room)));
+        self.put(|queues| queues.deliveries.push_back((envelopes, room, Instant::now())));
     }
 
     fn unreachable(&self, address: &Address) {

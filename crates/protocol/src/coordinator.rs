@@ -88,8 +88,13 @@ impl Coordinator {
         self.calls.len()
     }
 
+    /// An idle node is offered anything, or a batch larger than its limit would wait in vain.
     pub fn room(&self, context: &Context) -> usize {
-        self.door.room(context).saturating_sub(self.calls.len())
+        if self.calls.is_empty() {
+            usize::MAX
+        } else {
+            self.door.room(context).saturating_sub(self.calls.len())
+        }
     }
 
     pub fn submit(

@@ -47,7 +47,7 @@ enum Phase {
 /// What a proposer has to tell its owner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Turn {
-    /// A quorum voted for the id, and the other votes are worth a short wait.
+    /// A quorum has answered, and the other votes are worth a short wait.
     AwaitsLastVote,
     Decided(Decision),
     /// It cannot go on. The attempt may or may not have committed.
@@ -73,6 +73,12 @@ impl Tally {
 
     fn is_hopeless(&self) -> bool {
         !self.no.is_empty() && !self.generation().quorum(|node| !self.no.contains(&node))
+    }
+
+    /// A quorum has answered, but not all for it, so it depends on the slowest.
+    fn is_split(&self) -> bool {
+        !self.has_quorum()
+            && self.generation().quorum(|node| self.yes.contains(&node) || self.no.contains(&node))
     }
 
     fn awaited(&self) -> impl Iterator<Item = NodeId> {
@@ -222,6 +228,7 @@ impl Proposer {
             Phase::Voting if self.tallies.iter().any(Tally::is_hopeless) => {
                 self.propose(context, Decision::Invalid)
             }
+            Phase::Voting if self.tallies.iter().any(Tally::is_split) => return Some(Turn::AwaitsLastVote),
             // R4. Had the fast path been taken, everyone would have voted, and for the id.
             Phase::Preparing => match self.accepted {
                 Some((_, Decision::Invalid)) if any_quorum() => self.propose(context, Decision::Invalid),
@@ -306,7 +313,7 @@ impl Proposer {
             self.take_slow_path(context);
         } else if let Some(tally) = self.tallies.iter().find(|tally| {
             let may_vote = |node| !tally.no.contains(&node) && !context.is_absent(node);
-            !tally.generation().quorum(|node| tally.yes.contains(&node) || may_vote(node))
+            tally.is_split() || !tally.generation().quorum(|node| tally.yes.contains(&node) || may_vote(node))
         }) {
             let range = tally.no.is_empty().then_some(tally.range.id);
             self.propose(context, Decision::Invalid);

@@ -10,12 +10,9 @@ use smallvec::SmallVec;
 use crate::disk::Writes;
 use crate::map::Range;
 use crate::{
-    AttemptId, BootId, Cell, Epoch, GenerationId, Guard, NodeId, Operation, Outcome, RequestId, Scan,
-    Timestamp, Verdict,
+    AttemptId, BootId, Cell, Epoch, GenerationId, Guard, NodeId, OVERHEAD_BYTES, Operation, Outcome,
+    RequestId, Scan, Timestamp, Verdict,
 };
-
-/// What an allocation, a tag and a length add to the bytes of anything that is weighed.
-pub(crate) const OVERHEAD_BYTES: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ShareId {

@@ -14,7 +14,7 @@ use crate::disk::{Page, ReadId, ReadWork, ScanRead};
 use crate::evaluate::Results;
 use crate::map::{Generation, Range};
 use crate::message::ToProposer;
-use crate::proposer::{Proposer, Turn};
+use crate::proposer::{Milestone, Proposer};
 use crate::replica::Replicas;
 use crate::{
     AttemptId, Comparison, HashMap, Instant, NodeId, Operation, OperationResult, Scan, Span, Ticket,
@@ -122,8 +122,10 @@ impl Comparer {
             context.clock.observe(time);
         }
         match inquiry.proposer.on_reply(context, from, inquiry.id(), reply) {
-            Some(Turn::AwaitsLastVote) => inquiry.wake(context, context.now() + context.timing.last_vote),
-            Some(Turn::Decided(Decision::Invalid) | Turn::Lost) => self.finish(context),
+            Some(Milestone::AwaitsLastVote) => {
+                inquiry.wake(context, context.now() + context.timing.last_vote)
+            }
+            Some(Milestone::Decided(Decision::Invalid) | Milestone::Lost) => self.finish(context),
             _ => {}
         }
     }

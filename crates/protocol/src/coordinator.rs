@@ -3,6 +3,7 @@
 //! A coordinator keeps nothing on disk, and nothing depends on it once its shares are sent: if it
 //! dies, the replicas finish the attempt. It only listens for their parts in order to answer.
 
+mod answer;
 mod door;
 mod shares;
 mod throttle;
@@ -14,17 +15,17 @@ use slotmap::SlotMap;
 use self::door::Door;
 use self::shares::Shares;
 use self::throttle::Throttle;
-use crate::attempt::{Bar, Decision, Intent, Part, ShareId};
+use crate::attempt::{Decision, Part, ShareId};
 use crate::context::{Context, Timer};
-use crate::evaluate::{self, Results};
+use crate::evaluate::Results;
 use crate::map::Range;
 use crate::message::ToProposer;
-use crate::proposer::{Proposer, Turn};
+use crate::proposer::{Milestone, Proposer};
 use crate::replica::Replicas;
 use crate::report::Event;
 use crate::{
-    Answer, AttemptId, Cell, Failure, Guard, HashMap, Instant, Key, NodeId, Operation, OperationResult,
-    Outcome, Reply, Request, RequestId, Row, Ticket, Timestamp, Transaction, Verdict,
+    Answer, AttemptId, CallId, Failure, HashMap, Instant, Key, NodeId, OperationResult, Outcome, Reply,
+    Request, Ticket, Verdict,
 };
 
 /// How far ahead of the cluster's time a request id may be.
@@ -32,10 +33,6 @@ const ID_LEAD_MAX: Duration = Duration::from_secs(60 * 60);
 const ATTEMPTS_MAX: u32 = 12;
 /// How many ranges a read-only scan tries first, and by what factor it widens.
 const SCAN_WIDTH: usize = 4;
-
-slotmap::new_key_type! {
-    pub(crate) struct CallId;
-}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Caller {
@@ -106,16 +103,16 @@ impl Coordinator {
     ) {
         let now = context.now();
         let (bytes, patience) = match caller {
-            Caller::Client(_) => (weigh(&request), context.timing.request),
+            Caller::Client(_) => (request.weight(), context.timing.request),
             Caller::Amender => (0, context.timing.straggler.max(context.timing.request / 4)),
         };
         let admitted = self.door.admit(context, self.calls.len(), bytes, &request);
         let from_the_future =
-            request_id(&request).is_some_and(|id| id.uuid.time() > context.clock.latest() + ID_LEAD_MAX);
-        let scan_width = if writes(&request) { usize::MAX } else { SCAN_WIDTH };
-        let lone_cell = lone_cell(&request);
+            request.id().is_some_and(|id| id.uuid.time() > context.clock.latest() + ID_LEAD_MAX);
+        let scan_width = if request.writes() { usize::MAX } else { SCAN_WIDTH };
+        let lone_cell = request.lone_cell();
         let deadline = now + patience;
-        let misplaced = home(&request).is_some_and(|key| replicas.is_outdone(context, key));
+        let misplaced = request.home().is_some_and(|key| replicas.defers_to_peers(context, key));
 
         let call = Call {
             caller,
@@ -170,14 +167,14 @@ impl Coordinator {
             return call.wake(context, id, (waited / 2).max(context.timing.last_vote));
         }
         if call.attempts == 0
-            && writes(&call.request)
+            && call.request.writes()
             && !self.throttle.admits(context, ranges().map(|range| &**range))
         {
             return self.finish(context, id, Err(Failure::Overloaded));
         }
         if shares.shares.is_empty() {
             let outcome = Outcome { verdict: Verdict::Committed, epoch: context.map.epoch() };
-            let results = vec![OperationResult::default(); operations(&call.request).len()];
+            let results = vec![OperationResult::default(); call.request.operations().len()];
             return self.finish(context, id, Ok(Answer::Ran { outcome, results }));
         }
 
@@ -223,21 +220,23 @@ impl Coordinator {
             _ => {}
         }
         match attempt.proposer.on_reply(context, from, share, reply) {
-            Some(Turn::AwaitsLastVote) if !attempt.awaits_last_vote => {
+            Some(Milestone::AwaitsLastVote) if !attempt.awaits_last_vote => {
                 // The slow path would take about as long again as the quorum did.
                 attempt.awaits_last_vote = true;
                 let wait = (context.now() - attempt.started_at).min(context.timing.quiet / 4);
                 call.wake(context, id, wait.max(context.timing.last_vote));
             }
-            Some(Turn::Decided(Decision::Invalid)) => match attempt.failure.take() {
+            Some(Milestone::Decided(Decision::Invalid)) => match attempt.failure.take() {
                 Some(failure) => {
                     attempt.jammed.take().into_iter().for_each(|key| self.door.jam(context, *key));
                     self.finish(context, id, Err(failure));
                 }
                 None => self.retry(context, replicas, id),
             },
-            Some(Turn::Decided(_)) if attempt.unevaluated => self.do_without_results(context, replicas, id),
-            Some(Turn::Lost) => {
+            Some(Milestone::Decided(_)) if attempt.unevaluated => {
+                self.do_without_results(context, replicas, id)
+            }
+            Some(Milestone::Lost) => {
                 call.in_doubt = true;
                 self.retry(context, replicas, id);
             }
@@ -282,86 +281,6 @@ impl Coordinator {
         call.wake(context, id, pause);
     }
 
-    pub fn on_unevaluated(&mut self, context: &mut Context, replicas: &Replicas, share: ShareId) {
-        let Some(&id) = self.by_attempt.get(&share.attempt) else { return };
-        let attempt = self.calls[id].attempt.as_mut().expect("an indexed call has its attempt");
-        let mut shares = attempt.shares.shares.iter().zip(&attempt.evaluated);
-        attempt.unevaluated |=
-            shares.any(|((_, ours), evaluated)| ours.id == share && ours.local && evaluated.is_none());
-        // Left undecided by a node that is alive, it would hold up its keys for a second.
-        if attempt.unevaluated && attempt.proposer.has_ended() {
-            self.do_without_results(context, replicas, id);
-        }
-    }
-
-    /// A read can be run again. A client that wrote does better to ask again, and hear the outcome.
-    fn do_without_results(&mut self, context: &mut Context, replicas: &Replicas, id: CallId) {
-        self.calls[id].in_doubt = true;
-        if writes(&self.calls[id].request) {
-            self.finish(context, id, Err(Failure::Unknown));
-        } else {
-            self.retry(context, replicas, id);
-        }
-    }
-
-    /// R6: the answer waits for the part of every range.
-    pub fn on_evaluated(
-        &mut self,
-        context: &mut Context,
-        replicas: &Replicas,
-        share: ShareId,
-        part: Part,
-        results: Results,
-    ) {
-        let Some(&id) = self.by_attempt.get(&share.attempt) else { return };
-        let call = &mut self.calls[id];
-        let Attempt { shares, evaluated, .. } =
-            call.attempt.as_mut().expect("an indexed call has its attempt");
-        let Some(index) = shares.shares.iter().position(|(_, other)| other.id == share) else { return };
-        evaluated[index].get_or_insert((part, results));
-        if evaluated.iter().any(Option::is_none) {
-            return;
-        }
-        let evaluated: Vec<_> = evaluated.iter_mut().flat_map(Option::take).collect();
-        let outcome = |verdict| Outcome { verdict, epoch: shares.shares[0].1.epoch };
-        let reply = match (evaluate::rule(evaluated.iter().map(|(part, _)| part)), &call.request) {
-            // It may be this very call's earlier attempt that ran, and its results are lost.
-            (Err(Bar::Recorded(_)), Request::Transact(_)) if call.in_doubt => Err(Failure::Unknown),
-            (Err(bar), _) => barred(bar),
-            (Ok(_), Request::Peek(_)) => Ok(Answer::NotSeen),
-            (Ok(_), Request::Close(_)) => Ok(Answer::Recorded(outcome(Verdict::Cancelled))),
-            (Ok(Verdict::Committed), request) => match shares.join(operations(request), evaluated) {
-                Some(results) => Ok(Answer::Ran { outcome: outcome(Verdict::Committed), results }),
-                None => {
-                    context.count(Event::ScanWidened);
-                    call.scan_width *= SCAN_WIDTH;
-                    return self.retry(context, replicas, id);
-                }
-            },
-            (Ok(verdict), _) => Ok(Answer::Ran { outcome: outcome(verdict), results: vec![] }),
-        };
-        self.finish(context, id, reply);
-    }
-
-    pub fn on_read(&mut self, context: &mut Context, id: CallId, row: Option<Row>, at: Timestamp) {
-        let Some(call) = self.calls.get(id) else { return };
-        context.count(Event::Read);
-        let reply = match lone_cell(&call.request).expect("only lone cells are read") {
-            Cell::Outcome(request) => {
-                let (at, retention) = (at.max(context.clock.time()), context.map.settings().retention);
-                evaluate::bar(&request, Intent::Peek, row.as_ref(), at, retention)
-                    .map_or(Ok(Answer::NotSeen), barred)
-            }
-            Cell::Value(key) => {
-                let result =
-                    OperationResult { entries: row.map(|row| (key, row)).into_iter().collect(), more: false };
-                let outcome = Outcome { verdict: Verdict::Committed, epoch: context.map.epoch() };
-                Ok(Answer::Ran { outcome, results: vec![result] })
-            }
-        };
-        self.finish(context, id, reply);
-    }
-
     /// Answers every call, for a node that is ending.
     pub fn abandon(&mut self, context: &mut Context) {
         for id in self.calls.keys().collect::<Vec<_>>() {
@@ -385,71 +304,9 @@ impl Coordinator {
     }
 }
 
-impl Attempt {
-    /// Each voter sends its results once. They are lost if a letter of every one of them was.
-    fn may_have_lost_results(&self, context: &Context) -> bool {
-        let failed = |node| {
-            let gap_at = context.links.get(&node).and_then(|link| link.gap_at);
-            context.is_down(node) || gap_at >= Some(self.started_at)
-        };
-        let mut awaited =
-            self.shares.shares.iter().zip(&self.evaluated).filter(|(_, results)| results.is_none());
-        self.proposer.has_ended()
-            && awaited.any(|((range, share), _)| !share.local && range.holders().into_iter().all(failed))
-    }
-}
-
 impl Call {
     fn wake(&mut self, context: &mut Context, id: CallId, after: Duration) {
         self.due = (context.now() + after).min(self.deadline);
         context.wake(self.due, Timer::Call(id));
     }
-}
-
-fn barred(bar: Bar) -> Reply {
-    match bar {
-        Bar::Recorded(outcome) => Ok(Answer::Recorded(outcome)),
-        Bar::Reused => Err(Failure::IdReused),
-        Bar::Expired => Err(Failure::IdExpired),
-    }
-}
-
-/// R7: only a read of one cell may skip consensus.
-fn lone_cell(request: &Request) -> Option<Cell> {
-    match request {
-        Request::Peek(id) => Some(Cell::Outcome(id.clone())),
-        Request::Transact(Transaction { guards, operations, .. }) => match (&guards[..], &operations[..]) {
-            ([], [Operation::Get(key)]) => Some(Cell::Value(key.clone())),
-            _ => None,
-        },
-        Request::Close(_) => None,
-    }
-}
-
-fn request_id(request: &Request) -> Option<&RequestId> {
-    match request {
-        Request::Transact(transaction) => transaction.id.as_ref(),
-        Request::Close(id) | Request::Peek(id) => Some(id),
-    }
-}
-
-/// The key by which a client chooses the node to ask.
-fn home(request: &Request) -> Option<&Key> {
-    request_id(request).map(|id| &id.home).or_else(|| operations(request).first()?.key())
-}
-
-fn operations(request: &Request) -> &[Operation] {
-    if let Request::Transact(transaction) = request { &transaction.operations } else { &[] }
-}
-
-fn writes(request: &Request) -> bool {
-    operations(request).iter().any(Operation::writes)
-}
-
-fn guards(request: &Request) -> &[Guard] {
-    if let Request::Transact(transaction) = request { &transaction.guards } else { &[] }
-}
-
-fn weigh(request: &Request) -> usize {
-    guards(request).iter().map(Guard::weight).chain(operations(request).iter().map(Operation::weight)).sum()
 }

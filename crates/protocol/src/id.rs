@@ -78,6 +78,13 @@ number! {
     Instant(u64)
 }
 
+slotmap::new_key_type! {
+    /// Names a request while its coordinator has it.
+    pub(crate) struct CallId;
+    /// Names a cell while its replica has it in use.
+    pub(crate) struct SlotId;
+}
+
 impl Timestamp {
     pub const MAX: Self = Self(u64::MAX);
 }

@@ -4,19 +4,18 @@
 //! before it is synced, and held messages leave in the order they came. Edits wait likewise, so
 //! the store never gets ahead of the journal.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::attempt::{Ballot, Decision, Effect, OVERHEAD_BYTES, Share, ShareId};
+use crate::attempt::{Ballot, Decision, Effect, Share, ShareId};
 use crate::boot::{Boot, Chain, Sighting};
 use crate::disk::{JournalWork, StoreBatch, StoreEdit};
 use crate::link::Haste;
 use crate::map::{Delta, Map};
-use crate::message::Message;
-use crate::replica::Durable;
-use crate::{CopyId, Instant, NodeId, Position, RangeId, Span, Timestamp};
+use crate::message::{Message, Progress};
+use crate::{CopyId, GenerationId, Instant, NodeId, OVERHEAD_BYTES, Position, RangeId, Span, Timestamp};
 
 /// One fact in a node's journal.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,6 +49,15 @@ pub(crate) struct Checkpoint {
     pub highest: Timestamp,
     pub sightings: Vec<(NodeId, Sighting)>,
     pub ranges: Vec<(RangeId, Durable)>,
+}
+
+/// All that a replica must not lose, apart from its records and rows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Durable {
+    pub filled: bool,
+    pub filled_half: Option<GenerationId>,
+    pub fences: BTreeMap<GenerationId, Timestamp>,
+    pub progress: Progress,
 }
 
 impl Fact {

@@ -22,6 +22,7 @@ pub mod map;
 mod member;
 pub mod message;
 mod node;
+mod output;
 pub mod placement;
 mod proposer;
 mod replica;
@@ -33,9 +34,13 @@ pub use comparison::{Comparison, Finding};
 pub use config::{Config, Limits, Timing};
 pub use id::*;
 pub use key::{Cell, Key, Opaque, RequestId, Row, Span, Uuid, Value};
-pub use node::{Exit, Node, Output, Replay};
+pub use node::{Node, Replay};
+pub use output::{Exit, Output};
 pub use transaction::*;
 pub use {envelope::Envelope, journal::Entry, message::Block};
+
+/// What an allocation, a tag and a length add to the bytes of anything that is weighed.
+const OVERHEAD_BYTES: usize = 32;
 
 /// Its hasher has no random seed, so even the order of iteration repeats from run to run.
 type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

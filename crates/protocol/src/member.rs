@@ -1,9 +1,12 @@
 //! A node that has a place in a cluster. It hands each input to the part that it concerns.
 
 mod autopilot;
+mod boots;
 mod checkpoint;
 mod epochs;
 mod mail;
+mod post;
+mod recovery;
 mod steward;
 
 use std::cmp::Reverse;
@@ -11,14 +14,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use crate::amend::{Amender, Asker};
-use crate::attempt::{Ballot, Share, ShareId};
 use crate::comparer::Comparer;
 use crate::context::{Context, Errand, Timer};
 use crate::coordinator::{Caller, Coordinator};
 use crate::disk::{Completion, ReadWork, StoreWork};
 use crate::map::{Change, Delta};
-use crate::message::{Message, ToProposer};
-use crate::proposer::{Proposer, Turn};
+use crate::message::Message;
+use crate::proposer::Proposer;
 use crate::replica::Replicas;
 use crate::report::{Report, Stuck};
 use crate::{AttemptId, Failure, Instant, NodeId, Output, Request, Span, Ticket};
@@ -35,6 +37,7 @@ pub(crate) struct Member {
     /// The deltas that led to the map, oldest first, for peers that are a little behind.
     recent: VecDeque<Arc<Delta>>,
     mail: mail::Mail,
+    boots: boots::Boots,
     steward: steward::Steward,
     pilot: autopilot::Pilot,
     checkpoint: Option<checkpoint::Pending>,
@@ -52,6 +55,7 @@ impl Member {
             comparer: Comparer::default(),
             recent: VecDeque::new(),
             mail: mail::Mail::default(),
+            boots: boots::Boots::default(),
             steward: steward::Steward::default(),
             pilot: autopilot::Pilot::default(),
             checkpoint: None,
@@ -148,28 +152,6 @@ impl Member {
                 self.amender.wish(context, Some(Asker::Member(from, nonce)), *change)
             }
             Message::Ruled(nonce, result) => self.amender.on_ruled(context, nonce, *result),
-        }
-    }
-
-    fn recover(&mut self, share: &Share, promised: Ballot) {
-        let (context, attempt) = (&mut self.context, share.id.attempt);
-        let mut round = promised.round;
-        if let Some((proposer, asked_at)) = self.recoveries.get_mut(&attempt) {
-            if proposer.can_go_on(promised) {
-                *asked_at = context.now();
-                return proposer.repeat(context);
-            }
-            round = round.max(proposer.highest_ballot().round);
-        }
-        self.ballots = self.ballots.wrapping_add(1);
-        let ballot = Ballot { round: round + 1, node: context.me, boot: context.boot, serial: self.ballots };
-        self.recoveries.insert(attempt, (Proposer::recover(context, share, ballot), context.now()));
-    }
-
-    fn on_recovery_reply(&mut self, from: NodeId, id: ShareId, reply: &ToProposer) {
-        let Some((proposer, _)) = self.recoveries.get_mut(&id.attempt) else { return };
-        if let Some(Turn::Decided(_)) = proposer.on_reply(&mut self.context, from, id, reply) {
-            self.recoveries.remove(&id.attempt);
         }
     }
 
@@ -280,7 +262,7 @@ impl Member {
         let context = &self.context;
         let timer = context.timers.peek().map(|Reverse((at, _))| *at);
         let sync = context.journal.open_since().map(|since| since + context.timing.lazy_sync);
-        let letter = context.dawdlers.front().map(|(due, ..)| *due);
+        let letter = context.lazy_links.front().map(|(due, ..)| *due);
         let store = context.journal.ripe_since().map(|since| since + context.timing.lazy_store);
         timer
             .into_iter()

@@ -6,12 +6,14 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub use crate::attempt::{Ballot, Decision, Share, ShareId};
-use crate::attempt::{Effect, OVERHEAD_BYTES, Part, Ruling, weigh};
+use crate::attempt::{Effect, Part, Ruling, weigh};
 use crate::disk::{BlockId, Writes};
 use crate::evaluate::{Results, entry_bytes};
 use crate::floor::Floors;
 use crate::map::{Change, Range, Refusal};
-use crate::{BootId, CopyId, Epoch, GenerationId, Instant, Key, Opaque, RangeId, Span, Timestamp};
+use crate::{
+    BootId, CopyId, Epoch, GenerationId, Instant, Key, OVERHEAD_BYTES, Opaque, RangeId, Span, Timestamp,
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {

@@ -1,52 +1,12 @@
 //! The surface of the state machine: inputs go in through methods, and [`Node::poll`] says what to do.
 
 use crate::applicant::Applicant;
-use crate::disk::{BulkWork, Completion, JournalWork, ReadWork, StoreBatch, StoreWork};
+use crate::disk::{Completion, StoreBatch};
 use crate::journal::Fact;
 use crate::map::{Address, Candidate, Change, Map, Refusal};
 use crate::member::Member;
 use crate::report::{Report, Stuck};
-use crate::{
-    Comparison, Config, Entry, Envelope, Epoch, Failure, Instant, Now, Position, Reply, Request, Span, Ticket,
-};
-
-/// What a turn asks for. Whatever had to be durable first already is, so the parts can be carried
-/// out in any order.
-#[derive(Debug, Default)]
-pub struct Output {
-    pub envelopes: Vec<(Address, Envelope)>,
-    pub replies: Vec<(Ticket, Reply)>,
-    /// For each proposed change, the epoch that made it.
-    pub changes: Vec<(Ticket, Result<Epoch, Refusal>)>,
-    /// `None` if the node is not serving, or is busy with another.
-    pub comparisons: Vec<(Ticket, Option<Comparison>)>,
-    pub journal: Vec<JournalWork>,
-    pub store: Vec<StoreWork>,
-    pub reads: Vec<ReadWork>,
-    pub bulk: Vec<BulkWork>,
-    /// The node must not be used again.
-    pub exit: Option<Exit>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Exit {
-    /// Set the data aside, and start again as a candidate.
-    #[error("this disk is older than what {witness} has seen of it, so it may have lost promises")]
-    RolledBack { witness: String },
-    /// Set the data aside, and start again as a candidate.
-    #[error("the cluster no longer trusts this disk")]
-    Disowned,
-    #[error(
-        "this node was removed from the cluster; add its machine again with a new name and an empty data folder"
-    )]
-    Removed,
-    #[error("the cluster refused this node: {0}")]
-    Refused(Refusal),
-    #[error(
-        "this data folder belongs to {0}; give each node a folder of its own, and keep its name and addresses"
-    )]
-    Foreign(String),
-}
+use crate::{Config, Entry, Envelope, Failure, Instant, Now, Output, Position, Request, Span, Ticket};
 
 /// Rebuilds a node from its journal. An empty journal makes a candidate.
 pub struct Replay {
@@ -98,7 +58,7 @@ impl Node {
     pub fn set_time(&mut self, now: Now) {
         match &mut self.0 {
             Life::Applicant(applicant) => applicant.now = now,
-            Life::Member(member) => member.set_time(now),
+            Life::Member(member) => member.context.set_time(now),
         }
     }
 
@@ -116,7 +76,7 @@ impl Node {
     /// A hint that the connection to this peer address broke or was refused.
     pub fn unreachable(&mut self, address: &Address) {
         if let Life::Member(member) = &mut self.0 {
-            member.unreachable(address);
+            member.context.unreachable(address);
         }
     }
 

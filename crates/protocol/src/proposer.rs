@@ -4,14 +4,17 @@
 //! one generation's quorum can block it, and that is enough to choose *invalid*. An attempt that
 //! touches a dead range can therefore usually be got out of the way of the living ones.
 
+mod tally;
+
 use std::sync::Arc;
 
 use smallvec::SmallVec;
 
+use self::tally::Tally;
 use crate::attempt::{Ballot, Decision, Share, ShareId};
 use crate::context::{Context, Errand};
 use crate::link::Haste;
-use crate::map::{Generation, Nodes, Range};
+use crate::map::{Nodes, Range};
 use crate::message::{Message, ToProposer, ToShare};
 use crate::report::Event;
 use crate::{AttemptId, GenerationId, NodeId, RangeId, Timestamp};
@@ -29,9 +32,9 @@ pub(crate) struct Proposer {
     /// A promise came from a replica that had not voted, and now never will.
     unvoted: bool,
     /// A voter has restarted, and may have lost a promise that rules out the fast path.
-    shaken: bool,
+    voter_restarted: bool,
     /// Those whose votes would still complete the fast path, once the slow one has been begun beside it.
-    stragglers: SmallVec<[(GenerationId, NodeId); 2]>,
+    late_voters: SmallVec<[(GenerationId, NodeId); 2]>,
     /// Of the decision.
     haste: Haste,
 }
@@ -46,54 +49,12 @@ enum Phase {
 
 /// What a proposer has to tell its owner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Turn {
+pub(crate) enum Milestone {
     /// A quorum has answered, and the other votes are worth a short wait.
     AwaitsLastVote,
     Decided(Decision),
     /// It cannot go on. The attempt may or may not have committed.
     Lost,
-}
-
-/// One generation's answers in the present phase.
-struct Tally {
-    range: Arc<Range>,
-    generation: GenerationId,
-    yes: Nodes,
-    no: Nodes,
-}
-
-impl Tally {
-    fn generation(&self) -> &Generation {
-        self.range.generation(self.generation).expect("a tally is for one of its range's generations")
-    }
-
-    fn has_quorum(&self) -> bool {
-        self.generation().quorum(|node| self.yes.contains(&node))
-    }
-
-    fn is_hopeless(&self) -> bool {
-        !self.no.is_empty() && !self.generation().quorum(|node| !self.no.contains(&node))
-    }
-
-    /// A quorum has answered, but not all for it, so it depends on the slowest.
-    fn is_split(&self) -> bool {
-        !self.has_quorum()
-            && self.generation().quorum(|node| self.yes.contains(&node) || self.no.contains(&node))
-    }
-
-    fn awaited(&self) -> impl Iterator<Item = NodeId> {
-        self.generation()
-            .voters()
-            .into_iter()
-            .filter(|node| !self.yes.contains(node) && !self.no.contains(node))
-    }
-
-    fn count(&mut self, node: NodeId, yes: bool) {
-        if self.generation().has_voter(node) && !self.yes.contains(&node) {
-            self.no.retain(|other| *other != node);
-            if yes { &mut self.yes } else { &mut self.no }.push(node);
-        }
-    }
 }
 
 impl Proposer {
@@ -138,8 +99,8 @@ impl Proposer {
             highest_vote: attempt.time,
             accepted: None,
             unvoted: false,
-            shaken: false,
-            stragglers: SmallVec::new(),
+            voter_restarted: false,
+            late_voters: SmallVec::new(),
             haste: Haste::Now,
         }
     }
@@ -161,7 +122,7 @@ impl Proposer {
     /// its earlier answers must not make a quorum with their later ones.
     pub fn on_restart(&mut self, context: &mut Context, node: NodeId) {
         for tally in &mut self.tallies {
-            self.shaken |= tally.generation().has_voter(node);
+            self.voter_restarted |= tally.generation().has_voter(node);
             if let Some(index) = tally.yes.iter().position(|&other| other == node) {
                 context.count(Event::AnswerDiscounted);
                 tally.yes.remove(index);
@@ -175,7 +136,7 @@ impl Proposer {
         from: NodeId,
         id: ShareId,
         reply: &ToProposer,
-    ) -> Option<Turn> {
+    ) -> Option<Milestone> {
         let index = self.tallies.iter().position(|tally| tally.generation == id.generation)?;
         let (tally, recovering) = (&mut self.tallies[index], self.ballot.round > 0);
         match (self.phase, reply) {
@@ -186,9 +147,9 @@ impl Proposer {
                 self.highest_vote = self.highest_vote.max(vote);
             }
             (Phase::Accepting(decision), &ToProposer::Vote(vote)) if vote == self.attempt.time => {
-                let index = self.stragglers.iter().position(|&awaited| awaited == (id.generation, from))?;
-                self.stragglers.remove(index);
-                return (self.stragglers.is_empty() && !self.shaken).then(|| {
+                let index = self.late_voters.iter().position(|&awaited| awaited == (id.generation, from))?;
+                self.late_voters.remove(index);
+                return (self.late_voters.is_empty() && !self.voter_restarted).then(|| {
                     context.count(Event::FastPath);
                     self.decide(context, decision)
                 });
@@ -220,7 +181,7 @@ impl Proposer {
         self.step(context)
     }
 
-    fn step(&mut self, context: &mut Context) -> Option<Turn> {
+    fn step(&mut self, context: &mut Context) -> Option<Milestone> {
         let all_quorums = self.tallies.iter().all(Tally::has_quorum);
         let any_quorum = || self.tallies.iter().any(Tally::has_quorum);
         match self.phase {
@@ -228,7 +189,9 @@ impl Proposer {
             Phase::Voting if self.tallies.iter().any(Tally::is_hopeless) => {
                 self.propose(context, Decision::Invalid)
             }
-            Phase::Voting if self.tallies.iter().any(Tally::is_split) => return Some(Turn::AwaitsLastVote),
+            Phase::Voting if self.tallies.iter().any(Tally::is_split) => {
+                return Some(Milestone::AwaitsLastVote);
+            }
             // R4. Had the fast path been taken, everyone would have voted, and for the id.
             Phase::Preparing => match self.accepted {
                 Some((_, Decision::Invalid)) if any_quorum() => self.propose(context, Decision::Invalid),
@@ -255,7 +218,7 @@ impl Proposer {
     }
 
     /// R1 and R2, once every generation has a quorum of votes.
-    fn count_votes(&mut self, context: &mut Context) -> Option<Turn> {
+    fn count_votes(&mut self, context: &mut Context) -> Option<Milestone> {
         let agreed = self.is_agreed();
         if agreed && self.tallies.iter().all(|tally| tally.awaited().next().is_none()) {
             context.count(Event::FastPath);
@@ -264,7 +227,7 @@ impl Proposer {
         let prompt =
             |node| !context.links.get(&node).is_some_and(|link| link.lagging) && !context.is_quiet(node);
         if agreed && self.tallies.iter().flat_map(Tally::awaited).all(prompt) {
-            return Some(Turn::AwaitsLastVote);
+            return Some(Milestone::AwaitsLastVote);
         }
         self.take_slow_path(context);
         None
@@ -272,7 +235,7 @@ impl Proposer {
 
     /// Nothing so far rules out the fast path.
     fn is_agreed(&self) -> bool {
-        !self.shaken
+        !self.voter_restarted
             && self.highest_vote == self.attempt.time
             && self.tallies.iter().all(|tally| tally.no.is_empty())
     }
@@ -280,7 +243,7 @@ impl Proposer {
     /// If it proposes the id, the missing votes may yet come first, and would decide the same.
     fn take_slow_path(&mut self, context: &mut Context) {
         if self.is_agreed() {
-            self.stragglers = self
+            self.late_voters = self
                 .tallies
                 .iter()
                 .flat_map(|tally| tally.awaited().map(|node| (tally.generation, node)))
@@ -364,7 +327,7 @@ impl Proposer {
         self.propose(context, Decision::Invalid);
     }
 
-    fn decide(&mut self, context: &mut Context, decision: Decision) -> Turn {
+    fn decide(&mut self, context: &mut Context, decision: Decision) -> Milestone {
         self.phase = Phase::Ended;
         for tally in &self.tallies {
             let id = ShareId { generation: tally.generation, attempt: self.attempt };
@@ -375,11 +338,11 @@ impl Proposer {
                 context.send(self.attempt.coordinator, Message::Proposer(id, ToProposer::Known(decision)));
             }
         }
-        Turn::Decided(decision)
+        Milestone::Decided(decision)
     }
 
-    fn lose(&mut self) -> Turn {
+    fn lose(&mut self) -> Milestone {
         self.phase = Phase::Ended;
-        Turn::Lost
+        Milestone::Lost
     }
 }

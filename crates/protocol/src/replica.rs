@@ -42,9 +42,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub(crate) use self::record::Litter;
-pub(crate) use self::restore::Durable;
 pub(crate) use self::set::Replicas;
-pub(crate) use self::slots::SlotId;
 
 use self::{record::Record, stream::Peer};
 use crate::attempt::{Decision, ShareId};

@@ -2,8 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::attempt::OVERHEAD_BYTES;
-use crate::{Epoch, Key, RangeId, RequestId, Row, Span, Value};
+use crate::{Cell, Epoch, Key, OVERHEAD_BYTES, RangeId, RequestId, Row, Span, Value};
 
 pub const VALUE_BYTES_MAX: usize = 1 << 20;
 pub const ANSWER_BYTES_MAX: usize = 4 << 20;
@@ -126,6 +125,48 @@ pub enum Failure {
 }
 
 pub type Reply = Result<Answer, Failure>;
+
+impl Request {
+    pub(crate) fn id(&self) -> Option<&RequestId> {
+        match self {
+            Self::Transact(transaction) => transaction.id.as_ref(),
+            Self::Close(id) | Self::Peek(id) => Some(id),
+        }
+    }
+
+    /// The key by which a client chooses the node to ask.
+    pub(crate) fn home(&self) -> Option<&Key> {
+        self.id().map(|id| &id.home).or_else(|| self.operations().first()?.key())
+    }
+
+    pub(crate) fn guards(&self) -> &[Guard] {
+        if let Self::Transact(transaction) = self { &transaction.guards } else { &[] }
+    }
+
+    pub(crate) fn operations(&self) -> &[Operation] {
+        if let Self::Transact(transaction) = self { &transaction.operations } else { &[] }
+    }
+
+    pub(crate) fn writes(&self) -> bool {
+        self.operations().iter().any(Operation::writes)
+    }
+
+    /// R7: only a read of one cell may skip consensus.
+    pub(crate) fn lone_cell(&self) -> Option<Cell> {
+        match self {
+            Self::Peek(id) => Some(Cell::Outcome(id.clone())),
+            Self::Transact(Transaction { guards, operations, .. }) => match (&guards[..], &operations[..]) {
+                ([], [Operation::Get(key)]) => Some(Cell::Value(key.clone())),
+                _ => None,
+            },
+            Self::Close(_) => None,
+        }
+    }
+
+    pub(crate) fn weight(&self) -> usize {
+        self.guards().iter().map(Guard::weight).chain(self.operations().iter().map(Operation::weight)).sum()
+    }
+}
 
 impl Guard {
     pub(crate) fn weight(&self) -> usize {

@@ -3,7 +3,6 @@
 //! A request that is let in must be seen through, so an overloaded cluster stays useful only if the
 //! excess is turned away here. How much is let in follows how much has lately come out.
 
-use super::{guards, operations, writes};
 use crate::context::Context;
 use crate::{HashMap, Instant, Key, Operation, Request};
 
@@ -26,11 +25,11 @@ impl Door {
         let now = context.now();
         let full = inside >= self.room(context) || self.bytes > context.limits.request_bytes;
         self.bytes += bytes;
-        if self.jammed.is_empty() || !writes(request) {
+        if self.jammed.is_empty() || !request.writes() {
             return !full;
         }
-        let tested = guards(request).iter().map(|guard| &guard.key);
-        let mut keys = tested.chain(operations(request).iter().filter_map(Operation::key));
+        let tested = request.guards().iter().map(|guard| &guard.key);
+        let mut keys = tested.chain(request.operations().iter().filter_map(Operation::key));
         !full && !keys.any(|key| self.jammed.get(key).is_some_and(|until| now < *until))
     }
 

@@ -74,7 +74,7 @@ impl Member {
                     .entry(node)
                     .or_insert_with(|| Link { address: address.unwrap_or_default(), ..Link::default() });
                 link.sighting = Some((sighting, position));
-                self.mail.restarts.meet(node, sighting);
+                self.boots.restarts.meet(node, sighting);
             }
             Fact::Delta(delta) => {
                 let map = context.map.advance(&delta).expect("a journaled delta follows the journaled map");

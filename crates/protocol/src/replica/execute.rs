@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use super::Replica;
 use super::record::{Pages, Record, Sibling, Stage};
-use super::slots::{Footprint, SlotId, Slots};
+use super::slots::{Footprint, Slots};
 use crate::attempt::{Decision, Effect, Part, Route, Ruling, ShareId};
 use crate::context::{Context, Errand, Reading};
 use crate::disk::{Page, ReadId, ReadWork, StoreEdit};
@@ -20,7 +20,7 @@ use crate::journal::Fact;
 use crate::link::Haste;
 use crate::message::{Message, ToShare};
 use crate::report::Event;
-use crate::{Cell, GenerationId, NodeId, Row, Timestamp, amend};
+use crate::{Cell, GenerationId, NodeId, Row, SlotId, Timestamp, amend};
 
 impl Replica {
     pub(super) fn execute(&mut self, context: &mut Context) {

@@ -8,10 +8,9 @@
 //! The quorum is that of the newest generation. An echo is read only under its sender's map, so if
 //! any of the quorum knew of a newer one, it would be the newest here too.
 
-use super::{Replica, SlotId};
+use super::Replica;
 use crate::context::{Context, Errand};
-use crate::coordinator::CallId;
-use crate::{Cell, Instant, Timestamp};
+use crate::{CallId, Cell, Instant, SlotId, Timestamp};
 
 pub(super) struct Read {
     call: CallId,

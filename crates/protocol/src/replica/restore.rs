@@ -1,26 +1,12 @@
 //! A replica's state in the journal, and what lets the journal and the outcomes be trimmed.
 
-use std::collections::BTreeMap;
-
-use serde::{Deserialize, Serialize};
-
 use super::Replica;
+use crate::Position;
 use crate::attempt::{Ballot, Decision};
 use crate::context::Context;
 use crate::disk::StoreEdit;
-use crate::journal::Fact;
-use crate::message::Progress;
+use crate::journal::{Durable, Fact};
 use crate::report::Event;
-use crate::{GenerationId, Position, Timestamp};
-
-/// All that a replica must not lose, apart from its records and rows.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Durable {
-    filled: bool,
-    filled_half: Option<GenerationId>,
-    fences: BTreeMap<GenerationId, Timestamp>,
-    progress: Progress,
-}
 
 impl Replica {
     pub(super) fn durable(&self) -> Durable {

@@ -2,18 +2,17 @@
 
 use std::sync::Arc;
 
+use super::Replica;
 use super::recollect::Recollection;
 use super::stream::Peer;
-use super::{Durable, Replica};
 use crate::attempt::ShareId;
 use crate::context::{Context, Reading};
-use crate::coordinator::CallId;
 use crate::disk::{Completion, StoreEdit};
-use crate::journal::Fact;
+use crate::journal::{Durable, Fact};
 use crate::map::Range;
 use crate::message::{Message, ToProposer, ToRange, ToShare};
 use crate::report::{RangeReport, Stuck};
-use crate::{Cell, GenerationId, HashMap, Key, NodeId, Position, RangeId, Timestamp};
+use crate::{CallId, Cell, GenerationId, HashMap, Key, NodeId, Position, RangeId, Timestamp};
 
 #[derive(Default)]
 pub(crate) struct Replicas {
@@ -181,7 +180,7 @@ impl Replicas {
     }
 
     /// Whether the key's replica here is busy catching up, while its peers can serve clients without it.
-    pub fn is_outdone(&self, context: &Context, key: &Key) -> bool {
+    pub fn defers_to_peers(&self, context: &Context, key: &Key) -> bool {
         self.by_range.get(&context.map.range_of(key).id).is_some_and(|replica| {
             let is_fit = |peer: &Peer| {
                 peer.node != context.me

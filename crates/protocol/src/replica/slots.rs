@@ -16,11 +16,7 @@ use super::queue::Queue;
 use crate::attempt::{Intent, Share};
 use crate::context::{Context, Reading};
 use crate::disk::ReadId;
-use crate::{Cell, Operation, Position, RangeId, Row, Span, Timestamp};
-
-slotmap::new_key_type! {
-    pub(crate) struct SlotId;
-}
+use crate::{Cell, Operation, Position, RangeId, Row, SlotId, Span, Timestamp};
 
 #[derive(Default)]
 pub(super) struct Slots {

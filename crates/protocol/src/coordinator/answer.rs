@@ -1,0 +1,115 @@
+//! Making the answer out of what the replicas found, and doing without when that is lost.
+
+use super::{Attempt, Coordinator, SCAN_WIDTH};
+use crate::attempt::{Bar, Intent, Part, ShareId};
+use crate::context::Context;
+use crate::evaluate::{self, Results};
+use crate::replica::Replicas;
+use crate::report::Event;
+use crate::{
+    Answer, CallId, Cell, Failure, OperationResult, Outcome, Reply, Request, Row, Timestamp, Verdict,
+};
+
+impl Coordinator {
+    /// R6: the answer waits for the part of every range.
+    pub fn on_evaluated(
+        &mut self,
+        context: &mut Context,
+        replicas: &Replicas,
+        share: ShareId,
+        part: Part,
+        results: Results,
+    ) {
+        let Some(&id) = self.by_attempt.get(&share.attempt) else { return };
+        let call = &mut self.calls[id];
+        let Attempt { shares, evaluated, .. } =
+            call.attempt.as_mut().expect("an indexed call has its attempt");
+        let Some(index) = shares.shares.iter().position(|(_, other)| other.id == share) else { return };
+        evaluated[index].get_or_insert((part, results));
+        if evaluated.iter().any(Option::is_none) {
+            return;
+        }
+        let evaluated: Vec<_> = evaluated.iter_mut().flat_map(Option::take).collect();
+        let outcome = |verdict| Outcome { verdict, epoch: shares.shares[0].1.epoch };
+        let reply = match (evaluate::rule(evaluated.iter().map(|(part, _)| part)), &call.request) {
+            // It may be this very call's earlier attempt that ran, and its results are lost.
+            (Err(Bar::Recorded(_)), Request::Transact(_)) if call.in_doubt => Err(Failure::Unknown),
+            (Err(bar), _) => barred(bar),
+            (Ok(_), Request::Peek(_)) => Ok(Answer::NotSeen),
+            (Ok(_), Request::Close(_)) => Ok(Answer::Recorded(outcome(Verdict::Cancelled))),
+            (Ok(Verdict::Committed), request) => match shares.join(request.operations(), evaluated) {
+                Some(results) => Ok(Answer::Ran { outcome: outcome(Verdict::Committed), results }),
+                None => {
+                    context.count(Event::ScanWidened);
+                    call.scan_width *= SCAN_WIDTH;
+                    return self.retry(context, replicas, id);
+                }
+            },
+            (Ok(verdict), _) => Ok(Answer::Ran { outcome: outcome(verdict), results: vec![] }),
+        };
+        self.finish(context, id, reply);
+    }
+
+    pub fn on_read(&mut self, context: &mut Context, id: CallId, row: Option<Row>, at: Timestamp) {
+        let Some(call) = self.calls.get(id) else { return };
+        context.count(Event::Read);
+        let reply = match call.request.lone_cell().expect("only lone cells are read") {
+            Cell::Outcome(request) => {
+                let (at, retention) = (at.max(context.clock.time()), context.map.settings().retention);
+                evaluate::bar(&request, Intent::Peek, row.as_ref(), at, retention)
+                    .map_or(Ok(Answer::NotSeen), barred)
+            }
+            Cell::Value(key) => {
+                let result =
+                    OperationResult { entries: row.map(|row| (key, row)).into_iter().collect(), more: false };
+                let outcome = Outcome { verdict: Verdict::Committed, epoch: context.map.epoch() };
+                Ok(Answer::Ran { outcome, results: vec![result] })
+            }
+        };
+        self.finish(context, id, reply);
+    }
+
+    pub fn on_unevaluated(&mut self, context: &mut Context, replicas: &Replicas, share: ShareId) {
+        let Some(&id) = self.by_attempt.get(&share.attempt) else { return };
+        let attempt = self.calls[id].attempt.as_mut().expect("an indexed call has its attempt");
+        let mut shares = attempt.shares.shares.iter().zip(&attempt.evaluated);
+        attempt.unevaluated |=
+            shares.any(|((_, ours), evaluated)| ours.id == share && ours.local && evaluated.is_none());
+        // Left undecided by a node that is alive, it would hold up its keys for a second.
+        if attempt.unevaluated && attempt.proposer.has_ended() {
+            self.do_without_results(context, replicas, id);
+        }
+    }
+
+    /// A read can be run again. A client that wrote does better to ask again, and hear the outcome.
+    pub(super) fn do_without_results(&mut self, context: &mut Context, replicas: &Replicas, id: CallId) {
+        self.calls[id].in_doubt = true;
+        if self.calls[id].request.writes() {
+            self.finish(context, id, Err(Failure::Unknown));
+        } else {
+            self.retry(context, replicas, id);
+        }
+    }
+}
+
+impl Attempt {
+    /// Each voter sends its results once. They are lost if a letter of every one of them was.
+    pub(super) fn may_have_lost_results(&self, context: &Context) -> bool {
+        let failed = |node| {
+            let gap_at = context.links.get(&node).and_then(|link| link.gap_at);
+            context.is_down(node) || gap_at >= Some(self.started_at)
+        };
+        let mut awaited =
+            self.shares.shares.iter().zip(&self.evaluated).filter(|(_, results)| results.is_none());
+        self.proposer.has_ended()
+            && awaited.any(|((range, share), _)| !share.local && range.holders().into_iter().all(failed))
+    }
+}
+
+fn barred(bar: Bar) -> Reply {
+    match bar {
+        Bar::Recorded(outcome) => Ok(Answer::Recorded(outcome)),
+        Bar::Reused => Err(Failure::IdReused),
+        Bar::Expired => Err(Failure::IdExpired),
+    }
+}

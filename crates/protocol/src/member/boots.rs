@@ -1,0 +1,101 @@
+//! R14 between members: each checks the other's disk against what it has seen of it, and stops counting
+//! what a node said before it restarted.
+
+use super::Member;
+use crate::boot::Restarts;
+use crate::envelope::Letter;
+use crate::journal::Fact;
+use crate::link::Link;
+use crate::message::Message;
+use crate::report::Event;
+use crate::{Exit, HashMap, Instant, NodeId};
+
+#[derive(Default)]
+pub(super) struct Boots {
+    /// When this node last journaled how far its peers had come.
+    sighted_at: Instant,
+    /// What this node tells its peers, so that whoever counts its answers knows of the boots that it has vouched for.
+    pub restarts: Restarts,
+    /// The latest boot of each restarted node that it has met or been told of. Earlier ones are not heard.
+    pub latest: HashMap<NodeId, u64>,
+}
+
+impl Member {
+    /// R14, both ways. Returns whether the letter may be read.
+    pub(super) fn check_boots(&mut self, letter: &Letter) -> bool {
+        let (from, context) = (letter.from, &mut self.context);
+        if letter.recipient.is_some_and(|sighting| !context.chain.contains(sighting)) {
+            context.count(Event::RollbackFound);
+            let witness = context
+                .map
+                .member(from)
+                .map_or(letter.reply_to.to_string(), |peer| peer.profile.name.clone());
+            context.output.exit = Some(Exit::RolledBack { witness });
+            return false;
+        }
+        let link = context.links.get_mut(&from).expect("the sender has a link");
+        let has_met_us = letter.recipient.is_some_and(|sighting| sighting.boot == context.boot);
+        if !std::mem::replace(&mut link.has_met_us, has_met_us) && has_met_us {
+            self.replicas.on_met();
+        }
+        match (&mut link.sighting, &letter.chain) {
+            (Some((known, _)), _) if known.boot == letter.sender.boot => {
+                known.synced = known.synced.max(letter.sender.synced)
+            }
+            (known, Some(chain)) if known.is_none_or(|(known, _)| chain.contains(known)) => {
+                let position =
+                    context.journal.write(context.clock.monotonic(), Fact::Sighted(from, letter.sender));
+                *link = Link { sighting: Some((letter.sender, position)), ..link.for_new_boot() };
+                self.boots.restarts.meet(from, letter.sender);
+            }
+            // It is an old letter, or from a disk that was rolled back. The answer tells the sender which.
+            _ => {
+                context.write_to(from);
+                return false;
+            }
+        }
+        if letter.chain.is_some() {
+            context.promise(from, Message::Welcome);
+        }
+        if has_met_us {
+            context.links.entry(from).and_modify(|link| link.restarts_told = letter.restarts_heard);
+        }
+        true
+    }
+
+    /// Discounts what the node said before this boot.
+    pub(super) fn note_boot(&mut self, node: NodeId, number: u64) {
+        if number > self.boots.latest.get(&node).copied().unwrap_or_default()
+            && self.context.map.is_present(node)
+        {
+            self.boots.latest.insert(node, number);
+            self.coordinator.on_restart(&mut self.context, node);
+            self.recoveries
+                .values_mut()
+                .for_each(|(proposer, _)| proposer.on_restart(&mut self.context, node));
+            self.replicas.on_restart(&mut self.context, node);
+        }
+    }
+
+    /// Drops what it knows of nodes that are no longer members.
+    pub(super) fn forget_strangers(&mut self) {
+        let is_present = |node: &NodeId, _: &mut u64| self.context.map.is_present(*node);
+        self.boots
+            .restarts
+            .boots
+            .retain(|node, number| is_present(node, number) || *node > self.context.map.last_node());
+        self.boots.latest.retain(is_present);
+    }
+
+    /// Now and then, and only when there is a sync anyway, notes how far the peers' journals have come.
+    pub(super) fn journal_sightings(&mut self) {
+        let context = &mut self.context;
+        let (now, last) = (context.now(), self.boots.sighted_at);
+        if now - last >= context.timing.fence && context.journal.open_since().is_some() {
+            self.boots.sighted_at = now;
+            for (&node, link) in context.links.iter().filter(|(_, link)| link.heard_at > last) {
+                link.sighting.map(|(sighting, _)| context.journal.write(now, Fact::Sighted(node, sighting)));
+            }
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! What a turn of the state machine leaves for the threads around it to do.
+
+use crate::disk::{BulkWork, JournalWork, ReadWork, StoreWork};
+use crate::map::{Address, Refusal};
+use crate::{Comparison, Envelope, Epoch, Reply, Ticket};
+
+/// What a turn asks for. Whatever had to be durable first already is, so the parts can be carried
+/// out in any order.
+#[derive(Debug, Default)]
+pub struct Output {
+    pub envelopes: Vec<(Address, Envelope)>,
+    pub replies: Vec<(Ticket, Reply)>,
+    /// For each proposed change, the epoch that made it.
+    pub changes: Vec<(Ticket, Result<Epoch, Refusal>)>,
+    /// `None` if the node is not serving, or is busy with another.
+    pub comparisons: Vec<(Ticket, Option<Comparison>)>,
+    pub journal: Vec<JournalWork>,
+    pub store: Vec<StoreWork>,
+    pub reads: Vec<ReadWork>,
+    pub bulk: Vec<BulkWork>,
+    /// The node must not be used again.
+    pub exit: Option<Exit>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Exit {
+    /// Set the data aside, and start again as a candidate.
+    #[error("this disk is older than what {witness} has seen of it, so it may have lost promises")]
+    RolledBack { witness: String },
+    /// Set the data aside, and start again as a candidate.
+    #[error("the cluster no longer trusts this disk")]
+    Disowned,
+    #[error(
+        "this node was removed from the cluster; add its machine again with a new name and an empty data folder"
+    )]
+    Removed,
+    #[error("the cluster refused this node: {0}")]
+    Refused(Refusal),
+    #[error(
+        "this data folder belongs to {0}; give each node a folder of its own, and keep its name and addresses"
+    )]
+    Foreign(String),
+}

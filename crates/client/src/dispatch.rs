@@ -25,11 +25,10 @@ use tokio::sync::oneshot;
 use tonic::Code;
 
 use self::health::Standing;
-pub(crate) use self::links::LinkId;
 use self::links::Links;
 use self::pace::{Pace, Resend, backoff};
 use crate::error::is_rejection;
-use crate::wire::{Batch, Tagged};
+use crate::wire::{Batch, LinkId, Tagged};
 use crate::{Cause, Epoch, Error, Outcome, RequestId, Routing, receipt};
 
 pub(crate) const TICK: Duration = Duration::from_millis(5);

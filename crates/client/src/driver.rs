@@ -9,8 +9,8 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{MissedTickBehavior, interval};
 
 use crate::cluster::Cluster;
-use crate::dispatch::{Dispatcher, LinkId, Request, TICK};
-use crate::wire::{Event, Wire};
+use crate::dispatch::{Dispatcher, Request, TICK};
+use crate::wire::{Event, LinkId, Wire};
 use crate::{Counters, Routing, Tls};
 
 const REQUESTS_PER_TURN_MAX: usize = 4096;

@@ -12,11 +12,14 @@ use tonic::codegen::http::uri::PathAndQuery;
 use tonic::transport::Channel;
 use tonic_prost::ProstCodec;
 
-use crate::dispatch::LinkId;
 use crate::error::root_cause;
 use crate::{Tls, connect};
 
 const BATCHES_QUEUED_MAX: usize = 64;
+
+/// Names one address for as long as the client lives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct LinkId(pub u32);
 
 /// The same bytes on the wire as [`pb::RequestBatch`], from requests that are already encoded.
 #[derive(prost::Message)]

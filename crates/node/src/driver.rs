@@ -16,8 +16,8 @@ use crate::clock::Clock;
 use crate::disk::DiskThreads;
 use crate::error::Fault;
 use crate::inbox::{Command, Input};
-use crate::life::Process;
 use crate::pace::{self, Pace};
+use crate::process::Process;
 use crate::requests::Callers;
 
 /// How long a stopping node goes on after its last reply, so that the replicas hear how its last

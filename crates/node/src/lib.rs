@@ -20,6 +20,7 @@ mod meters;
 mod options;
 mod pace;
 mod peers;
+mod process;
 mod replay;
 mod requests;
 mod traffic;
@@ -41,8 +42,8 @@ pub use traffic::{AnswerKind, LATENCY_BOUNDS_US, Traffic};
 
 use crate::folder::DataFolder;
 use crate::inbox::Inbox;
-use crate::life::Process;
 use crate::peers::Peers;
+use crate::process::Process;
 
 /// Locks the data folder, listens for peers, and returns while the node reads its disk.
 /// The node has threads of its own, so it runs whatever the caller's runtime is doing.

@@ -1,35 +1,18 @@
 //! One life after another: open the disk, run the node, and begin again if the disk is untrusted.
 
 use std::hash::{BuildHasher, RandomState};
-use std::sync::Arc;
 use std::thread;
 
 use tessera_protocol::Replay;
-use tessera_protocol::map::{Map, Member, Standing};
-use tokio::runtime::Runtime;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::oneshot;
 use tracing::{debug, error, info};
 
 use crate::clock::Clock;
 use crate::disk::{Disk, DiskThreads};
 use crate::driver::Driver;
 use crate::error::Fault;
-use crate::folder::DataFolder;
-use crate::inbox::Inbox;
-use crate::peers::Peers;
-use crate::{Error, Meter, Meters, Options, replay};
-
-/// What lasts from one life to the next.
-pub struct Process {
-    /// Runs the driver and the connections to peers, on the core thread.
-    pub runtime: Runtime,
-    pub options: Options,
-    pub folder: DataFolder,
-    pub inbox: Arc<Inbox>,
-    pub peers: Peers<Inbox>,
-    pub map: watch::Sender<Option<Map>>,
-    pub meters: Arc<Meters>,
-}
+use crate::process::Process;
+use crate::{Error, Meter, Options, replay};
 
 impl Process {
     pub fn run(self) -> Result<(), Error> {
@@ -99,23 +82,5 @@ impl Process {
             }
             opened => opened,
         }
-    }
-
-    /// Tells the rest of the process of a new map, or that there is none any more.
-    pub fn publish(&self, map: Option<&Map>) {
-        self.peers.set_map(map);
-        let previous = self.map.send_replace(map.cloned());
-        let Some(map) = map else { return };
-        let name = &self.options.config.profile.name;
-        if previous.is_some() {
-            debug!(epoch = %map.epoch(), "new map");
-        } else if let Some(member) = map.member_named(name) {
-            info!(cluster = %map.cluster(), id = %member.id, epoch = %map.epoch(), "a member of the cluster");
-        }
-
-        // A lost member is forgotten only when each range that it held has been filled elsewhere.
-        let is_former_self =
-            |member: &Arc<Member>| member.profile.name == *name && member.standing == Standing::Lost;
-        self.folder.prune_if(|| map.member_named(name).is_some() && !map.members().any(is_former_self));
     }
 }

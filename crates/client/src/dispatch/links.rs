@@ -11,15 +11,11 @@ use tessera_api::limits::KEY_BYTES_MAX;
 
 use super::CallId;
 use super::health::{Health, Standing};
-use crate::wire::Tagged;
+use crate::wire::{LinkId, Tagged};
 use crate::{Routing, Transaction};
 
 /// Makes a key that lies early in a range, and that nobody writes.
 const PROBE_SUFFIX: &[u8] = b"\0tessera-probe";
-
-/// Names one address for as long as the client lives.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct LinkId(pub(super) u32);
 
 pub(super) struct Link {
     pub address: Arc<str>,

@@ -1,0 +1,71 @@
+
+use tessera_protocol::{Position, Request, Transaction};
+use tokio::sync::mpsc;
+
+use super::*;
+
+/// Submits a batch, and returns the failure that it met at the door, if any.
+fn submit(inbox: &Inbox, count: u64) -> Option<Failure> {
+    let (sender, mut replies) = mpsc::unbounded_channel();
+    let requests = (0..count).map(|tag| (tag, Request::Transact(Transaction::default())));
+    inbox.submit(Submission::Batch(requests.collect(), Arc::new(sender)));
+    replies.try_recv().ok()?.pop()?.1.err()
+}
+
+#[test]
+fn a_flood_of_requests_is_refused_and_holds_up_no_completion() {
+    let inbox = Inbox::new(&Limits { requests: 100, ..Limits::default() });
+    inbox.open();
+    (0..10).for_each(|_| assert_eq!(submit(&inbox, 10), None));
+    assert_eq!(submit(&inbox, 1), Some(Failure::Overloaded));
+    inbox.complete([Completion::Synced(Position(1))]);
+
+    let input = inbox.take(usize::MAX);
+    assert_eq!((input.completions.len(), input.submissions.len(), input.more), (1, 7, true));
+    assert_eq!(submit(&inbox, 1), None);
+}
+
+#[tokio::test]
+async fn requests_yield_to_a_backlog_of_envelopes_but_not_for_ever() {
+    let inbox = Inbox::new(&Limits::default());
+    inbox.open();
+    submit(&inbox, 1);
+    for _ in 0..100 {
+        inbox.deliver(vec![], TURN_PEER_BYTES).await;
+    }
+    let turn = (1..100).find(|_| !inbox.take(usize::MAX).submissions.is_empty());
+    assert_eq!(turn, Some(TURN_REQUESTS / TRICKLE_REQUESTS));
+}
+
+#[test]
+fn requests_wait_for_room_and_then_go_in_order() {
+    let inbox = Inbox::new(&Limits::default());
+    inbox.open();
+    [10, 1].into_iter().for_each(|count| assert_eq!(submit(&inbox, count), None));
+    let counts =
+        |room| inbox.take(room).submissions.iter().map(|(taken, _)| taken.count()).collect::<Vec<_>>();
+    assert_eq!([counts(9), counts(11)].concat(), [10, 1]);
+}
+
+#[test]
+fn requests_are_taken_only_while_a_node_runs() {
+    let inbox = Inbox::new(&Limits::default());
+    assert_eq!(submit(&inbox, 1), Some(Failure::NotServing));
+    inbox.open();
+    assert_eq!(submit(&inbox, 1), None);
+    inbox.stop();
+    assert_eq!(submit(&inbox, 1), Some(Failure::NotServing));
+    let input = inbox.take(usize::MAX);
+    assert_eq!((input.submissions.len(), input.stop), (1, true));
+}
+
+#[test]
+fn one_life_never_hears_from_the_disk_of_another() {
+    let inbox = Inbox::new(&Limits::default());
+    inbox.open();
+    inbox.complete([Completion::Synced(Position(1))]);
+    inbox.close();
+    inbox.complete([Completion::Synced(Position(2))]);
+    inbox.open();
+    assert!(inbox.take(usize::MAX).completions.is_empty());
+}

@@ -12,6 +12,7 @@
 //! The autopilot's repairs are part of [`plan`]. Its optional moves come from [`steer`], by way of
 //! `balance` and `tidy`, and it makes neither kind during an `outage`.
 
+mod account;
 mod balance;
 mod founding;
 mod ledger;
@@ -110,9 +111,9 @@ pub fn drain_plan(map: &Map, node: NodeId) -> Result<Vec<(RangeId, Option<NodeId
             return Ok((range.id, movement.to.filter(|_| movement.from == Some(node))));
         }
         let short = Refusal::TooFewReplicas(map.settings().replicas);
-        let errand = ledger.replacement(range, node, Reason::Drain).map_err(|_| short)?;
-        ledger.start(errand);
-        Ok((range.id, errand.to))
+        let prospect = ledger.replacement(range, node, Reason::Drain).map_err(|_| short)?;
+        ledger.start(prospect);
+        Ok((range.id, prospect.to))
     };
     map.held_by(node).map(|range| &**range).map(destination).collect()
 }

@@ -8,7 +8,8 @@
 
 use std::cmp::Reverse;
 
-use super::ledger::{Account, Errand, Ledger};
+use super::account::{Account, Measure};
+use super::ledger::{Ledger, Prospect};
 use crate::map::{Range, Reason, Usage, replace};
 use crate::{NodeId, RangeId};
 
@@ -19,44 +20,6 @@ const PARTNERS: usize = 4;
 /// The gap between two nodes must be this many times what moves.
 const MARGIN: f64 = 1.5;
 
-#[derive(Clone, Copy)]
-pub(super) enum Measure {
-    Bytes,
-    Load,
-}
-
-impl Measure {
-    const ALL: [Self; 2] = [Self::Bytes, Self::Load];
-
-    fn of(self, usage: Usage) -> f64 {
-        match self {
-            Self::Bytes => usage.bytes as f64,
-            Self::Load => usage.load as f64,
-        }
-    }
-
-    /// As a part of the node's share. A joining node is filled right up to that.
-    fn band(self, account: &Account) -> f64 {
-        match self {
-            Self::Bytes if account.is_joining() => 0.0,
-            Self::Bytes => 0.05,
-            Self::Load => 0.2,
-        }
-    }
-
-    /// A share counts as at least this, so that a nearly empty or idle cluster is left alone.
-    pub fn floor(self, range_max: Usage) -> f64 {
-        match self {
-            Self::Bytes => self.of(range_max) / 16.0,
-            Self::Load => self.of(range_max) / 4.0,
-        }
-    }
-
-    pub fn surplus(self, account: &Account) -> f64 {
-        self.of(account.usage) - self.of(account.fair)
-    }
-}
-
 impl<'a> Ledger<'a> {
     pub fn balance(&mut self) {
         for measure in Measure::ALL {
@@ -66,22 +29,22 @@ impl<'a> Ledger<'a> {
             let mut nodes: Vec<_> = self.accounts.iter().filter(strained).map(Account::id).collect();
             nodes.sort_by_cached_key(|&node| self.lot(RangeId(0), node));
             for node in nodes.into_iter().take(NODES_PER_PLAN) {
-                if let Some(errand) = self.trade(&self[node], measure) {
-                    self.start(errand);
+                if let Some(prospect) = self.trade(&self[node], measure) {
+                    self.start(prospect);
                 }
             }
         }
     }
 
     /// The best move that takes the node towards its share.
-    pub fn trade(&self, account: &Account, measure: Measure) -> Option<Errand<'a>> {
+    pub fn trade(&self, account: &Account, measure: Measure) -> Option<Prospect<'a>> {
         let gives = measure.surplus(account) > 0.0;
         let offers = self.partners(account, measure).into_iter().flat_map(|partner| {
             let (donor, taker) = if gives { (account.id(), partner) } else { (partner, account.id()) };
             self.map.held_by(donor).filter_map(move |range| self.bargain(range, donor, taker, measure))
         });
         let best = offers.min_by(|(one, _), (other, _)| one.partial_cmp(other).expect("strains are finite"));
-        best.map(|(_, errand)| errand)
+        best.map(|(_, prospect)| prospect)
     }
 
     /// Nodes on the other side of their shares: the furthest, and those that it has ranges with.
@@ -109,7 +72,7 @@ impl<'a> Ledger<'a> {
         donor: NodeId,
         taker: NodeId,
         measure: Measure,
-    ) -> Option<((bool, usize, bool, f64), Errand<'a>)> {
+    ) -> Option<((bool, usize, bool, f64), Prospect<'a>)> {
         let (from, to, gauge) = (&self[donor], &self[taker], self.map.gauge(range.id));
         let weight = measure.of(gauge.usage);
         let gap = measure.surplus(from) - measure.surplus(to);
@@ -123,17 +86,23 @@ impl<'a> Ledger<'a> {
             Measure::Bytes => Reason::Bytes,
             Measure::Load => Reason::Load,
         };
-        let errand = self.optional(range, donor, taker, reason)?;
-        let (change, adds_set) = (self.change_in_strain(&errand), self.adds_set(&errand));
+        let prospect = self.optional(range, donor, taker, reason)?;
+        let (change, adds_set) = (self.change_in_strain(&prospect), self.adds_set(&prospect));
         if change >= 0.0 || (adds_set && self.sets() >= self.sets_max() && !to.is_joining()) {
             return None;
         }
         let overshoots = measure.surplus(from).min(-measure.surplus(to)) < weight / 2.0;
-        Some(((overshoots, self.strangers(&errand), adds_set, change), errand))
+        Some(((overshoots, self.strangers(&prospect), adds_set, change), prospect))
     }
 
     /// A move that nothing forces, if every node concerned is well and has a slot, and zones allow it.
-    pub fn optional(&self, range: &'a Range, from: NodeId, to: NodeId, reason: Reason) -> Option<Errand<'a>> {
+    pub fn optional(
+        &self,
+        range: &'a Range,
+        from: NodeId,
+        to: NodeId,
+        reason: Reason,
+    ) -> Option<Prospect<'a>> {
         let (replicas, from, to) = (range.replicas(), Some(from), Some(to));
         let crowding = |set| self.crowding(set, self.shape(range));
         let allowed = !range.is_system()
@@ -141,21 +110,21 @@ impl<'a> Ledger<'a> {
             && replicas.iter().all(|&node| self[node].up && self[node].stays())
             && self.is_ready(range)
             && crowding(&replace(replicas, from, to)) <= crowding(replicas);
-        allowed.then_some(Errand { range, from, to, reason })
+        allowed.then_some(Prospect { range, from, to, reason })
     }
 
     pub fn has_room(&self, account: &Account) -> bool {
         account.takes_ranges() && self.can_receive(account)
     }
 
-    pub fn change_in_strain(&self, errand: &Errand) -> f64 {
-        let moved = self.map.gauge(errand.range.id).usage;
+    pub fn change_in_strain(&self, prospect: &Prospect) -> f64 {
+        let moved = self.map.gauge(prospect.range.id).usage;
         let change = |node: NodeId, usage| {
             let strain = |usage| Measure::ALL.map(|measure| self.strain_in(measure, &self[node], usage));
             strain(usage).iter().sum::<f64>() - strain(self[node].usage).iter().sum::<f64>()
         };
-        errand.from.map_or(0.0, |from| change(from, self[from].usage - moved))
-            + errand.to.map_or(0.0, |to| change(to, self[to].usage + moved))
+        prospect.from.map_or(0.0, |from| change(from, self[from].usage - moved))
+            + prospect.to.map_or(0.0, |to| change(to, self[to].usage + moved))
     }
 
     fn strain_in(&self, measure: Measure, account: &Account, usage: Usage) -> f64 {

@@ -7,7 +7,7 @@ use std::ops::Index;
 
 use foldhash::HashMap;
 
-use super::balance::Measure;
+use super::account::{Account, Measure, Succession};
 use super::zones::{Share, Zone, Zones};
 use super::{Obstacle, lot, outage, system_replicas};
 use crate::map::{
@@ -30,66 +30,11 @@ const SLACK_DIVISOR: usize = 24;
 
 /// A move that is being considered.
 #[derive(Clone, Copy)]
-pub(super) struct Errand<'a> {
+pub(super) struct Prospect<'a> {
     pub range: &'a Range,
     pub from: Option<NodeId>,
     pub to: Option<NodeId>,
     pub reason: Reason,
-}
-
-pub(super) struct Account<'a> {
-    pub member: &'a Member,
-    pub zone: Zone,
-    /// Neither lost nor known to be down.
-    pub up: bool,
-    /// It has been down for so long that the autopilot replaces its replicas.
-    pub given_up: bool,
-    /// Data ranges. A lost member's are counted as its heir's.
-    pub load: usize,
-    pub share: Share,
-    /// What those ranges take, and what its fair share would.
-    pub usage: Usage,
-    pub fair: Usage,
-    /// Moves that have it as their newcomer.
-    pub arriving: usize,
-    /// Copies of which it may be the source.
-    pub sending: usize,
-    pub succession: Succession,
-    /// The nodes with which it shares a range, itself among them.
-    peers: OnceCell<BTreeSet<NodeId>>,
-}
-
-/// Who gets a member's ranges when it gives them up.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Succession {
-    Anyone,
-    /// It lost its disk, and this member took its name.
-    Heir(NodeId),
-    /// It lost its disk, but its process runs, and is about to join again.
-    Awaited,
-}
-
-impl Account<'_> {
-    pub fn id(&self) -> NodeId {
-        self.member.id
-    }
-
-    pub fn stays(&self) -> bool {
-        self.member.standing.stays() && !self.given_up
-    }
-
-    pub fn takes_ranges(&self) -> bool {
-        self.up && self.stays() && !self.member.filling
-    }
-
-    pub fn is_joining(&self) -> bool {
-        self.member.standing == Standing::Joining
-    }
-
-    /// How far it is above its share.
-    pub fn surplus(&self) -> isize {
-        self.load as isize - self.share.least as isize
-    }
 }
 
 /// What a range should look like.
@@ -313,7 +258,7 @@ impl<'a> Ledger<'a> {
         range.replicas().iter().map(|&node| &self[node]).find(|account| !self.can_send(account))
     }
 
-    pub fn start(&mut self, Errand { range, from, to, reason }: Errand) {
+    pub fn start(&mut self, Prospect { range, from, to, reason }: Prospect) {
         let (load, usage) = (usize::from(!range.is_system()), self.map.gauge(range.id).usage);
         *self.set_changes.entry(range.destination()).or_default() -= load as isize;
         *self.set_changes.entry(replace(&range.destination(), from, to)).or_default() += load as isize;

@@ -2,7 +2,8 @@
 //! of replicas. A range makes one move at a time, so each gets the one that it needs most.
 
 use super::Obstacle;
-use super::ledger::{Errand, Ledger, Succession};
+use super::account::Succession;
+use super::ledger::{Ledger, Prospect};
 use crate::NodeId;
 use crate::map::{Range, Reason, Standing, replace};
 
@@ -26,24 +27,24 @@ impl<'a> Ledger<'a> {
             if self.is_full() {
                 return;
             }
-            if let Ok(Some(errand)) = self.remedy(range) {
-                self.start(errand);
+            if let Ok(Some(prospect)) = self.remedy(range) {
+                self.start(prospect);
             }
         }
     }
 
     /// The move that the range needs next, if it needs one.
-    pub fn remedy(&self, range: &'a Range) -> Result<Option<Errand<'a>>, Obstacle> {
+    pub fn remedy(&self, range: &'a Range) -> Result<Option<Prospect<'a>>, Obstacle> {
         self.check_movable(range)?;
         let replicas = range.replicas();
         let wanted = self.shape(range).replicas;
-        let resize = |from, to| Errand { range, from, to, reason: Reason::ReplicaCount };
+        let resize = |from, to| Prospect { range, from, to, reason: Reason::ReplicaCount };
         if replicas.len() <= wanted
             && let Some(source) = self.busy_source(range)
         {
             return Err(Obstacle::NoSlot(source.member.profile.name.clone()));
         }
-        let errand = match self.leaver(range)? {
+        let prospect = match self.leaver(range)? {
             Some((node, reason)) => self.replacement(range, node, reason)?,
             None if replicas.len() > wanted => resize(Some(self.spare(range)), None),
             None if replicas.len() < wanted => {
@@ -51,8 +52,8 @@ impl<'a> Ledger<'a> {
             }
             None => return Ok(None),
         };
-        let can_end = self.has_majority(&replace(replicas, errand.from, errand.to));
-        can_end.then_some(Some(errand)).ok_or(Obstacle::NoMajority)
+        let can_end = self.has_majority(&replace(replicas, prospect.from, prospect.to));
+        can_end.then_some(Some(prospect)).ok_or(Obstacle::NoMajority)
     }
 
     /// The move that takes the range off the node.
@@ -61,7 +62,7 @@ impl<'a> Ledger<'a> {
         range: &'a Range,
         node: NodeId,
         reason: Reason,
-    ) -> Result<Errand<'a>, Obstacle> {
+    ) -> Result<Prospect<'a>, Obstacle> {
         let (replicas, shape, from) = (range.destination(), self.shape(range), Some(node));
         let suits = |heir| {
             !replicas.contains(&heir)
@@ -73,7 +74,7 @@ impl<'a> Ledger<'a> {
             Succession::Heir(heir) if suits(heir) => Some(self.vacancy(&self[heir])?),
             _ => Some(self.target(range, from, reason)?),
         };
-        Ok(Errand { range, from, to, reason })
+        Ok(Prospect { range, from, to, reason })
     }
 
     /// The replica that should go first: a lost one, else one that is down, else a draining one.

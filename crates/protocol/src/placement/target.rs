@@ -6,7 +6,8 @@
 use std::cmp::Reverse;
 
 use super::Obstacle;
-use super::ledger::{Account, Ledger};
+use super::account::Account;
+use super::ledger::Ledger;
 use crate::NodeId;
 use crate::map::{Range, Reason, replace};
 

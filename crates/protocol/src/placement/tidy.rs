@@ -1,6 +1,6 @@
 //! Keeping the map in shape: few ranges that hold nothing, few replica sets, and none that crowds a zone.
 
-use super::ledger::{Errand, Ledger};
+use super::ledger::{Ledger, Prospect};
 use crate::map::{Change, Nodes, Range, Reason, replace};
 use crate::{NodeId, RangeId};
 
@@ -26,8 +26,8 @@ impl<'a> Ledger<'a> {
             }
             if left.replicas() == right.replicas() {
                 self.propose(Change::Merge(left.id));
-            } else if let Some(errand) = self.approach(right, left.replicas()) {
-                self.start(errand);
+            } else if let Some(prospect) = self.approach(right, left.replicas()) {
+                self.start(prospect);
             }
         }
     }
@@ -40,7 +40,7 @@ impl<'a> Ledger<'a> {
         self.staying * self.map.settings().autopilot.ranges_per_node_min
     }
 
-    fn approach(&self, range: &'a Range, goal: &Nodes) -> Option<Errand<'a>> {
+    fn approach(&self, range: &'a Range, goal: &Nodes) -> Option<Prospect<'a>> {
         let leavers = range.replicas().iter().filter(|node| !goal.contains(node));
         let mut swaps = leavers.flat_map(|&from| goal.iter().map(move |&to| (from, to)));
         swaps.find_map(|(from, to)| self.optional(range, from, to, Reason::Merge))
@@ -51,13 +51,13 @@ impl<'a> Ledger<'a> {
         let crowded = |set: &&Nodes| self.crowding(set, self.data_shape) > 0;
         for range in self.sample(self.map.census().sets.keys().filter(crowded).map(|set| (0, set))) {
             let from = self.spare(range);
-            let errand = self.target(range, Some(from), Reason::Zones).ok().and_then(|to| {
+            let prospect = self.target(range, Some(from), Reason::Zones).ok().and_then(|to| {
                 let crowding = |set| self.crowding(set, self.data_shape);
                 let helps =
                     crowding(&replace(range.replicas(), Some(from), Some(to))) < crowding(range.replicas());
                 self.optional(range, from, to, Reason::Zones).filter(|_| helps)
             });
-            errand.into_iter().for_each(|errand| self.start(errand));
+            prospect.into_iter().for_each(|prospect| self.start(prospect));
         }
     }
 
@@ -71,14 +71,14 @@ impl<'a> Ledger<'a> {
             let replicas = range.replicas();
             let nearby = replicas.iter().flat_map(|&node| self.peers(node));
             let swaps = nearby.flat_map(|&to| replicas.iter().map(move |&from| (from, to)));
-            let errand = swaps
+            let prospect = swaps
                 .filter(|&(from, to)| {
                     self.ranges_on(&replace(replicas, Some(from), Some(to))) >= self.ranges_on(replicas)
                 })
                 .filter(|&(_, to)| self.weighs || self[to].surplus() <= self.slack)
                 .filter_map(|(from, to)| self.optional(range, from, to, Reason::ReplicaSets))
-                .find(|errand| self.change_in_strain(errand) <= 0.0);
-            errand.into_iter().for_each(|errand| self.start(errand));
+                .find(|prospect| self.change_in_strain(prospect) <= 0.0);
+            prospect.into_iter().for_each(|prospect| self.start(prospect));
         }
     }
 
@@ -102,8 +102,8 @@ impl<'a> Ledger<'a> {
         self.staying * SETS_PER_NODE
     }
 
-    pub fn adds_set(&self, errand: &Errand) -> bool {
-        let replicas = errand.range.replicas();
-        self.ranges_on(replicas) > 1 && self.ranges_on(&replace(replicas, errand.from, errand.to)) == 0
+    pub fn adds_set(&self, prospect: &Prospect) -> bool {
+        let replicas = prospect.range.replicas();
+        self.ranges_on(replicas) > 1 && self.ranges_on(&replace(replicas, prospect.from, prospect.to)) == 0
     }
 }

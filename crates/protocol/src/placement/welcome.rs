@@ -8,8 +8,8 @@
 use std::cell::LazyCell;
 use std::cmp::Reverse;
 
-use super::balance::Measure;
-use super::ledger::{Account, Errand, Ledger, MOVES_PER_PLAN};
+use super::account::{Account, Measure};
+use super::ledger::{Ledger, MOVES_PER_PLAN, Prospect};
 use crate::map::{Change, Range, Reason, replace};
 use crate::{NodeId, RangeId};
 
@@ -17,7 +17,7 @@ use crate::{NodeId, RangeId};
 const DONORS_TRIED: usize = 4;
 
 enum Next<'a> {
-    Take(Errand<'a>),
+    Take(Prospect<'a>),
     Wait,
     Nothing,
 }
@@ -41,7 +41,7 @@ impl<'a> Ledger<'a> {
                     next => next,
                 };
                 match next {
-                    Next::Take(errand) => self.start(errand),
+                    Next::Take(prospect) => self.start(prospect),
                     Next::Nothing if !self.expects_more(&self[node]) => self.propose(Change::Joined(node)),
                     Next::Nothing | Next::Wait => {}
                 }
@@ -64,7 +64,7 @@ impl<'a> Ledger<'a> {
                 |range: &Range| range.movement.as_ref().is_some_and(|one| one.reason == Reason::NewNode);
             let busy = self.has_changes() || self.map.moving().any(|range| is_for_new_node(range));
             return match lacks.then(|| self.trade(taker, Measure::Bytes)).flatten() {
-                Some(errand) => Next::Take(errand),
+                Some(prospect) => Next::Take(prospect),
                 None if busy && self.fullness(taker) < 0 => Next::Wait,
                 None => Next::Nothing,
             };
@@ -81,9 +81,9 @@ impl<'a> Ledger<'a> {
                 self.map.held_by(donor.id()).filter_map(|range| self.offer(range, donor.id(), taker));
             let mut offers = offers.peekable();
             tried += usize::from(offers.peek().is_some());
-            let best = offers.filter(|errand| self.is_ready(errand.range)).min_by_key(|errand| {
-                let crowding = self.crowding(errand.range.replicas(), self.data_shape);
-                (Reverse(crowding), self.strangers(errand), self.lot(errand.range.id, taker.id()))
+            let best = offers.filter(|prospect| self.is_ready(prospect.range)).min_by_key(|prospect| {
+                let crowding = self.crowding(prospect.range.replicas(), self.data_shape);
+                (Reverse(crowding), self.strangers(prospect), self.lot(prospect.range.id, taker.id()))
             });
             match best {
                 Some(best) => return Next::Take(self.familiar(taker, donor, &best).unwrap_or(best)),
@@ -122,7 +122,7 @@ impl<'a> Ledger<'a> {
 
     /// In place of `best`, a move that brings no two nodes together for the first time, from a donor
     /// that is nearly as full.
-    fn familiar(&self, taker: &Account, fullest: &Account, best: &Errand) -> Option<Errand<'a>> {
+    fn familiar(&self, taker: &Account, fullest: &Account, best: &Prospect) -> Option<Prospect<'a>> {
         if self.strangers(best) == 0 || self.crowding(best.range.replicas(), self.data_shape) > 0 {
             return None;
         }
@@ -136,11 +136,11 @@ impl<'a> Ledger<'a> {
                 gives(&self[donor]) && range.replicas().iter().all(|n| *n == donor || peers.contains(n))
             })
             .filter_map(|(range, donor)| self.offer(range, donor, taker))
-            .find(|errand| self.is_ready(errand.range))
+            .find(|prospect| self.is_ready(prospect.range))
     }
 
     /// The move of a data range from the donor to the taker, unless zones or repairs forbid it.
-    fn offer(&self, range: &'a Range, donor: NodeId, taker: &Account) -> Option<Errand<'a>> {
+    fn offer(&self, range: &'a Range, donor: NodeId, taker: &Account) -> Option<Prospect<'a>> {
         let replicas = range.destination();
         let (from, to) = (Some(donor), Some(taker.id()));
         let crowding = |set| self.crowding(set, self.data_shape);
@@ -149,7 +149,7 @@ impl<'a> Ledger<'a> {
             && !replicas.contains(&taker.id())
             && replicas.iter().all(|&node| self[node].stays())
             && crowding(&replace(&replicas, from, to)) <= crowding(&replicas).saturating_sub(1);
-        allowed.then_some(Errand { range, from, to, reason: Reason::NewNode })
+        allowed.then_some(Prospect { range, from, to, reason: Reason::NewNode })
     }
 
     fn crowded(&self) -> Vec<&'a Range> {
@@ -181,7 +181,7 @@ impl<'a> Ledger<'a> {
             };
             let crowding = |set| self.crowding(set, self.shape(range));
             if to.is_some() && crowding(&replace(replicas, from, to)) < crowding(replicas) {
-                return Next::Take(Errand { range, from, to, reason: Reason::Zones });
+                return Next::Take(Prospect { range, from, to, reason: Reason::Zones });
             }
         }
         next
@@ -194,9 +194,9 @@ impl<'a> Ledger<'a> {
     }
 
     /// How many of the replicas would share a range with the newcomer for the first time, where that matters.
-    pub fn strangers(&self, errand: &Errand) -> usize {
-        let Some(newcomer) = errand.to.filter(|_| self.slack > 0) else { return 0 };
-        let others = errand.range.replicas().iter().filter(|&&node| Some(node) != errand.from);
+    pub fn strangers(&self, prospect: &Prospect) -> usize {
+        let Some(newcomer) = prospect.to.filter(|_| self.slack > 0) else { return 0 };
+        let others = prospect.range.replicas().iter().filter(|&&node| Some(node) != prospect.from);
         others.filter(|node| !self.peers(newcomer).contains(node)).count()
     }
 }

@@ -31,7 +31,7 @@ pub(super) struct Backlog {
     /// A run up to the floors that are reached, made on request, and its nonce. Two survivors may
     /// depend on it, so it is not left to the backlog.
     remembered: Option<(u64, Vec<Block>)>,
-    request: Option<Request>,
+    request: Option<AwaitedBlock>,
     /// The last block replayed.
     cursor: Option<(NodeId, BlockCursor)>,
     /// Those who do not have the next block.
@@ -48,7 +48,7 @@ struct Run {
     offset: u64,
 }
 
-struct Request {
+struct AwaitedBlock {
     nonce: u64,
     source: NodeId,
     sent_at: Instant,
@@ -197,7 +197,7 @@ impl Replica {
             return self.begin_copy(context);
         }
         let now = context.now();
-        let awaited = |request: &Request| {
+        let awaited = |request: &AwaitedBlock| {
             !context.is_quiet(request.source) && now - request.sent_at < context.timing.straggler
         };
         if self.backlog.request.as_ref().is_some_and(awaited) || context.disk_is_busy() {
@@ -222,7 +222,7 @@ impl Replica {
             let after = self.backlog.cursor.filter(|(last, _)| *last == source).map(|(_, cursor)| cursor);
             let request = BlockRequest { nonce, span, reached, after };
             context.send(source, self.address(ToRange::WantBlock(Box::new(request))));
-            self.backlog.request = Some(Request { nonce, source, sent_at: now, _permit });
+            self.backlog.request = Some(AwaitedBlock { nonce, source, sent_at: now, _permit });
         }
     }
 
@@ -237,7 +237,8 @@ impl Replica {
         nonce: u64,
         found: Option<(BlockCursor, Block)>,
     ) {
-        let Some(Request { source, .. }) = self.backlog.request.take_if(|request| request.nonce == nonce)
+        let Some(AwaitedBlock { source, .. }) =
+            self.backlog.request.take_if(|request| request.nonce == nonce)
         else {
             return;
         };

@@ -22,7 +22,7 @@ const SLACK_PARTS: u64 = 4;
 
 #[derive(Default)]
 pub(super) struct Taking {
-    copy: Option<Box<Copy>>,
+    copy: Option<Box<IncomingCopy>>,
     retry_at: Instant,
     /// The source that has just refused a whole copy.
     refused_by: Option<NodeId>,
@@ -31,7 +31,7 @@ pub(super) struct Taking {
     pub shortage: Option<u64>,
 }
 
-struct Copy {
+struct IncomingCopy {
     id: CopyId,
     source: NodeId,
     /// `None` if it is of the whole range.
@@ -56,7 +56,7 @@ impl Taking {
     }
 
     pub fn progress(&self, now: Instant) -> Option<CopyProgress> {
-        let Copy { source, bytes, bytes_expected, started_at, .. } = **self.copy.as_ref()?;
+        let IncomingCopy { source, bytes, bytes_expected, started_at, .. } = **self.copy.as_ref()?;
         Some(CopyProgress {
             source,
             bytes,
@@ -65,7 +65,7 @@ impl Taking {
         })
     }
 
-    fn get(&mut self, id: CopyId) -> Option<&mut Copy> {
+    fn get(&mut self, id: CopyId) -> Option<&mut IncomingCopy> {
         self.copy.as_deref_mut().filter(|copy| copy.id == id)
     }
 }
@@ -105,7 +105,7 @@ impl Replica {
             applied,
         };
         context.send(source, self.address(ToRange::WantCopy(Box::new(request))));
-        self.taking.copy = Some(Box::new(Copy {
+        self.taking.copy = Some(Box::new(IncomingCopy {
             id,
             source,
             half,
@@ -146,7 +146,8 @@ impl Replica {
     }
 
     fn seal(&mut self, context: &mut Context, history: History) {
-        let Copy { id, half, remembered, .. } = self.taking.copy.as_deref().expect("a copy is under way");
+        let IncomingCopy { id, half, remembered, .. } =
+            self.taking.copy.as_deref().expect("a copy is under way");
         let mut work = vec![BulkWork::Seal(*id)];
         if let Some(half) = half {
             if history.range != self.range || !self.is_complemented(half, &history.progress) {
@@ -243,7 +244,7 @@ impl Replica {
 
     fn install(&mut self, context: &mut Context, id: CopyId, History { progress, .. }: History) {
         context.count(Event::CopyInstalled);
-        let Copy { half, remembered, bytes, .. } =
+        let IncomingCopy { half, remembered, bytes, .. } =
             *std::mem::take(&mut self.taking).copy.expect("a copy is under way");
         // The staged files are kept until the next checkpoint, as if they were part of the journal.
         context.journal.grown_bytes += bytes as usize;

@@ -19,6 +19,7 @@ use tokio::time::sleep;
 use crate::clients::Clients;
 use crate::cluster::{Cluster, PATIENCE};
 use crate::machine::Machine;
+use crate::machine::bytes_in;
 use crate::nemesis::{Fault, Nemesis};
 
 const PAGE_BYTES: usize = 4096;
@@ -108,9 +109,9 @@ fn flip_in_journal(data: &Path, age: std::ops::Range<usize>, rng: &mut Rng) -> R
 /// A few bits, in files of any kind that the store reads.
 fn flip_in_store(data: &Path, rng: &mut Rng) -> Result<()> {
     let mut files = files_in(&data.join("current/store"))?;
-    files.retain(|file| !file.to_string_lossy().contains("/LOG") && size_of(file) > 0);
+    files.retain(|file| !file.to_string_lossy().contains("/LOG") && bytes_in(file) > 0);
     for file in rng.choose_multiple(files, 2) {
-        flip(&file, rng.u64(..size_of(&file)), rng)?;
+        flip(&file, rng.u64(..bytes_in(&file)), rng)?;
     }
     Ok(())
 }
@@ -138,12 +139,4 @@ fn files_in(folder: &Path) -> Result<Vec<PathBuf>> {
     files.retain(|file| file.is_file());
     files.sort();
     Ok(files)
-}
-
-/// Of a file, or of all that a folder holds.
-pub fn size_of(path: &Path) -> u64 {
-    match fs::read_dir(path) {
-        Ok(entries) => entries.flatten().map(|entry| size_of(&entry.path())).sum(),
-        Err(_) => fs::metadata(path).map_or(0, |metadata| metadata.len()),
-    }
 }

@@ -11,8 +11,7 @@ use tessera_protocol::{Key, NodeId};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, PATIENCE, eventually};
-use crate::damage::size_of;
-use crate::machine::Machine;
+use crate::machine::{Machine, bytes_in};
 use crate::network::{Network, address_of};
 use crate::shim::Dial;
 
@@ -111,7 +110,7 @@ impl Fleet {
         let mut most = Usage::default();
         for &index in machines {
             let report = cluster.nodes[index].report().await.unwrap_or_default();
-            let disk_mib = size_of(&self.machines[index].data().join("current")) >> 20;
+            let disk_mib = bytes_in(&self.machines[index].data().join("current")) >> 20;
             most = most.max(Usage {
                 memory_mib: report.resident_bytes >> 20,
                 disk_mib,

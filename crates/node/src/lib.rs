@@ -1,8 +1,8 @@
 //! The threads, sockets and disks around [`tessera_protocol::Node`].
 //!
-//! One *core thread* owns the state machine and does nothing but turns (`driver`). Everything that
-//! it hears comes through the `inbox`, and everything that can block or takes encoding is handed to
-//! other threads, a turn's worth at a time: `peers` for envelopes, `disk` for the journal and store.
+//! One *core thread* owns the state machine and runs its turns (`driver`). Everything that it hears
+//! comes through the `inbox`, and its output is handed on a turn's worth at a time: to `disk` for the
+//! journal and the store, and to `peers`, which on a small machine runs on the core thread between turns.
 //!
 //! A *life* is the time that a process spends on one disk. When the disk can no longer be trusted,
 //! it is set aside (`folder`) and the next life begins as a candidate, behind the same [`Handle`]

@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 use tonic::{Status, Streaming};
 
 use crate::Caller;
-use crate::store::unreadable;
+use crate::unreadable::unreadable;
 
 /// Above what a node admits by default, so that overload is refused and does not queue here.
 const UNANSWERED_MAX: usize = 8192;

@@ -1,4 +1,3 @@
-
 use tessera_protocol::{Position, Request, Transaction};
 use tokio::sync::mpsc;
 

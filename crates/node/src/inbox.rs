@@ -49,6 +49,8 @@ pub struct Input {
     pub completions: Vec<Completion>,
     pub envelopes: Vec<Envelope>,
     pub unreachable: Vec<Address>,
+    /// The envelopes that are left have waited so long that not even a retry should begin.
+    pub behind: bool,
     /// Each with the time of its arrival.
     pub submissions: Vec<(Submission, Instant)>,
     pub commands: Vec<(Command, OwnedSemaphorePermit)>,
@@ -184,7 +186,9 @@ impl Inbox {
 
         let _room = queues.take_envelopes(&mut input.envelopes);
         let now = Instant::now();
-        if queues.deliveries.front().is_some_and(|(.., arrived)| now - *arrived > LAG_MAX) {
+        let lag = queues.deliveries.front().map_or(Duration::ZERO, |(.., arrived)| now - *arrived);
+        input.behind = lag > 4 * LAG_MAX;
+        if lag > LAG_MAX {
             room = 0;
         }
         queues.allowance += if queues.deliveries.is_empty() { TURN_REQUESTS } else { TRICKLE_REQUESTS };

@@ -80,6 +80,13 @@ impl Node {
         }
     }
 
+    /// A hint that envelopes have long been waiting for their turn.
+    pub fn falls_behind(&mut self) {
+        if let Life::Member(member) = &mut self.0 {
+            member.context.note_pile();
+        }
+    }
+
     /// How many more requests it would take before it refused one as overload.
     pub fn room(&self) -> usize {
         self.member().map_or(usize::MAX, Member::room)

@@ -23,9 +23,14 @@ impl Context {
             }
         }
         if asleep >= self.timing.quiet * 2 {
-            self.links.values_mut().for_each(|link| link.piled_until = self.turn);
+            self.note_pile();
         }
         self.clock.set(now);
+    }
+
+    /// Any peer's letters may be waiting unread.
+    pub fn note_pile(&mut self) {
+        self.links.values_mut().for_each(|link| link.piled_until = self.turn);
     }
 
     pub fn unreachable(&mut self, address: &Address) {

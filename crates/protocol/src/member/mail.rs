@@ -51,7 +51,9 @@ impl Member {
         }
 
         let context = &mut self.context;
-        context.clock.sample(from, letter.wall);
+        if !context.has_piled_up(from) || !context.clock.is_checked() {
+            context.clock.sample(from, letter.wall);
+        }
         let (now, epoch) = (context.now(), context.map.epoch());
         let link = context.links.get_mut(&from).expect("just made");
         (link.heard_at, link.disconnected) = (now, false);

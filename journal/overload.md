@@ -34,3 +34,7 @@ We guessed that queues should refuse by the age of their head. They did already.
 | before | 3.6 to 34 s |
 | latecomers limited | 1.3 s to over 90 s |
 | and letters repeated | 1.3 to 9.0 s |
+
+At twenty times the load, a burst made such a chain before any of it was old: 470 writers and 960 scans in one range, which took over
+a minute to drain. So once a range has 64 scans waiting, every writer behind a scan is a latecomer, and a new scan is refused
+behind a writer that has outlasted a call. Repeating letters was never measured without the limit on latecomers.

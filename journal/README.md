@@ -29,7 +29,9 @@ One note for each large choice: the problem, the options that were tried, and th
 - [The shape of the Python client](python-client.md)
 - [Repairing a short rollback, since it cannot be detected](recollection.md)
 - [One-core machines: packets cost more than transfers](separate-machines.md)
+- [A node that comes back must not slow the others](returning.md)
 - [Setting a disk aside](setting-a-disk-aside.md)
+- [Short turns, fewer letters, and who serves the sockets](short-turns.md)
 - [What the simulator does to messages, and how we know that it can find bugs](simulator.md)
 - [What a transfer costs the protocol](slots.md)
 - [A write buffer of our own in front of RocksDB](store-buffer.md)

@@ -43,11 +43,7 @@ The last two builds are `cb49127`, without and with these changes to the store. 
 | without | 26, 35, 65 | 62, 89, 151 | 742, 738, 727 | 35, 36, 37 | 3.2 to 3.7 |
 | with | 34, 37, 27 | 124, 72, 58 | 699, 604, 578 | 26, 25, 26 | 3.7 to 4.3 |
 
-So in the first 20 s after the opening, the gain in the p99 was within the noise. The spikes that were left came with discards
-in multiples of 32 MiB: every journal was dropping the segments that the opening had needed. A trim now drops at most one segment's
-worth. That came after these runs.
-
-The baseline's third run shows that the
+So in the first 20 s after the opening, the gain in the p99 is within the noise. The baseline's third run shows that the
 collapses of seconds were not new. A stall only begins one: nodes then stayed behind with a healthy disk ([overload.md](overload.md)).
 
 **The price.** The spare leaves add about 0.4 GiB to a node's peak. Up to a fifth of a quiet store may be cleared rows.

@@ -98,11 +98,8 @@ impl<F: Folder> Spares<F> {
     pub fn recycle(&mut self, freed: impl Iterator<Item = Segment<F>>) -> io::Result<()> {
         self.surplus.drain(..).try_for_each(|segment| segment.remove(&self.folder))?;
         self.bytes_before_trim = std::mem::take(&mut self.bytes_since_trim);
-        self.ready.extend(freed);
-        // Freeing much at once holds up the disk, so what was kept for a burst goes a segment at a trim.
-        let gradual = self.bytes().saturating_sub(self.options.segment_bytes_max);
-        let mut budget = self.options.spare_bytes_max.min(gradual.max(3 * self.pace_bytes()));
-        for segment in std::mem::take(&mut self.ready) {
+        let mut budget = self.options.spare_bytes_max.min(3 * self.pace_bytes());
+        for segment in std::mem::take(&mut self.ready).into_iter().chain(freed) {
             if segment.bytes() <= budget {
                 budget -= segment.bytes();
                 self.ready.push(segment);

@@ -2,7 +2,7 @@
 
 **Problem.** The p99 was three times the median at moderate load, and had never been profiled. We counted the core thread's time by the
 length of its turns, and each thread's wake-ups and waits for a core (`/proc/PID/task/*/schedstat`). Unless noted, these are single
-runs of six nodes on 16 cores of a shared machine, with data on tmpfs. By a mistake in the split keys, nearly all accounts were in one range in the
+runs of six nodes on 16 cores of a shared machine, with data on tmpfs and `--gather 500us`. By a mistake in the split keys, nearly all accounts were in one range in the
 runs marked *. That made the first cause below easier to see, and the capacities too high.
 
 ## Forgetting in one go
@@ -34,6 +34,17 @@ The core thread is a node's first limit, so a node with more than two cores gets
 After a stall of 150 ms the door refused what had gathered, and clients backed off and came again out of order. Requests now wait up to
 250 ms for room. Hedges had shared the budget for retries, so nearly all of it went to sending a hot account's transfers twice. They now have a
 small budget of their own, which grows only while hedges win. Neither change was measured alone.
+
+## Wrong guess: turns twice as often
+On tmpfs, `--gather 500us` took 2 to 4 ms off the median, and we made it the default. On a machine of its own with a real disk it was no
+better, and dearer. `scripts/benchmark --accounts 4000000 --threads 4 --seconds 12 peak@40000`, three times each in turn, while the host
+took varying amounts of CPU away:
+
+| | p50 | p99 | CPU, µs |
+|---|---|---|---|
+| before this note's changes (`64f097a`, 1 ms) | 27, 18, 13 | 606, 114, 154 | 279, 275, 286 |
+| 0.5 ms (`79dae66`) | 87, 7.0, 9.7 | 827, 30, 95 | 273, 300, 306 |
+| 1 ms (kept) | 22, 9.7, 10.6 | 60, 30, 49 | 281, 270, 272 |
 
 ## What we left
 - **The protocol's own cost**, 60 to 100 µs a transfer on all nodes together. Its profile is flat and nearly all cache misses: no function has over 7%.

@@ -41,7 +41,7 @@ impl Default for Resources {
     fn default() -> Self {
         // On a single core, the threads and packets that one turn sets off compete with the next turn.
         let cores = available_parallelism().map_or(1, usize::from);
-        let (gather_us, busy_rate) = if cores == 1 { (5000, 2_000.0) } else { (500, 40_000.0) };
+        let (gather_us, busy_rate) = if cores == 1 { (5000, 2_000.0) } else { (1000, 40_000.0) };
         Self {
             network_threads: usize::from(cores > 2),
             reader_threads: 4,

@@ -67,3 +67,6 @@ In the protocol. Scripts are in `crates/sim/tests/schedules/regressions.rs`.
 - A range forgot only floors that some one replica had reported. Where a quorum takes three, their reports can each have an
   exception that another lacks, again and again, and then nothing is forgotten and no generation retires. Found by the scenario
   `lossy-majority`. Guarded by `a_quorum_whose_floors_have_different_exceptions_forgets_what_they_share`.
+- After a long partition, the replica of an idle range stayed behind until the range was next used. It saw the gap while it still took
+  its peers for down, and nothing woke it when they answered. It gave no answers meanwhile. Found by seed 30042015. Guarded by
+  `an_idle_replica_catches_up_after_a_long_partition`.

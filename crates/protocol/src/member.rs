@@ -139,6 +139,9 @@ impl Member {
             Message::Slow(range, admitted) => coordinator.throttle.slow(context, from, range, admitted),
             Message::Probe(probe) => context.send(from, Message::Echo(probe)),
             Message::Echo(probe) => {
+                if context.is_down(from) {
+                    replicas.on_return(from);
+                }
                 if let Some(link) = context.links.get_mut(&from).filter(|_| probe.boot == context.boot) {
                     link.echoed = link.echoed.max(probe.turn);
                     link.unanswered_since = None;

@@ -54,6 +54,9 @@ impl Member {
         if !context.has_piled_up(from) || !context.clock.is_checked() {
             context.clock.sample(from, letter.wall);
         }
+        if context.is_down(from) {
+            self.replicas.on_return(from);
+        }
         let (now, epoch) = (context.now(), context.map.epoch());
         let link = context.links.get_mut(&from).expect("just made");
         (link.heard_at, link.disconnected) = (now, false);

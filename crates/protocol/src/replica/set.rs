@@ -113,6 +113,11 @@ impl Replicas {
         });
     }
 
+    /// The peer was down, and so an idle replica has no timer to ask for its stream by.
+    pub fn on_return(&mut self, node: NodeId) {
+        self.stir_each(|replica| replica.peers.iter().any(|peer| peer.node == node && !peer.is_followed()));
+    }
+
     /// A peer has this boot on its disk.
     pub fn on_met(&mut self) {
         self.stir_each(|replica| !replica.vouched);

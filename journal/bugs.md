@@ -69,4 +69,4 @@ In the protocol. Scripts are in `crates/sim/tests/schedules/regressions.rs`.
   `lossy-majority`. Guarded by `a_quorum_whose_floors_have_different_exceptions_forgets_what_they_share`.
 - After a long partition, the replica of an idle range stayed behind until the range was next used. It saw the gap while it still took
   its peers for down, and nothing woke it when they answered. It gave no answers meanwhile. Found by seed 30042015. Guarded by
-  `an_idle_replica_catches_up_after_a_long_partition`.
+  `an_idle_replica_catches_up_after_a_long_partition`, which replays that seed: the scripts that we tried passed without the fix.

@@ -23,3 +23,9 @@ fn tracing_does_not_change_a_run() {
 fn survivors_help_each_other_without_a_backlog() {
     assert_eq!(run(Plan { jobs: 30, ..Plan::draw(186_047) }, Trace::default()).breach, None);
 }
+
+/// After a partition, a replica saw the gap while it still took its peers for down.
+#[test]
+fn an_idle_replica_catches_up_after_a_long_partition() {
+    assert_eq!(run(Plan::draw(30_042_015), Trace::default()).breach, None);
+}

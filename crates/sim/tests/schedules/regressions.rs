@@ -396,15 +396,3 @@ fn a_quorum_whose_floors_have_different_exceptions_forgets_what_they_share() {
     assert_eq!(replica(&cluster, 1).unwrap().records, 2);
     cluster.finish();
 }
-
-/// 1 has long been asking in vain, so it still takes the others for down when their first letters come.
-#[test]
-fn an_idle_replica_catches_up_after_a_long_partition() {
-    let mut cluster = cluster(&[&[1, 2, 3]]);
-    let partition = cluster.isolate(&[1]);
-    cluster.commit(2, &["k0"]);
-    cluster.run_for(ms(40_000));
-    cluster.lift(partition);
-    cluster.run_until(|cluster| cluster.count(Event::FellBehind) > 0);
-    cluster.finish();
-}

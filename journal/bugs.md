@@ -70,3 +70,5 @@ In the protocol. Scripts are in `crates/sim/tests/schedules/regressions.rs`.
 - After a long partition, the replica of an idle range stayed behind until the range was next used. It saw the gap while it still took
   its peers for down, and nothing woke it when they answered. It gave no answers meanwhile. Found by seed 30042015. Guarded by
   `an_idle_replica_catches_up_after_a_long_partition`, which replays that seed: the scripts that we tried passed without the fix.
+- An answered transaction was decided invalid in its other ranges, after a short rollback in a power cut of all nodes: recollection skipped
+  what the other replicas had applied. Found by seed 40325131. Guarded by `a_replica_that_recollects_no_vote_recollects_the_decision`.

@@ -34,6 +34,10 @@ Review found three more, which seeds cannot, since a relapsed disk always finds 
 had voted for the id, so one absent node of five had an attempt decided twice. We discounted answers but not notices, so an old
 boot's notice completed a certificate. And bodies were asked for by the tick, 1,024 a second, while the range waited.
 
+**A second wrong guess**, about the same shortcut: that such an attempt needs nothing at all from us, since every quorum of our range hears
+of it. But a recoverer in *another* range needs only one replica of ours to say that it never voted. Seed 40325131, one in a million, called an
+answered transaction invalid. The replica now takes on the decision, which needs no body.
+
 **Noticed.** Recollection also covers H8, since any majority holds the timestamp that a crash would take from a witness. The
 journal entry that H8 asks for is kept all the same.
 

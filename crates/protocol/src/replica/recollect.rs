@@ -81,7 +81,13 @@ impl Replica {
             }
             return self.recollection = Some(recollection);
         }
-        recollection.stances.retain(|&id, stances| self.may_depend_on_us(id, stances));
+        recollection
+            .stances
+            .retain(|&id, _| self.range.generation(id.generation).is_some() && self.closed(id).is_none());
+        recollection.stances.retain(|&id, stances| {
+            let decision = self.carried_without_us(id, stances);
+            decision.inspect(|&decision| self.recollect_decision(context, id, decision)).is_none()
+        });
         let sources = |(&id, stances): (&ShareId, &Vec<(NodeId, Stance)>)| {
             let lacks =
                 self.owes_vote(id, stances) && self.records.get(&id).is_none_or(|ours| ours.share.is_none());
@@ -119,14 +125,25 @@ impl Replica {
             && sets.all(|set| !set.contains(&context.me) || majority(set, has_answered))
     }
 
-    /// An attempt does not, if the others have a quorum that has both voted for it and applied it.
-    /// Applying alone would not do, since only votes put an attempt into streams.
-    fn may_depend_on_us(&self, id: ShareId, stances: &[(NodeId, Stance)]) -> bool {
+    /// The decision, if the others have a quorum that has both voted for the attempt and applied it, so
+    /// that it needs no vote from here. Applying alone would not do: only votes put an attempt into streams.
+    fn carried_without_us(&self, id: ShareId, stances: &[(NodeId, Stance)]) -> Option<Decision> {
         let has_all = |node| {
             stances.iter().any(|(other, stance)| *other == node && stance.vote.is_some() && stance.applied)
         };
-        self.range.generation(id.generation).is_some_and(|generation| !generation.quorum(has_all))
-            && self.closed(id).is_none()
+        let decision = stances.iter().find_map(|(_, stance)| stance.decision);
+        decision.filter(|_| self.generation(id.generation).quorum(has_all))
+    }
+
+    /// Or else this replica would tell a recoverer in another range that it never voted (R4).
+    fn recollect_decision(&mut self, context: &mut Context, id: ShareId, decision: Decision) {
+        let record = self.open(context, id);
+        if record.lacks_body() {
+            // There may be very many, and nobody needs them witnessed.
+            record.decision = Some(decision);
+        } else {
+            self.decide(context, id, decision);
+        }
     }
 
     /// Whether a vote for the attempt may have been lost. A disk loses only its latest writes, so

@@ -188,3 +188,27 @@ fn a_notice_from_before_a_restart_certifies_nothing() {
     assert_eq!(cluster.read(4, "k0"), "1,2,");
     cluster.finish();
 }
+
+/// 2 and 3 have voted for a transfer and applied it, so 1 need not vote again. But its other range has
+/// yet to apply it, and hears from 1 alone, who must not say that it never voted.
+#[test]
+fn a_replica_that_recollects_no_vote_recollects_the_decision() {
+    let mut cluster = cluster(&[&[1, 2, 3], &[4, 5, 6]]);
+    cluster.run_for(ms(10));
+    cluster.back_up(1);
+    let unfinished = cluster.withhold(7, &[4, 5, 6], |message| {
+        !matches!(message, Message::Share(_, ToShare::Part(..) | ToShare::Applied { .. }))
+    });
+    cluster.commit(7, &["k0", "k1"]);
+    cluster.run_for(ms(5));
+    (2..=OPERATOR).for_each(|machine| cluster.crash(machine));
+    cluster.roll_back(1);
+    let cut = cluster.cut(&[2, 3], &[4, 5, 6]);
+    (1..=6).for_each(|machine| cluster.start(machine));
+    cluster.run_for(FORGETTING);
+    assert_eq!((cluster.count(Event::RollbackFound), cluster.count(Event::InvalidByBallot)), (0, 0));
+    [unfinished, cut].into_iter().for_each(|rule| cluster.lift(rule));
+    cluster.run_for(FORGETTING * 2);
+    assert_eq!(cluster.read(4, "k1"), "1,");
+    cluster.finish();
+}

@@ -72,3 +72,5 @@ In the protocol. Scripts are in `crates/sim/tests/schedules/regressions.rs`.
   `an_idle_replica_catches_up_after_a_long_partition`, which replays that seed: the scripts that we tried passed without the fix.
 - An answered transaction was decided invalid in its other ranges, after a short rollback in a power cut of all nodes: recollection skipped
   what the other replicas had applied. Found by seed 40325131. Guarded by `a_replica_that_recollects_no_vote_recollects_the_decision`.
+- An acknowledged write was lost if, after such a rollback, both other replicas answered the recollection and crashed before sending the
+  body. Found by reading. Guarded by `a_replica_whose_witnesses_both_crash_while_it_recollects_waits_for_them`.

@@ -120,9 +120,11 @@ impl Replica {
                 || !context.map.is_present(node)
                 || context.is_down(node) && has_waited(context.started_at)
         };
+        // One that has since gone down cannot hand over the bodies that go with its answer.
+        let can_help = |node| has_answered(node) && !context.is_down(node);
         let mut sets = self.range.generations().flat_map(|generation| &generation.sets);
         self.holders.iter().all(|&node| has_answered(node) || is_excused(node))
-            && sets.all(|set| !set.contains(&context.me) || majority(set, has_answered))
+            && sets.all(|set| !set.contains(&context.me) || majority(set, can_help))
     }
 
     /// The decision, if the others have a quorum that has both voted for the attempt and applied it, so

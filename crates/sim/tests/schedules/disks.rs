@@ -212,3 +212,44 @@ fn a_replica_that_recollects_no_vote_recollects_the_decision() {
     assert_eq!(cluster.read(4, "k1"), "1,");
     cluster.finish();
 }
+
+/// 1 has lost a vote of the fast path, and hears of it from 2 and 3. Some of them crash before it has the body.
+fn witnesses_leave_before_the_body(leave: &[u32]) {
+    let mut cluster = cluster(&[&[1, 2, 3], &[4, 5, 6]]);
+    cluster.run_for(ms(10));
+    cluster.back_up(1);
+    cluster.commit(7, &["k0", "k1"]);
+    (2..=OPERATOR).for_each(|machine| cluster.crash(machine));
+    cluster.roll_back(1);
+    let cut = cluster.cut(&[2, 3], &[4, 5, 6]);
+    let bodies = cluster.hold_messages(|parcel, message| {
+        parcel.to.0 == 1 && matches!(message, Message::Share(_, ToShare::Body(_)))
+    });
+    (1..=3).for_each(|machine| cluster.start(machine));
+    cluster.run_until(|cluster| !cluster.held(bodies).is_empty());
+    let gone = cluster.isolate(leave);
+    leave.iter().for_each(|&machine| cluster.crash(machine));
+    if leave.len() < 2 {
+        cluster.lift(bodies);
+    }
+    (4..=6).for_each(|machine| cluster.start(machine));
+    cluster.run_for(ms(5000));
+    if leave.len() == 2 {
+        cluster.lift(bodies);
+    }
+    [cut, gone].into_iter().for_each(|rule| cluster.lift(rule));
+    leave.iter().for_each(|&machine| cluster.start(machine));
+    cluster.run_for(FORGETTING * 2);
+    assert_eq!((cluster.read(4, "k1"), cluster.read(2, "k0")), ("1,".into(), "1,".into()));
+    cluster.finish();
+}
+
+#[test]
+fn a_replica_whose_witnesses_both_crash_while_it_recollects_waits_for_them() {
+    witnesses_leave_before_the_body(&[2, 3]);
+}
+
+#[test]
+fn a_replica_recollects_from_the_witness_that_is_left() {
+    witnesses_leave_before_the_body(&[2]);
+}

@@ -74,27 +74,5 @@ In the protocol. Scripts are in `crates/sim/tests/schedules/regressions.rs`.
   what the other replicas had applied. Found by seed 40325131. Guarded by `a_replica_that_recollects_no_vote_recollects_the_decision`.
 - An acknowledged write was lost if, after such a rollback, both other replicas answered the recollection and crashed before sending the
   body. Found by reading. Guarded by `a_replica_whose_witnesses_both_crash_while_it_recollects_waits_for_them`.
-
-## Not fixed
-
-- An acknowledged write is lost if its only witness answers a recollection and crashes before sending the body. Found by reading the fix
-  above, which waits for *some* majority to be up, though only a voter has the body: `sources` in `replica/recollect.rs` skips voters that
-  are down, so nothing seems to be missing. No seed has found it. This script, added to `crates/sim/tests/schedules/disks.rs`, fails at
-  `c59e907`. If the body arrives instead of the second crash of 1, the write stays.
-
-  ```rust
-  let mut cluster = after_a_rollback();
-  [1, 3].into_iter().for_each(|machine| cluster.crash(machine));
-  let cut = cluster.cut(&[1], &[3]);
-  let bodies = cluster.hold_messages(|parcel, message| {
-      parcel.to.0 == 2 && matches!(message, Message::Share(_, ToShare::Body(_)))
-  });
-  (1..=3).for_each(|machine| cluster.start(machine));
-  cluster.run_until(|cluster| !cluster.held(bodies).is_empty());
-  cluster.crash(1);
-  cluster.run_for(ms(6000));
-  [cut, bodies].into_iter().for_each(|rule| cluster.lift(rule));
-  cluster.start(1);
-  cluster.run_for(FORGETTING * 2);
-  assert_eq!(cluster.read(3, "k0"), "1,");
-  ```
+- The same if its *only* witness did so: the fix above waited for some majority to be up, though only a voter has the body. Found by
+  reading that fix. Guarded by `a_replica_that_has_heard_of_a_vote_waits_for_its_body` and `an_answer_is_all_that_a_witness_need_give`.

@@ -41,5 +41,20 @@ answered transaction invalid. The replica now takes on the decision, which needs
 **Noticed.** Recollection also covers H8, since any majority holds the timestamp that a crash would take from a witness. The
 journal entry that H8 asks for is kept all the same.
 
-**What is left** is a rollback while every peer that shared the lost quorums is unreachable. That is two failures in three.
-So is a lost vote for the fast path while either peer is unreachable.
+**A third wrong guess** was that a witness which goes down after its answer is as good as one that never answered. It is not: the
+replica then *knows* of a vote that may be all that is left of an acknowledged write. There were three ways to get the body.
+
+- *Wait for the witness.* Safe, but the death of one node at the wrong moment would stop a range that has a majority.
+- *Send every body with the answer.* A peer remembers some 2.5 s of attempts for a replica that is away, and nearly none of those
+  bodies is needed. That would be paid at every restart, on the ranges that can least afford it.
+- **Both, each where it is cheap.** A committed attempt has a voter in every majority, so waiting for its body holds up nothing
+  unless a disk really lost it. Only undecided attempts can be known to one node alone. Those are few, and come with the answer, up to 1 MiB.
+
+**A lost vote for the fast path, with one of three away.** The one peer voted for the id and cannot say whether all did. Voting higher
+may move an acknowledged write; voting for the id may slip it under something that this replica has witnessed. It now votes for the id
+whenever its disk shows nothing as high, which is so for all but the attempts that were overtaking each other at the point to which the
+disk went back. For those we worked through, and did not build, exact marks for each cell after a restart. They need a second kind of fact,
+a stricter vote in normal running, and still fail on a second restart. Above all, a slip in them would give wrong answers after *ordinary*
+restarts, which today's one high mark rules out at a glance. Waiting for the absent node would stop a range whenever one node is down and another restarts.
+
+**What is left** takes an old disk and an absent replica at once, which is two failures of three, with nobody in reach who counted the lost vote.

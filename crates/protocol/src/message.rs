@@ -156,6 +156,8 @@ pub struct Memory {
     pub fences: BTreeMap<GenerationId, Timestamp>,
     pub witnessed: Timestamp,
     pub stances: Vec<(ShareId, Stance)>,
+    /// Those of the undecided attempts that it has voted for, as far as there is room.
+    pub bodies: Vec<Arc<Share>>,
 }
 
 /// Where a replica stands on one attempt.
@@ -266,7 +268,10 @@ impl Message {
                     .map(|(key, row)| entry_bytes(key, row))
                     .sum(),
                 Message::Range(_, ToRange::Subscribed { notices, .. }) => notices.len() * OVERHEAD_BYTES,
-                Message::Range(_, ToRange::Recollected(_, memory)) => memory.stances.len() * OVERHEAD_BYTES,
+                Message::Range(_, ToRange::Recollected(_, memory)) => {
+                    memory.stances.len() * OVERHEAD_BYTES
+                        + memory.bodies.iter().map(|share| share.weight()).sum::<usize>()
+                }
                 Message::Range(_, ToRange::Piece { piece, .. }) => piece.weight(),
                 Message::Range(_, ToRange::Block(_, Some(found))) => {
                     found.1.effects.iter().map(Effect::weight).sum()

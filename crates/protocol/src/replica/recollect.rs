@@ -7,9 +7,10 @@
 //! it late. That is allowed of any replica, and leaves it bound by all that it may have lost.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use super::Replica;
-use crate::attempt::{Decision, ShareId};
+use crate::attempt::{Decision, Share, ShareId};
 use crate::context::Context;
 use crate::journal::Fact;
 use crate::map::{Nodes, majority};
@@ -19,47 +20,73 @@ use crate::{GenerationId, Instant, NodeId, Timestamp};
 
 /// Bodies that are asked for at once.
 const FETCHES_MAX: usize = 2048;
+/// The bodies that come with an answer.
+const ENCLOSED_BYTES_MAX: usize = 1 << 20;
 
 pub(super) struct Recollection {
     nonce: u64,
     since: Instant,
+    /// The highest timestamp that the node had witnessed by then.
+    witnessed: Timestamp,
     ask_at: Instant,
-    answered: Nodes,
     /// The last body that was asked for. The next are asked for as soon as it has come.
     fetched_to: Option<ShareId>,
+    heard: Heard,
+}
+
+/// The peers' answers, taken together.
+#[derive(Default)]
+struct Heard {
+    from: Nodes,
     stances: BTreeMap<ShareId, Vec<(NodeId, Stance)>>,
+    bodies: BTreeMap<ShareId, Arc<Share>>,
     fences: Vec<(GenerationId, Timestamp)>,
 }
 
 impl Recollection {
     pub fn begin(context: &mut Context) -> Box<Self> {
-        let (nonce, now) = (context.random.u64(..), context.now());
-        let (answered, fetched_to, stances, fences) = Default::default();
-        Box::new(Self { nonce, since: now, ask_at: now, answered, fetched_to, stances, fences })
+        let (nonce, now, witnessed) = (context.random.u64(..), context.now(), context.witnessed);
+        Box::new(Self {
+            nonce,
+            since: now,
+            witnessed,
+            ask_at: now,
+            fetched_to: None,
+            heard: Heard::default(),
+        })
     }
 }
 
 impl Replica {
     /// Answered even by a replica that is itself recollecting, or all that restart would wait for ever.
     pub(super) fn on_recollect(&self, context: &mut Context, asker: NodeId, nonce: u64) {
-        let stances = self.records.iter().filter(|(id, _)| self.generation(id.generation).has_voter(asker));
+        let records =
+            || self.records.iter().filter(|(id, _)| self.generation(id.generation).has_voter(asker));
+        // What is committed has a voter in every majority. The rest may be known to this replica alone,
+        // and must not be left waiting for it.
+        let undecided = records().filter(|(_, record)| record.vote.is_some() && record.decision.is_none());
+        let mut room = ENCLOSED_BYTES_MAX;
+        let fits = |share: &Arc<Share>| room.checked_sub(share.weight()).map(|left| room = left).is_some();
         let memory = Memory {
             progress: self.progress.clone(),
             fences: self.fences.clone(),
-            witnessed: self.highest_witnessed.max(context.witnessed_before_start),
-            stances: stances.map(|(&id, record)| (id, record.stance())).collect(),
+            witnessed: self.witnessed_ever(context),
+            stances: records().map(|(&id, record)| (id, record.stance())).collect(),
+            bodies: undecided.filter_map(|(_, record)| record.share.clone()).filter(fits).collect(),
         };
         context.promise(asker, self.address(ToRange::Recollected(nonce, Box::new(memory))));
     }
 
     pub(super) fn on_recollected(&mut self, context: &mut Context, peer: usize, nonce: u64, memory: Memory) {
         let node = self.peers[peer].node;
-        let awaited = |ours: &&mut Box<Recollection>| ours.nonce == nonce && !ours.answered.contains(&node);
+        let awaited = |ours: &&mut Box<Recollection>| ours.nonce == nonce && !ours.heard.from.contains(&node);
         let Some(recollection) = self.recollection.as_mut().filter(awaited) else { return };
-        recollection.answered.push(node);
-        recollection.fences.extend(memory.fences);
+        let heard = &mut recollection.heard;
+        heard.from.push(node);
+        heard.fences.extend(memory.fences);
+        heard.bodies.extend(memory.bodies.into_iter().map(|share| (share.id, share)));
         for (id, stance) in memory.stances {
-            recollection.stances.entry(id).or_default().push((node, stance));
+            heard.stances.entry(id).or_default().push((node, stance));
         }
         self.vote_above(context, memory.witnessed);
         self.on_progress(context, peer, &memory.progress);
@@ -73,34 +100,22 @@ impl Replica {
             let pause = ((context.now() - recollection.since) / 2).min(context.timing.straggler / 4);
             recollection.ask_at = context.now() + pause.max(context.timing.quiet / 2);
         }
-        if !self.has_heard_enough(context, &recollection) {
-            for node in self.others(context) {
-                if may_ask && !recollection.answered.contains(&node) {
-                    context.send(node, self.address(ToRange::Recollect(recollection.nonce)));
-                }
+        if self.has_heard_enough(context, &recollection) {
+            self.sift(context, &mut recollection.heard);
+            let missing: Vec<_> =
+                self.missing_bodies(context, &recollection.heard).take(FETCHES_MAX).collect();
+            let Some(&first) = missing.first() else { return self.adopt(context, *recollection) };
+            if may_ask || recollection.fetched_to < Some(first) {
+                recollection.fetched_to = missing.last().copied();
+                missing
+                    .iter()
+                    .for_each(|id| self.ask_for_body(context, *id, &recollection.heard.stances[id]));
             }
-            return self.recollection = Some(recollection);
-        }
-        recollection
-            .stances
-            .retain(|&id, _| self.range.generation(id.generation).is_some() && self.closed(id).is_none());
-        recollection.stances.retain(|&id, stances| {
-            let decision = self.carried_without_us(id, stances);
-            decision.inspect(|&decision| self.recollect_decision(context, id, decision)).is_none()
-        });
-        let sources = |(&id, stances): (&ShareId, &Vec<(NodeId, Stance)>)| {
-            let lacks =
-                self.owes_vote(id, stances) && self.records.get(&id).is_none_or(|ours| ours.share.is_none());
-            let mut voters =
-                stances.iter().filter(|(node, stance)| stance.vote.is_some() && !context.is_down(*node));
-            voters.find(|(node, _)| lacks && self.holders.contains(node)).map(|(node, _)| (id, *node))
-        };
-        let missing: Vec<_> = recollection.stances.iter().filter_map(sources).take(FETCHES_MAX).collect();
-        let Some(&(first, _)) = missing.first() else { return self.adopt(context, *recollection) };
-        if may_ask || recollection.fetched_to < Some(first) {
-            for (id, node) in missing {
-                context.send(node, Message::Share(id, ToShare::Ask { asker: id.generation, body: true }));
-                recollection.fetched_to = Some(id);
+        } else if may_ask {
+            for node in
+                self.others(context).into_iter().filter(|node| !recollection.heard.from.contains(node))
+            {
+                context.send(node, self.address(ToRange::Recollect(recollection.nonce)));
             }
         }
         self.recollection = Some(recollection);
@@ -108,7 +123,7 @@ impl Replica {
 
     /// It waits a while for every holder, and for ever for a majority of each of its sets.
     fn has_heard_enough(&self, context: &Context, recollection: &Recollection) -> bool {
-        let has_answered = |node| node == context.me || recollection.answered.contains(&node);
+        let has_answered = |node| node == context.me || recollection.heard.from.contains(&node);
         // Had a newcomer counted in any quorum, one of these would have told it of the joint step.
         if self.range.generations().all(|open| !open.has_voter(context.me) && open.quorum(has_answered)) {
             return true;
@@ -120,11 +135,49 @@ impl Replica {
                 || !context.map.is_present(node)
                 || context.is_down(node) && has_waited(context.started_at)
         };
-        // One that has since gone down cannot hand over the bodies that go with its answer.
-        let can_help = |node| has_answered(node) && !context.is_down(node);
         let mut sets = self.range.generations().flat_map(|generation| &generation.sets);
         self.holders.iter().all(|&node| has_answered(node) || is_excused(node))
-            && sets.all(|set| !set.contains(&context.me) || majority(set, can_help))
+            && sets.all(|set| !set.contains(&context.me) || majority(set, has_answered))
+    }
+
+    /// Leaves out the attempts that are over, or that need only their decision from here.
+    fn sift(&mut self, context: &mut Context, heard: &mut Heard) {
+        heard.stances.retain(|&id, stances| {
+            if self.range.generation(id.generation).is_none() || self.closed(id).is_some() {
+                return false;
+            }
+            let decision = self.carried_without_us(id, stances);
+            decision.inspect(|&decision| self.recollect_decision(context, id, decision)).is_none()
+        });
+    }
+
+    /// A voter that has gone down since its answer is waited for, as long as it has a disk: it may
+    /// have the only copy of a write that was acknowledged.
+    fn missing_bodies(&self, context: &Context, heard: &Heard) -> impl Iterator<Item = ShareId> {
+        let is_kept = |(node, stance): &(NodeId, Stance)| {
+            stance.vote.is_some() && self.holders.contains(node) && context.map.is_present(*node)
+        };
+        let owed = heard
+            .stances
+            .iter()
+            .filter(move |(id, stances)| self.owes_vote(**id, stances) && stances.iter().any(is_kept));
+        owed.map(|(&id, _)| id).filter(|&id| self.body(heard, id).is_none())
+    }
+
+    fn body(&self, heard: &Heard, id: ShareId) -> Option<Arc<Share>> {
+        self.records.get(&id).and_then(|record| record.share.as_ref()).or(heard.bodies.get(&id)).cloned()
+    }
+
+    /// Asks a voter that is up, or else whoever is.
+    fn ask_for_body(&self, context: &mut Context, id: ShareId, stances: &[(NodeId, Stance)]) {
+        let mut sources = self.others(context);
+        sources.retain(|node| !context.is_down(*node));
+        let has_voted =
+            |node: &NodeId| stances.iter().any(|(other, stance)| other == node && stance.vote.is_some());
+        let voter = sources.iter().copied().find(has_voted);
+        for node in sources.into_iter().filter(|&node| voter.is_none_or(|voter| voter == node)) {
+            context.send(node, Message::Share(id, ToShare::Ask { asker: id.generation, body: true }));
+        }
     }
 
     /// The decision, if the others have a quorum that has both voted for the attempt and applied it, so
@@ -161,12 +214,14 @@ impl Replica {
     }
 
     /// Votes go first, since promises and fences forbid them.
-    fn adopt(&mut self, context: &mut Context, Recollection { stances, fences, .. }: Recollection) {
-        for (id, stances) in stances {
-            let share = self.records.get(&id).and_then(|record| record.share.clone());
-            if let Some(share) = share.filter(|_| self.owes_vote(id, &stances)) {
+    fn adopt(&mut self, context: &mut Context, recollection: Recollection) {
+        let heard = &recollection.heard;
+        for (&id, stances) in &heard.stances {
+            if let Some(share) = self.body(heard, id).filter(|_| self.owes_vote(id, stances)) {
                 context.count(Event::VoteRecollected);
-                self.cast(context, share, self.belated_vote(context, id, &stances));
+                self.open(context, id);
+                self.learn_body(context, share.clone());
+                self.cast(context, share, self.belated_vote(context, &recollection, id));
             }
             let stances = || stances.iter().map(|(_, stance)| stance);
             let accepted = stances().filter_map(|stance| stance.accepted).max_by_key(|(ballot, _)| *ballot);
@@ -182,19 +237,27 @@ impl Replica {
                 self.decide(context, id, decision);
             }
         }
-        fences.into_iter().for_each(|(generation, bound)| self.fence(context, generation, bound));
+        heard.fences.iter().for_each(|&(generation, bound)| self.fence(context, generation, bound));
         context.write(Fact::Witnessed(self.highest_witnessed));
     }
 
-    /// The lost vote may have completed the fast path, and recovery must find the same again (R4).
-    /// So if a quorum of the others voted for the id, so does this replica, which then orders nothing
-    /// that they have not. Any other vote goes above all that may conflict.
-    fn belated_vote(&self, context: &Context, id: ShareId, stances: &[(NodeId, Stance)]) -> Timestamp {
-        let (generation, time) = (self.generation(id.generation), id.attempt.time);
-        let agrees = |node| stances.iter().any(|(other, stance)| *other == node && stance.vote == Some(time));
-        if generation.quorum(agrees) {
+    /// The lost vote may have completed the fast path, and recovery must find the same again (R4). So
+    /// it is for the id wherever that orders nothing anew: if a quorum of the others voted for the id, or if
+    /// all who answered did and this node had witnessed nothing as high. Any other goes above all that may conflict.
+    fn belated_vote(&self, context: &Context, recollection: &Recollection, id: ShareId) -> Timestamp {
+        let (generation, time, heard) =
+            (self.generation(id.generation), id.attempt.time, &recollection.heard);
+        let agrees = |node| {
+            heard.stances[&id].iter().any(|(other, stance)| *other == node && stance.vote == Some(time))
+        };
+        let unopposed = heard.from.iter().all(|&node| agrees(node) || !generation.has_voter(node));
+        if generation.quorum(agrees) || unopposed && time > recollection.witnessed {
             return time;
         }
-        time.max(self.highest_witnessed.max(context.witnessed_before_start).next())
+        time.max(self.witnessed_ever(context).next())
+    }
+
+    fn witnessed_ever(&self, context: &Context) -> Timestamp {
+        self.highest_witnessed.max(context.witnessed_before_start)
     }
 }

@@ -3,10 +3,10 @@
 //! In most stories 1 and 2 acknowledge a write while 3 is cut off, and 2 then returns to a disk from
 //! before it. So 1 is the only witness.
 
-use tessera_protocol::NodeId;
-use tessera_protocol::message::{Decision, ToProposer};
+use tessera_protocol::message::{Decision, ToProposer, ToRange};
 use tessera_protocol::report::{Condition, Event};
-use tessera_sim::{Script, Trace};
+use tessera_protocol::{Key, NodeId, Operation, Request, RequestId, Transaction, VALUE_BYTES_MAX, Value};
+use tessera_sim::{RuleId, Script, Trace};
 
 use super::*;
 
@@ -69,6 +69,16 @@ fn a_short_rollback_loses_nothing_though_every_witness_restarts() {
     cluster.finish();
 }
 
+/// Where no store has the write that 4 coordinated, the monitors would not see it recovered at another timestamp.
+fn hold_above_the_id(cluster: &mut Script) -> RuleId {
+    cluster.hold_messages(|_, message| match message {
+        Message::Proposer(id, _) | Message::Share(id, _) if id.attempt.coordinator != NodeId(4) => false,
+        Message::Proposer(id, ToProposer::Promise { vote, .. }) => *vote != Some(id.attempt.time),
+        Message::Share(id, ToShare::Accept(_, decision)) => *decision != Decision::Commit(id.attempt.time),
+        _ => false,
+    })
+}
+
 /// All three vote for the id, and all lose power before any has journaled its effect. A recovery
 /// that found 2 without its vote would call it invalid.
 #[test]
@@ -79,12 +89,7 @@ fn a_vote_that_completed_the_fast_path_is_recollected() {
     cluster.commit(4, &["k0"]);
     [1, 3, 4].into_iter().for_each(|machine| cluster.crash(machine));
     cluster.roll_back(2);
-    // No store has the write yet, so the monitors would not see it recovered at another timestamp.
-    let above_the_id = cluster.hold_messages(|_, message| match message {
-        Message::Proposer(id, ToProposer::Promise { vote, .. }) => *vote != Some(id.attempt.time),
-        Message::Share(id, ToShare::Accept(_, decision)) => *decision != Decision::Commit(id.attempt.time),
-        _ => false,
-    });
+    let above_the_id = hold_above_the_id(&mut cluster);
     [1, 2, 3].into_iter().for_each(|machine| cluster.start(machine));
     cluster.run_until(|cluster| cluster.is_running(2) && cluster.report(2).serving);
     assert_eq!((cluster.count(Event::RollbackFound), cluster.count(Event::VoteRecollected)), (0, 1));
@@ -213,18 +218,33 @@ fn a_replica_that_recollects_no_vote_recollects_the_decision() {
     cluster.finish();
 }
 
+/// The cluster's first write, with a body that is too heavy to come with an answer.
+fn commit_with_ballast(cluster: &mut Script, machine: u32, lists: &[&str]) {
+    let appends = lists.iter().map(|list| Operation::Append(Key::new(list), Value::new("1,")));
+    let ballast =
+        Operation::Append(Key::new("k0.ballast"), Value::new("1".repeat(VALUE_BYTES_MAX - 1) + ","));
+    let id = Some(RequestId { home: Key::new(lists[0]), uuid: cluster.fresh_uuid() });
+    let operations = appends.chain([ballast]).collect();
+    let call = cluster.submit(machine, Request::Transact(Transaction { id, guards: vec![], operations }));
+    cluster.await_reply(call).expect("nothing has failed yet");
+}
+
+fn hold_bodies(cluster: &mut Script, machine: u32) -> RuleId {
+    cluster.hold_messages(move |parcel, message| {
+        parcel.to.0 == machine && matches!(message, Message::Share(_, ToShare::Body(_)))
+    })
+}
+
 /// 1 has lost a vote of the fast path, and hears of it from 2 and 3. Some of them crash before it has the body.
 fn witnesses_leave_before_the_body(leave: &[u32]) {
     let mut cluster = cluster(&[&[1, 2, 3], &[4, 5, 6]]);
     cluster.run_for(ms(10));
     cluster.back_up(1);
-    cluster.commit(7, &["k0", "k1"]);
+    commit_with_ballast(&mut cluster, 7, &["k0", "k1"]);
     (2..=OPERATOR).for_each(|machine| cluster.crash(machine));
     cluster.roll_back(1);
     let cut = cluster.cut(&[2, 3], &[4, 5, 6]);
-    let bodies = cluster.hold_messages(|parcel, message| {
-        parcel.to.0 == 1 && matches!(message, Message::Share(_, ToShare::Body(_)))
-    });
+    let bodies = hold_bodies(&mut cluster, 1);
     (1..=3).for_each(|machine| cluster.start(machine));
     cluster.run_until(|cluster| !cluster.held(bodies).is_empty());
     let gone = cluster.isolate(leave);
@@ -252,4 +272,68 @@ fn a_replica_whose_witnesses_both_crash_while_it_recollects_waits_for_them() {
 #[test]
 fn a_replica_recollects_from_the_witness_that_is_left() {
     witnesses_leave_before_the_body(&[2]);
+}
+
+/// 2 asks its only witness for a body, and that one crashes. 2 and 3 are a majority, but must not go on.
+#[test]
+fn a_replica_that_has_heard_of_a_vote_waits_for_its_body() {
+    let mut cluster = Script::new(3, &[&[1, 2, 3]]);
+    cluster.run_for(ms(10));
+    cluster.back_up(2);
+    let absence = cluster.isolate(&[3]);
+    commit_with_ballast(&mut cluster, 1, &["k0"]);
+    cluster.roll_back(2);
+    [1, 3].into_iter().for_each(|machine| cluster.crash(machine));
+    cluster.lift(absence);
+    let (cut, bodies) = (cluster.cut(&[1], &[3]), hold_bodies(&mut cluster, 2));
+    (1..=3).for_each(|machine| cluster.start(machine));
+    cluster.run_until(|cluster| !cluster.held(bodies).is_empty());
+    cluster.crash(1);
+    cluster.run_for(ms(6000));
+    [cut, bodies].into_iter().for_each(|rule| cluster.lift(rule));
+    cluster.start(1);
+    cluster.run_for(FORGETTING * 2);
+    assert_eq!(cluster.read(3, "k0"), "1,");
+    cluster.finish();
+}
+
+/// The same with a light body. The witness says nothing but its answer, and need never come back.
+#[test]
+fn an_answer_is_all_that_a_witness_need_give() {
+    let mut cluster = after_a_rollback();
+    [1, 3].into_iter().for_each(|machine| cluster.crash(machine));
+    cluster.cut(&[1], &[3]);
+    cluster.discard_messages(|parcel, message| parcel.from.0 == 1 && matches!(message, Message::Share(..)));
+    let answer = cluster.hold_messages(|parcel, message| {
+        (parcel.from.0, parcel.to.0) == (1, 2)
+            && matches!(message, Message::Range(_, ToRange::Recollected(..)))
+    });
+    (1..=3).for_each(|machine| cluster.start(machine));
+    cluster.run_until(|cluster| cluster.held(answer).len() > 3);
+    cluster.lift(answer);
+    cluster.run_for(ms(1));
+    cluster.crash(1);
+    cluster.run_until(|cluster| cluster.report(2).serving);
+    assert_eq!(cluster.read(3, "k0"), "1,");
+    cluster.finish();
+}
+
+/// 1 cannot say whether all three had voted for the id. But 2 has witnessed nothing higher, and so may vote for it.
+#[test]
+fn a_vote_for_the_id_is_recollected_though_one_of_three_is_cut_off() {
+    let mut cluster = Script::new(4, &[&[1, 2, 3]]);
+    cluster.run_for(ms(10));
+    cluster.back_up(2);
+    cluster.commit(4, &["k0"]);
+    let absence = cluster.isolate(&[3]);
+    [1, 4].into_iter().for_each(|machine| cluster.crash(machine));
+    cluster.roll_back(2);
+    let above_the_id = hold_above_the_id(&mut cluster);
+    [1, 2].into_iter().for_each(|machine| cluster.start(machine));
+    cluster.run_for(ms(3000));
+    assert_eq!((cluster.count(Event::RollbackFound), cluster.count(Event::VoteRecollected)), (0, 1));
+    assert!(cluster.held(above_the_id).is_empty());
+    [above_the_id, absence].into_iter().for_each(|rule| cluster.lift(rule));
+    assert_eq!(cluster.read(1, "k0"), "1,");
+    cluster.finish();
 }

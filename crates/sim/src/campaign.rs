@@ -12,8 +12,11 @@ use std::time::{Duration, Instant};
 use strum::IntoEnumIterator;
 use tessera_protocol::report::Event;
 
+use crate::breach::Breach;
+use crate::describe::abbreviate;
+use crate::plan::{Fault, Plan};
+use crate::trace::Trace;
 use crate::world::World;
-use crate::{Breach, Fault, Plan, Trace};
 
 /// How one seed went.
 pub struct Run {
@@ -214,7 +217,7 @@ impl fmt::Display for Findings {
             let (smallest, shortest) = (first(|&pair| pair), first(|&(seed, steps)| (steps, seed)));
             writeln!(f, "\n{} x {}", seeds.len(), breach.kind)?;
             writeln!(f, "  smallest seeds {smallest:?}, shortest runs {shortest:?} (from {steps} steps)")?;
-            writeln!(f, "  {}", crate::trace::abbreviate(&breach.detail).replace('\n', "\n  "))?;
+            writeln!(f, "  {}", abbreviate(&breach.detail).replace('\n', "\n  "))?;
         }
         let runs = self.runs.max(1) as f64;
         write!(

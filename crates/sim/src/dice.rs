@@ -3,13 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-pub const fn us(micros: u64) -> Duration {
-    Duration::from_micros(micros)
-}
-
-pub const fn ms(millis: u64) -> Duration {
-    Duration::from_millis(millis)
-}
+use crate::time::us;
 
 pub trait Dice {
     fn percent(&mut self, chance: u32) -> bool;

@@ -17,12 +17,15 @@ use std::time::Duration;
 use tessera_protocol::message::Message;
 use tessera_protocol::{Operation, Request, Transaction};
 
+use crate::breach::{Breach, Checked};
 use crate::campaign::catching;
-use crate::drive::{Job, Lane};
-use crate::network::Target;
-use crate::story::Mishap;
-use crate::world::{Checked, Happening, World};
-use crate::{Breach, Line, MachineId, Parcel, Script, Story, Trace};
+use crate::disk::{Job, Lane};
+use crate::id::MachineId;
+use crate::network::{Parcel, Target};
+use crate::script::Script;
+use crate::story::{Mishap, Story};
+use crate::trace::{Line, Trace};
+use crate::world::{Happening, World};
 
 /// Mishaps, each with the number of its occasion.
 type Schedule = Vec<(usize, Mishap)>;
@@ -108,8 +111,7 @@ fn play(story: Story, schedule: &[(usize, Mishap)], trace: Trace) -> Checked<Sch
         }
         if !world.step(end)? {
             assert!(pending.peek().is_none(), "a replay meets the same occasions");
-            let settled = world.settle();
-            return world.check_history().and(settled).map(|()| further);
+            return world.finish().map(|()| further);
         }
     }
 }

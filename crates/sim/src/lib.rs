@@ -6,45 +6,44 @@
 //! while clients work; then it must *settle*: answer everything, finish every move, forget every
 //! attempt, and leave equal replicas and a history that [`tessera_check`] accepts.
 //!
-//! | module | job |
+//! Each row uses only those above it.
+//!
+//! | modules | job |
 //! |---|---|
+//! | `id`, `time`, `dice`, `describe`, `breach`, `trace`, `agenda` | the vocabulary |
 //! | `plan` | what a seed draws |
-//! | `world` | the agenda of what happens next |
-//! | `machine`, `drive`, `store`, `network` | what a node runs on |
-//! | `clients`, `operator`, `comparisons`, `nemesis`, `censor`, `damage` | who acts on the cluster |
-//! | `monitor`, `settle` | what must hold at each step, and at the end |
-//! | `trace`, `campaign`, `script` | one seed told in full, many seeds, and a schedule by hand |
-//! | `explore`, `story` | every schedule of a small story, up to some number of mishaps |
+//! | `store`, `backlog`, `disk`, `network`, `machine` | what a node runs on |
+//! | `world` | one run: sets those to work, acts on the cluster, and checks what must hold |
+//! | `campaign`, `script` | many seeds, and a schedule by hand |
+//! | `story`, `explore` | every schedule of a small story, up to some number of mishaps |
 
 #[macro_use]
 mod trace;
 
+mod agenda;
+mod backlog;
+mod breach;
 mod campaign;
-mod censor;
-mod clients;
-mod comparisons;
-mod damage;
+mod describe;
 mod dice;
-mod drive;
+mod disk;
 mod explore;
+mod id;
 mod machine;
-mod monitor;
-mod nemesis;
 mod network;
-mod operator;
 mod plan;
 mod script;
-mod settle;
 mod store;
 mod story;
+mod time;
 mod world;
 
+pub use breach::Breach;
 pub use campaign::{Campaign, Findings, Run, run};
 pub use explore::{Exploration, explore};
-pub use machine::MachineId;
+pub use id::MachineId;
 pub use network::{Parcel, RuleId};
 pub use plan::{Fault, Plan};
 pub use script::Script;
 pub use story::Story;
 pub use trace::{Line, Topic, Trace};
-pub use world::Breach;

@@ -1,41 +1,20 @@
-//! A machine and the process on it, which does what the real runtime does: replay a disk, feed the
-//! node its inputs in turns, carry out what it asks, and start afresh when it distrusts its disk.
+//! A machine: its clock, its disk, what ails it, and the process that runs on it.
 
-use std::fmt;
+use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use fastrand::Rng;
-use tessera_check::Show;
 use tessera_protocol::disk::Completion;
-use tessera_protocol::map::{Address, Change, Map, Profile};
+use tessera_protocol::map::{Address, Change, Map};
 use tessera_protocol::report::Report;
-use tessera_protocol::{
-    Config, Exit, Instant, Node, NodeId, Now, Output, Replay, Request, Span, Ticket, Timestamp,
-};
+use tessera_protocol::{Instant, Node, NodeId, Now, Request, Span, Ticket, Timestamp};
 
-use crate::dice::{Dice, ms, us};
-use crate::drive::{Disk, Drive, Lane};
-use crate::nemesis::Cue;
+use crate::dice::Dice;
+use crate::disk::{Disk, Drive, Lane};
+use crate::id::{Life, MachineId};
 use crate::network::Parcel;
-use crate::world::{Breach, Checked, Happening, World};
-use crate::{Fault, Plan};
-
-/// What a true wall clock reads when a run begins.
-pub const WALL_ORIGIN: Timestamp = Timestamp(1_000_000_000_000_000);
-
-/// From 1. A founder's node has the same number, until it loses its disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct MachineId(pub u32);
-
-impl fmt::Display for MachineId {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "m{}", self.0)
-    }
-}
-
-/// Counts a machine's crashes, so that what was meant for one process does not reach the next.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Life(u32);
+use crate::plan::{Fault, Plan};
+use crate::time::{WALL_ORIGIN, ms, us};
 
 pub enum Input {
     Envelope(Parcel),
@@ -75,11 +54,11 @@ pub struct Process {
     /// As of the last turn.
     pub report: Report,
     pub map: Option<Map>,
-    started: Duration,
-    inbox: Vec<Input>,
-    turn_at: Duration,
+    pub started: Duration,
+    pub inbox: Vec<Input>,
+    pub turn_at: Duration,
     /// Turns in a row that had no input, and asked for another at once.
-    spins: u32,
+    pub spins: u32,
 }
 
 impl Machine {
@@ -111,210 +90,21 @@ impl Machine {
         self.process.as_ref().is_some_and(|process| process.report.serving)
     }
 
-    fn clocks(&self, now: Duration, started: Duration) -> Now {
+    pub fn clocks(&self, now: Duration, started: Duration) -> Now {
         let wall = (WALL_ORIGIN + now).0.saturating_add_signed(self.skew + self.jump);
         Now { monotonic: Instant(0) + (now - started), wall: Timestamp(wall) }
     }
 }
 
-impl World {
-    const SPINS_MAX: u32 = 2000;
-
-    pub fn running(&self) -> impl Iterator<Item = (MachineId, &Process)> {
-        self.machines.iter().filter_map(|machine| Some((machine.id, machine.process.as_ref()?)))
+impl Index<MachineId> for Vec<Machine> {
+    type Output = Machine;
+    fn index(&self, id: MachineId) -> &Machine {
+        &self[id.0 as usize - 1]
     }
+}
 
-    pub fn any_running(&mut self) -> Option<MachineId> {
-        self.rng.pick(self.machines.iter().filter(|machine| machine.process.is_some()).map(|one| one.id))
-    }
-
-    pub fn process(&mut self, id: MachineId) -> &mut Process {
-        self.machines[id].process.as_mut().unwrap_or_else(|| panic!("{id} is not running"))
-    }
-
-    fn config(&self, id: MachineId) -> Config {
-        let address = &self.machines[id].address;
-        let profile = Profile {
-            name: id.to_string(),
-            zone: format!("z{}", id.0 as usize % self.plan.zones),
-            peer_address: address.clone(),
-            client_address: address.clone(),
-            http_address: address.clone(),
-        };
-        let seeds = self.machines.iter().filter(|other| other.id != id).map(|other| other.address.clone());
-        let Plan { timing, limits, .. } = &self.plan;
-        Config { profile, seeds: seeds.collect(), timing: timing.clone(), limits: limits.clone() }
-    }
-
-    pub fn switch_on(&mut self, id: MachineId) -> Checked {
-        self.machines[id].wanted = true;
-        self.boot(id)
-    }
-
-    pub fn switch_off(&mut self, id: MachineId) {
-        self.machines[id].wanted = false;
-        self.crash(id, true);
-    }
-
-    pub fn boot(&mut self, id: MachineId) -> Checked {
-        if !self.machines[id].wanted || self.machines[id].process.is_some() {
-            return Ok(());
-        } else if self.must_await_witnesses(id) {
-            self.after(self.plan.timing.quiet, Happening::Boot(id));
-            return Ok(());
-        }
-        let now = self.machines[id].clocks(self.now, self.now);
-        note!(self, id, Fault, "starts, with its store at p{}", self.machines[id].disk.store.mark());
-        let mut replay = Replay::new(self.config(id), self.rng.u64(..), now);
-        let Some(drive) = self.replay(id, &mut replay)? else {
-            self.count("damage", "corruption-found", 1);
-            self.wipe(id);
-            return self.boot(id);
-        };
-        self.machines[id].paused_until = Duration::ZERO;
-        self.machines[id].process = Some(Process {
-            node: replay.finish(now),
-            drive,
-            report: Report::default(),
-            map: None,
-            started: self.now,
-            inbox: vec![],
-            turn_at: self.now,
-            spins: 0,
-        });
-        Ok(())
-    }
-
-    /// Ends the process. With a power cut, unsynced writes are at risk too, and no peer is told.
-    pub fn crash(&mut self, id: MachineId, power_cut: bool) {
-        let machine = &mut self.machines[id];
-        let Some(process) = machine.process.take() else { return };
-        note!(self, id, Fault, "{}", if power_cut { "loses power" } else { "is killed" });
-        machine.life.0 += 1;
-        machine.disk.crash(process.drive, power_cut, &mut self.rng);
-        if self.plan.has(Fault::Rollback) && (machine.backup.is_none() || self.rng.bool()) {
-            machine.backup = Some(machine.disk.copy());
-        }
-        self.hang_up(id);
-        self.operator.hang_up(id);
-        if !power_cut {
-            let peers: Vec<_> = self.running().map(|(peer, _)| peer).collect();
-            peers.into_iter().for_each(|peer| self.hint_unreachable(peer, id));
-        }
-    }
-
-    pub fn give(&mut self, id: MachineId, input: Input) {
-        let Some(process) = &mut self.machines[id].process else { return };
-        if process.inbox.is_empty() {
-            process.turn_at = process.turn_at.min(self.now + self.rng.around(self.plan.gather));
-        }
-        process.inbox.push(input);
-    }
-
-    pub fn turn(&mut self, id: MachineId) -> Checked {
-        let started = self.process(id).started;
-        let now = self.machines[id].clocks(self.now, started);
-        let inputs = std::mem::take(&mut self.process(id).inbox);
-        let idle = inputs.is_empty();
-        let mut former_maps = vec![];
-        self.process(id).node.set_time(now);
-        for input in inputs {
-            self.feed(id, input)?;
-            former_maps.extend(self.watch_map(id)?);
-        }
-        let output = self.process(id).node.poll();
-        former_maps.extend(self.watch_map(id)?);
-
-        let present = self.now;
-        let process = self.process(id);
-        let sleep = process.node.wake_at() - now.monotonic;
-        process.turn_at = present + sleep.max(us(1));
-        process.spins = if idle && sleep.is_zero() { process.spins + 1 } else { 0 };
-        if process.spins > Self::SPINS_MAX {
-            return Err(Breach::new("spin", format!("{id} keeps asking for a turn that is already due")));
-        }
-        let former_report = self.watch_report(id);
-        self.watch_reads(id, &output.reads, &former_maps, &former_report)?;
-        self.carry_out(id, output)?;
-        self.spring_ambush(id);
-        Ok(())
-    }
-
-    fn feed(&mut self, id: MachineId, input: Input) -> Checked {
-        match input {
-            Input::Envelope(parcel) => {
-                self.trace_parcel(id, crate::Topic::Receive, "<-", parcel.from, &parcel);
-                self.process(id).node.receive(parcel.envelope);
-            }
-            Input::Unreachable(peer) => {
-                note!(self, id, Receive, "<- {peer} is unreachable");
-                let address = self.machines[peer].address.clone();
-                self.process(id).node.unreachable(&address);
-            }
-            Input::Request(ticket, request) => {
-                note!(self, id, Client, "#{ticket} {}", Show(&request));
-                self.process(id).node.submit(ticket, request);
-            }
-            Input::Change(ticket, change) => {
-                note!(self, id, Client, "proposes {change:?}");
-                self.process(id).node.propose(ticket, *change);
-            }
-            Input::Compare(span) => self.process(id).node.compare(Ticket::default(), span),
-            Input::Done(completion) => {
-                note!(self, id, Done, "{completion:?}");
-                match completion {
-                    Completion::Synced(_) => self.nemesis.cue(Cue::Synced),
-                    Completion::Sealed(_) => self.nemesis.cue(Cue::Sealed),
-                    _ => {}
-                }
-                self.process(id).node.complete(completion);
-            }
-            Input::Found(map) => {
-                if !self.process(id).node.found(*map) {
-                    return Err(Breach::new("founding", format!("{id} refused a map that names it")));
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn carry_out(&mut self, id: MachineId, output: Output) -> Checked {
-        let Output { envelopes, replies, changes, comparisons, journal, store, reads, bulk, exit } = output;
-        let counts = [id.0 as usize, envelopes.len(), replies.len(), store.len(), reads.len(), bulk.len()];
-        self.absorb(&self.now.as_nanos().to_le_bytes());
-        self.absorb(&counts.map(|count| count as u8));
-        envelopes.into_iter().try_for_each(|(address, envelope)| self.send(id, &address, envelope))?;
-        replies.into_iter().try_for_each(|(ticket, reply)| self.answer(id, ticket, reply))?;
-        changes.into_iter().try_for_each(|(ticket, result)| self.answer_change(id, ticket, result))?;
-        comparisons.iter().flat_map(|(_, one)| one).try_for_each(|one| self.watch_comparison(id, one))?;
-        journal.into_iter().for_each(|work| self.queue_journal(id, work));
-        store.into_iter().try_for_each(|work| self.queue_store(id, work))?;
-        reads.into_iter().for_each(|work| self.queue_read(id, work));
-        bulk.into_iter().try_for_each(|work| self.queue_bulk(id, work))?;
-        exit.map_or(Ok(()), |exit| self.exit(id, &exit))
-    }
-
-    fn exit(&mut self, id: MachineId, exit: &Exit) -> Checked {
-        note!(self, id, Fault, "exits: {exit:?}");
-        // It may be the first to know, so the newest map is no guide.
-        let removed = self.machines[id].node.is_some_and(|node| self.operator.dismissed.contains(&node));
-        match exit {
-            Exit::RolledBack { .. } | Exit::Disowned | Exit::Removed if self.machines[id].disk.suspect => {
-                self.crash(id, false);
-                self.wipe(id);
-                self.after(self.plan.hop, Happening::Boot(id));
-            }
-            Exit::Removed if removed => self.switch_off(id),
-            _ => {
-                return Err(Breach::new("needless exit", format!("{id} has a sound disk, but says: {exit}")));
-            }
-        }
-        Ok(())
-    }
-
-    /// Whether the newest map has forgotten the machine's node.
-    pub fn is_removed(&self, id: MachineId) -> bool {
-        let known = self.machines[id].node.zip(self.monitor.newest.as_ref());
-        known.is_some_and(|(node, map)| map.member(node).is_none())
+impl IndexMut<MachineId> for Vec<Machine> {
+    fn index_mut(&mut self, id: MachineId) -> &mut Machine {
+        &mut self[id.0 as usize - 1]
     }
 }

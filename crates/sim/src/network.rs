@@ -1,19 +1,12 @@
-//! Links that keep order, as TCP does, until the weather or a rule says otherwise.
+//! The state of the links: the weather, and the rules that hold or drop what arrives.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tessera_protocol::Envelope;
-use tessera_protocol::map::Address;
-use tessera_protocol::message::Message;
+use tessera_protocol::message::{Message, ShareId};
 
-use crate::censor::share;
-use crate::dice::Dice;
-use crate::machine::{Input, Life};
-use crate::store::encode;
-use crate::trace::describe_envelope;
-use crate::world::{Breach, Checked, Happening, World};
-use crate::{MachineId, Topic};
+use crate::id::{Life, MachineId};
 
 /// An envelope on its way.
 #[derive(Clone, Debug)]
@@ -22,9 +15,9 @@ pub struct Parcel {
     pub to: MachineId,
     pub envelope: Envelope,
     /// Ties its lines in a trace together.
-    number: u64,
+    pub(crate) number: u64,
     /// The sender's, for as long as a crash of the sender can still lose it.
-    life: Option<Life>,
+    pub(crate) life: Option<Life>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,9 +36,9 @@ type MessageTest = Box<dyn Fn(&Parcel, &Message) -> bool>;
 /// have overtaken. One that *drops* takes messages about an attempt out of their envelope, as if
 /// they had had one of their own. Any other message takes its whole envelope with it, because the
 /// protocol relies on seeing the gap.
-struct Rule {
+pub struct Rule {
     target: Target,
-    holds: bool,
+    pub holds: bool,
     stalled_links: Vec<(MachineId, MachineId)>,
     held: Vec<Parcel>,
 }
@@ -69,7 +62,7 @@ impl Rule {
         matches!(&self.target, Target::Messages(test) if test(parcel, message))
     }
 
-    fn keep(&mut self, parcel: Parcel) {
+    pub fn keep(&mut self, parcel: Parcel) {
         if !self.stalled_links.contains(&(parcel.from, parcel.to)) {
             self.stalled_links.push((parcel.from, parcel.to));
         }
@@ -125,114 +118,50 @@ impl Network {
     pub fn held(&self, rule: RuleId) -> &[Parcel] {
         self.rules.get(&rule).map_or(&[], |rule| &rule.held)
     }
+
+    /// Numbers the envelope.
+    pub fn wrap(&mut self, from: MachineId, life: Life, to: MachineId, envelope: Envelope) -> Parcel {
+        self.sent += 1;
+        Parcel { from, to, envelope, number: self.sent, life: Some(life) }
+    }
+
+    /// When the parcel arrives, if it overtakes no other on its link.
+    pub fn line_up(&mut self, parcel: &Parcel, earliest: Duration) -> Duration {
+        let last = &mut self.last_arrivals[parcel.from.0 as usize][parcel.to.0 as usize];
+        *last = earliest.max(*last);
+        *last
+    }
+
+    /// The first rule that stops the parcel.
+    pub fn stopper(&mut self, parcel: &Parcel) -> Option<&mut Rule> {
+        self.rules.values_mut().find(|rule| rule.stops(parcel))
+    }
+
+    /// Takes out the messages that rules drop, and returns them if there are any.
+    pub fn sift(&self, parcel: &mut Parcel) -> Option<Parcel> {
+        let removed =
+            |parcel: &Parcel, one: &Message| self.rules.values().any(|rule| rule.removes(parcel, one));
+        if !parcel.envelope.messages().iter().any(|message| removed(parcel, message)) {
+            return None;
+        }
+        let (whole, mut lost) = (parcel.clone(), parcel.clone());
+        parcel.envelope.retain(|message| !removed(&whole, message));
+        lost.envelope.retain(|message| removed(&whole, message));
+        Some(lost)
+    }
+
+    /// Ends the rule, and returns what it held.
+    pub fn lift(&mut self, rule: RuleId) -> Option<Vec<Parcel>> {
+        self.rules.remove(&rule).map(|rule| rule.held)
+    }
 }
 
-impl World {
-    pub fn send(&mut self, from: MachineId, address: &Address, mut envelope: Envelope) -> Checked {
-        let to = self.machines.iter().find(|machine| machine.address == *address).map(|machine| machine.id);
-        let to = to.ok_or_else(|| Breach::new("unknown address", format!("{from} writes to {address}")))?;
-        if self.plan.encoded {
-            let bytes = encode(&envelope);
-            self.absorb(&bytes);
-            envelope = postcard::from_bytes(&bytes).expect("envelopes decode as they were encoded");
+/// The share that a message is about.
+pub fn share(message: &Message) -> Option<ShareId> {
+    match message {
+        Message::Share(share, _) | Message::Proposer(share, _) | Message::Evaluated(share, ..) => {
+            Some(*share)
         }
-        self.network.sent += 1;
-        let parcel =
-            Parcel { from, to, envelope, number: self.network.sent, life: Some(self.machines[from].life) };
-        self.trace_parcel(from, Topic::Send, "->", to, &parcel);
-        self.intercept(&parcel);
-
-        let (now, quiet, network) = (self.now, self.plan.timing.quiet, &self.network);
-        let [loss, duplication, reordering, delay] =
-            [network.loss, network.duplication, network.reordering, network.delay].map(|spell| spell.at(now));
-        let arrival = now + self.rng.around(self.plan.hop.max(quiet * delay / 100));
-        if self.rng.percent(duplication) {
-            let late = self.rng.spread(self.plan.hop..=quiet * 16);
-            self.agenda.add(arrival + late, Happening::Arrival(Parcel { life: None, ..parcel.clone() }));
-        }
-        if self.rng.percent(loss) {
-            self.trace_parcel(from, Topic::Lost, "lost ->", to, &parcel);
-        } else if self.rng.percent(reordering) {
-            let late = self.rng.spread(self.plan.hop..=quiet * 4);
-            self.agenda.add(arrival + late, Happening::Arrival(Parcel { life: None, ..parcel }));
-        } else {
-            let last = &mut self.network.last_arrivals[from.0 as usize][to.0 as usize];
-            *last = arrival.max(*last);
-            self.agenda.add(*last, Happening::Arrival(parcel));
-        }
-        Ok(())
-    }
-
-    pub fn arrive(&mut self, parcel: Parcel) {
-        let (from, to) = (parcel.from, parcel.to);
-        let orphan = parcel.life.is_some_and(|life| life != self.machines[from].life);
-        if orphan && self.is_stormy() && self.rng.percent(30) {
-            return self.trace_parcel(from, Topic::Lost, "died with its sender ->", to, &parcel);
-        }
-        if let Some((&id, _)) = self.network.rules.iter().find(|(_, rule)| rule.stops(&parcel)) {
-            self.stop(id, parcel);
-        } else if self.machines[to].process.is_some() {
-            let parcel = self.sift(parcel);
-            self.give(to, Input::Envelope(parcel));
-        } else {
-            self.trace_parcel(from, Topic::Lost, "found nobody ->", to, &parcel);
-            if self.rng.bool() {
-                self.hint_unreachable(from, to);
-            }
-        }
-    }
-
-    fn sift(&mut self, mut parcel: Parcel) -> Parcel {
-        let removed = |parcel: &Parcel, one: &Message| {
-            self.network.rules.values().any(|rule| rule.removes(parcel, one))
-        };
-        if parcel.envelope.messages().iter().any(|message| removed(&parcel, message)) {
-            let whole = parcel.clone();
-            parcel.envelope.retain(|message| !removed(&whole, message));
-            let mut lost = whole.clone();
-            lost.envelope.retain(|message| removed(&whole, message));
-            self.trace_parcel(lost.from, Topic::Lost, "taken out ->", lost.to, &lost);
-        }
-        parcel
-    }
-
-    fn stop(&mut self, id: RuleId, parcel: Parcel) {
-        let verb = if self.network.rules[&id].holds { "held ->" } else { "dropped ->" };
-        self.trace_parcel(parcel.from, Topic::Lost, verb, parcel.to, &parcel);
-        if let Some(rule) = self.network.rules.get_mut(&id).filter(|rule| rule.holds) {
-            rule.keep(parcel);
-        }
-    }
-
-    /// Ends the rule, and delivers what it held, unless another rule stops that.
-    pub fn lift(&mut self, id: RuleId) {
-        let Some(rule) = self.network.rules.remove(&id) else { return };
-        note!(self, None, Fault, "{id:?} is lifted");
-        rule.held.into_iter().for_each(|parcel| self.arrive(parcel));
-    }
-
-    pub fn hint_unreachable(&mut self, id: MachineId, peer: MachineId) {
-        let delay = self.rng.around(self.plan.hop);
-        self.after(delay, Happening::Input(id, self.machines[id].life, Input::Unreachable(peer)));
-    }
-
-    pub fn trace_parcel(
-        &mut self,
-        id: MachineId,
-        topic: Topic,
-        verb: &str,
-        peer: MachineId,
-        parcel: &Parcel,
-    ) {
-        if self.trace.covers(self.now) {
-            for line in describe_envelope(&parcel.envelope) {
-                self.trace.tell(
-                    self.now,
-                    Some(id),
-                    topic,
-                    &format!("{verb} {peer} [{}] {line}", parcel.number),
-                );
-            }
-        }
+        _ => None,
     }
 }

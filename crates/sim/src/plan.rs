@@ -12,7 +12,8 @@ use tessera_check::{Keys, Mix};
 use tessera_protocol::map::{Autopilot, Nodes, Settings, Usage};
 use tessera_protocol::{Key, Limits, NodeId, Span, Timing};
 
-use crate::dice::{Dice, ms, us};
+use crate::dice::Dice;
+use crate::time::{ms, us};
 
 /// Everything that a seed may do to a cluster, well-meant changes included.
 #[derive(

@@ -13,13 +13,14 @@ use tessera_protocol::{
     Verdict,
 };
 
-use crate::censor::share;
-use crate::dice::ms;
-use crate::drive::Lane;
-use crate::machine::WALL_ORIGIN;
-use crate::network::Target;
-use crate::world::{Checked, World};
-use crate::{MachineId, Parcel, Plan, RuleId, Trace};
+use crate::breach::Checked;
+use crate::disk::Lane;
+use crate::id::MachineId;
+use crate::network::{Parcel, RuleId, Target, share};
+use crate::plan::Plan;
+use crate::time::{WALL_ORIGIN, ms};
+use crate::trace::Trace;
+use crate::world::World;
 
 /// Machines go by their number, and calls by their index in the history. Every method panics when
 /// a promise is broken.
@@ -293,9 +294,6 @@ impl Script {
     /// Ends every fault, lets the cluster settle, and checks the history.
     #[track_caller]
     pub fn finish(mut self) {
-        self.checked(|world| {
-            let settled = world.settle();
-            world.check_history().and(settled)
-        });
+        self.checked(World::finish);
     }
 }

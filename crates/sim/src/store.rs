@@ -1,4 +1,4 @@
-//! The store, its staged copies and the backlog, in memory: as unhelpful as
+//! The store and its staged copies, in memory: as unhelpful as
 //! [`tessera_protocol::disk`] allows them to be, and strict about what it asks of the protocol.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -7,12 +7,12 @@ use std::ops::Bound;
 use fastrand::Rng;
 use serde::Serialize;
 use tessera_protocol::disk::{
-    BlockId, BulkWork, Completion, Page, ReadWork, ScanRead, Size, StoreBatch, StoreEdit, Survey, Writes,
+    BulkWork, Completion, Page, ReadWork, ScanRead, Size, StoreBatch, StoreEdit, Survey, Writes,
 };
-use tessera_protocol::{Block, Cell, CopyId, Key, Opaque, Position, Row, Span, Timestamp, Version};
+use tessera_protocol::{Cell, CopyId, Key, Opaque, Position, Row, Span, Timestamp, Version};
 
+use crate::breach::{Breach, Checked};
 use crate::dice::Dice;
-use crate::world::{Breach, Checked};
 
 pub type Rows = BTreeMap<Cell, Row>;
 
@@ -20,7 +20,7 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("protocol types can be encoded")
 }
 
-fn misuse(detail: String) -> Breach {
+pub fn misuse(detail: String) -> Breach {
     Breach::new("disk contract", detail)
 }
 
@@ -305,39 +305,6 @@ impl Store {
 
 fn weight((cell, row): (&Cell, &Row)) -> usize {
     cell.key().len() + row.value.len()
-}
-
-pub struct Backlog {
-    blocks: VecDeque<Vec<u8>>,
-    first: BlockId,
-    bytes: usize,
-    bytes_max: usize,
-}
-
-impl Backlog {
-    pub fn new(bytes_max: usize) -> Self {
-        Self { blocks: VecDeque::new(), first: BlockId(0), bytes: 0, bytes_max }
-    }
-
-    pub fn spill(&mut self, number: BlockId, block: &Block) -> Checked {
-        let expected = BlockId(self.first.0 + self.blocks.len() as u64);
-        if number != expected {
-            return Err(misuse(format!("{number:?} is spilled in place of {expected:?}")));
-        }
-        let block = encode(block);
-        self.bytes += block.len();
-        self.blocks.push_back(block);
-        while let Some(oldest) = self.blocks.pop_front_if(|_| self.bytes > self.bytes_max) {
-            self.bytes -= oldest.len();
-            self.first.0 += 1;
-        }
-        Ok(())
-    }
-
-    pub fn recall(&self, number: BlockId) -> Option<Block> {
-        let block = self.blocks.get(number.0.checked_sub(self.first.0)? as usize)?;
-        Some(postcard::from_bytes(block).expect("blocks decode as they were encoded"))
-    }
 }
 
 #[cfg(test)]

@@ -5,8 +5,9 @@ use std::time::Duration;
 use tessera_protocol::map::{Change, Reason, Step};
 use tessera_protocol::{NodeId, RangeId, Timing};
 
-use crate::dice::{ms, us};
-use crate::{Plan, Script};
+use crate::plan::Plan;
+use crate::script::Script;
+use crate::time::{ms, us};
 
 /// Several round trips, and too short for anyone to worry.
 const BRIEF: Duration = ms(2);

@@ -1,49 +1,50 @@
-//! The agenda: whatever is due first happens next, and takes no time.
+//! All that a run consists of, and its loop: whatever is due first happens next, and takes no time.
+//!
+//! Each module below adds the methods of one concern to [`World`], and keeps that concern's state.
+//!
+//! | module | job |
+//! |---|---|
+//! | `runtime`, `lanes`, `links` | processes, disks and the network at work |
+//! | `clients`, `operator`, `comparisons` | who uses the cluster |
+//! | `nemesis`, `censor`, `damage` | who harms it |
+//! | `monitor`, `settle` | what must hold at each step, and at the end |
+//! | `portrait` | how it all stands, for whoever looks into a failure |
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
-use std::fmt;
-use std::ops::{Index, IndexMut};
+mod censor;
+mod clients;
+mod comparisons;
+mod damage;
+mod lanes;
+mod links;
+mod monitor;
+mod nemesis;
+mod operator;
+mod portrait;
+mod runtime;
+mod settle;
+
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
-use tessera_protocol::NodeId;
-use tessera_protocol::map::Change;
-use tessera_protocol::map::Map;
-use tessera_protocol::{ClusterId, Position};
+use tessera_protocol::map::{Change, Map};
+use tessera_protocol::{ClusterId, NodeId, Position};
 
-use crate::clients::{Clients, TaskId};
-use crate::damage::Injury;
-use crate::dice::{Dice, ms};
-use crate::drive::{Disk, Job};
-use crate::machine::{Input, Life, Machine};
-use crate::monitor::Monitor;
-use crate::nemesis::Nemesis;
+use self::clients::{Clients, TaskId};
+use self::damage::Injury;
+use self::monitor::Monitor;
+use self::nemesis::Nemesis;
+use self::operator::Operator;
+use crate::agenda::Agenda;
+use crate::breach::{Breach, Checked};
+use crate::dice::Dice;
+use crate::disk::{Disk, Job};
+use crate::id::{Life, MachineId};
+use crate::machine::{Input, Machine};
 use crate::network::{Network, Parcel, RuleId};
-use crate::operator::Operator;
-use crate::{Fault, MachineId, Plan, Trace};
-
-/// A promise that was broken.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Breach {
-    /// The same for all runs that fail in the same way.
-    pub kind: String,
-    pub detail: String,
-}
-
-impl Breach {
-    pub(crate) fn new(kind: impl Into<String>, detail: impl Into<String>) -> Self {
-        Self { kind: kind.into(), detail: detail.into() }
-    }
-}
-
-impl fmt::Display for Breach {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{}: {}", self.kind, crate::trace::abbreviate(&self.detail))
-    }
-}
-
-pub type Checked<T = ()> = Result<T, Breach>;
+use crate::plan::{Fault, Plan};
+use crate::time::ms;
+use crate::trace::Trace;
 
 pub enum Happening {
     Arrival(Parcel),
@@ -62,71 +63,27 @@ pub enum Happening {
     Resend(TaskId, usize),
 }
 
-/// The happenings themselves stay put, so that the heap moves little.
-#[derive(Default)]
-pub struct Agenda {
-    order: BinaryHeap<Reverse<(Duration, u64, usize)>>,
-    slots: Vec<Option<Happening>>,
-    free: Vec<usize>,
-    added: u64,
-}
-
-impl Agenda {
-    pub fn add(&mut self, time: Duration, happening: Happening) {
-        let slot = self.free.pop().unwrap_or_else(|| {
-            self.slots.push(None);
-            self.slots.len() - 1
-        });
-        self.slots[slot] = Some(happening);
-        self.added += 1;
-        self.order.push(Reverse((time, self.added, slot)));
-    }
-
-    fn due(&self) -> Duration {
-        self.order.peek().map_or(Duration::MAX, |&Reverse((time, ..))| time)
-    }
-
-    pub fn take(&mut self) -> Option<Happening> {
-        let Reverse((.., slot)) = self.order.pop()?;
-        self.free.push(slot);
-        self.slots[slot].take()
-    }
-}
-
 pub struct World {
     pub plan: Plan,
     pub rng: Rng,
     pub now: Duration,
-    pub agenda: Agenda,
+    pub agenda: Agenda<Happening>,
     pub machines: Vec<Machine>,
     pub network: Network,
     pub clients: Clients,
-    pub operator: Operator,
-    pub nemesis: Nemesis,
-    pub injury: Option<Injury>,
+    operator: Operator,
+    nemesis: Nemesis,
+    injury: Option<Injury>,
     /// A disk has relapsed. It may be found out at any later time, so nothing else is damaged.
-    pub relapsed: bool,
+    relapsed: bool,
     pub monitor: Monitor,
     pub trace: Trace,
     /// When the storm ends. Zero until it begins.
-    pub storm_end: Duration,
+    storm_end: Duration,
     pub steps: u64,
     /// Covers the time and the output of every turn.
     pub fingerprint: u64,
     pub tally: BTreeMap<(&'static str, &'static str), u64>,
-}
-
-impl Index<MachineId> for Vec<Machine> {
-    type Output = Machine;
-    fn index(&self, id: MachineId) -> &Machine {
-        &self[id.0 as usize - 1]
-    }
-}
-
-impl IndexMut<MachineId> for Vec<Machine> {
-    fn index_mut(&mut self, id: MachineId) -> &mut Machine {
-        &mut self[id.0 as usize - 1]
-    }
 }
 
 impl World {
@@ -145,7 +102,7 @@ impl World {
             plan,
             rng,
             now: Duration::ZERO,
-            agenda: Agenda::default(),
+            agenda: Agenda::new(),
             operator: Operator::default(),
             nemesis: Nemesis::default(),
             injury: None,
@@ -198,6 +155,12 @@ impl World {
         Ok(())
     }
 
+    /// Ends every fault, lets the cluster settle, and checks the history.
+    pub fn finish(&mut self) -> Checked {
+        let settled = self.settle();
+        self.check_history().and(settled)
+    }
+
     pub fn is_stormy(&self) -> bool {
         self.now < self.storm_end
     }
@@ -243,9 +206,9 @@ impl World {
 
     /// What happens next, unless a node takes a turn first or it comes after `end`.
     pub fn upcoming(&self, end: Duration) -> Option<&Happening> {
-        let &Reverse((due, _, slot)) = self.agenda.order.peek()?;
+        let due = self.agenda.due();
         let first = due <= end && self.machines.iter().filter_map(Machine::turn_due).all(|turn| due <= turn);
-        self.agenda.slots[slot].as_ref().filter(|_| first)
+        self.agenda.peek().filter(|_| first)
     }
 
     /// Lets one thing happen, or else moves the time to `end` and returns false.

@@ -10,11 +10,14 @@ use std::time::Duration;
 use tessera_check::{Call, History, Show, Workload};
 use tessera_protocol::{Answer, Failure, Operation, Reply, Request, RequestId, Ticket, Transaction};
 
-use crate::dice::{Dice, us};
-use crate::machine::{Input, WALL_ORIGIN};
-use crate::nemesis::Cue;
-use crate::world::{Breach, Checked, Happening, World};
-use crate::{Fault, MachineId, Plan};
+use super::nemesis::Cue;
+use super::{Happening, World};
+use crate::breach::{Breach, Checked};
+use crate::dice::Dice;
+use crate::id::MachineId;
+use crate::machine::Input;
+use crate::plan::{Fault, Plan};
+use crate::time::{WALL_ORIGIN, us};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct TaskId(u64);

@@ -3,10 +3,11 @@
 
 use tessera_protocol::{Comparison, Finding};
 
-use crate::MachineId;
+use super::World;
+use crate::breach::{Breach, Checked};
 use crate::dice::Dice;
+use crate::id::MachineId;
 use crate::machine::Input;
-use crate::world::{Breach, Checked, World};
 
 impl World {
     pub fn start_comparison(&mut self) -> Option<()> {

@@ -7,12 +7,14 @@ use tessera_protocol::map::{Map, Standing};
 use tessera_protocol::report::Condition;
 use tessera_protocol::{Cell, Request};
 
-use crate::dice::{Dice, ms};
-use crate::machine::{Machine, Process, WALL_ORIGIN};
-use crate::monitor::shown;
-use crate::trace::describe_range;
-use crate::world::{Breach, Checked, World};
-use crate::{Fault, MachineId};
+use super::World;
+use crate::breach::{Breach, Checked};
+use crate::describe::{describe_range, shown};
+use crate::dice::Dice;
+use crate::id::MachineId;
+use crate::machine::{Machine, Process};
+use crate::plan::Fault;
+use crate::time::{WALL_ORIGIN, ms};
 
 fn stuck(kind: &str, detail: String) -> Option<Breach> {
     Some(Breach::new(format!("stuck: {kind}"), detail))

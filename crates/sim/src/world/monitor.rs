@@ -4,14 +4,16 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use tessera_protocol::disk::{ReadWork, Writes};
-use tessera_protocol::map::{Map, Range};
+use tessera_protocol::map::{Map, Range, Step};
 use tessera_protocol::report::{Condition, Report};
 use tessera_protocol::{AttemptId, Cell, Epoch, Key, RangeId, Span, Timestamp, Value, Version};
 
-use crate::nemesis::Cue;
-use crate::trace::{describe_members, describe_range};
-use crate::world::{Breach, Checked, World};
-use crate::{Fault, MachineId};
+use super::World;
+use super::nemesis::Cue;
+use crate::breach::{Breach, Checked};
+use crate::describe::{describe_members, describe_range, shown};
+use crate::id::MachineId;
+use crate::plan::Fault;
 
 #[derive(Default)]
 pub struct Monitor {
@@ -178,8 +180,7 @@ fn copies_half(range: &Range, read: &ReadWork) -> bool {
     matches!(read, ReadWork::Chunk { span, .. } if is_half(span))
 }
 
-fn step_name(step: tessera_protocol::map::Step) -> &'static str {
-    use tessera_protocol::map::Step;
+fn step_name(step: Step) -> &'static str {
     match step {
         Step::Copying => "copying",
         Step::Joint => "joint",
@@ -200,8 +201,4 @@ fn only(key: &Key) -> Span {
 fn extends(longer: &Option<Value>, shorter: &Option<Value>) -> bool {
     let both = longer.as_ref().zip(shorter.as_ref());
     both.is_some_and(|(longer, shorter)| longer.len() > shorter.len() && longer.starts_with(shorter))
-}
-
-pub fn shown(value: &Option<Value>) -> String {
-    value.as_ref().map_or("nothing".into(), |value| tessera_check::Show(&**value).to_string())
 }

@@ -1,127 +1,25 @@
-//! A disk at work: four lanes that each take their time, around the real journal and a [`Store`].
+//! A disk at work: four lanes that each take their time.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use fastrand::Rng;
-use tessera_journal::{Error, Journal, MemoryFolder, Options};
 use tessera_protocol::disk::{BulkWork, Completion, JournalWork, ReadWork, StoreEdit, StoreWork};
 use tessera_protocol::{Entry, Position, Replay};
 
-use crate::MachineId;
+use super::{Happening, World};
+use crate::breach::{Breach, Checked};
 use crate::dice::Dice;
+use crate::disk::{Drive, Job};
+use crate::id::MachineId;
 use crate::machine::Input;
-use crate::store::{Backlog, Store, encode};
-use crate::world::{Breach, Checked, Happening, World};
-
-/// What outlives a process.
-#[derive(Clone)]
-pub struct Disk {
-    folder: MemoryFolder,
-    pub store: Store,
-    /// The journal has promised to keep this much.
-    pub synced: Position,
-    flipped: bool,
-    /// Its node may rightly be told to discard it.
-    pub suspect: bool,
-}
-
-impl Disk {
-    pub fn new(rng: &mut Rng) -> Self {
-        let folder = MemoryFolder::new(rng.u64(..));
-        Self { folder, store: Store::default(), synced: Position(0), flipped: false, suspect: false }
-    }
-
-    pub fn copy(&self) -> Self {
-        Self { folder: self.folder.fork(), ..self.clone() }
-    }
-
-    pub fn suspect(self) -> Self {
-        Self { suspect: true, ..self }
-    }
-
-    /// A sync that was under way gets some of the way.
-    pub fn crash(&mut self, mut drive: Drive, power_cut: bool, rng: &mut Rng) {
-        if drive.syncing {
-            self.folder.fail_after(rng.usize(..4));
-            drive.journal.sync().ok();
-        }
-        if power_cut {
-            self.folder.crash()
-        } else {
-            self.folder.mend()
-        }
-        self.store.crash(rng);
-    }
-
-    /// Seals the journal first, since damage to its very last group passes for a torn write.
-    pub fn flip_bit(&mut self) {
-        Journal::open(self.folder.clone(), Options::tiny()).and_then(|replay| replay.finish()).ok();
-        self.folder.flip_bit();
-        self.flipped = true;
-    }
-}
-
-/// What dies with a process.
-pub struct Drive {
-    journal: Journal<MemoryFolder>,
-    for_journal: Vec<JournalWork>,
-    syncing: bool,
-    for_store: VecDeque<StoreWork>,
-    storing: bool,
-    /// Visible to reads, but not yet reported.
-    stored: Vec<Position>,
-    /// Each with the number of batches that it covers.
-    flushes: VecDeque<(Position, u64)>,
-    for_bulk: VecDeque<BulkWork>,
-    backlog: Backlog,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub enum Lane {
-    Journal,
-    Store,
-    Reads,
-    Bulk,
-}
-
-impl Lane {
-    pub const ALL: [Self; 4] = [Self::Journal, Self::Store, Self::Reads, Self::Bulk];
-}
-
-pub enum Job {
-    Sync,
-    Write,
-    Flush,
-    Read(ReadWork),
-    Bulk,
-}
-
-impl Job {
-    fn lane(&self) -> Lane {
-        match self {
-            Self::Sync => Lane::Journal,
-            Self::Write | Self::Flush => Lane::Store,
-            Self::Read(_) => Lane::Reads,
-            Self::Bulk => Lane::Bulk,
-        }
-    }
-}
+use crate::store::encode;
 
 impl World {
     /// `None` if the journal finds the damage that was done to it.
     pub fn replay(&mut self, id: MachineId, replay: &mut Replay) -> Checked<Option<Drive>> {
         let disk = &mut self.machines[id].disk;
-        let (mark, synced, flipped) = (disk.store.mark(), disk.synced, std::mem::take(&mut disk.flipped));
-        let opened = Journal::open(disk.folder.clone(), Options::tiny()).and_then(|mut reader| {
-            let records = reader.by_ref().collect::<Result<Vec<_>, Error>>()?;
-            Ok((records, reader.finish()?))
-        });
-        let (records, journal) = match opened {
-            Ok(opened) => opened,
-            Err(Error::Corrupt(_) | Error::UnknownFormat(_)) if flipped => return Ok(None),
-            Err(error) => return Err(Breach::new("journal", format!("{id} has a sound disk, but: {error}"))),
-        };
+        let (mark, synced) = (disk.store.mark(), disk.synced);
+        let unreadable = |error| Breach::new("journal", format!("{id} has a sound disk, but: {error}"));
+        let Some((records, journal)) = disk.open().map_err(unreadable)? else { return Ok(None) };
         let (first, last) = (records.first().map_or(Position(1), |record| record.0), journal.last());
         if last < synced.max(mark) {
             let detail = format!("{id} synced p{synced} and stored p{mark}, but its journal ends at p{last}");
@@ -146,17 +44,7 @@ impl World {
         }
         self.machines[id].disk.synced = last;
         self.machines[id].disk.store.finish_replay();
-        Ok(Some(Drive {
-            journal,
-            for_journal: vec![],
-            syncing: false,
-            for_store: VecDeque::new(),
-            storing: false,
-            stored: vec![],
-            flushes: VecDeque::new(),
-            for_bulk: VecDeque::new(),
-            backlog: Backlog::new(self.plan.backlog_bytes),
-        }))
+        Ok(Some(Drive::new(journal, self.plan.backlog_bytes)))
     }
 
     fn trace_entries(&mut self, id: MachineId, verb: &str, position: Position, entries: &[Entry]) {

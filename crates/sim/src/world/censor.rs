@@ -9,11 +9,11 @@ use std::time::Duration;
 use tessera_protocol::map::Change;
 use tessera_protocol::message::{Message, ShareId, ToProposer, ToRange, ToShare};
 
-use crate::MachineId;
+use super::{Happening, World};
+use crate::describe::names;
 use crate::dice::Dice;
-use crate::network::{Parcel, Spell, Target};
-use crate::trace::names;
-use crate::world::{Happening, World};
+use crate::id::MachineId;
+use crate::network::{Parcel, Spell, Target, share};
 
 #[derive(Default)]
 pub struct Censor {
@@ -57,15 +57,6 @@ fn kind(message: &Message) -> Kind {
         Message::Range(_, inner) => Kind::Range(discriminant(inner)),
         Message::Proposer(_, inner) => Kind::Proposer(discriminant(inner)),
         _ => Kind::Other(discriminant(message)),
-    }
-}
-
-pub fn share(message: &Message) -> Option<ShareId> {
-    match message {
-        Message::Share(share, _) | Message::Proposer(share, _) | Message::Evaluated(share, ..) => {
-            Some(*share)
-        }
-        _ => None,
     }
 }
 

@@ -6,11 +6,12 @@ use std::time::Duration;
 use tessera_protocol::map::{Change, Map, Range, Reason, Refusal, Settings, Standing, Step};
 use tessera_protocol::{Epoch, NodeId, RangeId, Ticket};
 
+use super::{Happening, World};
+use crate::breach::{Breach, Checked};
 use crate::dice::Dice;
+use crate::id::MachineId;
 use crate::machine::Input;
-use crate::plan::draw_cut;
-use crate::world::{Breach, Checked, Happening, World};
-use crate::{Fault, MachineId};
+use crate::plan::{Fault, draw_cut};
 
 /// Something to propose as soon as the map allows it.
 #[derive(Clone, Copy)]

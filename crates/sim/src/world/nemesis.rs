@@ -5,13 +5,15 @@ use std::time::Duration;
 use strum::IntoEnumIterator;
 use tessera_protocol::report::Event;
 
-use crate::censor::Censor;
-use crate::dice::{Dice, ms, us};
-use crate::drive::Lane;
+use super::censor::Censor;
+use super::{Happening, World};
+use crate::describe::names;
+use crate::dice::Dice;
+use crate::disk::Lane;
+use crate::id::MachineId;
 use crate::network::{Parcel, Spell, Target};
-use crate::trace::names;
-use crate::world::{Happening, World};
-use crate::{Fault, MachineId};
+use crate::plan::Fault;
+use crate::time::{ms, us};
 
 /// Something that a node does, and that an ambush may be waiting for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -7,10 +7,12 @@
 use tessera_protocol::NodeId;
 use tessera_protocol::map::{Change, Map, Standing};
 
+use super::{Happening, World};
+use crate::breach::Breach;
 use crate::dice::Dice;
-use crate::drive::Disk;
-use crate::world::{Breach, Happening, World};
-use crate::{Fault, MachineId};
+use crate::disk::Disk;
+use crate::id::MachineId;
+use crate::plan::Fault;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Injury {

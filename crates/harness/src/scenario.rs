@@ -1,5 +1,5 @@
-//! Scripted stories on real processes. Each fails on a wrong answer or a wait without end. Unless a
-//! time or a rate is itself the promise, it only prints how long things took.
+//! Scripted stories on real processes. Each fails on a wrong answer or a wait without end. How long
+//! things took is only printed, since that depends on the machine.
 
 mod absence;
 mod loss;

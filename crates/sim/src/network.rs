@@ -92,6 +92,8 @@ pub struct Network {
     pub reordering: Spell,
     /// Its percentage is that of `Timing::quiet` which a hop takes.
     pub delay: Spell,
+    /// Added to whatever is sent to these machines.
+    pub lateness: BTreeMap<MachineId, Duration>,
     rules: BTreeMap<RuleId, Rule>,
     rules_made: u64,
     /// By sender and receiver.
@@ -128,7 +130,7 @@ impl Network {
     /// When the parcel arrives, if it overtakes no other on its link.
     pub fn line_up(&mut self, parcel: &Parcel, earliest: Duration) -> Duration {
         let last = &mut self.last_arrivals[parcel.from.0 as usize][parcel.to.0 as usize];
-        *last = earliest.max(*last);
+        *last = (earliest + self.lateness.get(&parcel.to).copied().unwrap_or_default()).max(*last);
         *last
     }
 

@@ -177,6 +177,11 @@ impl Script {
         })
     }
 
+    /// From now on the machine hears everything this much later.
+    pub fn delay(&mut self, machine: u32, lateness: Duration) {
+        self.world.network.lateness.insert(MachineId(machine), lateness);
+    }
+
     /// Lets an envelope arrive now, however long ago it was sent.
     pub fn deliver(&mut self, parcel: Parcel) {
         self.world.arrive(parcel);

@@ -1,5 +1,6 @@
 //! Nothing waits for a node that is away, and nothing piles up for it.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -21,7 +22,8 @@ const EPOCHS_SETTLING: u64 = 400;
 const LEVEL_PERCENT: u64 = 140;
 /// A small node's journal may take this much before it goes round, however early that is.
 const JOURNAL_MIB: u64 = 32;
-const WAKING_MAX: Duration = Duration::from_secs(5);
+/// A woken node may report an old map this often. On an idle machine that takes under five seconds.
+const STALE_REPORTS_MAX: u32 = 200;
 const CHANGES_PER_SECOND: u32 = 100;
 /// Requests gather in the sleeper's sockets for this long, and are the first thing that it sees.
 const AMBUSH: Duration = Duration::from_millis(200);
@@ -47,16 +49,20 @@ impl Stage<'_> {
             clients.ask_only(vec![SLEEPER]);
             sleep(AMBUSH).await;
             fleet.machines[SLEEPER].signal(Signal::CONT);
-            let woken = Instant::now();
+            let (woken, stale_reports) = (Instant::now(), Cell::new(0));
             eventually("the sleeper has the newest map", async || {
                 let epoch = cluster.nodes[SLEEPER].report().await.context("it does not answer")?.epoch;
+                stale_reports.update(|count| count + u32::from(epoch < after.epoch().0));
                 ensure!(epoch >= after.epoch().0, "it has epoch {epoch}");
                 Ok(())
             })
             .await?;
-            let waking = woken.elapsed();
-            say!("woken, it had epoch {} after {waking:.0?}", after.epoch());
-            ensure!(waking <= WAKING_MAX, "the sleeper took more than {WAKING_MAX:?} to get the newest map");
+            say!("woken, it had epoch {} after {:.0?}", after.epoch(), woken.elapsed());
+            let stale_reports = stale_reports.get();
+            ensure!(
+                stale_reports <= STALE_REPORTS_MAX,
+                "the sleeper reported an old map {stale_reports} times"
+            );
             clients.ask_only(fleet.all());
             sleep(AMBUSH * 5).await;
             Ok(())

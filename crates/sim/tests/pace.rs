@@ -1,0 +1,103 @@
+//! How soon things must happen, in simulated time, which is the same on every machine. The harness's
+//! scenarios `old-map` and `frozen-node` tell the same stories with real processes.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use fastrand::Rng;
+use tessera_protocol::map::{Change, Reason, Settings};
+use tessera_protocol::{NodeId, RangeId};
+use tessera_sim::{Plan, Script, Trace};
+
+const NODES: u32 = 7;
+const RANGES: [&[u32]; 8] =
+    [&[1, 2, 3], &[4, 5, 6], &[7, 1, 2], &[3, 4, 5], &[6, 7, 1], &[2, 3, 4], &[5, 6, 7], &[1, 3, 5]];
+const BEAT: Duration = Duration::from_millis(10);
+
+fn cluster(seed: u64) -> Script {
+    Script::traced(Plan { seed, ..Plan::calm(NODES as usize, &RANGES) }, Trace::default())
+}
+
+/// Sends one transaction across two ranges, to one of the first so many nodes, and lets a beat pass.
+fn transfer(cluster: &mut Script, nodes: u32, rng: &mut Rng) {
+    let payer = rng.usize(..RANGES.len());
+    let payee = (payer + rng.usize(1..RANGES.len())) % RANGES.len();
+    let [payer, payee] = [payer, payee].map(|range| format!("k{range}.{}", rng.u32(..1000)));
+    cluster.append(rng.u32(1..=nodes), &[&payer, &payee]);
+    cluster.run_for(BEAT);
+}
+
+/// The moves that were asked for and have not ended, each with its newcomer.
+#[derive(Default)]
+struct Moves(BTreeMap<RangeId, NodeId>);
+
+impl Moves {
+    /// Asks its newcomer for a move at random, unless every range is busy.
+    fn start(&mut self, cluster: &mut Script, rng: &mut Rng) -> Option<()> {
+        let resting =
+            cluster.map().ranges().filter(|range| !range.is_system() && !self.0.contains_key(&range.id));
+        let range = rng.choice(resting.collect::<Vec<_>>())?;
+        let outsiders = (1..=NODES).map(NodeId).filter(|node| !range.replicas().contains(node));
+        let (from, to) = (*rng.choice(range.replicas())?, rng.choice(outsiders.collect::<Vec<_>>())?);
+        let range = range.id;
+        self.0.insert(range, to);
+        cluster
+            .propose(to.0, Change::Move { range, from: Some(from), to: Some(to), reason: Reason::Operator });
+        Some(())
+    }
+
+    fn unfinished(&self, cluster: &Script) -> BTreeMap<RangeId, NodeId> {
+        let ended = |range, to| {
+            cluster
+                .map()
+                .range(range)
+                .is_some_and(|range| range.step().is_none() && range.replicas().contains(&to))
+        };
+        self.0.clone().into_iter().filter(|&(range, to)| !ended(range, to)).collect()
+    }
+}
+
+#[test]
+fn five_ranges_a_second_move_though_one_node_hears_everything_late() {
+    const BEATS_PER_MOVE: u32 = 20;
+    const DUE: u32 = 75;
+    // Those of the last second may still be waiting for a range at rest.
+    const STARTED_MIN: u32 = 70;
+    for seed in 0..8 {
+        let (mut cluster, mut rng) = (cluster(seed), Rng::with_seed(seed));
+        let (mut moves, mut started) = (Moves::default(), 0);
+        cluster.delay(NODES, Duration::from_millis(300));
+        // Until a node has noticed that it is late, it refuses changes that its old map does not allow.
+        (0..300).for_each(|_| transfer(&mut cluster, NODES, &mut rng));
+        for beat in 0..DUE * BEATS_PER_MOVE {
+            let due = (beat + BEATS_PER_MOVE / 2) / BEATS_PER_MOVE;
+            if started < due && moves.start(&mut cluster, &mut rng).is_some() {
+                started += 1;
+            }
+            // An operator hears of a move's end a beat later, when the system range's replicas all have.
+            moves.0 = moves.unfinished(&cluster);
+            transfer(&mut cluster, NODES, &mut rng);
+        }
+        assert!(started >= STARTED_MIN, "seed {seed}: {started} of {DUE} moves started");
+        cluster.run_until(|cluster| moves.unfinished(cluster).is_empty());
+        cluster.delay(NODES, Duration::ZERO);
+        cluster.finish();
+    }
+}
+
+#[test]
+fn a_node_that_missed_a_thousand_epochs_has_the_newest_within_five_seconds() {
+    let (mut cluster, mut rng) = (cluster(0), Rng::with_seed(0));
+    let (absence, last) = (cluster.isolate(&[NODES]), cluster.map().epoch().0 + 1000);
+    cluster.pause(NODES, Duration::from_secs(3600));
+    while cluster.map().epoch().0 < last {
+        let settings = Settings { moves_per_node: rng.usize(1..100), ..cluster.map().settings().clone() };
+        cluster.propose(1, Change::Configure(settings));
+        transfer(&mut cluster, NODES - 1, &mut rng);
+    }
+    cluster.lift(absence);
+    cluster.pause(NODES, Duration::ZERO);
+    cluster.run_for(Duration::from_secs(5));
+    assert_eq!(cluster.node(NODES).map().unwrap().epoch(), cluster.map().epoch());
+    cluster.finish();
+}

@@ -16,7 +16,8 @@ use rcgen::{
     PublicKeyData,
 };
 
-use crate::{AUTHORITIES_FILE, CERTIFICATE_FILE, Error, Identity, KEY_FILE};
+use crate::credentials::{AUTHORITIES_FILE, CERTIFICATE_FILE, KEY_FILE};
+use crate::{Error, Identity};
 
 const AUTHORITY_KEY_FILE: &str = "ca.key";
 /// A new certificate works at once on a machine whose clock is behind by less than this.

@@ -14,7 +14,7 @@ use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
-use crate::tls::Loaded;
+use crate::credentials::Credentials;
 use crate::{Identity, Tls};
 
 pub struct Secured {
@@ -22,7 +22,7 @@ pub struct Secured {
     peer: Option<Arc<Identity>>,
     tls: Tls,
     /// The certificates and the round in which the peer was last found good.
-    checked_under: Arc<Loaded>,
+    checked_under: Arc<Credentials>,
     checked_in: u64,
 }
 
@@ -30,11 +30,11 @@ impl Secured {
     pub(crate) fn new(
         stream: TlsStream<BufReader<TcpStream>>,
         tls: Tls,
-        loaded: Arc<Loaded>,
+        credentials: Arc<Credentials>,
     ) -> io::Result<Self> {
         let peer = chain(&stream).first().map(|certificate| Identity::read(certificate).map(Arc::new));
         let peer = peer.transpose().map_err(io::Error::other)?;
-        Ok(Self { stream: Box::new(stream), peer, checked_in: tls.round(), tls, checked_under: loaded })
+        Ok(Self { stream: Box::new(stream), peer, checked_in: tls.round(), tls, checked_under: credentials })
     }
 
     /// `None` only for a caller of [`Port::Http`](crate::Port::Http) that showed no certificate.

@@ -5,6 +5,7 @@
 
 mod authority;
 mod connection;
+mod credentials;
 mod error;
 mod identity;
 mod rules;
@@ -12,12 +13,8 @@ mod tls;
 
 pub use self::authority::Authority;
 pub use self::connection::Secured;
+pub use self::credentials::Port;
 pub use self::error::Error;
 pub use self::identity::{Identity, Role};
 pub use self::rules::{Denied, Privilege};
-pub use self::tls::{Port, Tls};
-
-/// The files of a holder's folder, named as in a Kubernetes TLS secret.
-pub const AUTHORITIES_FILE: &str = "ca.crt";
-pub const CERTIFICATE_FILE: &str = "tls.crt";
-pub const KEY_FILE: &str = "tls.key";
+pub use self::tls::Tls;

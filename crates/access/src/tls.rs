@@ -7,21 +7,17 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
-use std::{fmt, fs, io, thread};
+use std::{fmt, io, thread};
 
 use parking_lot::Mutex;
-use rustls::client::Resumption;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::WebPkiClientVerifier;
-use rustls::server::danger::ClientCertVerifier;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::pki_types::{CertificateDer, ServerName};
 use tokio::io::BufReader;
 use tokio::net::TcpStream;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tracing::{info, warn};
 
-use crate::{AUTHORITIES_FILE, CERTIFICATE_FILE, Error, Identity, KEY_FILE, Role, Secured};
+use crate::credentials::{Credentials, Files};
+use crate::{Error, Identity, Port, Role, Secured};
 
 const ROUND: Duration = Duration::from_secs(1);
 const WARN_BEFORE_EXPIRY: Duration = Duration::from_secs(14 * 24 * 60 * 60);
@@ -29,42 +25,21 @@ const ROUNDS_BETWEEN_WARNINGS: u64 = 60 * 60;
 /// Left to itself, rustls asks the kernel for 4 KiB at a time.
 const READ_BYTES: usize = 32 << 10;
 
-/// The three ports of a node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Port {
-    Client,
-    Peer,
-    /// The only one that completes a handshake without a certificate, for health checks.
-    Http,
-}
-
 /// Cheap to clone.
 #[derive(Clone)]
 pub struct Tls(Arc<Shared>);
 
 struct Shared {
     folder: PathBuf,
-    current: Mutex<Arc<Loaded>>,
+    current: Mutex<Arc<Credentials>>,
     rounds: AtomicU64,
-}
-
-/// The contents of the authorities' file, the certificate's and the key's.
-type Files = [Vec<u8>; 3];
-
-pub(crate) struct Loaded {
-    files: Files,
-    identity: Identity,
-    verifier: Arc<dyn ClientCertVerifier>,
-    /// Both by [`Port`].
-    acceptors: [TlsAcceptor; 3],
-    connectors: [TlsConnector; 3],
 }
 
 impl Tls {
     /// Takes `ca.crt`, `tls.crt` and `tls.key` from the folder, now and whenever they change.
     pub fn load(folder: impl AsRef<Path>) -> Result<Self, Error> {
         let folder = folder.as_ref();
-        let current = Mutex::new(Arc::new(Loaded::new(folder, read(folder)?)?));
+        let current = Mutex::new(Arc::new(Credentials::new(folder, Files::read(folder)?)?));
         let shared = Arc::new(Shared { folder: folder.into(), current, rounds: AtomicU64::new(0) });
         let watched = Arc::downgrade(&shared);
         let watcher = thread::Builder::new().name("certificates".into());
@@ -85,7 +60,7 @@ impl Tls {
     /// Whether those who dial this `HOST:PORT` will accept this process's certificate.
     pub fn is_valid_at(&self, address: &str) -> bool {
         let check = || {
-            let certificate = CertificateDer::from_pem_slice(&self.current().files[1]).ok()?;
+            let certificate = CertificateDer::from_pem_slice(&self.current().files.chain).ok()?;
             rustls::client::verify_server_name(&(&certificate).try_into().ok()?, &host(address).ok()?).ok()
         };
         check().is_some()
@@ -93,23 +68,24 @@ impl Tls {
 
     /// The handshake of the side that listens. It has no time limit of its own.
     pub async fn accept(&self, port: Port, stream: TcpStream) -> io::Result<Secured> {
-        let loaded = self.current();
-        let stream = loaded.acceptors[port as usize].accept(BufReader::with_capacity(READ_BYTES, stream));
-        Secured::new(stream.await?.into(), self.clone(), loaded)
+        let credentials = self.current();
+        let stream =
+            credentials.acceptors[port as usize].accept(BufReader::with_capacity(READ_BYTES, stream));
+        Secured::new(stream.await?.into(), self.clone(), credentials)
     }
 
     /// The handshake of the side that dialled `HOST:PORT`, where only a node may answer.
     pub async fn connect(&self, port: Port, address: &str, stream: TcpStream) -> io::Result<Secured> {
-        let (loaded, stream) = (self.current(), BufReader::with_capacity(READ_BYTES, stream));
-        let stream = loaded.connectors[port as usize].connect(host(address)?, stream).await?;
-        let secured = Secured::new(stream.into(), self.clone(), loaded)?;
+        let (credentials, stream) = (self.current(), BufReader::with_capacity(READ_BYTES, stream));
+        let stream = credentials.connectors[port as usize].connect(host(address)?, stream).await?;
+        let secured = Secured::new(stream.into(), self.clone(), credentials)?;
         match secured.peer() {
             Some(peer) if peer.role == Role::Node => Ok(secured),
             _ => Err(io::Error::other("its certificate is not a node's")),
         }
     }
 
-    pub(crate) fn current(&self) -> Arc<Loaded> {
+    pub(crate) fn current(&self) -> Arc<Credentials> {
         self.0.current.lock().clone()
     }
 
@@ -119,84 +95,9 @@ impl Tls {
     }
 }
 
-impl Loaded {
-    fn new(folder: &Path, files: Files) -> Result<Self, Error> {
-        let [trusted_path, chain_path, key_path] = paths(folder);
-        let mut roots = RootCertStore::empty();
-        for authority in CertificateDer::pem_slice_iter(&files[0]) {
-            roots.add(authority.map_err(Error::at(&trusted_path))?).map_err(Error::at(&trusted_path))?;
-        }
-        let chain: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(&files[1]).collect();
-        let chain = chain.map_err(Error::at(&chain_path))?;
-        let key = PrivateKeyDer::from_pem_slice(&files[2]).map_err(Error::at(&key_path))?;
-
-        #[allow(
-            deprecated,
-            reason = "ring lacks post-quantum key exchange, but builds with no further tools"
-        )]
-        let (roots, provider) = (Arc::new(roots), Arc::new(rustls::crypto::ring::default_provider()));
-        let verifiers = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
-        let verifier = verifiers.clone().build().map_err(Error::at(&trusted_path))?;
-        let lenient = verifiers.allow_unauthenticated().build().map_err(Error::at(&trusted_path))?;
-        verify(&*verifier, &chain).map_err(Error::at(&chain_path))?;
-        let identity = Identity::read(&chain[0]).map_err(Error::at(&chain_path))?;
-
-        // No session is resumed, so each connection shows a certificate that is valid at the time.
-        let acceptor = |verifier, protocol: &str| {
-            let mut config = ServerConfig::builder_with_provider(provider.clone())
-                .with_protocol_versions(&[&rustls::version::TLS13])?
-                .with_client_cert_verifier(verifier)
-                .with_single_cert(chain.clone(), key.clone_key())?;
-            config.alpn_protocols = vec![protocol.into()];
-            config.send_tls13_tickets = 0;
-            Ok::<_, rustls::Error>(Arc::new(config).into())
-        };
-        let connector = |protocol: &str| {
-            let mut config = ClientConfig::builder_with_provider(provider.clone())
-                .with_protocol_versions(&[&rustls::version::TLS13])?
-                .with_root_certificates(roots.clone())
-                .with_client_auth_cert(chain.clone(), key.clone_key())?;
-            config.alpn_protocols = vec![protocol.into()];
-            config.resumption = Resumption::disabled();
-            Ok::<_, rustls::Error>(Arc::new(config).into())
-        };
-        let both = || {
-            let acceptors = [
-                acceptor(verifier.clone(), "h2")?,
-                acceptor(verifier.clone(), "tessera")?,
-                acceptor(lenient, "http/1.1")?,
-            ];
-            Ok::<_, rustls::Error>((
-                acceptors,
-                [connector("h2")?, connector("tessera")?, connector("http/1.1")?],
-            ))
-        };
-        let (acceptors, connectors) = both().map_err(Error::at(&key_path))?;
-        Ok(Self { files, identity, verifier, acceptors, connectors })
-    }
-
-    pub fn trusts(&self, chain: &[CertificateDer]) -> bool {
-        verify(&*self.verifier, chain).is_ok()
-    }
-}
-
-fn verify(verifier: &dyn ClientCertVerifier, chain: &[CertificateDer]) -> Result<(), rustls::Error> {
-    let (own, intermediates) = chain.split_first().ok_or(rustls::Error::NoCertificatesPresented)?;
-    verifier.verify_client_cert(own, intermediates, UnixTime::now()).map(drop)
-}
-
 fn host(address: &str) -> io::Result<ServerName<'static>> {
     let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
     host.to_owned().try_into().map_err(io::Error::other)
-}
-
-fn paths(folder: &Path) -> [PathBuf; 3] {
-    [AUTHORITIES_FILE, CERTIFICATE_FILE, KEY_FILE].map(|name| folder.join(name))
-}
-
-fn read(folder: &Path) -> Result<Files, Error> {
-    let [trusted, chain, key] = paths(folder).map(|path| fs::read(&path).map_err(Error::at(&path)));
-    Ok([trusted?, chain?, key?])
 }
 
 fn watch(shared: &Weak<Shared>) {
@@ -222,11 +123,11 @@ fn watch(shared: &Weak<Shared>) {
 
 impl Shared {
     fn reload(&self) -> Result<(), Error> {
-        let (files, current) = (read(&self.folder)?, self.current.lock().clone());
+        let (files, current) = (Files::read(&self.folder)?, self.current.lock().clone());
         if files == current.files {
             return Ok(());
         }
-        let (next, was) = (Loaded::new(&self.folder, files)?, &current.identity);
+        let (next, was) = (Credentials::new(&self.folder, files)?, &current.identity);
         if was.role == Role::Node && (&next.identity.name, next.identity.role) != (&was.name, was.role) {
             return Err(Error::at(&self.folder)(format!("it is for {}, and this is {was}", next.identity)));
         }

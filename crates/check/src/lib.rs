@@ -11,6 +11,7 @@
 //! [`Workload`] makes such transactions, and [`check`] judges the [`History`].
 
 mod anomaly;
+mod fit;
 mod graph;
 mod group;
 mod history;

@@ -9,9 +9,10 @@ use std::time::Duration;
 use foldhash::HashMap;
 use tessera_protocol::Verdict;
 
+use crate::fit::{Misfit, fit};
 use crate::graph::{Graph, Reason};
 use crate::group::{Group, Groups};
-use crate::model::{self, Misfit, Versions};
+use crate::model::Versions;
 use crate::outcome::Run;
 use crate::show::text;
 use crate::{Anomaly, Kind, Show};
@@ -73,7 +74,7 @@ impl<'a, 'b> Past<'a, 'b> {
     }
 
     fn fit(&self, run: &Run<'a>, state: usize) -> Result<(), Misfit> {
-        model::fit(run, self.group, state, self.versions)
+        fit(run, self.group, state, self.versions)
     }
 
     /// The first and last state that the run can have seen. `None` if it may have seen a latecomer.

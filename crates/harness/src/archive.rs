@@ -5,10 +5,11 @@ use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tessera_check::Show;
 use tessera_protocol::{
-    Answer, Key, Operation, Outcome, Request, RequestId, Row, Scan, Span, Transaction, Uuid, Value,
+    Answer, Key, Operation, Outcome, Request, RequestId, Row, Scan, Span, Transaction, Value,
 };
 
 use crate::cluster::Cluster;
+use crate::keys::fresh_id;
 
 const OUTCOMES_KEPT: usize = 1000;
 const ROWS_PER_WRITE: usize = 100;
@@ -19,10 +20,6 @@ pub struct Archive {
     span: Span,
     rows: Vec<(Key, Row)>,
     outcomes: Vec<(RequestId, Outcome)>,
-}
-
-pub fn fresh_id(home: Key) -> RequestId {
-    RequestId { home, uuid: Uuid(uuid::Uuid::now_v7().into_bytes()) }
 }
 
 impl Archive {

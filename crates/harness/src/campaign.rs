@@ -10,17 +10,17 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use tessera_check::{Keys, Mix};
-use tessera_protocol::Key;
 use tokio::time::{Instant, sleep_until};
 
 use crate::archive::{self, Archive};
 use crate::clients::{Clients, Load};
 use crate::cluster::{Cluster, PATIENCE};
+use crate::deck::Deck;
 use crate::fleet::Fleet;
-use crate::nemesis::{Deck, Fault, Nemesis};
+use crate::keys::{region, splits};
+use crate::nemesis::{Fault, Nemesis};
 use crate::operator::operate;
 
-const RANGES_PER_REGION: usize = 4;
 /// Impatient enough to act within a round.
 const AUTOPILOT: &str = "settings --autopilot on --repair-after 2s --merge-after 5s --range-size 3MiB";
 
@@ -37,16 +37,6 @@ pub struct Options {
     /// Changes of the map that are asked for each second
     #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u32).range(1..))]
     changes: u32,
-}
-
-/// More load gets more keys, so that conflicts stay about as likely.
-pub fn region(prefix: &str, rate: u32) -> Keys {
-    let slots = (rate as usize / 50).max(24);
-    Keys { prefix: prefix.into(), slots, writes_per_group: Some(64), value_bytes_max: 300 }
-}
-
-pub fn splits(keys: &Keys) -> impl Iterator<Item = Key> {
-    (0..RANGES_PER_REGION).map(|range| keys.slot_start(range * keys.slots / RANGES_PER_REGION))
 }
 
 pub struct Campaign<'a> {

@@ -18,8 +18,7 @@ use tokio::time::sleep;
 
 use crate::clients::Clients;
 use crate::cluster::{Cluster, PATIENCE};
-use crate::machine::Machine;
-use crate::machine::bytes_in;
+use crate::machine::{Machine, bytes_in};
 use crate::nemesis::{Fault, Nemesis};
 
 const PAGE_BYTES: usize = 4096;

@@ -6,7 +6,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tessera_protocol::map::Map;
+use tessera_protocol::map::{Map, Range};
 use tessera_protocol::{Key, NodeId};
 use tokio::time::{sleep, timeout};
 
@@ -144,6 +144,10 @@ impl Fleet {
     pub fn machine_of(&self, map: &Map, node: NodeId) -> Option<usize> {
         let name = &map.member(node).filter(|_| map.is_present(node))?.profile.name;
         self.machines.iter().position(|machine| machine.name == *name)
+    }
+
+    pub fn machines_of(&self, map: &Map, range: &Range) -> Vec<usize> {
+        range.replicas().iter().filter_map(|&node| self.machine_of(map, node)).collect()
     }
 
     pub fn member_on(&self, map: &Map, machine: usize) -> Option<NodeId> {

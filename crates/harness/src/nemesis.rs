@@ -14,6 +14,7 @@ use tokio::time::sleep;
 
 use crate::clients::Clients;
 use crate::cluster::eventually;
+use crate::deck::Deck;
 use crate::fleet::Fleet;
 use crate::machine::Machine;
 use crate::network::Flaw;
@@ -61,26 +62,6 @@ impl Fault {
     pub fn is_damage(self) -> bool {
         use Fault::*;
         matches!(self, EmptyDisk | OldDisk | JournalFlip | JournalTailFlip | DataFlip)
-    }
-}
-
-/// Deals every card once before any comes again, so that even a short run has them all.
-pub struct Deck<T> {
-    cards: Vec<T>,
-    left: Vec<T>,
-}
-
-impl<T: Clone> Deck<T> {
-    pub fn new(cards: impl IntoIterator<Item = T>) -> Self {
-        Self { cards: cards.into_iter().collect(), left: vec![] }
-    }
-
-    pub fn deal(&mut self, rng: &mut Rng) -> Option<T> {
-        if self.left.is_empty() {
-            self.left.clone_from(&self.cards);
-            rng.shuffle(&mut self.left);
-        }
-        self.left.pop()
     }
 }
 

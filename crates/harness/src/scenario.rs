@@ -12,10 +12,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use tessera_check::Mix;
 
-use crate::campaign::{region, splits};
 use crate::clients::{Clients, Load};
 use crate::cluster::{Cluster, PATIENCE};
 use crate::fleet::Fleet;
+use crate::keys::{region, splits};
 
 const LOAD: Load = Load { rate: 300, clients: 32 };
 

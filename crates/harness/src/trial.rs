@@ -14,10 +14,10 @@ use tessera_protocol::map::{Map, Range};
 use tessera_protocol::{Answer, Key, Operation, Reply, Request, Scan, Span, Transaction};
 use tokio::time::timeout;
 
-use crate::archive::fresh_id;
 use crate::clients::Clients;
 use crate::cluster::{Cluster, eventually};
 use crate::fleet::Fleet;
+use crate::keys::{fresh_id, home_in};
 
 /// How long a range without a majority is given to commit something.
 const TEMPTATION: Duration = Duration::from_millis(500);
@@ -119,8 +119,4 @@ impl Trial<'_> {
         let operations = (0..keys.slots).step_by(keys.slots.div_ceil(SCANS_MAX)).map(scan).collect();
         Request::Transact(Transaction { operations, ..Default::default() })
     }
-}
-
-pub fn home_in(range: &Range) -> Key {
-    range.span.start.clone().max(Key::new([0]))
 }

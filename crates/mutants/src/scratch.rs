@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use crate::Mutant;
 use crate::graft::{self, Sources};
 
-/// The simulator's test programs, less the one that only runs seeds.
+/// Those of the simulator's test programs that answer within seconds. Seeds are run apart.
 const SUITES: [&str; 3] = ["scenarios", "schedules", "exhaustive"];
 /// Seconds after which a mutant is taken to loop for ever.
 const PATIENCE: &str = "600";

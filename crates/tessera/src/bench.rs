@@ -3,7 +3,8 @@
 use anyhow::{Result, ensure};
 use tessera_bench::{Target, read, transfer};
 
-use crate::{Common, identity};
+use crate::certificate;
+use crate::common::Common;
 
 /// Measure a cluster under load, and check its answers
 #[derive(clap::Subcommand)]
@@ -24,7 +25,7 @@ pub fn threads() -> usize {
 }
 
 pub async fn run(command: Command, common: &Common) -> Result<()> {
-    let target = Target { addresses: common.addr.clone(), tls: identity::tls().cloned() };
+    let target = Target { addresses: common.addr.clone(), tls: certificate::tls().cloned() };
     let report = match command {
         Command::Transfer(args) => transfer::run(target, args).await?,
         Command::Read(args) => read::run(target, args).await?,

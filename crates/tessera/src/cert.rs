@@ -9,7 +9,7 @@ use serde_json::json;
 use tessera_access::{Authority, Identity, Role};
 use tessera_protocol::Key;
 
-use crate::Common;
+use crate::common::Common;
 use crate::output::{escape, unescape};
 use crate::serve::label;
 

@@ -13,8 +13,8 @@ use tessera_protocol::map::{Map, Range};
 use tessera_protocol::{NodeId, RangeId};
 
 use self::walk::{Checked, walk};
-use crate::Common;
 use crate::cluster::Cluster;
+use crate::common::Common;
 use crate::exit::Exit;
 use crate::output::{count, escape, note};
 use crate::progress::{Pending, wait};

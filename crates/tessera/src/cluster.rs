@@ -18,8 +18,8 @@ use tokio::time::{sleep, timeout};
 use tonic::transport::Channel;
 use tonic::{Code, Response, Status};
 
+use crate::certificate;
 use crate::exit::Exit;
-use crate::identity;
 use crate::output::{note, some_of};
 
 /// How long a node has for what it can answer from memory.
@@ -44,7 +44,7 @@ pub async fn ask<T>(
     limit: Duration,
     call: impl AsyncFnOnce(&mut Admin) -> Result<Response<T>, Status>,
 ) -> Result<T, Status> {
-    let mut admin = tessera_client::admin(address, identity::tls())
+    let mut admin = tessera_client::admin(address, certificate::tls())
         .map_err(|error| Status::invalid_argument(error.to_string()))?;
     let answer =
         timeout(limit, call(&mut admin)).await.map_err(|_| Status::deadline_exceeded("no answer in time"))?;
@@ -91,7 +91,7 @@ impl Cluster {
         Err(Exit::Unreachable.because(format!(
             "no node gave its map ({}); name running nodes with --addr, or start some with `tessera dev`{}",
             some_of(reasons),
-            identity::hint()
+            certificate::hint()
         )))
     }
 

@@ -16,9 +16,10 @@ use tessera_client::{
 use tonic::Code;
 
 use self::step::Step;
+use crate::certificate;
+use crate::common::Common;
 use crate::exit::Exit;
 use crate::output::{escape, note, unescape};
-use crate::{Common, identity};
 
 const TXN_HELP: &str = "\
 Steps:
@@ -101,7 +102,7 @@ pub struct ScanArgs {
 pub async fn run(command: Command, common: &Common) -> Result<()> {
     // A resend can lose the results of a write, which a person would rather wait for.
     let options =
-        Options { slow: Duration::from_millis(500), tls: identity::tls().cloned(), ..Options::default() };
+        Options { slow: Duration::from_millis(500), tls: certificate::tls().cloned(), ..Options::default() };
     let client = &Client::connect_with(&common.addr, options).await.map_err(failure)?;
     match command {
         Command::Get { key } => {
@@ -213,7 +214,7 @@ fn failure(error: Error) -> anyhow::Error {
         Error::Rejected { code: Code::PermissionDenied, .. } => Exit::Denied.because(error),
         Error::Rejected { .. } => Exit::Invalid.because(error),
         Error::NotApplied(Cause::Connection { .. }) => {
-            Exit::Unreachable.because(format!("{error}{}", identity::hint()))
+            Exit::Unreachable.because(format!("{error}{}", certificate::hint()))
         }
         Error::NotApplied(_) => Exit::Unreachable.because(error),
         Error::Unknown { id, cause } => Exit::Unknown.because(format!(

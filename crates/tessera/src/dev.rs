@@ -15,11 +15,12 @@ use tessera_protocol::map::Autopilot;
 use self::fleet::Fleet;
 pub use self::folder::Folder;
 use self::folder::{Listing, Plan};
+use crate::common::Common;
 use crate::exit::Exit;
-use crate::init::{Founding, is_candidate};
+use crate::founding::Founding;
 use crate::output::{count, note};
 use crate::roll_call::RollCall;
-use crate::{Common, identity, signals};
+use crate::{certificate, signals};
 
 /// How often the nodes and the folder are looked at.
 const TICK: Duration = Duration::from_millis(250);
@@ -74,7 +75,7 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
         None => Plan { nodes, zones: zones.into(), base_port, tls },
     };
     if plan.tls {
-        identity::adopt(&folder.certify("admin", Role::Admin)?)?;
+        certificate::adopt(&folder.certify("admin", Role::Admin)?)?;
     }
     let mut fleet = Fleet::new(folder, plan, serve_options)?;
     let result = tokio::select! {
@@ -87,10 +88,10 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
 
 async fn tend(fleet: &mut Fleet, founding: &Founding, autopilot: Autopilot, common: &Common) -> Result<()> {
     let addresses = fleet.start_all().await?;
-    let identities = attend(fleet, RollCall::answering(&addresses)).await?.into_answers();
-    if identities.iter().all(is_candidate) {
-        founding.check(identities.len())?;
-        founding.found(identities, autopilot).await?;
+    let answers = attend(fleet, RollCall::answering(&addresses)).await?.into_answers();
+    if answers.iter().all(|answer| answer.token.is_some()) {
+        founding.check(answers.len())?;
+        founding.found(answers, autopilot).await?;
     }
     attend(fleet, RollCall::serving(&fleet.addresses())).await?;
     let listing = fleet.publish()?;
@@ -145,10 +146,10 @@ fn welcome(fleet: &Fleet, listing: &Listing, common: &Common) -> String {
         true => String::new(),
         false => format!("  export TESSERA_ADDR={}\n", first.join(",")),
     };
-    if identity::tls().is_some() {
+    if certificate::tls().is_some() {
         export += &format!("  export TESSERA_CERTS={}\n", fleet.folder().certs().join("admin").display());
     }
-    let scheme = if identity::tls().is_some() { "https" } else { "http" };
+    let scheme = if certificate::tls().is_some() { "https" } else { "http" };
     format!(
         "{} serving, with data and logs in {}. Ctrl-C stops them.\nThe console is at {scheme}://{}/. Try:\n{export}  \
          tessera status\n  tessera put greeting hello\n  tessera bench transfer --seconds 10",

@@ -13,8 +13,8 @@ use tessera_api::{name_of, pb};
 use tessera_protocol::map::{Map, Range};
 use tessera_protocol::{NodeId, RangeId};
 
-use crate::Common;
 use crate::cluster::{Cluster, Reports};
+use crate::common::Common;
 use crate::output::{escape, roughly, some_of};
 use crate::progress::{Progress, held_up};
 

@@ -2,15 +2,17 @@
 
 mod bench;
 mod cert;
+mod certificate;
 mod check;
 mod cluster;
+mod common;
 mod completions;
 mod config;
 mod data;
 mod dev;
 mod exit;
 mod explain;
-mod identity;
+mod founding;
 mod init;
 mod logging;
 mod node;
@@ -23,11 +25,12 @@ mod settings;
 mod signals;
 mod status;
 
-use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser};
+
+use crate::common::Common;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -49,25 +52,6 @@ struct Cli {
     command: Command,
     #[command(flatten)]
     common: Common,
-}
-
-/// The flags that every command takes.
-#[derive(clap::Args)]
-#[command(next_help_heading = "Common options")]
-struct Common {
-    /// Client addresses of nodes of the cluster [default: those of `tessera dev`]
-    #[arg(long, global = true, env = "TESSERA_ADDR", value_name = "HOST:PORT", value_delimiter = ',')]
-    #[arg(default_value = "127.0.0.1:7401,127.0.0.1:7404,127.0.0.1:7407", hide_default_value = true)]
-    addr: Vec<String>,
-    /// A TOML file whose keys are flags of `serve`. Variables win over it, and flags over both
-    #[arg(long, global = true, env = config::VARIABLE, value_name = "FILE")]
-    config: Option<PathBuf>,
-    /// A folder with ca.crt, tls.crt and tls.key, as `tessera cert` makes it; turns TLS on
-    #[arg(long, global = true, env = "TESSERA_CERTS", value_name = "DIR")]
-    certs: Option<PathBuf>,
-    /// Print one JSON object on stdout, and progress on stderr
-    #[arg(long, global = true)]
-    json: bool,
 }
 
 #[derive(clap::Subcommand)]
@@ -117,7 +101,7 @@ fn run(Cli { command, common }: Cli) -> Result<()> {
     if let Some(folder) = &common.certs
         && !matches!(command, Command::Dev(_) | Command::Cert(_) | Command::Completions(_))
     {
-        identity::adopt(folder)?;
+        certificate::adopt(folder)?;
     }
     let threads = match &command {
         Command::Serve(args) => args.client_threads(),

@@ -13,8 +13,8 @@ use tessera_protocol::map::{Map, Range, Standing};
 use tessera_protocol::placement::drain_plan;
 use tessera_protocol::{NodeId, RangeId};
 
-use crate::Common;
 use crate::cluster::Cluster;
+use crate::common::Common;
 use crate::dev::Folder;
 use crate::exit::Exit;
 use crate::output::{count, note, roughly};

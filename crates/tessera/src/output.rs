@@ -1,26 +1,8 @@
-//! What commands print: a result on stdout, for people or as JSON, and everything else on stderr.
+//! How commands word things, and their notes, which go to stderr.
 
 use std::fmt::{Display, Write as _};
 use std::io::{self, Write as _};
 use std::time::Duration;
-
-use tabwriter::TabWriter;
-
-use crate::Common;
-
-impl Common {
-    /// Tabs in the text separate columns. A reader that has gone away, as `head` does, is no failure.
-    pub fn print(&self, json: serde_json::Value, text: impl Display) {
-        let mut stdout = io::stdout().lock();
-        if self.json {
-            _ = writeln!(stdout, "{json}");
-        } else {
-            let mut columns = TabWriter::new(stdout);
-            _ = text.to_string().lines().try_for_each(|line| writeln!(columns, "{line}"));
-            _ = columns.flush();
-        }
-    }
-}
 
 pub fn note(text: impl Display) {
     _ = writeln!(io::stderr(), "{text}");

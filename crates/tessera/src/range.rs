@@ -13,8 +13,8 @@ use tessera_api::{name_of, pb};
 use tessera_protocol::map::{self, Map, Range, Reason, Refusal, Step};
 use tessera_protocol::{Key, NodeId, RangeId};
 
-use crate::Common;
 use crate::cluster::Cluster;
+use crate::common::Common;
 use crate::exit::Exit;
 use crate::output::{escape, note, roughly, unescape};
 use crate::progress::{Pending, wait};

@@ -4,18 +4,26 @@ use std::fmt;
 use std::time::{Duration, Instant};
 
 use tessera_api::pb;
+use tessera_api::pb::identify_response::Place;
 
 use crate::cluster::{PATIENCE, ask_each};
-use crate::init::Identity;
 use crate::output::{note, some_of};
 
 const PAUSE: Duration = Duration::from_millis(50);
 const NOTED_EVERY: Duration = Duration::from_secs(5);
 
+/// What a node said of itself.
+pub struct Answer {
+    pub address: String,
+    pub profile: pb::Profile,
+    /// Only a node that has no cluster yet has one.
+    pub token: Option<u64>,
+}
+
 pub struct RollCall {
     must_serve: bool,
     missing: Vec<String>,
-    answers: Vec<Identity>,
+    answers: Vec<Answer>,
     noted: Instant,
 }
 
@@ -35,8 +43,10 @@ impl RollCall {
                 .await;
         for (address, answer) in std::mem::take(&mut self.missing).into_iter().zip(answers) {
             match answer {
-                Ok(identity) if identity.serving || !self.must_serve => {
-                    self.answers.push((address, identity))
+                Ok(pb::IdentifyResponse { profile, place, serving, .. }) if serving || !self.must_serve => {
+                    let token =
+                        if let Some(Place::CandidateToken(token)) = place { Some(token) } else { None };
+                    self.answers.push(Answer { address, profile: profile.unwrap_or_default(), token });
                 }
                 _ => self.missing.push(address),
             }
@@ -60,7 +70,7 @@ impl RollCall {
         self.missing.retain(|missing| missing != address);
     }
 
-    pub fn into_answers(self) -> Vec<Identity> {
+    pub fn into_answers(self) -> Vec<Answer> {
         self.answers
     }
 }

@@ -22,7 +22,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::exit::Exit;
 use crate::logging::Log;
-use crate::{identity, signals};
+use crate::{certificate, signals};
 
 /// How long a stopping node goes on serving the clients that are slow to leave.
 const HANDOVER: Duration = Duration::from_secs(3);
@@ -167,7 +167,7 @@ pub async fn run(args: Args) -> Result<()> {
         client_address: client.advertised,
         http_address: http.advertised,
     };
-    let tls = identity::tls().cloned();
+    let tls = certificate::tls().cloned();
     tls.iter().try_for_each(|tls| check_certificate(tls, &profile))?;
     let listeners = Listeners {
         client: bind(client.local, "clients").await?,
@@ -240,7 +240,7 @@ impl Network {
         let refuse = |problem| Err(Exit::Invalid.because(format!("{local} {problem}")));
         let advertised = match (advertised, &self.advertise) {
             _ if local.port() == 0 => return refuse("has no fixed port, which others need to find the node"),
-            _ if !local.ip().is_loopback() && !self.insecure && identity::tls().is_none() => {
+            _ if !local.ip().is_loopback() && !self.insecure && certificate::tls().is_none() => {
                 return refuse(
                     "is open to other machines without TLS; add --certs, or if they are trusted, --insecure",
                 );

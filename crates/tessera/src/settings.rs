@@ -10,8 +10,8 @@ use tessera_api::pb;
 use tessera_api::pb::change_request::Change;
 use tessera_protocol::map::{Autopilot, Map};
 
-use crate::Common;
 use crate::cluster::Cluster;
+use crate::common::Common;
 
 /// Show the cluster's settings, or change them while it runs
 #[derive(clap::Args)]

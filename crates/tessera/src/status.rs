@@ -10,8 +10,8 @@ use tessera_protocol::map::{Health, Map, Member, Range, Standing};
 use tessera_protocol::{Epoch, RangeId};
 
 use self::autopilot::AutopilotStatus;
-use crate::Common;
 use crate::cluster::{Cluster, Reports};
+use crate::common::Common;
 use crate::output::{count, escape};
 use crate::progress::{Progress, held_up};
 

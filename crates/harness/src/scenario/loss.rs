@@ -9,9 +9,9 @@ use tessera_check::Mix;
 use tokio::time::{Instant, sleep};
 
 use super::Stage;
-use crate::campaign::{region, splits};
 use crate::clients::{Clients, Load};
 use crate::cluster::PATIENCE;
+use crate::keys::{region, splits};
 use crate::network::Flaw;
 use crate::operator::operate;
 use crate::trial::Trial;
@@ -29,7 +29,7 @@ impl Stage<'_> {
         let (fleet, cluster, keys) = (self.fleet, self.cluster, region("harness-a", LOAD.rate));
         fleet.found(fleet.machines.len(), 1, &splits(&keys).collect::<Vec<_>>()).await?;
         let map = cluster.map_where(|_| true, PATIENCE).await.context("no node has a map")?;
-        let replicas = self.machines_of(&map, map.range_of(&keys.slot_start(0)));
+        let replicas = fleet.machines_of(&map, map.range_of(&keys.slot_start(0)));
         let (dead, lossy) = replicas.split_at(1);
         let clients = Clients::new(cluster.clone(), keys, LOAD, Mix::default(), self.seed);
         let trials = async {

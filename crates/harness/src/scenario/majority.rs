@@ -13,10 +13,10 @@ use tessera_protocol::{Answer, Failure, Key, Operation, RangeId, Reply, Request,
 use tokio::time::{Instant, sleep};
 
 use super::Stage;
-use crate::archive::fresh_id;
 use crate::clients::Clients;
 use crate::cluster::{PATIENCE, eventually};
-use crate::trial::{Trial, home_in};
+use crate::keys::{fresh_id, home_in};
+use crate::trial::Trial;
 
 const OUTAGE: Duration = Duration::from_secs(4);
 const PROBES: u32 = 40;
@@ -42,9 +42,10 @@ impl Stage<'_> {
     async fn cross_into_outage(&self, how: &str, stop: impl Fn(usize)) -> Result<()> {
         let (cluster, map) = (self.cluster, self.cluster.map());
         let dead = map.ranges().next().context("there is no range")?;
-        let stopped = self.machines_of(&map, dead)[..2].to_vec();
+        let stopped = self.fleet.machines_of(&map, dead)[..2].to_vec();
         let survives = |range: &&Arc<Range>| {
-            !range.is_system() && !stopped.iter().all(|index| self.machines_of(&map, range).contains(index))
+            !range.is_system()
+                && !stopped.iter().all(|index| self.fleet.machines_of(&map, range).contains(index))
         };
         let living: Vec<_> = map.ranges().filter(survives).collect();
         let keys = [key_in(living[0], how), key_in(dead, how)];
@@ -103,7 +104,7 @@ impl Stage<'_> {
         let (fleet, cluster, before) = (self.fleet, self.cluster, self.cluster.map());
         let range = before.range(id).context("the range is gone")?;
         let step = |map: &Map| map.range(id).and_then(|range| range.step());
-        let replicas = self.machines_of(&before, range);
+        let replicas = fleet.machines_of(&before, range);
         let (source, stayer, target) = (replicas[0], replicas[1], fleet.all_but(&replicas)[0]);
         let [from, to] = [source, target].map(|index| fleet.machines[index].name.clone());
         let change = Change::Move(pb::MoveRange { range: id.0, from, to, for_merge: false });
@@ -142,7 +143,7 @@ impl Stage<'_> {
             cluster.map_where(|map| step(map).is_none(), PATIENCE).await.context("the move never ends")?;
         if caught {
             let arrived =
-                after.range(id).is_some_and(|range| self.machines_of(&after, range).contains(&target));
+                after.range(id).is_some_and(|range| fleet.machines_of(&after, range).contains(&target));
             ensure!(refused > 0, "nothing was refused without a majority of the {set} set");
             ensure!(arrived, "the move did not go on to its target");
             say!(
@@ -154,9 +155,5 @@ impl Stage<'_> {
             );
         }
         Ok(caught)
-    }
-
-    pub(super) fn machines_of(&self, map: &Map, range: &Range) -> Vec<usize> {
-        range.replicas().iter().filter_map(|&node| self.fleet.machine_of(map, node)).collect()
     }
 }

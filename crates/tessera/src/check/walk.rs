@@ -12,9 +12,9 @@ use tessera_protocol::{Key, NodeId};
 use tokio::time::{sleep, timeout};
 use tonic::Code;
 
+use crate::certificate;
 use crate::cluster::{Admin, Cluster, PATIENCE};
 use crate::exit::Exit;
-use crate::identity;
 use crate::output::{count, note};
 
 const SHOWN_EVERY: Duration = Duration::from_secs(1);
@@ -129,7 +129,7 @@ impl Walker<'_> {
                 let map = &self.cluster.map;
                 let voters = map.range_of(&self.start).replicas();
                 let Some(voter) = map.member(voters[self.turn % voters.len()]) else { return Ok(None) };
-                none.insert(tessera_client::admin(&voter.profile.client_address, identity::tls())?)
+                none.insert(tessera_client::admin(&voter.profile.client_address, certificate::tls())?)
             }
         };
         match timeout(PATIENCE, admin.compare(request)).await {

@@ -1,0 +1,102 @@
+//! The only way that a cluster comes to be, for `tessera init` and `tessera dev`.
+//!
+//! The first map names each founder with the token of its running process. So the map is good for
+//! those processes alone, and neither a second `init` nor a node that lost its disk can found again.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::Result;
+use bytes::Bytes;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use tessera_api::{checked_key, encode_map, pb};
+use tessera_protocol::map::{Autopilot, Candidate, Map, Settings};
+use tessera_protocol::placement::founding_layout;
+use tessera_protocol::{ClusterId, Key};
+use tonic::Code;
+
+use crate::cluster::{Admin, PATIENCE, ask, ask_each};
+use crate::exit::Exit;
+use crate::output::unescape;
+use crate::roll_call::Answer;
+
+/// The keys that `--ranges` cuts evenly are `acct/00000000` up to this number.
+const ACCOUNTS: u64 = 100_000_000;
+
+#[derive(clap::Args)]
+pub struct Founding {
+    /// Replicas of each range
+    #[arg(long, default_value = "3")]
+    #[arg(value_parser = PossibleValuesParser::new(["3", "5"]).try_map(|text| text.parse::<usize>()))]
+    replicas: usize,
+    /// Ranges into which the keys acct/00000000 to acct/99999999 are cut
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u64).range(1..=1_000_000))]
+    ranges: u64,
+    /// A further key at which a range starts; may be repeated
+    #[arg(long, value_name = "KEY", value_parser = unescape)]
+    split_at: Vec<Bytes>,
+    /// How long outcomes are kept, and so how long a request may be sent again; cannot change later
+    #[arg(long, default_value = "24h", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    retention: Duration,
+}
+
+impl Founding {
+    pub fn check(&self, founders: usize) -> Result<()> {
+        let replicas = self.replicas;
+        if founders < replicas {
+            return Err(Exit::Invalid.because(format!("{replicas} replicas need at least {replicas} nodes")));
+        }
+        if self.retention < Duration::from_secs(1) {
+            return Err(Exit::Invalid.because("--retention must be at least a second"));
+        }
+        self.boundaries().map(drop)
+    }
+
+    pub async fn found(&self, mut answers: Vec<Answer>, autopilot: Autopilot) -> Result<Map> {
+        answers.sort_by_cached_key(|answer| (answer.profile.name.len(), answer.profile.name.clone()));
+        let addresses: Vec<_> = answers.iter().map(|answer| answer.address.clone()).collect();
+        let founders = candidates(answers)?;
+        let layout = founding_layout(&founders, &self.boundaries()?, self.replicas);
+        let settings =
+            Settings { replicas: self.replicas, retention: self.retention, autopilot, ..Settings::default() };
+        let map = Map::found(ClusterId(fastrand::u64(1..)), settings, founders, layout);
+
+        let request = pb::FoundRequest { map: encode_map(&map) };
+        let give = async |admin: &mut Admin| admin.found(request.clone()).await;
+        // Of two commands that race for the same founders, the first founder lets one through.
+        ask(&addresses[0], PATIENCE, &give).await.map_err(|status| match status.code() {
+            Code::FailedPrecondition | Code::InvalidArgument => Exit::Refused.because(status.message()),
+            _ => Exit::Unknown.because(format!(
+                "{} did not confirm the founding ({}); run this again, which is safe",
+                addresses[0],
+                status.message()
+            )),
+        })?;
+        // The founders also pass the map on, so one that misses it here still gets it.
+        ask_each(&addresses[1..], PATIENCE, &give).await;
+        Ok(map)
+    }
+
+    fn boundaries(&self) -> Result<Vec<Key>> {
+        let even =
+            (1..self.ranges).map(|cut| Ok(Key::new(format!("acct/{:08}", cut * ACCOUNTS / self.ranges))));
+        let chosen = self.split_at.iter().map(|key| checked_key("--split-at", key));
+        even.chain(chosen).collect::<Result<_, _>>().map_err(|invalid| Exit::Invalid.because(invalid))
+    }
+}
+
+fn candidates(answers: Vec<Answer>) -> Result<Vec<Candidate>> {
+    let (mut names, mut peer_addresses) = (BTreeSet::new(), BTreeSet::new());
+    let candidate = |Answer { profile, token, .. }| {
+        let Some(token) = token else {
+            let advice = "a cluster is founded once, and further nodes need only `tessera serve --join`";
+            return Err(Exit::Refused.because(format!("{} already has a cluster; {advice}", profile.name)));
+        };
+        if !names.insert(profile.name.clone()) || !peer_addresses.insert(profile.peer_address.clone()) {
+            let advice = "list each founder once, and give each its own name and address";
+            return Err(Exit::Refused.because(format!("{} answered twice; {advice}", profile.name)));
+        }
+        Ok(Candidate { profile: profile.into(), token })
+    };
+    answers.into_iter().map(candidate).collect()
+}

@@ -76,3 +76,8 @@ In the protocol. Scripts are in `crates/sim/tests/schedules/regressions.rs`.
   body. Found by reading. Guarded by `a_replica_whose_witnesses_both_crash_while_it_recollects_waits_for_them`.
 - The same if its *only* witness did so: the fix above waited for some majority to be up, though only a voter has the body. Found by
   reading that fix. Guarded by `a_replica_that_has_heard_of_a_vote_waits_for_its_body` and `an_answer_is_all_that_a_witness_need_give`.
+- Replicas differed for good after a disk lost a *fence*: one holder had reached a floor without an attempt, and a recollected vote then gave
+  that attempt a quorum. Found by reading. Guarded by `a_belated_vote_revives_nothing_that_a_lost_fence_ruled_out`.
+- A rolled-back node that was itself paused for its first second took that for its witness's silence, and a write was lost. Found by reading.
+  Guarded by `a_node_that_is_slow_to_start_still_waits_for_its_witness`.
+- A merge in the middle of a recollection threw away the answers so far. Found by reading. Guarded by `an_heir_keeps_what_was_recollected`.

@@ -57,4 +57,9 @@ disk went back. For those we worked through, and did not build, exact marks for 
 a stricter vote in normal running, and still fail on a second restart. Above all, a slip in them would give wrong answers after *ordinary*
 restarts, which today's one high mark rules out at a glance. Waiting for the absent node would stop a range whenever one node is down and another restarts.
 
+**"As if the requests had come late" was wrong too**, in one case. A late request meets the replica's fence, and if the disk has lost
+that fence, a vote revives what a floor elsewhere has ruled out. Casting no vote is no better: had a vote been lost instead, an accept
+that rests on it may be on its way, and the stream must name the attempt. The replica cannot tell which it lost, so it does what is right
+in both: the attempt goes into its stream, and proposers are told that it has no vote.
+
 **What is left** takes an old disk and an absent replica at once, which is two failures of three, with nobody in reach who counted the lost vote.

@@ -33,7 +33,7 @@ pub(crate) struct Context {
     pub limits: Limits,
     pub map: Map,
     pub clock: Clock,
-    pub started_at: Instant,
+
     /// When this node last missed a letter, or one of its replicas fell behind.
     pub disturbed_at: Instant,
     /// Counts turns, from 1.
@@ -137,7 +137,7 @@ impl Context {
             limits: config.limits.clone(),
             map,
             clock: Clock::new(now),
-            started_at: now.monotonic,
+
             disturbed_at: now.monotonic,
             turn: 1,
             random,

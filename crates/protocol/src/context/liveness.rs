@@ -153,6 +153,11 @@ impl Context {
             || self.journal.pending_bytes > 2 * self.limits.unstored_bytes.max(4 << 20)
     }
 
+    /// Its boot is synced, and its disk has not stalled since.
+    pub fn may_write_letters(&self) -> bool {
+        self.journal.synced() >= self.chain.current().start && !self.disk_has_stalled()
+    }
+
     /// Catching up goes no faster than this allows, or a slow disk would be given enough to stall.
     pub fn disk_is_busy(&self) -> bool {
         self.journal.pending_bytes > self.limits.unstored_bytes / 16

@@ -90,7 +90,7 @@ impl Member {
         let context = &mut self.context;
         context.clock.set(now);
         self.replicas.end_replay(context);
-        context.started_at = now.monotonic;
+
         context.counters = Default::default();
         context.output = Output::default();
         context.witnessed_before_start = context.witnessed;

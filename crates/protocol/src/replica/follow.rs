@@ -113,6 +113,9 @@ impl Replica {
             heir.recollection = None;
         }
         for old in &mut former {
+            if let Some((ours, theirs)) = heir.recollection.as_mut().zip(old.recollection.as_ref()) {
+                ours.inherit(theirs);
+            }
             heir.progress.join(&old.progress, &range);
             heir.backlog.inherit(&old.backlog);
             heir.fences.extend(old.fences.iter().filter(|(id, _)| range.generation(**id).is_some()));

@@ -8,8 +8,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::Replica;
+use super::vote::ABSTENTION;
 use crate::attempt::{Decision, Share, ShareId};
 use crate::context::Context;
 use crate::journal::Fact;
@@ -25,9 +27,12 @@ const ENCLOSED_BYTES_MAX: usize = 1 << 20;
 
 pub(super) struct Recollection {
     nonce: u64,
-    since: Instant,
+    /// How long its questions have had to be answered in. Time in which it stood still does not count.
+    waited: Duration,
+    looked_at: Instant,
     /// The highest timestamp that the node had witnessed by then.
     witnessed: Timestamp,
+
     ask_at: Instant,
     /// The last body that was asked for. The next are asked for as soon as it has come.
     fetched_to: Option<ShareId>,
@@ -40,7 +45,7 @@ struct Heard {
     from: Nodes,
     stances: BTreeMap<ShareId, Vec<(NodeId, Stance)>>,
     bodies: BTreeMap<ShareId, Arc<Share>>,
-    fences: Vec<(GenerationId, Timestamp)>,
+    fences: Vec<(NodeId, GenerationId, Timestamp)>,
 }
 
 impl Recollection {
@@ -48,12 +53,38 @@ impl Recollection {
         let (nonce, now, witnessed) = (context.random.u64(..), context.now(), context.witnessed);
         Box::new(Self {
             nonce,
-            since: now,
+            waited: Duration::ZERO,
             witnessed,
             ask_at: now,
+            looked_at: now,
             fetched_to: None,
             heard: Heard::default(),
         })
+    }
+
+    /// Returns whether it is time to ask again.
+    fn pass_time(&mut self, context: &Context) -> bool {
+        let (now, timing) = (context.now(), &context.timing);
+        if context.may_write_letters() {
+            // Ticks are closer together than this, unless the node stands still.
+            self.waited += (now - self.looked_at).min(timing.quiet);
+        }
+        self.looked_at = now;
+        let due = self.ask_at <= now;
+        if due {
+            self.ask_at = now + (self.waited / 2).min(timing.straggler / 8).max(timing.quiet / 2);
+        }
+        due
+    }
+
+    /// An heir asks everyone again, but a witness that has answered may not live to do it twice.
+    pub fn inherit(&mut self, former: &Self) {
+        let (heard, earlier) = (&mut self.heard, &former.heard);
+        for (&id, stances) in &earlier.stances {
+            heard.stances.entry(id).or_default().extend(stances);
+        }
+        heard.bodies.extend(earlier.bodies.clone());
+        heard.fences.extend(&earlier.fences);
     }
 }
 
@@ -83,7 +114,7 @@ impl Replica {
         let Some(recollection) = self.recollection.as_mut().filter(awaited) else { return };
         let heard = &mut recollection.heard;
         heard.from.push(node);
-        heard.fences.extend(memory.fences);
+        heard.fences.extend(memory.fences.into_iter().map(|(generation, bound)| (node, generation, bound)));
         heard.bodies.extend(memory.bodies.into_iter().map(|share| (share.id, share)));
         for (id, stance) in memory.stances {
             heard.stances.entry(id).or_default().push((node, stance));
@@ -95,11 +126,7 @@ impl Replica {
     /// Asks for what is missing, and adopts what it has heard once nothing is.
     pub(super) fn recollect(&mut self, context: &mut Context) {
         let Some(mut recollection) = self.recollection.take() else { return };
-        let may_ask = recollection.ask_at <= context.now();
-        if may_ask {
-            let pause = ((context.now() - recollection.since) / 2).min(context.timing.straggler / 4);
-            recollection.ask_at = context.now() + pause.max(context.timing.quiet / 2);
-        }
+        let may_ask = recollection.pass_time(context);
         if self.has_heard_enough(context, &recollection) {
             self.sift(context, &mut recollection.heard);
             let missing: Vec<_> =
@@ -128,13 +155,8 @@ impl Replica {
         if self.range.generations().all(|open| !open.has_voter(context.me) && open.quorum(has_answered)) {
             return true;
         }
-        let has_waited = |since| context.now() - since >= context.timing.straggler;
-        // A peer that refuses connections just after a start may be starting too.
-        let is_excused = |node| {
-            has_waited(recollection.since)
-                || !context.map.is_present(node)
-                || context.is_down(node) && has_waited(context.started_at)
-        };
+        let is_excused =
+            |node| recollection.waited >= context.timing.straggler || !context.map.is_present(node);
         let mut sets = self.range.generations().flat_map(|generation| &generation.sets);
         self.holders.iter().all(|&node| has_answered(node) || is_excused(node))
             && sets.all(|set| !set.contains(&context.me) || majority(set, has_answered))
@@ -172,9 +194,7 @@ impl Replica {
     fn ask_for_body(&self, context: &mut Context, id: ShareId, stances: &[(NodeId, Stance)]) {
         let mut sources = self.others(context);
         sources.retain(|node| !context.is_down(*node));
-        let has_voted =
-            |node: &NodeId| stances.iter().any(|(other, stance)| other == node && stance.vote.is_some());
-        let voter = sources.iter().copied().find(has_voted);
+        let voter = sources.iter().copied().find(|&node| has_voted(stances, node));
         for node in sources.into_iter().filter(|&node| voter.is_none_or(|voter| voter == node)) {
             context.send(node, Message::Share(id, ToShare::Ask { asker: id.generation, body: true }));
         }
@@ -237,7 +257,7 @@ impl Replica {
                 self.decide(context, id, decision);
             }
         }
-        heard.fences.iter().for_each(|&(generation, bound)| self.fence(context, generation, bound));
+        heard.fences.iter().for_each(|&(_, generation, bound)| self.fence(context, generation, bound));
         context.write(Fact::Witnessed(self.highest_witnessed));
     }
 
@@ -247,17 +267,27 @@ impl Replica {
     fn belated_vote(&self, context: &Context, recollection: &Recollection, id: ShareId) -> Timestamp {
         let (generation, time, heard) =
             (self.generation(id.generation), id.attempt.time, &recollection.heard);
-        let agrees = |node| {
-            heard.stances[&id].iter().any(|(other, stance)| *other == node && stance.vote == Some(time))
-        };
+        let stances = &heard.stances[&id];
+        let agrees = |node| stances.iter().any(|(other, stance)| *other == node && stance.vote == Some(time));
         let unopposed = heard.from.iter().all(|&node| agrees(node) || !generation.has_voter(node));
+        let shuts_out = |&(node, fenced, bound): &(NodeId, GenerationId, Timestamp)| {
+            fenced == id.generation && time < bound && generation.has_voter(node) && !has_voted(stances, node)
+        };
         if generation.quorum(agrees) || unopposed && time > recollection.witnessed {
-            return time;
+            time
+        } else if heard.fences.iter().any(shuts_out) {
+            // A fence of its own may be lost too, and with that one have shown a holder that the attempt is invalid.
+            ABSTENTION
+        } else {
+            time.max(self.witnessed_ever(context).next())
         }
-        time.max(self.witnessed_ever(context).next())
     }
 
     fn witnessed_ever(&self, context: &Context) -> Timestamp {
         self.highest_witnessed.max(context.witnessed_before_start)
     }
+}
+
+fn has_voted(stances: &[(NodeId, Stance)], node: NodeId) -> bool {
+    stances.iter().any(|(other, stance)| *other == node && stance.vote.is_some())
 }

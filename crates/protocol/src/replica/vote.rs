@@ -17,6 +17,8 @@ use crate::{NodeId, Timestamp};
 
 /// A replica always has room for this many, so that a full node starves none of its ranges.
 const RECORDS_RESERVED: usize = 4;
+/// Puts an attempt into this replica's stream as a vote does, but no proposer may count it (R14).
+pub(super) const ABSTENTION: Timestamp = Timestamp(0);
 
 impl Replica {
     pub(super) fn on_pre_accept(&mut self, context: &mut Context, from: NodeId, share: Arc<Share>) {
@@ -26,6 +28,7 @@ impl Replica {
             || context.disk_is_swamped()
             || votes && self.spares_its_disk(context);
         let reply = match self.records.get(&id).and_then(|record| record.vote) {
+            Some(ABSTENTION) => ToProposer::Late(self.highest),
             Some(vote) => ToProposer::Vote(vote),
             None if full && self.records.len() >= RECORDS_RESERVED && !self.range.is_system() => {
                 ToProposer::Busy(None)
@@ -138,7 +141,11 @@ impl Replica {
         let (fact, reply) = match proposal {
             None => (
                 Fact::Promised(id, ballot),
-                ToProposer::Promise { ballot, vote: record.vote, accepted: record.accepted },
+                ToProposer::Promise {
+                    ballot,
+                    vote: record.vote.filter(|&vote| vote != ABSTENTION),
+                    accepted: record.accepted,
+                },
             ),
             Some(decision) => {
                 record.accepted = Some((ballot, decision));

@@ -5,6 +5,7 @@ mod feeding;
 mod halves;
 mod holes;
 mod hub;
+mod recollection;
 mod regressions;
 mod rules;
 

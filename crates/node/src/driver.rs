@@ -1,8 +1,9 @@
 //! The core thread's loop: wait for input, run one turn, hand its output to the other threads.
 
+use std::mem;
 use std::pin::pin;
+use std::thread::{self, Scope};
 use std::time::{Duration, Instant};
-use std::{mem, thread};
 
 use foldhash::HashMap;
 use tessera_protocol::map::Refusal;
@@ -18,11 +19,19 @@ use crate::error::Fault;
 use crate::inbox::{Command, Input};
 use crate::pace::{self, Pace};
 use crate::process::Process;
+use crate::relief::Relief;
 use crate::requests::Callers;
 
 /// How long a stopping node goes on after its last reply, so that the replicas hear how its last
 /// attempts ended and need not recover them.
 const FAREWELL: Duration = Duration::from_millis(50);
+/// Going to sleep and waking takes about this long.
+const REST_MIN: Duration = Duration::from_micros(80);
+
+enum Pause {
+    Strained,
+    Stopped,
+}
 
 pub struct Driver<'scope, 'env> {
     process: &'env Process,
@@ -34,20 +43,42 @@ pub struct Driver<'scope, 'env> {
     comparers: HashMap<Ticket, oneshot::Sender<Option<Comparison>>>,
     /// Of the map last published.
     epoch: Option<Epoch>,
+    pace: Pace,
+    relief: Relief,
+    stop_at: Option<Instant>,
 }
 
 impl<'scope, 'env> Driver<'scope, 'env> {
     pub fn new(process: &'env Process, disk: DiskThreads<'scope, 'env>, node: Node, clock: Clock) -> Self {
-        let (callers, proposers) = (Callers::new(process.inbox.traffic.clone()), HashMap::default());
-        Self { process, disk, node, clock, callers, proposers, comparers: HashMap::default(), epoch: None }
+        let (resources, now) = (&process.options.resources, Instant::now());
+        Self {
+            process,
+            disk,
+            node,
+            clock,
+            callers: Callers::new(process.inbox.traffic.clone()),
+            proposers: HashMap::default(),
+            comparers: HashMap::default(),
+            epoch: None,
+            pace: Pace::new(resources.gather_max, resources.busy_rate, now),
+            relief: Relief::new(now),
+            stop_at: None,
+        }
     }
 
     /// Returns `Ok` when the node was asked to stop, and has.
-    pub async fn run(mut self) -> Result<(), Fault> {
+    pub fn run(mut self, scope: &'scope Scope<'scope, 'env>) -> Result<(), Fault> {
+        let runtime = &self.process.runtime;
+        while let Pause::Strained = runtime.block_on(self.take_turns())? {
+            self.process.meters.add(Meter::Reliefs, 1);
+            self.relief.call(scope, runtime)?;
+        }
+        Ok(())
+    }
+
+    async fn take_turns(&mut self) -> Result<Pause, Fault> {
         let Process { options, inbox, meters, .. } = self.process;
-        let mut pace = Pace::new(options.resources.gather_max, options.resources.busy_rate, Instant::now());
         let mut due = Instant::now();
-        let mut stop_at: Option<Instant> = None;
         let mut timer = pin!(sleep_until(due.into()));
         loop {
             if timer.deadline() > due.into() || timer.is_elapsed() {
@@ -62,7 +93,7 @@ impl<'scope, 'env> Driver<'scope, 'env> {
             let (stop, more) = (input.stop, input.more);
             let start = Instant::now();
             let output = self.turn(input)?;
-            let earliest = pace.after_turn(start, pace::work_in(&output));
+            let earliest = self.pace.after_turn(start, pace::work_in(&output));
             self.hand_off(output)?;
             let end = Instant::now();
             meters.add(Meter::Turns, 1);
@@ -74,16 +105,19 @@ impl<'scope, 'env> Driver<'scope, 'env> {
             if stop {
                 let finished = self.callers.is_empty() && self.proposers.is_empty();
                 let limit = end + if finished { FAREWELL } else { options.config.timing.request };
-                let limit = *stop_at.insert(stop_at.map_or(limit, |earlier| earlier.min(limit)));
+                let limit = *self.stop_at.insert(self.stop_at.map_or(limit, |earlier| earlier.min(limit)));
                 if end >= limit {
-                    return Ok(());
+                    return Ok(Pause::Stopped);
                 }
                 due = due.min(limit);
+            }
+            if options.resources.relief && self.relief.after_turn(start, end) {
+                return Ok(Pause::Strained);
             }
             // The letters leave.
             yield_now().await;
             let rest = earliest.saturating_duration_since(Instant::now());
-            if !more && !rest.is_zero() {
+            if !more && rest >= REST_MIN {
                 // Deaf to its sockets, the thread costs those who write to it no wake-up.
                 thread::sleep(rest);
                 // One yield finds the sockets that are ready, and the next reads them.

@@ -2,7 +2,7 @@
 //!
 //! One *core thread* owns the state machine and runs its turns (`driver`). Everything that it hears
 //! comes through the `inbox`, and its output is handed on a turn's worth at a time: to `disk` for the
-//! journal and the store, and to `peers`, which on a small machine runs on the core thread between turns.
+//! journal and the store, and to `peers`, which runs on the core thread between turns, unless that needs `relief`.
 //!
 //! A *life* is the time that a process spends on one disk. When the disk can no longer be trusted,
 //! it is set aside (`folder`) and the next life begins as a candidate, behind the same [`Handle`]
@@ -21,6 +21,7 @@ mod options;
 mod pace;
 mod peers;
 mod process;
+mod relief;
 mod replay;
 mod requests;
 mod traffic;
@@ -64,19 +65,8 @@ pub fn start(options: Options) -> Result<(Handle, Running), Error> {
     let handle = Handle::new(inbox.clone(), map_receiver, meters.clone());
     let run = move || {
         let runtime = runtime::Builder::new_current_thread().enable_all().build().map_err(Error::Thread)?;
-        let network = match options.resources.network_threads {
-            0 => None,
-            threads => Some(
-                runtime::Builder::new_multi_thread()
-                    .worker_threads(threads)
-                    .thread_name("peers")
-                    .enable_all()
-                    .build()
-                    .map_err(Error::Thread)?,
-            ),
-        };
         let peers = Peers::start(
-            network.as_ref().unwrap_or(&runtime).handle().clone(),
+            runtime.handle().clone(),
             listener,
             options.tls.clone(),
             &options.resources,

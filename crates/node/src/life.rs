@@ -55,7 +55,7 @@ impl Process {
         thread::scope(|scope| {
             let threads = DiskThreads::new(scope, &disk, resources, &self.inbox, &self.meters);
             self.inbox.open();
-            let end = self.runtime.block_on(Driver::new(self, threads, node, clock).run());
+            let end = Driver::new(self, threads, node, clock).run(scope);
             self.inbox.close();
             end
         })?;

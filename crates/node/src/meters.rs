@@ -14,6 +14,8 @@ pub enum Meter {
     Turns,
     /// Near a million a second, the core thread is what limits the node.
     TurnMicroseconds,
+    /// Times that a second thread took over the connections to peers.
+    Reliefs,
     JournalSyncs,
     JournalSyncMicroseconds,
     JournalBytes,

@@ -22,9 +22,8 @@ pub struct Options {
 /// How much of the machine a node may use, beside the protocol's own limits.
 #[derive(Clone, Debug)]
 pub struct Resources {
-    /// Threads that encode, send, receive and decode envelopes. With none, the core thread does that
-    /// between turns, which takes less CPU in all, but leaves it less time for the protocol.
-    pub network_threads: usize,
+    /// Whether a second thread may serve the connections to peers while the core thread is at its limit.
+    pub relief: bool,
     /// The most threads that load cells, and the most that scan. Each starts when first needed.
     pub reader_threads: usize,
     /// Bytes of envelopes that may wait for one peer.
@@ -41,9 +40,9 @@ impl Default for Resources {
     fn default() -> Self {
         // On a single core, the threads and packets that one turn sets off compete with the next turn.
         let cores = available_parallelism().map_or(1, usize::from);
-        let (gather_us, busy_rate) = if cores == 1 { (5000, 2_000.0) } else { (1000, 40_000.0) };
+        let (gather_us, busy_rate) = if cores == 1 { (5000, 2_000.0) } else { (200, 40_000.0) };
         Self {
-            network_threads: usize::from(cores > 2),
+            relief: cores > 2,
             reader_threads: 4,
             peer_queue_bytes: 64 << 20,
             gather_max: Duration::from_micros(gather_us),
@@ -58,7 +57,7 @@ impl Resources {
     /// For hundreds of nodes on one machine.
     pub fn small() -> Self {
         Self {
-            network_threads: 0,
+            relief: false,
             reader_threads: 1,
             peer_queue_bytes: 16 << 20,
             store: tessera_store::Options::small(),

@@ -13,7 +13,7 @@ use crate::peers::Peers;
 use crate::{Meters, Options};
 
 pub struct Process {
-    /// Runs the driver on the core thread, and the connections to peers if they have no thread of their own.
+    /// Runs the driver on the core thread, and the connections to peers.
     pub runtime: Runtime,
     pub options: Options,
     pub folder: DataFolder,

@@ -105,13 +105,10 @@ struct Size {
     /// Threads that talk to clients
     #[arg(long, env = "TESSERA_CLIENT_THREADS", value_name = "THREADS", default_value = "1")]
     client_threads: NonZeroUsize,
-    /// Threads that talk to peers, beside the one that runs the protocol [default: 1, or 0 on two cores or fewer]
-    #[arg(long, env = "TESSERA_NETWORK_THREADS", value_name = "THREADS")]
-    network_threads: Option<usize>,
     /// The most threads that read the store
     #[arg(long, env = "TESSERA_READER_THREADS", value_name = "THREADS")]
     reader_threads: Option<NonZeroUsize>,
-    /// The longest that a busy node lets work gather, to save CPU [default: 1ms, or 5ms on a single core]
+    /// The longest that a busy node lets work gather, to save CPU [default: 200us, or 5ms on a single core]
     #[arg(long, env = "TESSERA_GATHER", value_name = "DURATION", value_parser = parse_duration)]
     gather: Option<Duration>,
 
@@ -274,7 +271,6 @@ impl Size {
             };
         }
         let chosen = |flag: Option<NonZeroUsize>, default| flag.map_or(default, NonZeroUsize::get);
-        resources.network_threads = self.network_threads.unwrap_or(resources.network_threads);
         resources.reader_threads = chosen(self.reader_threads, resources.reader_threads);
         resources.gather_max = self.gather.unwrap_or(resources.gather_max);
         limits.requests = chosen(self.requests_max, limits.requests);

@@ -1,6 +1,6 @@
 # Everything is built with --release, tests included, so that RocksDB is compiled once.
 
-.PHONY: build tools demo test acceptance faults screenshot
+.PHONY: build tools demo test acceptance screenshot
 
 build: tools
 	cargo build --release --locked
@@ -29,11 +29,6 @@ acceptance: tools
 	ruff check --quiet acceptance clients
 	mypy --strict --cache-dir target/mypy acceptance clients/python/src clients/python/examples
 	pytest --quiet -p no:cacheprovider acceptance
-
-# Breaks real nodes under load for two minutes, and then plays every scenario.
-faults: build
-	$(or $(CARGO_TARGET_DIR),target)/release/tessera-harness run --time 2m
-	$(or $(CARGO_TARGET_DIR),target)/release/tessera-harness scenario
 
 # Takes docs/console.png anew, from a real cluster under load.
 screenshot: build

@@ -5,7 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
-from . import Failure
+from . import Failure, others
 from .cluster import Node
 from .load import Load
 
@@ -226,8 +226,12 @@ def slow_replica(clusters, options, rate):
 
 @row
 def one_client(clusters, options, _):
-    """one client on an idle cluster"""
-    return Load(clusters.get(**SMALL), clients=1, threads=1, skew="uniform").figures()
+    """one client on an idle cluster, and PostgreSQL's if --shared has peers/"""
+    figures = Load(clusters.get(**SMALL), clients=1, threads=1, skew="uniform").figures()
+    clusters.stop()
+    if (options.shared / "peers").exists():
+        figures["postgres"] = others.postgres_one_client(options)
+    return figures
 
 
 def twelve_cores(clusters, _, rate, skew):
@@ -240,3 +244,17 @@ family(twelve_cores, {
     f"small-{skew}": (f"three nodes on 12 cores, 100,000 accounts, all across ranges, {skew}", {"skew": skew})
     for skew in ("uniform", "zipf", "merchant")
 })  # fmt: skip
+
+
+@row
+def agreement(clusters, options, rate):
+    """`tessera bench` and `judge load` at 5,000 a second, each on a cluster of its own"""
+    if not (options.shared / "judge").exists():
+        return {"skipped": f"{options.shared / 'judge'} is not there"}
+    rate = rate or 5000
+    clusters.stop()
+    figures = Load(clusters.get(**SMALL), rate=rate).figures()
+    clusters.stop()
+    figures["judge"] = others.judge_load(clusters.get(**SMALL), rate)
+    clusters.stop()
+    return figures

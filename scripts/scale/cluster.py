@@ -9,7 +9,6 @@ import time
 from pathlib import Path
 
 SCRAPES_AT_ONCE = 32
-COMMITTED = 'tessera_answers_total{kind="committed"}'
 # `tessera dev` makes nodes small and keeps them off huge pages only when they outnumber the cores.
 # Sizes can be compared only if that is always so.
 os.environ["MIMALLOC_ALLOW_THP"] = "0"
@@ -67,7 +66,7 @@ class Cluster:
         return json.loads(subprocess.check_output(self.argv(line)))
 
     def committed(self, nodes=None):
-        return total(scrape(nodes or self.nodes), COMMITTED)
+        return total(scrape(nodes or self.nodes), 'tessera_answers_total{kind="committed"}')
 
     def bench(self, flags):
         """Starts transfers. Returns a function that waits for their figures."""

@@ -6,9 +6,10 @@ import signal
 import subprocess
 import time
 
-from cluster import COMMITTED, Cluster, connections, memory_mib, scrape, summary, total
+from cluster import Cluster, connections, memory_mib, scrape, summary, total
 
 TRAFFIC = {"messages": "tessera_envelopes_sent_total", "bytes": "tessera_peer_bytes_sent_total"}
+COMMITTED = 'tessera_answers_total{kind="committed"}'
 ACCOUNTS = "--accounts 100000 --skew uniform"
 # Connections close after 30 s without use, so those made at founding are gone by then.
 SETTLE_SECONDS = 35

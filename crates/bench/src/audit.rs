@@ -21,7 +21,7 @@ use tessera_client::{Client, Scan};
 use self::sketch::Difference;
 pub use self::sketch::{Row, Sketch};
 use crate::accounts::{Accounts, NUMBERS, Number, RunTag, integer, parse_key, parse_row};
-use crate::parts::Part;
+use crate::part::Part;
 
 const PROBLEMS_SHOWN_MAX: usize = 20;
 const ACCOUNTS_PER_SLICE: u32 = 20_000;
@@ -164,8 +164,7 @@ pub async fn scan(client: &Client, scope: Scope, part: Part) -> Result<Findings>
     let share = part.share(NUMBERS);
     let accounts = scope.sets.iter().map(|set| set.0).max().unwrap_or(0) / part.count;
     let count = (accounts / ACCOUNTS_PER_SLICE).max(4 * at_once as u32);
-    let mut slices: Vec<_> =
-        (0..count).map(|index| Part { index, count }.share(share.len() as u32)).collect();
+    let mut slices: Vec<_> = Part::all(count).map(|slice| slice.share(share.len() as u32)).collect();
     // Neighbours share a range, and so a node.
     fastrand::shuffle(&mut slices);
     let scope = Arc::new(scope);

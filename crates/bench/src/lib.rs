@@ -6,19 +6,24 @@
 
 mod accounts;
 mod audit;
+mod demand;
 mod latency;
 mod load;
 mod moves;
 mod opening;
-mod parts;
+mod part;
 mod popularity;
 mod ranges;
 pub mod read;
 mod report;
+mod schedule;
 mod settings;
 mod tally;
+mod target;
+mod team;
+mod timeline;
 pub mod transfer;
 mod usage;
 
 pub use self::report::Report;
-pub use self::settings::Target;
+pub use self::target::Target;

@@ -13,7 +13,7 @@ use tokio::time::{interval_at, sleep, timeout};
 use crate::accounts::Number;
 use crate::latency::{Wait, Waits};
 use crate::ranges::Ranges;
-use crate::tally::Schedule;
+use crate::schedule::Schedule;
 
 const AT_ONCE_MAX: usize = 256;
 const ASK_TIMEOUT: Duration = Duration::from_secs(3);

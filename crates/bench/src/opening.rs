@@ -12,8 +12,10 @@ use tessera_api::limits::STEPS_MAX;
 use tessera_client::{Client, Scan, Transaction};
 
 use crate::accounts::{Accounts, integer};
-use crate::parts::Team;
+use crate::team::Team;
 
+/// Exists once balances may differ from what they opened with.
+pub const TRANSFERRED: &str = "bench/transferred";
 const OPEN_SETS: &str = "bench/accounts/";
 const AT_ONCE_PER_NODE: usize = 8;
 const AT_ONCE_MAX: usize = 256;

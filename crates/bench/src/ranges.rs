@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use crate::accounts::Accounts;
 use crate::latency::{Wait, Waits};
-use crate::tally::Schedule;
+use crate::schedule::Schedule;
 
 const WATCH_PAUSE_MIN: Duration = Duration::from_millis(10);
 const WATCH_PAUSE_MAX: Duration = Duration::from_millis(100);

@@ -8,14 +8,15 @@ use serde::{Deserialize, Serialize};
 use tessera_client::Transaction;
 
 use crate::accounts::{Accounts, integer};
-use crate::load::{Demand, Job, Lane, Load, Turn};
-use crate::parts::Team;
+use crate::load::{Job, Lane, Load, Turn};
+use crate::opening::{self, TRANSFERRED};
 use crate::popularity::{Pool, Popularity, ZIPF_EXPONENT};
-use crate::settings::{Settings, Target, patient_client};
-use crate::tally::{Fate, Schedule, Tally};
-use crate::transfer::TRANSFERRED;
+use crate::report::Report;
+use crate::settings::Settings;
+use crate::tally::{Fate, Tally};
+use crate::target::Target;
+use crate::team::Team;
 use crate::usage::{self, Usage};
-use crate::{Report, opening};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
@@ -48,7 +49,7 @@ impl Job for Reads {
     type Notes = Oddities;
     const RATE_PER_THREAD: f64 = 125_000.0;
 
-    async fn run(&self, lane: &Lane<Oddities>, turn: Turn) -> Fate {
+    async fn run(&self, lane: &Lane<Self>, turn: Turn) -> Fate {
         let account = self.accounts.number(self.popularity.draw(&self.all));
         let receipt =
             match lane.client.transact(Transaction::new().get(account.key()).deadline(turn.deadline)).await {
@@ -74,7 +75,8 @@ struct Results {
 pub async fn run(target: Target, args: Args) -> Result<Report> {
     let settings = &args.settings;
     settings.check()?;
-    let (client, target) = patient_client(target).await?;
+    let target = target.explore().await?;
+    let client = target.connect_patiently().await?;
     let team =
         Team::join(&client, settings, format!("{:?}", Args { settings: settings.shared(), ..args })).await?;
     let accounts = Accounts(settings.accounts);
@@ -82,11 +84,10 @@ pub async fn run(target: Target, args: Args) -> Result<Report> {
 
     let popularity = Popularity::new(accounts, if args.skew == Skew::Zipf { ZIPF_EXPONENT } else { 0.0 });
     let reads = Reads { accounts, all: popularity.pool(0..accounts.0), popularity };
-    let load = Load::connect(&target, settings, Demand::of(settings), reads).await?;
-    let schedule = Schedule::new(team.start().await?, settings);
-    let usage =
-        async { if team.leads() { usage::measure(&client, schedule).await } else { Usage::default() } };
-    let (load, usage) = tokio::join!(load.run(schedule, "reads"), usage);
+    let load = Load::connect(&target, settings, settings.demand(), reads).await?;
+    let schedule = settings.schedule(team.start().await?);
+    let (load, usage) =
+        tokio::join!(load.run(schedule, "reads"), usage::measure(&client, schedule, team.part));
     let (tally, oddities) = load?;
 
     let untouched = client.get(TRANSFERRED).await?.is_none();
@@ -96,9 +97,8 @@ pub async fn run(target: Target, args: Args) -> Result<Report> {
 
 fn report(parts: Vec<Results>, usage: Usage, settings: &Settings) -> Result<Report> {
     let wrong: u64 = parts.iter().map(|part| part.wrong).sum();
-    let mut tally = Tally::default();
-    parts.into_iter().for_each(|part| tally.merge(part.tally));
-    settings.write_timeline(&tally, &[])?;
+    let tally: Tally = parts.into_iter().map(|part| part.tally).sum();
+    settings.write_timeline(&tally.timeline, &[])?;
     let mut report = Report { wrong: wrong > 0, ..Report::default() };
     report.ratio("reads_per_second", tally.commits, settings.seconds.as_secs_f64(), 1);
     report.quantiles(&tally.waits);

@@ -1,14 +1,15 @@
 //! The flags that all benchmarks share.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use tessera_client::{Client, Options, Tls};
 
 use crate::accounts::NUMBERS;
-use crate::parts::Part;
-use crate::tally::Tally;
+use crate::demand::Demand;
+use crate::part::Part;
+use crate::schedule::Schedule;
+use crate::timeline::Timeline;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Settings {
@@ -52,46 +53,33 @@ pub struct Settings {
 
 impl Settings {
     /// What all parts of a run must agree on.
-    pub(crate) fn shared(&self) -> Self {
+    pub fn shared(&self) -> Self {
         Self { threads: None, timeline: None, part: Part { index: 0, ..self.part }, ..self.clone() }
     }
 
-    pub(crate) fn check(&self) -> Result<()> {
+    pub fn demand(&self) -> Demand {
+        match self.rate {
+            Some(rate) => Demand::Open { rate, surge: self.surge.unwrap_or(1.0) },
+            None => Demand::Closed { clients: self.clients },
+        }
+    }
+
+    pub fn schedule(&self, start: Instant) -> Schedule {
+        Schedule { start, measured: start + self.warmup, end: start + self.warmup + self.seconds }
+    }
+
+    pub fn check(&self) -> Result<()> {
         ensure!(!self.seconds.is_zero(), "--seconds must be above 0");
         ensure!(!self.timeout.is_zero(), "--timeout must be above 0");
         // Better to fail now than after the run.
-        self.write_timeline(&Tally::default(), &[])
+        self.write_timeline(&Timeline::default(), &[])
     }
 
-    pub(crate) fn write_timeline(&self, tally: &Tally, moving: &[usize]) -> Result<()> {
-        let Some(path) = self.timeline.as_ref().filter(|_| self.part.index == 0) else { return Ok(()) };
-        std::fs::write(path, tally.timeline_csv(moving))
+    pub fn write_timeline(&self, timeline: &Timeline, moving: &[usize]) -> Result<()> {
+        let Some(path) = self.timeline.as_ref().filter(|_| self.part.leads()) else { return Ok(()) };
+        std::fs::write(path, timeline.csv(moving))
             .with_context(|| format!("cannot write the timeline to {}", path.display()))
     }
-}
-
-/// The cluster to measure, and how to get in.
-#[derive(Clone)]
-pub struct Target {
-    pub addresses: Vec<String>,
-    pub tls: Option<Tls>,
-}
-
-impl Target {
-    pub(crate) async fn connect(self, options: Options) -> Result<Client, tessera_client::Error> {
-        Client::connect_with(self.addresses, Options { tls: self.tls, ..options }).await
-    }
-}
-
-/// A client for opening accounts and auditing them, which outwaits a node's restart. Also returns
-/// addresses for further clients, enough to do without any one node.
-pub(crate) async fn patient_client(mut target: Target) -> Result<(Client, Target)> {
-    let options =
-        Options { timeout: Duration::from_secs(120), slow: Duration::from_secs(1), ..Options::default() };
-    // An ordinary client is quicker to say that there is no cluster.
-    let routing = target.clone().connect(Options::default()).await?.routing();
-    target.addresses.extend(routing.nodes.iter().take(3).map(|node| node.address.to_string()));
-    Ok((target.clone().connect(options).await?, target))
 }
 
 fn seconds(text: &str) -> Result<Duration> {
@@ -106,11 +94,11 @@ fn positive(text: &str) -> Result<f64> {
     Ok(number)
 }
 
-pub(crate) fn positive_or_zero(text: &str) -> Result<f64> {
+pub fn positive_or_zero(text: &str) -> Result<f64> {
     if text.parse() == Ok(0.0) { Ok(0.0) } else { positive(text) }
 }
 
-pub(crate) fn share(text: &str) -> Result<f64> {
+pub fn share(text: &str) -> Result<f64> {
     let share: f64 = text.parse()?;
     ensure!((0.0..=1.0).contains(&share), "must be from 0 to 1");
     Ok(share)

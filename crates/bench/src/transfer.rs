@@ -16,18 +16,19 @@ pub use self::workload::Skew;
 use self::workload::Workload;
 use crate::accounts::Accounts;
 use crate::audit::{self, Findings, Scope};
+use crate::demand::Demand;
 use crate::latency::{Wait, Waits};
-use crate::load::{Demand, Load};
+use crate::load::Load;
 use crate::moves::{Mover, Moves};
-use crate::parts::Team;
+use crate::opening::{self, TRANSFERRED};
 use crate::ranges::Ranges;
-use crate::settings::{Settings, Target, patient_client, positive_or_zero, share};
-use crate::tally::{Schedule, Tally};
+use crate::report::Report;
+use crate::settings::{Settings, positive_or_zero, share};
+use crate::tally::Tally;
+use crate::target::Target;
+use crate::team::Team;
 use crate::usage::{self, Usage};
-use crate::{Report, opening};
 
-/// Exists once balances may differ from what they opened with.
-pub(crate) const TRANSFERRED: &str = "bench/transferred";
 /// More than a leg takes in a request beside its row's random bytes.
 const LEG_OVERHEAD_BYTES: usize = 200;
 
@@ -74,7 +75,8 @@ struct Results {
 
 pub async fn run(target: Target, args: Args) -> Result<Report> {
     args.check()?;
-    let (client, target) = patient_client(target).await?;
+    let target = target.explore().await?;
+    let client = target.connect_patiently().await?;
     let routing = client.routing();
     ensure!(
         args.moves_per_second == 0.0
@@ -97,33 +99,31 @@ pub async fn run(target: Target, args: Args) -> Result<Report> {
 
 async fn measure(target: &Target, args: &Args, team: &Team) -> Result<Results> {
     let settings = &args.settings;
-    let observer = target.clone().connect(Options::default()).await?;
+    let observer = target.connect(Options::default()).await?;
     let accounts = Accounts(settings.accounts);
     let ranges = Arc::new(Ranges::new(accounts, accounts.by_range(&observer.routing())));
     let workload = Arc::new(Workload::new(accounts, ranges.clone(), args.skew, args.cross_range));
     let mover = Mover {
         client: &observer,
         ranges: &ranges,
-        per_second: if team.leads() { args.moves_per_second } else { 0.0 },
+        per_second: if team.part.leads() { args.moves_per_second } else { 0.0 },
         only: args.move_hottest.then(|| accounts.number(workload.hottest())),
     };
     let (legs, row_bytes) = (args.legs.into(), args.row_bytes as usize);
     let transfers = Transfers { workload: workload.clone(), run: team.tag, legs, row_bytes };
-    let transfers = Load::connect(target, settings, Demand::of(settings), transfers).await?;
+    let transfers = Load::connect(target, settings, settings.demand(), transfers).await?;
     let mut statements = None;
     if args.statements_per_second > 0.0 {
-        let demand =
-            Demand::Open { rate: args.statements_per_second / f64::from(team.part.count), surge: 1.0 };
+        let demand = Demand::Open { rate: args.statements_per_second, surge: 1.0 };
         statements = Some(Load::connect(target, settings, demand, Statements(workload)).await?);
     }
 
-    let schedule = Schedule::new(team.start().await?, settings);
+    let schedule = settings.schedule(team.start().await?);
     let statements = async {
         let Some(statements) = statements else { return Ok(Tally::default()) };
         statements.run(schedule, "statements").await.map(|(tally, _)| tally)
     };
-    let usage =
-        async { if team.leads() { usage::measure(&observer, schedule).await } else { Usage::default() } };
+    let usage = usage::measure(&observer, schedule, team.part);
     let all =
         async { tokio::join!(transfers.run(schedule, "commits"), statements, mover.run(schedule), usage) };
     let mut moving_by_slot = vec![];
@@ -203,7 +203,7 @@ impl Results {
             report.set("statement_errors", statements.errors);
         }
         report.troubles(transfers);
-        args.settings.write_timeline(transfers, &self.moving_by_slot)?;
+        args.settings.write_timeline(&transfers.timeline, &self.moving_by_slot)?;
         let problems = self.findings.problems(&books.committed);
         report.wrong = !problems.is_empty();
         report.set("audit", if report.wrong { "failed" } else { "ok" });

@@ -15,7 +15,8 @@ use tessera_client::Client;
 use tokio::time::{sleep_until, timeout};
 use tonic::transport::Channel;
 
-use crate::tally::Schedule;
+use crate::part::Part;
+use crate::schedule::Schedule;
 
 const INTERVAL_MIN: Duration = Duration::from_millis(250);
 /// Keeps the sampling from showing in what it measures.
@@ -87,8 +88,12 @@ impl Meter {
     }
 }
 
-/// The usage of all nodes in the client's map, over the measured part of the schedule.
-pub async fn measure(client: &Client, schedule: Schedule) -> Usage {
+/// The usage of all nodes in the client's map, over the measured part of the schedule. Only the
+/// leading part measures it.
+pub async fn measure(client: &Client, schedule: Schedule, part: Part) -> Usage {
+    if !part.leads() {
+        return Usage::default();
+    }
     let mut nodes: HashMap<Arc<str>, (AdminClient<Channel>, Meter)> = HashMap::new();
     let mut at = Instant::now().min(schedule.measured);
     loop {

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use prost::Message;
+use parking_lot::Mutex;
 use tessera_api::limits::REQUEST_BYTES_MAX;
-use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 use tonic::Code;
 
 use crate::cluster::Cluster;
 use crate::dispatch::{Request, Undecided};
+use crate::transaction::Sealed;
 use crate::{
     Cause, Counters, Entry, Error, Outcome, Pages, Receipt, RequestId, Routing, Scan, Tls, Transaction,
     driver, receipt,
@@ -49,7 +49,7 @@ struct Shared {
     cluster: Arc<Cluster>,
     requests: mpsc::Sender<Request>,
     room: Semaphore,
-    counters: watch::Receiver<Counters>,
+    counters: Arc<Mutex<Counters>>,
 }
 
 impl Client {
@@ -80,7 +80,8 @@ impl Client {
     pub async fn transact(&self, transaction: Transaction) -> Result<Receipt, Error> {
         let _room = self.0.room.try_acquire().map_err(|_| Error::NotApplied(Cause::Busy))?;
         let deadline = transaction.deadline.unwrap_or_else(|| Instant::now() + self.options().timeout);
-        let (id, home, body) = encode(transaction)?;
+        let Sealed { id, home, body } = transaction.seal();
+        check_size(&body)?;
         let (reply, answer) = oneshot::channel();
         let request = Request { home, body, deadline, reply };
         self.0.requests.try_send(request).map_err(|refused| match refused {
@@ -136,7 +137,7 @@ impl Client {
     }
 
     pub fn counters(&self) -> Counters {
-        *self.0.counters.borrow()
+        *self.0.counters.lock()
     }
 
     pub fn options(&self) -> &Options {
@@ -144,14 +145,11 @@ impl Client {
     }
 }
 
-/// Encodes once, on the caller's thread, however often the request is sent.
-fn encode(transaction: Transaction) -> Result<(Option<RequestId>, Bytes, Bytes), Error> {
-    let (id, home, request) = transaction.seal();
-    let body = request.encode_to_vec();
+fn check_size(body: &[u8]) -> Result<(), Error> {
     if body.len() > REQUEST_BYTES_MAX {
         let message =
             format!("the request has {} bytes, over the limit of {REQUEST_BYTES_MAX}; split it", body.len());
         return Err(Error::Rejected { code: Code::InvalidArgument, message });
     }
-    Ok((id, home, body.into()))
+    Ok(())
 }

@@ -8,6 +8,7 @@
 //! - *Hedge*: the answer is late, though the node answers others.
 //! - *Retry*: the node was overloaded, or the call has failed before. It backs off first.
 
+mod call;
 mod health;
 mod links;
 mod pace;
@@ -17,19 +18,19 @@ mod tests;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use slotmap::{DenseSlotMap, Key, KeyData};
 use smallvec::SmallVec;
 use tessera_api::pb;
-use tokio::sync::oneshot;
 use tonic::Code;
 
+use self::call::{Call, CallId};
+pub(crate) use self::call::{Request, Undecided};
 use self::health::Standing;
 use self::links::Links;
 use self::pace::{Pace, Resend, backoff};
 use crate::error::is_rejection;
 use crate::wire::{Batch, LinkId, Tagged};
-use crate::{Cause, Epoch, Error, Outcome, RequestId, Routing, receipt};
+use crate::{Cause, Epoch, Outcome, Routing, receipt};
 
 pub(crate) const TICK: Duration = Duration::from_millis(5);
 /// With very many calls, ticks are skipped so that sweeps take a small share of the time.
@@ -51,51 +52,6 @@ pub struct Counters {
     pub aborts: u64,
     /// Answers that said RESOURCE_EXHAUSTED.
     pub overloads: u64,
-}
-
-pub(crate) struct Request {
-    pub home: Bytes,
-    pub body: Bytes,
-    pub deadline: Instant,
-    pub reply: oneshot::Sender<Result<(Outcome, pb::TransactResponse), Undecided>>,
-}
-
-#[derive(Debug, PartialEq)]
-pub(crate) struct Undecided {
-    /// Some sending may have run.
-    pub in_doubt: bool,
-    pub cause: Cause,
-}
-
-impl Undecided {
-    pub fn into_error(self, id: Option<RequestId>) -> Error {
-        match (id.filter(|_| self.in_doubt), self.cause) {
-            (Some(id), cause) => Error::Unknown { id, cause },
-            (None, Cause::Refused { code, message }) if is_rejection(code) => {
-                Error::Rejected { code, message }
-            }
-            (None, cause) => Error::NotApplied(cause),
-        }
-    }
-}
-
-slotmap::new_key_type! {
-    /// Doubles as the tag on the wire. Its upper half is never zero, which leaves those tags to probes.
-    struct CallId;
-}
-
-struct Call {
-    request: Request,
-    /// The sendings that have not been answered.
-    open: SmallVec<[(LinkId, Instant); 2]>,
-    /// When to hedge or retry.
-    due: Instant,
-    /// When to look again for a node, after none would do. Keeps sweeps cheap in an outage.
-    rests_until: Instant,
-    /// A sending ended in a way that leaves its fate unknown.
-    in_doubt: bool,
-    failures: u32,
-    last_failure: Option<Box<(LinkId, Cause)>>,
 }
 
 pub(crate) struct Dispatcher {
@@ -129,17 +85,7 @@ impl Dispatcher {
 
     pub fn submit(&mut self, request: Request) {
         let expired = request.deadline <= self.now;
-        let open = SmallVec::new();
-        let call = Call {
-            request,
-            open,
-            due: self.now,
-            rests_until: self.now,
-            in_doubt: false,
-            failures: 0,
-            last_failure: None,
-        };
-        let id = self.calls.insert(call);
+        let id = self.calls.insert(Call::new(request, self.now));
         if expired {
             self.give_up(id);
         } else if let Some(link) = self.choose(id) {
@@ -192,11 +138,15 @@ impl Dispatcher {
         }
         self.ticked = self.now;
         self.pace.pass(elapsed);
+        // A longer gap means that this process stood still, which is no fault of the nodes.
+        self.judge_nodes(elapsed.min(2 * TICK + spacing));
+        self.due_calls().into_iter().for_each(|id| self.attend(id));
+    }
+
+    fn judge_nodes(&mut self, elapsed: Duration) {
         for call in self.calls.values() {
             call.open.iter().for_each(|&(link, _)| self.links[link].health.owes = true);
         }
-        // A longer gap means that this process stood still, which is no fault of the nodes.
-        let elapsed = elapsed.min(2 * TICK + spacing);
         for link in &mut self.links.all {
             if let Some(number) = link.health.tick(elapsed, self.pace.quiet(), self.now) {
                 let request = link.probe_body(&self.links.routing, number);
@@ -204,18 +154,18 @@ impl Dispatcher {
             }
             link.outbox.retain(|&id| self.calls.contains_key(id));
         }
-        let (quiet, mut retries, mut hedges) =
-            (self.pace.quiet(), 0..self.pace.left(Resend::Retry), 0..self.pace.left(Resend::Hedge));
+    }
+
+    /// Those to give up, and as many to send again as the budget may allow.
+    fn due_calls(&self) -> Vec<CallId> {
+        let (mut retries, mut hedges) = (0..self.pace.left(Resend::Retry), 0..self.pace.left(Resend::Hedge));
         let calls = self.calls.iter().filter(|(_, call)| {
             let affordable = if call.next_resend() == Resend::Hedge { &mut hedges } else { &mut retries };
-            let mut wants_node = || {
-                call.is_stranded(&self.links, quiet) || (call.due <= self.now && affordable.next().is_some())
-            };
+            let mut wants_node =
+                || self.is_stranded(call) || (call.due <= self.now && affordable.next().is_some());
             call.request.deadline <= self.now || (call.rests_until <= self.now && wants_node())
         });
-        for id in calls.map(|(id, _)| id).collect::<Vec<_>>() {
-            self.attend(id);
-        }
+        calls.map(|(id, _)| id).collect()
     }
 
     fn attend(&mut self, id: CallId) {
@@ -223,7 +173,7 @@ impl Dispatcher {
         if call.request.deadline <= self.now || call.request.reply.is_closed() {
             return self.give_up(id);
         }
-        let stranded = call.is_stranded(&self.links, self.pace.quiet());
+        let stranded = self.is_stranded(call);
         let kind = call.next_resend();
         let affordable = call.due <= self.now && self.pace.left(kind) > 0;
         if !stranded && !affordable {
@@ -239,6 +189,10 @@ impl Dispatcher {
             self.pace.spend(kind);
             self.resend(id, link);
         }
+    }
+
+    fn is_stranded(&self, call: &Call) -> bool {
+        call.is_stranded(|link| self.links[link].health.is_quiet(self.pace.quiet()))
     }
 
     fn has_trusted_sending(&self, id: CallId) -> bool {
@@ -291,10 +245,9 @@ impl Dispatcher {
     }
 
     fn give_up(&mut self, id: CallId) {
-        let Some(call) = self.calls.remove(id) else { return };
-        let in_doubt = call.in_doubt || !call.open.is_empty();
-        let cause = call.last_failure.map_or(Cause::Silence, |failure| failure.1);
-        let _ = call.request.reply.send(Err(Undecided { in_doubt, cause }));
+        if let Some(call) = self.calls.remove(id) {
+            call.give_up();
+        }
     }
 
     fn choose(&mut self, id: CallId) -> Option<LinkId> {
@@ -356,21 +309,5 @@ impl Dispatcher {
 
     pub fn counters(&self) -> Counters {
         self.counters
-    }
-}
-
-impl Call {
-    fn next_resend(&self) -> Resend {
-        if self.open.is_empty() { Resend::Retry } else { Resend::Hedge }
-    }
-    fn is_open_on(&self, link: LinkId) -> bool {
-        self.open.iter().any(|&(asked, _)| asked == link)
-    }
-
-    /// It waits only for quiet nodes, and has not been failing elsewhere too.
-    fn is_stranded(&self, links: &Links, quiet: Duration) -> bool {
-        !self.open.is_empty()
-            && self.failures <= 1
-            && self.open.iter().all(|&(link, _)| links[link].health.is_quiet(quiet))
     }
 }

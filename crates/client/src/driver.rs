@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
 
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{MissedTickBehavior, interval};
 
@@ -22,21 +23,21 @@ struct Driver {
     wires: HashMap<LinkId, Wire>,
     events: mpsc::Sender<(LinkId, Event)>,
     hints: mpsc::Sender<Option<Arc<str>>>,
-    counters: watch::Sender<Counters>,
+    counters: Arc<Mutex<Counters>>,
 }
 
 /// The tasks end when the last sender of `requests` is dropped.
-pub(crate) fn spawn(cluster: &Arc<Cluster>, requests: mpsc::Receiver<Request>) -> watch::Receiver<Counters> {
+pub(crate) fn spawn(cluster: &Arc<Cluster>, requests: mpsc::Receiver<Request>) -> Arc<Mutex<Counters>> {
     let (events, event_queue) = mpsc::channel(EVENTS_QUEUED_MAX);
     let (hints, hint_queue) = mpsc::channel(1);
-    let (counters, published) = watch::channel(Counters::default());
+    let counters = Arc::<Mutex<Counters>>::default();
     let routing = cluster.routing.subscribe();
     let dispatcher = Dispatcher::new(&cluster.seeds, cluster.routing(), cluster.options.slow, Instant::now());
     let tls = cluster.options.tls.clone();
-    let driver = Driver { dispatcher, tls, wires: HashMap::new(), events, hints, counters };
+    let driver = Driver { dispatcher, tls, wires: HashMap::new(), events, hints, counters: counters.clone() };
     tokio::spawn(driver.run(requests, event_queue, routing));
     tokio::spawn(cluster.clone().follow(hint_queue));
-    published
+    counters
 }
 
 impl Driver {
@@ -72,7 +73,7 @@ impl Driver {
                 self.wires.retain(|&link, _| !self.dispatcher.is_idle(link));
             }
             self.flush();
-            self.counters.send_replace(self.dispatcher.counters());
+            *self.counters.lock() = self.dispatcher.counters();
         }
     }
 

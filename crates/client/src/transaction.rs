@@ -4,6 +4,7 @@ use std::fmt;
 use std::time::Instant;
 
 use bytes::Bytes;
+use prost::Message;
 use tessera_api::pb;
 use tessera_api::pb::guard::Test;
 use tessera_api::pb::operation::Kind;
@@ -44,6 +45,15 @@ pub struct Transaction {
     pub(crate) guards: Vec<pb::Guard>,
     pub(crate) operations: Vec<pb::Operation>,
     pub(crate) deadline: Option<Instant>,
+}
+
+/// A transaction that is encoded once, however often it is sent.
+pub(crate) struct Sealed {
+    /// There is one if it writes, and none if not.
+    pub id: Option<RequestId>,
+    /// The key whose replicas should coordinate.
+    pub home: Bytes,
+    pub body: Bytes,
 }
 
 impl Transaction {
@@ -129,9 +139,7 @@ impl Transaction {
         self
     }
 
-    /// Gives it an id if it writes, and none if not. Returns that id, the key whose replicas
-    /// should coordinate, and the request.
-    pub(crate) fn seal(self) -> (Option<RequestId>, Bytes, pb::TransactRequest) {
+    pub(crate) fn seal(self) -> Sealed {
         let mut keys = self.operations.iter().filter_map(|operation| operation.kind.as_ref()).map(key_of);
         let written = keys.clone().find_map(|(key, writes)| writes.then_some(key));
         let id = written.map(|key| self.id.unwrap_or_else(|| RequestId::new(key)));
@@ -145,7 +153,7 @@ impl Transaction {
             guards: self.guards,
             operations: self.operations,
         };
-        (id, home, request)
+        Sealed { id, home, body: request.encode_to_vec().into() }
     }
 }
 

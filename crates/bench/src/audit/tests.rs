@@ -58,7 +58,7 @@ impl Bank {
     fn audit(&self) -> Vec<String> {
         let scope = Scope { run: RUN, accounts: ACCOUNTS, sets: vec![ACCOUNTS] };
         let mut findings = Findings::default();
-        for numbers in (0..3).map(|index| Part { index, count: 3 }.share(NUMBERS)) {
+        for numbers in Part::all(3).map(|part| part.share(NUMBERS)) {
             let mut auditor = Auditor::new(&scope, numbers.clone());
             let within = |key: &[u8]| parse_key(&key[..13]).is_some_and(|(at, _)| numbers.contains(&at.0));
             self.entries

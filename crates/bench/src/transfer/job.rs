@@ -86,9 +86,9 @@ impl Transfers {
 
 impl Job for Transfers {
     type Notes = Books;
-    const RATE_PER_THREAD: f64 = 20_000.0;
+    const RATE_PER_THREAD: f64 = 40_000.0;
 
-    async fn run(&self, lane: &Lane<Books>, Turn { due, deadline }: Turn) -> Fate {
+    async fn run(&self, lane: &Lane<Self>, Turn { due, deadline }: Turn) -> Fate {
         let ranges = &self.workload.ranges;
         let parties = self.workload.parties(self.legs);
         let mut touched: Vec<_> = parties.iter().map(|&party| ranges.of(party)).collect();
@@ -133,7 +133,7 @@ impl Job for Statements {
     type Notes = ();
     const RATE_PER_THREAD: f64 = 20_000.0;
 
-    async fn run(&self, lane: &Lane<()>, turn: Turn) -> Fate {
+    async fn run(&self, lane: &Lane<Self>, turn: Turn) -> Fate {
         let account = self.0.accounts.number(self.0.any_account());
         let newest = Scan::prefix(format!("{account}/")).reverse().limit(STATEMENT_ROWS);
         match lane.client.transact(Transaction::new().scan(newest).deadline(turn.deadline)).await {

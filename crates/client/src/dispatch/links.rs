@@ -6,10 +6,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use prost::Message;
 use tessera_api::limits::KEY_BYTES_MAX;
 
-use super::CallId;
+use super::call::CallId;
 use super::health::{Health, Standing};
 use crate::wire::{LinkId, Tagged};
 use crate::{Routing, Transaction};
@@ -108,8 +107,7 @@ impl Link {
         let start = &routing.ranges[range.copied().unwrap_or(0)].start;
         let mut key = [start, PROBE_SUFFIX].concat();
         key.truncate(KEY_BYTES_MAX);
-        let (_, _, request) = Transaction::new().get(key).seal();
-        request.encode_to_vec().into()
+        Transaction::new().get(key).seal().body
     }
 }
 

@@ -1,6 +1,8 @@
 //! Three nodes that hold one range, and a clock that the test turns.
 
+use bytes::Bytes;
 use pb::tagged_response::Result::{Failure, Response};
+use tokio::sync::oneshot;
 
 use super::pace::RESENDS_SAVED_MAX;
 use super::*;

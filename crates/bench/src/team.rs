@@ -1,50 +1,24 @@
 //! Lets several generators act as one. They meet and exchange results through keys in the cluster
 //! itself, so they need nothing else in common. The first part leads.
 
-use std::ops::Range;
-use std::str::FromStr;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tessera_api::limits::VALUE_BYTES_MAX;
 use tessera_client::{Client, Scan, Transaction, Verdict};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Report;
 use crate::accounts::{RunTag, integer};
+use crate::part::Part;
+use crate::report::Report;
 use crate::settings::Settings;
 
 const POLL_PAUSE: Duration = Duration::from_millis(20);
 const PATIENCE: Duration = Duration::from_secs(15 * 60);
 /// Between the parts' meeting and their first request.
 const LEAD: Duration = Duration::from_millis(300);
-
-#[derive(Clone, Copy, Debug)]
-pub struct Part {
-    /// From 0, though people count from 1.
-    pub(crate) index: u32,
-    pub(crate) count: u32,
-}
-
-impl FromStr for Part {
-    type Err = anyhow::Error;
-    fn from_str(text: &str) -> Result<Self> {
-        let (number, count) = text.split_once('/').context("write it as I/N, such as 2/8")?;
-        let (number, count): (u32, u32) = (number.parse()?, count.parse()?);
-        ensure!((1..=count).contains(&number), "I must be from 1 to N");
-        Ok(Self { index: number - 1, count })
-    }
-}
-
-impl Part {
-    /// This part's share of so many things.
-    pub(crate) fn share(self, things: u32) -> Range<u32> {
-        let bound = |index| (u64::from(things) * u64::from(index) / u64::from(self.count)) as u32;
-        bound(self.index)..bound(self.index + 1)
-    }
-}
 
 pub struct Team {
     pub part: Part,
@@ -72,10 +46,6 @@ impl Team {
         }
     }
 
-    pub fn leads(&self) -> bool {
-        self.part.index == 0
-    }
-
     /// Returns once all parts have reached this stage.
     pub async fn meet(&self, stage: &str) -> Result<()> {
         if self.part.count > 1 {
@@ -97,7 +67,7 @@ impl Team {
         own: T,
         report: impl FnOnce(Vec<T>) -> Result<Report>,
     ) -> Result<Report> {
-        if !self.leads() {
+        if !self.part.leads() {
             self.publish("results", &postcard::to_stdvec(&own)?).await?;
             self.await_arrivals("report", 1).await?;
             return Ok(serde_json::from_slice(&self.fetch("report", 0).await?)?);

@@ -1,0 +1,132 @@
+//! One thread's share of a load: it sends each request when it is due, and counts how it ended.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tessera_client::{Client, Counters};
+use tokio::task::{JoinSet, yield_now};
+use tokio::time::sleep_until;
+
+use crate::demand::{Demand, dues};
+use crate::part::Part;
+use crate::schedule::Schedule;
+use crate::settings::Settings;
+use crate::tally::{Fate, Tally};
+use crate::timeline::Stretch;
+
+/// A generator that has fallen behind lets answers in after this many requests.
+const BURST_MAX: u32 = 256;
+
+/// One kind of request.
+pub trait Job: Sized + Send + Sync + 'static {
+    /// What a thread keeps beside its [`Tally`].
+    type Notes: Default + Send + 'static;
+
+    /// Requests a second that one thread sends with time to spare.
+    const RATE_PER_THREAD: f64;
+
+    fn run(&self, lane: &Lane<Self>, turn: Turn) -> impl Future<Output = Fate> + Send;
+}
+
+/// One request's place in the schedule.
+#[derive(Clone, Copy)]
+pub struct Turn {
+    pub due: Instant,
+    pub deadline: Instant,
+}
+
+pub struct Lane<J: Job> {
+    pub client: Client,
+    pub schedule: Schedule,
+    pub notes: Mutex<J::Notes>,
+    job: Arc<J>,
+    timeout: Duration,
+    keeps_timeline: bool,
+    counts: Mutex<Counts>,
+}
+
+#[derive(Default)]
+struct Counts {
+    tally: Tally,
+    recent: Stretch,
+}
+
+impl<J: Job> Lane<J> {
+    pub(super) fn new(job: Arc<J>, client: Client, schedule: Schedule, settings: &Settings) -> Self {
+        Self {
+            client,
+            schedule,
+            notes: Mutex::default(),
+            job,
+            timeout: settings.timeout,
+            keeps_timeline: settings.timeline.is_some() || settings.part.count > 1,
+            counts: Mutex::default(),
+        }
+    }
+
+    /// Returns once every request of this thread's share has ended.
+    pub(super) async fn run(self: Arc<Self>, demand: Demand, thread: Part) {
+        match demand {
+            Demand::Open { rate, surge } => self.open_loop(dues(self.schedule, rate, surge, thread)).await,
+            Demand::Closed { clients } => self.closed_loop(thread.share(clients).len()).await,
+        }
+    }
+
+    /// What has ended since the last call.
+    pub(super) fn take_recent(&self) -> Stretch {
+        std::mem::take(&mut self.counts.lock().recent)
+    }
+
+    pub(super) fn take_results(&self) -> (Tally, J::Notes) {
+        let Counters { resends, aborts, overloads } = self.client.counters();
+        let tally = std::mem::take(&mut self.counts.lock().tally);
+        (Tally { resends, aborts, overloads, ..tally }, std::mem::take(&mut self.notes.lock()))
+    }
+
+    async fn open_loop(self: &Arc<Self>, dues: impl Iterator<Item = Instant>) {
+        let (mut open, mut burst) = (JoinSet::new(), 0);
+        for due in dues {
+            if due > Instant::now() {
+                sleep_until(due.into()).await;
+                burst = 0;
+            } else if burst == BURST_MAX {
+                yield_now().await;
+                burst = 0;
+            }
+            while open.try_join_next().is_some() {}
+            let lane = self.clone();
+            open.spawn(async move { lane.send(due).await });
+            burst += 1;
+        }
+        open.join_all().await;
+    }
+
+    async fn closed_loop(self: &Arc<Self>, clients: usize) {
+        sleep_until(self.schedule.start.into()).await;
+        let client = async |lane: Arc<Self>| {
+            let mut due = Instant::now();
+            while due < lane.schedule.end {
+                due = lane.send(due).await;
+            }
+        };
+        (0..clients).map(|_| client(self.clone())).collect::<JoinSet<_>>().join_all().await;
+    }
+
+    /// Returns when the request ended.
+    async fn send(&self, due: Instant) -> Instant {
+        let sent = Instant::now();
+        let fate = self.job.run(self, Turn { due, deadline: due + self.timeout }).await;
+        let ended = Instant::now();
+        let (committed, wait) = (fate == Fate::Committed, fate.wait(due, ended));
+        let Counts { tally, recent } = &mut *self.counts.lock();
+        recent.record(committed, wait);
+        if self.keeps_timeline
+            && let Some(slot) = self.schedule.slot(ended)
+        {
+            tally.timeline.at(slot).record(committed, wait);
+        }
+        tally.record(&self.schedule, fate, due, sent, ended);
+        ended
+    }
+}

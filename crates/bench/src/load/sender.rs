@@ -1,0 +1,34 @@
+//! A thread that sends requests, and the client that lives on it.
+
+use std::thread;
+
+use anyhow::Result;
+use tessera_client::{Client, Options};
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::oneshot;
+
+use crate::demand::Demand;
+use crate::target::Target;
+
+pub struct Sender {
+    pub runtime: Handle,
+    pub client: Client,
+    /// The thread ends when this is dropped.
+    _alive: oneshot::Sender<()>,
+}
+
+impl Sender {
+    pub async fn start(target: &Target, demand: Demand) -> Result<Self> {
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let (_alive, dropped) = oneshot::channel();
+        let handle = runtime.handle().clone();
+        thread::Builder::new().name("load".into()).spawn(move || runtime.block_on(dropped))?;
+
+        let mut options = Options::default();
+        if let Demand::Closed { clients } = demand {
+            options.open_max = options.open_max.max(clients as usize);
+        }
+        let client = handle.spawn(target.connect(options)).await??;
+        Ok(Self { runtime: handle, client, _alive })
+    }
+}

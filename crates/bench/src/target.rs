@@ -1,0 +1,35 @@
+//! The cluster to measure, and how to get in.
+
+use std::time::Duration;
+
+use tessera_client::{Client, Error, Options, Tls};
+
+/// Enough addresses to do without any one node.
+const SPARE_ADDRESSES: usize = 3;
+
+#[derive(Clone)]
+pub struct Target {
+    pub addresses: Vec<String>,
+    pub tls: Option<Tls>,
+}
+
+impl Target {
+    /// Says soon if there is no cluster. If there is one, learns more of its addresses.
+    pub(crate) async fn explore(mut self) -> Result<Self, Error> {
+        let routing = self.connect(Options::default()).await?.routing();
+        self.addresses
+            .extend(routing.nodes.iter().take(SPARE_ADDRESSES).map(|node| node.address.to_string()));
+        Ok(self)
+    }
+
+    /// The client lives on the runtime that awaits it.
+    pub(crate) fn connect(&self, options: Options) -> impl Future<Output = Result<Client, Error>> + use<> {
+        Client::connect_with(self.addresses.clone(), Options { tls: self.tls.clone(), ..options })
+    }
+
+    /// A client for opening accounts and auditing them, which outwaits a node's restart.
+    pub(crate) async fn connect_patiently(&self) -> Result<Client, Error> {
+        let (timeout, slow) = (Duration::from_secs(120), Duration::from_secs(1));
+        self.connect(Options { timeout, slow, ..Options::default() }).await
+    }
+}

@@ -1,0 +1,84 @@
+//! One request, from when the client takes it until it has a verdict or is given up.
+
+use std::time::Instant;
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+use tessera_api::pb;
+use tokio::sync::oneshot;
+
+use super::pace::Resend;
+use crate::error::is_rejection;
+use crate::wire::LinkId;
+use crate::{Cause, Error, Outcome, RequestId};
+
+pub(crate) struct Request {
+    pub home: Bytes,
+    pub body: Bytes,
+    pub deadline: Instant,
+    pub reply: oneshot::Sender<Result<(Outcome, pb::TransactResponse), Undecided>>,
+}
+
+#[derive(Debug, PartialEq)]
+pub(crate) struct Undecided {
+    /// Some sending may have run.
+    pub in_doubt: bool,
+    pub cause: Cause,
+}
+
+impl Undecided {
+    pub fn into_error(self, id: Option<RequestId>) -> Error {
+        match (id.filter(|_| self.in_doubt), self.cause) {
+            (Some(id), cause) => Error::Unknown { id, cause },
+            (None, Cause::Refused { code, message }) if is_rejection(code) => {
+                Error::Rejected { code, message }
+            }
+            (None, cause) => Error::NotApplied(cause),
+        }
+    }
+}
+
+slotmap::new_key_type! {
+    /// Doubles as the tag on the wire. Its upper half is never zero, which leaves those tags to probes.
+    pub(super) struct CallId;
+}
+
+pub(super) struct Call {
+    pub request: Request,
+    /// The sendings that have not been answered.
+    pub open: SmallVec<[(LinkId, Instant); 2]>,
+    /// When to hedge or retry.
+    pub due: Instant,
+    /// When to look again for a node, after none would do. Keeps sweeps cheap in an outage.
+    pub rests_until: Instant,
+    /// A sending ended in a way that leaves its fate unknown.
+    pub in_doubt: bool,
+    pub failures: u32,
+    pub last_failure: Option<Box<(LinkId, Cause)>>,
+}
+
+impl Call {
+    pub fn new(request: Request, now: Instant) -> Self {
+        let open = SmallVec::new();
+        Self { request, open, due: now, rests_until: now, in_doubt: false, failures: 0, last_failure: None }
+    }
+
+    pub fn give_up(self) {
+        let in_doubt = self.in_doubt || !self.open.is_empty();
+        let cause = self.last_failure.map_or(Cause::Silence, |failure| failure.1);
+        let _ = self.request.reply.send(Err(Undecided { in_doubt, cause }));
+    }
+
+    pub fn next_resend(&self) -> Resend {
+        if self.open.is_empty() { Resend::Retry } else { Resend::Hedge }
+    }
+
+    pub fn is_open_on(&self, link: LinkId) -> bool {
+        self.open.iter().any(|&(asked, _)| asked == link)
+    }
+
+    /// It waits only for quiet nodes, and has not been failing elsewhere too.
+    pub fn is_stranded(&self, is_quiet: impl Fn(LinkId) -> bool) -> bool {
+        !self.open.is_empty() && self.failures <= 1 && self.open.iter().all(|&(link, _)| is_quiet(link))
+    }
+}

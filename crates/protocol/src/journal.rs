@@ -15,7 +15,9 @@ use crate::disk::{JournalWork, StoreBatch, StoreEdit};
 use crate::link::Haste;
 use crate::map::{Delta, Map};
 use crate::message::{Message, Progress};
-use crate::{CopyId, GenerationId, Instant, NodeId, OVERHEAD_BYTES, Position, RangeId, Span, Timestamp};
+use crate::{
+    CopyId, GenerationId, Instant, NodeId, OVERHEAD_BYTES, Position, RangeId, Span, Timestamp, Timing,
+};
 
 /// One fact in a node's journal.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -78,6 +80,8 @@ pub(crate) struct Journal {
     entries: Vec<Entry>,
     open: Batch,
     opened_at: Instant,
+    /// The open batch holds nothing that would be missed.
+    idle: bool,
     /// Someone is waiting for the open batch.
     urgent: bool,
     appended: Position,
@@ -121,15 +125,32 @@ impl Journal {
         self.unsynced.front().map(|batch| batch.started_at)
     }
 
-    /// When the open batch got its first fact.
-    pub fn open_since(&self) -> Option<Instant> {
-        (!self.entries.is_empty()).then_some(self.opened_at)
+    pub fn will_sync_soon(&self) -> bool {
+        !self.entries.is_empty() && !self.idle
+    }
+
+    /// When the open batch is cut, if nobody hurries it.
+    pub fn due_at(&self, timing: &Timing) -> Option<Instant> {
+        let patience = if self.idle { timing.request } else { timing.lazy_sync };
+        (!self.entries.is_empty()).then(|| self.opened_at + patience)
     }
 
     pub fn write(&mut self, now: Instant, fact: Fact) -> Position {
-        if self.entries.is_empty() {
-            self.opened_at = now;
+        if !self.will_sync_soon() {
+            (self.opened_at, self.idle) = (now, false);
         }
+        self.append(fact)
+    }
+
+    /// The fact keeps its place in the order, but waits long for a sync to share.
+    pub fn write_idly(&mut self, now: Instant, fact: Fact) {
+        if self.entries.is_empty() {
+            (self.opened_at, self.idle) = (now, true);
+        }
+        self.append(fact);
+    }
+
+    fn append(&mut self, fact: Fact) -> Position {
         let bytes = fact.weight();
         self.open.bytes += bytes;
         self.pending_bytes += bytes;
@@ -140,6 +161,7 @@ impl Journal {
 
     /// Adds an edit that follows from the last fact.
     pub fn edit(&mut self, edit: StoreEdit) {
+        self.idle = false;
         self.open.edits.push(edit);
     }
 
@@ -152,6 +174,7 @@ impl Journal {
         if self.tip() == self.synced && self.held.is_empty() {
             return Some(message);
         }
+        self.idle = false;
         self.held.push_back((self.tip(), haste, to, message));
         None
     }

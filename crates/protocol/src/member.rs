@@ -36,6 +36,7 @@ pub(crate) struct Member {
     comparer: Comparer,
     /// The deltas that led to the map, oldest first, for peers that are a little behind.
     recent: VecDeque<Arc<Delta>>,
+    tree: epochs::Tree,
     mail: mail::Mail,
     boots: boots::Boots,
     steward: steward::Steward,
@@ -46,6 +47,7 @@ pub(crate) struct Member {
 impl Member {
     fn new(context: Context) -> Self {
         Self {
+            tree: epochs::Tree::new(&context.map, context.me),
             context,
             coordinator: Coordinator::default(),
             replicas: Replicas::default(),
@@ -241,8 +243,7 @@ impl Member {
         }
         self.post();
         let context = &mut self.context;
-        let overdue =
-            context.journal.open_since().is_some_and(|since| now - since >= context.timing.lazy_sync);
+        let overdue = context.journal.due_at(&context.timing).is_some_and(|due| due <= now);
         context.output.journal.extend(context.journal.cut(now, overdue));
         let awaited =
             !context.awaiting_store.is_empty() || context.journal.pending_bytes > context.limits.chunk_bytes;
@@ -264,7 +265,7 @@ impl Member {
     pub fn wake_at(&self) -> Instant {
         let context = &self.context;
         let timer = context.timers.peek().map(|Reverse((at, _))| *at);
-        let sync = context.journal.open_since().map(|since| since + context.timing.lazy_sync);
+        let sync = context.journal.due_at(&context.timing);
         let letter = context.lazy_links.front().map(|(due, ..)| *due);
         let store = context.journal.ripe_since().map(|since| since + context.timing.lazy_store);
         timer

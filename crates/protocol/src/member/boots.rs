@@ -91,7 +91,7 @@ impl Member {
     pub(super) fn journal_sightings(&mut self) {
         let context = &mut self.context;
         let (now, last) = (context.now(), self.boots.sighted_at);
-        if now - last >= context.timing.fence && context.journal.open_since().is_some() {
+        if now - last >= context.timing.fence && context.journal.will_sync_soon() {
             self.boots.sighted_at = now;
             for (&node, link) in context.links.iter().filter(|(_, link)| link.heard_at > last) {
                 link.sighting.map(|(sighting, _)| context.journal.write(now, Fact::Sighted(node, sighting)));

@@ -1,8 +1,8 @@
 //! Adopting new maps, and spreading them.
 //!
 //! A delta rides on the next letter to any peer that is not known to have it. So that it reaches
-//! idle nodes too, each node also pushes it to a handful of *neighbours*, chosen so that the news
-//! crosses the cluster in a logarithmic number of steps. Nobody acknowledges an epoch.
+//! idle nodes too, it is pushed down a tree of all members, in which each is woken for it once. Nobody
+//! acknowledges an epoch. Where the tree is broken, *gossip* along a sparse graph carries the news across.
 
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use super::Member;
 use crate::context::Timer;
 use crate::envelope::News;
 use crate::journal::Fact;
-use crate::map::{Delta, Map, Nodes, Standing, union};
+use crate::map::{self, Delta, Health, Map, Nodes, Standing, union};
 use crate::report::Event;
 use crate::{Exit, NodeId};
 
@@ -18,12 +18,33 @@ use crate::{Exit, NodeId};
 const RECENT_MAX: usize = 64;
 /// A peer that seems further behind than this has probably heard from others, and is left to ask.
 const UNASKED_MAX: usize = 4;
-const FAN_OUT: u64 = 4;
+const BRANCHES: usize = 8;
+const SUCCESSORS: u64 = 4;
+
+/// The members in the order of their ids, read as a tree: the first few are its roots, the next few are
+/// the children of the first, and so on.
+pub(super) struct Tree {
+    roots: Nodes,
+    children: Nodes,
+}
+
+impl Tree {
+    pub fn new(map: &Map, me: NodeId) -> Self {
+        let is_up =
+            |member: &&Arc<map::Member>| member.standing != Standing::Lost && member.health == Health::Up;
+        let up = || map.members().filter(is_up).map(|member| member.id);
+        let brood = |number: usize| up().skip(number * BRANCHES).take(BRANCHES).collect();
+        let place = up().position(|node| node == me);
+        Self { roots: brood(0), children: place.map(|place| brood(place + 1)).unwrap_or_default() }
+    }
+}
 
 impl Member {
     pub(super) fn adopt_delta(&mut self, delta: Arc<Delta>) {
         let Some(map) = self.context.map.advance(&delta) else { return };
-        self.context.write(Fact::Delta(delta.clone()));
+        // A delta can be had again from anyone, so it need not have a sync to itself.
+        let now = self.context.now();
+        self.context.journal.write_idly(now, Fact::Delta(delta.clone()));
         self.enter(map, Some(delta));
     }
 
@@ -51,19 +72,18 @@ impl Member {
                     map.member(node).map_or(&link.address, |member| &member.profile.peer_address).clone();
                 map.is_present(node) || node > map.last_node()
             });
+            self.tree = Tree::new(&map, context.me);
         }
         let before = std::mem::replace(&mut context.map, map);
         self.replicas.follow_map(context, delta.is_none());
         self.amender.on_epoch(context, delta.as_ref());
 
-        // The holders of a range that changed are told at once by those who write the epochs.
-        let writes_epochs = before.system_range().holders().contains(&context.me);
-        let concerned = delta
-            .iter()
-            .filter(|_| writes_epochs)
-            .flat_map(|delta| delta.ranges())
-            .flat_map(|range| range.holders());
-        for node in union(concerned.chain(neighbours(&context.map, context.me))) {
+        // Those who write the epochs tell each other at once, and the holders of a range that changed.
+        let writers = before.system_range().holders();
+        let writes_epochs = writers.contains(&context.me);
+        let concerned = delta.iter().flat_map(|delta| delta.ranges()).flat_map(|range| range.holders());
+        let first = concerned.chain(writers).chain(self.tree.roots.clone()).filter(|_| writes_epochs);
+        for node in union(first.chain(self.tree.children.clone())) {
             if node != context.me
                 && context.links.get(&node).is_none_or(|link| link.epoch < context.map.epoch())
             {
@@ -123,6 +143,6 @@ impl Member {
 /// The next member, which keeps everyone connected, and the successors in a de Bruijn graph.
 fn neighbours(map: &Map, me: NodeId) -> Nodes {
     let ids = u64::from(map.last_node().0) + 1;
-    let targets = (0..FAN_OUT).map(|digit| NodeId(((u64::from(me.0) * FAN_OUT + digit) % ids) as u32));
+    let targets = (0..SUCCESSORS).map(|digit| NodeId(((u64::from(me.0) * SUCCESSORS + digit) % ids) as u32));
     targets.chain([me.next()]).map(|target| map.present_from(target)).collect()
 }

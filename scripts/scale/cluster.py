@@ -9,17 +9,16 @@ import time
 from pathlib import Path
 
 SCRAPES_AT_ONCE = 32
-# `tessera dev` makes nodes small and keeps them off huge pages only when they outnumber the cores.
-# Sizes can be compared only if that is always so.
+# `tessera dev` makes nodes small and slow, and keeps them off huge pages, only as they outnumber the cores.
+# Sizes can be compared only if all run as the largest does.
+CROWDED = "--small --quiet 480ms --last-vote 12ms --lazy-sync 24ms --lazy-store 120ms --fence 3s"
 os.environ["MIMALLOC_ALLOW_THP"] = "0"
 
 
 class Cluster:
     def __init__(self, options, nodes, ranges, *flags):
         self.tessera, self.base_port = str(options.tessera), options.base_port
-        self.flags = ["--nodes", str(nodes), "--ranges", str(ranges), *flags]
-        if nodes <= len(os.sched_getaffinity(0)):
-            self.flags += ["--", "--small"]
+        self.flags = ["--nodes", str(nodes), "--ranges", str(ranges), *flags, "--", *CROWDED.split()]
         self.processes = []
 
     def __enter__(self):

@@ -33,6 +33,7 @@ use tessera_access::Tls;
 use tessera_protocol::ClusterId;
 use tessera_protocol::map::{Address, Map};
 use tokio::runtime;
+use tokio::time::Instant;
 
 use self::gate::Signer;
 use self::outbox::Outbox;
@@ -41,6 +42,8 @@ use crate::{Error, Meters, Resources};
 /// How long a greeting or a receipt is waited for, and a message kept.
 const PATIENCE: Duration = Duration::from_secs(3);
 const RECEIPT_DELAY: Duration = Duration::from_millis(500);
+/// Connections' timers fall on a common beat, so that one wake-up serves them all.
+const BEAT: Duration = Duration::from_millis(500);
 /// After this long without a message, the sender closes a connection.
 const IDLE_MAX: Duration = Duration::from_secs(30);
 /// A connection gives back a buffer that has grown past this.
@@ -78,6 +81,7 @@ struct Shared<R: Recipient> {
     tls: Option<Tls>,
     map: RwLock<Option<Map>>,
     meters: Arc<Meters>,
+    first_beat: Instant,
 }
 
 /// Why a connection ended.
@@ -137,7 +141,12 @@ impl<R: Recipient> Peers<R> {
 impl<R: Recipient> Shared<R> {
     fn new(recipient: Arc<R>, tls: Option<Tls>, queue_bytes_max: usize, meters: Arc<Meters>) -> Self {
         let outbox = Outbox::new(queue_bytes_max, meters.clone());
-        Self { recipient, outbox, tls, map: RwLock::new(None), meters }
+        Self { recipient, outbox, tls, map: RwLock::new(None), meters, first_beat: Instant::now() }
+    }
+
+    fn beat_after(&self, pause: Duration) -> Instant {
+        let beats = (self.first_beat.elapsed() + pause).as_millis().div_ceil(BEAT.as_millis());
+        self.first_beat + BEAT * beats as u32
     }
 
     fn cluster(&self) -> Option<ClusterId> {

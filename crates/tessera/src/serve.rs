@@ -134,6 +134,14 @@ struct Pace {
     #[arg(long, env = "TESSERA_LAST_VOTE", value_name = "DURATION", value_parser = parse_duration)]
     #[arg(default_value = shown(Timing::default().last_vote))]
     last_vote: Duration,
+    /// How long entries and messages that no client waits for are held back, to share a sync or a packet
+    #[arg(long, env = "TESSERA_LAZY_SYNC", value_name = "DURATION", value_parser = parse_duration)]
+    #[arg(default_value = shown(Timing::default().lazy_sync))]
+    lazy_sync: Duration,
+    /// How long rows that nothing waits for are held back, to share a write to the store
+    #[arg(long, env = "TESSERA_LAZY_STORE", value_name = "DURATION", value_parser = parse_duration)]
+    #[arg(default_value = shown(Timing::default().lazy_store))]
+    lazy_store: Duration,
     /// How often a busy range forgets its finished attempts
     #[arg(long, env = "TESSERA_FENCE", value_name = "DURATION", value_parser = positive)]
     #[arg(default_value = shown(Timing::default().fence))]
@@ -284,10 +292,21 @@ impl Size {
 
 impl Pace {
     fn timing(&self) -> Timing {
-        let Self { quiet, last_vote, fence, gossip, request_timeout, newcomer_timeout } = *self;
+        let Self {
+            quiet,
+            last_vote,
+            lazy_sync,
+            lazy_store,
+            fence,
+            gossip,
+            request_timeout,
+            newcomer_timeout,
+        } = *self;
         Timing {
             quiet,
             last_vote,
+            lazy_sync,
+            lazy_store,
             fence,
             gossip,
             request: request_timeout,

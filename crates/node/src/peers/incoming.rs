@@ -110,7 +110,7 @@ async fn read_frames<R: Recipient>(
                 stream.write_u8(RECEIPT).await?;
                 stream.flush().await?;
                 owes_receipt = false;
-                timer.as_mut().reset(Instant::now() + abandoned);
+                timer.as_mut().reset(shared.beat_after(abandoned));
             }
             read = stream.read_buf(&mut buffer) => {
                 if read? == 0 {
@@ -118,7 +118,7 @@ async fn read_frames<R: Recipient>(
                 }
                 if !owes_receipt {
                     owes_receipt = true;
-                    timer.as_mut().reset(Instant::now() + RECEIPT_DELAY);
+                    timer.as_mut().reset(shared.beat_after(RECEIPT_DELAY));
                 }
                 let filled = buffer.len() == buffer.capacity();
                 if filled && buffer.len() < READ_BYTES_MAX {

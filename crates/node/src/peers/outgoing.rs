@@ -7,7 +7,7 @@ use std::time::Duration;
 use tessera_access::Port;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use tokio_util::either::Either;
 use tracing::{error, info, warn};
 
@@ -105,7 +105,7 @@ pub async fn pump<R: Recipient>(
         }
         if writing && !owed_receipt {
             owed_receipt = true;
-            timer.as_mut().reset(Instant::now() + PATIENCE);
+            timer.as_mut().reset(shared.beat_after(PATIENCE));
         }
         tokio::select! {
             biased;
@@ -120,7 +120,7 @@ pub async fn pump<R: Recipient>(
                     return Err(Break::Dismissed);
                 }
                 owed_receipt = false;
-                timer.as_mut().reset(Instant::now() + IDLE_MAX);
+                timer.as_mut().reset(shared.beat_after(IDLE_MAX));
             }
             () = &mut timer => return if owed_receipt { Err(Break::Silent) } else { Ok(()) },
             written = async { writer.write_all_buf(&mut frames.bytes).await?; writer.flush().await }, if writing => {

@@ -20,7 +20,8 @@ use crate::signals::STARTED_BY_DEV;
 const PORTS_PER_NODE: usize = 3;
 /// With this many, a node that lost its disk finds the cluster even if some others are down.
 const SEEDS: usize = 4;
-const QUIET_MAX: Duration = Duration::from_millis(500);
+/// How many times longer than usual the nodes of a crowded machine wait for things, at most.
+const STRETCH_MAX: usize = 12;
 /// How long the nodes have to stop before they are killed.
 const STOP_WITHIN: Duration = Duration::from_secs(15);
 
@@ -184,12 +185,22 @@ impl Fleet {
     }
 
     /// Nodes that share a core must be small, and must not take a peer that waits for its turn for dead.
+    /// What no client waits for they do more rarely, since their wake-ups are what fills the machine.
     fn crowding_options(&self) -> Vec<String> {
         if self.nodes_per_core() == 1 {
             return vec![];
         }
-        let quiet = (Timing::default().quiet * self.nodes_per_core() as u32).min(QUIET_MAX);
-        vec!["--small".into(), "--quiet".into(), format!("{}ms", quiet.as_millis())]
+        let Timing { quiet, last_vote, lazy_sync, lazy_store, fence, .. } = Timing::default();
+        let stretch = self.nodes_per_core().min(STRETCH_MAX) as u32;
+        let times = [
+            ("--quiet", quiet),
+            ("--last-vote", last_vote),
+            ("--lazy-sync", lazy_sync),
+            ("--lazy-store", lazy_store),
+            ("--fence", fence),
+        ];
+        let flags = times.map(|(flag, time)| [flag.into(), format!("{}ms", (time * stretch).as_millis())]);
+        flags.into_iter().flatten().chain(["--small".into()]).collect()
     }
 
     fn nodes_per_core(&self) -> usize {

@@ -88,6 +88,8 @@ pub struct Report {
 pub struct RangeReport {
     pub range: RangeId,
     pub condition: Condition,
+    /// While it is unfilled in a merge, the half whose rows it does have.
+    pub filled_half: Option<GenerationId>,
     pub records: usize,
     /// Attempts applied since the node started or the range took this shape.
     pub applied: u64,

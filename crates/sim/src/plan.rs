@@ -40,6 +40,7 @@ pub enum Fault {
     FalseAlarm,
     Pause,
     StalledDisk,
+    /// A disk is slow, or has no room for copies, or both.
     SlowDisk,
     ClockJump,
     Crash,

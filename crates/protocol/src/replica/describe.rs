@@ -21,6 +21,7 @@ impl Replica {
         RangeReport {
             range: self.range.id,
             condition,
+            filled_half: self.filled_half,
             records: self.records.len(),
             applied: self.applied_count,
             copy: self.taking.progress(context.now()),

@@ -113,13 +113,14 @@ impl World {
                 let unfilled = |report| condition(report, range.id).map(|one| one == Condition::Unfilled);
                 unfilled(&process.report) == Some(true) && unfilled(former) != Some(false)
             };
+            let gives_half = |range: &Range| {
+                [&process.report, former].iter().any(|one| copies_filled_half(one, range, read))
+            };
             let mut maps =
                 maps.iter().chain(&process.map).filter(|map| map.ranges_over(span).all(|r| holds(r)));
             let kind = match maps.next() {
                 None => "reads what it does not hold",
-                Some(map)
-                    if map.ranges_over(span).any(|range| unfilled(range) && !copies_half(range, read)) =>
-                {
+                Some(map) if map.ranges_over(span).any(|range| unfilled(range) && !gives_half(range)) => {
                     "reads while unfilled"
                 }
                 Some(_) => return Ok(()),
@@ -174,10 +175,10 @@ impl World {
 }
 
 /// A replica that is unfilled in one half of a merge may give the other.
-fn copies_half(range: &Range, read: &ReadWork) -> bool {
-    let is_half =
-        |span: &Span| range.closing.len() == 2 && range.closing.iter().any(|half| half.span == *span);
-    matches!(read, ReadWork::Chunk { span, .. } if is_half(span))
+fn copies_filled_half(report: &Report, range: &Range, read: &ReadWork) -> bool {
+    let filled = report.ranges.iter().find(|one| one.range == range.id).and_then(|one| one.filled_half);
+    let half = range.closing.iter().find(|half| range.closing.len() == 2 && Some(half.id) == filled);
+    matches!((read, half), (ReadWork::Chunk { span, .. }, Some(half)) if half.span == *span)
 }
 
 fn step_name(step: Step) -> &'static str {

@@ -91,8 +91,16 @@ impl World {
             }
             Fault::SlowDisk => {
                 let until = self.lasting();
-                (self.machines[victim].slow_until, self.machines[victim].crammed_until) = (until, until);
-                note!(self, victim, Fault, "disk is slow and nearly full until {until:.3?}");
+                let (slow, full) = self.rng.one_of(&[(true, false), (false, true), (true, true)]);
+                note!(
+                    self,
+                    victim,
+                    Fault,
+                    "disk is slow: {slow}, and nearly full: {full}, until {until:.3?}"
+                );
+                let machine = &mut self.machines[victim];
+                machine.slow_until = if slow { until } else { machine.slow_until };
+                machine.crammed_until = if full { until } else { machine.crammed_until };
             }
             Fault::ClockJump => self.jump_clock(victim),
             Fault::Crash => self.bounce(victim),

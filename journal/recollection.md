@@ -62,4 +62,9 @@ that fence, a vote revives what a floor elsewhere has ruled out. Casting no vote
 that rests on it may be on its way, and the stream must name the attempt. The replica cannot tell which it lost, so it does what is right
 in both: the attempt goes into its stream, and proposers are told that it has no vote.
 
+**Seeds were too kind.** After a `relapse` the peers had time to settle every doubt among themselves before the old disk came back, and
+then stayed up. The fault `ordeal` keeps them apart, lets each go once its answer has arrived, and pauses or restarts the victim. On
+`c2e8757`, which had neither the abstention nor a wait that leaves out the node's own pauses, `--only ordeal,stalled-attempts` gave three
+wrong answers in 30,000 seeds. With both it gave none in 60,000. That is still rare, so scripts remain the guard.
+
 **What is left** takes an old disk and an absent replica at once, which is two failures of three, with nobody in reach who counted the lost vote.

@@ -53,6 +53,8 @@ pub enum Fault {
     Rollback,
     /// A disk loses its latest writes, while most or all other nodes lose power.
     Relapse,
+    /// The same, but the witnesses are kept apart, and may go as soon as they have answered.
+    Ordeal,
     Disown,
     Move,
     /// A move, and then at once a move back to the former owner.
@@ -135,8 +137,10 @@ impl Plan {
         let rng = &mut Rng::with_seed(xxhash_rust::xxh3::xxh3_64(&seed.to_le_bytes()));
         let share = rng.one_of(&[8, 15, 30, 60]);
         // These are drawn apart, so that a seed's other draws do not depend on them.
-        let (apart, extras) =
-            (&mut Rng::with_seed(!seed), [(Fault::Relapse, share), (Fault::LopsidedMerge, 6)]);
+        let (apart, extras) = (
+            &mut Rng::with_seed(!seed),
+            [(Fault::Relapse, share), (Fault::LopsidedMerge, 6), (Fault::Ordeal, share)],
+        );
         let is_extra = |fault| extras.iter().any(|&(extra, _)| extra == fault);
         let drawn = Fault::iter().filter(|&fault| !is_extra(fault)).filter_map(|fault| {
             let share = if matches!(fault, Fault::Move | Fault::StalledAttempts | Fault::TinyLimits) {

@@ -6,7 +6,7 @@
 //! |---|---|
 //! | `runtime`, `lanes`, `links` | processes, disks and the network at work |
 //! | `clients`, `operator`, `comparisons` | who uses the cluster |
-//! | `nemesis`, `censor`, `damage` | who harms it |
+//! | `nemesis`, `censor`, `damage`, `ordeal` | who harms it |
 //! | `monitor`, `settle` | what must hold at each step, and at the end |
 //! | `portrait` | how it all stands, for whoever looks into a failure |
 
@@ -19,6 +19,7 @@ mod links;
 mod monitor;
 mod nemesis;
 mod operator;
+mod ordeal;
 mod portrait;
 mod runtime;
 mod settle;
@@ -35,6 +36,7 @@ use self::damage::Injury;
 use self::monitor::Monitor;
 use self::nemesis::Nemesis;
 use self::operator::Operator;
+use self::ordeal::Ordeal;
 use crate::agenda::Agenda;
 use crate::breach::{Breach, Checked};
 use crate::dice::Dice;
@@ -54,7 +56,10 @@ pub enum Happening {
     Lift(RuleId),
     Fault,
     /// The machine returns to this copy of its disk, if it is still this node.
-    Relapse(MachineId, NodeId, Box<Disk>),
+    Relapse(Fault, MachineId, NodeId, Box<Disk>),
+    /// The disk is copied for an ordeal.
+    BackUp(MachineId),
+    Bounce(MachineId),
     Propose(Box<Change>),
     Isolate(MachineId),
     Burst,
@@ -76,6 +81,7 @@ pub struct World {
     injury: Option<Injury>,
     /// A disk has relapsed. It may be found out at any later time, so nothing else is damaged.
     relapsed: bool,
+    ordeal: Option<Ordeal>,
     pub monitor: Monitor,
     pub trace: Trace,
     /// When the storm ends. Zero until it begins.
@@ -107,6 +113,7 @@ impl World {
             nemesis: Nemesis::default(),
             injury: None,
             relapsed: false,
+            ordeal: None,
             monitor: Monitor::default(),
             trace,
             storm_end: Duration::ZERO,
@@ -242,10 +249,12 @@ impl World {
             Happening::Boot(id) => self.boot(id)?,
             Happening::Lift(rule) => self.lift(rule),
             Happening::Fault => self.make_trouble(),
-            Happening::Relapse(id, node, disk) => _ = self.relapse(id, node, *disk),
+            Happening::Relapse(fault, id, node, disk) => _ = self.relapse(fault, id, node, *disk),
+            Happening::BackUp(id) => _ = self.prepare_relapse(Fault::Ordeal, id),
+            Happening::Bounce(id) if self.is_stormy() => self.bounce(id),
             Happening::Propose(change) if self.is_stormy() => self.propose(*change),
             Happening::Isolate(id) if self.is_stormy() && !self.is_truce() => self.isolate(id),
-            Happening::Propose(_) | Happening::Isolate(_) => {}
+            Happening::Propose(_) | Happening::Isolate(_) | Happening::Bounce(_) => {}
             Happening::Burst => self.burst(),
             Happening::Job => self.start_job(),
             Happening::Resend(task, calls) => self.resend(task, calls),

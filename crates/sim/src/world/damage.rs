@@ -23,7 +23,7 @@ pub struct Injury {
 
 impl World {
     /// The machine's node, if the cluster can bear to lose it.
-    fn dispensable(&self, id: MachineId) -> Option<NodeId> {
+    pub fn dispensable(&self, id: MachineId) -> Option<NodeId> {
         let sound = self.injury.is_none() && !self.relapsed;
         let map = self.monitor.newest.as_ref().filter(|map| sound && !has_lost(map))?;
         self.machines[id].node.filter(|&node| map.is_present(node) && self.machines[id].is_serving())
@@ -52,16 +52,16 @@ impl World {
         Some(())
     }
 
-    pub fn prepare_relapse(&mut self, id: MachineId) -> Option<()> {
+    pub fn prepare_relapse(&mut self, fault: Fault, id: MachineId) -> Option<()> {
         let node = self.dispensable(id)?;
         let mut disk = self.machines[id].disk.copy();
         disk.store.crash(&mut self.rng);
         let length = self.rng.spread(self.plan.sync..=self.plan.timing.fence.max(self.plan.sync * 2));
-        self.after(length, Happening::Relapse(id, node, Box::new(disk)));
+        self.after(length, Happening::Relapse(fault, id, node, Box::new(disk)));
         Some(())
     }
 
-    pub fn relapse(&mut self, id: MachineId, node: NodeId, disk: Disk) -> Option<()> {
+    pub fn relapse(&mut self, fault: Fault, id: MachineId, node: NodeId, disk: Disk) -> Option<()> {
         self.dispensable(id).filter(|&now| now == node && self.is_stormy())?;
         note!(self, id, Fault, "relapses as n{node}");
         let share = self.rng.one_of(&[60, 100, 100]);
@@ -72,6 +72,9 @@ impl World {
         }
         (self.machines[id].disk, self.machines[id].backup) = (disk.suspect(), None);
         (self.injury, self.relapsed) = (Some(Injury { fault: Fault::Rollback, machine: id, node }), true);
+        if fault == Fault::Ordeal {
+            self.begin_ordeal(id);
+        }
         Some(())
     }
 
@@ -116,7 +119,7 @@ impl World {
             if !self.operator.awaits(&Change::Disown(node)) {
                 self.propose(Change::Disown(node));
             }
-        } else if (unharmed && fault != Fault::Disown)
+        } else if (unharmed && fault != Fault::Disown && !self.is_in_ordeal(machine))
             || (replaced && !unharmed && map.ranges().all(|range| range.step().is_none()))
         {
             note!(self, machine, Fault, "has got over {fault:?}");

@@ -25,6 +25,7 @@ impl World {
         let parcel = self.network.wrap(from, self.machines[from].life, to, envelope);
         self.trace_parcel(from, Topic::Send, "->", to, &parcel);
         self.intercept(&parcel);
+        self.overhear_questions(&parcel);
 
         let (now, quiet, network) = (self.now, self.plan.timing.quiet, &self.network);
         let [loss, duplication, reordering, delay] =

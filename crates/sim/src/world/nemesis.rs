@@ -128,7 +128,8 @@ impl World {
             Fault::Wipe | Fault::Corruption | Fault::Rollback | Fault::Disown => {
                 self.injure(fault, victim)?
             }
-            Fault::Relapse => self.prepare_relapse(victim)?,
+            Fault::Relapse => self.prepare_relapse(fault, victim)?,
+            Fault::Ordeal => self.prepare_ordeal(victim)?,
             Fault::LopsidedMerge => self.merge_lopsidedly()?,
             Fault::Join => self.add_machine()?,
             _ => self.operate(fault)?,

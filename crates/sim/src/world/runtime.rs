@@ -84,6 +84,7 @@ impl World {
             turn_at: self.now,
             spins: 0,
         });
+        self.spoil_start(id);
         Ok(())
     }
 
@@ -146,6 +147,7 @@ impl World {
         match input {
             Input::Envelope(parcel) => {
                 self.trace_parcel(id, Topic::Receive, "<-", parcel.from, &parcel);
+                self.dismiss_witness(&parcel);
                 self.process(id).node.receive(parcel.envelope);
             }
             Input::Unreachable(peer) => {

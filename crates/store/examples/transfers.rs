@@ -120,16 +120,12 @@ fn transfer(store: &Store, rate: u64, seconds: u64, accounts: u64) -> Outcome {
     let [cpu, loading, writing] =
         [cpu_time(ClockId::ProcessCPUTime) - cpu_before - drawing, loading, writing]
             .map(|time| time / transfers);
-    let usage = store.usage();
     println!(
         "{:.0}/s; each: CPU {cpu:.1?}, loading {loading:.1?}, writing {writing:.1?}, {} bytes to disk",
         f64::from(transfers) / began.elapsed().as_secs_f64(),
         (bytes_written()? - written_before) / u64::from(transfers),
     );
     println!("stored after {}; scans took {}", spread(delays), spread(scans));
-    let megabytes =
-        [usage.table_bytes, usage.compaction_debt_bytes, usage.memory_bytes].map(|bytes| bytes >> 20);
-    println!("MiB of tables, to compact, in memory: {megabytes:?}");
     Ok(())
 }
 

@@ -50,7 +50,7 @@ impl Backlog {
         Ok(Self { folder, budget_bytes, runs: VecDeque::new() })
     }
 
-    pub fn bytes(&self) -> u64 {
+    fn bytes(&self) -> u64 {
         self.runs.iter().map(Run::bytes).sum()
     }
 

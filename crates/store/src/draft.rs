@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use tessera_protocol::disk::Writes;
 
 use crate::cell::{self, Bounds, Family};
-use crate::times::Times;
-use crate::{Error, chunk, tuning};
+use crate::tables::{Times, tuning};
+use crate::{Error, chunk};
 
 /// Large, because adopted files may all land in level 0, where their number slows writers.
 const TABLE_BYTES_MAX: u64 = 256 << 20;

@@ -96,10 +96,6 @@ impl Spares {
         }
     }
 
-    pub fn bytes(&self) -> usize {
-        self.0.lock().len() * LEAF_BYTES
-    }
-
     /// Lets go of what a buffer would not need, even if it had half as many leaves again.
     pub fn trim_to(&self, leaves: usize) {
         self.0.lock().truncate(leaves + leaves / 2);

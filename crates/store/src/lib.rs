@@ -19,19 +19,16 @@ mod chunk;
 mod draft;
 mod drainer;
 mod error;
-mod expiry;
 mod leaves;
 mod merge;
+mod options;
 mod read;
 mod recent;
 mod reclaim;
 mod rows;
-mod shredder;
 mod staging;
 mod survey;
 mod tables;
-mod times;
-mod tuning;
 
 use std::fs::{self, File, TryLockError};
 use std::mem;
@@ -45,20 +42,10 @@ use crate::backlog::Backlog;
 pub use crate::chunk::for_each_row;
 use crate::drainer::Drainer;
 pub use crate::error::Error;
+pub use crate::options::Options;
 use crate::reclaim::Reclaimer;
 use crate::rows::Rows;
 use crate::staging::Staging;
-pub use crate::tuning::Options;
-
-/// For metrics.
-#[derive(Clone, Debug, Default)]
-pub struct Usage {
-    pub table_bytes: u64,
-    pub memory_bytes: u64,
-    /// What compaction still has to rewrite.
-    pub compaction_debt_bytes: u64,
-    pub backlog_bytes: u64,
-}
 
 pub struct Store {
     /// First, so that a drain ends before RocksDB is stopped.
@@ -113,7 +100,7 @@ impl Store {
             for edit in edits {
                 match edit {
                     StoreEdit::Write(writes) => pending.push(writes),
-                    StoreEdit::Expire(span, before) => rows.tables.expiry.set(span, *before),
+                    StoreEdit::Expire(span, before) => rows.tables.expiry.lock().set(span, *before),
                     StoreEdit::Clear(span) => {
                         rows.write(&mem::take(&mut pending));
                         rows.replace(span, || self.reclaimer.clear(span, *position))?;
@@ -184,15 +171,6 @@ impl Store {
             }
             BulkWork::Recall(read, id) => Some(Completion::Recalled(read, lock(&self.backlog).recall(id))),
         })
-    }
-
-    pub fn usage(&self) -> Usage {
-        Usage {
-            table_bytes: self.rows.tables.total("rocksdb.total-sst-files-size"),
-            memory_bytes: self.rows.memory_bytes(),
-            compaction_debt_bytes: self.rows.tables.total("rocksdb.estimate-pending-compaction-bytes"),
-            backlog_bytes: lock(&self.backlog).bytes(),
-        }
     }
 }
 

@@ -51,10 +51,6 @@ impl Recent {
         Self { shards, sets_per_shard_max, era: 0, eras_began: RangeMap::new() }
     }
 
-    pub fn bytes(&self) -> usize {
-        self.shards.iter().map(|shard| shard.sets.len() * SET_BYTES).sum()
-    }
-
     /// Brings the cells' sets into the processor's cache, all at once and not one after another.
     pub fn warm<'a>(&self, cells: impl Iterator<Item = &'a Cell>) {
         let short = cells.filter(|cell| Family::of(cell) == Family::Short);

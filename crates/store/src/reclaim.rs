@@ -139,7 +139,7 @@ fn is_due(rows: &Rows, notes: &[Note]) -> Result<bool, Error> {
         let cleared: RangeSet<_> = notes.map(|note| note.keys.clone()).collect();
         cleared.iter().map(|keys| tables.estimate(family, keys)).sum::<u64>()
     });
-    Ok(cleared_bytes.sum::<u64>() * 100 >= tables.total("rocksdb.live-sst-files-size") * u64::from(PERCENT)
+    Ok(cleared_bytes.sum::<u64>() * 100 >= tables.live_bytes() * u64::from(PERCENT)
         || survey::free_percent(tables.db.path())? < PERCENT
         || notes.len() > NOTES_MAX)
 }

@@ -16,9 +16,8 @@ use crate::buffer::Buffer;
 use crate::cell::{Bounds, Change, Family};
 use crate::leaves::Spares;
 use crate::recent::Recent;
-use crate::tables::Tables;
-use crate::times::Times;
-use crate::{Error, Options, tuning};
+use crate::tables::{Tables, Times};
+use crate::{Error, Options};
 
 /// A clear or an install waits for one such piece of a drain.
 const PIECE_BYTES: usize = 256 << 10;
@@ -53,7 +52,7 @@ impl Rows {
             writing: Mutex::default(),
             pouring: Mutex::default(),
             buffers: Mutex::new([buffer.into()].into()),
-            recent: Recent::new(tuning::recent_bytes(options)).into(),
+            recent: Recent::new(options.recent_bytes()).into(),
             tables,
             removals: Mutex::default(),
             buffer_bytes: options.write_buffer_bytes,
@@ -93,7 +92,7 @@ impl Rows {
     pub fn replace(&self, span: &Span, change: impl FnOnce() -> Result<(), Error>) -> Result<(), Error> {
         self.tables.shredder.watch();
         let _pouring = self.pouring.lock();
-        self.tables.expiry.unset(span);
+        self.tables.expiry.lock().unset(span);
         self.recent.write().forget(span);
         change()?;
         let mut removals = self.removals.lock();
@@ -161,11 +160,5 @@ impl Rows {
         }
         self.tables.times.write().merge(&times);
         Ok(())
-    }
-
-    pub fn memory_bytes(&self) -> u64 {
-        let buffered: usize = self.buffers().iter().map(|buffer| buffer.bytes()).sum();
-        let recent = self.recent.read().bytes();
-        (buffered + self.spares.bytes() + recent) as u64 + self.tables.memory_bytes()
     }
 }

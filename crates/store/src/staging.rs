@@ -11,7 +11,6 @@ use std::io::{self, ErrorKind, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
-use rocksdb::IngestExternalFileOptions;
 use tessera_protocol::{CopyId, Position, Span};
 
 use crate::cell::Family;
@@ -101,9 +100,7 @@ impl Staging {
                 paths.push(path);
             }
             if !paths.is_empty() {
-                let mut options = IngestExternalFileOptions::default();
-                options.set_move_files(true);
-                rows.tables.db.ingest_external_file_cf_opts(rows.tables.family(family), &options, paths)?;
+                rows.tables.adopt(family, paths)?;
             }
         }
         Ok(())

@@ -1,20 +1,30 @@
 //! The open RocksDB, and the few ways in which the other modules reach into it.
 
-use std::fs;
-use std::path::Path;
+mod compaction;
+mod expiry;
+mod pace;
+mod shredder;
+mod times;
+pub mod tuning;
 
-use parking_lot::RwLock;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::{Mutex, RwLock};
 use rocksdb::{
-    Cache, ColumnFamily, ColumnFamilyDescriptor, DB, DBRawIterator, DEFAULT_COLUMN_FAMILY_NAME, FlushOptions,
-    ReadOptions, WriteBatch,
+    ColumnFamily, ColumnFamilyDescriptor, DB, DBRawIterator, DEFAULT_COLUMN_FAMILY_NAME, FlushOptions,
+    IngestExternalFileOptions, ReadOptions, WriteBatch,
 };
 use tessera_protocol::Position;
 
+use self::compaction::Filters;
+use self::expiry::Expiry;
+use self::pace::Pace;
+use self::shredder::Shredder;
+pub use self::times::Times;
 use crate::cell::{Bounds, Family};
-use crate::expiry::Expiry;
-use crate::shredder::Shredder;
-use crate::times::Times;
-use crate::{Error, Options, tuning};
+use crate::{Error, Options};
 
 const FOLDER_PREFIX: &str = "rows-";
 const FOLDER: &str = "rows-v2";
@@ -24,11 +34,11 @@ const TIMES: &[u8] = b"times";
 /// The default column family holds *notes*: the mark, the times of outcomes, and spans to be reclaimed.
 pub struct Tables {
     pub db: DB,
-    pub expiry: Expiry,
+    pub expiry: Arc<Mutex<Expiry>>,
     /// Covers all outcomes here, but for those that a buffer also holds or that a replay brings again.
     pub times: RwLock<Times>,
     pub shredder: Shredder,
-    cache: Cache,
+    pace: Arc<Pace>,
 }
 
 impl Tables {
@@ -39,12 +49,11 @@ impl Tables {
                 return Err(Error::UnknownFormat(parent.join(name).display().to_string()));
             }
         }
-        let (cache, expiry) = (tuning::cache(options), Expiry::default());
+        let (cache, expiry, pace) = (tuning::cache(options), Arc::default(), Arc::new(Pace::new()));
         let cells = Family::ALL.map(|family| {
             let mut cells = tuning::family(family, options, &cache);
-            if family == Family::Outcomes {
-                cells.set_compaction_filter_factory(expiry.clone());
-            }
+            let expiry = (family == Family::Outcomes).then(|| Arc::clone(&expiry));
+            cells.set_compaction_filter_factory(Filters { pace: pace.clone(), expiry });
             ColumnFamilyDescriptor::new(family.name(), cells)
         });
         let notes = ColumnFamilyDescriptor::new(DEFAULT_COLUMN_FAMILY_NAME, tuning::notes(options, &cache));
@@ -53,7 +62,10 @@ impl Tables {
         let times =
             db.get(TIMES)?.map_or_else(|| Ok(Times::default()), |stored| postcard::from_bytes(&stored));
         let times = times.map_err(|_| Error::Corrupt("the times of its outcomes are unreadable".into()))?;
-        Ok(Self { db, expiry, times: times.into(), shredder: Shredder::new(parent.join(FOLDER)), cache })
+        let tables =
+            Self { db, expiry, times: times.into(), shredder: Shredder::new(parent.join(FOLDER)), pace };
+        tables.set_pace();
+        Ok(tables)
     }
 
     pub fn family(&self, family: Family) -> &ColumnFamily {
@@ -81,7 +93,18 @@ impl Tables {
         self.shredder.watch();
         let notes = self.db.cf_handle(DEFAULT_COLUMN_FAMILY_NAME).expect("every family was opened");
         let families = [&[notes][..], &Family::ALL.map(|family| self.family(family))].concat();
-        Ok(self.db.flush_cfs_opt(&families, &FlushOptions::default())?)
+        self.db.flush_cfs_opt(&families, &FlushOptions::default())?;
+        self.set_pace();
+        Ok(())
+    }
+
+    /// Takes over finished table files, of which the later wins.
+    pub fn adopt(&self, family: Family, paths: Vec<PathBuf>) -> Result<(), Error> {
+        let mut options = IngestExternalFileOptions::default();
+        options.set_move_files(true);
+        self.db.ingest_external_file_cf_opts(self.family(family), &options, paths)?;
+        self.set_pace();
+        Ok(())
     }
 
     /// Not yet positioned.
@@ -103,15 +126,19 @@ impl Tables {
         self.db.get_approximate_sizes_cf(self.family(family), &[range])[0]
     }
 
-    /// A numeric property, summed over the families.
-    pub fn total(&self, property: &str) -> u64 {
-        let read = |family| self.db.property_int_value_cf(self.family(family), property).ok().flatten();
-        Family::ALL.into_iter().filter_map(read).sum()
+    pub fn live_bytes(&self) -> u64 {
+        self.property("rocksdb.live-sst-files-size").sum()
     }
 
-    pub fn memory_bytes(&self) -> u64 {
-        self.cache.get_usage() as u64
-            + self.total("rocksdb.size-all-mem-tables")
-            + self.total("rocksdb.estimate-table-readers-mem")
+    /// Call it when files were added.
+    fn set_pace(&self) {
+        let level_zero_files = self.property("rocksdb.num-files-at-level0").max().unwrap_or_default();
+        self.pace.set(self.property("rocksdb.estimate-pending-compaction-bytes").sum(), level_zero_files);
+    }
+
+    /// For each family.
+    fn property(&self, name: &str) -> impl Iterator<Item = u64> {
+        let read = move |family| self.db.property_int_value_cf(self.family(family), name).ok().flatten();
+        Family::ALL.into_iter().filter_map(read)
     }
 }

@@ -2,54 +2,16 @@
 
 use rocksdb::{BlockBasedOptions, Cache, DBCompressionType, LogLevel};
 
+use crate::Options;
 use crate::cell::Family;
 
 /// A sync of the journal waits for whatever else the disk has been given since the last.
 /// So flushes and compactions get a twentieth of this, and more only while they keep using it up.
+/// A compaction would use up any amount, and has a [pace](super::pace) of its own besides.
 const BACKGROUND_BYTES_PER_SECOND_MAX: i64 = 20 * (128 << 20);
 
-/// Memory is taken only as it is used.
-#[derive(Clone, Debug)]
-pub struct Options {
-    /// An eighth for blocks, and the rest for small values, about 70 bytes for each balance. Indexes and
-    /// filters come on top.
-    pub cache_bytes: usize,
-    /// The rows that are gathered for one flush. While it lasts, about four times this is in memory.
-    pub write_buffer_bytes: usize,
-    /// For flushes and compactions together; at least two are used.
-    pub background_threads: usize,
-    pub backlog_bytes: u64,
-}
-
-impl Default for Options {
-    fn default() -> Self {
-        Self {
-            cache_bytes: 2 << 30,
-            write_buffer_bytes: 192 << 20,
-            background_threads: 4,
-            backlog_bytes: 1 << 30,
-        }
-    }
-}
-
-impl Options {
-    /// For many nodes on one machine. The default is for a busy node.
-    pub fn small() -> Self {
-        Self {
-            cache_bytes: 2 << 20,
-            write_buffer_bytes: 2 << 20,
-            background_threads: 2,
-            backlog_bytes: 8 << 20,
-        }
-    }
-}
-
-pub fn recent_bytes(options: &Options) -> usize {
-    options.cache_bytes / 8 * 7
-}
-
 pub fn cache(options: &Options) -> Cache {
-    Cache::new_hyper_clock_cache(options.cache_bytes / 8, 0)
+    Cache::new_hyper_clock_cache(options.block_cache_bytes(), 0)
 }
 
 pub fn database(options: &Options) -> rocksdb::Options {

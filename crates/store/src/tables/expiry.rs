@@ -1,0 +1,30 @@
+//! The horizons below which compaction may drop a span's outcomes.
+//!
+//! They are kept only in memory. Forgetting one keeps outcomes longer, which is always safe.
+
+use rangemap::RangeMap;
+use tessera_protocol::{Span, Timestamp};
+
+use crate::cell::{self, Family};
+
+#[derive(Clone, Default)]
+pub struct Expiry(RangeMap<Vec<u8>, Timestamp>);
+
+impl Expiry {
+    pub fn set(&mut self, span: &Span, before: Timestamp) {
+        if !span.is_empty() {
+            self.0.insert(Family::Outcomes.bounds(span), before);
+        }
+    }
+
+    pub fn unset(&mut self, span: &Span) {
+        if !span.is_empty() {
+            self.0.remove(Family::Outcomes.bounds(span));
+        }
+    }
+
+    pub fn has_passed(&self, outcome_key: &Vec<u8>) -> bool {
+        let horizon = self.0.get(outcome_key);
+        cell::outcome_uuid(outcome_key).zip(horizon).is_some_and(|(uuid, horizon)| uuid.time() < *horizon)
+    }
+}

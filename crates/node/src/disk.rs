@@ -80,13 +80,18 @@ impl<'scope, 'env> DiskThreads<'scope, 'env> {
             Ok(completion) => inbox.complete([completion]),
             Err(error) => inbox.fail(Fault::of_store("reading rows", error)),
         };
+        let load = move |work| {
+            let start = Instant::now();
+            read(work);
+            meters.note_if_slow("load", start.elapsed());
+        };
 
         let readers = resources.reader_threads;
         Self {
             journal: Workers::in_order(scope, "journal", usize::MAX, append),
             unsealed_since: None,
             store: Workers::in_order(scope, "store-write", STORE_BATCHES_MAX, write),
-            loads: Workers::pool(scope, "store-load", readers, read),
+            loads: Workers::pool(scope, "store-load", readers, load),
             scans: Workers::pool(scope, "store-scan", readers, read),
             copies: Workers::pool(scope, "store-copy", readers.min(COPY_THREADS_MAX), read),
             bulk: Workers::in_order(scope, "store-bulk", 1, bulk),

@@ -13,7 +13,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tessera_protocol::disk::BlockId;
 
-use crate::{checksum, remove_folder};
+use crate::{checksum, folder};
 
 /// The oldest blocks are dropped a file at a time, and a file holds about this share of the budget.
 const FILES: u64 = 16;
@@ -45,7 +45,7 @@ impl Run {
 
 impl Backlog {
     pub fn open(folder: PathBuf, budget_bytes: u64) -> io::Result<Self> {
-        remove_folder(&folder)?;
+        folder::remove(&folder)?;
         fs::create_dir(&folder)?;
         Ok(Self { folder, budget_bytes, runs: VecDeque::new() })
     }

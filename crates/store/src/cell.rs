@@ -32,13 +32,6 @@ pub enum Family {
     Outcomes,
 }
 
-/// One cell of a transaction's writes. `None` deletes.
-pub struct Change<'a> {
-    pub cell: &'a Cell,
-    pub version: &'a Version,
-    pub value: Option<&'a Value>,
-}
-
 /// RocksDB keys within one family.
 pub type Bounds = Range<Vec<u8>>;
 
@@ -70,14 +63,12 @@ impl Family {
         }
     }
 
-    /// Replaces the contents of `stored`.
-    pub fn encode_row<'a>(self, version: Version, value: &Value, stored: &'a mut Vec<u8>) -> &'a [u8] {
-        stored.clear();
+    /// Appends to `stored`.
+    pub fn encode_row(self, version: Version, value: &Value, stored: &mut Vec<u8>) {
         if self != Self::Outcomes {
             stored.extend_from_slice(&version.to_bytes());
         }
         stored.extend_from_slice(value);
-        stored
     }
 
     pub fn decode_row(self, stored: &[u8]) -> Result<Row, Error> {
@@ -103,8 +94,9 @@ pub fn key(cell: &Cell) -> Cow<'_, [u8]> {
     }
 }
 
-pub fn outcome_uuid(key: &[u8]) -> Option<Uuid> {
-    key.last_chunk().copied().map(Uuid)
+/// When the request of this outcome was named.
+pub fn outcome_time(key: &[u8]) -> Option<Timestamp> {
+    key.last_chunk().map(|uuid| Uuid(*uuid).time())
 }
 
 fn escape(home: &[u8]) -> Vec<u8> {

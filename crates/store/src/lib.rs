@@ -1,8 +1,20 @@
 //! One node's rows, staged copies and backlog. Every call blocks, and any thread may make it.
 //!
-//! This carries out [`tessera_protocol::disk`] on RocksDB, behind a write buffer of our own; `rows.rs`
-//! has the layers. RocksDB's own log is off, because the journal already holds every write. What a
-//! crash leaves is one atomic flush, with its mark.
+//! This carries out [`tessera_protocol::disk`] on RocksDB, behind a write buffer of our own. RocksDB's own
+//! log is off, because the journal already holds every write. What a crash leaves is one atomic flush,
+//! with its mark.
+//!
+//! ```text
+//! cell       how cells become keys and stored rows
+//! rows       the layers that writes sink through, and those of them that are in memory
+//! tables     the lowest layer, which is RocksDB, and what keeps its work out of the journal's way
+//! read       loads, scans and sizes, across all layers
+//! copy       spans on their way between stores
+//! reclaim    clears spans, and gives their space back
+//! backlog    blocks for peers that were away
+//! ```
+//!
+//! On disk:
 //!
 //! ```text
 //! lock        held while the store is open
@@ -12,40 +24,34 @@
 //! ```
 
 mod backlog;
-mod buffer;
 mod cell;
 mod checksum;
-mod chunk;
-mod draft;
-mod drainer;
+mod copy;
 mod error;
-mod leaves;
-mod merge;
+mod folder;
 mod options;
 mod read;
-mod recent;
 mod reclaim;
 mod rows;
-mod staging;
-mod survey;
 mod tables;
 
 use std::fs::{self, File, TryLockError};
 use std::mem;
 use std::path::Path;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tessera_protocol::Position;
 use tessera_protocol::disk::{BulkWork, Completion, ReadWork, StoreBatch, StoreEdit};
 
 use crate::backlog::Backlog;
-pub use crate::chunk::for_each_row;
-use crate::drainer::Drainer;
+use crate::copy::chunk;
+pub use crate::copy::chunk::for_each_row;
+use crate::copy::staging::Staging;
 pub use crate::error::Error;
 pub use crate::options::Options;
 use crate::reclaim::Reclaimer;
-use crate::rows::Rows;
-use crate::staging::Staging;
+use crate::rows::{Drainer, Rows};
 
 pub struct Store {
     /// First, so that a drain ends before RocksDB is stopped.
@@ -70,7 +76,7 @@ impl Store {
         })?;
         let rows = Arc::new(Rows::open(folder, options)?);
         let staging = Staging::open(folder.join("staged"))?;
-        folder.ancestors().take(2).try_for_each(sync_folder)?;
+        folder.ancestors().take(2).try_for_each(folder::sync)?;
         Ok(Self {
             drainer: Mutex::default(),
             reclaimer: Reclaimer::start(rows.clone())?,
@@ -93,7 +99,7 @@ impl Store {
 
     /// One thread at a time.
     pub fn write(&self, batches: &[StoreBatch]) -> Result<(), Error> {
-        lock(&self.drainer).make_room(&self.rows)?;
+        self.drainer.lock().make_room(&self.rows)?;
         let (rows, _writing) = (&*self.rows, self.rows.begin_writing());
         let mut pending = Vec::new();
         for StoreBatch { position, edits } in batches {
@@ -136,7 +142,7 @@ impl Store {
                     Completion::Measured { bytes: read::measure(rows, span)?, span: span.clone() }
                 }
                 ReadWork::Survey { spans, halve_above } => {
-                    Completion::Surveyed(survey::survey(rows, spans.clone(), *halve_above)?)
+                    Completion::Surveyed(read::survey(rows, spans.clone(), *halve_above)?)
                 }
                 ReadWork::Chunk { copy, span, cursor, bytes } => {
                     let (rows, cursor) = chunk::read(rows, span, cursor.as_deref(), *bytes)?;
@@ -148,14 +154,16 @@ impl Store {
 
     /// One thread at a time.
     pub fn bulk(&self, work: BulkWork) -> Result<Option<Completion>, Error> {
+        let room_bytes = || folder::room_bytes(self.rows.tables.db.path());
+        let staged = |copy| room_bytes().map(|room_bytes| Completion::Staged { copy, room_bytes });
         Ok(match work {
             BulkWork::StageChunk(copy, chunk) => {
-                self.staging.with_draft(copy, |draft| draft.add_chunk(&chunk))?;
-                Some(Completion::Staged { copy, room_bytes: survey::room_bytes(&self.rows)? })
+                self.staging.add_chunk(copy, &chunk)?;
+                Some(staged(copy)?)
             }
             BulkWork::StageTail(copy, writes) => {
-                self.staging.with_draft(copy, |draft| draft.add_tail(&writes))?;
-                Some(Completion::Staged { copy, room_bytes: survey::room_bytes(&self.rows)? })
+                self.staging.add_tail(copy, &writes)?;
+                Some(staged(copy)?)
             }
             BulkWork::Seal(copy) => {
                 self.staging.seal(&self.rows, copy)?;
@@ -166,22 +174,10 @@ impl Store {
                 None
             }
             BulkWork::Spill(id, block) => {
-                lock(&self.backlog).spill(id, &block);
+                self.backlog.lock().spill(id, &block);
                 None
             }
-            BulkWork::Recall(read, id) => Some(Completion::Recalled(read, lock(&self.backlog).recall(id))),
+            BulkWork::Recall(read, id) => Some(Completion::Recalled(read, self.backlog.lock().recall(id))),
         })
     }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("a panic ends the process")
-}
-
-fn sync_folder(folder: &Path) -> std::io::Result<()> {
-    File::open(folder)?.sync_all()
-}
-
-fn remove_folder(folder: &Path) -> std::io::Result<()> {
-    if folder.try_exists()? { fs::remove_dir_all(folder) } else { Ok(()) }
 }

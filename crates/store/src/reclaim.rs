@@ -21,7 +21,7 @@ use tessera_protocol::{Position, Span};
 
 use crate::cell::{Bounds, Family};
 use crate::rows::Rows;
-use crate::{Error, survey};
+use crate::{Error, folder};
 
 const NOTE_PREFIX: &[u8] = b"reclaim/";
 /// The thread rests this many times as long as it has worked, so that many moves share one round.
@@ -140,7 +140,7 @@ fn is_due(rows: &Rows, notes: &[Note]) -> Result<bool, Error> {
         cleared.iter().map(|keys| tables.estimate(family, keys)).sum::<u64>()
     });
     Ok(cleared_bytes.sum::<u64>() * 100 >= tables.live_bytes() * u64::from(PERCENT)
-        || survey::free_percent(tables.db.path())? < PERCENT
+        || folder::free_percent(tables.db.path())? < PERCENT
         || notes.len() > NOTES_MAX)
 }
 

@@ -4,6 +4,13 @@
 //! which is the one cheap way to fill a memtable, and flushes it with its mark. Only then is the old
 //! buffer dropped, so a read that looks from the top down cannot miss a row on its way.
 
+mod buffer;
+mod drainer;
+mod leaves;
+mod log;
+mod recent;
+mod warm;
+
 use std::path::Path;
 use std::sync::Arc;
 
@@ -12,10 +19,14 @@ use rocksdb::WriteBatch;
 use tessera_protocol::Span;
 use tessera_protocol::disk::Writes;
 
-use crate::buffer::Buffer;
-use crate::cell::{Bounds, Change, Family};
-use crate::leaves::Spares;
-use crate::recent::Recent;
+use self::buffer::Buffer;
+pub use self::buffer::Cursor;
+pub use self::drainer::Drainer;
+pub use self::log::Record;
+use self::log::{Log, Spares};
+use self::recent::Recent;
+use self::warm::warm;
+use crate::cell::{Bounds, Family};
 use crate::tables::{Tables, Times};
 use crate::{Error, Options};
 
@@ -75,13 +86,32 @@ impl Rows {
     }
 
     pub fn write(&self, writes: &[&Writes]) {
-        let changes = writes.iter().flat_map(|Writes { version, cells }| {
-            cells.iter().map(move |(cell, value)| Change { cell, version, value: value.as_ref() })
-        });
+        let mut changes = Vec::new();
+        for Writes { version, cells } in writes {
+            changes.extend(cells.iter().map(|(cell, value)| (cell, *version, value.as_ref())));
+        }
         let buffer = self.newest();
-        for changes in changes.collect::<Vec<_>>().chunks(CHANGES_AT_ONCE) {
-            buffer.write(changes);
-            self.recent.write().write(changes);
+        for changes in changes.chunks(CHANGES_AT_ONCE) {
+            warm(changes.iter().map(|(cell, ..)| &cell.key()[..]));
+            warm(changes.iter().filter_map(|(.., value)| value.map(|value| &value[..])));
+            let mut logs = Family::ALL.map(|_| self.spares.take());
+            for &(cell, version, value) in changes {
+                logs[Family::of(cell) as usize].encode(cell, version, value);
+            }
+            Family::ALL.into_iter().zip(&logs).for_each(|(family, log)| buffer.write(family, log));
+            self.write_recent(&logs[Family::Short as usize]);
+            logs.into_iter().for_each(|log| self.spares.give(log));
+        }
+    }
+
+    /// Loads wait for neither of the slow parts: the misses of the cache, and the growing of a shard.
+    /// There is one writer, so nothing changes between these holds of the lock.
+    fn write_recent(&self, log: &Log) {
+        self.recent.read().warm(log.records().map(|(key, _)| key));
+        let crowded = self.recent.write().write(log);
+        for shard in crowded {
+            let grown = self.recent.read().grown(shard);
+            let _freed_unlocked = self.recent.write().swap(shard, grown);
         }
     }
 

@@ -1,4 +1,7 @@
 //! The open RocksDB, and the few ways in which the other modules reach into it.
+//!
+//! It shares a disk with the journal, for whose syncs every transaction waits. So what it writes has a
+//! [pace], and what it deletes goes through a [shredder].
 
 mod compaction;
 mod expiry;
@@ -51,12 +54,13 @@ impl Tables {
         }
         let (cache, expiry, pace) = (tuning::cache(options), Arc::default(), Arc::new(Pace::new()));
         let cells = Family::ALL.map(|family| {
-            let mut cells = tuning::family(family, options, &cache);
+            let mut cells = tuning::cell_family(family, options, &cache);
             let expiry = (family == Family::Outcomes).then(|| Arc::clone(&expiry));
             cells.set_compaction_filter_factory(Filters { pace: pace.clone(), expiry });
             ColumnFamilyDescriptor::new(family.name(), cells)
         });
-        let notes = ColumnFamilyDescriptor::new(DEFAULT_COLUMN_FAMILY_NAME, tuning::notes(options, &cache));
+        let notes =
+            ColumnFamilyDescriptor::new(DEFAULT_COLUMN_FAMILY_NAME, tuning::plain_family(options, &cache));
         let families = [notes].into_iter().chain(cells);
         let db = DB::open_cf_descriptors(&tuning::database(options), parent.join(FOLDER), families)?;
         let times =

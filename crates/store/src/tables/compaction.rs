@@ -1,8 +1,9 @@
 //! RocksDB shows us each row that it compacts. That is where old outcomes are dropped, and the pace kept.
 
 use std::ffi::CStr;
-use std::mem;
 use std::sync::Arc;
+use std::time::Instant;
+use std::{mem, thread};
 
 use parking_lot::Mutex;
 use rocksdb::CompactionDecision;
@@ -10,9 +11,11 @@ use rocksdb::compaction_filter::CompactionFilter;
 use rocksdb::compaction_filter_factory::{CompactionFilterContext, CompactionFilterFactory};
 
 use super::expiry::Expiry;
-use super::pace::{Pace, STEP_BYTES};
+use super::pace::Pace;
 
 const NAME: &CStr = c"tessera";
+/// A compaction rests after this much.
+const STEP_BYTES: usize = 256 << 10;
 
 /// Makes a filter for each compaction of one family.
 pub struct Filters {
@@ -52,7 +55,8 @@ impl CompactionFilter for Filter {
     fn filter(&mut self, _level: u32, key: &[u8], stored: &[u8]) -> CompactionDecision {
         self.bytes_since_rest += key.len() + stored.len();
         if self.bytes_since_rest >= STEP_BYTES {
-            self.pace.rest_after(mem::take(&mut self.bytes_since_rest), self.reclaiming);
+            let bytes = mem::take(&mut self.bytes_since_rest);
+            thread::sleep(self.pace.rest_after(bytes, self.reclaiming, Instant::now()));
         }
         let Some(expiry) = &self.expiry else { return CompactionDecision::Keep };
         key.clone_into(&mut self.key);

@@ -25,6 +25,6 @@ impl Expiry {
 
     pub fn has_passed(&self, outcome_key: &Vec<u8>) -> bool {
         let horizon = self.0.get(outcome_key);
-        cell::outcome_uuid(outcome_key).zip(horizon).is_some_and(|(uuid, horizon)| uuid.time() < *horizon)
+        cell::outcome_time(outcome_key).zip(horizon).is_some_and(|(time, horizon)| time < *horizon)
     }
 }

@@ -4,7 +4,6 @@
 //! take all that the disk has, and every journal's syncs wait. Nobody waits for a compaction, so it
 //! gets what will pay off the debt in about half a minute. The debt grows until that is enough.
 
-use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -15,8 +14,6 @@ const TIME_PER_FILE: Duration = Duration::from_millis(500);
 const BYTES_PER_SECOND_MIN: f64 = 16e6;
 /// Reclaiming is no part of the debt, and the space may be needed.
 const RECLAIMING_BYTES_PER_SECOND_MIN: f64 = 128e6;
-/// A compaction rests after this much.
-pub const STEP_BYTES: usize = 256 << 10;
 
 /// Shared by the compactions of one store.
 pub struct Pace(Mutex<State>);
@@ -37,14 +34,31 @@ impl Pace {
         self.0.lock().bytes_per_second = debt_bytes.max(1) as f64 / time.as_secs_f64();
     }
 
-    /// Sleeps for what is left of the time that these bytes should have taken.
-    pub fn rest_after(&self, bytes: usize, reclaiming: bool) {
+    /// What is left of the time that a step of these bytes should have taken.
+    pub fn rest_after(&self, bytes: usize, reclaiming: bool, now: Instant) -> Duration {
         let least = if reclaiming { RECLAIMING_BYTES_PER_SECOND_MIN } else { BYTES_PER_SECOND_MIN };
-        let (mut state, now) = (self.0.lock(), Instant::now());
+        let mut state = self.0.lock();
         let time = Duration::from_secs_f64(bytes as f64 / state.bytes_per_second.max(least));
         state.last_step = now.max(state.last_step + time);
-        let rest = state.last_step - now;
-        drop(state);
-        thread::sleep(rest);
+        state.last_step - now
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_pace_rises_with_the_debt_and_with_level_zero() {
+        let rest_ms = |debt_bytes, level_zero_files| {
+            let (pace, now) = (Pace::new(), Instant::now() + Duration::from_secs(60));
+            pace.set(debt_bytes, level_zero_files);
+            assert_eq!(pace.rest_after(1_000_000, false, now), Duration::ZERO);
+            pace.rest_after(1_000_000, false, now).as_millis()
+        };
+        assert_eq!(rest_ms(0, 0), 62);
+        assert_eq!(rest_ms(3_000_000_000, 24), 12);
+        assert_eq!(rest_ms(3_000_000_000, 84), 2);
+        assert_eq!(rest_ms(0, LEVEL_ZERO_FILES_MAX), 0);
     }
 }

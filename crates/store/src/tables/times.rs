@@ -21,13 +21,14 @@ pub struct Times {
 }
 
 impl Times {
-    pub fn may_hold(&self, time: Timestamp) -> bool {
-        time <= self.bound || self.listed.contains(&time)
+    /// True of every key that is no outcome's.
+    pub fn may_hold(&self, family: Family, key: &[u8]) -> bool {
+        time_of(family, key).is_none_or(|time| time <= self.bound || self.listed.contains(&time))
     }
 
     pub fn note(&mut self, family: Family, key: &[u8]) {
-        if let (Family::Outcomes, Some(uuid)) = (family, cell::outcome_uuid(key)) {
-            self.add(uuid.time());
+        if let Some(time) = time_of(family, key) {
+            self.add(time);
         }
     }
 
@@ -41,4 +42,8 @@ impl Times {
             self.bound = self.bound.max(self.listed.pop_first().expect("the list is not empty"));
         }
     }
+}
+
+fn time_of(family: Family, key: &[u8]) -> Option<Timestamp> {
+    cell::outcome_time(key).filter(|_| family == Family::Outcomes)
 }

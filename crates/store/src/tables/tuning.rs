@@ -36,24 +36,25 @@ pub fn database(options: &Options) -> rocksdb::Options {
     database
 }
 
-pub fn notes(options: &Options, cache: &Cache) -> rocksdb::Options {
+/// For the notes, and what the other families start from.
+pub fn plain_family(options: &Options, cache: &Cache) -> rocksdb::Options {
     let mut tables = tables();
     tables.set_block_cache(cache);
-    let mut notes = rocksdb::Options::default();
-    notes.set_block_based_table_factory(&tables);
-    notes.set_compression_type(DBCompressionType::None);
+    let mut family = rocksdb::Options::default();
+    family.set_block_based_table_factory(&tables);
+    family.set_compression_type(DBCompressionType::None);
     // A drain ends in a flush, and no memtable should fill before that.
-    notes.set_write_buffer_size(4 * options.write_buffer_bytes);
-    notes.set_arena_block_size(64 << 10);
-    notes.set_max_write_buffer_number(4);
+    family.set_write_buffer_size(4 * options.write_buffer_bytes);
+    family.set_arena_block_size(64 << 10);
+    family.set_max_write_buffer_number(4);
     // Installed copies may put many files in level 0 at once, which do not overlap and cost little.
-    notes.set_level_zero_slowdown_writes_trigger(128);
-    notes.set_level_zero_stop_writes_trigger(256);
-    notes
+    family.set_level_zero_slowdown_writes_trigger(128);
+    family.set_level_zero_stop_writes_trigger(256);
+    family
 }
 
-pub fn family(family: Family, options: &Options, cache: &Cache) -> rocksdb::Options {
-    let mut cells = notes(options, cache);
+pub fn cell_family(family: Family, options: &Options, cache: &Cache) -> rocksdb::Options {
+    let mut cells = plain_family(options, cache);
     cells.set_arena_block_size((options.write_buffer_bytes / 32).min(1 << 20));
     // Each installed copy adds files that few reads touch, and a compaction costs far more than a filter.
     cells.set_level_zero_file_num_compaction_trigger(24);

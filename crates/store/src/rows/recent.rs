@@ -8,18 +8,20 @@
 //! entry    row length (never 0, which ends the set), key length, era (u32), key, row
 //! ```
 
-use std::hint::black_box;
+use std::collections::BTreeSet;
+use std::mem;
 
 use rangemap::RangeMap;
-use tessera_protocol::{Cell, Key, Span, Version};
+use tessera_protocol::{Key, Span};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::cell::{Change, Family};
+use super::log::Log;
+use super::warm::warm;
 
 const SET_BYTES: usize = 256;
 const HEADER_BYTES: usize = 6;
 const ENTRY_BYTES_MAX: usize = SET_BYTES / 2;
-/// Growing a shard holds up loads, so none is much larger than this.
+/// Growing a shard holds up the writer, so none is much larger than this.
 const SHARD_BYTES: usize = 1 << 20;
 /// A shard doubles once it has pushed out an entry for every so many sets.
 const SETS_PER_EVICTION: usize = 16;
@@ -28,8 +30,7 @@ const SETS_PER_EVICTION: usize = 16;
 #[repr(align(256))]
 struct Set([u8; SET_BYTES]);
 
-#[derive(Clone)]
-struct Shard {
+pub struct Shard {
     sets: Box<[Set]>,
     evictions: usize,
 }
@@ -51,32 +52,28 @@ impl Recent {
         Self { shards, sets_per_shard_max, era: 0, eras_began: RangeMap::new() }
     }
 
-    /// Brings the cells' sets into the processor's cache, all at once and not one after another.
-    pub fn warm<'a>(&self, cells: impl Iterator<Item = &'a Cell>) {
-        let short = cells.filter(|cell| Family::of(cell) == Family::Short);
-        let sets: Vec<_> = short.map(|cell| self.set(cell.key())).collect();
-        black_box(sets.iter().fold(0, |sum, set| set.0.iter().step_by(64).fold(sum, |sum, byte| sum ^ byte)));
+    pub fn warm<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
+        warm(keys.map(|key| &self.set(key).0[..]).collect::<Vec<_>>());
     }
 
     /// The stored row. `None` says nothing about the key.
-    pub fn get(&self, key: &Key) -> Option<&[u8]> {
-        let entry = self.set(key).entries().find(|entry| entry.key() == &key[..])?;
-        self.eras_began.get(key).is_none_or(|began| entry.era() >= *began).then(|| entry.stored())
+    pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
+        let entry = self.set(key).entries().find(|entry| entry.key() == key)?;
+        let is_current = entry.era() == self.era
+            || self.eras_began.get(&Key::new(key)).is_none_or(|began| entry.era() >= *began);
+        is_current.then(|| entry.stored())
     }
 
-    pub fn write(&mut self, changes: &[Change]) {
-        self.warm(changes.iter().map(|change| change.cell));
-        let mut entry = Vec::with_capacity(ENTRY_BYTES_MAX);
-        for Change { cell, version, value } in changes {
-            if Family::of(cell) != Family::Short {
-                continue;
-            }
-            let key = cell.key();
-            let room = ENTRY_BYTES_MAX - HEADER_BYTES - Version::BYTES - key.len();
+    /// Returns the shards that should now grow.
+    pub fn write(&mut self, log: &Log) -> BTreeSet<usize> {
+        let (mut entry, mut crowded) = (Vec::with_capacity(ENTRY_BYTES_MAX), BTreeSet::new());
+        for (key, stored) in log.records() {
             entry.clear();
-            if let Some(value) = value.filter(|value| value.len() <= room) {
-                let lengths = [(Version::BYTES + value.len()) as u8, key.len() as u8];
-                for part in [&lengths[..], &self.era.to_le_bytes(), key, &version.to_bytes(), value] {
+            if let Some(stored) =
+                stored.filter(|stored| HEADER_BYTES + key.len() + stored.len() <= ENTRY_BYTES_MAX)
+            {
+                for part in [&[stored.len() as u8, key.len() as u8][..], &self.era.to_le_bytes(), key, stored]
+                {
                     entry.extend_from_slice(part);
                 }
             }
@@ -85,9 +82,22 @@ impl Recent {
             shard.replace(key, &entry);
             let sets = shard.sets.len();
             if shard.evictions * SETS_PER_EVICTION > sets && sets < self.sets_per_shard_max {
-                shard.grow(self.sets_per_shard_max);
+                crowded.insert(index);
             }
         }
+        crowded
+    }
+
+    /// A larger copy of a shard, to be swapped in before the next write.
+    pub fn grown(&self, shard: usize) -> Shard {
+        let sets = &self.shards[shard].sets;
+        let mut grown = Shard::new(self.sets_per_shard_max.min(2 * sets.len()));
+        sets.iter().flat_map(Set::entries).for_each(|entry| grown.replace(entry.key(), entry.0));
+        grown
+    }
+
+    pub fn swap(&mut self, shard: usize, grown: Shard) -> Shard {
+        mem::replace(&mut self.shards[shard], grown)
     }
 
     pub fn forget(&mut self, span: &Span) {
@@ -130,11 +140,6 @@ impl Shard {
             }
         }
         self.sets[index] = set;
-    }
-
-    fn grow(&mut self, sets_max: usize) {
-        let old = std::mem::replace(self, Self::new(sets_max.min(2 * self.sets.len())));
-        old.sets.iter().flat_map(Set::entries).for_each(|entry| self.replace(entry.key(), entry.0));
     }
 }
 

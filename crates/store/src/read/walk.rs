@@ -3,10 +3,8 @@
 use rocksdb::{DBRawIterator, ReadOptions};
 
 use crate::Error;
-use crate::buffer::Cursor;
 use crate::cell::{Bounds, Family};
-use crate::leaves::Record;
-use crate::rows::Rows;
+use crate::rows::{Cursor, Record, Rows};
 
 pub struct Walk<'a> {
     /// Their keys must compare with each other, and no key may be in two.
@@ -44,7 +42,8 @@ impl Walk<'_> {
         loop {
             let records = sources.iter().filter_map(Source::record);
             let next = records.reduce(|first, other| {
-                if if self.reverse { other.0 > first.0 } else { other.0 < first.0 } { other } else { first }
+                let is_ahead = if self.reverse { other.0 > first.0 } else { other.0 < first.0 };
+                if is_ahead { other } else { first }
             });
             let Some((key, stored)) = next else { return Ok(()) };
             if !stored.map_or(Ok(true), |stored| visit(key, stored))? {

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
+use super::Rows;
 use crate::Error;
-use crate::rows::Rows;
 
 #[derive(Default)]
 pub struct Drainer(Option<JoinHandle<Result<(), Error>>>);

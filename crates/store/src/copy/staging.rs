@@ -9,14 +9,15 @@ use std::collections::btree_map::Entry;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
 
+use parking_lot::Mutex;
+use tessera_protocol::disk::Writes;
 use tessera_protocol::{CopyId, Position, Span};
 
+use super::draft::{self, Draft, Table};
 use crate::cell::Family;
-use crate::draft::{self, Draft, Table};
 use crate::rows::Rows;
-use crate::{Error, checksum, lock, reclaim, remove_folder, sync_folder};
+use crate::{Error, checksum, folder, reclaim};
 
 /// The file that lists the tables of a sealed copy.
 const SEAL: &str = "seal";
@@ -37,25 +38,33 @@ impl Staging {
         Ok(Self { folder, drafts: Mutex::default(), installed: Mutex::default() })
     }
 
-    pub fn with_draft(
+    pub fn add_chunk(&self, copy: CopyId, chunk: &[u8]) -> Result<(), Error> {
+        self.with_draft(copy, |draft| draft.add_chunk(chunk))
+    }
+
+    pub fn add_tail(&self, copy: CopyId, tail: &[Writes]) -> Result<(), Error> {
+        self.with_draft(copy, |draft| draft.add_tail(tail))
+    }
+
+    fn with_draft(
         &self,
         copy: CopyId,
         add: impl FnOnce(&mut Draft) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        match lock(&self.drafts).entry(copy) {
+        match self.drafts.lock().entry(copy) {
             Entry::Occupied(draft) => add(draft.into_mut()),
             Entry::Vacant(place) => add(place.insert(self.begin(copy)?)),
         }
     }
 
     pub fn seal(&self, rows: &Rows, copy: CopyId) -> Result<(), Error> {
-        let draft = lock(&self.drafts).remove(&copy);
+        let draft = self.drafts.lock().remove(&copy);
         let tables = draft.map_or_else(|| self.begin(copy), Ok)?.finish()?;
         let mut seal = File::create(self.folder_of(copy).join(SEAL))?;
         seal.write_all(&checksum::append(postcard::to_stdvec(&tables).expect("tables can be encoded")))?;
         seal.sync_all()?;
-        sync_folder(&self.folder_of(copy))?;
-        sync_folder(&self.folder)?;
+        folder::sync(&self.folder_of(copy))?;
+        folder::sync(&self.folder)?;
 
         let mut warm_bytes = WARM_BYTES_MAX;
         for table in tables.iter().rev() {
@@ -75,9 +84,9 @@ impl Staging {
     pub fn install(&self, rows: &Rows, copy: CopyId, span: &Span, position: Position) -> Result<(), Error> {
         let folder = self.folder_of(copy);
         let tables = self.sealed_tables(copy)?;
-        lock(&self.installed).insert(copy, position);
+        self.installed.lock().insert(copy, position);
         let offered = folder.join("offered");
-        remove_folder(&offered)?;
+        folder::remove(&offered)?;
         fs::create_dir(&offered)?;
 
         for family in Family::ALL {
@@ -108,15 +117,15 @@ impl Staging {
 
     /// Drops the copies that were installed up to this durable mark.
     pub fn release(&self, mark: Position) -> Result<(), Error> {
-        let passed: Vec<_> = lock(&self.installed).extract_if(.., |_, position| *position <= mark).collect();
-        Ok(passed.into_iter().try_for_each(|(copy, _)| remove_folder(&self.folder_of(copy)))?)
+        let passed: Vec<_> = self.installed.lock().extract_if(.., |_, position| *position <= mark).collect();
+        Ok(passed.into_iter().try_for_each(|(copy, _)| folder::remove(&self.folder_of(copy)))?)
     }
 
     /// Spares a copy that a replay might need.
     pub fn discard(&self, copy: CopyId) -> Result<(), Error> {
-        lock(&self.drafts).remove(&copy);
-        if !lock(&self.installed).contains_key(&copy) {
-            remove_folder(&self.folder_of(copy))?;
+        self.drafts.lock().remove(&copy);
+        if !self.installed.lock().contains_key(&copy) {
+            folder::remove(&self.folder_of(copy))?;
         }
         Ok(())
     }

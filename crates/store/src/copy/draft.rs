@@ -11,9 +11,10 @@ use rocksdb::SstFileWriter;
 use serde::{Deserialize, Serialize};
 use tessera_protocol::disk::Writes;
 
+use super::chunk;
+use crate::Error;
 use crate::cell::{self, Bounds, Family};
 use crate::tables::{Times, tuning};
-use crate::{Error, chunk};
 
 /// Large, because adopted files may all land in level 0, where their number slows writers.
 const TABLE_BYTES_MAX: u64 = 256 << 20;

@@ -2,105 +2,13 @@
 //!
 //! A write is a search of one small array and an append, where a tree or a skip list would miss the
 //! cache at every level. Sorting waits until a leaf is full or is read, and then fits in the cache.
-//!
-//! ```text
-//! record   key length (u32), row length (u32, all ones for a delete), key, row
-//! ```
 
-use std::hint::black_box;
 use std::mem;
-use std::sync::Arc;
 
-use parking_lot::Mutex;
-
+use super::log::{Log, Record, Spares, size};
 use crate::cell::Bounds;
 
-const LEAF_BYTES: usize = 32 << 10;
-const HEADER_BYTES: usize = 8;
-const DELETED: u32 = u32::MAX;
-
-/// A key and its stored row. `None` is a delete, which hides whatever lies beneath.
-pub type Record<'a> = (&'a [u8], Option<&'a [u8]>);
-
-/// Records, oldest first.
-#[derive(Default)]
-pub struct Log(Vec<u8>);
-
-impl Log {
-    fn push(&mut self, (key, stored): Record) {
-        let lengths = [key.len() as u32, stored.map_or(DELETED, |stored| stored.len() as u32)];
-        self.0.extend_from_slice(lengths.map(u32::to_le_bytes).as_flattened());
-        self.0.extend_from_slice(key);
-        self.0.extend_from_slice(stored.unwrap_or_default());
-    }
-
-    pub fn at(&self, offset: usize) -> Record<'_> {
-        let (lengths, rest) = self.0[offset..].split_at(HEADER_BYTES);
-        let [key_length, row_length] = [0, 1].map(|index| u32::from_le_bytes(lengths.as_chunks().0[index]));
-        let (key, rest) = rest.split_at(key_length as usize);
-        (key, (row_length != DELETED).then(|| &rest[..row_length as usize]))
-    }
-
-    /// Each with its offset.
-    fn records(&self) -> impl Iterator<Item = (usize, Record<'_>)> {
-        // Each record tells where the next is, so without this the misses of the cache would not overlap.
-        black_box(self.0.iter().step_by(64).take(LEAF_BYTES / 64).fold(0, |sum, byte| sum ^ byte));
-        let mut next = 0;
-        std::iter::from_fn(move || {
-            let record = (next < self.0.len()).then(|| self.at(next))?;
-            let offset = next;
-            next += size(record);
-            Some((offset, record))
-        })
-    }
-
-    /// The offset of each key's last record, in key order.
-    pub fn sorted(&self) -> Vec<usize> {
-        let mut keys: Vec<_> = self.records().map(|(offset, (key, _))| (key, offset)).collect();
-        keys.sort_by_key(|(key, _)| *key);
-        keys.chunk_by(|older, newer| older.0 == newer.0).map(|same| same[same.len() - 1].1).collect()
-    }
-
-    fn filter(&self, keep: impl Fn(&[u8]) -> bool) -> Self {
-        let mut kept = Self(Vec::with_capacity(self.0.len()));
-        self.records().filter(|(_, (key, _))| keep(key)).for_each(|(_, record)| kept.push(record));
-        kept
-    }
-}
-
-fn size((key, stored): Record) -> usize {
-    HEADER_BYTES + key.len() + stored.map_or(0, <[u8]>::len)
-}
-
-fn is_within(keys: &Bounds, key: &[u8]) -> bool {
-    *keys.start <= *key && *key < *keys.end
-}
-
-/// Empty logs, which a drained buffer leaves to the next.
-///
-/// Were they freed, some thread would stop to hand them all back to the kernel, and the writer would
-/// then wait for each page to be mapped again.
-#[derive(Clone, Default)]
-pub struct Spares(Arc<Mutex<Vec<Log>>>);
-
-impl Spares {
-    fn take(&self) -> Log {
-        let spare = self.0.lock().pop();
-        spare.unwrap_or_else(|| Log(Vec::with_capacity(LEAF_BYTES)))
-    }
-
-    fn give(&self, mut log: Log) {
-        if log.0.capacity() == LEAF_BYTES {
-            log.0.clear();
-            self.0.lock().push(log);
-        }
-    }
-
-    /// Lets go of what a buffer would not need, even if it had half as many leaves again.
-    pub fn trim_to(&self, leaves: usize) {
-        self.0.lock().truncate(leaves + leaves / 2);
-    }
-}
+const LEAF_BYTES: usize = Spares::LOG_BYTES;
 
 struct Leaf {
     /// It holds the keys from here up to the next leaf's fence.
@@ -137,13 +45,13 @@ impl Leaves {
     /// Above every key that is held.
     pub fn end(&self) -> Vec<u8> {
         let last = &self.leaves[self.leaves.len() - 1];
-        [last.log.records().map(|(_, (key, _))| key).max().unwrap_or(&last.fence), &[0]].concat()
+        [last.log.records().map(|(key, _)| key).max().unwrap_or(&last.fence), &[0]].concat()
     }
 
     pub fn push(&mut self, record: Record) {
         let mut index = self.find(record.0);
         let leaf = &self.leaves[index];
-        if leaf.log.0.len() + size(record) > leaf.bytes_max {
+        if leaf.log.bytes() + size(record) > leaf.bytes_max {
             self.split(index);
             index = self.find(record.0);
         }
@@ -152,8 +60,7 @@ impl Leaves {
     }
 
     pub fn get(&self, key: &[u8]) -> Option<Record<'_>> {
-        let records = self.leaves[self.find(key)].log.records();
-        records.map(|(_, record)| record).filter(|(other, _)| *other == key).last()
+        self.leaves[self.find(key)].log.records().filter(|(other, _)| *other == key).last()
     }
 
     /// Copies out the records of the first or last leaf that `unread` touches, and narrows it past them.
@@ -175,8 +82,8 @@ impl Leaves {
     pub fn bytes_within(&self, keys: &Bounds) -> usize {
         let (first, last) = (self.find(&keys.start), self.find(&keys.end));
         let bytes = |index: usize| match &self.leaves[index].log {
-            log if index == first || index == last => log.filter(|key| is_within(keys, key)).0.len(),
-            log => log.0.len(),
+            log if index == first || index == last => log.filter(|key| is_within(keys, key)).bytes(),
+            log => log.bytes(),
         };
         (first..=last).map(bytes).sum()
     }
@@ -185,10 +92,10 @@ impl Leaves {
         let (first, last) = (self.find(&keys.start), self.find(&keys.end));
         for index in first..=last {
             let log = mem::take(&mut self.leaves[index].log);
-            self.bytes -= log.0.len();
+            self.bytes -= log.bytes();
             if index == first || index == last {
                 self.leaves[index].log = log.filter(|key| !is_within(keys, key));
-                self.bytes += self.leaves[index].log.0.len();
+                self.bytes += self.leaves[index].log.bytes();
             }
         }
     }
@@ -208,11 +115,11 @@ impl Leaves {
         let old = mem::take(&mut self.leaves[index].log);
         let sorted = old.sorted();
         let live_bytes: usize = sorted.iter().map(|offset| size(old.at(*offset))).sum();
-        self.bytes -= old.0.len() - live_bytes;
+        self.bytes -= old.bytes() - live_bytes;
         let leaf_of = |fence: &[u8], offsets: &[usize]| {
             let mut log = self.spares.take();
             offsets.iter().for_each(|offset| log.push(old.at(*offset)));
-            Leaf { fence: fence.into(), bytes_max: LEAF_BYTES.max(log.0.len() * 3 / 2), log }
+            Leaf { fence: fence.into(), bytes_max: LEAF_BYTES.max(log.bytes() * 3 / 2), log }
         };
         let halve = live_bytes > LEAF_BYTES / 2 && sorted.len() > 1;
         let (lower, upper) = sorted.split_at(if halve { sorted.len() / 2 } else { sorted.len() });
@@ -230,4 +137,8 @@ fn head(key: &[u8]) -> u128 {
     let length = key.len().min(head.len());
     head[..length].copy_from_slice(&key[..length]);
     u128::from_be_bytes(head)
+}
+
+fn is_within(keys: &Bounds, key: &[u8]) -> bool {
+    *keys.start <= *key && *key < *keys.end
 }

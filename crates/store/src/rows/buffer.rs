@@ -1,13 +1,15 @@
 //! The writes that RocksDB has not been given yet, and a filter that spares most loads a look at them.
 
+use std::hint::black_box;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::RwLock;
 use tessera_protocol::{Position, Span};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::cell::{self, Bounds, Change, Family};
-use crate::leaves::{Leaves, Log, Record, Spares};
+use super::leaves::Leaves;
+use super::log::{Log, Record, Spares};
+use crate::cell::{Bounds, Family};
 
 /// Bytes of rows for each word of the filter, which is about twelve bits for a row of a transfer.
 const BYTES_PER_WORD: usize = 640;
@@ -46,20 +48,20 @@ impl Buffer {
     }
 
     /// One thread at a time.
-    pub fn write(&self, changes: &[Change]) {
-        let (mut stored, mut places) = (Vec::new(), Vec::with_capacity(changes.len()));
+    pub fn write(&self, family: Family, log: &Log) {
         let mut families = self.families.write();
-        for Change { cell, version, value } in changes {
-            let (family, key) = (Family::of(cell), cell::key(cell));
-            let stored = value.map(|value| family.encode_row(**version, value, &mut stored));
-            families[family as usize].push((&key, stored));
-            places.push(self.place(&key));
-        }
+        log.records().for_each(|record| families[family as usize].push(record));
         drop(families);
-        // In a loop of their own, these misses of the cache overlap.
-        for (word, bits) in places {
+        self.warm(log.records().map(|(key, _)| key));
+        for (word, bits) in log.records().map(|(key, _)| self.place(key)) {
             word.store(word.load(Ordering::Relaxed) | bits, Ordering::Relaxed);
         }
+    }
+
+    /// [Warms](super::warm) the keys' words of the filter.
+    pub fn warm<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
+        let words: Vec<_> = keys.map(|key| self.place(key).0).collect();
+        words.into_iter().for_each(|word| _ = black_box(word.load(Ordering::Relaxed)));
     }
 
     pub fn remove(&self, span: &Span) {

@@ -12,7 +12,7 @@
 use tessera_protocol::{Opaque, Span};
 
 use crate::cell::Family;
-use crate::merge::Walk;
+use crate::read::Walk;
 use crate::rows::Rows;
 use crate::{Error, checksum};
 

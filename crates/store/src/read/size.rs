@@ -1,29 +1,26 @@
-//! Sizes of spans, keys that halve them, and the room left on the disk.
-
-use std::path::Path;
+//! Sizes of spans, and keys that halve them.
 
 use tessera_protocol::disk::{Size, Survey};
 use tessera_protocol::{Key, Span};
 
+use super::Walk;
 use crate::cell::{Bounds, Family};
-use crate::merge::Walk;
 use crate::rows::Rows;
-use crate::{Error, read};
+use crate::{Error, folder};
 
+/// Estimates are coarse and include overwritten rows, so a span is counted row by row up to this size.
+const COUNTED_BYTES_MAX: u64 = 64 << 10;
 /// How many times the search for a middle narrows down before it takes the best so far.
 const DEPTH_MAX: usize = 32;
-/// Copies leave one part in this many of a disk free, up to a limit.
-const RESERVE_PARTS: u64 = 20;
-const RESERVE_BYTES_MAX: u64 = 2 << 30;
 
 pub fn survey(rows: &Rows, spans: Vec<Span>, halve_above: u64) -> Result<Survey, Error> {
     let size = |span| {
-        let bytes = read::measure(rows, &span)?;
+        let bytes = measure(rows, &span)?;
         let middle = if bytes > halve_above { middle(rows, &span)? } else { None };
         Ok(Size { span, bytes, middle })
     };
     let sizes = spans.into_iter().map(size).collect::<Result<_, Error>>()?;
-    Ok(Survey { sizes, free_percent: free_percent(rows.tables.db.path())? })
+    Ok(Survey { sizes, free_percent: folder::free_percent(rows.tables.db.path())? })
 }
 
 /// The shortest key that has two to three fifths of the span's bytes below it. Being short, it keeps
@@ -34,7 +31,7 @@ pub fn survey(rows: &Rows, spans: Vec<Span>, halve_above: u64) -> Result<Survey,
 fn middle(rows: &Rows, span: &Span) -> Result<Option<Key>, Error> {
     let below = |end: &[u8]| -> u64 {
         let lower = Span { start: span.start.clone(), end: Key::new(end) };
-        Family::ALL.into_iter().map(|family| read::estimate(rows, family, &family.bounds(&lower))).sum()
+        Family::ALL.into_iter().map(|family| estimate(rows, family, &family.bounds(&lower))).sum()
     };
     let total = below(&span.end);
     let error = |cut: &[u8]| (below(cut) * 2).abs_diff(total);
@@ -70,20 +67,23 @@ fn cuts(rows: &Rows, part: Bounds) -> Result<Vec<Vec<u8>>, Error> {
     Ok((lowest..=last[shared]).map(|byte| [&last[..shared], &[byte]].concat()).collect())
 }
 
-pub fn free_percent(folder: &Path) -> Result<u8, Error> {
-    let (free, usable) = free_and_usable_bytes(folder)?;
-    Ok((free * 100).checked_div(usable).map_or(100, |percent| percent as u8))
+pub fn measure(rows: &Rows, span: &Span) -> Result<u64, Error> {
+    Family::ALL.into_iter().map(|family| measure_family(rows, family, span)).sum()
 }
 
-/// What copies may take of the disk.
-pub fn room_bytes(rows: &Rows) -> Result<u64, Error> {
-    let (free, usable) = free_and_usable_bytes(rows.tables.db.path())?;
-    Ok(free.saturating_sub((usable / RESERVE_PARTS).min(RESERVE_BYTES_MAX)))
+fn measure_family(rows: &Rows, family: Family, span: &Span) -> Result<u64, Error> {
+    let (keys, mut counted) = (family.bounds(span), 0);
+    Walk { families: &[family], keys: keys.clone(), reverse: false, fill_cache: false }.run(
+        rows,
+        |key, stored| {
+            counted += (key.len() + stored.len()) as u64;
+            Ok(counted <= COUNTED_BYTES_MAX)
+        },
+    )?;
+    Ok(if counted <= COUNTED_BYTES_MAX { counted } else { estimate(rows, family, &keys).max(counted) })
 }
 
-/// As `df` counts it: space that is reserved for others is neither used nor free.
-fn free_and_usable_bytes(folder: &Path) -> Result<(u64, u64), Error> {
-    let disk = rustix::fs::statvfs(folder).map_err(std::io::Error::from)?;
-    let usable = disk.f_blocks.saturating_sub(disk.f_bfree) + disk.f_bavail;
-    Ok((disk.f_bavail * disk.f_frsize, usable * disk.f_frsize))
+fn estimate(rows: &Rows, family: Family, keys: &Bounds) -> u64 {
+    let buffered: usize = rows.buffers().iter().map(|buffer| buffer.bytes_within(family, keys)).sum();
+    buffered as u64 + rows.tables.estimate(family, keys)
 }

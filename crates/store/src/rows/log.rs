@@ -1,0 +1,116 @@
+//! Records, one after another in one piece of memory.
+//!
+//! ```text
+//! record   key length (u32), row length (u32, all ones for a delete), key, row
+//! ```
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tessera_protocol::{Cell, Value, Version};
+
+use super::warm::warm;
+use crate::cell::{self, Family};
+
+const HEADER_BYTES: usize = 8;
+const DELETED: u32 = u32::MAX;
+
+/// A key and its stored row. `None` is a delete, which hides whatever lies beneath.
+pub type Record<'a> = (&'a [u8], Option<&'a [u8]>);
+
+/// Records, oldest first.
+#[derive(Default)]
+pub struct Log(Vec<u8>);
+
+impl Log {
+    pub fn bytes(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn push(&mut self, (key, stored): Record) {
+        let lengths = [key.len() as u32, stored.map_or(DELETED, |stored| stored.len() as u32)];
+        self.0.extend_from_slice(lengths.map(u32::to_le_bytes).as_flattened());
+        self.0.extend_from_slice(key);
+        self.0.extend_from_slice(stored.unwrap_or_default());
+    }
+
+    /// Adds the record of a write. `None` deletes.
+    pub fn encode(&mut self, cell: &Cell, version: Version, value: Option<&Value>) {
+        let header = self.0.len();
+        self.push((&cell::key(cell), None));
+        if let Some(value) = value {
+            let row = self.0.len();
+            Family::of(cell).encode_row(version, value, &mut self.0);
+            let row_length = (self.0.len() - row) as u32;
+            self.0[header + HEADER_BYTES / 2..header + HEADER_BYTES]
+                .copy_from_slice(&row_length.to_le_bytes());
+        }
+    }
+
+    pub fn at(&self, offset: usize) -> Record<'_> {
+        let (lengths, rest) = self.0[offset..].split_at(HEADER_BYTES);
+        let [key_length, row_length] = [0, 1].map(|index| u32::from_le_bytes(lengths.as_chunks().0[index]));
+        let (key, rest) = rest.split_at(key_length as usize);
+        (key, (row_length != DELETED).then(|| &rest[..row_length as usize]))
+    }
+
+    pub fn records(&self) -> impl Iterator<Item = Record<'_>> {
+        self.with_offsets().map(|(_, record)| record)
+    }
+
+    fn with_offsets(&self) -> impl Iterator<Item = (usize, Record<'_>)> {
+        warm([&self.0[..]]);
+        let mut next = 0;
+        std::iter::from_fn(move || {
+            let record = (next < self.0.len()).then(|| self.at(next))?;
+            let offset = next;
+            next += size(record);
+            Some((offset, record))
+        })
+    }
+
+    /// The offset of each key's last record, in key order.
+    pub fn sorted(&self) -> Vec<usize> {
+        let mut keys: Vec<_> = self.with_offsets().map(|(offset, (key, _))| (key, offset)).collect();
+        keys.sort_by_key(|(key, _)| *key);
+        keys.chunk_by(|older, newer| older.0 == newer.0).map(|same| same[same.len() - 1].1).collect()
+    }
+
+    pub fn filter(&self, keep: impl Fn(&[u8]) -> bool) -> Self {
+        let mut kept = Self(Vec::with_capacity(self.0.len()));
+        self.records().filter(|(key, _)| keep(key)).for_each(|record| kept.push(record));
+        kept
+    }
+}
+
+pub fn size((key, stored): Record) -> usize {
+    HEADER_BYTES + key.len() + stored.map_or(0, <[u8]>::len)
+}
+
+/// Empty logs, which a drained buffer leaves to the next.
+///
+/// Were they freed, some thread would stop to hand them all back to the kernel, and the writer would
+/// then wait for each page to be mapped again.
+#[derive(Clone, Default)]
+pub struct Spares(Arc<Mutex<Vec<Log>>>);
+
+impl Spares {
+    pub const LOG_BYTES: usize = 32 << 10;
+
+    pub fn take(&self) -> Log {
+        let spare = self.0.lock().pop();
+        spare.unwrap_or_else(|| Log(Vec::with_capacity(Self::LOG_BYTES)))
+    }
+
+    pub fn give(&self, mut log: Log) {
+        if log.0.capacity() == Self::LOG_BYTES {
+            log.0.clear();
+            self.0.lock().push(log);
+        }
+    }
+
+    /// Lets go of what a buffer would not need, even if it had half as many leaves again.
+    pub fn trim_to(&self, leaves: usize) {
+        self.0.lock().truncate(leaves + leaves / 2);
+    }
+}

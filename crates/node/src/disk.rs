@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tessera_journal::{Chore, DiskFolder, Journal};
-use tessera_protocol::disk::{BulkWork, Completion, JournalWork, ReadWork, StoreWork};
-use tessera_protocol::{Output, Position};
+use tessera_protocol::disk::{BulkWork, Completion, JournalWork, ReadId, ReadWork, StoreWork};
+use tessera_protocol::{Cell, Output, Position};
 use tessera_store::Store;
 
 use crate::error::Fault;
@@ -43,6 +43,8 @@ enum JournalJob {
 }
 
 pub struct DiskThreads<'scope, 'env> {
+    disk: &'env Disk,
+    inbox: &'env Inbox,
     journal: Workers<'scope, 'env, JournalJob>,
     /// When the journal was last given work, unless it has been sealed since.
     unsealed_since: Option<Instant>,
@@ -88,6 +90,8 @@ impl<'scope, 'env> DiskThreads<'scope, 'env> {
 
         let readers = resources.reader_threads;
         Self {
+            disk,
+            inbox,
             journal: Workers::in_order(scope, "journal", usize::MAX, append),
             unsealed_since: None,
             store: Workers::in_order(scope, "store-write", STORE_BATCHES_MAX, write),
@@ -107,18 +111,28 @@ impl<'scope, 'env> DiskThreads<'scope, 'env> {
             self.journal.give([JournalJob::Seal])?;
         }
         for work in output.reads.drain(..) {
-            let workers = match work {
-                ReadWork::Load(_) => &self.loads,
-                ReadWork::Scan(..) => &self.scans,
-                ReadWork::Chunk { .. } | ReadWork::Measure(_) | ReadWork::Survey { .. } => &self.copies,
-            };
-            workers.give([work])?;
+            match work {
+                ReadWork::Load(cells) => self.load(cells)?,
+                ReadWork::Scan(..) => self.scans.give([work])?,
+                ReadWork::Chunk { .. } | ReadWork::Measure(_) | ReadWork::Survey { .. } => {
+                    self.copies.give([work])?
+                }
+            }
         }
         self.store.give(mem::take(&mut output.store))?;
         if !output.bulk.is_empty() && self.bulk.jobs_waiting() > BULK_JOBS_MAX {
             output.bulk.retain(|work| !matches!(work, BulkWork::Spill(..)));
         }
         self.bulk.give(mem::take(&mut output.bulk))
+    }
+
+    /// Wakes a thread only for what takes a search.
+    fn load(&self, mut cells: Vec<(ReadId, Cell)>) -> Result<(), Error> {
+        let loaded = self.disk.store.load_now(&mut cells);
+        if !loaded.is_empty() {
+            self.inbox.complete([Completion::Loaded(loaded)]);
+        }
+        self.loads.give((!cells.is_empty()).then_some(ReadWork::Load(cells)))
     }
 }
 

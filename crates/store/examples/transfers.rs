@@ -102,7 +102,8 @@ fn transfer(store: &Store, rate: u64, seconds: u64, accounts: u64) -> Outcome {
             let draw = |_| draw_transfer(&mut random, accounts, Timestamp(0) + due);
             let (loads, edits): (Vec<_>, Vec<_>) =
                 timed(&mut drawing, || (0..rate / TURNS_PER_SECOND).map(draw).unzip());
-            let loads = (0..).map(ReadId).zip(loads.into_iter().flatten()).collect();
+            let mut loads = (0..).map(ReadId).zip(loads.into_iter().flatten()).collect();
+            timed(&mut loading, || store.load_now(&mut loads));
             timed(&mut loading, || store.read(ReadWork::Load(loads)))?;
             sender.send((Instant::now(), StoreBatch { position: Position(first.0 + turn), edits }))?;
             if (turn + 1) % (TRANSFERS_PER_FLUSH * TURNS_PER_SECOND / rate) == 0 {

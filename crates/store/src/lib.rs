@@ -1,4 +1,4 @@
-//! One node's rows, staged copies and backlog. Every call blocks, and any thread may make it.
+//! One node's rows, staged copies and backlog. Any thread may call, and all but one call may block.
 //!
 //! This carries out [`tessera_protocol::disk`] on RocksDB, behind a write buffer of our own. RocksDB's own
 //! log is off, because the journal already holds every write. What a crash leaves is one atomic flush,
@@ -41,8 +41,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tessera_protocol::Position;
-use tessera_protocol::disk::{BulkWork, Completion, ReadWork, StoreBatch, StoreEdit};
+use tessera_protocol::disk::{BulkWork, Completion, ReadId, ReadWork, StoreBatch, StoreEdit};
+use tessera_protocol::{Cell, Position, Row};
 
 use crate::backlog::Backlog;
 use crate::copy::chunk;
@@ -51,7 +51,7 @@ use crate::copy::staging::Staging;
 pub use crate::error::Error;
 pub use crate::options::Options;
 use crate::reclaim::Reclaimer;
-use crate::rows::{Drainer, Rows};
+use crate::rows::{Drainer, Glance, Rows};
 
 pub struct Store {
     /// First, so that a drain ends before RocksDB is stopped.
@@ -130,6 +130,11 @@ impl Store {
         let mark = self.mark();
         self.rows.drain()?;
         self.staging.release(mark)
+    }
+
+    /// Takes out the cells that memory can answer at once, and never waits. The rest are for [`Store::read`].
+    pub fn load_now(&self, cells: &mut Vec<(ReadId, Cell)>) -> Vec<(ReadId, Option<Row>)> {
+        Glance::at(&self.rows).map_or_else(Vec::new, |glance| glance.load(cells))
     }
 
     pub fn read(&self, work: ReadWork) -> Result<Completion, Error> {

@@ -6,6 +6,7 @@
 
 mod buffer;
 mod drainer;
+mod glance;
 mod leaves;
 mod log;
 mod recent;
@@ -22,6 +23,7 @@ use tessera_protocol::disk::Writes;
 use self::buffer::Buffer;
 pub use self::buffer::Cursor;
 pub use self::drainer::Drainer;
+pub use self::glance::Glance;
 pub use self::log::Record;
 use self::log::{Log, Spares};
 use self::recent::Recent;
@@ -35,6 +37,9 @@ const PIECE_BYTES: usize = 256 << 10;
 /// So many cells are written under one hold of the locks that loads need.
 const CHANGES_AT_ONCE: usize = 256;
 
+/// Newest first, and never none.
+type Buffers = Arc<[Arc<Buffer>]>;
+
 /// The locks are listed in the order in which they are taken.
 pub struct Rows {
     /// Held for a whole drain, so that a flush does not take half of one.
@@ -45,9 +50,8 @@ pub struct Rows {
     pouring: Mutex<()>,
     /// How often a span was taken out of the buffers. Held while one is.
     removals: Mutex<u64>,
-    /// Newest first, and never none.
-    buffers: Mutex<Arc<[Arc<Buffer>]>>,
-    pub recent: RwLock<Recent>,
+    buffers: RwLock<Buffers>,
+    recent: RwLock<Recent>,
     pub tables: Tables,
     pub buffer_bytes: usize,
     spares: Spares,
@@ -62,7 +66,7 @@ impl Rows {
             draining: Mutex::default(),
             writing: Mutex::default(),
             pouring: Mutex::default(),
-            buffers: Mutex::new([buffer.into()].into()),
+            buffers: RwLock::new([buffer.into()].into()),
             recent: Recent::new(options.recent_bytes()).into(),
             tables,
             removals: Mutex::default(),
@@ -71,13 +75,13 @@ impl Rows {
         })
     }
 
-    /// Newest first. Take them before looking in the tables.
-    pub fn buffers(&self) -> Arc<[Arc<Buffer>]> {
-        self.buffers.lock().clone()
+    /// Take them before looking in the tables.
+    pub fn buffers(&self) -> Buffers {
+        self.buffers.read().clone()
     }
 
     pub fn newest(&self) -> Arc<Buffer> {
-        self.buffers.lock()[0].clone()
+        self.buffers.read()[0].clone()
     }
 
     /// The newest buffer stays the same while this is held.
@@ -104,7 +108,7 @@ impl Rows {
         }
     }
 
-    /// Loads wait for neither of the slow parts: the misses of the cache, and the growing of a shard.
+    /// A glance is kept out by neither of the slow parts: the misses of the cache, and a shard's growing.
     /// There is one writer, so nothing changes between these holds of the lock.
     fn write_recent(&self, log: &Log) {
         self.recent.read().warm(log.records().map(|(key, _)| key));
@@ -147,7 +151,7 @@ impl Rows {
         let _draining = self.draining.lock();
         let fresh = Arc::new(Buffer::new(self.buffer_bytes, Default::default(), self.spares.clone()));
         let full = {
-            let (_writing, mut buffers) = (self.writing.lock(), self.buffers.lock());
+            let (_writing, mut buffers) = (self.writing.lock(), self.buffers.write());
             let full = buffers.clone();
             fresh.set_mark(full[0].mark());
             *buffers = [&fresh].into_iter().chain(&*full).cloned().collect();
@@ -159,7 +163,7 @@ impl Rows {
         }
         self.tables.write_mark(full[0].mark())?;
         self.tables.flush()?;
-        *self.buffers.lock() = [fresh].into();
+        *self.buffers.write() = [fresh].into();
         Ok(())
     }
 

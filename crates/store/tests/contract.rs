@@ -79,10 +79,14 @@ impl Node {
     }
 
     fn load(&self, cells: &[Cell]) -> Result<Vec<Option<Row>>, Error> {
-        match self.store.read(ReadWork::Load((0..).map(ReadId).zip(cells.to_vec()).collect()))? {
-            Completion::Loaded(rows) => Ok(rows.into_iter().map(|(_, row)| row).collect()),
+        let mut cells = (0..).map(ReadId).zip(cells.to_vec()).collect();
+        let mut rows = self.store.load_now(&mut cells);
+        match self.store.read(ReadWork::Load(cells))? {
+            Completion::Loaded(rest) => rows.extend(rest),
             other => panic!("{other:?}"),
         }
+        rows.sort_by_key(|(id, _)| *id);
+        Ok(rows.into_iter().map(|(_, row)| row).collect())
     }
 
     fn scan(&self, scans: Vec<ScanRead>) -> Vec<Page> {

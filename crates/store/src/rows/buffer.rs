@@ -69,10 +69,14 @@ impl Buffer {
         Family::ALL.into_iter().for_each(|family| families[family as usize].remove(&family.bounds(span)));
     }
 
+    pub fn may_hold(&self, key: &[u8]) -> bool {
+        let (word, bits) = self.place(key);
+        word.load(Ordering::Relaxed) & bits == bits
+    }
+
     /// `None` if the key was not written here.
     pub fn get<T>(&self, family: Family, key: &[u8], decode: impl Fn(&[u8]) -> T) -> Option<Option<T>> {
-        let (word, bits) = self.place(key);
-        if word.load(Ordering::Relaxed) & bits != bits {
+        if !self.may_hold(key) {
             return None;
         }
         self.families.read()[family as usize].get(key).map(|(_, stored)| stored.map(decode))

@@ -99,6 +99,41 @@ fn a_vote_that_completed_the_fast_path_is_recollected() {
     cluster.finish();
 }
 
+/// As above, but the write is overtaken on its way by one to another range of 2, which the old disk still has.
+/// So only the quorum of the others allows a vote for the id.
+fn an_overtaken_vote_is_recollected(replicas: &[u32], absent: &[u32]) {
+    let mut cluster = cluster(&[replicas, replicas]);
+    cluster.run_for(ms(10));
+    let detour = cluster.hold(|parcel| parcel.from.0 == 4);
+    let overtaken = cluster.append(4, &["k0"]);
+    cluster.run_for(ms(1));
+    cluster.commit(7, &["k1"]);
+    cluster.back_up(2);
+    cluster.lift(detour);
+    cluster.await_reply(overtaken).expect("nothing has failed yet");
+    assert_eq!(cluster.count(Event::FastPath), 2);
+    (1..=OPERATOR).for_each(|machine| cluster.crash(machine));
+    cluster.roll_back(2);
+    cluster.run_for(ms(1));
+    let above_the_id = hold_above_the_id(&mut cluster);
+    replicas.iter().filter(|machine| !absent.contains(machine)).for_each(|&machine| cluster.start(machine));
+    cluster.run_for(ms(3000));
+    assert_eq!((cluster.count(Event::RollbackFound), cluster.count(Event::VoteRecollected)), (0, 1));
+    assert!(cluster.held(above_the_id).is_empty());
+    assert_eq!(cluster.read(3, "k0"), "1,");
+    cluster.finish();
+}
+
+#[test]
+fn a_vote_for_the_id_is_recollected_though_it_was_overtaken() {
+    an_overtaken_vote_is_recollected(&[1, 2, 3], &[]);
+}
+
+#[test]
+fn a_vote_for_the_id_is_recollected_though_overtaken_and_one_of_five_is_down() {
+    an_overtaken_vote_is_recollected(&[1, 2, 3, 5, 6], &[6]);
+}
+
 /// The only witness is the coordinator, which holds no range and is not asked. It has the vote of 2,
 /// and must not add to it one that 1 casts after 2 has recollected.
 #[test]

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tessera_protocol::NodeId;
 use tessera_protocol::map::{Autopilot, Map, Profile, Range, Refusal, Settings, Usage};
+use tessera_protocol::{Epoch, NodeId, Span};
 use tonic::{Code, Status};
 
 use crate::{Invalid, pb};
@@ -17,6 +17,25 @@ pub fn decode_map(bytes: &[u8]) -> Result<Map, Invalid> {
     postcard::from_bytes(bytes).map_err(|error| {
         Invalid::new("map", format!("cannot be read ({error}); use a command of the nodes' version"))
     })
+}
+
+/// The map with which a cluster is to be founded.
+pub fn decode_first_map(bytes: &[u8]) -> Result<Map, Invalid> {
+    let unsound = || Invalid::new("map", "must be of epoch 1, and give every key to founders");
+    Some(decode_map(bytes)?).filter(is_founding).ok_or_else(unsound)
+}
+
+/// The protocol takes it for granted that a map's ranges cover every key once.
+fn is_founding(map: &Map) -> bool {
+    let mut covered = Span::data().start;
+    let sound = map.ranges().all(|range| {
+        let follows = std::mem::replace(&mut covered, range.span.end.clone()) == range.span.start;
+        let sets = range.current.iter().flat_map(|generation| &generation.sets);
+        let held = range.current.len() == 1
+            && sets.map(|set| !set.is_empty() && set.iter().all(|&node| map.is_present(node))).eq([true]);
+        follows && held && range.step().is_none()
+    });
+    sound && map.epoch() == Epoch(1) && map.ranges().last().is_some_and(|last| last.span == Span::system())
 }
 
 /// Whether the range has a change that is not yet retired, or a replica that has lost its disk.

@@ -16,6 +16,6 @@ pub mod pb {
     pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
 }
 
-pub use self::admin::{decode_map, encode_map, is_moving, name_of, status_of_refusal};
-pub use self::reply::{outcome_response, status_of, transact_response};
+pub use self::admin::{decode_first_map, decode_map, encode_map, is_moving, name_of, status_of_refusal};
+pub use self::reply::{outcome_response, transact_response};
 pub use self::request::{Invalid, checked_key};

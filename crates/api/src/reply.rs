@@ -7,7 +7,7 @@ use tonic::{Code, Status};
 use crate::pb;
 
 pub fn transact_response(reply: Reply) -> Result<pb::TransactResponse, Status> {
-    let answer = reply.map_err(|failure| status_of(&failure))?;
+    let answer = reply.map_err(status_of)?;
     Ok(pb::TransactResponse {
         outcome: Some(outcome(&answer)),
         replayed: matches!(answer, Answer::Recorded(_)),
@@ -19,11 +19,11 @@ pub fn transact_response(reply: Reply) -> Result<pb::TransactResponse, Status> {
 }
 
 pub fn outcome_response(reply: Reply) -> Result<pb::GetOutcomeResponse, Status> {
-    let answer = reply.map_err(|failure| status_of(&failure))?;
+    let answer = reply.map_err(status_of)?;
     Ok(pb::GetOutcomeResponse { outcome: Some(outcome(&answer)) })
 }
 
-pub fn status_of(failure: &Failure) -> Status {
+fn status_of(failure: Failure) -> Status {
     let code = match failure {
         Failure::IdReused => Code::AlreadyExists,
         Failure::IdExpired => Code::OutOfRange,

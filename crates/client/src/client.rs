@@ -40,8 +40,8 @@ impl Default for Options {
     }
 }
 
-/// Cheap to clone. Clones share one stream to each node, and one task that feeds them. To use
-/// several cores, connect one client on each.
+/// Cheap to clone. Clones share one stream to each node, and one task that feeds them. Fuller batches
+/// cost both ends less, so connect a further client only when that task fills a core.
 #[derive(Clone)]
 pub struct Client(Arc<Shared>);
 

@@ -41,10 +41,6 @@ pub enum Cause {
 }
 
 impl Error {
-    pub fn may_have_applied(&self) -> bool {
-        matches!(self, Self::Unknown { .. })
-    }
-
     pub(crate) fn from_status(address: &str, status: &Status) -> Self {
         let (code, message) = (status.code(), status.message().to_owned());
         match std::error::Error::source(status) {

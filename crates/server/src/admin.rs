@@ -8,10 +8,9 @@ mod routing;
 use std::time::Duration;
 
 use tessera_access::Privilege;
-use tessera_api::{decode_map, encode_map, pb, status_of_refusal};
+use tessera_api::{decode_first_map, encode_map, pb, status_of_refusal};
 use tessera_node::{Handle, NotRunning};
 use tessera_protocol::map::{Map, Profile};
-use tessera_protocol::{Epoch, Span};
 use tokio_util::sync::CancellationToken;
 use tonic::{Request, Response, Status};
 
@@ -44,10 +43,7 @@ impl AdminService {
     }
 
     async fn take_first_map(&self, request: &pb::FoundRequest) -> Answer<pb::FoundResponse> {
-        let map = decode_map(&request.map)?;
-        if !is_founding(&map) {
-            return Err(Status::invalid_argument("map: must be of epoch 1, and give every key to founders"));
-        }
+        let map = decode_first_map(&request.map)?;
         let cluster = map.cluster();
         let founded = self.node.found(map).await.map_err(not_running)?;
         if founded || self.map().is_ok_and(|map| map.cluster() == cluster) {
@@ -140,17 +136,4 @@ impl pb::admin_server::Admin for AdminService {
         };
         Caller::of(&request).administer(&change::describe(request.get_ref()), &self.node, work).await
     }
-}
-
-/// The protocol takes it for granted that a map's ranges cover every key once.
-fn is_founding(map: &Map) -> bool {
-    let mut covered = Span::data().start;
-    let sound = map.ranges().all(|range| {
-        let follows = std::mem::replace(&mut covered, range.span.end.clone()) == range.span.start;
-        let sets = range.current.iter().flat_map(|generation| &generation.sets);
-        let held = range.current.len() == 1
-            && sets.map(|set| !set.is_empty() && set.iter().all(|&node| map.is_present(node))).eq([true]);
-        follows && held && range.step().is_none()
-    });
-    sound && map.epoch() == Epoch(1) && map.ranges().last().is_some_and(|last| last.span == Span::system())
 }

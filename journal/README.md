@@ -10,6 +10,7 @@ One note for each large choice: the problem, the options that were tried, and th
 - [Showing that the tests can fail](breaking-the-rules.md)
 - [Bugs](bugs.md)
 - [When the client sends again](client-resends.md)
+- [What gRPC and the load cost: messages, not requests](client-threads.md)
 - [Commands watch, and the cluster acts](commands.md)
 - [Comparing replicas](comparing-replicas.md)
 - [The config file](config-file.md)

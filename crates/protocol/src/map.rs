@@ -7,6 +7,7 @@ mod autopilot;
 mod census;
 mod change;
 mod flat;
+mod index;
 mod member;
 mod range;
 
@@ -33,8 +34,8 @@ pub struct Map {
     ranges: OrdMap<Key, Arc<Range>>,
     by_id: OrdMap<RangeId, Arc<Range>>,
     by_generation: OrdMap<GenerationId, Arc<Range>>,
-    /// By holder and first key.
-    by_holder: OrdMap<(NodeId, Key), Arc<Range>>,
+    /// Each holder with each of its first keys. Most steps of a move leave this as it is.
+    by_holder: OrdSet<(NodeId, Key)>,
     /// Apart from the ranges, so that a new figure is no news to their replicas.
     gauges: OrdMap<RangeId, Gauge>,
     census: Census,
@@ -82,6 +83,15 @@ impl Delta {
 
     pub(crate) fn ranges(&self) -> impl Iterator<Item = &Arc<Range>> {
         self.edits.iter().filter_map(|edit| if let Edit::PutRange(range) = edit { Some(range) } else { None })
+    }
+
+    /// The ranges that it makes, changes or removes.
+    pub(crate) fn range_ids(&self) -> impl Iterator<Item = RangeId> {
+        self.edits.iter().filter_map(|edit| match edit {
+            Edit::PutRange(range) => Some(range.id),
+            Edit::RemoveRange(id) => Some(*id),
+            _ => None,
+        })
     }
 
     pub(crate) fn touches_members(&self) -> bool {
@@ -217,7 +227,7 @@ impl Map {
     /// The ranges of which the node is a holder, in key order.
     pub fn held_by(&self, node: NodeId) -> impl Iterator<Item = &Arc<Range>> {
         let held = self.by_holder.range((node, Key::default())..(node.next(), Key::default()));
-        held.map(|(_, range)| range)
+        held.map(|(_, start)| &self.ranges[start])
     }
 
     /// The ranges that have a move under way, by id.
@@ -257,60 +267,5 @@ impl Map {
             delta.edits.iter().for_each(|edit| next.edit(edit));
             next
         })
-    }
-
-    fn edit(&mut self, edit: &Edit) {
-        match edit {
-            Edit::PutMember(member) => {
-                self.edit(&Edit::RemoveMember(member.id));
-                self.contents = self.contents.wrapping_add(digest(member));
-                self.members.insert(member.id, member.clone());
-                self.census.add_member(member);
-            }
-            Edit::RemoveMember(id) => {
-                let Some(member) = self.members.remove(id) else { return };
-                self.contents = self.contents.wrapping_sub(digest(&member));
-                self.census.unsettled.remove(id);
-            }
-            Edit::PutRange(range) => {
-                self.edit(&Edit::RemoveRange(range.id));
-                self.contents = self.contents.wrapping_add(digest(range));
-                self.ranges.insert(range.span.start.clone(), range.clone());
-                self.by_id.insert(range.id, range.clone());
-                self.by_generation.extend(range.generations().map(|open| (open.id, range.clone())));
-                for node in range.holders() {
-                    self.by_holder.insert((node, range.span.start.clone()), range.clone());
-                }
-                self.census.add(range, self.gauge(range.id));
-            }
-            Edit::RemoveRange(id) => {
-                let Some(range) = self.by_id.remove(id) else { return };
-                self.contents = self.contents.wrapping_sub(digest(&range));
-                self.ranges.remove(&range.span.start);
-                self.census.remove(&range, self.gauge(*id));
-                for generation in range.generations() {
-                    self.by_generation.remove(&generation.id);
-                }
-                for node in range.holders() {
-                    self.by_holder.remove(&(node, range.span.start.clone()));
-                }
-            }
-            &Edit::PutGauge(id, gauge) => {
-                let (old, Some(range)) = (self.gauge(id), self.by_id.get(&id)) else { return };
-                self.census.remove(range, old);
-                self.census.add(range, gauge);
-                let part = |gauge| if gauge == Gauge::default() { 0 } else { digest(&(id, gauge)) };
-                self.contents = self.contents.wrapping_sub(part(old)).wrapping_add(part(gauge));
-                match gauge == Gauge::default() {
-                    true => self.gauges.remove(&id),
-                    false => self.gauges.insert(id, gauge),
-                };
-            }
-            Edit::RemoveName(name) => {
-                if self.removed_names.insert(name.clone()).is_none() {
-                    self.contents = self.contents.wrapping_add(digest(name));
-                }
-            }
-        }
     }
 }

@@ -49,6 +49,12 @@ impl Census {
         }
     }
 
+    pub(super) fn counts_alike(one: &Range, other: &Range) -> bool {
+        one.span == other.span
+            && one.movement.is_some() == other.movement.is_some()
+            && one.destination() == other.destination()
+    }
+
     pub(super) fn add(&mut self, range: &Range, gauge: Gauge) {
         self.moving.extend(range.movement.as_ref().map(|_| range.id));
         self.dormant.extend(gauge.dormant.then(|| range.span.start.clone()));

@@ -61,7 +61,7 @@ impl Flat {
             ranges: OrdMap::new(),
             by_id: OrdMap::new(),
             by_generation: OrdMap::new(),
-            by_holder: OrdMap::new(),
+            by_holder: OrdSet::new(),
             gauges: OrdMap::new(),
             census: Census::default(),
             removed_names: OrdSet::new(),

@@ -75,7 +75,11 @@ impl Member {
             self.tree = Tree::new(&map, context.me);
         }
         let before = std::mem::replace(&mut context.map, map);
-        self.replicas.follow_map(context, delta.is_none());
+        let holds = |map: &Map, id| map.range(id).is_some_and(|range| range.holders().contains(&context.me));
+        let is_ours = |id| holds(&before, id) || holds(&context.map, id);
+        if delta.as_ref().is_none_or(|delta| delta.range_ids().any(is_ours)) {
+            self.replicas.follow_map(context, delta.is_none());
+        }
         self.amender.on_epoch(context, delta.as_ref());
 
         // Those who write the epochs tell each other at once, and the holders of a range that changed.

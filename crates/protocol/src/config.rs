@@ -27,6 +27,9 @@ pub struct Timing {
     pub lazy_store: Duration,
     /// How often a busy range raises its fence, and so how old an attempt is when it is fenced.
     pub fence: Duration,
+    /// How much longer a range takes over that while it has few attempts and no trouble. A fence costs
+    /// some thirty messages, however few attempts it passes.
+    pub leisure: Duration,
     /// How long a closing generation still takes attempts, while the new map spreads.
     pub grace: Duration,
     /// How long a quorum waits for a live but slow replica before it forgets without it.
@@ -48,6 +51,7 @@ impl Default for Timing {
             lazy_sync: ms(2),
             lazy_store: ms(10),
             fence: ms(250),
+            leisure: ms(3000),
             grace: ms(100),
             straggler: ms(1000),
             gossip: ms(1000),

@@ -234,7 +234,7 @@ impl Replica {
         if waiting || streaming || !self.is_current() || self.range.step().is_some() {
             Some(context.now() + context.timing.quiet / 2)
         } else {
-            self.has_round_work().then(|| self.rounds.next_at(context))
+            self.has_round_work().then(|| self.next_round_at(context))
         }
     }
 

@@ -233,7 +233,8 @@ impl Plan {
             zones: 1,
             layout,
             settings: Settings { replicas: ranges[0].len(), ..Settings::default() },
-            timing: Timing::default(),
+            // Stories have few attempts, and count on their being forgotten as soon as a busy range's.
+            timing: Timing { leisure: Duration::ZERO, ..Timing::default() },
             limits: Limits::default(),
             backlog_bytes: 1 << 20,
             hop: us(200),
@@ -284,6 +285,7 @@ fn draw_timing(rng: &mut Rng, slowest: Duration) -> Timing {
         lazy_sync: rng.spread(us(100)..=quiet / 4),
         lazy_store: quiet / 4,
         fence: rng.spread(quiet / 2..=quiet * 8),
+        leisure: quiet * rng.one_of(&[0, 0, 4, 64]),
         grace: rng.spread(quiet / 16..=quiet * 4),
         straggler: rng.spread(quiet..=quiet * 24),
         gossip: rng.spread(quiet * 4..=quiet * 24),

@@ -10,8 +10,10 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::Replica;
+use super::stream::Peer;
 use crate::attempt::ShareId;
 use crate::context::{Context, Errand};
 use crate::floor::{Floor, Floors};
@@ -21,6 +23,8 @@ use crate::report::Event;
 use crate::{GenerationId, Instant, NodeId, Timestamp};
 
 const EXCEPTIONS_MAX: usize = 1 << 16;
+/// A range that remembers fewer attempts is in no hurry to forget them.
+const RECORDS_FEW: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Rounds {
@@ -34,12 +38,6 @@ pub(super) struct Rounds {
     pub may_forget: bool,
     /// Floors that a quorum has reached, and since when they have waited for the rest.
     ripening: VecDeque<(Instant, Floors)>,
-}
-
-impl Rounds {
-    pub fn next_at(&self, context: &Context) -> Instant {
-        self.next_at.max(context.now())
-    }
 }
 
 /// What a holder has said of its floors.
@@ -69,10 +67,20 @@ impl Replica {
         !self.records.is_empty() || self.progress.reached != self.progress.forgotten
     }
 
+    pub(super) fn next_round_at(&self, context: &Context) -> Instant {
+        let at_leisure = self.records.len() < RECORDS_FEW
+            && context.record_bytes < context.limits.record_bytes / 16
+            && self.range.step().is_none()
+            && self.rounds.ripening.is_empty()
+            && self.peers.iter().all(Peer::is_followed);
+        let due = self.rounds.next_at + if at_leisure { context.timing.leisure } else { Duration::ZERO };
+        due.max(context.now())
+    }
+
     pub(super) fn round(&mut self, context: &mut Context) {
         let now = context.now();
         self.rounds.may_forget |= self.is_ripe(context);
-        if now < self.rounds.next_at(context) || !(self.has_round_work() || self.range.step().is_some()) {
+        if now < self.next_round_at(context) || !(self.has_round_work() || self.range.step().is_some()) {
             return;
         }
         // Every report lists every exception, so the more there are, the fewer rounds.

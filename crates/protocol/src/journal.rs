@@ -15,6 +15,7 @@ use crate::disk::{JournalWork, StoreBatch, StoreEdit};
 use crate::link::Haste;
 use crate::map::{Delta, Map};
 use crate::message::{Message, Progress};
+use crate::packed::Packed;
 use crate::{
     CopyId, GenerationId, Instant, NodeId, OVERHEAD_BYTES, Position, RangeId, Span, Timestamp, Timing,
 };
@@ -35,12 +36,12 @@ pub(crate) enum Fact {
     Installed(RangeId, CopyId, Span),
     /// After a restart the node votes above every timestamp in its journal, so no keys are needed.
     Witnessed(Timestamp),
-    Voted(Arc<Share>, Timestamp),
+    Voted(ShareId, Packed<Share>, Timestamp),
     Promised(ShareId, Ballot),
     Accepted(ShareId, Ballot, Decision),
-    Applied(Effect),
+    Applied(ShareId, Packed<Effect>),
     /// Applied, with writes that the store already has.
-    Remembered(Effect),
+    Remembered(ShareId, Packed<Effect>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -66,8 +67,8 @@ impl Fact {
     pub fn weight(&self) -> usize {
         OVERHEAD_BYTES
             + match self {
-                Fact::Voted(share, _) => share.weight(),
-                Fact::Applied(effect) | Fact::Remembered(effect) => effect.weight(),
+                Fact::Voted(_, share, _) => share.weight(),
+                Fact::Applied(_, effect) | Fact::Remembered(_, effect) => effect.weight(),
                 Fact::Map(map) => map.weight(),
                 Fact::Delta(_) | Fact::Range(..) => 4 * OVERHEAD_BYTES,
                 _ => 0,

@@ -1,6 +1,9 @@
 //! A replica's state in the journal, and what lets the journal and the outcomes be trimmed.
 
+use std::sync::Arc;
+
 use super::Replica;
+use super::record::Applied;
 use crate::Position;
 use crate::attempt::{Ballot, Decision};
 use crate::context::Context;
@@ -37,11 +40,10 @@ impl Replica {
                 return self.sweep(context);
             }
             Fact::Installed(_, copy, span) => return context.journal.edit(StoreEdit::Install(copy, span)),
-            Fact::Voted(share, vote) => {
-                let id = share.id;
+            Fact::Voted(id, share, vote) => {
                 let record = self.open(context, id);
-                record.vote = Some(vote);
-                record.keep_body(context, share);
+                record.keep_body(context, Arc::new(share.unpack()));
+                (record.vote, record.voted_for) = (Some(vote), Some(share));
                 (id, Some(vote))
             }
             Fact::Promised(id, ballot) => {
@@ -53,19 +55,19 @@ impl Replica {
                 (record.promised, record.accepted) = (ballot, Some((ballot, decision)));
                 (id, if let Decision::Commit(at) = decision { Some(at) } else { None })
             }
-            Fact::Applied(effect) => {
-                let (id, at) = (effect.id, effect.at);
+            Fact::Applied(id, effect) => {
+                let effect = effect.unpack();
                 context.journal.edit(StoreEdit::Write(effect.writes()));
                 self.open(context, id);
-                self.mark_applied(context, effect);
-                (id, Some(at))
+                self.mark_applied(context, id, Applied::from(&effect));
+                (id, Some(effect.at))
             }
-            Fact::Remembered(effect) => {
-                let (id, at) = (effect.id, effect.at);
+            Fact::Remembered(id, effect) => {
+                let effect = effect.unpack();
                 if self.open(context, id).applied.is_none() {
-                    self.mark_applied(context, effect);
+                    self.mark_applied(context, id, Applied::from(&effect));
                 }
-                (id, Some(at))
+                (id, Some(effect.at))
             }
             _ => unreachable!("other facts are the member's"),
         };
@@ -91,10 +93,10 @@ impl Replica {
             }
             context.count(Event::RecordRewritten);
             let facts = [
-                record.share.clone().zip(record.vote).map(|(share, vote)| Fact::Voted(share, vote)),
+                record.voted_for.clone().zip(record.vote).map(|(share, vote)| Fact::Voted(id, share, vote)),
                 record.accepted.map(|(ballot, decision)| Fact::Accepted(id, ballot, decision)),
                 (record.promised > Ballot::default()).then_some(Fact::Promised(id, record.promised)),
-                record.applied.as_ref().map(|applied| Fact::Remembered(applied.clone())),
+                record.applied.as_ref().map(|applied| Fact::Remembered(id, applied.effect.clone())),
             ];
             record.journaled = facts.into_iter().flatten().map(|fact| context.write(fact)).last();
         }

@@ -15,7 +15,6 @@ use crate::disk::{JournalWork, StoreBatch, StoreEdit};
 use crate::link::Haste;
 use crate::map::{Delta, Map};
 use crate::message::{Message, Progress};
-use crate::packed::Packed;
 use crate::{
     CopyId, GenerationId, Instant, NodeId, OVERHEAD_BYTES, Position, RangeId, Span, Timestamp, Timing,
 };
@@ -36,12 +35,12 @@ pub(crate) enum Fact {
     Installed(RangeId, CopyId, Span),
     /// After a restart the node votes above every timestamp in its journal, so no keys are needed.
     Witnessed(Timestamp),
-    Voted(ShareId, Packed<Share>, Timestamp),
+    Voted(Arc<Share>, Timestamp),
     Promised(ShareId, Ballot),
     Accepted(ShareId, Ballot, Decision),
-    Applied(ShareId, Packed<Effect>),
+    Applied(Effect),
     /// Applied, with writes that the store already has.
-    Remembered(ShareId, Packed<Effect>),
+    Remembered(Effect),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,8 +66,8 @@ impl Fact {
     pub fn weight(&self) -> usize {
         OVERHEAD_BYTES
             + match self {
-                Fact::Voted(_, share, _) => share.weight(),
-                Fact::Applied(_, effect) | Fact::Remembered(_, effect) => effect.weight(),
+                Fact::Voted(share, _) => share.weight(),
+                Fact::Applied(effect) | Fact::Remembered(effect) => effect.weight(),
                 Fact::Map(map) => map.weight(),
                 Fact::Delta(_) | Fact::Range(..) => 4 * OVERHEAD_BYTES,
                 _ => 0,

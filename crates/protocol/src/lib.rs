@@ -23,7 +23,6 @@ mod member;
 pub mod message;
 mod node;
 mod output;
-mod packed;
 pub mod placement;
 mod proposer;
 mod replica;

@@ -11,7 +11,6 @@ use crate::disk::{BlockId, Writes};
 use crate::evaluate::{Results, entry_bytes};
 use crate::floor::Floors;
 use crate::map::{Change, Range, Refusal};
-use crate::packed::Packed;
 use crate::{
     BootId, CopyId, Epoch, GenerationId, Instant, Key, OVERHEAD_BYTES, Opaque, RangeId, Span, Timestamp,
 };
@@ -199,7 +198,7 @@ pub struct Progress {
 pub struct Block {
     pub(crate) from: Floors,
     pub(crate) to: Floors,
-    pub(crate) effects: Vec<Packed<Effect>>,
+    pub(crate) effects: Vec<Effect>,
 }
 
 /// Asks for the next block of the backlog that the sender needs.
@@ -235,7 +234,7 @@ pub enum Piece {
     Rows(Opaque),
     Tail(Vec<Writes>),
     /// The effects that are in the rows and not yet forgotten.
-    Remembered(Vec<Packed<Effect>>),
+    Remembered(Vec<Effect>),
     End(History),
 }
 
@@ -252,7 +251,7 @@ impl Piece {
             Piece::Estimate(_) | Piece::End(_) => 0,
             Piece::Rows(rows) => rows.len(),
             Piece::Tail(tail) => tail.iter().map(|writes| weigh(&writes.cells)).sum(),
-            Piece::Remembered(effects) => effects.iter().map(Packed::weight).sum(),
+            Piece::Remembered(effects) => effects.iter().map(Effect::weight).sum(),
         }
     }
 }
@@ -275,7 +274,7 @@ impl Message {
                 }
                 Message::Range(_, ToRange::Piece { piece, .. }) => piece.weight(),
                 Message::Range(_, ToRange::Block(_, Some(found))) => {
-                    found.1.effects.iter().map(Packed::weight).sum()
+                    found.1.effects.iter().map(Effect::weight).sum()
                 }
                 _ => 0,
             }

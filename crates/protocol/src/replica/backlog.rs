@@ -16,7 +16,6 @@ use crate::disk::{BlockId, BulkWork};
 use crate::floor::Floors;
 use crate::map::Nodes;
 use crate::message::{Block, BlockCursor, BlockRequest, ToRange};
-use crate::packed::Packed;
 use crate::report::Event;
 use crate::{Instant, NodeId};
 
@@ -83,18 +82,17 @@ impl Replica {
     /// The remembered effects in the order of their timestamps, up to the last that is wanted.
     ///
     /// Floors go by id, and execution by timestamp, so those that are wanted may depend on others.
-    pub(super) fn effects_in_order(&self, wanted: impl Fn(ShareId) -> bool) -> Vec<Packed<Effect>> {
-        let applied = self.records.iter().filter_map(|(&id, record)| Some((id, record.applied.as_ref()?)));
-        let mut run: Vec<_> = applied.map(|(id, applied)| (applied.at, id, &applied.effect)).collect();
-        run.sort_unstable_by_key(|(at, id, _)| (*at, id.attempt));
-        run.truncate(run.iter().rposition(|(_, id, _)| wanted(*id)).map_or(0, |last| last + 1));
-        run.into_iter().map(|(.., effect)| effect.clone()).collect()
+    pub(super) fn effects_in_order(&self, wanted: impl Fn(ShareId) -> bool) -> Vec<Effect> {
+        let mut run: Vec<_> = self.records.values().filter_map(|record| record.applied.as_ref()).collect();
+        run.sort_unstable_by_key(|effect| (effect.at, effect.id.attempt));
+        run.truncate(run.iter().rposition(|effect| wanted(effect.id)).map_or(0, |last| last + 1));
+        run.into_iter().cloned().collect()
     }
 
     /// The blocks that lead from what is forgotten to floors that are reached.
     fn blocks(&self, context: &Context, to: &Floors) -> Vec<Block> {
         let (from, effects) = (&self.progress.forgotten, self.effects_in_order(|id| to.covers(id)));
-        let bundles = crate::bundles(effects, context.limits.chunk_bytes, Packed::weight);
+        let bundles = crate::bundles(effects, context.limits.chunk_bytes, Effect::weight);
         let block = |(left, effects)| Block {
             from: from.clone(),
             to: if left == 0 { to } else { from }.clone(),
@@ -107,7 +105,7 @@ impl Replica {
         let (from, first, offset) = (&self.progress.forgotten, context.next_block, context.spilled_bytes);
         for block in self.blocks(context, to) {
             context.spilled_bytes +=
-                block.effects.iter().map(Packed::weight).sum::<usize>().max(BLOCK_BYTES_MIN) as u64;
+                block.effects.iter().map(Effect::weight).sum::<usize>().max(BLOCK_BYTES_MIN) as u64;
             context.count(Event::BlockSpilled);
             context.output.bulk.push(BulkWork::Spill(context.next_block, block));
             context.next_block.0 += 1;
@@ -256,7 +254,7 @@ impl Replica {
         }
         self.backlog.cursor = Some((source, cursor));
         self.backlog.exhausted.clear();
-        block.effects.iter().for_each(|effect| self.replay_effect(context, effect.unpack()));
+        block.effects.into_iter().for_each(|effect| self.replay_effect(context, effect));
         if !self.progress.reached.includes(&block.to) {
             self.progress.reached.join(&block.to);
             if self.progress.gone.includes(&block.to) {

@@ -63,7 +63,7 @@ impl Replica {
                 union(voters).into_iter().filter(|&node| context.is_quiet(node)).collect();
             Some(Stuck {
                 attempt: id.attempt,
-                request: record.body().and_then(|share| Some(share.claim.as_ref()?.id.clone())),
+                request: record.share.as_ref().and_then(|share| Some(share.claim.as_ref()?.id.clone())),
                 range: self.range.id,
                 keys: work
                     .footprint

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use super::Replica;
-use super::record::{Applied, Pages, Record, Sibling, Stage};
+use super::record::{Pages, Record, Sibling, Stage};
 use super::slots::{Footprint, Slots};
 use crate::attempt::{Decision, Effect, Part, Route, Ruling, ShareId};
 use crate::context::{Context, Errand, Reading};
@@ -156,8 +156,8 @@ impl Replica {
                 .errands
                 .extend(amend::delta_in(&effect.cells).map(|delta| Errand::Adopt(Arc::new(delta))));
         }
-        let (id, writes, applied) = (effect.id, effect.writes(), Applied::from(&effect));
-        let position = context.write(Fact::Applied(id, applied.effect.clone()));
+        let (id, writes) = (effect.id, effect.writes());
+        let position = context.write(Fact::Applied(effect.clone()));
         for (&slot, (_, value)) in slots.iter().zip(&*writes.cells) {
             self.slots.write(
                 slot,
@@ -165,7 +165,7 @@ impl Replica {
                 position,
             );
         }
-        self.mark_applied(context, id, applied);
+        self.mark_applied(context, effect);
         self.records.get_mut(&id).expect("just marked").journaled.get_or_insert(position);
         if !slots.is_empty() {
             self.extend_gifts(&writes);

@@ -10,11 +10,10 @@ use std::time::Duration;
 
 use super::Replica;
 use super::brake::Flow;
-use crate::attempt::weigh;
+use crate::attempt::{Effect, weigh};
 use crate::context::Context;
 use crate::disk::{ReadWork, Writes};
 use crate::message::{CopyRequest, History, PerMille, Piece, ToRange};
-use crate::packed::Packed;
 use crate::{CopyId, Instant, NodeId, Opaque, Position, Span};
 
 /// Pieces that are sent and not yet staged.
@@ -238,7 +237,7 @@ impl Replica {
                 }
                 let effects = self.effects_in_order(|_| true);
                 gift.pieces.extend(
-                    crate::bundles(effects, chunk_bytes, Packed::weight).into_iter().map(Piece::Remembered),
+                    crate::bundles(effects, chunk_bytes, Effect::weight).into_iter().map(Piece::Remembered),
                 );
                 let mut progress = self.progress.clone();
                 progress.votes_above = progress.votes_above.max(self.highest);

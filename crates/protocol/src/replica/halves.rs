@@ -52,7 +52,7 @@ impl Replica {
     /// The writes to the half that the source has yet to apply, oldest first.
     pub(super) fn surplus(&self, half: &Span, source: &Progress, remembered: &[Effect]) -> Vec<Writes> {
         let theirs: BTreeSet<_> = remembered.iter().map(|effect| effect.id).collect();
-        let ours = self.effects_in_order(|_| true).into_iter().map(|effect| effect.unpack());
+        let ours = self.effects_in_order(|_| true).into_iter();
         let surplus = ours.filter(|effect| !theirs.contains(&effect.id) && !source.reached.covers(effect.id));
         surplus.map(|effect| effect.writes().within(half)).collect()
     }

@@ -174,8 +174,8 @@ impl Replica {
                 None => {}
             };
         };
-        if let Some(share) = body.then(|| record.body()).flatten() {
-            context.send(from, to(ToShare::Body(share)));
+        if let Some(share) = record.share.as_ref().filter(|_| body) {
+            context.send(from, to(ToShare::Body(share.clone())));
         }
         if let Some(decision) = record.decision {
             context.send(from, to(ToShare::Decide(decision)));

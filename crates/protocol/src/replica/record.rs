@@ -13,42 +13,24 @@ use crate::disk::{Page, ReadId};
 use crate::evaluate::Evaluation;
 use crate::map::Nodes;
 use crate::message::{Message, Progress, Stance, ToShare};
-use crate::packed::Packed;
 use crate::{GenerationId, Instant, NodeId, Position, Timestamp, Version};
 
 #[derive(Default)]
 pub(super) struct Record {
-    /// Messages about an attempt can overtake its body, and some replicas never need it. It goes once it is applied.
+    /// Messages about an attempt can overtake its body, and some replicas never need it.
     pub share: Option<Arc<Share>>,
     pub vote: Option<Timestamp>,
-    /// A voter owes the body to whoever follows its stream, and so keeps it to the end.
-    pub voted_for: Option<Packed<Share>>,
     pub promised: Ballot,
     pub accepted: Option<(Ballot, Decision)>,
     pub decision: Option<Decision>,
     /// The highest timestamp that this replica has witnessed for it.
     pub witnessed: Timestamp,
-    pub applied: Option<Applied>,
+    pub applied: Option<Effect>,
     /// `None` once it is *finished*: invalid, or applied here and on a quorum of its other ranges.
     pub work: Option<Box<Work>>,
     /// The first batch of the journal that it depends on.
     pub journaled: Option<Position>,
     bytes: usize,
-}
-
-/// An effect, with as much of it unpacked as other replicas may ask about.
-pub(super) struct Applied {
-    pub at: Timestamp,
-    pub ruling: Ruling,
-    pub route: Route,
-    pub effect: Packed<Effect>,
-}
-
-impl From<&Effect> for Applied {
-    fn from(effect: &Effect) -> Self {
-        let Effect { at, ruling, ref route, .. } = *effect;
-        Self { at, ruling, route: route.clone(), effect: Packed::new(effect, effect.weight()) }
-    }
 }
 
 #[derive(Default)]
@@ -99,10 +81,6 @@ impl Record {
         self.share.as_ref().map(|share| &share.route).or(self.applied.as_ref().map(|applied| &applied.route))
     }
 
-    pub fn body(&self) -> Option<Arc<Share>> {
-        self.share.clone().or_else(|| Some(Arc::new(self.voted_for.as_ref()?.unpack())))
-    }
-
     pub fn stance(&self) -> Stance {
         let Self { vote, promised, accepted, decision, .. } = *self;
         Stance { vote, promised, accepted, decision, applied: self.applied.is_some() }
@@ -122,7 +100,7 @@ impl Record {
 
     /// Returns whether it is new.
     pub fn keep_body(&mut self, context: &mut Context, share: Arc<Share>) -> bool {
-        let new = self.route().is_none();
+        let new = self.share.is_none();
         if new {
             self.grow(context, share.weight());
             self.share = Some(share);
@@ -245,8 +223,8 @@ impl Replica {
     }
 
     /// Notes that the attempt's writes are in the rows, or on their way there.
-    pub(super) fn mark_applied(&mut self, context: &mut Context, id: ShareId, applied: Applied) {
-        let at = applied.at;
+    pub(super) fn mark_applied(&mut self, context: &mut Context, effect: Effect) {
+        let Effect { id, at, .. } = effect;
         self.applied_count += 1;
         self.highest = self.highest.max(at);
         self.dequeue(id);
@@ -256,8 +234,8 @@ impl Replica {
             "{id:?} was decided twice"
         );
         record.decision = Some(Decision::Commit(at));
-        record.grow(context, applied.effect.weight());
-        (record.share, record.applied) = (None, Some(applied));
+        record.grow(context, effect.weight());
+        record.applied = Some(effect);
         self.finish_if_secure(context, id);
     }
 

@@ -1,9 +1,6 @@
 //! A replica's state in the journal, and what lets the journal and the outcomes be trimmed.
 
-use std::sync::Arc;
-
 use super::Replica;
-use super::record::Applied;
 use crate::Position;
 use crate::attempt::{Ballot, Decision};
 use crate::context::Context;
@@ -40,10 +37,11 @@ impl Replica {
                 return self.sweep(context);
             }
             Fact::Installed(_, copy, span) => return context.journal.edit(StoreEdit::Install(copy, span)),
-            Fact::Voted(id, share, vote) => {
+            Fact::Voted(share, vote) => {
+                let id = share.id;
                 let record = self.open(context, id);
-                record.keep_body(context, Arc::new(share.unpack()));
-                (record.vote, record.voted_for) = (Some(vote), Some(share));
+                record.vote = Some(vote);
+                record.keep_body(context, share);
                 (id, Some(vote))
             }
             Fact::Promised(id, ballot) => {
@@ -55,19 +53,19 @@ impl Replica {
                 (record.promised, record.accepted) = (ballot, Some((ballot, decision)));
                 (id, if let Decision::Commit(at) = decision { Some(at) } else { None })
             }
-            Fact::Applied(id, effect) => {
-                let effect = effect.unpack();
+            Fact::Applied(effect) => {
+                let (id, at) = (effect.id, effect.at);
                 context.journal.edit(StoreEdit::Write(effect.writes()));
                 self.open(context, id);
-                self.mark_applied(context, id, Applied::from(&effect));
-                (id, Some(effect.at))
+                self.mark_applied(context, effect);
+                (id, Some(at))
             }
-            Fact::Remembered(id, effect) => {
-                let effect = effect.unpack();
+            Fact::Remembered(effect) => {
+                let (id, at) = (effect.id, effect.at);
                 if self.open(context, id).applied.is_none() {
-                    self.mark_applied(context, id, Applied::from(&effect));
+                    self.mark_applied(context, effect);
                 }
-                (id, Some(effect.at))
+                (id, Some(at))
             }
             _ => unreachable!("other facts are the member's"),
         };
@@ -93,10 +91,10 @@ impl Replica {
             }
             context.count(Event::RecordRewritten);
             let facts = [
-                record.voted_for.clone().zip(record.vote).map(|(share, vote)| Fact::Voted(id, share, vote)),
+                record.share.clone().zip(record.vote).map(|(share, vote)| Fact::Voted(share, vote)),
                 record.accepted.map(|(ballot, decision)| Fact::Accepted(id, ballot, decision)),
                 (record.promised > Ballot::default()).then_some(Fact::Promised(id, record.promised)),
-                record.applied.as_ref().map(|applied| Fact::Remembered(id, applied.effect.clone())),
+                record.applied.as_ref().map(|applied| Fact::Remembered(applied.clone())),
             ];
             record.journaled = facts.into_iter().flatten().map(|fact| context.write(fact)).last();
         }

@@ -12,9 +12,13 @@ impl Replica {
     /// The lowest and the highest key of each attempt that is not yet forgotten.
     pub(crate) fn recent_extents(&self) -> impl Iterator<Item = (Key, Key)> {
         self.records.values().filter_map(|record| {
-            let share = record.body()?;
-            let used = share.operations.iter().filter_map(|(_, operation)| operation.key());
-            let keys: Vec<_> = share.guards.iter().map(|(_, guard)| &guard.key).chain(used).collect();
+            let keys: Vec<_> = match (&record.share, &record.applied) {
+                (Some(share), _) => {
+                    let used = share.operations.iter().filter_map(|(_, operation)| operation.key());
+                    share.guards.iter().map(|(_, guard)| &guard.key).chain(used).collect()
+                }
+                (None, effect) => effect.as_ref()?.cells.iter().map(|(cell, _)| cell.key()).collect(),
+            };
             Some((Key::clone(keys.iter().min()?), Key::clone(keys.iter().max()?)))
         })
     }

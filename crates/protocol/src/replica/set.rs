@@ -263,11 +263,9 @@ impl Replicas {
     pub fn restore(&mut self, context: &mut Context, position: Position, fact: Fact) {
         let replica = match &fact {
             Fact::Range(range, _) | Fact::Installed(range, ..) => self.stir(*range),
-            Fact::Voted(id, ..)
-            | Fact::Promised(id, _)
-            | Fact::Accepted(id, ..)
-            | Fact::Applied(id, _)
-            | Fact::Remembered(id, _) => self.holding(id.generation),
+            Fact::Voted(share, _) => self.holding(share.id.generation),
+            Fact::Promised(id, _) | Fact::Accepted(id, ..) => self.holding(id.generation),
+            Fact::Applied(effect) | Fact::Remembered(effect) => self.holding(effect.id.generation),
             _ => unreachable!("other facts are the member's"),
         };
         replica

@@ -7,13 +7,11 @@
 
 use super::Replica;
 use super::follow::has_history;
-use super::record::Applied;
 use crate::attempt::Effect;
 use crate::context::{Context, Permit};
 use crate::disk::{BulkWork, StoreEdit};
 use crate::journal::Fact;
 use crate::message::{CopyRequest, History, Piece, ToRange};
-use crate::packed::Packed;
 use crate::report::{CopyProgress, Event};
 use crate::{CopyId, Instant, NodeId, Span};
 
@@ -132,8 +130,8 @@ impl Replica {
                 copy.bytes_expected = bytes;
                 return self.pull(context, false);
             }
-            Piece::Remembered(effects) => {
-                copy.remembered.extend(effects.iter().map(Packed::unpack));
+            Piece::Remembered(mut effects) => {
+                copy.remembered.append(&mut effects);
                 return self.pull(context, false);
             }
             Piece::Rows(rows) => {
@@ -266,10 +264,9 @@ impl Replica {
         for effect in remembered {
             let id = effect.id;
             if self.range.generation(id.generation).is_some() && self.reopen(context, id) {
-                let applied = Applied::from(&effect);
-                let position = context.write(Fact::Remembered(id, applied.effect.clone()));
+                let position = context.write(Fact::Remembered(effect.clone()));
                 self.open(context, id).journaled.get_or_insert(position);
-                self.mark_applied(context, id, applied);
+                self.mark_applied(context, effect);
             }
         }
         self.vote_above(context, progress.votes_above);

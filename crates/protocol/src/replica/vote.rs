@@ -12,7 +12,6 @@ use crate::context::Context;
 use crate::journal::Fact;
 use crate::link::Haste;
 use crate::message::{Message, Notice, ToProposer};
-use crate::packed::Packed;
 use crate::report::Event;
 use crate::{NodeId, Timestamp};
 
@@ -93,10 +92,10 @@ impl Replica {
     }
 
     pub(super) fn cast(&mut self, context: &mut Context, share: Arc<Share>, vote: Timestamp) {
-        let (id, packed) = (share.id, Packed::new(&*share, share.weight()));
-        let position = context.write(Fact::Voted(id, packed.clone(), vote));
+        let id = share.id;
+        let position = context.write(Fact::Voted(share, vote));
         let record = self.records.get_mut(&id).expect("only a record is voted for");
-        (record.vote, record.voted_for) = (Some(vote), Some(packed));
+        record.vote = Some(vote);
         record.journaled.get_or_insert(position);
         self.witness(context, id, vote);
     }

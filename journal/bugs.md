@@ -81,3 +81,5 @@ In the protocol. Scripts are in `crates/sim/tests/schedules/regressions.rs`.
 - A rolled-back node that was itself paused for its first second took that for its witness's silence, and a write was lost. Found by reading.
   Guarded by `a_node_that_is_slow_to_start_still_waits_for_its_witness`.
 - A merge in the middle of a recollection threw away the answers so far. Found by reading. Guarded by `an_heir_keeps_what_was_recollected`.
+- A node that started over a second before its peers had spent its patience, and went on with the first to come up, without its witness.
+  Found by reading. Guarded by `a_node_that_starts_long_before_the_others_still_waits_for_its_witness`.

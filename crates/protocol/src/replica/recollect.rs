@@ -27,7 +27,8 @@ const ENCLOSED_BYTES_MAX: usize = 1 << 20;
 
 pub(super) struct Recollection {
     nonce: u64,
-    /// How long its questions have had to be answered in. Time in which it stood still does not count.
+    since: Instant,
+    /// How long it has gone on asking since a majority answered. Time in which it stood still does not count.
     waited: Duration,
     looked_at: Instant,
     /// The highest timestamp that the node had witnessed by then.
@@ -53,6 +54,7 @@ impl Recollection {
         let (nonce, now, witnessed) = (context.random.u64(..), context.now(), context.witnessed);
         Box::new(Self {
             nonce,
+            since: now,
             waited: Duration::ZERO,
             witnessed,
             ask_at: now,
@@ -63,16 +65,16 @@ impl Recollection {
     }
 
     /// Returns whether it is time to ask again.
-    fn pass_time(&mut self, context: &Context) -> bool {
+    fn pass_time(&mut self, context: &Context, has_majority: bool) -> bool {
         let (now, timing) = (context.now(), &context.timing);
-        if context.may_write_letters() {
+        if has_majority && context.may_write_letters() {
             // Ticks are closer together than this, unless the node stands still.
             self.waited += (now - self.looked_at).min(timing.quiet);
         }
         self.looked_at = now;
         let due = self.ask_at <= now;
         if due {
-            self.ask_at = now + (self.waited / 2).min(timing.straggler / 8).max(timing.quiet / 2);
+            self.ask_at = now + ((now - self.since) / 2).min(timing.straggler / 8).max(timing.quiet / 2);
         }
         due
     }
@@ -126,7 +128,8 @@ impl Replica {
     /// Asks for what is missing, and adopts what it has heard once nothing is.
     pub(super) fn recollect(&mut self, context: &mut Context) {
         let Some(mut recollection) = self.recollection.take() else { return };
-        let may_ask = recollection.pass_time(context);
+        let has_majority = self.has_heard_a_majority(context, &recollection.heard);
+        let may_ask = recollection.pass_time(context, has_majority);
         if self.has_heard_enough(context, &recollection) {
             self.sift(context, &mut recollection.heard);
             let missing: Vec<_> =
@@ -148,7 +151,7 @@ impl Replica {
         self.recollection = Some(recollection);
     }
 
-    /// It waits a while for every holder, and for ever for a majority of each of its sets.
+    /// It waits for ever for a majority of each of its sets, and then a while for every holder.
     fn has_heard_enough(&self, context: &Context, recollection: &Recollection) -> bool {
         let has_answered = |node| node == context.me || recollection.heard.from.contains(&node);
         // Had a newcomer counted in any quorum, one of these would have told it of the joint step.
@@ -157,9 +160,14 @@ impl Replica {
         }
         let is_excused =
             |node| recollection.waited >= context.timing.straggler || !context.map.is_present(node);
-        let mut sets = self.range.generations().flat_map(|generation| &generation.sets);
         self.holders.iter().all(|&node| has_answered(node) || is_excused(node))
-            && sets.all(|set| !set.contains(&context.me) || majority(set, has_answered))
+            && self.has_heard_a_majority(context, &recollection.heard)
+    }
+
+    fn has_heard_a_majority(&self, context: &Context, heard: &Heard) -> bool {
+        let has_answered = |node| node == context.me || heard.from.contains(&node);
+        let mut sets = self.range.generations().flat_map(|generation| &generation.sets);
+        sets.all(|set| !set.contains(&context.me) || majority(set, has_answered))
     }
 
     /// Leaves out the attempts that are over, or that need only their decision from here.

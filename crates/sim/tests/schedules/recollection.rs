@@ -88,3 +88,21 @@ fn an_heir_keeps_what_was_recollected() {
     assert_eq!(cluster.read(3, "k0"), "1,");
     cluster.finish();
 }
+
+/// After a power cut 2 is the first to start, by over a second. Its witness is only a little later than 3.
+#[test]
+fn a_node_that_starts_long_before_the_others_still_waits_for_its_witness() {
+    let mut cluster = after_a_rollback(Script::new(3, &[&[1, 2, 3]]));
+    cluster.crash(3);
+    cluster.start(2);
+    cluster.run_for(ms(1500));
+    cluster.start(3);
+    cluster.run_for(ms(200));
+    cluster.cut(&[1], &[3]);
+    cluster.start(1);
+    cluster.run_for(ms(300));
+    cluster.crash(1);
+    cluster.run_for(ms(2000));
+    assert_eq!(cluster.read(3, "k0"), "1,");
+    cluster.finish();
+}

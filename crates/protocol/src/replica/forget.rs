@@ -68,13 +68,16 @@ impl Replica {
     }
 
     pub(super) fn next_round_at(&self, context: &Context) -> Instant {
-        let at_leisure = self.records.len() < RECORDS_FEW
+        let leisure = if self.is_at_leisure(context) { context.timing.leisure } else { Duration::ZERO };
+        (self.rounds.next_at + leisure).max(context.now())
+    }
+
+    fn is_at_leisure(&self, context: &Context) -> bool {
+        self.records.len() < RECORDS_FEW
             && context.record_bytes < context.limits.record_bytes / 16
             && self.range.step().is_none()
             && self.rounds.ripening.is_empty()
-            && self.peers.iter().all(Peer::is_followed);
-        let due = self.rounds.next_at + if at_leisure { context.timing.leisure } else { Duration::ZERO };
-        due.max(context.now())
+            && self.peers.iter().all(Peer::is_followed)
     }
 
     pub(super) fn round(&mut self, context: &mut Context) {
@@ -89,8 +92,6 @@ impl Replica {
         // Ranges that became busy together must not all have their rounds in the same turn.
         self.rounds.next_at = now + context.jitter(pause * 4 / 3);
 
-        // A report or a notice that was lost shows only when its sender writes again.
-        self.holders.iter().for_each(|&node| context.suspect(node));
         self.reach(context, true);
 
         let bound = std::mem::replace(&mut self.rounds.next_bound, self.highest.next());
@@ -106,7 +107,10 @@ impl Replica {
                 }
             }
         }
-        self.rounds.fence_rose = false;
+        // A report or a notice that was lost shows only when its sender writes again, as all do after a fence.
+        if !(std::mem::take(&mut self.rounds.fence_rose) && self.is_at_leisure(context)) {
+            self.holders.iter().for_each(|&node| context.suspect(node));
+        }
     }
 
     /// Any holder may raise a fence, so that records which only it has are forgotten too.

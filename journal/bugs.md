@@ -83,3 +83,5 @@ In the protocol. Scripts are in `crates/sim/tests/schedules/regressions.rs`.
 - A merge in the middle of a recollection threw away the answers so far. Found by reading. Guarded by `an_heir_keeps_what_was_recollected`.
 - A node that started over a second before its peers had spent its patience, and went on with the first to come up, without its witness.
   Found by reading. Guarded by `a_node_that_starts_long_before_the_others_still_waits_for_its_witness`.
+- A move was refused as busy by a node that was 10 µs short of the epoch which ended the last one, though its operator had seen that end. Found by
+  `h7_a_node_that_gets_a_range_back_…`, once epochs spread down a tree. A refusal now stands only if it still holds a moment later.

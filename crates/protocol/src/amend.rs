@@ -33,6 +33,8 @@ pub(crate) fn delta_in(cells: &Cells) -> Option<Delta> {
 #[derive(Default)]
 pub(crate) struct Amender {
     pending: Vec<Wish>,
+    /// Refused by a map that may be a moment old, and to be tried once more.
+    doubted: Vec<Wish>,
     referred: Vec<Referral>,
     /// The delta for the next epoch, and the wishes that are in it.
     drafted: Option<(Arc<Delta>, Vec<Wish>)>,
@@ -63,6 +65,8 @@ struct Wish {
     change: Change,
     /// `None` for the node's own wishes, which it repeats for as long as it has them.
     asker: Option<Asker>,
+    /// Its asker may have heard of an epoch that is still on its way here.
+    refusable_at: Instant,
     deadline: Instant,
 }
 
@@ -78,9 +82,10 @@ impl Wish {
 
 impl Amender {
     pub fn wish(&mut self, context: &mut Context, asker: Option<Asker>, change: Change) {
-        let wish = Wish { change, asker, deadline: context.now() + context.timing.request };
+        let (now, timing) = (context.now(), &context.timing);
+        let wish = Wish { change, asker, refusable_at: now + timing.quiet, deadline: now + timing.request };
         let mut known = self.pending.iter().chain(self.drafted.iter().flat_map(|(_, wishes)| wishes));
-        if self.pending.len() >= PENDING_MAX {
+        if self.pending.len() + self.doubted.len() >= PENDING_MAX {
             wish.answer(context, Err(Refusal::Unknown));
         } else if asker.is_some() || !known.any(|other| other.change == wish.change) {
             self.pending.push(wish);
@@ -116,6 +121,7 @@ impl Amender {
     /// The transaction to run now, if any.
     pub fn next_request(&mut self, context: &mut Context) -> Option<Request> {
         let now = context.now();
+        self.pending.extend(self.doubted.extract_if(.., |wish| wish.refusable_at <= now));
         if self.is_idle() || self.submitted.is_some() || now < self.resume_at {
             return None;
         }
@@ -134,6 +140,10 @@ impl Amender {
             for (wish, result) in self.pending.drain(..).zip(results) {
                 match result {
                     Ok(()) => wishes.push(wish),
+                    Err(_) if wish.asker.is_some() && now < wish.refusable_at => {
+                        context.wake(wish.refusable_at, Timer::Amend);
+                        self.doubted.push(wish);
+                    }
                     Err(refusal) => wish.answer(context, Err(refusal)),
                 }
             }
@@ -180,6 +190,7 @@ impl Amender {
     pub fn abandon(&mut self, context: &mut Context) {
         self.on_epoch(context, None);
         self.expire(context, context.now() + context.timing.request);
+        self.pending.append(&mut self.doubted);
         self.pending.drain(..).for_each(|wish| wish.answer(context, Err(Refusal::Unknown)));
     }
 

@@ -134,8 +134,8 @@ impl<'scope, 'env> Driver<'scope, 'env> {
         }
         let node = &mut self.node;
         node.set_time(self.clock.now());
-        if input.behind {
-            node.falls_behind();
+        if input.lags {
+            node.note_lag();
         }
         input.completions.into_iter().for_each(|completion| node.complete(completion));
         input.envelopes.into_iter().for_each(|envelope| node.receive(envelope));

@@ -50,7 +50,7 @@ pub struct Input {
     pub envelopes: Vec<Envelope>,
     pub unreachable: Vec<Address>,
     /// The envelopes that are left have waited so long that not even a retry should begin.
-    pub behind: bool,
+    pub lags: bool,
     /// Each with the time of its arrival.
     pub submissions: Vec<(Submission, Instant)>,
     pub commands: Vec<(Command, OwnedSemaphorePermit)>,
@@ -187,7 +187,7 @@ impl Inbox {
         let _room = queues.take_envelopes(&mut input.envelopes);
         let now = Instant::now();
         let lag = queues.deliveries.front().map_or(Duration::ZERO, |(.., arrived)| now - *arrived);
-        input.behind = lag > 4 * LAG_MAX;
+        input.lags = lag > 4 * LAG_MAX;
         if lag > LAG_MAX {
             room = 0;
         }

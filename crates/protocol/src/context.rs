@@ -1,5 +1,6 @@
 //! What all parts of a member share: the map, the time, and the ways out.
 
+mod litter;
 mod liveness;
 mod send;
 
@@ -18,7 +19,7 @@ use crate::journal::{Fact, Journal};
 use crate::link::Link;
 use crate::map::{Change, Delta, Map};
 use crate::message::Message;
-use crate::replica::Litter;
+
 use crate::report::{Counters, Event};
 use crate::{
     BootId, CallId, Cell, Config, HashMap, Instant, Limits, NodeId, Now, Output, Position, RangeId, Row,
@@ -65,7 +66,7 @@ pub(crate) struct Context {
     pub witnessed_before_start: Timestamp,
 
     pub record_bytes: usize,
-    pub litter: Litter,
+    pub litter: litter::Litter,
     pub next_block: BlockId,
     pub spilled_bytes: u64,
     /// When the rate limit lets the next piece of any copy go.
@@ -157,7 +158,7 @@ impl Context {
             witnessed: Timestamp::default(),
             witnessed_before_start: Timestamp::default(),
             record_bytes: 0,
-            litter: Litter::default(),
+            litter: Default::default(),
             next_block: BlockId::default(),
             spilled_bytes: 0,
             copy_pace: Instant::default(),

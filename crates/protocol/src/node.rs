@@ -81,7 +81,7 @@ impl Node {
     }
 
     /// A hint that envelopes have long been waiting for their turn.
-    pub fn falls_behind(&mut self) {
+    pub fn note_lag(&mut self) {
         if let Life::Member(member) = &mut self.0 {
             member.context.note_pile();
         }

@@ -41,7 +41,6 @@ mod vote;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-pub(crate) use self::record::Litter;
 pub(crate) use self::set::Replicas;
 
 use self::{record::Record, stream::Peer};

@@ -137,33 +137,6 @@ impl Work {
     }
 }
 
-/// Records that are forgotten and yet to be freed. A busy range forgets thousands at once, and
-/// freeing them in that turn would hold up every other.
-#[derive(Default)]
-#[expect(clippy::vec_box, reason = "moving a record out of its box would read it")]
-pub(crate) struct Litter {
-    records: Vec<Box<Record>>,
-    /// Some were added since the last call of `free_if_stale`.
-    fresh: bool,
-}
-
-impl Litter {
-    const FREED_MIN: usize = 8;
-    const FREED_ONE_IN: usize = 64;
-
-    pub fn free_some(&mut self) {
-        let count = self.records.len();
-        self.records.truncate(count.saturating_sub(Self::FREED_MIN + count / Self::FREED_ONE_IN));
-    }
-
-    /// A node that has fallen idle has too few turns to do it by degrees.
-    pub fn free_if_stale(&mut self) {
-        if !std::mem::take(&mut self.fresh) {
-            self.records = Vec::new();
-        }
-    }
-}
-
 /// Why a replica has no record of an attempt, and will never have one.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Closed {
@@ -298,8 +271,7 @@ impl Replica {
         }
         for (_, record) in self.records.extract_if(|id, record| test(*id, record)) {
             context.record_bytes -= record.bytes;
-            context.litter.records.push(record);
-            context.litter.fresh = true;
+            context.litter.add(record);
         }
         if self.records.capacity() > 8 * self.records.len().max(16) {
             self.records.shrink_to(2 * self.records.len());

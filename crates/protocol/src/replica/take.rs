@@ -24,11 +24,16 @@ const SLACK_PARTS: u64 = 4;
 pub(super) struct Taking {
     copy: Option<Box<IncomingCopy>>,
     retry_at: Instant,
-    /// The source that has just refused a whole copy.
-    refused_by: Option<NodeId>,
-    refused: bool,
+    /// The last request, if it was refused.
+    refused: Option<Refused>,
     /// The bytes that the disk was short of, unless a copy has since found room.
     pub shortage: Option<u64>,
+}
+
+#[derive(PartialEq)]
+enum Refused {
+    Whole(NodeId),
+    Half,
 }
 
 struct IncomingCopy {
@@ -81,7 +86,7 @@ impl Replica {
         sources.iter().for_each(|&node| context.suspect(node));
         sources.retain(|node| !context.is_quiet(*node) && Some(*node) != self.range.newcomer());
         // A near source may be unfit, so the others get their turn once one has refused.
-        if !std::mem::take(&mut self.taking.refused) && sources.iter().any(|&node| !context.is_far(node)) {
+        if self.taking.refused.is_none() && sources.iter().any(|&node| !context.is_far(node)) {
             sources.retain(|node| !context.is_far(*node));
         }
         let limit =
@@ -96,7 +101,7 @@ impl Replica {
             self.records.iter().filter(|(_, record)| record.applied.is_some()).map(|(&id, _)| id).collect();
         let reports = self.peers.iter().find(|peer| peer.node == source).map(|peer| &peer.reports);
         // A whole copy is better, so a half is asked for only from a source that has just refused one.
-        let refused = self.taking.refused_by.take() == Some(source);
+        let refused = self.taking.refused.take() == Some(Refused::Whole(source));
         let half = reports.filter(|_| refused).and_then(|reports| self.half_to_take(&reports.latest));
         let request = CopyRequest {
             copy: id,
@@ -206,8 +211,8 @@ impl Replica {
 
     pub(super) fn on_no_copy(&mut self, context: &mut Context, id: CopyId) {
         if let Some(copy) = self.taking.get(id).filter(|copy| copy.history.is_none()) {
-            self.taking.refused_by = copy.half.is_none().then_some(copy.source);
-            self.taking.refused = true;
+            self.taking.refused =
+                Some(if copy.half.is_some() { Refused::Half } else { Refused::Whole(copy.source) });
             self.abandon_copy(context);
         }
     }

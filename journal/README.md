@@ -5,8 +5,8 @@ One note for each large choice: the problem, the options that were tried, and th
 - [Who gets in, and where that is checked](access.md)
 - [What we took from Accord, and what we left](accord.md)
 - [An exact audit that remembers no transfer](audit.md)
-- [The store's writes and the journal's syncs](background-writes.md)
 - [The autopilot: local eyes, one ledger](autopilot.md)
+- [The store's writes and the journal's syncs](background-writes.md)
 - [Showing that the tests can fail](breaking-the-rules.md)
 - [Bugs](bugs.md)
 - [When the client sends again](client-resends.md)
@@ -23,14 +23,16 @@ One note for each large choice: the problem, the options that were tried, and th
 - [Stopping without a client error](handover.md)
 - [One checker for lists, registers, accounts, scans and outcomes](history-checker.md)
 - [The journal is a row of self-describing pages](journal-format.md)
+- [A quiet range is in no hurry to forget](leisure.md)
 - [A letter is read only under its sender's map](map-before-letters.md)
+- [One thread for a node's letters and turns, and a second when it is needed](one-thread.md)
 - [Not making overload worse](overload.md)
 - [Links between nodes: receipts, and dropping the oldest](peer-links.md)
 - [Placement: even loads against few replica sets](placement.md)
 - [The shape of the Python client](python-client.md)
 - [Repairing a short rollback, since it cannot be detected](recollection.md)
-- [One-core machines: packets cost more than transfers](separate-machines.md)
 - [A node that comes back must not slow the others](returning.md)
+- [One-core machines: packets cost more than transfers](separate-machines.md)
 - [Setting a disk aside](setting-a-disk-aside.md)
 - [Short turns, fewer letters, and who serves the sockets](short-turns.md)
 - [What the simulator does to messages, and how we know that it can find bugs](simulator.md)

@@ -1,5 +1,7 @@
 # Short turns, fewer letters, and who serves the sockets
 
+*The pause and the thread for peers have [since changed](one-thread.md).*
+
 **Problem.** The p99 was three times the median at moderate load, and had never been profiled. We counted the core thread's time by the
 length of its turns, and each thread's wake-ups and waits for a core (`/proc/PID/task/*/schedstat`). Unless noted, these are single
 runs of six nodes on 16 cores of a shared machine, with data on tmpfs and `--gather 500us`. By a mistake in the split keys, nearly all accounts were in one range in the

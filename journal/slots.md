@@ -18,3 +18,16 @@ in the processor's cache, which mattered more than the instructions: time fell b
 
 **Not done.** Dropping a body as soon as every holder has voted would shorten the life of most memory from half a second to
 a few milliseconds. But a later newcomer could then need a body that nobody has.
+
+**Wrong guess: keep what is only remembered in packed form.** A body and its effect take some 25 cache lines, and are freed cold, half a
+second after their use. Allocating and freeing were a fifth of the thread's profile. So we kept both as the bytes that the journal takes
+anyway, and freed the rest while it was warm ("Keep applied bodies and effects packed", and the commit after it takes it out again). Two clusters of three nodes
+ran side by side, closed loop, and then changed cores:
+
+| µs a transfer | protocol's thread | all threads |
+|---|---|---|
+| unpacked | 74, 77, 88, 88 | 152, 150, 177, 160 |
+| packed | 80, 78, 85, 83 | 153, 145, 158, 146 |
+
+Encoding cost that thread what the warm memory saved it. The journal's thread gained 2 to 4 µs, but a replica that catches up would decode
+everything twice. Link-time optimisation, tried again, gave 47 to 57 µs in the benchmark against 52 to 57.

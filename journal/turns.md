@@ -1,5 +1,7 @@
 # Turns: how far apart, how large, and whose input first
 
+*The pause and the thread for peers have [since changed](one-thread.md).*
+
 One thread runs the state machine, a turn at a time, and other threads do all that blocks or encodes.
 All figures are from six nodes and 60 ranges on one 32-core machine that other work kept partly busy,
 so only the large differences mean anything. They can be repeated with

@@ -1,0 +1,17 @@
+# A quiet range is in no hurry to forget
+
+**Problem.** On 1,000 nodes a transfer cost 52 letters, of which about a dozen carry it. The rest are its range's round of forgetting:
+probes, fences, and two reports of floors from each replica to each, with three syncs on each replica. A busy range shares a round among
+hundreds of transfers. At Larkspur's size a range has ten a second, and on our test of 3,000 ranges less than one.
+
+**Options.**
+
+- *A longer fence period for all.* A busy range would remember twelve times as much, and a move waits for rounds.
+- *Rounds for a whole node, or a pair of nodes.* The floors would still be each range's, and replica sets differ. Not built.
+- **A longer period only where it is free.** A range with under 32 records waits three seconds more. It does not if it is moving, if a
+  stream is broken or a straggler waited for, or if the node is short of memory. It also skips the probes of a round in which it fenced,
+  since the answers to a fence show a lost letter just as well.
+
+The condition is looked at after every turn, so a range that becomes busy has its round at once.
+
+**Price.** A lone transfer is forgotten after about seven seconds instead of one. Nothing waits for that. [docs/scale.md](../docs/scale.md) has the counts.

@@ -84,12 +84,13 @@ impl<F: Folder> Spares<F> {
         Ok(())
     }
 
-    /// If none is ready the writer waits, so only what it needs now is made.
+    /// If none is ready the writer waits, so only what it needs now is made while more is on its way.
     pub fn take(&mut self, bytes_needed: u64) -> io::Result<Segment<F>> {
         if let Some(segment) = self.ready.pop() {
             return Ok(segment);
         }
-        let (id, bytes) = self.plan(bytes_needed);
+        let bytes = if self.chore_under_way.is_some() { bytes_needed } else { self.pace_bytes() };
+        let (id, bytes) = self.plan(bytes);
         Segment::create(&self.folder, id, bytes)
     }
 

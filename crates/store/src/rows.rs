@@ -34,8 +34,10 @@ use crate::{Error, Options};
 
 /// A clear or an install waits for one such piece of a drain.
 const PIECE_BYTES: usize = 256 << 10;
-/// So many cells are written under one hold of the locks that loads need.
+/// So many cells are warmed together.
 const CHANGES_AT_ONCE: usize = 256;
+/// So much is encoded first, and then written under one hold of the locks that loads need.
+const LOG_BYTES: usize = 8 << 10;
 
 /// Newest first, and never none.
 type Buffers = Arc<[Arc<Buffer>]>;
@@ -94,18 +96,33 @@ impl Rows {
         for Writes { version, cells } in writes {
             changes.extend(cells.iter().map(|(cell, value)| (cell, *version, value.as_ref())));
         }
-        let buffer = self.newest();
+        let mut logs = Family::ALL.map(|_| self.spares.take());
         for changes in changes.chunks(CHANGES_AT_ONCE) {
+            let values = changes.iter().filter_map(|(.., value)| *value);
             warm(changes.iter().map(|(cell, ..)| &cell.key()[..]));
-            warm(changes.iter().filter_map(|(.., value)| value.map(|value| &value[..])));
-            let mut logs = Family::ALL.map(|_| self.spares.take());
+            warm(values.filter(|value| value.len() < LOG_BYTES).map(|value| &value[..]));
             for &(cell, version, value) in changes {
-                logs[Family::of(cell) as usize].encode(cell, version, value);
+                let family = Family::of(cell);
+                let log = &mut logs[family as usize];
+                log.encode(cell, version, value);
+                if log.bytes() >= LOG_BYTES {
+                    self.write_log(family, log);
+                }
             }
-            Family::ALL.into_iter().zip(&logs).for_each(|(family, log)| buffer.write(family, log));
-            self.write_recent(&logs[Family::Short as usize]);
-            logs.into_iter().for_each(|log| self.spares.give(log));
         }
+        for (family, mut log) in Family::ALL.into_iter().zip(logs) {
+            self.write_log(family, &mut log);
+            self.spares.give(log);
+        }
+    }
+
+    /// Leaves the log empty.
+    fn write_log(&self, family: Family, log: &mut Log) {
+        self.newest().write(family, log);
+        if family == Family::Short {
+            self.write_recent(log);
+        }
+        log.clear();
     }
 
     /// A glance is kept out by neither of the slow parts: the misses of the cache, and a shard's growing.

@@ -3,6 +3,8 @@
 //! A balance is among the recent values. A new request's outcome is nowhere, as the buffers' filters and
 //! the tables' times show. Answering these costs less than waking a thread to do it.
 
+use std::mem;
+
 use parking_lot::RwLockReadGuard;
 use tessera_protocol::disk::ReadId;
 use tessera_protocol::{Cell, Row};
@@ -39,8 +41,13 @@ impl<'a> Glance<'a> {
         self.buffers.iter().for_each(|buffer| buffer.warm(keys_of(Family::Outcomes)));
         let rows: Vec<_> = keys.iter().map(|(family, key)| self.row(*family, key)).collect();
 
-        let (mut rows, mut loaded) = (rows.into_iter(), Vec::with_capacity(cells.len()));
-        cells.retain(|(id, _)| rows.next().flatten().map(|row| loaded.push((*id, row))).is_none());
+        let mut loaded = Vec::with_capacity(cells.len());
+        for ((id, cell), row) in mem::take(cells).into_iter().zip(rows) {
+            match row {
+                Some(row) => loaded.push((id, row)),
+                None => cells.push((id, cell)),
+            }
+        }
         loaded
     }
 

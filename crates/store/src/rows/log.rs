@@ -27,6 +27,10 @@ impl Log {
         self.0.len()
     }
 
+    pub fn clear(&mut self) {
+        self.0.clear();
+    }
+
     pub fn push(&mut self, (key, stored): Record) {
         let lengths = [key.len() as u32, stored.map_or(DELETED, |stored| stored.len() as u32)];
         self.0.extend_from_slice(lengths.map(u32::to_le_bytes).as_flattened());
@@ -104,7 +108,7 @@ impl Spares {
 
     pub fn give(&self, mut log: Log) {
         if log.0.capacity() == Self::LOG_BYTES {
-            log.0.clear();
+            log.clear();
             self.0.lock().push(log);
         }
     }

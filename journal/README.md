@@ -12,6 +12,7 @@ One note for each large choice: the problem, the options that were tried, and th
 - [When the client sends again](client-resends.md)
 - [What gRPC and the load cost: messages, not requests](client-threads.md)
 - [Commands watch, and the cluster acts](commands.md)
+- [Compaction goes as fast as it must](compaction-pace.md)
 - [Comparing replicas](comparing-replicas.md)
 - [The config file](config-file.md)
 - [Watching a cluster without loading it](console.md)
@@ -24,6 +25,7 @@ One note for each large choice: the problem, the options that were tried, and th
 - [One checker for lists, registers, accounts, scans and outcomes](history-checker.md)
 - [The journal is a row of self-describing pages](journal-format.md)
 - [A quiet range is in no hurry to forget](leisure.md)
+- [Loads that memory can answer stay on the core thread](loads-at-a-glance.md)
 - [A letter is read only under its sender's map](map-before-letters.md)
 - [One thread for a node's letters and turns, and a second when it is needed](one-thread.md)
 - [Not making overload worse](overload.md)

@@ -16,4 +16,4 @@ The busiest core thread was at 83% in both, which is what remains.
 
 **What that broke.** A fixed limit is a limit on compaction too. With 80 MB/s going into one range, a store grew to 22 GiB for
 16 of data and filled its disk; compaction falling behind is the likely cause. The limit now tunes itself upwards from
-128 MiB/s for as long as it is used up. That form has not been compared with the other two.
+128 MiB/s for as long as it is used up. That in turn let every compaction take the whole disk: [compaction-pace.md](compaction-pace.md).

@@ -71,7 +71,7 @@ impl<'scope, 'env> Driver<'scope, 'env> {
         let runtime = &self.process.runtime;
         while let Pause::Strained = runtime.block_on(self.take_turns())? {
             self.process.meters.add(Meter::Reliefs, 1);
-            self.relief.call(scope, runtime)?;
+            self.relief.call(scope, runtime);
         }
         Ok(())
     }

@@ -11,8 +11,6 @@ use std::time::{Duration, Instant};
 use tokio::runtime::Runtime;
 use tokio::sync::oneshot;
 
-use crate::Error;
-
 /// Turns grow longer as the thread nears its limit, since more gathers during each.
 const STRAINED_TURN: Duration = Duration::from_micros(800);
 const EASY_TURN: Duration = Duration::from_micros(350);
@@ -49,12 +47,8 @@ impl Relief {
         self.on_duty.is_none() && is_busy && turn >= STRAINED_TURN
     }
 
-    /// The caller must be outside the runtime. Returns once the new thread is inside.
-    pub fn call<'scope>(
-        &mut self,
-        scope: &'scope Scope<'scope, '_>,
-        runtime: &'scope Runtime,
-    ) -> Result<(), Error> {
+    /// The caller must be outside the runtime. Returns once the new thread is inside, if one is to be had.
+    pub fn call<'scope>(&mut self, scope: &'scope Scope<'scope, '_>, runtime: &'scope Runtime) {
         let ((arrived, arrival), (on_duty, dismissal)) = (mpsc::channel::<()>(), oneshot::channel());
         let serve = || {
             runtime.block_on(async {
@@ -62,10 +56,10 @@ impl Relief {
                 _ = dismissal.await;
             })
         };
-        thread::Builder::new().name("peers".into()).spawn_scoped(scope, serve).map_err(Error::Thread)?;
-        _ = arrival.recv();
-        self.on_duty = Some(on_duty);
-        Ok(())
+        if thread::Builder::new().name("peers".into()).spawn_scoped(scope, serve).is_ok() {
+            _ = arrival.recv();
+            self.on_duty = Some(on_duty);
+        }
     }
 }
 
@@ -90,7 +84,7 @@ mod tests {
         };
         thread::scope(|scope| {
             assert!(!take_turns(&mut relief, EASY_TURN) && take_turns(&mut relief, STRAINED_TURN));
-            relief.call(scope, &runtime).unwrap();
+            relief.call(scope, &runtime);
             assert!(!take_turns(&mut relief, STRAINED_TURN) && !task_runs_here());
             take_turns(&mut relief, EASY_TURN);
         });

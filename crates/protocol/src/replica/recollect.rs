@@ -166,8 +166,10 @@ impl Replica {
 
     fn has_heard_a_majority(&self, context: &Context, heard: &Heard) -> bool {
         let has_answered = |node| node == context.me || heard.from.contains(&node);
-        let mut sets = self.range.generations().flat_map(|generation| &generation.sets);
-        sets.all(|set| !set.contains(&context.me) || majority(set, has_answered))
+        let sets = || self.range.generations().flat_map(|generation| &generation.sets);
+        // A newcomer may have lost the step that made it a voter.
+        let is_newcomer = !sets().any(|set| set.contains(&context.me));
+        sets().filter(|set| is_newcomer || set.contains(&context.me)).all(|set| majority(set, has_answered))
     }
 
     /// Leaves out the attempts that are over, or that need only their decision from here.

@@ -106,3 +106,32 @@ fn a_node_that_starts_long_before_the_others_still_waits_for_its_witness() {
     assert_eq!(cluster.read(3, "k0"), "1,");
     cluster.finish();
 }
+
+/// 4 replaces 3, and acknowledges a write with 1. It returns to a disk on which it is still a newcomer,
+/// and is the first to start after the power cut. Its witness is up, and in reach, from when 2 is.
+#[test]
+fn a_newcomer_that_starts_long_before_the_others_still_waits_for_its_witness() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    let slow = cluster.hold(|parcel| parcel.from.0 == 4 && parcel.to.0 > 7);
+    cluster.begin_move(OPERATOR, 1, 3, 4);
+    cluster.run_for(ms(260));
+    cluster.back_up(4);
+    cluster.lift(slow);
+    cluster.run_until(|cluster| cluster.map().moving().next().is_none());
+    cluster.run_for(ms(5));
+    let absence = cluster.isolate(&[2]);
+    cluster.commit(1, &["k0"]);
+    (1..=OPERATOR).filter(|&machine| machine != 4).for_each(|machine| cluster.crash(machine));
+    cluster.roll_back(4);
+    cluster.lift(absence);
+    cluster.start(4);
+    cluster.run_for(ms(1500));
+    cluster.cut(&[1], &[2]);
+    cluster.discard_messages(|parcel, message| parcel.from.0 == 1 && matches!(message, Message::Share(..)));
+    [1, 2].into_iter().for_each(|machine| cluster.start(machine));
+    cluster.run_for(ms(1500));
+    cluster.crash(1);
+    assert_eq!(cluster.count(Event::RollbackFound), 0);
+    assert_eq!(cluster.read(2, "k0"), "1,");
+    cluster.finish();
+}

@@ -46,3 +46,4 @@ One note for each large choice: the problem, the options that were tried, and th
 - [Streams of notices in place of dependency lists](streams.md)
 - [A thousand processes under `tessera dev`](thousand-processes.md)
 - [Turns: how far apart, how large, and whose input first](turns.md)
+- [Waking a thousand processes](waking-a-thousand.md)

@@ -13,5 +13,5 @@ journal. The newest delta rides on the next letter of each link, so a letter sel
 round trip, and only one peer is asked at a time.
 
 **Spreading to idle nodes.** Pushing to random peers opens a connection to every node in time. Pushing to peers at powers
-of two grows by 43% from 100 to 1,000 nodes. We push to four successors in a de Bruijn graph and to the next id: five
-messages an epoch at any size, and about five steps across 1,000 nodes.
+of two grows by 43% from 100 to 1,000 nodes. Pushing to four successors in a de Bruijn graph and to the next id is five
+messages an epoch at any size, but that was still [four too many](waking-a-thousand.md). We push down a tree, and gossip along that graph.

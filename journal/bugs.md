@@ -27,7 +27,7 @@ In the protocol. Scripts are in `crates/sim/tests/schedules/regressions.rs`.
   Guarded by a script.
 - **Range dead with a majority alive**, in five ways: two survivors both behind (seed 3185); a replica without rows that
   went on forgetting (review); an evicted block that stayed in the index (review); blocks made on request that
-  went through a backlog with no room for them (seed 186047, which guards it); a merge that dropped the
+  went through a backlog with no room for them (seed 186047; guarded by a script); a merge that dropped the
   backlogs of two replicas which had each missed one half (seed 199613; guarded by a script). See [floors.md](floors.md).
 - A range that had the part of a wide attempt's hub never asked the hub again, so it waited for ever if the ruling was
   lost. Found by review. Guarded by a script in `hub.rs`.
@@ -69,7 +69,8 @@ In the protocol. Scripts are in `crates/sim/tests/schedules/regressions.rs`.
   `lossy-majority`. Guarded by `a_quorum_whose_floors_have_different_exceptions_forgets_what_they_share`.
 - After a long partition, the replica of an idle range stayed behind until the range was next used. It saw the gap while it still took
   its peers for down, and nothing woke it when they answered. It gave no answers meanwhile. Found by seed 30042015. Guarded by
-  `an_idle_replica_catches_up_after_a_long_partition`, which replays that seed: the scripts that we tried passed without the fix.
+  the script `an_idle_replica_catches_up_after_a_long_partition`. This bug and that of seed 186047 were first guarded by replaying their seeds.
+  Once timing had changed, both replays passed without the fixes, so no test replays a seed any more.
 - An answered transaction was decided invalid in its other ranges, after a short rollback in a power cut of all nodes: recollection skipped
   what the other replicas had applied. Found by seed 40325131. Guarded by `a_replica_that_recollects_no_vote_recollects_the_decision`.
 - An acknowledged write was lost if, after such a rollback, both other replicas answered the recollection and crashed before sending the

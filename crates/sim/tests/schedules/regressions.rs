@@ -396,3 +396,21 @@ fn a_quorum_whose_floors_have_different_exceptions_forgets_what_they_share() {
     assert_eq!(replica(&cluster, 1).unwrap().records, 2);
     cluster.finish();
 }
+
+/// 3 hears its peers again long before they hear it, so it sees the gap while it still takes them for down.
+/// Its own letters are only late. They see no gap, and so send nothing that would wake it.
+#[test]
+fn an_idle_replica_catches_up_after_a_long_partition() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    cluster.run_for(ms(10));
+    let deaf = cluster.discard(|parcel| parcel.to.0 == 3);
+    let mute = cluster.hold(|parcel| parcel.from.0 == 3);
+    cluster.commit(1, &["k0"]);
+    cluster.run_for(ms(60_000));
+    cluster.lift(deaf);
+    cluster.run_for(ms(15_000));
+    cluster.lift(mute);
+    cluster.run_for(ms(15_000));
+    assert_eq!(cluster.count(Event::BlockReplayed), 1);
+    cluster.finish();
+}

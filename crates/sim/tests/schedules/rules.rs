@@ -163,3 +163,22 @@ fn a_generation_that_only_one_replica_has_finished_is_not_retired() {
     cluster.lift(ignorance);
     cluster.finish();
 }
+
+/// Other scripts have no leisure. Here 3 loses the only attempt, and then each letter that reports a floor.
+#[test]
+fn a_range_at_leisure_still_forgets_and_mends_what_was_lost() {
+    let mut cluster = Script::with(Plan { timing: Default::default(), ..plan(&[&[1, 2, 3]]) });
+    let absence = cluster.isolate(&[3]);
+    cluster.commit(1, &["k0"]);
+    cluster.run_for(ms(10));
+    cluster.lift(absence);
+    let reports = cluster.discard_messages(|parcel, message| {
+        parcel.to.0 == 3 && matches!(message, Message::Range(_, ToRange::Progress(_)))
+    });
+    cluster.run_until(|cluster| replica(cluster, 1).unwrap().records == 0);
+    cluster.lift(reports);
+    cluster.run_until(|cluster| {
+        (1..=3).all(|machine| replica(cluster, machine).is_some_and(|it| (it.applied, it.records) == (1, 0)))
+    });
+    cluster.finish();
+}

@@ -69,6 +69,24 @@ fn a_node_that_is_slow_to_start_still_waits_for_its_witness() {
     cluster.finish();
 }
 
+/// The same, but 2 falls asleep once 3 has answered, when its second has begun.
+#[test]
+fn a_node_that_pauses_once_a_majority_has_answered_still_waits_for_its_witness() {
+    let mut cluster = after_a_rollback(Script::new(3, &[&[1, 2, 3]]));
+    cluster.cut(&[1], &[3]);
+    let distance = cluster.hold(|parcel| parcel.from.0 == 1);
+    [1, 2].into_iter().for_each(|machine| cluster.start(machine));
+    cluster.run_for(ms(100));
+    cluster.pause(2, ms(1100));
+    cluster.run_for(ms(1300));
+    let early = cluster.report(2).serving;
+    cluster.lift(distance);
+    cluster.run_for(ms(100));
+    cluster.crash(1);
+    assert_eq!((early, cluster.read(3, "k0")), (false, "1,".into()));
+    cluster.finish();
+}
+
 /// 2 has its witness's answer, body and all, when 3 tells it of a merge.
 #[test]
 fn an_heir_keeps_what_was_recollected() {

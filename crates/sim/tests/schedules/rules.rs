@@ -182,3 +182,18 @@ fn a_range_at_leisure_still_forgets_and_mends_what_was_lost() {
     });
     cluster.finish();
 }
+
+/// 2 and 3 are a majority of the old set, and never hear that 4 is filled. 1 and 4 are a majority of the new.
+#[test]
+fn the_new_set_commits_nothing_behind_the_back_of_the_old() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    cluster.begin_move(OPERATOR, 1, 3, 4);
+    let copying = cluster.map().epoch();
+    cluster.run_until(|cluster| cluster.map().epoch() > copying);
+    cluster.isolate(&[2, 3]);
+    cluster.run_for(ms(10));
+    let write = cluster.append(1, &["k0"]);
+    cluster.run_for(ms(500));
+    assert!(!matches!(cluster.reply(write), Some(Ok(_))));
+    cluster.finish();
+}

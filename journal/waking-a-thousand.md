@@ -61,6 +61,19 @@ generator more punctual and left its waits as they were. `--lazy-sync 125ms` sav
 | before | 101 to 131 | 287 to 510 | 69 to 89, 2 to 4 | 7 to 9 | 160, 34 |
 | after, without the bystander's savings | 15 to 66 | 203 to 358 | 93 to 95, none | 11 to 17 | 107, 22 |
 
-**What is left.** A transfer still costs about 10 ms here. In a large cluster nearly every one across ranges joins nodes that have never met,
+## The client made it worse
+
+A client probes a node that has owed it an answer for 10 ms, and goes to another after 30. Where each node has two requests a second,
+one that waits for a core looks like one that is frozen, and a probe is a real read. So a late moment brought more work, which made it later.
+`tessera bench --slow` now sets that time. Its default stays, since a node that has cores of its own is not late by chance.
+
+| 250 processes, 500 transfers/s, ten epochs a second; two runs of 14 s on each of three machines | p99, ms | resends | envelopes a second on a node |
+|---|--:|--:|--:|
+| `--slow 0.03`, the default | 48, 57, 403, 565, 573, 983 | 137 to 1,854 | 70 to 89 |
+| `--slow 0.36` | 26, 43, 49, 50, 183, 191 | none | 69 to 71 |
+
+The host took more from the machines during the four worst runs (0.7 to 2 cores, against 0.7 at most), so the gain may be less than it looks.
+
+**What is left.** A transfer still costs 7 to 10 ms here. In a large cluster nearly every one across ranges joins nodes that have never met,
 and each such pair opens two connections and syncs the other's boot. And on a machine that is full, a node that proposes an operator's
 change can lose the race for the next epoch again and again, which is how moves fail there.

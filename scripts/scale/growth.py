@@ -10,7 +10,8 @@ from cluster import Cluster, connections, memory_mib, scrape, summary, total
 
 TRAFFIC = {"messages": "tessera_envelopes_sent_total", "bytes": "tessera_peer_bytes_sent_total"}
 COMMITTED = 'tessera_answers_total{kind="committed"}'
-ACCOUNTS = "--accounts 100000 --skew uniform"
+# The client's patience is stretched as the nodes' is.
+ACCOUNTS = "--accounts 100000 --skew uniform --slow 0.36"
 # Connections close after 30 s without use, so those made at founding are gone by then.
 SETTLE_SECONDS = 35
 FROZEN_NODES, FROZEN_EPOCHS = 50, 300

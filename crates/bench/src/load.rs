@@ -36,7 +36,7 @@ impl<J: Job> Load<J> {
         let needed = demand.threads_needed(J::RATE_PER_THREAD).clamp(1, cores.div_ceil(4));
         let mut senders = vec![];
         for _ in 0..settings.threads.unwrap_or(needed) {
-            senders.push(Sender::start(target, demand).await?);
+            senders.push(Sender::start(target, demand, settings.client_options()).await?);
         }
         Ok(Self { job: Arc::new(job), demand, senders, settings: settings.clone() })
     }

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use tessera_client::Options;
 
 use crate::accounts::NUMBERS;
 use crate::demand::Demand;
@@ -36,6 +37,10 @@ pub struct Settings {
     /// Seconds after which a request is given up
     #[arg(long, value_name = "S", default_value = "10", value_parser = seconds)]
     pub timeout: Duration,
+    /// Seconds after which a node may count as slow, and others are asked. Raise it if the nodes share cores
+    /// [default: the client's own]
+    #[arg(long, value_name = "S", value_parser = seconds)]
+    pub slow: Option<Duration>,
     /// Threads that send [default: enough for the load]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=256))]
     pub threads: Option<u32>,
@@ -57,6 +62,11 @@ impl Settings {
         Self { threads: None, timeline: None, part: Part { index: 0, ..self.part }, ..self.clone() }
     }
 
+    pub fn client_options(&self) -> Options {
+        let usual = Options::default();
+        Options { slow: self.slow.unwrap_or(usual.slow), ..usual }
+    }
+
     pub fn demand(&self) -> Demand {
         match self.rate {
             Some(rate) => Demand::Open { rate, surge: self.surge.unwrap_or(1.0) },
@@ -71,6 +81,7 @@ impl Settings {
     pub fn check(&self) -> Result<()> {
         ensure!(!self.seconds.is_zero(), "--seconds must be above 0");
         ensure!(!self.timeout.is_zero(), "--timeout must be above 0");
+        ensure!(self.slow != Some(Duration::ZERO), "--slow must be above 0");
         // Better to fail now than after the run.
         self.write_timeline(&Timeline::default(), &[])
     }

@@ -9,7 +9,6 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use tessera_api::limits::{REQUEST_BYTES_MAX, VALUE_BYTES_MAX};
-use tessera_client::Options;
 
 use self::job::{Books, Statements, Transfers};
 pub use self::workload::Skew;
@@ -99,7 +98,7 @@ pub async fn run(target: Target, args: Args) -> Result<Report> {
 
 async fn measure(target: &Target, args: &Args, team: &Team) -> Result<Results> {
     let settings = &args.settings;
-    let observer = target.connect(Options::default()).await?;
+    let observer = target.connect(settings.client_options()).await?;
     let accounts = Accounts(settings.accounts);
     let ranges = Arc::new(Ranges::new(accounts, accounts.by_range(&observer.routing())));
     let workload = Arc::new(Workload::new(accounts, ranges.clone(), args.skew, args.cross_range));

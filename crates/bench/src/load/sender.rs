@@ -18,13 +18,12 @@ pub struct Sender {
 }
 
 impl Sender {
-    pub async fn start(target: &Target, demand: Demand) -> Result<Self> {
+    pub async fn start(target: &Target, demand: Demand, mut options: Options) -> Result<Self> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let (_alive, dropped) = oneshot::channel();
         let handle = runtime.handle().clone();
         thread::Builder::new().name("load".into()).spawn(move || runtime.block_on(dropped))?;
 
-        let mut options = Options::default();
         if let Demand::Closed { clients } = demand {
             options.open_max = options.open_max.max(clients as usize);
         }

@@ -18,8 +18,8 @@ All figures are from 16 cores that other work kept overloaded, with data in memo
 | 8 | 84, 72, 83 | 17, 18, 18 | 21, 26, 23 |
 | 1 | 58, 76, 84 | 9, 10, 10 | 9, 10, 10 |
 
-One thread carried 40,000 a second on 46% of a core. The generator now starts a thread for each 40,000 transfers a second
-or 1,024 clients, which is half as many as before. The same holds for any application: share one client until its thread is busy.
+One thread carried 40,000 a second on 46% of a core, though on 69% at 35,000 in another run. The generator now starts one for each 25,000 transfers a second
+or 512 clients. The same holds for any application: share one client until its thread is busy.
 
 **Built and dropped: resting between rounds.** Before it waited for input, each thread slept out what was left of
 a millisecond, so that messages gathered and nobody had to wake it. The server did so only while its node spaced

@@ -27,6 +27,17 @@ But it does at the limit. Closed loop, while compilers ran beside it: 53,700/s w
   0.8 ms the core thread steps out, lets a second thread in, and comes back as a guest. A second of short turns sends that thread away.
   No connection notices. It is 60 lines.
 
-Loads follow the same rule. Those that memory can answer are done on the core thread, unless it is strained.
+**The pause.** Three runs of 8 s each, in turn, on a machine of its own with a real disk; six nodes, 4 million accounts. Each cell has the three p99s, and the median CPU.
 
-**Wrong guess.** The first threshold was 0.6 ms. It called the thread at 40,000/s, where that cost 255 µs and a p99 of 16 ms.
+| | 10,000/s | 25,000/s | 45,000/s |
+|---|---|---|---|
+| before (`66f6859`) | 8.8, 8.3, 7.7; 627 µs | 14.0, 14.0, 12.5; 308 µs | 85, 336, 18; 243 µs |
+| `--gather 0` | 6.6, 5.0, 5.2; 664 µs | 7.3, 7.1, 6.4; 361 µs | 163, 69, 34; 285 µs |
+| **200 µs** | 4.7, 6.0, 5.8; 681 µs | 9.7, 8.9, 8.8; 335 µs | 156, 43, 23; 280 µs |
+| 500 µs | 6.9, 6.3, 6.0; 568 µs | 11.4, 9.7, 10.0; 262 µs | 60, 24, 34; 288 µs |
+
+So it is a trade: a third off the p99 for a tenth more CPU, and nothing shown near the limit. The wait is what matters most, and `--gather` buys the
+CPU back. The 200 µs runs at 25,000/s each had one stall of 58 to 127 ms that the others lacked, and that we could not reproduce.
+
+**Wrong guesses.** A strained core thread at first left all loads to the loading threads. But those had lost their cache to
+[the glance](loads-at-a-glance.md), and took 20 to 38 µs a transfer instead of 5. The first threshold was 0.6 ms. It called the thread at 40,000/s, where that cost 255 µs and a p99 of 16 ms.

@@ -29,5 +29,5 @@ ran side by side, closed loop, and then changed cores:
 | unpacked | 74, 77, 88, 88 | 152, 150, 177, 160 |
 | packed | 80, 78, 85, 83 | 153, 145, 158, 146 |
 
-Encoding cost that thread what the warm memory saved it. The journal's thread gained 2 to 4 µs, but a replica that catches up would decode
+One build against itself differed by more than that, so all we know is that there was no large gain. The journal's thread gained 2 to 4 µs, but a replica that catches up would decode
 everything twice. Link-time optimisation, tried again, gave 47 to 57 µs in the benchmark against 52 to 57.

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use crate::part::Part;
 use crate::schedule::Schedule;
 
-const CLIENTS_PER_THREAD: u32 = 1024;
+const CLIENTS_PER_THREAD: u32 = 512;
 
 #[derive(Clone, Copy)]
 pub enum Demand {

@@ -102,8 +102,8 @@ impl<'scope, 'env> DiskThreads<'scope, 'env> {
         }
     }
 
-    /// Takes the work on the disk out of a turn's output. A caller that is `strained` does none of it itself.
-    pub fn take_from(&mut self, output: &mut Output, strained: bool) -> Result<(), Error> {
+    /// Takes the work on the disk out of a turn's output.
+    pub fn take_from(&mut self, output: &mut Output) -> Result<(), Error> {
         if !output.journal.is_empty() {
             self.journal.give(output.journal.drain(..).map(JournalJob::Work))?;
             self.unsealed_since = Some(Instant::now());
@@ -112,8 +112,7 @@ impl<'scope, 'env> DiskThreads<'scope, 'env> {
         }
         for work in output.reads.drain(..) {
             match work {
-                ReadWork::Load(cells) if !strained => self.load(cells)?,
-                ReadWork::Load(_) => self.loads.give([work])?,
+                ReadWork::Load(cells) => self.load(cells)?,
                 ReadWork::Scan(..) => self.scans.give([work])?,
                 ReadWork::Chunk { .. } | ReadWork::Measure(_) | ReadWork::Survey { .. } => {
                     self.copies.give([work])?

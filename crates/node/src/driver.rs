@@ -171,7 +171,7 @@ impl<'scope, 'env> Driver<'scope, 'env> {
             self.process.publish(Some(map));
         }
         self.process.peers.send(mem::take(&mut output.envelopes));
-        self.disk.take_from(&mut output, self.relief.is_on_duty())?;
+        self.disk.take_from(&mut output)?;
         self.callers.answer(output.replies);
         for (ticket, result) in output.changes {
             let (sender, _) = self.proposers.remove(&ticket).expect("a proposal gets one answer");

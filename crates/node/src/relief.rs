@@ -31,10 +31,6 @@ impl Relief {
         Self { on_duty: None, since: now, turns: 0, spent: Duration::ZERO }
     }
 
-    pub fn is_on_duty(&self) -> bool {
-        self.on_duty.is_some()
-    }
-
     /// Takes note of a turn, and returns whether the thread should be called.
     pub fn after_turn(&mut self, start: Instant, end: Instant) -> bool {
         (self.turns, self.spent) = (self.turns + 1, self.spent + (end - start));

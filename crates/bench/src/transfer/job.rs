@@ -86,7 +86,7 @@ impl Transfers {
 
 impl Job for Transfers {
     type Notes = Books;
-    const RATE_PER_THREAD: f64 = 40_000.0;
+    const RATE_PER_THREAD: f64 = 25_000.0;
 
     async fn run(&self, lane: &Lane<Self>, Turn { due, deadline }: Turn) -> Fate {
         let ranges = &self.workload.ranges;

@@ -1,12 +1,13 @@
 //! Nothing waits for a node that is away, and nothing piles up for it.
 
 use std::cell::Cell;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use fastrand::Rng;
 use rustix::process::Signal;
-use tessera_protocol::map::Map;
+use tessera_protocol::map::{Map, Range};
 use tokio::time::{Instant, sleep};
 
 use super::Stage;
@@ -42,9 +43,13 @@ impl Stage<'_> {
             }
             let at_rest = |map: &Map| map.ranges().all(|range| range.step().is_none());
             let after = cluster.map_where(at_rest, PATIENCE).await.context("moves wait for the sleeper")?;
-            let [had, has] = [&before, &after].map(|map| map.held_by(sleeper).count());
-            say!("every move has ended; the sleeper held {had} ranges, and now holds {has}");
-            ensure!(has < had, "none of its ranges moved");
+            // Splits and merges change how many ranges it holds, but only a move takes keys from it.
+            let was_its =
+                |range: &&Arc<Range>| before.held_by(sleeper).any(|old| old.span.overlaps(&range.span));
+            let moved =
+                after.ranges().filter(was_its).filter(|range| !range.holders().contains(&sleeper)).count();
+            say!("every move has ended, and {moved} ranges have left the sleeper");
+            ensure!(moved > 0, "none of its ranges moved");
 
             clients.ask_only(vec![SLEEPER]);
             sleep(AMBUSH).await;

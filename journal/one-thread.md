@@ -24,7 +24,7 @@ But it does at the limit. Closed loop, while compilers ran beside it: 53,700/s w
 - *A flag*, as before. An operator would have to know the load in advance, and a hot range moves.
 - *Two runtimes, with connections handed between them.* A TLS stream cannot be taken off its reactor. Not built.
 - **One runtime, which changes hands.** Tokio's single-threaded runtime is run by whichever thread entered it first. When turns average
-  0.8 ms the core thread steps out, lets a second thread in, and comes back as a guest. A second of short turns sends that thread away.
+  0.6 ms the core thread steps out, lets a second thread in, and comes back as a guest. A second of short turns sends that thread away.
   No connection notices. It is 60 lines.
 
 **The pause.** Three runs of 8 s each, in turn, on a machine of its own with a real disk; six nodes, 4 million accounts. Each cell has the three p99s, and the median CPU.
@@ -39,5 +39,17 @@ But it does at the limit. Closed loop, while compilers ran beside it: 53,700/s w
 So it is a trade: a third off the p99 for a tenth more CPU, and nothing shown near the limit. The wait is what matters most, and `--gather` buys the
 CPU back. The 200 µs runs at 25,000/s each had one stall of 58 to 127 ms that the others lacked, and that we could not reproduce.
 
+**Space the syncs instead.** Short turns let a journal sync as often as it can. On a real disk that made nine nodes at 45,000/s worse than
+before, with a p99 of 104 and 194 ms against 13 on tmpfs. They share one disk, whose interrupts all go to one core. A busy journal now starts its syncs up to 1 ms apart,
+which a transfer pays for once and not at every hop. Six nodes at 25,000/s, 8 s each, in turn:
+
+| | p50 | p99 | stall | CPU |
+|---|---|---|---|---|
+| back to back | 4.4, 4.5 | 14.0, 22.8 | 69, 87 | 324, 306 µs |
+| 1 ms apart | 4.5, 4.4 | 11.8, 11.3 | 26, 41 | 280, 298 µs |
+
+It did not cure the nine nodes (126 and 88 ms), and in that hour the old pause of 1 ms did not either (26 to 63 ms).
+
 **Wrong guesses.** A strained core thread at first left all loads to the loading threads. But those had lost their cache to
-[the glance](loads-at-a-glance.md), and took 20 to 38 µs a transfer instead of 5. The first threshold was 0.6 ms. It called the thread at 40,000/s, where that cost 255 µs and a p99 of 16 ms.
+[the glance](loads-at-a-glance.md), and took 20 to 38 µs a transfer instead of 5. And one bad run made us raise the threshold to 0.8 ms, at which a node sat at 100% without
+relief and the fast path fell to 40%. Between 0.45 and 0.8 ms, twelve runs on tmpfs showed no difference.

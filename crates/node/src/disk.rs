@@ -17,6 +17,7 @@ use tessera_store::Store;
 use crate::error::Fault;
 use crate::folder::Halves;
 use crate::inbox::Inbox;
+use crate::pace::Pace;
 use crate::workers::Workers;
 use crate::{Error, Meter, Meters, Resources};
 
@@ -25,6 +26,8 @@ const STORE_BATCHES_MAX: usize = 64;
 const COPY_THREADS_MAX: usize = 2;
 /// Spills have no completion to pace them, so past this they are dropped, as the backlog may do.
 const BULK_JOBS_MAX: usize = 4096;
+/// A busy journal leaves the disk some slack. A transfer pays for that once, and for spaced turns at every hop.
+const SYNC_SPACING_MAX: Duration = Duration::from_millis(1);
 /// Until the journal is sealed, damage to its last group would pass for a torn write.
 const SEAL_AFTER: Duration = Duration::from_millis(500);
 /// A disk syncs nothing while it frees a file's blocks, so spare segments are removed this far apart.
@@ -40,6 +43,12 @@ pub struct Disk {
 enum JournalJob {
     Work(JournalWork),
     Seal,
+}
+
+impl JournalJob {
+    fn entries(&self) -> usize {
+        if let Self::Work(JournalWork::Append(_, entries)) = self { entries.len() } else { 0 }
+    }
 }
 
 pub struct DiskThreads<'scope, 'env> {
@@ -65,9 +74,13 @@ impl<'scope, 'env> DiskThreads<'scope, 'env> {
     ) -> Self {
         let chore = |chore: Chore<_>| chore.run_resting(|| thread::sleep(REMOVAL_REST));
         let chores = Workers::pool(scope, "journal-chore", 1, chore);
-        let append = until_fault(inbox, move |jobs| {
+        let pace = Mutex::new(Pace::new(SYNC_SPACING_MAX, resources.busy_rate, Instant::now()));
+        let append = until_fault(inbox, move |jobs: Vec<JournalJob>| {
+            let next = pace.lock().after_turn(Instant::now(), jobs.iter().map(JournalJob::entries).sum());
             disk.append(jobs, inbox, meters)?;
-            Ok(chores.give(disk.journal.lock().chore())?)
+            chores.give(disk.journal.lock().chore())?;
+            thread::sleep(next.saturating_duration_since(Instant::now()));
+            Ok(())
         });
 
         let flush = until_fault(inbox, |positions| {

@@ -1,4 +1,4 @@
-//! How long to let input gather before the next turn.
+//! How long to let input gather before the next turn, or entries before the next sync.
 //!
 //! Each turn wakes the journal, the store, the readers, the network and then every peer, and those
 //! wake-ups cost the same whether the turn holds one transaction or a hundred. So a busy node spaces

@@ -12,8 +12,8 @@ use tokio::runtime::Runtime;
 use tokio::sync::oneshot;
 
 /// Turns grow longer as the thread nears its limit, since more gathers during each.
-const STRAINED_TURN: Duration = Duration::from_micros(800);
-const EASY_TURN: Duration = Duration::from_micros(350);
+const STRAINED_TURN: Duration = Duration::from_micros(600);
+const EASY_TURN: Duration = Duration::from_micros(300);
 /// Relief comes quickly, and leaves slowly.
 const STRAINED_FOR: Duration = Duration::from_millis(30);
 const EASY_FOR: Duration = Duration::from_secs(1);

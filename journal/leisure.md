@@ -14,4 +14,8 @@ hundreds of transfers. At Larkspur's size a range has ten a second, and on our t
 
 The condition is looked at after every turn, so a range that becomes busy has its round at once.
 
-**Price.** A lone transfer is forgotten after about seven seconds instead of one. Nothing waits for that. [docs/scale.md](../docs/scale.md) has the counts.
+**Price.** A lone transfer is forgotten after about seven seconds instead of one. Nothing waits for that.
+
+**What it gave.** With 250 nodes at 0.7 transfers a second on each range, a node sent 72 to 85 letters a second instead of 160, and synced 19 times
+instead of 33. Other changes of that day share in it. **It did nothing for the figure that set us off**: those 52 letters were counted at one transfer in
+15 s on each range, so each still has a round to itself, and they are now 56.

@@ -34,5 +34,8 @@ no better for the pace: 18 and 17 ms became 25 and 27, and 7 and 10 became 59 an
 On a machine short of CPU, one paced and two unpaced runs at 45 MB/s all gave up transfers. So what is measured is that
 the store asks half as much of the disk at once, and not that the stall cannot return.
 
+**Afterwards.** A 5 GB move then stalled for 762 ms, and we suspected the pace of carrying the fill's debt into the move. With its rests taken out, the
+fill itself failed, with a stall of 2.6 s. With them, three fills of three have passed. It stays.
+
 **The price.** The filter is 5% of a compaction's CPU. Inputs and outputs lie side by side for half a minute and not for ten
 seconds, and level 0 holds more files meanwhile. No run was long enough for compactions into a third level.

@@ -107,7 +107,31 @@ pub enum Intent {
     Peek,
 }
 
+/// How a share uses a cell.
+#[derive(Clone, Copy)]
+pub(crate) struct Access {
+    /// What the cell held before matters.
+    pub reads: bool,
+    pub writes: bool,
+}
+
 impl Share {
+    /// Visits the cell of each guard, of each operation but the scans, and of the claim.
+    pub(crate) fn for_each_access(&self, mut visit: impl FnMut(Cell, Access)) {
+        for (_, guard) in &self.guards {
+            visit(Cell::Value(guard.key.clone()), Access { reads: true, writes: false });
+        }
+        for (_, operation) in &self.operations {
+            let blind = matches!(operation, Operation::Put(..) | Operation::Delete(_));
+            if let Some(key) = operation.key() {
+                visit(Cell::Value(key.clone()), Access { reads: !blind, writes: operation.writes() });
+            }
+        }
+        if let Some(Claim { id, intent }) = &self.claim {
+            visit(Cell::Outcome(id.clone()), Access { reads: true, writes: *intent != Intent::Peek });
+        }
+    }
+
     /// Only the coordinator's own replica is waited for. Not so in the system range, whose other
     /// replicas must not refuse a change for lack of the last epoch.
     pub(crate) fn is_private(&self, range: &Range) -> bool {
@@ -126,6 +150,20 @@ impl Share {
         let operations = self.operations.iter().map(|(_, operation)| operation.weight());
         let claim = self.claim.as_ref().map_or(0, |claim| claim.id.home.len() + OVERHEAD_BYTES);
         OVERHEAD_BYTES + claim + guards.chain(operations).sum::<usize>()
+    }
+}
+
+/// Either kind puts the attempt into the voter's stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Vote {
+    For(Timestamp),
+    /// No proposer may count it (R14).
+    Abstention,
+}
+
+impl Vote {
+    pub(crate) fn time(self) -> Option<Timestamp> {
+        if let Self::For(time) = self { Some(time) } else { None }
     }
 }
 

@@ -61,10 +61,6 @@ pub(crate) struct Context {
     pub awaiting_echo: Vec<RangeId>,
 
     // What the replicas have in common.
-    /// The highest timestamp witnessed, and the highest from before this start, which counts for every cell.
-    pub witnessed: Timestamp,
-    pub witnessed_before_start: Timestamp,
-
     pub record_bytes: usize,
     pub litter: litter::Litter,
     pub next_block: BlockId,
@@ -155,8 +151,6 @@ impl Context {
             output: Output::default(),
             awaiting_store: Vec::new(),
             awaiting_echo: Vec::new(),
-            witnessed: Timestamp::default(),
-            witnessed_before_start: Timestamp::default(),
             record_bytes: 0,
             litter: Default::default(),
             next_block: BlockId::default(),

@@ -9,11 +9,12 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::attempt::{Ballot, Decision, Effect, Share, ShareId};
+use crate::attempt::{Ballot, Decision, Effect, Share, ShareId, Vote};
 use crate::boot::{Boot, Chain, Sighting};
 use crate::disk::{JournalWork, StoreBatch, StoreEdit};
 use crate::link::Haste;
 use crate::map::{Delta, Map};
+use crate::marks::Legacy;
 use crate::message::{Message, Progress};
 use crate::{
     CopyId, GenerationId, Instant, NodeId, OVERHEAD_BYTES, Position, RangeId, Span, Timestamp, Timing,
@@ -33,9 +34,9 @@ pub(crate) enum Fact {
     Map(Box<Map>),
     Range(RangeId, Box<Durable>),
     Installed(RangeId, CopyId, Span),
-    /// After a restart the node votes above every timestamp in its journal, so no keys are needed.
-    Witnessed(Timestamp),
-    Voted(Arc<Share>, Timestamp),
+    /// For every cell of the range.
+    Witnessed(RangeId, Timestamp),
+    Voted(Arc<Share>, Vote),
     Promised(ShareId, Ballot),
     Accepted(ShareId, Ballot, Decision),
     Applied(Effect),
@@ -48,7 +49,7 @@ pub(crate) struct Checkpoint {
     pub me: NodeId,
     pub chain: Chain,
     pub map: Map,
-    pub highest: Timestamp,
+
     pub sightings: Vec<(NodeId, Sighting)>,
     pub ranges: Vec<(RangeId, Durable)>,
 }
@@ -60,6 +61,8 @@ pub(crate) struct Durable {
     pub filled_half: Option<GenerationId>,
     pub fences: BTreeMap<GenerationId, Timestamp>,
     pub progress: Progress,
+    /// `Some` until it has recollected what its last life may have lost.
+    pub legacy: Option<Legacy>,
 }
 
 impl Fact {
@@ -69,7 +72,10 @@ impl Fact {
                 Fact::Voted(share, _) => share.weight(),
                 Fact::Applied(effect) | Fact::Remembered(effect) => effect.weight(),
                 Fact::Map(map) => map.weight(),
-                Fact::Delta(_) | Fact::Range(..) => 4 * OVERHEAD_BYTES,
+                Fact::Delta(_) => 4 * OVERHEAD_BYTES,
+                Fact::Range(_, durable) => {
+                    4 * OVERHEAD_BYTES + durable.legacy.as_ref().map_or(0, Legacy::weight)
+                }
                 _ => 0,
             }
     }

@@ -19,6 +19,7 @@ mod journal;
 mod key;
 mod link;
 pub mod map;
+mod marks;
 mod member;
 pub mod message;
 mod node;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-pub use crate::attempt::{Ballot, Decision, Share, ShareId};
+pub use crate::attempt::{Ballot, Decision, Share, ShareId, Vote};
 use crate::attempt::{Effect, Part, Ruling, weigh};
 use crate::disk::{BlockId, Writes};
 use crate::evaluate::{Results, entry_bytes};
@@ -163,7 +163,7 @@ pub struct Memory {
 /// Where a replica stands on one attempt.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Stance {
-    pub vote: Option<Timestamp>,
+    pub vote: Option<Vote>,
     pub promised: Ballot,
     pub accepted: Option<(Ballot, Decision)>,
     pub decision: Option<Decision>,

@@ -47,6 +47,7 @@ use self::{record::Record, stream::Peer};
 use crate::attempt::{Decision, ShareId};
 use crate::context::{Context, Timer};
 use crate::map::{Generation, Nodes, Range, majority};
+use crate::marks::Legacy;
 use crate::message::{Message, Progress, ToRange, ToShare};
 use crate::{GenerationId, HashMap, Instant, NodeId, Position, Span, Timestamp};
 
@@ -114,7 +115,7 @@ impl Replica {
             holders,
             range,
             vouched: false,
-            recollection: Some(recollect::Recollection::begin(context)),
+            recollection: Some(recollect::Recollection::begin(context, Legacy::default())),
             filled: false,
             filled_half: None,
             behind: false,

@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Break;
 
 const MAGIC: &[u8; 8] = b"tessera\n";
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;
 const HEADER_BYTES: usize = 12;
 const PAYLOAD_BYTES_MAX: usize = 256 << 20;
 

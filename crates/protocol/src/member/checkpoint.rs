@@ -40,13 +40,13 @@ impl Member {
 
     /// The start of a replay.
     pub fn from_checkpoint(config: &Config, checkpoint: Checkpoint, random: fastrand::Rng, now: Now) -> Self {
-        let Checkpoint { me, chain, map, highest, sightings, ranges } = checkpoint;
+        let Checkpoint { me, chain, map, sightings, ranges } = checkpoint;
         let mut member = Self::new(Context::new(config, me, map, random, now));
         member.context.chain = chain;
         member.replicas.follow_map(&mut member.context, true);
         let ranges = ranges.into_iter().map(|(range, durable)| Fact::Range(range, Box::new(durable)));
         let sightings = sightings.into_iter().map(|(node, sighting)| Fact::Sighted(node, sighting));
-        for fact in ranges.chain(sightings).chain([Fact::Witnessed(highest)]) {
+        for fact in ranges.chain(sightings) {
             member.restore(Position::default(), fact);
         }
         member
@@ -64,9 +64,8 @@ impl Member {
     fn restore(&mut self, position: Position, fact: Fact) {
         let context = &mut self.context;
         match fact {
-            Fact::Checkpoint(checkpoint) => context.witnessed = context.witnessed.max(checkpoint.highest),
+            Fact::Checkpoint(_) => {}
             Fact::Booted(boot) => context.chain.push(boot),
-            Fact::Witnessed(at) => context.witnessed = context.witnessed.max(at),
             Fact::Sighted(node, sighting) => {
                 let address = context.map.member(node).map(|member| member.profile.peer_address.clone());
                 let link = context
@@ -93,7 +92,6 @@ impl Member {
 
         context.counters = Default::default();
         context.output = Output::default();
-        context.witnessed_before_start = context.witnessed;
         let start = context.journal.synced().next();
         let boot = context.chain.successor(context.boot, start);
         context.chain.push(boot);
@@ -117,7 +115,6 @@ impl Member {
             me: context.me,
             chain: context.chain.clone(),
             map: context.map.clone(),
-            highest: context.witnessed,
             sightings: sightings.collect(),
             ranges: self.replicas.durable(),
         };

@@ -269,7 +269,7 @@ impl Replica {
     pub(super) fn replay_effect(&mut self, context: &mut Context, effect: Effect) {
         let (id, at) = (effect.id, effect.at);
         if self.range.generation(id.generation).is_some() && self.reopen(context, id) {
-            self.vote_above(context, at);
+            self.vote_above(at);
             let slots: Vec<_> = effect.cells.iter().map(|(cell, _)| self.slots.pin(cell.clone())).collect();
             self.apply(context, effect, &slots);
             slots.into_iter().for_each(|slot| self.slots.unpin(slot));

@@ -113,8 +113,8 @@ impl Replica {
             heir.recollection = None;
         }
         for old in &mut former {
-            if let Some((ours, theirs)) = heir.recollection.as_mut().zip(old.recollection.as_ref()) {
-                ours.inherit(theirs);
+            if let Some(recollection) = &mut heir.recollection {
+                recollection.inherit(old, &range.span);
             }
             heir.progress.join(&old.progress, &range);
             heir.backlog.inherit(&old.backlog);

@@ -124,7 +124,7 @@ impl Replica {
         self.rounds.fence_rose = true;
         if bound < Timestamp::MAX {
             // Later generations are not bound by this fence, but outcomes expire by it.
-            self.vote_above(context, Timestamp(bound.0 - 1));
+            self.vote_above(Timestamp(bound.0 - 1));
         }
         self.save(context);
         self.announce(context, generation, Notice::Fenced { generation, bound }, |_| Haste::Soon);
@@ -192,7 +192,7 @@ impl Replica {
     }
 
     pub(super) fn on_progress(&mut self, context: &mut Context, peer: usize, progress: &Progress) {
-        self.vote_above(context, progress.votes_above);
+        self.vote_above(progress.votes_above);
         let reports = &mut self.peers[peer].reports;
         reports.latest = progress.clone();
         reports.confine(&self.range);

@@ -11,14 +11,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::Replica;
-use super::vote::ABSTENTION;
-use crate::attempt::{Decision, Share, ShareId};
+use crate::attempt::{Decision, Share, ShareId, Vote};
 use crate::context::Context;
-use crate::journal::Fact;
 use crate::map::{Nodes, majority};
+use crate::marks::Legacy;
 use crate::message::{Memory, Message, Stance, ToRange, ToShare};
 use crate::report::Event;
-use crate::{GenerationId, Instant, NodeId, Timestamp};
+use crate::{GenerationId, Instant, NodeId, Span, Timestamp};
 
 /// Bodies that are asked for at once.
 const FETCHES_MAX: usize = 2048;
@@ -26,14 +25,13 @@ const FETCHES_MAX: usize = 2048;
 const ENCLOSED_BYTES_MAX: usize = 1 << 20;
 
 pub(super) struct Recollection {
+    /// It outlasts restarts, splits and merges, and nothing that is heard meanwhile goes into it.
+    pub legacy: Legacy,
     nonce: u64,
     since: Instant,
     /// How long it has gone on asking since a majority answered. Time in which it stood still does not count.
     waited: Duration,
     looked_at: Instant,
-    /// The highest timestamp that the node had witnessed by then.
-    witnessed: Timestamp,
-
     ask_at: Instant,
     /// The last body that was asked for. The next are asked for as soon as it has come.
     fetched_to: Option<ShareId>,
@@ -50,13 +48,13 @@ struct Heard {
 }
 
 impl Recollection {
-    pub fn begin(context: &mut Context) -> Box<Self> {
-        let (nonce, now, witnessed) = (context.random.u64(..), context.now(), context.witnessed);
+    pub fn begin(context: &mut Context, legacy: Legacy) -> Box<Self> {
+        let (nonce, now) = (context.random.u64(..), context.now());
         Box::new(Self {
+            legacy,
             nonce,
             since: now,
             waited: Duration::ZERO,
-            witnessed,
             ask_at: now,
             looked_at: now,
             fetched_to: None,
@@ -80,8 +78,10 @@ impl Recollection {
     }
 
     /// An heir asks everyone again, but a witness that has answered may not live to do it twice.
-    pub fn inherit(&mut self, former: &Self) {
-        let (heard, earlier) = (&mut self.heard, &former.heard);
+    pub fn inherit(&mut self, former: &Replica, span: &Span) {
+        self.legacy.inherit(&former.legacy(), span);
+        let Some(Self { heard: earlier, .. }) = former.recollection.as_deref() else { return };
+        let heard = &mut self.heard;
         for (&id, stances) in &earlier.stances {
             heard.stances.entry(id).or_default().extend(stances);
         }
@@ -103,7 +103,7 @@ impl Replica {
         let memory = Memory {
             progress: self.progress.clone(),
             fences: self.fences.clone(),
-            witnessed: self.witnessed_ever(context),
+            witnessed: self.highest_witnessed,
             stances: records().map(|(&id, record)| (id, record.stance())).collect(),
             bodies: undecided.filter_map(|(_, record)| record.share.clone()).filter(fits).collect(),
         };
@@ -121,7 +121,7 @@ impl Replica {
         for (id, stance) in memory.stances {
             heard.stances.entry(id).or_default().push((node, stance));
         }
-        self.vote_above(context, memory.witnessed);
+        self.vote_above(memory.witnessed);
         self.on_progress(context, peer, &memory.progress);
     }
 
@@ -130,7 +130,7 @@ impl Replica {
         let Some(mut recollection) = self.recollection.take() else { return };
         let has_majority = self.has_heard_a_majority(context, &recollection.heard);
         let may_ask = recollection.pass_time(context, has_majority);
-        if self.has_heard_enough(context, &recollection) {
+        if self.has_heard_enough(context, &recollection, has_majority) {
             self.sift(context, &mut recollection.heard);
             let missing: Vec<_> =
                 self.missing_bodies(context, &recollection.heard).take(FETCHES_MAX).collect();
@@ -152,7 +152,7 @@ impl Replica {
     }
 
     /// It waits for ever for a majority of each of its sets, and then a while for every holder.
-    fn has_heard_enough(&self, context: &Context, recollection: &Recollection) -> bool {
+    fn has_heard_enough(&self, context: &Context, recollection: &Recollection, has_majority: bool) -> bool {
         let has_answered = |node| node == context.me || recollection.heard.from.contains(&node);
         // Had a newcomer counted in any quorum, one of these would have told it of the joint step.
         if self.range.generations().all(|open| !open.has_voter(context.me) && open.quorum(has_answered)) {
@@ -160,8 +160,7 @@ impl Replica {
         }
         let is_excused =
             |node| recollection.waited >= context.timing.straggler || !context.map.is_present(node);
-        self.holders.iter().all(|&node| has_answered(node) || is_excused(node))
-            && self.has_heard_a_majority(context, &recollection.heard)
+        has_majority && self.holders.iter().all(|&node| has_answered(node) || is_excused(node))
     }
 
     fn has_heard_a_majority(&self, context: &Context, heard: &Heard) -> bool {
@@ -251,7 +250,8 @@ impl Replica {
                 context.count(Event::VoteRecollected);
                 self.open(context, id);
                 self.learn_body(context, share.clone());
-                self.cast(context, share, self.belated_vote(context, &recollection, id));
+                let vote = self.belated_vote(&recollection, &share);
+                self.cast(context, share, vote);
             }
             let stances = || stances.iter().map(|(_, stance)| stance);
             let accepted = stances().filter_map(|stance| stance.accepted).max_by_key(|(ballot, _)| *ballot);
@@ -268,33 +268,31 @@ impl Replica {
             }
         }
         heard.fences.iter().for_each(|&(_, generation, bound)| self.fence(context, generation, bound));
-        context.write(Fact::Witnessed(self.highest_witnessed));
+        self.save(context);
     }
 
-    /// The lost vote may have completed the fast path, and recovery must find the same again (R4). So
-    /// it is for the id wherever that orders nothing anew: if a quorum of the others voted for the id, or if
-    /// all who answered did and this node had witnessed nothing as high. Any other goes above all that may conflict.
-    fn belated_vote(&self, context: &Context, recollection: &Recollection, id: ShareId) -> Timestamp {
-        let (generation, time, heard) =
-            (self.generation(id.generation), id.attempt.time, &recollection.heard);
-        let stances = &heard.stances[&id];
-        let agrees = |node| stances.iter().any(|(other, stance)| *other == node && stance.vote == Some(time));
+    /// The lost vote may have completed the fast path, and recovery must find the same again (R4). So it is for
+    /// the id unless something rules the fast path out: this replica's own marks, or the others' answers.
+    /// A quorum that agrees outweighs a voter that does not, since that one may have lost its vote too.
+    fn belated_vote(&self, Recollection { legacy, heard, .. }: &Recollection, share: &Share) -> Vote {
+        let id = share.id;
+        let (generation, time, stances) =
+            (self.generation(id.generation), id.attempt.time, &heard.stances[&id]);
+        let agrees = |node| {
+            stances.iter().any(|(other, stance)| *other == node && stance.vote == Some(Vote::For(time)))
+        };
         let unopposed = heard.from.iter().all(|&node| agrees(node) || !generation.has_voter(node));
         let shuts_out = |&(node, fenced, bound): &(NodeId, GenerationId, Timestamp)| {
             fenced == id.generation && time < bound && generation.has_voter(node) && !has_voted(stances, node)
         };
-        if generation.quorum(agrees) || unopposed && time > recollection.witnessed {
-            time
+        if (unopposed || generation.quorum(agrees)) && legacy.allows_id(share, &generation.span) {
+            Vote::For(time)
         } else if heard.fences.iter().any(shuts_out) {
             // A fence of its own may be lost too, and with that one have shown a holder that the attempt is invalid.
-            ABSTENTION
+            Vote::Abstention
         } else {
-            time.max(self.witnessed_ever(context).next())
+            Vote::For(time.max(self.highest_witnessed.next()))
         }
-    }
-
-    fn witnessed_ever(&self, context: &Context) -> Timestamp {
-        self.highest_witnessed.max(context.witnessed_before_start)
     }
 }
 

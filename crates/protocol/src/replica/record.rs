@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use super::Replica;
 use super::execute::siblings;
 use super::slots::Footprint;
-use crate::attempt::{Ballot, Decision, Effect, Part, Route, Ruling, Share, ShareId};
+use crate::attempt::{Ballot, Decision, Effect, Part, Route, Ruling, Share, ShareId, Vote};
 use crate::context::{Context, Errand};
 use crate::disk::{Page, ReadId};
 use crate::evaluate::Evaluation;
@@ -19,7 +19,7 @@ use crate::{GenerationId, Instant, NodeId, Position, Timestamp, Version};
 pub(super) struct Record {
     /// Messages about an attempt can overtake its body, and some replicas never need it.
     pub share: Option<Arc<Share>>,
-    pub vote: Option<Timestamp>,
+    pub vote: Option<Vote>,
     pub promised: Ballot,
     pub accepted: Option<(Ballot, Decision)>,
     pub decision: Option<Decision>,
@@ -264,12 +264,14 @@ impl Replica {
         self.records.get_mut(&id).expect("only a record is finished").work = None;
     }
 
+    /// What was witnessed for them counts for every cell from now on (H4).
     pub(super) fn drop_records(&mut self, context: &mut Context, test: impl Fn(ShareId, &Record) -> bool) {
         let doomed = self.unfinished.iter().copied().filter(|id| test(*id, &self.records[id]));
         for id in doomed.collect::<Vec<_>>() {
             self.finish(id);
         }
         for (_, record) in self.records.extract_if(|id, record| test(*id, record)) {
+            self.progress.votes_above = self.progress.votes_above.max(record.witnessed);
             context.record_bytes -= record.bytes;
             context.litter.add(record);
         }

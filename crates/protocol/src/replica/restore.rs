@@ -1,11 +1,13 @@
 //! A replica's state in the journal, and what lets the journal and the outcomes be trimmed.
 
 use super::Replica;
+use super::recollect::Recollection;
 use crate::Position;
 use crate::attempt::{Ballot, Decision};
 use crate::context::Context;
 use crate::disk::StoreEdit;
 use crate::journal::{Durable, Fact};
+use crate::marks::{Legacy, Marks};
 use crate::report::Event;
 
 impl Replica {
@@ -15,6 +17,7 @@ impl Replica {
             filled_half: self.filled_half,
             fences: self.fences.clone(),
             progress: self.progress.clone(),
+            legacy: self.recollection.as_ref().map(|recollection| recollection.legacy.clone()),
         }
     }
 
@@ -27,22 +30,21 @@ impl Replica {
     pub(super) fn restore(&mut self, context: &mut Context, position: Position, fact: Fact) {
         let (id, at) = match fact {
             Fact::Range(_, durable) => {
-                Durable {
-                    filled: self.filled,
-                    filled_half: self.filled_half,
-                    fences: self.fences,
-                    progress: self.progress,
-                } = *durable;
-                self.vote_above(context, self.progress.votes_above);
+                let Durable { filled, filled_half, fences, progress, legacy } = *durable;
+                (self.filled, self.filled_half, self.fences, self.progress) =
+                    (filled, filled_half, fences, progress);
+                self.recollection = legacy.map(|legacy| Recollection::begin(context, legacy));
+                self.raise_highest(self.progress.votes_above);
                 return self.sweep(context);
             }
             Fact::Installed(_, copy, span) => return context.journal.edit(StoreEdit::Install(copy, span)),
+            Fact::Witnessed(_, at) => return self.vote_above(at),
             Fact::Voted(share, vote) => {
                 let id = share.id;
                 let record = self.open(context, id);
                 record.vote = Some(vote);
                 record.keep_body(context, share);
-                (id, Some(vote))
+                (id, vote.time())
             }
             Fact::Promised(id, ballot) => {
                 self.open(context, id).promised = ballot;
@@ -72,7 +74,28 @@ impl Replica {
         let record = self.open(context, id);
         record.journaled.get_or_insert(position);
         record.witnessed = record.witnessed.max(at.unwrap_or_default());
-        self.vote_above(context, at.unwrap_or_default());
+        self.raise_highest(at.unwrap_or_default());
+    }
+
+    /// Begins a new life. Its legacy is journaled before anything that this life witnesses.
+    pub(super) fn end_replay(&mut self, context: &mut Context) {
+        self.recollection = Some(Recollection::begin(context, self.legacy()));
+        self.line_up();
+        self.save(context);
+    }
+
+    /// What it had witnessed when it was last able to vote.
+    pub(super) fn legacy(&self) -> Legacy {
+        if let Some(recollection) = &self.recollection {
+            return recollection.legacy.clone();
+        }
+        let unvoted = self.records.values().filter(|record| record.vote.is_none());
+        let mut marks =
+            Marks::new(unvoted.map(|record| record.witnessed).fold(self.progress.votes_above, Ord::max));
+        for record in self.records.values() {
+            record.share.iter().for_each(|share| marks.witness(share, record.witnessed));
+        }
+        Legacy::new(self.range.span.clone(), marks)
     }
 
     /// Lines up afresh whatever is unapplied, after a replay or a change of shape.
@@ -83,13 +106,15 @@ impl Replica {
         self.restart_execution();
     }
 
-    /// Journals again the records that a trim to this position would damage.
+    /// Journals again the records that a trim to this position would damage. All else that was witnessed
+    /// before it is saved as one timestamp.
     pub(super) fn rewrite(&mut self, context: &mut Context, position: Position) {
         for (&id, record) in &mut self.records {
             if record.journaled.take_if(|first| *first <= position).is_none() {
                 continue;
             }
             context.count(Event::RecordRewritten);
+            self.progress.votes_above = self.progress.votes_above.max(record.witnessed);
             let facts = [
                 record.share.clone().zip(record.vote).map(|(share, vote)| Fact::Voted(share, vote)),
                 record.accepted.map(|(ballot, decision)| Fact::Accepted(id, ballot, decision)),
@@ -98,6 +123,7 @@ impl Replica {
             ];
             record.journaled = facts.into_iter().flatten().map(|fact| context.write(fact)).last();
         }
+        self.save(context);
     }
 
     /// Lets the store drop the outcomes that have expired for every attempt still to be evaluated

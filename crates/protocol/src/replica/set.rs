@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use super::Replica;
-use super::recollect::Recollection;
 use super::stream::Peer;
 use crate::attempt::ShareId;
 use crate::context::{Context, Reading};
@@ -262,7 +261,9 @@ impl Replicas {
     /// Replays a fact about a range or a record.
     pub fn restore(&mut self, context: &mut Context, position: Position, fact: Fact) {
         let replica = match &fact {
-            Fact::Range(range, _) | Fact::Installed(range, ..) => self.stir(*range),
+            Fact::Range(range, _) | Fact::Witnessed(range, _) | Fact::Installed(range, ..) => {
+                self.stir(*range)
+            }
             Fact::Voted(share, _) => self.holding(share.id.generation),
             Fact::Promised(id, _) | Fact::Accepted(id, ..) => self.holding(id.generation),
             Fact::Applied(effect) | Fact::Remembered(effect) => self.holding(effect.id.generation),
@@ -274,10 +275,7 @@ impl Replicas {
     }
 
     pub fn end_replay(&mut self, context: &mut Context) {
-        for replica in self.by_range.values_mut() {
-            replica.recollection = Some(Recollection::begin(context));
-            replica.line_up();
-        }
+        self.by_range.values_mut().for_each(|replica| replica.end_replay(context));
     }
 
     pub fn all_vouched(&self) -> bool {

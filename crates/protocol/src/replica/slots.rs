@@ -13,10 +13,11 @@ use slotmap::SlotMap;
 use smallvec::SmallVec;
 
 use super::queue::Queue;
-use crate::attempt::{Intent, Share};
+use crate::attempt::{Access, Share};
 use crate::context::{Context, Reading};
 use crate::disk::ReadId;
-use crate::{Cell, Operation, Position, RangeId, Row, SlotId, Span, Timestamp};
+use crate::marks::Mark;
+use crate::{Cell, Position, RangeId, Row, SlotId, Span, Timestamp};
 
 #[derive(Default)]
 pub(super) struct Slots {
@@ -26,31 +27,18 @@ pub(super) struct Slots {
     unstored: VecDeque<(Position, SlotId)>,
     /// What was witnessed for slots that are gone. It counts for every cell (H4), and is by then old
     /// enough that few attempts come in below it.
-    released: Witnessed,
+    released: Mark,
 }
 
 pub(super) struct Slot {
     pub cell: Cell,
     pub queue: Queue,
     hash: u64,
-    witnessed: Witnessed,
+    witnessed: Mark,
     content: Content,
     pins: u32,
     /// Where it is in the footprint that was made last, if it is there.
     touch: u16,
-}
-
-/// The highest timestamps witnessed.
-#[derive(Clone, Copy, Default)]
-struct Witnessed {
-    any: Timestamp,
-    write: Timestamp,
-}
-
-impl Witnessed {
-    fn max(self, other: Self) -> Self {
-        Self { any: self.any.max(other.any), write: self.write.max(other.write) }
-    }
 }
 
 enum Content {
@@ -96,7 +84,7 @@ impl Slots {
             cell,
             hash,
             queue: Queue::default(),
-            witnessed: Witnessed::default(),
+            witnessed: Mark::default(),
             content: Content::Unknown,
             pins: 0,
             touch: 0,
@@ -110,7 +98,7 @@ impl Slots {
         let slot = &mut self.slots[id];
         slot.pins -= 1;
         if slot.pins == 0 {
-            self.released = self.released.max(slot.witnessed);
+            self.released.raise(slot.witnessed);
             self.index.find_entry(slot.hash, |&other| other == id).expect("every slot is indexed").remove();
             self.slots.remove(id);
         }
@@ -118,22 +106,16 @@ impl Slots {
 
     pub fn pin_share(&mut self, share: &Share) -> Footprint {
         let mut footprint = Footprint::default();
-        for (_, guard) in &share.guards {
-            self.touch(&mut footprint, Cell::Value(guard.key.clone()), true, false);
-        }
-        for (_, operation) in &share.operations {
-            let blind = matches!(operation, Operation::Put(..) | Operation::Delete(_));
-            if let Some(key) = operation.key() {
-                self.touch(&mut footprint, Cell::Value(key.clone()), !blind, operation.writes());
-            }
-        }
-        if let Some(claim) = &share.claim {
-            self.touch(&mut footprint, Cell::Outcome(claim.id.clone()), true, claim.intent != Intent::Peek);
-        }
+        share.for_each_access(|cell, access| self.touch(&mut footprint, cell, access));
         footprint
     }
 
-    fn touch(&mut self, Footprint { touches, uses }: &mut Footprint, cell: Cell, reads: bool, writes: bool) {
+    fn touch(
+        &mut self,
+        Footprint { touches, uses }: &mut Footprint,
+        cell: Cell,
+        Access { reads, writes }: Access,
+    ) {
         let id = self.pin(cell);
         let slot = &mut self.slots[id];
         if let Some(earlier) = touches.get_mut(usize::from(slot.touch)).filter(|touch| touch.slot == id) {
@@ -148,15 +130,15 @@ impl Slots {
     }
 
     pub fn witness(&mut self, touch: &Touch, at: Timestamp) {
-        let witnessed = &mut self.slots[touch.slot].witnessed;
-        *witnessed =
-            witnessed.max(Witnessed { any: at, write: if touch.writes { at } else { Timestamp(0) } });
+        self.slots[touch.slot].witnessed.raise(Mark::new(at, touch.writes));
     }
 
     /// The highest timestamp witnessed for anything that may conflict with the touch.
     pub fn conflicting(&self, touch: &Touch) -> Timestamp {
-        let witnessed = self.slots[touch.slot].witnessed.max(self.released);
-        if touch.writes { witnessed.any } else { witnessed.write }
+        self.slots[touch.slot]
+            .witnessed
+            .conflicting(touch.writes)
+            .max(self.released.conflicting(touch.writes))
     }
 
     /// Returns whether the content is known, and has it loaded if not. If it is `awaited`, the

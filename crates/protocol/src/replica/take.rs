@@ -274,7 +274,7 @@ impl Replica {
                 self.mark_applied(context, effect);
             }
         }
-        self.vote_above(context, progress.votes_above);
+        self.vote_above(progress.votes_above);
         self.progress.join(&progress, &self.range);
         self.on_floors_raised(context);
         self.restart_execution();

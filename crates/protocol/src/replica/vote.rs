@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use super::Replica;
 use super::record::Closed;
-use crate::attempt::{Ballot, Decision, Share, ShareId};
+use crate::attempt::{Ballot, Decision, Share, ShareId, Vote};
 use crate::context::Context;
 use crate::journal::Fact;
 use crate::link::Haste;
@@ -17,8 +17,6 @@ use crate::{NodeId, Timestamp};
 
 /// A replica always has room for this many, so that a full node starves none of its ranges.
 const RECORDS_RESERVED: usize = 4;
-/// Puts an attempt into this replica's stream as a vote does, but no proposer may count it (R14).
-pub(super) const ABSTENTION: Timestamp = Timestamp(0);
 
 impl Replica {
     pub(super) fn on_pre_accept(&mut self, context: &mut Context, from: NodeId, share: Arc<Share>) {
@@ -28,8 +26,8 @@ impl Replica {
             || context.disk_is_swamped()
             || votes && self.spares_its_disk(context);
         let reply = match self.records.get(&id).and_then(|record| record.vote) {
-            Some(ABSTENTION) => ToProposer::Late(self.highest),
-            Some(vote) => ToProposer::Vote(vote),
+            Some(Vote::Abstention) => ToProposer::Late(self.highest),
+            Some(Vote::For(time)) => ToProposer::Vote(time),
             None if full && self.records.len() >= RECORDS_RESERVED && !self.range.is_system() => {
                 ToProposer::Busy(None)
             }
@@ -71,7 +69,7 @@ impl Replica {
         }
         let work = self.records[&id].work.as_ref().expect("an undecided attempt is unfinished");
         let touches = &work.footprint.touches;
-        let mut conflict = self.progress.votes_above.max(context.witnessed_before_start);
+        let mut conflict = self.progress.votes_above;
         for touch in touches {
             conflict = conflict.max(self.slots.conflicting(touch));
             conflict = conflict.max(if touch.writes { self.scanned } else { conflict });
@@ -80,7 +78,7 @@ impl Replica {
             conflict = conflict.max(self.highest_witnessed);
         }
         let vote = id.attempt.time.max(conflict.next());
-        self.cast(context, share, vote);
+        self.cast(context, share, Vote::For(vote));
         ToProposer::Vote(vote)
     }
 
@@ -91,13 +89,13 @@ impl Replica {
         !fenced && !promised
     }
 
-    pub(super) fn cast(&mut self, context: &mut Context, share: Arc<Share>, vote: Timestamp) {
+    pub(super) fn cast(&mut self, context: &mut Context, share: Arc<Share>, vote: Vote) {
         let id = share.id;
         let position = context.write(Fact::Voted(share, vote));
         let record = self.records.get_mut(&id).expect("only a record is voted for");
         record.vote = Some(vote);
         record.journaled.get_or_insert(position);
-        self.witness(context, id, vote);
+        self.witness(context, id, vote.time().unwrap_or_default());
     }
 
     /// Prepare, or with a `proposal` Accept. Neither needs the attempt's body.
@@ -143,7 +141,7 @@ impl Replica {
                 Fact::Promised(id, ballot),
                 ToProposer::Promise {
                     ballot,
-                    vote: record.vote.filter(|&vote| vote != ABSTENTION),
+                    vote: record.vote.and_then(Vote::time),
                     accepted: record.accepted,
                 },
             ),
@@ -172,7 +170,8 @@ impl Replica {
             Decision::Commit(at) => {
                 // H8: this counts towards other replicas' certificates, so it must survive a crash.
                 if witnessed < at {
-                    context.write(Fact::Witnessed(at));
+                    context.write(Fact::Witnessed(self.range.id, at));
+                    self.vote_above(at);
                     self.witness(context, id, at);
                 }
                 if known.is_none() {
@@ -188,15 +187,17 @@ impl Replica {
         record.witnessed = record.witnessed.max(at);
         let notice = Notice::Witnessed { id, at: record.witnessed, voted: record.vote.is_some() };
         let private = record.share.as_ref().is_some_and(|share| share.is_private(&self.range));
-        match (&record.share, record.work.as_ref().filter(|work| work.place.is_some())) {
+        // Only a vote puts the cells into the journal.
+        let journaled = record.share.as_ref().filter(|_| record.vote.is_some());
+        match (journaled, record.work.as_ref().filter(|work| work.place.is_some())) {
             (Some(share), Some(work)) => {
                 work.footprint.touches.iter().for_each(|touch| self.slots.witness(touch, at));
                 if share.scans().next().is_some() {
                     self.scanned = self.scanned.max(at);
                 }
-                self.raise_highest(context, at);
+                self.raise_highest(at);
             }
-            _ => self.vote_above(context, at),
+            _ => self.vote_above(at),
         }
         if self.generation(id.generation).has_voter(context.me) {
             context.journal.hurry();
@@ -207,15 +208,14 @@ impl Replica {
     }
 
     /// Witnesses a timestamp for every key of the range.
-    pub(super) fn vote_above(&mut self, context: &mut Context, at: Timestamp) {
+    pub(super) fn vote_above(&mut self, at: Timestamp) {
         self.progress.votes_above = self.progress.votes_above.max(at);
-        self.raise_highest(context, at);
+        self.raise_highest(at);
     }
 
-    fn raise_highest(&mut self, context: &mut Context, at: Timestamp) {
+    pub(super) fn raise_highest(&mut self, at: Timestamp) {
         self.highest = self.highest.max(at);
         self.highest_witnessed = self.highest_witnessed.max(at);
-        context.witnessed = context.witnessed.max(at);
     }
 
     fn answer_for(&self, closed: Closed) -> ToProposer {

@@ -3,15 +3,14 @@
 //! In most stories 1 and 2 acknowledge a write while 3 is cut off, and 2 then returns to a disk from
 //! before it. So 1 is the only witness.
 
-use tessera_protocol::message::{Decision, ToProposer, ToRange};
+use tessera_protocol::message::ToRange;
 use tessera_protocol::report::{Condition, Event};
 use tessera_protocol::{Key, NodeId, Operation, Request, RequestId, Transaction, VALUE_BYTES_MAX, Value};
 use tessera_sim::{RuleId, Script, Trace};
 
 use super::*;
 
-fn after_a_rollback() -> Script {
-    let mut cluster = Script::new(3, &[&[1, 2, 3]]);
+pub fn after_a_rollback(mut cluster: Script) -> Script {
     cluster.run_for(ms(10));
     cluster.back_up(2);
     let absence = cluster.isolate(&[3]);
@@ -24,7 +23,7 @@ fn after_a_rollback() -> Script {
 
 #[test]
 fn a_rolled_back_node_returns_as_a_new_member() {
-    let mut cluster = after_a_rollback();
+    let mut cluster = after_a_rollback(Script::new(3, &[&[1, 2, 3]]));
     cluster.start(2);
     cluster.run_until(|cluster| cluster.map().member(NodeId(2)).is_none());
     assert_eq!(cluster.read(2, "k0"), "1,");
@@ -33,7 +32,7 @@ fn a_rolled_back_node_returns_as_a_new_member() {
 
 #[test]
 fn a_slow_witness_is_waited_for() {
-    let mut cluster = after_a_rollback();
+    let mut cluster = after_a_rollback(Script::new(3, &[&[1, 2, 3]]));
     cluster.pause(1, ms(800));
     cluster.start(2);
     assert_eq!(cluster.read(3, "k0"), "1,");
@@ -45,7 +44,7 @@ fn a_slow_witness_is_waited_for() {
 /// three replicas tolerate one. The rollback shows as soon as the witness is heard again.
 #[test]
 fn a_rollback_goes_unnoticed_while_every_witness_is_unreachable() {
-    let mut cluster = after_a_rollback();
+    let mut cluster = after_a_rollback(Script::new(3, &[&[1, 2, 3]]));
     let partition = cluster.isolate(&[1]);
     cluster.start(2);
     cluster.run_until(|cluster| cluster.report(2).serving);
@@ -59,7 +58,7 @@ fn a_rollback_goes_unnoticed_while_every_witness_is_unreachable() {
 /// outlives the witness.
 #[test]
 fn a_short_rollback_loses_nothing_though_every_witness_restarts() {
-    let mut cluster = after_a_rollback();
+    let mut cluster = after_a_rollback(Script::new(3, &[&[1, 2, 3]]));
     cluster.crash(1);
     [1, 2].into_iter().for_each(|machine| cluster.start(machine));
     cluster.run_until(|cluster| cluster.report(2).serving);
@@ -67,71 +66,6 @@ fn a_short_rollback_loses_nothing_though_every_witness_restarts() {
     cluster.isolate(&[1]);
     assert_eq!(cluster.read(3, "k0"), "1,");
     cluster.finish();
-}
-
-/// Where no store has the write that 4 coordinated, the monitors would not see it recovered at another timestamp.
-fn hold_above_the_id(cluster: &mut Script) -> RuleId {
-    cluster.hold_messages(|_, message| match message {
-        Message::Proposer(id, _) | Message::Share(id, _) if id.attempt.coordinator != NodeId(4) => false,
-        Message::Proposer(id, ToProposer::Promise { vote, .. }) => *vote != Some(id.attempt.time),
-        Message::Share(id, ToShare::Accept(_, decision)) => *decision != Decision::Commit(id.attempt.time),
-        _ => false,
-    })
-}
-
-/// All three vote for the id, and all lose power before any has journaled its effect. A recovery
-/// that found 2 without its vote would call it invalid.
-#[test]
-fn a_vote_that_completed_the_fast_path_is_recollected() {
-    let mut cluster = Script::new(4, &[&[1, 2, 3]]);
-    cluster.run_for(ms(10));
-    cluster.back_up(2);
-    cluster.commit(4, &["k0"]);
-    [1, 3, 4].into_iter().for_each(|machine| cluster.crash(machine));
-    cluster.roll_back(2);
-    let above_the_id = hold_above_the_id(&mut cluster);
-    [1, 2, 3].into_iter().for_each(|machine| cluster.start(machine));
-    cluster.run_until(|cluster| cluster.is_running(2) && cluster.report(2).serving);
-    assert_eq!((cluster.count(Event::RollbackFound), cluster.count(Event::VoteRecollected)), (0, 1));
-    cluster.isolate(&[1]);
-    assert_eq!(cluster.read(3, "k0"), "1,");
-    assert!(cluster.held(above_the_id).is_empty());
-    cluster.finish();
-}
-
-/// As above, but the write is overtaken on its way by one to another range of 2, which the old disk still has.
-/// So only the quorum of the others allows a vote for the id.
-fn an_overtaken_vote_is_recollected(replicas: &[u32], absent: &[u32]) {
-    let mut cluster = cluster(&[replicas, replicas]);
-    cluster.run_for(ms(10));
-    let detour = cluster.hold(|parcel| parcel.from.0 == 4);
-    let overtaken = cluster.append(4, &["k0"]);
-    cluster.run_for(ms(1));
-    cluster.commit(7, &["k1"]);
-    cluster.back_up(2);
-    cluster.lift(detour);
-    cluster.await_reply(overtaken).expect("nothing has failed yet");
-    assert_eq!(cluster.count(Event::FastPath), 2);
-    (1..=OPERATOR).for_each(|machine| cluster.crash(machine));
-    cluster.roll_back(2);
-    cluster.run_for(ms(1));
-    let above_the_id = hold_above_the_id(&mut cluster);
-    replicas.iter().filter(|machine| !absent.contains(machine)).for_each(|&machine| cluster.start(machine));
-    cluster.run_for(ms(3000));
-    assert_eq!((cluster.count(Event::RollbackFound), cluster.count(Event::VoteRecollected)), (0, 1));
-    assert!(cluster.held(above_the_id).is_empty());
-    assert_eq!(cluster.read(3, "k0"), "1,");
-    cluster.finish();
-}
-
-#[test]
-fn a_vote_for_the_id_is_recollected_though_it_was_overtaken() {
-    an_overtaken_vote_is_recollected(&[1, 2, 3], &[]);
-}
-
-#[test]
-fn a_vote_for_the_id_is_recollected_though_overtaken_and_one_of_five_is_down() {
-    an_overtaken_vote_is_recollected(&[1, 2, 3, 5, 6], &[6]);
 }
 
 /// The only witness is the coordinator, which holds no range and is not asked. It has the vote of 2,
@@ -153,26 +87,6 @@ fn an_answer_from_before_a_restart_makes_no_quorum() {
     cluster.lift(delay);
     cluster.run_for(ms(20));
     assert_eq!(cluster.count(Event::AnswerDiscounted), 1);
-    cluster.finish();
-}
-
-/// As above, but five replicas must bear an old disk and an absent node. A vote above the id would have
-/// recovery commit at another timestamp than the one that the client was told.
-#[test]
-fn a_vote_for_the_id_is_recollected_though_one_of_five_is_cut_off() {
-    let mut cluster = Script::new(6, &[&[1, 2, 3, 4, 5]]);
-    cluster.run_for(ms(10));
-    cluster.back_up(2);
-    cluster.commit(6, &["k0"]);
-    cluster.isolate(&[5]);
-    [1, 3, 4, 6].into_iter().for_each(|machine| cluster.crash(machine));
-    cluster.roll_back(2);
-    cluster.withhold(6, &[4], nothing);
-    cluster.discard_messages(|parcel, message| parcel.from.0 == 4 && matches!(message, Message::Share(..)));
-    [1, 2, 3, 4].into_iter().for_each(|machine| cluster.start(machine));
-    cluster.run_until(|cluster| cluster.is_running(2) && cluster.report(2).serving);
-    assert_eq!((cluster.count(Event::RollbackFound), cluster.count(Event::VoteRecollected)), (0, 1));
-    assert_eq!(cluster.read(3, "k0"), "1,");
     cluster.finish();
 }
 
@@ -335,7 +249,7 @@ fn a_replica_that_has_heard_of_a_vote_waits_for_its_body() {
 /// The same with a light body. The witness says nothing but its answer, and need never come back.
 #[test]
 fn an_answer_is_all_that_a_witness_need_give() {
-    let mut cluster = after_a_rollback();
+    let mut cluster = after_a_rollback(Script::new(3, &[&[1, 2, 3]]));
     [1, 3].into_iter().for_each(|machine| cluster.crash(machine));
     cluster.cut(&[1], &[3]);
     cluster.discard_messages(|parcel, message| parcel.from.0 == 1 && matches!(message, Message::Share(..)));
@@ -350,25 +264,5 @@ fn an_answer_is_all_that_a_witness_need_give() {
     cluster.crash(1);
     cluster.run_until(|cluster| cluster.report(2).serving);
     assert_eq!(cluster.read(3, "k0"), "1,");
-    cluster.finish();
-}
-
-/// 1 cannot say whether all three had voted for the id. But 2 has witnessed nothing higher, and so may vote for it.
-#[test]
-fn a_vote_for_the_id_is_recollected_though_one_of_three_is_cut_off() {
-    let mut cluster = Script::new(4, &[&[1, 2, 3]]);
-    cluster.run_for(ms(10));
-    cluster.back_up(2);
-    cluster.commit(4, &["k0"]);
-    let absence = cluster.isolate(&[3]);
-    [1, 4].into_iter().for_each(|machine| cluster.crash(machine));
-    cluster.roll_back(2);
-    let above_the_id = hold_above_the_id(&mut cluster);
-    [1, 2].into_iter().for_each(|machine| cluster.start(machine));
-    cluster.run_for(ms(3000));
-    assert_eq!((cluster.count(Event::RollbackFound), cluster.count(Event::VoteRecollected)), (0, 1));
-    assert!(cluster.held(above_the_id).is_empty());
-    [above_the_id, absence].into_iter().for_each(|rule| cluster.lift(rule));
-    assert_eq!(cluster.read(1, "k0"), "1,");
     cluster.finish();
 }

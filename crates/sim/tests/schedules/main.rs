@@ -5,6 +5,7 @@ mod feeding;
 mod halves;
 mod holes;
 mod hub;
+mod marks;
 mod recollection;
 mod regressions;
 mod rules;

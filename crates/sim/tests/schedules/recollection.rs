@@ -38,22 +38,17 @@ fn a_belated_vote_revives_nothing_that_a_lost_fence_ruled_out() {
     cluster.finish();
 }
 
-fn after_a_rollback(mut cluster: Script) -> Script {
-    cluster.run_for(ms(10));
-    cluster.back_up(2);
-    let absence = cluster.isolate(&[3]);
-    cluster.commit(1, &["k0"]);
-    cluster.roll_back(2);
+/// The witness has lost power too.
+fn after_a_power_cut(cluster: Script) -> Script {
+    let mut cluster = super::disks::after_a_rollback(cluster);
     cluster.crash(1);
-    cluster.run_for(ms(1));
-    cluster.lift(absence);
     cluster
 }
 
 /// The witness is up all along, and only 5 ms further away than 3. It is 2 that sleeps through its first second.
 #[test]
 fn a_node_that_is_slow_to_start_still_waits_for_its_witness() {
-    let mut cluster = after_a_rollback(Script::new(3, &[&[1, 2, 3]]));
+    let mut cluster = after_a_power_cut(Script::new(3, &[&[1, 2, 3]]));
     cluster.cut(&[1], &[3]);
     cluster.start(1);
     cluster.start(2);
@@ -72,7 +67,7 @@ fn a_node_that_is_slow_to_start_still_waits_for_its_witness() {
 /// The same, but 2 falls asleep once 3 has answered, when its second has begun.
 #[test]
 fn a_node_that_pauses_once_a_majority_has_answered_still_waits_for_its_witness() {
-    let mut cluster = after_a_rollback(Script::new(3, &[&[1, 2, 3]]));
+    let mut cluster = after_a_power_cut(Script::new(3, &[&[1, 2, 3]]));
     cluster.cut(&[1], &[3]);
     let distance = cluster.hold(|parcel| parcel.from.0 == 1);
     [1, 2].into_iter().for_each(|machine| cluster.start(machine));
@@ -90,7 +85,7 @@ fn a_node_that_pauses_once_a_majority_has_answered_still_waits_for_its_witness()
 /// 2 has its witness's answer, body and all, when 3 tells it of a merge.
 #[test]
 fn an_heir_keeps_what_was_recollected() {
-    let mut cluster = after_a_rollback(cluster(&[&[1, 2, 3], &[1, 2, 3]]));
+    let mut cluster = after_a_power_cut(cluster(&[&[1, 2, 3], &[1, 2, 3]]));
     cluster.cut(&[1], &[3]);
     let slow = cluster.discard(|parcel| parcel.to.0 == 2 && parcel.from.0 > 2);
     [1, 2].into_iter().for_each(|machine| cluster.start(machine));
@@ -110,7 +105,7 @@ fn an_heir_keeps_what_was_recollected() {
 /// After a power cut 2 is the first to start, by over a second. Its witness is only a little later than 3.
 #[test]
 fn a_node_that_starts_long_before_the_others_still_waits_for_its_witness() {
-    let mut cluster = after_a_rollback(Script::new(3, &[&[1, 2, 3]]));
+    let mut cluster = after_a_power_cut(Script::new(3, &[&[1, 2, 3]]));
     cluster.crash(3);
     cluster.start(2);
     cluster.run_for(ms(1500));

@@ -1,0 +1,110 @@
+//! What a replica had witnessed, cell by cell, when its last life ended (R14).
+//!
+//! A replica that may have lost a vote must tell whether that vote could have been for the id. One
+//! high mark would leave it in doubt, so these are exact in both directions:
+//!
+//! - *Nothing is missing.* Whatever the journal says was witnessed is covered. An id above the marks
+//!   can be voted for without breaking a promise.
+//! - *Nothing is added.* From the journal's end on, the replica voted above these very marks. An id
+//!   that is not above them never had its vote, and so never took the fast path.
+//!
+//! The second is why a running replica witnesses a timestamp for every cell whenever its journal will not
+//! show which cells it was for: when it has not voted, and when it drops the record or trims its facts.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::attempt::Share;
+use crate::{Cell, OVERHEAD_BYTES, Span, Timestamp};
+
+/// The marks of each part of a range, which may have been a range of its own at the time.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Legacy(Vec<(Span, Arc<Marks>)>);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Marks {
+    /// This one counts for every cell.
+    everywhere: Timestamp,
+    highest: Timestamp,
+    scanned: Timestamp,
+    cells: BTreeMap<Cell, Mark>,
+}
+
+/// The highest timestamps witnessed for a cell.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Mark {
+    any: Timestamp,
+    write: Timestamp,
+}
+
+impl Legacy {
+    pub fn new(span: Span, marks: Marks) -> Self {
+        Self(vec![(span, Arc::new(marks))])
+    }
+
+    /// Takes over as much of another as lies in the span.
+    pub fn inherit(&mut self, former: &Self, span: &Span) {
+        self.0.extend(former.over(span).map(|(part, marks)| (part.intersect(span), marks.clone())));
+    }
+
+    /// Whether the replica was free to vote for the id of this share, whose generation has this span.
+    pub fn allows_id(&self, share: &Share, span: &Span) -> bool {
+        self.over(span).all(|(_, marks)| marks.conflicting(share) < share.id.attempt.time)
+    }
+
+    pub fn weight(&self) -> usize {
+        let cells = self.0.iter().flat_map(|(_, marks)| marks.cells.keys());
+        cells.map(|cell| cell.key().len() + OVERHEAD_BYTES).sum()
+    }
+
+    fn over(&self, span: &Span) -> impl Iterator<Item = &(Span, Arc<Marks>)> {
+        self.0.iter().filter(move |(part, _)| part.overlaps(span))
+    }
+}
+
+impl Marks {
+    pub fn new(everywhere: Timestamp) -> Self {
+        Self { everywhere, highest: everywhere, scanned: everywhere, cells: BTreeMap::new() }
+    }
+
+    pub fn witness(&mut self, share: &Share, at: Timestamp) {
+        if at <= self.everywhere {
+            return;
+        }
+        self.highest = self.highest.max(at);
+        if share.scans().next().is_some() {
+            self.scanned = self.scanned.max(at);
+        }
+        share.for_each_access(|cell, access| {
+            self.cells.entry(cell).or_default().raise(Mark::new(at, access.writes))
+        });
+    }
+
+    /// The highest timestamp that a vote for the share had to be above.
+    fn conflicting(&self, share: &Share) -> Timestamp {
+        let mut conflict = if share.scans().next().is_some() { self.highest } else { self.everywhere };
+        share.for_each_access(|cell, access| {
+            let mark = self.cells.get(&cell).copied().unwrap_or_default();
+            conflict = conflict.max(mark.conflicting(access.writes));
+            conflict = conflict.max(if access.writes { self.scanned } else { conflict });
+        });
+        conflict
+    }
+}
+
+impl Mark {
+    pub fn new(at: Timestamp, writes: bool) -> Self {
+        Self { any: at, write: if writes { at } else { Timestamp(0) } }
+    }
+
+    pub fn raise(&mut self, other: Self) {
+        *self = Self { any: self.any.max(other.any), write: self.write.max(other.write) };
+    }
+
+    /// The highest that conflicts with a write, or with a read.
+    pub fn conflicting(self, writes: bool) -> Timestamp {
+        if writes { self.any } else { self.write }
+    }
+}

@@ -88,5 +88,7 @@ In the protocol. Scripts are in `crates/sim/tests/schedules/regressions.rs`.
   `h7_a_node_that_gets_a_range_back_…`, once epochs spread down a tree. A refusal now stands only if it still holds a moment later.
 - The same for a node whose old disk still showed it as a newcomer: being in no set, it needed no majority, and after a second went on
   having heard nobody. Found by reading. Guarded by `a_newcomer_that_starts_long_before_the_others_still_waits_for_its_witness`.
+- An acknowledged write of the fast path was recovered at another timestamp, if one disk lost its vote, one replica was absent, and the write had been
+  overtaken or its range merged. Found by reading, and cured by [marks](marks.md). Guarded by `…_though_overtaken_and_one_of_three_is_down` and `an_heir_still_votes_for_the_id`.
 - **Not fixed:** under heavy load, a range without a majority crowds out other keys, first in the coordinators and then in the client. Found by
   [the runs under load](../docs/promises.md#under-load). The harness's trials and `lost-majority` pass, at their far lower rates.

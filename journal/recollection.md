@@ -18,7 +18,7 @@ down as a limit. But it takes only one bad disk and one power cut, and three rep
 Two things do not follow from "as if they had come late":
 
 - A lost vote may have completed the fast path, and a late vote would be higher. So if a quorum of the other voters voted for the id,
-  so does the replica. They are a quorum without it, so nothing is ordered wrongly.
+  so does the replica. They are a quorum without it, so nothing is ordered wrongly. (This rule has [since changed](marks.md).)
 - A coordinator may hold an answer from before the restart, and add to it one that a peer gives after the recollection. So letters
   name the boots that their sender has met, and answers from earlier boots are discounted. This is the *crash vector* of Michael,
   Ports, Sharma and Szekeres, "Recovering shared objects without stable storage".
@@ -51,11 +51,8 @@ replica then *knows* of a vote that may be all that is left of an acknowledged w
   unless a disk really lost it. Only undecided attempts can be known to one node alone. Those are few, and come with the answer, up to 1 MiB.
 
 **A lost vote for the fast path, with one of three away.** The one peer voted for the id and cannot say whether all did. Voting higher
-may move an acknowledged write; voting for the id may slip it under something that this replica has witnessed. It now votes for the id
-whenever its disk shows nothing as high, which is so for all but the attempts that were overtaking each other at the point to which the
-disk went back. For those we worked through, and did not build, exact marks for each cell after a restart. They need a second kind of fact,
-a stricter vote in normal running, and still fail on a second restart. Above all, a slip in them would give wrong answers after *ordinary*
-restarts, which today's one high mark rules out at a glance. Waiting for the absent node would stop a range whenever one node is down and another restarts.
+may move an acknowledged write; voting for the id may slip it under something that this replica has witnessed. For a while it voted for the id only if its disk showed
+nothing as high, for fear that a slip in finer marks would give wrong answers after *ordinary* restarts. That left a known way to reorder a write, so it now has [exact marks](marks.md).
 
 **"As if the requests had come late" was wrong too**, in one case. A late request meets the replica's fence, and if the disk has lost
 that fence, a vote revives what a floor elsewhere has ruled out. Casting no vote is no better: had a vote been lost instead, an accept

@@ -90,5 +90,7 @@ In the protocol. Scripts are in `crates/sim/tests/schedules/regressions.rs`.
   having heard nobody. Found by reading. Guarded by `a_newcomer_that_starts_long_before_the_others_still_waits_for_its_witness`.
 - An acknowledged write of the fast path was recovered at another timestamp, if one disk lost its vote, one replica was absent, and the write had been
   overtaken or its range merged. Found by reading, and cured by [marks](marks.md). Guarded by `…_though_overtaken_and_one_of_three_is_down` and `an_heir_still_votes_for_the_id`.
+- A client's message was decoded whole before it was validated, so 4 MiB of empty requests took 500 MB. Found by reading. Guarded by
+  `too_many_steps_are_not_built` and `a_batch_is_read_no_further_than_it_is_taken` ([more](streaming-call.md)).
 - **Not fixed:** under heavy load, a range without a majority crowds out other keys, first in the coordinators and then in the client. Found by
   [the runs under load](../docs/promises.md#under-load). The harness's trials and `lost-majority` pass, at their far lower rates.

@@ -25,3 +25,16 @@ scans and never reads can make a node hold them all.
 **Oversized messages.** tonic answers them with OUT_OF_RANGE, which in our contract means an expired id.
 Raising its limit only moves the edge and makes the node buffer more, so a layer rewrites that one
 status to INVALID_ARGUMENT. It goes by tonic's wording, and `tests/commands/wire.rs` notices if that changes.
+
+**Few bytes, much memory.** An empty request or operation is two bytes on the wire, and about a hundred when decoded. One call of 4 MiB
+raised a node's peak memory by this much:
+
+| | decoded whole | now |
+|---|--:|--:|
+| a batch of two million empty requests | 500 MB | 10 MB |
+| one request of two million empty operations | 300 MB | 4 MB |
+
+A limit on the requests in a batch would have been simpler, and would have changed the contract. So a batch stays encoded, and the stream
+takes one request off it when it has room for one (`crates/api/src/decode.rs`). A request of over 2,000 bytes is first decoded into an
+outline that only counts its steps, which a transfer is too short to pay for. The price: a batch that is garbled halfway has its first
+half run and answered before the stream breaks.

@@ -38,11 +38,7 @@ impl TryFrom<&pb::TransactRequest> for Request {
     type Error = Invalid;
 
     fn try_from(request: &pb::TransactRequest) -> Result<Self, Invalid> {
-        let steps = request.guards.len() + request.operations.len();
-        if !(1..=STEPS_MAX).contains(&steps) {
-            let problem = format!("there are {steps}; send 1 to {STEPS_MAX} in all");
-            return Err(Invalid::new("guards and operations", problem));
-        }
+        count_steps(request.guards.len() + request.operations.len())?;
         let guards = each("guards", &request.guards, guard)?;
         let operations = each("operations", &request.operations, operation)?;
         at_most("request", request.encoded_len(), REQUEST_BYTES_MAX)?;
@@ -58,6 +54,14 @@ impl TryFrom<&pb::GetOutcomeRequest> for Request {
     fn try_from(request: &pb::GetOutcomeRequest) -> Result<Self, Invalid> {
         request_id(request.id.as_ref()).map(if request.peek { Self::Peek } else { Self::Close })
     }
+}
+
+pub(crate) fn count_steps(steps: usize) -> Result<(), Invalid> {
+    if !(1..=STEPS_MAX).contains(&steps) {
+        let problem = format!("there are {steps}; send 1 to {STEPS_MAX} in all");
+        return Err(Invalid::new("guards and operations", problem));
+    }
+    Ok(())
 }
 
 fn each<T, U>(list: &str, items: &[T], check: impl Fn(&T) -> Result<U, Invalid>) -> Result<Vec<U>, Invalid> {

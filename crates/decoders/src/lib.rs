@@ -6,6 +6,7 @@
 use prost::Message;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tessera_api::decode::{Batch, Counted, Decode};
 use tessera_api::{decode_map, limits, pb};
 use tessera_journal::{File, Folder, Journal, MemoryFolder, Options};
 use tessera_protocol::{Entry, Envelope, Key, Operation, Request, Span};
@@ -13,13 +14,17 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// What a client may send, through validation, and the map that founds a cluster.
 pub fn request(bytes: &[u8]) {
-    if let Ok(sent) = pb::TransactRequest::decode(bytes) {
+    if let Ok(Counted(sent)) = Counted::from_wire(bytes.to_vec().into()) {
         Request::try_from(&sent).iter().for_each(keeps_the_contract);
     }
     if let Ok(sent) = pb::GetOutcomeRequest::decode(bytes) {
         Request::try_from(&sent).iter().for_each(keeps_the_contract);
     }
-    _ = (pb::RequestBatch::decode(bytes), pb::ChangeRequest::decode(bytes));
+    let mut batch = Batch::from_wire(bytes.to_vec().into()).unwrap_or_default();
+    while let Ok(Some((_, sent))) = batch.take() {
+        sent.and_then(|sent| Request::try_from(&sent)).iter().for_each(keeps_the_contract);
+    }
+    _ = pb::ChangeRequest::decode(bytes);
     decode_map(bytes).iter().for_each(survives_encoding);
 }
 

@@ -6,10 +6,10 @@ mod admin;
 mod caller;
 mod door;
 mod http;
+mod oversized;
 pub mod process;
 mod store;
 mod stream;
-mod unreadable;
 
 use std::io;
 use std::time::Duration;
@@ -75,7 +75,7 @@ pub async fn serve(
         // Clients that hedge or have short deadlines cancel many calls, and must keep their connection.
         .http2_max_pending_accept_reset_streams(Some(CALLS_PER_CONNECTION_MAX as usize))
         .http2_keepalive_interval(Some(KEEPALIVE))
-        .layer(MapResponseLayer::new(unreadable::reject))
+        .layer(MapResponseLayer::new(oversized::reject))
         .add_service(StoreServer::new(store).max_decoding_message_size(REQUEST_BATCH_BYTES_MAX))
         .add_service(AdminServer::new(admin).max_decoding_message_size(ADMIN_BYTES_MAX))
         .add_service(reflection().build_v1().map_err(io::Error::other)?)

@@ -1,5 +1,6 @@
 //! The service that applications call.
 
+use tessera_api::decode::{Batch, Counted};
 use tessera_api::{outcome_response, pb, transact_response};
 use tessera_node::Handle;
 use tokio_util::sync::CancellationToken;
@@ -15,11 +16,8 @@ pub struct StoreService {
 
 #[tonic::async_trait]
 impl pb::store_server::Store for StoreService {
-    async fn transact(
-        &self,
-        request: Request<pb::TransactRequest>,
-    ) -> Result<Response<pb::TransactResponse>, Status> {
-        let request = Caller::of(&request).admit(request.get_ref())?;
+    async fn transact(&self, request: Request<Counted>) -> Result<Response<pb::TransactResponse>, Status> {
+        let request = Caller::of(&request).admit(&request.get_ref().0)?;
         transact_response(self.node.submit(request).await).map(Response::new)
     }
 
@@ -35,7 +33,7 @@ impl pb::store_server::Store for StoreService {
 
     async fn transact_stream(
         &self,
-        request: Request<Streaming<pb::RequestBatch>>,
+        request: Request<Streaming<Batch>>,
     ) -> Result<Response<Exchange>, Status> {
         let caller = Caller::of(&request).clone();
         Ok(Response::new(Exchange::new(&self.node, caller, request.into_inner(), self.stop.clone())))

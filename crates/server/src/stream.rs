@@ -9,6 +9,7 @@ use std::task::{Context, Poll};
 
 use futures_util::stream::{BoxStream, Stream, StreamExt};
 use prost::Message;
+use tessera_api::decode::{Batch, Tagged};
 use tessera_api::limits::{ANSWER_BYTES_MAX, RESPONSE_BATCH_BYTES_MAX};
 use tessera_api::{pb, transact_response};
 use tessera_node::{Handle, Replies, Submitter, Tag};
@@ -19,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 use tonic::{Status, Streaming};
 
 use crate::Caller;
-use crate::unreadable::unreadable;
+use crate::oversized::oversized;
 
 /// Above what a node admits by default, so that overload is refused and does not queue here.
 const UNANSWERED_MAX: usize = 8192;
@@ -29,11 +30,11 @@ const _: () = assert!(FULL_BATCH_BYTES + ANSWER_BYTES_MAX < RESPONSE_BATCH_BYTES
 
 pub struct Exchange {
     /// `None` once no more requests will be read.
-    incoming: Option<BoxStream<'static, Result<pb::RequestBatch, Status>>>,
+    incoming: Option<BoxStream<'static, Result<Batch, Status>>>,
     /// The error that ended `incoming`. It ends the call once all before it is answered.
     broken: Option<Status>,
     /// The rest of the last batch that was read.
-    unadmitted: std::vec::IntoIter<pb::TaggedRequest>,
+    unadmitted: Batch,
     caller: Caller,
     submitter: Submitter,
     replies: Replies,
@@ -45,12 +46,7 @@ pub struct Exchange {
 }
 
 impl Exchange {
-    pub fn new(
-        node: &Handle,
-        caller: Caller,
-        incoming: Streaming<pb::RequestBatch>,
-        stop: CancellationToken,
-    ) -> Self {
+    pub fn new(node: &Handle, caller: Caller, incoming: Streaming<Batch>, stop: CancellationToken) -> Self {
         let (submitter, replies) = node.stream();
         Self {
             incoming: Some(incoming.take_until(stop.cancelled_owned()).boxed()),
@@ -70,13 +66,10 @@ impl Exchange {
     fn admit(&mut self, context: &mut Context) {
         let mut admitted = vec![];
         while self.unanswered < UNANSWERED_MAX {
-            let Some(pb::TaggedRequest { tag, request }) = self.next_request(context) else { break };
+            let Some((tag, request)) = self.next_request(context) else { break };
             self.unanswered += 1;
-            match self.caller.admit(&request.unwrap_or_default()) {
-                Ok(request) => {
-                    admitted.reserve(1 + self.unadmitted.len().min(UNANSWERED_MAX - self.unanswered));
-                    admitted.push((tag, request));
-                }
+            match request.map_err(Status::from).and_then(|request| self.caller.admit(&request)) {
+                Ok(request) => admitted.push((tag, request)),
                 Err(status) => self.rejected.push(pb::TaggedResponse::new(tag, Err(status))),
             }
         }
@@ -85,19 +78,26 @@ impl Exchange {
         }
     }
 
-    fn next_request(&mut self, context: &mut Context) -> Option<pb::TaggedRequest> {
-        while self.unadmitted.len() == 0 {
+    fn next_request(&mut self, context: &mut Context) -> Option<Tagged> {
+        loop {
+            match self.unadmitted.take() {
+                Ok(Some(request)) => return Some(request),
+                Ok(None) => {}
+                Err(invalid) => self.stop_reading(invalid.into()),
+            }
             match self.incoming.as_mut()?.poll_next_unpin(context) {
                 Poll::Pending => return None,
-                Poll::Ready(Some(Ok(batch))) => self.unadmitted = batch.requests.into_iter(),
+                Poll::Ready(Some(Ok(batch))) => self.unadmitted = batch,
                 Poll::Ready(Some(Err(status))) => {
-                    self.broken = Some(unreadable(&status).map_or(status, Status::from));
-                    self.incoming = None;
+                    self.stop_reading(oversized(&status).map_or(status, Status::from))
                 }
                 Poll::Ready(None) => self.incoming = None,
             }
         }
-        self.unadmitted.next()
+    }
+
+    fn stop_reading(&mut self, reason: Status) {
+        (self.incoming, self.broken) = (None, Some(reason));
     }
 
     fn take_responses(&mut self, context: &mut Context) -> Vec<pb::TaggedResponse> {

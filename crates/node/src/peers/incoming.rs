@@ -140,6 +140,8 @@ async fn deliver<R: Recipient>(
     signer: Option<&Signer>,
     shared: &Shared<R>,
 ) -> Result<(), Break> {
+    // A frame can take far more memory decoded than encoded, so a removed node's are not decoded at all.
+    shared.check(signer, &[])?;
     let mut rest = &buffer[..];
     let messages: Vec<_> = iter::from_fn(|| wire::decode(&mut rest).transpose()).collect::<Result<_, _>>()?;
     shared.check(signer, &messages)?;

@@ -19,3 +19,8 @@ The condition is looked at after every turn, so a range that becomes busy has it
 **What it gave.** With 250 nodes at 0.7 transfers a second on each range, a node sent 72 to 85 letters a second instead of 160, and synced 19 times
 instead of 33. Other changes of that day share in it. **It did nothing for the figure that set us off**: those 52 letters were counted at one transfer in
 15 s on each range, so each still has a round to itself, and they are now 56.
+
+**What it cost the simulator.** A storm lasts 3 to 19 rounds, counted without leisure, and seeds have few attempts. So in the seeds that drew
+a long leisure, little was forgotten while faults lasted, and forgetting is where the deep bugs were. Stretching those storms would thin out
+their attempts and faults, or, at the same density, take about eight times as long. Instead such a seed is run a second time without
+leisure. That is no easier by construction, and a seed takes 48 ms instead of 33. The lopsided merge, which waits for forgetting, now allows for leisure.

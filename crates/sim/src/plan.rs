@@ -74,13 +74,15 @@ pub enum Fault {
     TinyLimits,
     ShortRetention,
     Skew,
+    /// Quiet ranges put off forgetting, as they do in a real cluster.
+    Leisure,
 }
 
 impl Fault {
     /// How often it strikes, relative to the others. Those with none hold for a whole run.
     fn weight(self) -> u32 {
         match self {
-            Self::Death | Self::TinyLimits | Self::ShortRetention | Self::Skew => 0,
+            Self::Death | Self::TinyLimits | Self::ShortRetention | Self::Skew | Self::Leisure => 0,
             Self::CrashAll | Self::Resize | Self::Disown | Self::Wipe | Self::Corruption => 1,
             Self::Move | Self::MoveBack | Self::Crash | Self::Ambush | Self::Stall | Self::Censorship => 6,
             _ => 2,
@@ -141,7 +143,7 @@ impl Plan {
             &mut Rng::with_seed(!seed),
             [(Fault::Relapse, share), (Fault::LopsidedMerge, 6), (Fault::Ordeal, share)],
         );
-        let is_extra = |fault| extras.iter().any(|&(extra, _)| extra == fault);
+        let is_extra = |fault| fault == Fault::Leisure || extras.iter().any(|&(extra, _)| extra == fault);
         let drawn = Fault::iter().filter(|&fault| !is_extra(fault)).filter_map(|fault| {
             let share = if matches!(fault, Fault::Move | Fault::StalledAttempts | Fault::TinyLimits) {
                 25 + share
@@ -151,8 +153,7 @@ impl Plan {
             rng.percent(share).then(|| (fault, fault.weight() * rng.u32(1..=3)))
         });
         let extras = extras.iter().filter(|(_, share)| apart.percent(*share)).map(|&(fault, _)| (fault, 4));
-        let faults: Vec<_> = drawn.chain(extras).filter(|&(fault, _)| allowed(fault)).collect();
-        let has = |wanted| faults.iter().any(|&(fault, _)| fault == wanted);
+        let mut faults: Vec<_> = drawn.chain(extras).filter(|&(fault, _)| allowed(fault)).collect();
 
         let founders = rng.one_of(&[3, 3, 4, 4, 4, 5, 5, 5, 6, 7]);
         let replicas = if founders >= 5 && rng.percent(25) { 5 } else { 3 };
@@ -160,7 +161,13 @@ impl Plan {
         let keys =
             Keys { prefix: "k".into(), slots: rng.usize(1..=6), writes_per_group: None, value_bytes_max };
         let [hop, sync, access] = [(); 3].map(|()| rng.spread(us(50)..=ms(2)));
-        let timing = draw_timing(rng, hop.max(sync).max(access));
+        let mut timing = draw_timing(rng, hop.max(sync).max(access));
+        if allowed(Fault::Leisure) && !timing.leisure.is_zero() {
+            faults.push((Fault::Leisure, 0));
+        } else {
+            timing.leisure = Duration::ZERO;
+        }
+        let has = |wanted| faults.iter().any(|&(fault, _)| fault == wanted);
         let (tiny, short_retention) = (draw_tiny_limits(rng), rng.spread(ms(100)..=ms(2000)));
         let storm = (timing.fence + timing.quiet * 4) * rng.u32(3..20);
         let mut plan = Self {
@@ -215,7 +222,7 @@ impl Plan {
 
     /// How long a quorum takes to forget an attempt without a straggler.
     pub fn time_to_forget(&self) -> Duration {
-        (self.timing.straggler + self.timing.fence) * 3
+        (self.timing.straggler + self.timing.fence + self.timing.leisure) * 3
     }
 
     /// Default timing and no faults. Range N + 1 holds the group `kN`, on the nodes given.
@@ -323,7 +330,6 @@ fn draw_tiny_limits(rng: &mut Rng) -> Limits {
         request_bytes: either(&[8 << 10], usual.request_bytes, 20),
         record_bytes: either(&[8 << 10, 32 << 10], usual.record_bytes, 20),
         unstored_bytes: either(&[1 << 10, 8 << 10], usual.unstored_bytes, 20),
-
         checkpoint_bytes: either(&[2 << 10, 8 << 10, 32 << 10], usual.checkpoint_bytes, 70),
         chunk_bytes: either(&[1, 128, 1 << 10], usual.chunk_bytes, 70),
         tail_bytes: either(&[64, 512], usual.tail_bytes, 50),

@@ -2,12 +2,24 @@
 
 use std::time::Duration;
 
-use tessera_sim::{Campaign, Plan, Trace, run};
+use tessera_sim::{Campaign, Fault, Plan, Trace, run};
 
 #[test]
 fn a_few_thousand_seeds_pass_and_reach_every_path() {
     let findings = Campaign::new(0..3000).run(|_| {});
     assert!(findings.failed() == 0 && findings.unreached().is_empty(), "{findings}");
+}
+
+#[test]
+fn a_seed_without_leisure_has_the_same_faults_and_needs_less_time_to_forget() {
+    let leisurely: Vec<_> = (0..100).map(Plan::draw).filter(|plan| plan.has(Fault::Leisure)).collect();
+    assert!(!leisurely.is_empty());
+    for plan in leisurely {
+        let brisk = Plan::draw_among(plan.seed, |fault| fault != Fault::Leisure);
+        assert!(brisk.timing.leisure.is_zero() && plan.faults.starts_with(&brisk.faults));
+        assert_eq!((&plan.layout, plan.jobs, plan.lull), (&brisk.layout, brisk.jobs, brisk.lull));
+        assert!(plan.time_to_forget() > brisk.time_to_forget() + plan.timing.leisure);
+    }
 }
 
 #[test]

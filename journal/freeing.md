@@ -19,7 +19,8 @@ never waited for room, and the table did not hold a load up for long.
    Both nearly vanished with `MIMALLOC_PURGE_DELAY=-1`. In this virtual machine, memory that was handed back is slow to touch again.
 
 **Decision.** Deleted tables are held open and truncated 2 MiB at a time. RocksDB has a pacer of its own, but the Rust binding
-does not offer it. Cleared spans wait until they are a fifth of the store, or the disk is nearly full. No space is reserved.
+does not offer it. The backlog's files, of 64 MiB, go the same way, unless the disk is full; that came later, and was not measured.
+Cleared spans wait until they are a fifth of the store, or the disk is nearly full. No space is reserved.
 Sealing reads a copy's short keys back. A drained buffer leaves its leaves to the next.
 
 **Compaction**, in µs of CPU for each transfer, straight after the opening of the accounts. One run each, on a shared machine.

@@ -13,16 +13,19 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tessera_protocol::disk::BlockId;
 
+use crate::shredder::Shredder;
 use crate::{checksum, folder};
 
 /// The oldest blocks are dropped a file at a time, and a file holds about this share of the budget.
 const FILES: u64 = 16;
+const EXTENSION: &str = "blocks";
 
 pub struct Backlog {
     folder: PathBuf,
     budget_bytes: u64,
     /// Oldest first.
     runs: VecDeque<Run>,
+    shredder: Shredder,
 }
 
 /// One file of blocks with consecutive numbers.
@@ -45,9 +48,11 @@ impl Run {
 
 impl Backlog {
     pub fn open(folder: PathBuf, budget_bytes: u64) -> io::Result<Self> {
+        let shredder = Shredder::new(folder.clone(), EXTENSION);
+        shredder.watch();
         folder::remove(&folder)?;
         fs::create_dir(&folder)?;
-        Ok(Self { folder, budget_bytes, runs: VecDeque::new() })
+        Ok(Self { folder, budget_bytes, runs: VecDeque::new(), shredder })
     }
 
     fn bytes(&self) -> u64 {
@@ -57,7 +62,8 @@ impl Backlog {
     pub fn spill(&mut self, id: BlockId, block: &impl Serialize) {
         let encoded = checksum::append(postcard::to_stdvec(block).expect("blocks can be encoded"));
         if self.append(id, &encoded).is_err() {
-            // The disk may be full, and the journal needs the room more.
+            // The disk may be full, and the journal needs the room more, and at once.
+            self.runs.iter().for_each(|run| _ = run.file.set_len(0));
             while self.drop_oldest() {}
         }
     }
@@ -91,12 +97,13 @@ impl Backlog {
 
     fn drop_oldest(&mut self) -> bool {
         let Some(run) = self.runs.pop_front() else { return false };
+        self.shredder.watch();
         fs::remove_file(self.path(run.first)).ok();
         true
     }
 
     fn path(&self, first: BlockId) -> PathBuf {
-        self.folder.join(first.0.to_string())
+        self.folder.join(format!("{}.{EXTENSION}", first.0))
     }
 }
 
@@ -124,5 +131,21 @@ mod tests {
 
         Backlog::open(folder.clone(), 10_000).unwrap();
         assert_eq!(fs::read_dir(folder).unwrap().count(), 0);
+    }
+
+    #[test]
+    fn a_dropped_file_is_freed_in_steps() {
+        const FILE_BYTES: u64 = 8 << 20;
+        let directory = tempfile::tempdir().unwrap();
+        let mut backlog = Backlog::open(directory.path().join("backlog"), FILE_BYTES).unwrap();
+        let block = vec![0; FILE_BYTES as usize];
+        backlog.append(BlockId(0), &block).unwrap();
+        let oldest = backlog.runs[0].file.try_clone().unwrap();
+        backlog.append(BlockId(1), &block).unwrap();
+        let mut lengths = (0..6000).map(|_| {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+            oldest.metadata().unwrap().len()
+        });
+        assert!(lengths.any(|bytes| (1..FILE_BYTES).contains(&bytes)));
     }
 }

@@ -12,6 +12,7 @@
 //! copy       spans on their way between stores
 //! reclaim    clears spans, and gives their space back
 //! backlog    blocks for peers that were away
+//! shredder   frees deleted files a little at a time
 //! ```
 //!
 //! On disk:
@@ -33,6 +34,7 @@ mod options;
 mod read;
 mod reclaim;
 mod rows;
+mod shredder;
 mod tables;
 
 use std::fs::{self, File, TryLockError};

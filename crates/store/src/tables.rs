@@ -1,12 +1,11 @@
 //! The open RocksDB, and the few ways in which the other modules reach into it.
 //!
 //! It shares a disk with the journal, for whose syncs every transaction waits. So what it writes has a
-//! [pace], and what it deletes goes through a [shredder].
+//! [pace], and what it deletes goes through a [`Shredder`].
 
 mod compaction;
 mod expiry;
 mod pace;
-mod shredder;
 mod times;
 pub mod tuning;
 
@@ -24,9 +23,9 @@ use tessera_protocol::Position;
 use self::compaction::Filters;
 use self::expiry::Expiry;
 use self::pace::Pace;
-use self::shredder::Shredder;
 pub use self::times::Times;
 use crate::cell::{Bounds, Family};
+use crate::shredder::Shredder;
 use crate::{Error, Options};
 
 const FOLDER_PREFIX: &str = "rows-";
@@ -66,8 +65,13 @@ impl Tables {
         let times =
             db.get(TIMES)?.map_or_else(|| Ok(Times::default()), |stored| postcard::from_bytes(&stored));
         let times = times.map_err(|_| Error::Corrupt("the times of its outcomes are unreadable".into()))?;
-        let tables =
-            Self { db, expiry, times: times.into(), shredder: Shredder::new(parent.join(FOLDER)), pace };
+        let tables = Self {
+            db,
+            expiry,
+            times: times.into(),
+            shredder: Shredder::new(parent.join(FOLDER), "sst"),
+            pace,
+        };
         tables.set_pace();
         Ok(tables)
     }

@@ -1,13 +1,13 @@
-//! Frees the blocks of deleted tables a little at a time.
+//! Frees the blocks of deleted files a little at a time.
 //!
-//! A compaction ends by deleting hundreds of megabytes at once, and a disk that is told of freed blocks
-//! syncs no journal until it has dealt with them. A file keeps its blocks for as long as it is open. So
-//! while the folder is changing, a thread holds its tables open, and slowly truncates those that have
-//! lost their last name. A table that it misses is freed all at once, which costs only time.
+//! A compaction or a full backlog deletes tens or hundreds of megabytes at once, and a disk that is told of
+//! freed blocks syncs no journal until it has dealt with them. A file keeps its blocks for as long as it is
+//! open. So while a folder is changing, a thread holds its files open, and slowly truncates those that have
+//! lost their last name. A file that it misses is freed all at once, which costs only time.
 
 use std::collections::{HashMap, VecDeque};
 use std::fs::{self, File};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{DirEntryExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 use std::thread;
@@ -27,19 +27,22 @@ type Needed = Mutex<Option<Instant>>;
 
 pub struct Shredder {
     folder: PathBuf,
+    extension: &'static str,
     needed: Arc<Needed>,
 }
 
 impl Shredder {
-    pub fn new(folder: PathBuf) -> Self {
-        Self { folder, needed: Arc::default() }
+    /// For the files in the folder that have this extension.
+    pub fn new(folder: PathBuf, extension: &'static str) -> Self {
+        Self { folder, extension, needed: Arc::default() }
     }
 
-    /// Call it before whatever may lead to tables being deleted.
+    /// Call it before whatever may lead to files being deleted.
     pub fn watch(&self) {
         let mut needed = self.needed.lock();
         if needed.is_none() {
-            let (mut files, shared) = (Files::new(self.folder.clone()), Arc::downgrade(&self.needed));
+            let (mut files, shared) =
+                (Files::new(self.folder.clone(), self.extension), Arc::downgrade(&self.needed));
             let thread = thread::Builder::new().name("store-shred".into());
             if !files.look() || thread.spawn(move || run(files, &shared)).is_err() {
                 return;
@@ -67,36 +70,38 @@ fn run(mut files: Files, needed: &Weak<Needed>) {
 
 struct Files {
     folder: PathBuf,
-    named: HashMap<PathBuf, File>,
+    extension: &'static str,
+    /// By inode, since a name may be given to another file.
+    named: HashMap<u64, File>,
     /// Each with the bytes that it still has.
     deleted: VecDeque<(File, u64)>,
 }
 
 impl Files {
-    fn new(folder: PathBuf) -> Self {
-        Self { folder, named: HashMap::new(), deleted: VecDeque::new() }
+    fn new(folder: PathBuf, extension: &'static str) -> Self {
+        Self { folder, extension, named: HashMap::new(), deleted: VecDeque::new() }
     }
 
-    /// Returns whether it found a new table that is too large for one step.
+    /// Returns whether it found a new file that is too large for one step.
     fn look(&mut self) -> bool {
         let (mut unlisted, mut found) = (std::mem::take(&mut self.named), false);
         for entry in fs::read_dir(&self.folder).into_iter().flatten().flatten() {
-            let path = entry.path();
-            if let Some(file) = unlisted.remove(&path) {
-                self.named.insert(path, file);
-            } else if path.extension().is_some_and(|extension| extension == "sst")
+            let (path, inode) = (entry.path(), entry.ino());
+            if let Some(file) = unlisted.remove(&inode) {
+                self.named.insert(inode, file);
+            } else if path.extension().is_some_and(|extension| extension == self.extension)
                 && entry.metadata().is_ok_and(|metadata| metadata.len() > STEP_BYTES_MIN)
                 && let Ok(file) = File::options().write(true).open(&path)
             {
-                self.named.insert(path, file);
+                self.named.insert(inode, file);
                 found = true;
             }
         }
-        for (path, file) in unlisted {
+        for (inode, file) in unlisted {
             match file.metadata() {
                 Ok(metadata) if metadata.nlink() == 0 => self.deleted.push_back((file, metadata.len())),
                 // It has another name, in a staged copy or in somebody's backup.
-                Ok(_) => _ = self.named.insert(path, file),
+                Ok(_) => _ = self.named.insert(inode, file),
                 Err(_) => {}
             }
         }
@@ -127,7 +132,7 @@ mod tests {
         let bytes = || file.metadata().unwrap().len();
         file.set_len(3 * STEP_BYTES_MIN).unwrap();
         fs::hard_link(&table, &link).unwrap();
-        let mut files = Files::new(folder.path().into());
+        let mut files = Files::new(folder.path().into(), "sst");
         assert!(files.look() && !files.step());
 
         fs::remove_file(table).unwrap();

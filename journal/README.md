@@ -34,6 +34,7 @@ One note for each large choice: the problem, the options that were tried, and th
 - [The shape of the Python client](python-client.md)
 - [Repairing a short rollback, since it cannot be detected](recollection.md)
 - [Telling whether a lost vote was for the fast path](marks.md)
+- [A change is refused only by the newest map](refusals.md)
 - [A node that comes back must not slow the others](returning.md)
 - [One-core machines: packets cost more than transfers](separate-machines.md)
 - [Setting a disk aside](setting-a-disk-aside.md)

@@ -85,7 +85,8 @@ In the protocol. Scripts are in `crates/sim/tests/schedules/regressions.rs`.
 - A node that started over a second before its peers had spent its patience, and went on with the first to come up, without its witness.
   Found by reading. Guarded by `a_node_that_starts_long_before_the_others_still_waits_for_its_witness`.
 - A move was refused as busy by a node that was 10 µs short of the epoch which ended the last one, though its operator had seen that end. Found by
-  `h7_a_node_that_gets_a_range_back_…`, once epochs spread down a tree. A refusal now stands only if it still holds a moment later.
+  `h7_a_node_that_gets_a_range_back_…`, once epochs spread down a tree. A refusal now stands only once its map is
+  [known to be the newest](refusals.md). Guarded by `a_node_with_an_old_map_refuses_no_change_…`.
 - The same for a node whose old disk still showed it as a newcomer: being in no set, it needed no majority, and after a second went on
   having heard nobody. Found by reading. Guarded by `a_newcomer_that_starts_long_before_the_others_still_waits_for_its_witness`.
 - An acknowledged write of the fast path was recovered at another timestamp, if one disk lost its vote, one replica was absent, and the write had been

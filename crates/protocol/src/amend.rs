@@ -3,6 +3,9 @@
 //! There is no second consensus protocol. The next epoch is an ordinary transaction on the system
 //! range, guarded by the number of the last. The replicas that apply it adopt the new map and spread
 //! it, so the proposer may die at any point. It learns whether it won by seeing which delta came next.
+//!
+//! An operator may know of an epoch that is still on its way here. So a change is refused only once that
+//! same guard has held, with or without a delta behind it: the map that refused it was the newest.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,22 +32,38 @@ pub(crate) fn delta_in(cells: &Cells) -> Option<Delta> {
     Some(postcard::from_bytes(value.as_ref()?).expect("the system range holds a delta"))
 }
 
+/// Commits only while `epoch` is the newest, and then makes the delta the next.
+fn amendment(epoch: Epoch, delta: Option<&Delta>) -> Transaction {
+    let (key, count) = (Key::new(COUNT_KEY), epoch.0 as i64 - 1);
+    let guards = [Test::AtLeast(count), Test::AtMost(count)].map(|test| Guard { key: key.clone(), test });
+    let operations = delta.map_or_else(Vec::new, |delta| {
+        let encoded = Value::new(postcard::to_stdvec(delta).expect("a delta can be encoded"));
+        vec![Operation::Add(key, 1), Operation::Put(Key::new(DELTA_KEY), encoded)]
+    });
+    Transaction { id: None, guards: guards.into(), operations }
+}
+
 /// Gathers all the changes that a node wants into one epoch at a time.
 #[derive(Default)]
 pub(crate) struct Amender {
     pending: Vec<Wish>,
-    /// Refused by a map that may be a moment old, and to be tried once more.
-    doubted: Vec<Wish>,
+    /// Refused by the map that the submitted transaction is guarded by, which may be old.
+    doubted: Vec<(Wish, Refusal)>,
     referred: Vec<Referral>,
     /// The delta for the next epoch, and the wishes that are in it.
     drafted: Option<(Arc<Delta>, Vec<Wish>)>,
-    /// The delta that the coordinator is working on, which may be for an epoch that is past.
-    submitted: Option<Arc<Delta>>,
-    submitted_at: Instant,
+    submitted: Option<Submission>,
     resume_at: Instant,
     /// A node that wrote epoch after epoch would always know the newest first, and shut operators at
     /// other nodes out. So its own wishes wait at least as long as its last epoch took.
     yield_until: Instant,
+}
+
+/// What the coordinator is working on.
+struct Submission {
+    /// It may be for an epoch that is past. Without one, the transaction only tests the epoch.
+    delta: Option<Arc<Delta>>,
+    at: Instant,
 }
 
 #[derive(Clone, Copy)]
@@ -65,8 +84,6 @@ struct Wish {
     change: Change,
     /// `None` for the node's own wishes, which it repeats for as long as it has them.
     asker: Option<Asker>,
-    /// Its asker may have heard of an epoch that is still on its way here.
-    refusable_at: Instant,
     deadline: Instant,
 }
 
@@ -82,8 +99,7 @@ impl Wish {
 
 impl Amender {
     pub fn wish(&mut self, context: &mut Context, asker: Option<Asker>, change: Change) {
-        let (now, timing) = (context.now(), &context.timing);
-        let wish = Wish { change, asker, refusable_at: now + timing.quiet, deadline: now + timing.request };
+        let wish = Wish { change, asker, deadline: context.now() + context.timing.request };
         let mut known = self.pending.iter().chain(self.drafted.iter().flat_map(|(_, wishes)| wishes));
         if self.pending.len() + self.doubted.len() >= PENDING_MAX {
             wish.answer(context, Err(Refusal::Unknown));
@@ -121,7 +137,6 @@ impl Amender {
     /// The transaction to run now, if any.
     pub fn next_request(&mut self, context: &mut Context) -> Option<Request> {
         let now = context.now();
-        self.pending.extend(self.doubted.extract_if(.., |wish| wish.refusable_at <= now));
         if self.is_idle() || self.submitted.is_some() || now < self.resume_at {
             return None;
         }
@@ -135,34 +150,46 @@ impl Amender {
             self.resolve(context, |wish, context| wish.answer(context, Err(Refusal::Unknown)));
         }
         if self.drafted.is_none() {
-            let (delta, results) = context.map.draft(self.pending.iter().map(|wish| &wish.change));
-            let mut wishes = Vec::new();
-            for (wish, result) in self.pending.drain(..).zip(results) {
-                match result {
-                    Ok(()) => wishes.push(wish),
-                    Err(_) if wish.asker.is_some() && now < wish.refusable_at => {
-                        context.wake(wish.refusable_at, Timer::Amend);
-                        self.doubted.push(wish);
-                    }
-                    Err(refusal) => wish.answer(context, Err(refusal)),
-                }
-            }
-            self.drafted = Some((Arc::new(delta?), wishes));
+            self.draft(context);
         }
-        let delta = self.submitted.insert(self.drafted.as_ref()?.0.clone());
-        self.submitted_at = now;
-        let (key, count) = (Key::new(COUNT_KEY), delta.epoch().0 as i64 - 2);
-        let guards = [Test::AtLeast(count), Test::AtMost(count)].map(|test| Guard { key: key.clone(), test });
-        let encoded = Value::new(postcard::to_stdvec(&**delta).expect("a delta can be encoded"));
-        let operations = vec![Operation::Add(key, 1), Operation::Put(Key::new(DELTA_KEY), encoded)];
-        Some(Request::Transact(Transaction { id: None, guards: guards.into(), operations }))
+        let delta = self.drafted.as_ref().map(|(delta, _)| delta.clone());
+        if delta.is_none() && self.doubted.is_empty() {
+            return None;
+        }
+        let transaction = amendment(context.map.epoch(), delta.as_deref());
+        self.submitted = Some(Submission { delta, at: now });
+        Some(Request::Transact(transaction))
+    }
+
+    fn draft(&mut self, context: &Context) {
+        let (delta, results) = context.map.draft(self.pending.iter().map(|wish| &wish.change));
+        let mut wishes = Vec::new();
+        for (wish, result) in self.pending.drain(..).zip(results) {
+            match result {
+                Ok(()) => wishes.push(wish),
+                Err(refusal) if wish.asker.is_some() => self.doubted.push((wish, refusal)),
+                Err(_) => {}
+            }
+        }
+        self.drafted = delta.map(|delta| (Arc::new(delta), wishes));
     }
 
     /// Returns the delta if it is now known to be the next epoch.
     pub fn on_reply(&mut self, context: &mut Context, reply: &Reply) -> Option<Arc<Delta>> {
-        let delta = self.submitted.take()?;
-        if matches!(reply, Ok(Answer::Ran { outcome, .. }) if outcome.verdict == Verdict::Committed) {
-            let took = (context.now() - self.submitted_at).min(context.timing.quiet * 4);
+        let Submission { delta, at } = self.submitted.take()?;
+        let committed =
+            matches!(reply, Ok(Answer::Ran { outcome, .. }) if outcome.verdict == Verdict::Committed);
+        for (wish, refusal) in self.doubted.drain(..) {
+            // With no word from the system range, this node's own map is the best reason to be had.
+            if committed || wish.deadline <= context.now() {
+                wish.answer(context, Err(refusal));
+            } else {
+                self.pending.push(wish);
+            }
+        }
+        if committed {
+            let delta = delta?;
+            let took = (context.now() - at).min(context.timing.quiet * 4);
             self.yield_until = context.now() + took.max(REST_PER_MEMBER * context.map.member_count() as u32);
             context.wake(self.yield_until, Timer::Amend);
             return Some(delta);
@@ -190,7 +217,7 @@ impl Amender {
     pub fn abandon(&mut self, context: &mut Context) {
         self.on_epoch(context, None);
         self.expire(context, context.now() + context.timing.request);
-        self.pending.append(&mut self.doubted);
+        self.pending.extend(self.doubted.drain(..).map(|(wish, _)| wish));
         self.pending.drain(..).for_each(|wish| wish.answer(context, Err(Refusal::Unknown)));
     }
 

@@ -1,6 +1,6 @@
 //! Bugs that Tessera once had.
 
-use tessera_protocol::map::{Change, Standing};
+use tessera_protocol::map::{Change, Reason, Standing};
 use tessera_protocol::message::{Message, ToProposer, ToRange, ToShare};
 use tessera_protocol::report::{Condition, Event};
 use tessera_protocol::{
@@ -412,5 +412,23 @@ fn an_idle_replica_catches_up_after_a_long_partition() {
     cluster.lift(mute);
     cluster.run_for(ms(15_000));
     assert_eq!(cluster.count(Event::BlockReplayed), 1);
+    cluster.finish();
+}
+
+/// 5 hears nothing for far longer than any pause would allow for, so its map still has the range moving.
+#[test]
+fn a_node_with_an_old_map_refuses_no_change_that_the_newest_allows() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    let copy = cluster.discard_messages(|_, message| asks_for_help(message));
+    cluster.begin_move(OPERATOR, 1, 3, 4);
+    cluster.run_until(|cluster| cluster.node(5).map().is_some_and(|map| map.moving().next().is_some()));
+    let deaf = cluster.hold(|parcel| parcel.to.0 == 5);
+    cluster.lift(copy);
+    cluster.run_until(|cluster| cluster.map().moving().next().is_none());
+    let (range, from, to) = (RangeId(1), Some(NodeId(4)), Some(NodeId(3)));
+    cluster.propose(5, Change::Move { range, from, to, reason: Reason::Operator });
+    cluster.run_for(ms(500));
+    cluster.lift(deaf);
+    cluster.run_until(|cluster| cluster.map().moving().next().is_some());
     cluster.finish();
 }

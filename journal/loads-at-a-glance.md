@@ -3,7 +3,8 @@
 **Problem.** The threads that load cells were woken for nearly every turn, and at low rates the waking was most of their cost.
 
 **Decision.** The core thread answers what needs no search: a balance among the recent values, and an outcome that neither the
-buffers' filters nor the tables' times allow. It only tries the locks. The rest, or all if a lock is taken, goes to the threads.
+buffers' filters nor the tables' times allow. It only tries the locks. The rest, or all if a lock is taken, goes to the threads,
+which wait for the lock and look among the recent values too.
 So that the locks are seldom taken, the writer encodes rows, misses the cache and grows the table of recent values outside them.
 
 Three nodes in memory, a million accounts, 6,000 transfers/s, three runs of 8 s each in turn on a busy machine; µs a transfer:

@@ -17,8 +17,8 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use rocksdb::WriteBatch;
-use tessera_protocol::Span;
 use tessera_protocol::disk::Writes;
+use tessera_protocol::{Row, Span};
 
 use self::buffer::Buffer;
 pub use self::buffer::Cursor;
@@ -80,6 +80,11 @@ impl Rows {
     /// Take them before looking in the tables.
     pub fn buffers(&self) -> Buffers {
         self.buffers.read().clone()
+    }
+
+    /// The row, if it is among the recent values.
+    pub fn recent(&self, family: Family, key: &[u8]) -> Option<Row> {
+        (family == Family::Short).then(|| self.recent.read().row(key))?
     }
 
     pub fn newest(&self) -> Arc<Buffer> {

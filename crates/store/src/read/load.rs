@@ -1,4 +1,4 @@
-//! Searches for single cells: in the buffers, and then in RocksDB for all the others together.
+//! Searches for single cells: among the recent values, in the buffers, and then in RocksDB for all the others together.
 
 use rocksdb::ReadOptions;
 use tessera_protocol::disk::ReadId;
@@ -15,6 +15,10 @@ pub fn load(rows: &Rows, cells: &[(ReadId, Cell)]) -> Result<Vec<(ReadId, Option
     let mut unbuffered = Family::ALL.map(|_| Vec::new());
     for ((_, cell), (_, row)) in cells.iter().zip(&mut loaded) {
         let (family, key) = (Family::of(cell), cell::key(cell));
+        *row = rows.recent(family, &key);
+        if row.is_some() {
+            continue;
+        }
         match buffers.iter().find_map(|buffer| buffer.get(family, &key, |stored| family.decode_row(stored))) {
             Some(buffered) => *row = buffered.transpose()?,
             None if rows.tables.times.read().may_hold(family, &key) => {

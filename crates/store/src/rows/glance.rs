@@ -54,7 +54,7 @@ impl<'a> Glance<'a> {
     /// `None` if it takes a search to tell.
     fn row(&self, family: Family, key: &[u8]) -> Option<Option<Row>> {
         match family {
-            Family::Short => family.decode_row(self.recent.get(key)?).ok().map(Some),
+            Family::Short => self.recent.row(key).map(Some),
             Family::Long => None,
             Family::Outcomes => {
                 let may_be_buffered = self.buffers.iter().any(|buffer| buffer.may_hold(key));

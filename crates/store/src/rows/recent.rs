@@ -12,11 +12,12 @@ use std::collections::BTreeSet;
 use std::mem;
 
 use rangemap::RangeMap;
-use tessera_protocol::{Key, Span};
+use tessera_protocol::{Key, Row, Span};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::log::Log;
 use super::warm::warm;
+use crate::cell::Family;
 
 const SET_BYTES: usize = 256;
 const HEADER_BYTES: usize = 6;
@@ -56,12 +57,12 @@ impl Recent {
         warm(keys.map(|key| &self.set(key).0[..]).collect::<Vec<_>>());
     }
 
-    /// The stored row. `None` says nothing about the key.
-    pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
+    /// `None` says nothing about the key.
+    pub fn row(&self, key: &[u8]) -> Option<Row> {
         let entry = self.set(key).entries().find(|entry| entry.key() == key)?;
         let is_current = entry.era() == self.era
             || self.eras_began.get(&Key::new(key)).is_none_or(|began| entry.era() >= *began);
-        is_current.then(|| entry.stored())
+        is_current.then(|| Family::Short.decode_row(entry.stored()).ok())?
     }
 
     /// Returns the shards that should now grow.

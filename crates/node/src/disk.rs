@@ -47,7 +47,7 @@ enum JournalJob {
 
 impl JournalJob {
     fn entries(&self) -> usize {
-        if let Self::Work(JournalWork::Append(_, entries)) = self { entries.len() } else { 0 }
+        if let Self::Work(work) = self { work.entries().len() } else { 0 }
     }
 }
 

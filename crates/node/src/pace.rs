@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use tessera_protocol::Output;
-use tessera_protocol::disk::{JournalWork, ReadWork};
+use tessera_protocol::disk::ReadWork;
 
 /// Turns are not spaced below this share of the busy rate.
 const QUIET_SHARE: f64 = 0.25;
@@ -43,10 +43,7 @@ impl Pace {
 
 /// Counts what grows with the number of transactions, and not with their size or with copies.
 pub fn work_in(output: &Output) -> usize {
-    let entries = output.journal.iter().map(|work| match work {
-        JournalWork::Append(_, entries) => entries.len(),
-        JournalWork::Trim(_) => 0,
-    });
+    let entries = output.journal.iter().map(|work| work.entries().len());
     let loads = output.reads.iter().map(|work| match work {
         ReadWork::Load(cells) => cells.len(),
         _ => 0,

@@ -22,6 +22,15 @@ pub enum JournalWork {
     Trim(Position),
 }
 
+impl JournalWork {
+    pub fn entries(&self) -> &[Entry] {
+        match self {
+            Self::Append(_, entries) => entries,
+            Self::Trim(_) => &[],
+        }
+    }
+}
+
 /// Work that changes the store, done in order.
 #[derive(Debug)]
 pub enum StoreWork {

@@ -153,9 +153,13 @@ impl Context {
             || self.journal.pending_bytes > 2 * self.limits.unstored_bytes.max(4 << 20)
     }
 
-    /// Its boot is synced, and its disk has not stalled since.
+    /// A peer must never see a boot that a crash could take back.
+    pub fn boot_is_synced(&self) -> bool {
+        self.journal.synced() >= self.chain.current().start
+    }
+
     pub fn may_write_letters(&self) -> bool {
-        self.journal.synced() >= self.chain.current().start && !self.disk_has_stalled()
+        self.boot_is_synced() && !self.disk_has_stalled()
     }
 
     /// Catching up goes no faster than this allows, or a slow disk would be given enough to stall.

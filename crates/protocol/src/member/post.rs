@@ -14,12 +14,11 @@ impl Member {
     pub(super) fn post(&mut self) {
         let boot = self.context.chain.current();
         self.context.hurry_lazy_links();
-        // A peer must never see a boot that a crash could take back.
-        if self.context.journal.synced() < boot.start {
+        if !self.context.boot_is_synced() {
             return;
         }
         self.journal_sightings();
-        let mute = self.context.disk_has_stalled();
+        let mute = !self.context.may_write_letters();
         let reply_to = self
             .context
             .map

@@ -71,7 +71,6 @@ pub struct Limits {
     pub record_bytes: usize,
     /// Bytes journaled but not yet in the store. Beyond this replicas refuse to vote.
     pub unstored_bytes: usize,
-
     /// Ranges of one attempt that deal with each other directly. More go through one of them.
     pub direct_ranges: usize,
     /// Bytes of journal between checkpoints.
@@ -98,7 +97,6 @@ impl Default for Limits {
             request_bytes: 128 << 20,
             record_bytes: 1 << 30,
             unstored_bytes: 256 << 20,
-
             direct_ranges: 8,
             checkpoint_bytes: 256 << 20,
             backlog_bytes: 1 << 30,

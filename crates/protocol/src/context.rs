@@ -19,7 +19,6 @@ use crate::journal::{Fact, Journal};
 use crate::link::Link;
 use crate::map::{Change, Delta, Map};
 use crate::message::Message;
-
 use crate::report::{Counters, Event};
 use crate::{
     BootId, CallId, Cell, Config, HashMap, Instant, Limits, NodeId, Now, Output, Position, RangeId, Row,
@@ -34,7 +33,6 @@ pub(crate) struct Context {
     pub limits: Limits,
     pub map: Map,
     pub clock: Clock,
-
     /// When this node last missed a letter, or one of its replicas fell behind.
     pub disturbed_at: Instant,
     /// Counts turns, from 1.
@@ -69,7 +67,6 @@ pub(crate) struct Context {
     pub copy_pace: Instant,
     /// When any replica that lacks many bodies may next ask for some.
     pub fetch_pace: Instant,
-
     /// Many replicas are replaying blocks, so other nodes will answer clients sooner.
     pub catching_up_until: Instant,
     pub block_permits: Permits,
@@ -134,7 +131,6 @@ impl Context {
             limits: config.limits.clone(),
             map,
             clock: Clock::new(now),
-
             disturbed_at: now.monotonic,
             turn: 1,
             random,

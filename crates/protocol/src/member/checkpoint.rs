@@ -89,7 +89,6 @@ impl Member {
         let context = &mut self.context;
         context.clock.set(now);
         self.replicas.end_replay(context);
-
         context.counters = Default::default();
         context.output = Output::default();
         let start = context.journal.synced().next();

@@ -23,7 +23,8 @@ pub struct Options {
     /// The least time after which a node counts as slow. The client adds to it from the waits that
     /// it sees. Raise it for a client that does bulk work.
     pub slow: Duration,
-    /// Transactions open at once. Further ones fail with [`Cause::Busy`].
+    /// Transactions open at once. A further one displaces the oldest that no node is working on, which
+    /// ends as if its deadline had come. If there is none, it fails with [`Cause::Busy`].
     pub open_max: usize,
     /// The certificate to show, from [`Tls::load`]. A cluster with TLS answers nobody without one.
     pub tls: Option<Tls>,
@@ -48,7 +49,6 @@ pub struct Client(Arc<Shared>);
 struct Shared {
     cluster: Arc<Cluster>,
     requests: mpsc::Sender<Request>,
-    room: Semaphore,
     counters: Arc<Mutex<Counters>>,
 }
 
@@ -72,13 +72,12 @@ impl Client {
         }
         let (requests, queue) = mpsc::channel(open_max);
         let counters = driver::spawn(&cluster, queue);
-        Ok(Self(Arc::new(Shared { cluster, requests, room: Semaphore::new(open_max), counters })))
+        Ok(Self(Arc::new(Shared { cluster, requests, counters })))
     }
 
     /// Runs a transaction. A failed guard is a verdict, not an error. Dropping the future stops
     /// the resends, but the transaction may still be applied.
     pub async fn transact(&self, transaction: Transaction) -> Result<Receipt, Error> {
-        let _room = self.0.room.try_acquire().map_err(|_| Error::NotApplied(Cause::Busy))?;
         let deadline = transaction.deadline.unwrap_or_else(|| Instant::now() + self.options().timeout);
         let Sealed { id, home, body } = transaction.seal();
         check_size(&body)?;

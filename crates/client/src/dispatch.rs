@@ -12,6 +12,7 @@ mod call;
 mod health;
 mod links;
 mod pace;
+mod shares;
 #[cfg(test)]
 mod tests;
 
@@ -28,9 +29,10 @@ pub(crate) use self::call::{Request, Undecided};
 use self::health::Standing;
 use self::links::Links;
 use self::pace::{Pace, Resend, backoff};
+use self::shares::Displaceable;
 use crate::error::is_rejection;
 use crate::wire::{Batch, LinkId, Tagged};
-use crate::{Cause, Epoch, Outcome, Routing, receipt};
+use crate::{Cause, Epoch, Options, Outcome, Routing, receipt};
 
 pub(crate) const TICK: Duration = Duration::from_millis(5);
 /// With very many calls, ticks are skipped so that sweeps take a small share of the time.
@@ -56,22 +58,29 @@ pub struct Counters {
 
 pub(crate) struct Dispatcher {
     calls: DenseSlotMap<CallId, Call>,
+    open_max: usize,
+    displaceable: Displaceable,
     links: Links,
     pace: Pace,
     counters: Counters,
     now: Instant,
     ticked: Instant,
+    /// When a call last got its verdict.
+    decided_at: Option<Instant>,
 }
 
 impl Dispatcher {
-    pub fn new(seeds: &[Arc<str>], routing: Arc<Routing>, slow: Duration, now: Instant) -> Self {
+    pub fn new(seeds: &[Arc<str>], routing: Arc<Routing>, options: &Options, now: Instant) -> Self {
         Self {
             calls: DenseSlotMap::default(),
+            open_max: options.open_max.max(1),
+            displaceable: Displaceable::default(),
             links: Links::new(seeds, routing, now),
-            pace: Pace::new(slow),
+            pace: Pace::new(options.slow),
             counters: Counters::default(),
             now,
             ticked: now,
+            decided_at: None,
         }
     }
 
@@ -84,11 +93,16 @@ impl Dispatcher {
     }
 
     pub fn submit(&mut self, request: Request) {
-        let expired = request.deadline <= self.now;
-        let id = self.calls.insert(Call::new(request, self.now));
-        if expired {
-            self.give_up(id);
-        } else if let Some(link) = self.choose(id) {
+        let range = self.links.routing.range_of(&request.home);
+        let call = Call::new(request, range, self.now);
+        if call.request.deadline <= self.now {
+            return call.give_up();
+        } else if self.calls.len() >= self.open_max && !self.displace() {
+            let _ = call.request.reply.send(Err(Undecided { in_doubt: false, cause: Cause::Busy }));
+            return;
+        }
+        let id = self.calls.insert(call);
+        if let Some(link) = self.links.choose(range, |_| false, None) {
             self.send(id, link);
         }
     }
@@ -158,14 +172,16 @@ impl Dispatcher {
 
     /// Those to give up, and as many to send again as the budget may allow.
     fn due_calls(&self) -> Vec<CallId> {
-        let (mut retries, mut hedges) = (0..self.pace.left(Resend::Retry), 0..self.pace.left(Resend::Hedge));
-        let calls = self.calls.iter().filter(|(_, call)| {
-            let affordable = if call.next_resend() == Resend::Hedge { &mut hedges } else { &mut retries };
-            let mut wants_node =
-                || self.is_stranded(call) || (call.due <= self.now && affordable.next().is_some());
-            call.request.deadline <= self.now || (call.rests_until <= self.now && wants_node())
-        });
-        calls.map(|(id, _)| id).collect()
+        let (mut free, mut retries, mut hedges) = (vec![], vec![], vec![]);
+        for (id, call) in &self.calls {
+            let rested = call.rests_until <= self.now;
+            if call.request.deadline <= self.now || rested && self.is_stranded(call) {
+                free.push(id);
+            } else if rested && call.due <= self.now {
+                if call.next_resend() == Resend::Hedge { &mut hedges } else { &mut retries }.push(id);
+            }
+        }
+        [free, self.affordable(Resend::Retry, retries), self.affordable(Resend::Hedge, hedges)].concat()
     }
 
     fn attend(&mut self, id: CallId) {
@@ -202,6 +218,7 @@ impl Dispatcher {
     fn decided(&mut self, id: CallId, link: LinkId, outcome: Outcome, response: pb::TransactResponse) {
         self.links[link].health.heard();
         let Some(call) = self.calls.remove(id) else { return };
+        self.decided_at = Some(self.now);
         for &(asked, sent) in &call.open {
             let wait = self.now - sent;
             let late = wait > self.pace.hedge();
@@ -253,7 +270,11 @@ impl Dispatcher {
     fn choose(&mut self, id: CallId) -> Option<LinkId> {
         let call = &self.calls[id];
         let failed = call.last_failure.as_ref().map(|failure| failure.0);
-        self.links.choose(&call.request.home, |link| call.is_open_on(link), failed)
+        self.links.choose(
+            self.links.routing.range_of(&call.request.home),
+            |link| call.is_open_on(link),
+            failed,
+        )
     }
 
     fn resend(&mut self, id: CallId, link: LinkId) {

@@ -32,7 +32,7 @@ pub(crate) fn spawn(cluster: &Arc<Cluster>, requests: mpsc::Receiver<Request>) -
     let (hints, hint_queue) = mpsc::channel(1);
     let counters = Arc::<Mutex<Counters>>::default();
     let routing = cluster.routing.subscribe();
-    let dispatcher = Dispatcher::new(&cluster.seeds, cluster.routing(), cluster.options.slow, Instant::now());
+    let dispatcher = Dispatcher::new(&cluster.seeds, cluster.routing(), &cluster.options, Instant::now());
     let tls = cluster.options.tls.clone();
     let driver = Driver { dispatcher, tls, wires: HashMap::new(), events, hints, counters: counters.clone() };
     tokio::spawn(driver.run(requests, event_queue, routing));

@@ -2,6 +2,7 @@
 //! things took is only printed, since that depends on the machine.
 
 mod absence;
+mod crowd;
 mod loss;
 mod majority;
 mod turnover;
@@ -24,6 +25,8 @@ const LOAD: Load = Load { rate: 300, clients: 32 };
 pub enum Scenario {
     /// A transaction crosses into a range that has lost two replicas of three
     LostMajority,
+    /// A range without a majority gets more requests than a node or a client has room for
+    CrowdedOutage,
     /// A move loses the majority of its old set, and then one of its new set
     StalledMove,
     /// One replica is dead, and the other two have links that keep breaking
@@ -51,6 +54,7 @@ impl Scenario {
     pub async fn play(self, stage: &Stage<'_>) -> Result<()> {
         match self {
             Self::LostMajority => stage.lost_majority().await,
+            Self::CrowdedOutage => stage.crowded_outage().await,
             Self::StalledMove => stage.stalled_move().await,
             Self::LossyMajority => stage.lossy_majority().await,
             Self::OldMap => stage.old_map().await,

@@ -63,9 +63,9 @@ impl Default for Timing {
 
 #[derive(Clone, Debug)]
 pub struct Limits {
-    /// Requests that a node coordinates at once.
+    /// Requests that a node coordinates at once. With those that have stalled it may be twice as many.
     pub requests: usize,
-    /// Their bytes.
+    /// Their bytes, likewise.
     pub request_bytes: usize,
     /// Bytes of the attempts that a node's replicas remember. Beyond this they refuse to vote.
     pub record_bytes: usize,

@@ -6,13 +6,14 @@
 mod answer;
 mod door;
 mod shares;
+mod stalls;
 mod throttle;
 
 use std::time::Duration;
 
 use slotmap::SlotMap;
 
-use self::door::Door;
+use self::door::{Door, Pass};
 use self::shares::Shares;
 use self::throttle::Throttle;
 use crate::attempt::{Decision, Part, ShareId};
@@ -31,6 +32,8 @@ use crate::{
 /// How far ahead of the cluster's time a request id may be.
 const ID_LEAD_MAX: Duration = Duration::from_secs(60 * 60);
 const ATTEMPTS_MAX: u32 = 12;
+/// A call that is moving ends within this many round trips.
+const ROUND_TRIPS_MAX: u32 = 8;
 /// How many ranges a read-only scan tries first, and by what factor it widens.
 const SCAN_WIDTH: usize = 4;
 
@@ -54,7 +57,7 @@ pub(crate) struct Coordinator {
 struct Call {
     caller: Caller,
     request: Request,
-    bytes: usize,
+    pass: Pass,
     arrived: Instant,
     deadline: Instant,
     /// When its timer is due. Earlier timers are stale.
@@ -85,13 +88,8 @@ impl Coordinator {
         self.calls.len()
     }
 
-    /// An idle node is offered anything, or a batch larger than its limit would wait in vain.
     pub fn room(&self, context: &Context) -> usize {
-        if self.calls.is_empty() {
-            usize::MAX
-        } else {
-            self.door.room(context).saturating_sub(self.calls.len())
-        }
+        self.door.room(context)
     }
 
     pub fn submit(
@@ -106,7 +104,7 @@ impl Coordinator {
             Caller::Client(_) => (request.weight(), context.timing.request),
             Caller::Amender => (0, context.timing.straggler.max(context.timing.request / 4)),
         };
-        let admitted = self.door.admit(context, self.calls.len(), bytes, &request);
+        let (pass, admitted) = self.door.admit(context, bytes, &request);
         let from_the_future =
             request.id().is_some_and(|id| id.uuid.time() > context.clock.latest() + ID_LEAD_MAX);
         let scan_width = if request.writes() { usize::MAX } else { SCAN_WIDTH };
@@ -117,7 +115,7 @@ impl Coordinator {
         let call = Call {
             caller,
             request,
-            bytes,
+            pass,
             arrived: now,
             deadline,
             due: now,
@@ -273,6 +271,10 @@ impl Coordinator {
         } else if lost {
             return self.do_without_results(context, replicas, id);
         }
+        if !call.pass.has_stalled() && attempt.has_stalled(context, now - call.arrived) {
+            context.count(Event::CallStalled);
+            self.door.stall(context, &mut call.pass, &call.request);
+        }
         let resend = disturbed || age >= context.timing.fence;
         if let Some(range) = attempt.proposer.on_timeout(context, &attempt.shares.shares, resend) {
             attempt.failure = Some(Failure::Unreachable(range));
@@ -290,7 +292,7 @@ impl Coordinator {
 
     fn finish(&mut self, context: &mut Context, id: CallId, mut reply: Reply) {
         let call = self.calls.remove(id).expect("a call is answered once");
-        self.door.leave(context, call.bytes, reply.is_ok());
+        self.door.leave(context, call.pass, &call.request, reply.is_ok());
         if let Some(attempt) = call.attempt {
             self.by_attempt.remove(&attempt.id);
         }
@@ -301,6 +303,16 @@ impl Coordinator {
             Caller::Client(ticket) => context.output.replies.push((ticket, reply)),
             Caller::Amender => self.amended = Some(reply),
         }
+    }
+}
+
+impl Attempt {
+    /// Whether its call has waited for longer than slow peers would explain.
+    fn has_stalled(&self, context: &Context, waited: Duration) -> bool {
+        let explains_nothing =
+            |node| context.is_absent(node) || context.round_trip(node) * ROUND_TRIPS_MAX < waited;
+        waited >= context.timing.fence
+            && self.shares.shares.iter().all(|(range, _)| range.current[0].quorum(explains_nothing))
     }
 }
 

@@ -16,6 +16,7 @@ pub enum Event {
     Retried,
     ScanWidened,
     RefusedAtDoor,
+    CallStalled,
     VoteRefused,
     RecoveryStarted,
     RecoveredCommit,

@@ -45,6 +45,9 @@ slotmap::new_key_type! {
 
 pub(super) struct Call {
     pub request: Request,
+    pub began: Instant,
+    /// The index of its home range when it began.
+    pub range: usize,
     /// The sendings that have not been answered.
     pub open: SmallVec<[(LinkId, Instant); 2]>,
     /// When to hedge or retry.
@@ -58,13 +61,27 @@ pub(super) struct Call {
 }
 
 impl Call {
-    pub fn new(request: Request, now: Instant) -> Self {
+    pub fn new(request: Request, range: usize, now: Instant) -> Self {
         let open = SmallVec::new();
-        Self { request, open, due: now, rests_until: now, in_doubt: false, failures: 0, last_failure: None }
+        Self {
+            request,
+            began: now,
+            range,
+            open,
+            due: now,
+            rests_until: now,
+            in_doubt: false,
+            failures: 0,
+            last_failure: None,
+        }
+    }
+
+    pub fn may_have_run(&self) -> bool {
+        self.in_doubt || !self.open.is_empty()
     }
 
     pub fn give_up(self) {
-        let in_doubt = self.in_doubt || !self.open.is_empty();
+        let in_doubt = self.may_have_run();
         let cause = self.last_failure.map_or(Cause::Silence, |failure| failure.1);
         let _ = self.request.reply.send(Err(Undecided { in_doubt, cause }));
     }

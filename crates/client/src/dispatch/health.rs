@@ -19,6 +19,8 @@ const PENALTY_MAX: Duration = Duration::from_secs(4);
 pub(super) enum Standing {
     Trusted,
     Shunned,
+    /// Worse than one that refuses, which may do so for only some of its ranges.
+    Silent,
     Broken,
 }
 
@@ -103,6 +105,7 @@ impl Health {
         self.silence = if std::mem::take(&mut self.owes) { self.silence + elapsed } else { Duration::ZERO };
         if self.silence >= quiet {
             self.shun(now);
+            self.standing = self.standing.max(Standing::Silent);
         }
         let since = now - self.probe.sent;
         let due = match self.standing {
@@ -119,6 +122,8 @@ impl Health {
     pub fn probe_answered(&mut self, number: u32, succeeded: bool, quiet: Duration, now: Instant) {
         if succeeded {
             self.heard();
+        } else if self.standing == Standing::Silent {
+            self.standing = Standing::Shunned;
         }
         if number != self.probe.number {
             return;

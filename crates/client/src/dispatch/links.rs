@@ -74,15 +74,14 @@ impl Links {
         })
     }
 
-    /// The best replica of the key that is not `taken`, with the one that has just `failed` last
+    /// The best replica of the range that is not `taken`, with the one that has just `failed` last
     /// among equals. If no replica can be reached, some other node may know better.
     pub fn choose(
         &mut self,
-        key: &[u8],
+        range: usize,
         taken: impl Fn(LinkId) -> bool,
         failed: Option<LinkId>,
     ) -> Option<LinkId> {
-        let range = self.routing.range_of(key);
         let replicas = self.routing.ranges[range].replicas.iter().map(|&node| self.by_node[node]);
         let mut rank = |link: LinkId| {
             let health = &mut self.all[link.0 as usize].health;

@@ -1,6 +1,5 @@
-//! Three nodes that hold one range, and a clock that the test turns.
+//! Three nodes that hold every range, and a clock that the test turns.
 
-use bytes::Bytes;
 use pb::tagged_response::Result::{Failure, Response};
 use tokio::sync::oneshot;
 
@@ -8,12 +7,15 @@ use super::pace::RESENDS_SAVED_MAX;
 use super::*;
 
 const TIMEOUT_MS: u32 = 5000;
+const TROUBLED: &str = "0000";
 
 #[derive(Clone, Copy, PartialEq)]
 enum Conduct {
     /// Answers requests after so many milliseconds, and probes at once.
     Answers(u32),
     Fails(Code),
+    /// Fails what is for the [`TROUBLED`] range, and is prompt otherwise.
+    FailsOneRange(Code),
     Frozen,
     Dead,
 }
@@ -23,8 +25,8 @@ const PROMPT: Conduct = Conduct::Answers(2);
 struct Node {
     link: LinkId,
     conduct: Conduct,
-    /// Tags, and when they came.
-    inbox: Vec<(u64, u32)>,
+    /// With when they came.
+    inbox: Vec<(Tagged, u32)>,
     requests: usize,
 }
 
@@ -37,6 +39,9 @@ struct World {
     ms: u32,
     /// In the order in which the client prefers them.
     nodes: Vec<Node>,
+    /// Beside those of [`World::run`], and waited for by their callers.
+    doomed_per_ms: usize,
+    doomed: Vec<Answer>,
     open: Vec<(u32, Answer)>,
     /// With the milliseconds that each took.
     ended: Vec<(u32, Ending)>,
@@ -44,8 +49,8 @@ struct World {
 
 impl World {
     fn new(conducts: [Conduct; 3]) -> Self {
-        let routing = Arc::new(Routing::new(crate::routing::tests::response(3, 1)).unwrap());
-        let nodes = routing.ranges[0].replicas.iter().zip(conducts);
+        let routing = Arc::new(Routing::new(crate::routing::tests::response(3, 2)).unwrap());
+        let nodes = routing.ranges[1].replicas.iter().zip(conducts);
         let nodes = nodes.map(|(&node, conduct)| Node {
             link: LinkId(node as u32),
             conduct,
@@ -53,8 +58,17 @@ impl World {
             requests: 0,
         });
         let (nodes, start) = (nodes.collect(), Instant::now());
-        let dispatcher = Dispatcher::new(&[], routing, crate::Options::default().slow, start);
-        Self { dispatcher, start, ms: 0, nodes, open: vec![], ended: vec![] }
+        let dispatcher = Dispatcher::new(&[], routing, &Options::default(), start);
+        Self {
+            dispatcher,
+            start,
+            ms: 0,
+            nodes,
+            doomed_per_ms: 0,
+            doomed: vec![],
+            open: vec![],
+            ended: vec![],
+        }
     }
 
     /// Returns how many requests each node got meanwhile.
@@ -63,12 +77,14 @@ impl World {
             self.ms += 1;
             let now = self.start + Duration::from_millis(self.ms.into());
             self.dispatcher.set_time(now);
-            for _ in 0..requests_per_ms {
+            let mut submit = |key: &'static str| {
                 let (reply, answer) = oneshot::channel();
                 let deadline = now + Duration::from_millis(TIMEOUT_MS.into());
-                self.dispatcher.submit(Request { home: "key".into(), body: Bytes::new(), deadline, reply });
-                self.open.push((self.ms, answer));
-            }
+                self.dispatcher.submit(Request { home: key.into(), body: key.into(), deadline, reply });
+                answer
+            };
+            self.doomed.extend((0..self.doomed_per_ms).map(|_| submit(TROUBLED)));
+            self.open.extend((0..requests_per_ms).map(|_| (self.ms, submit("key"))));
             if self.ms.is_multiple_of(TICK.as_millis() as u32) {
                 self.dispatcher.tick();
             }
@@ -94,21 +110,25 @@ impl Node {
         let had_stream = !self.inbox.is_empty();
         while let Some(batch) = dispatcher.poll_batch(self.link) {
             self.requests += batch.requests.iter().filter(|request| !is_probe(request.tag)).count();
-            self.inbox.extend(batch.requests.iter().map(|request| (request.tag, ms)));
+            self.inbox.extend(batch.requests.into_iter().map(|request| (request, ms)));
         }
         let committed = pb::Outcome { verdict: pb::Verdict::Committed.into(), ..Default::default() };
-        let (delay, result) = match self.conduct {
-            Conduct::Answers(delay) => {
-                (delay, Response(pb::TransactResponse { outcome: Some(committed), ..Default::default() }))
-            }
-            Conduct::Fails(code) => (0, Failure(pb::Failure { code: code.into(), message: String::new() })),
+        let answer = Response(pb::TransactResponse { outcome: Some(committed), ..Default::default() });
+        let failure = |code: Code| Failure(pb::Failure { code: code.into(), message: String::new() });
+        let (delay, usual, troubled) = match self.conduct {
+            Conduct::Answers(delay) => (delay, answer.clone(), answer),
+            Conduct::Fails(code) => (0, failure(code), failure(code)),
+            Conduct::FailsOneRange(code) => (2, answer, failure(code)),
             Conduct::Dead if self.inbox.drain(..).count() > 0 => {
                 return dispatcher.broken(self.link, had_stream, String::new());
             }
             Conduct::Dead | Conduct::Frozen => return,
         };
-        for (tag, _) in self.inbox.extract_if(.., |&mut (tag, came)| is_probe(tag) || ms >= came + delay) {
-            dispatcher.receive(self.link, pb::TaggedResponse { tag, result: Some(result.clone()) });
+        let is_due = |(request, came): &mut (Tagged, u32)| is_probe(request.tag) || ms >= *came + delay;
+        for (Tagged { tag, request }, _) in self.inbox.extract_if(.., is_due) {
+            let is_troubled = request.windows(TROUBLED.len()).any(|bytes| bytes == TROUBLED.as_bytes());
+            let result = Some(if is_troubled { &troubled } else { &usual }.clone());
+            dispatcher.receive(self.link, pb::TaggedResponse { tag, result });
         }
     }
 }
@@ -173,6 +193,51 @@ fn refused_requests_get_through_soon_after_an_overload() {
     world.run(1000, 30);
     world.nodes.iter_mut().for_each(|node| node.conduct = PROMPT);
     assert!(world.longest_wait_ms() < 2000);
+}
+
+#[test]
+fn a_range_that_refuses_takes_neither_the_places_nor_the_nodes_of_another() {
+    for code in [Code::Aborted, Code::ResourceExhausted, Code::Unavailable] {
+        for first in [Conduct::FailsOneRange(code), Conduct::Frozen] {
+            let mut world = World::new([first, Conduct::FailsOneRange(code), Conduct::FailsOneRange(code)]);
+            world.run(100, 5);
+            world.doomed_per_ms = 30;
+            world.run(3000, 5);
+            assert!(world.dispatcher.calls.len() <= Options::default().open_max);
+            let mut endings = world.doomed.iter_mut().filter_map(|answer| answer.try_recv().ok()?.err());
+            assert!(endings.all(|ending| matches!(ending.cause, Cause::Refused { .. })));
+            world.doomed_per_ms = 0;
+            assert!(world.longest_wait_ms() <= 55);
+        }
+    }
+}
+
+#[test]
+fn a_range_that_refuses_leaves_resends_for_another() {
+    let mut world = World::new([Conduct::FailsOneRange(Code::ResourceExhausted); 3]);
+    world.doomed_per_ms = 10;
+    world.run(1000, 1);
+    world.nodes.iter_mut().for_each(|node| node.conduct = Conduct::Fails(Code::ResourceExhausted));
+    world.run(20, 1);
+    world.nodes.iter_mut().for_each(|node| node.conduct = Conduct::FailsOneRange(Code::ResourceExhausted));
+    world.run(1000, 1);
+    assert!(world.longest_wait_ms() < 500);
+}
+
+#[test]
+fn an_outage_of_everything_leaves_few_callers_in_doubt() {
+    let mut world = World::new([Conduct::Fails(Code::Unavailable); 3]);
+    world.run(2000, 30);
+    let in_doubt =
+        world.ended.iter().filter(|(_, ending)| ending.as_ref().is_err_and(|error| error.in_doubt));
+    assert!(in_doubt.count() < world.ended.len() / 100);
+}
+
+#[test]
+fn calls_that_nodes_are_working_on_are_not_displaced() {
+    let mut world = World::new([Conduct::Answers(20); 3]);
+    world.run(1, Options::default().open_max + 1);
+    assert_eq!(world.ended, [(0, Err(Undecided { in_doubt: false, cause: Cause::Busy }))]);
 }
 
 #[test]

@@ -23,11 +23,11 @@ const PROBES: u32 = 40;
 /// The joint step is short, and may be over before the nodes are stopped.
 const TRIES_MAX: usize = 10;
 
-fn key_in(range: &Range, name: &str) -> Key {
+pub(super) fn key_in(range: &Range, name: &str) -> Key {
     Key::new([&home_in(range), name.as_bytes()].concat())
 }
 
-fn count_on(keys: &[Key]) -> Transaction {
+pub(super) fn count_on(keys: &[Key]) -> Transaction {
     let operations = keys.iter().map(|key| Operation::Add(key.clone(), 1)).collect();
     Transaction { id: Some(fresh_id(keys[0].clone())), guards: vec![], operations }
 }

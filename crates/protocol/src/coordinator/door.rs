@@ -1,8 +1,12 @@
 //! Refusing work before it costs anything.
 //!
 //! A request that is let in must be seen through, so an overloaded cluster stays useful only if the
-//! excess is turned away here. How much is let in follows how much has lately come out.
+//! excess is turned away here. How much is let in follows how much has lately come out. Calls that
+//! have stalled will not come out soon, and count only against the requests that would join them.
 
+use std::ops::{AddAssign, SubAssign};
+
+use super::stalls::{Place, Stalls};
 use crate::context::Context;
 use crate::{HashMap, Instant, Key, Operation, Request};
 
@@ -11,45 +15,135 @@ const ROOM_MIN_DIVISOR: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Door {
-    bytes: usize,
+    inside: Load,
+    /// Those inside that have not stalled.
+    moving: Load,
     /// Requests answered in this period of `Timing::fence`, and in the one before.
     answered: [usize; 2],
     period_start: Instant,
     /// Keys whose replicas have no room for more writers, and until when that is believed.
     jammed: HashMap<Key, Instant>,
+    stalls: Stalls,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Load {
+    calls: usize,
+    bytes: usize,
+}
+
+/// What a call holds from the door until it leaves.
+pub(super) struct Pass {
+    load: Load,
+    standing: Standing,
+}
+
+enum Standing {
+    Moving,
+    /// Let in to find out whether calls still stall at the place.
+    Scouting(Box<Place>),
+    Stalled(Box<[Place]>),
+}
+
+impl Pass {
+    pub fn has_stalled(&self) -> bool {
+        matches!(self.standing, Standing::Stalled(_))
+    }
 }
 
 impl Door {
-    /// Whether there is room beside the requests that are `inside`. Either way it must `leave`.
-    pub fn admit(&mut self, context: &Context, inside: usize, bytes: usize, request: &Request) -> bool {
-        let now = context.now();
-        let full = inside >= self.room(context) || self.bytes > context.limits.request_bytes;
-        self.bytes += bytes;
-        if self.jammed.is_empty() || !request.writes() {
-            return !full;
+    /// Says whether the request may go on. Either way it must `leave`.
+    pub fn admit(&mut self, context: &Context, bytes: usize, request: &Request) -> (Pass, bool) {
+        let mut pass = Pass { load: Load { calls: 1, bytes }, standing: Standing::Moving };
+        let mut admitted = self.has_room(context) && !self.is_jammed(context, request);
+        if admitted && self.is_crowded(context) {
+            match self.stalls.admit(context, request) {
+                Ok(None) => {}
+                Ok(Some(place)) => pass.standing = Standing::Scouting(Box::new(place)),
+                Err(_) => admitted = false,
+            }
         }
-        let tested = request.guards().iter().map(|guard| &guard.key);
-        let mut keys = tested.chain(request.operations().iter().filter_map(Operation::key));
-        !full && !keys.any(|key| self.jammed.get(key).is_some_and(|until| now < *until))
+        self.inside += pass.load;
+        self.moving += pass.load;
+        (pass, admitted)
+    }
+
+    /// How many more requests would be let in. An idle node is offered anything, or a batch larger
+    /// than its limit would wait in vain.
+    pub fn room(&self, context: &Context) -> usize {
+        match self.moving.calls {
+            0 => usize::MAX,
+            moving => self.earned(context).saturating_sub(moving),
+        }
     }
 
     /// Half a period's answers: a longer queue would add to the waits and not to the throughput.
-    pub fn room(&self, context: &Context) -> usize {
+    fn earned(&self, context: &Context) -> usize {
         let (earned, limit) = (self.answered[0].max(self.answered[1]) / 2, context.limits.requests);
         earned.max(limit.div_ceil(ROOM_MIN_DIVISOR)).min(limit)
     }
 
-    pub fn leave(&mut self, context: &Context, bytes: usize, answered: bool) {
+    fn has_room(&self, context: &Context) -> bool {
+        let limits = &context.limits;
+        self.moving.calls < self.earned(context)
+            && self.moving.bytes <= limits.request_bytes
+            && self.inside.calls / 2 < limits.requests
+            && self.inside.bytes / 2 <= limits.request_bytes
+    }
+
+    /// The last quarter of the room is kept for requests that are not likely to stall.
+    fn is_crowded(&self, context: &Context) -> bool {
+        self.moving.calls < self.inside.calls
+            && (self.inside.calls * 4 >= self.earned(context) * 3
+                || self.inside.bytes >= context.limits.request_bytes / 4 * 3)
+    }
+
+    fn is_jammed(&self, context: &Context, request: &Request) -> bool {
+        if self.jammed.is_empty() || !request.writes() {
+            return false;
+        }
+        let tested = request.guards().iter().map(|guard| &guard.key);
+        let mut keys = tested.chain(request.operations().iter().filter_map(Operation::key));
+        keys.any(|key| self.jammed.get(key).is_some_and(|until| context.now() < *until))
+    }
+
+    pub fn stall(&mut self, context: &Context, pass: &mut Pass, request: &Request) {
+        self.moving -= pass.load;
+        pass.standing = Standing::Stalled(self.stalls.add(context, request));
+    }
+
+    pub fn leave(&mut self, context: &Context, pass: Pass, request: &Request, answered: bool) {
         let now = context.now();
         if now - self.period_start >= context.timing.fence {
             (self.answered, self.period_start) = ([0, self.answered[0]], now);
             self.jammed.retain(|_, until| now < *until);
         }
-        self.bytes -= bytes;
         self.answered[0] += usize::from(answered);
+        self.inside -= pass.load;
+        match pass.standing {
+            Standing::Stalled(places) => return self.stalls.remove(&places),
+            Standing::Scouting(place) => self.stalls.scout_returned(&place),
+            Standing::Moving => {}
+        }
+        self.moving -= pass.load;
+        if answered {
+            self.stalls.got_through(context, request);
+        }
     }
 
     pub fn jam(&mut self, context: &Context, key: Key) {
         self.jammed.insert(key, context.now() + context.timing.quiet);
+    }
+}
+
+impl AddAssign for Load {
+    fn add_assign(&mut self, other: Self) {
+        (self.calls, self.bytes) = (self.calls + other.calls, self.bytes + other.bytes);
+    }
+}
+
+impl SubAssign for Load {
+    fn sub_assign(&mut self, other: Self) {
+        (self.calls, self.bytes) = (self.calls - other.calls, self.bytes - other.bytes);
     }
 }

@@ -1,0 +1,83 @@
+//! Trouble in one place, and more requests for it than a coordinator has room for, cost other keys nothing.
+
+use tessera_protocol::Limits;
+use tessera_protocol::report::Event;
+use tessera_sim::Trace;
+
+use super::*;
+
+const COORDINATOR: u32 = 7;
+const REQUESTS: usize = 256;
+const BEAT: Duration = ms(20);
+/// Long enough for the first calls to be found stalled.
+const ONSET: Duration = ms(500);
+/// The first calls time out meanwhile, and others take their places.
+const OUTAGE: Duration = ms(7000);
+
+fn two_ranges() -> Script {
+    let limits = Limits { requests: REQUESTS, ..Limits::default() };
+    Script::traced(Plan { limits, ..plan(&[&[1, 2, 3], &[4, 5, 6]]) }, Trace::default())
+}
+
+/// Sends eight doomed requests at each beat, and after the onset commits to the `bystander` beside them.
+#[track_caller]
+fn flood(cluster: &mut Script, bystander: &str, doomed: impl Fn(&mut Script, u32) -> usize) {
+    let mut open = vec![];
+    for beat in 0..OUTAGE.div_duration_f64(BEAT) as u32 {
+        open.extend((0..8).map(|index| doomed(cluster, beat * 8 + index)));
+        if BEAT * beat >= ONSET {
+            cluster.commit(COORDINATOR, &[bystander]);
+        }
+        cluster.run_for(BEAT);
+        open.retain(|&call| cluster.reply(call).is_none());
+        assert!(open.len() <= REQUESTS / 4, "{} calls have piled up", open.len());
+    }
+    assert!(cluster.count(Event::CallStalled) > 0);
+}
+
+#[test]
+fn calls_to_a_range_without_a_majority_leave_room_for_other_ranges() {
+    let mut cluster = two_ranges();
+    cluster.isolate(&[2, 3]);
+    flood(&mut cluster, "k1", |cluster, number| cluster.append(COORDINATOR, &[&format!("k0.{number}")]));
+    cluster.finish();
+}
+
+/// Its replicas answer probes, so only the calls themselves show that something is wrong.
+fn mute_first_range(cluster: &mut Script) {
+    let mute = cluster.map().range(RangeId(1)).unwrap().current[0].id;
+    cluster.discard_messages(
+        move |_, message| matches!(message, Message::Share(id, _) if id.generation == mute),
+    );
+}
+
+#[test]
+fn calls_to_a_range_that_casts_no_votes_leave_room_for_other_ranges() {
+    let mut cluster = two_ranges();
+    mute_first_range(&mut cluster);
+    flood(&mut cluster, "k1", |cluster, number| cluster.append(COORDINATOR, &[&format!("k0.{number}")]));
+    cluster.finish();
+}
+
+/// Half of the doomed calls cross into the healthy range, which is suspected with them and must be cleared.
+#[test]
+fn calls_that_cross_from_a_mute_range_leave_room_for_their_other_range() {
+    let mut cluster = two_ranges();
+    mute_first_range(&mut cluster);
+    flood(&mut cluster, "k1", |cluster, number| {
+        let lists = [&format!("k0.{number}")[..], &format!("k1.{number}")];
+        cluster.append(COORDINATOR, &lists[..=number as usize % 2])
+    });
+    cluster.finish();
+}
+
+#[test]
+fn readers_of_a_key_in_doubt_leave_room_for_other_keys_of_its_range() {
+    let mut cluster = two_ranges();
+    cluster.discard_messages(|_, message| matches!(message, Message::Share(_, ToShare::Part(..))));
+    cluster.append(4, &["k0", "k1"]);
+    cluster.run_until(|cluster| cluster.count(Event::FastPath) > 0);
+    cluster.isolate(&[1, 2, 3]);
+    flood(&mut cluster, "k1.1", |cluster, _| cluster.get(COORDINATOR, &["k1"]));
+    cluster.finish();
+}

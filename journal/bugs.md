@@ -93,5 +93,8 @@ In the protocol. Scripts are in `crates/sim/tests/schedules/regressions.rs`.
   overtaken or its range merged. Found by reading, and cured by [marks](marks.md). Guarded by `…_though_overtaken_and_one_of_three_is_down` and `an_heir_still_votes_for_the_id`.
 - A client's message was decoded whole before it was validated, so 4 MiB of empty requests took 500 MB. Found by reading. Guarded by
   `too_many_steps_are_not_built` and `a_batch_is_read_no_further_than_it_is_taken` ([more](streaming-call.md)).
+- Four more after a rollback, all found by reading the marks. An heir forgot that a witness had answered *without* a vote (`a_witness_opposes_an_heirs_vote_for_the_id`).
+  A recollected decision was lost again at the next start, and half a transfer with it (`a_recollected_decision_outlasts_a_restart`). A floor reported before a restart
+  still made a quorum (`a_report_from_before_a_restart_makes_no_quorum`). Two of five that had lost the same vote talked each other out of it (`two_of_five_…_though_a_third_is_down`).
 - **Not fixed:** under heavy load, a range without a majority crowds out other keys, first in the coordinators and then in the client. Found by
   [the runs under load](../docs/promises.md#under-load). The harness's trials and `lost-majority` pass, at their far lower rates.

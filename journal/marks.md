@@ -24,5 +24,9 @@ without having voted, drops a record, or trims its facts. The first is rare, and
 **What went away.** The node's high mark, and with it the rule that a quorum of the others' votes allows a vote for the id whatever the replica has witnessed. That rule was slack,
 and we gave it up on purpose. Such a vote could later complete a fast path, be lost in its turn, and then contradict the marks.
 
+**Wrong guess, the same day.** We kept that quorum for one purpose: to outweigh a voter that has no vote because it has lost its own too. Review showed that two such voters of five
+and one absent then oppose each other. So a replica that is itself recollecting now sends its marks with its answer, and the rule has no cases left: the vote is for the id
+unless some voter, this one included, is known not to have voted for it.
+
 **What is left** cannot be helped. If the returning replica and the absent one were the whole of some quorum, and the disk has lost its part in that,
 the other two see exactly what they would see had nothing happened.

@@ -42,6 +42,8 @@ pub(crate) enum Fact {
     Applied(Effect),
     /// Applied, with writes that the store already has.
     Remembered(Effect),
+    /// A decision that was recollected (R14). No other need be journaled.
+    Committed(ShareId, Timestamp),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -11,6 +11,7 @@ use crate::disk::{BlockId, Writes};
 use crate::evaluate::{Results, entry_bytes};
 use crate::floor::Floors;
 use crate::map::{Change, Range, Refusal};
+use crate::marks::Legacy;
 use crate::{
     BootId, CopyId, Epoch, GenerationId, Instant, Key, OVERHEAD_BYTES, Opaque, RangeId, Span, Timestamp,
 };
@@ -155,6 +156,8 @@ pub struct Memory {
     pub progress: Progress,
     pub fences: BTreeMap<GenerationId, Timestamp>,
     pub witnessed: Timestamp,
+    /// `Some` while it is recollecting too.
+    pub(crate) legacy: Option<Legacy>,
     pub stances: Vec<(ShareId, Stance)>,
     /// Those of the undecided attempts that it has voted for, as far as there is room.
     pub bodies: Vec<Arc<Share>>,
@@ -270,6 +273,7 @@ impl Message {
                 Message::Range(_, ToRange::Subscribed { notices, .. }) => notices.len() * OVERHEAD_BYTES,
                 Message::Range(_, ToRange::Recollected(_, memory)) => {
                     memory.stances.len() * OVERHEAD_BYTES
+                        + memory.legacy.as_ref().map_or(0, Legacy::weight)
                         + memory.bodies.iter().map(|share| share.weight()).sum::<usize>()
                 }
                 Message::Range(_, ToRange::Piece { piece, .. }) => piece.weight(),

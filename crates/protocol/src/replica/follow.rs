@@ -114,7 +114,7 @@ impl Replica {
         }
         for old in &mut former {
             if let Some(recollection) = &mut heir.recollection {
-                recollection.inherit(old, &range.span);
+                recollection.inherit(old, &range);
             }
             heir.progress.join(&old.progress, &range);
             heir.backlog.inherit(&old.backlog);

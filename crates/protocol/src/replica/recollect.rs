@@ -13,7 +13,8 @@ use std::time::Duration;
 use super::Replica;
 use crate::attempt::{Decision, Share, ShareId, Vote};
 use crate::context::Context;
-use crate::map::{Nodes, majority};
+use crate::journal::Fact;
+use crate::map::{Nodes, Range, majority};
 use crate::marks::Legacy;
 use crate::message::{Memory, Message, Stance, ToRange, ToShare};
 use crate::report::Event;
@@ -42,9 +43,18 @@ pub(super) struct Recollection {
 #[derive(Default)]
 struct Heard {
     from: Nodes,
+    /// These and the rest include what was said to the replicas that this one is the heir of.
+    answers: Vec<Answer>,
     stances: BTreeMap<ShareId, Vec<(NodeId, Stance)>>,
     bodies: BTreeMap<ShareId, Arc<Share>>,
     fences: Vec<(NodeId, GenerationId, Timestamp)>,
+}
+
+struct Answer {
+    node: NodeId,
+    span: Span,
+    /// The peer was recollecting too, and so may have lost any vote that these allow.
+    legacy: Option<Legacy>,
 }
 
 impl Recollection {
@@ -78,15 +88,24 @@ impl Recollection {
     }
 
     /// An heir asks everyone again, but a witness that has answered may not live to do it twice.
-    pub fn inherit(&mut self, former: &Replica, span: &Span) {
-        self.legacy.inherit(&former.legacy(), span);
+    pub fn inherit(&mut self, former: &Replica, range: &Range) {
+        self.legacy.inherit(&former.legacy(), &range.span);
         let Some(Self { heard: earlier, .. }) = former.recollection.as_deref() else { return };
-        let heard = &mut self.heard;
-        for (&id, stances) in &earlier.stances {
+        let (heard, is_open) = (&mut self.heard, |generation| range.generation(generation).is_some());
+        for Answer { node, span, legacy } in
+            earlier.answers.iter().filter(|one| one.span.overlaps(&range.span))
+        {
+            heard.answers.push(Answer {
+                node: *node,
+                span: span.intersect(&range.span),
+                legacy: legacy.clone(),
+            });
+        }
+        for (&id, stances) in earlier.stances.iter().filter(|(id, _)| is_open(id.generation)) {
             heard.stances.entry(id).or_default().extend(stances);
         }
         heard.bodies.extend(earlier.bodies.clone());
-        heard.fences.extend(&earlier.fences);
+        heard.fences.extend(earlier.fences.iter().filter(|(_, generation, _)| is_open(*generation)));
     }
 }
 
@@ -104,6 +123,7 @@ impl Replica {
             progress: self.progress.clone(),
             fences: self.fences.clone(),
             witnessed: self.highest_witnessed,
+            legacy: self.recollection.as_ref().map(|recollection| recollection.legacy.clone()),
             stances: records().map(|(&id, record)| (id, record.stance())).collect(),
             bodies: undecided.filter_map(|(_, record)| record.share.clone()).filter(fits).collect(),
         };
@@ -116,6 +136,7 @@ impl Replica {
         let Some(recollection) = self.recollection.as_mut().filter(awaited) else { return };
         let heard = &mut recollection.heard;
         heard.from.push(node);
+        heard.answers.push(Answer { node, span: self.range.span.clone(), legacy: memory.legacy });
         heard.fences.extend(memory.fences.into_iter().map(|(generation, bound)| (node, generation, bound)));
         heard.bodies.extend(memory.bodies.into_iter().map(|share| (share.id, share)));
         for (id, stance) in memory.stances {
@@ -203,7 +224,7 @@ impl Replica {
     fn ask_for_body(&self, context: &mut Context, id: ShareId, stances: &[(NodeId, Stance)]) {
         let mut sources = self.others(context);
         sources.retain(|node| !context.is_down(*node));
-        let voter = sources.iter().copied().find(|&node| has_voted(stances, node));
+        let voter = sources.iter().copied().find(|&node| vote_of(stances, node).is_some());
         for node in sources.into_iter().filter(|&node| voter.is_none_or(|voter| voter == node)) {
             context.send(node, Message::Share(id, ToShare::Ask { asker: id.generation, body: true }));
         }
@@ -227,6 +248,15 @@ impl Replica {
             record.decision = Some(decision);
         } else {
             self.decide(context, id, decision);
+        }
+    }
+
+    /// It may have applied the attempt and said so, and must then never accept it as invalid (R13).
+    fn keep_decision(&mut self, context: &mut Context, id: ShareId) {
+        if let Some(record) = self.records.get_mut(&id)
+            && let Some(at) = record.committed_at().filter(|_| record.applied.is_none())
+        {
+            record.journaled.get_or_insert(context.write(Fact::Committed(id, at)));
         }
     }
 
@@ -265,6 +295,7 @@ impl Replica {
             }
             if let Some(decision) = stances().find_map(|stance| stance.decision) {
                 self.decide(context, id, decision);
+                self.keep_decision(context, id);
             }
         }
         heard.fences.iter().for_each(|&(_, generation, bound)| self.fence(context, generation, bound));
@@ -272,30 +303,35 @@ impl Replica {
     }
 
     /// The lost vote may have completed the fast path, and recovery must find the same again (R4). So it is for
-    /// the id unless something rules the fast path out: this replica's own marks, or the others' answers.
-    /// A quorum that agrees outweighs a voter that does not, since that one may have lost its vote too.
+    /// the id if this replica, and every voter that has answered, has voted for that or may have.
     fn belated_vote(&self, Recollection { legacy, heard, .. }: &Recollection, share: &Share) -> Vote {
         let id = share.id;
         let (generation, time, stances) =
             (self.generation(id.generation), id.attempt.time, &heard.stances[&id]);
-        let agrees = |node| {
-            stances.iter().any(|(other, stance)| *other == node && stance.vote == Some(Vote::For(time)))
+        let allows_id = |legacy: &Legacy| legacy.allows_id(share, &generation.span);
+        let may_agree = |answer: &Answer| match vote_of(stances, answer.node) {
+            Some(vote) => vote == Vote::For(time),
+            None => answer.legacy.as_ref().is_some_and(allows_id),
         };
-        let unopposed = heard.from.iter().all(|&node| agrees(node) || !generation.has_voter(node));
+        let counts =
+            |answer: &&Answer| generation.has_voter(answer.node) && answer.span.overlaps(&generation.span);
         let shuts_out = |&(node, fenced, bound): &(NodeId, GenerationId, Timestamp)| {
-            fenced == id.generation && time < bound && generation.has_voter(node) && !has_voted(stances, node)
+            fenced == id.generation
+                && time < bound
+                && generation.has_voter(node)
+                && vote_of(stances, node).is_none()
         };
-        if (unopposed || generation.quorum(agrees)) && legacy.allows_id(share, &generation.span) {
-            Vote::For(time)
-        } else if heard.fences.iter().any(shuts_out) {
+        if heard.fences.iter().any(shuts_out) {
             // A fence of its own may be lost too, and with that one have shown a holder that the attempt is invalid.
             Vote::Abstention
+        } else if allows_id(legacy) && heard.answers.iter().filter(counts).all(may_agree) {
+            Vote::For(time)
         } else {
             Vote::For(time.max(self.highest_witnessed.next()))
         }
     }
 }
 
-fn has_voted(stances: &[(NodeId, Stance)], node: NodeId) -> bool {
-    stances.iter().any(|(other, stance)| *other == node && stance.vote.is_some())
+fn vote_of(stances: &[(NodeId, Stance)], node: NodeId) -> Option<Vote> {
+    stances.iter().filter(|(other, _)| *other == node).find_map(|(_, stance)| stance.vote)
 }

@@ -229,7 +229,7 @@ impl Replica {
         })
     }
 
-    /// Takes back the node's word that it has witnessed, fenced or applied anything. It will be asked again.
+    /// Takes back the node's word that it has witnessed, fenced, applied or reached anything. It will be asked again.
     pub(super) fn discount(&mut self, node: NodeId) {
         for id in &self.unfinished {
             let Some(work) = self.records.get_mut(id).and_then(|record| record.work.as_mut()) else {
@@ -240,7 +240,9 @@ impl Replica {
                 sibling.applied_by.retain(|other| *other != node);
             }
         }
-        self.peers.iter_mut().filter(|peer| peer.node == node).for_each(|peer| peer.fences.clear());
+        if let Some(peer) = self.peers.iter_mut().find(|peer| peer.node == node) {
+            (peer.fences, peer.reports) = Default::default();
+        }
     }
 
     /// R12: until then another range may need the decision and the ruling, so no floor may cover it.

@@ -55,6 +55,10 @@ impl Replica {
                 (record.promised, record.accepted) = (ballot, Some((ballot, decision)));
                 (id, if let Decision::Commit(at) = decision { Some(at) } else { None })
             }
+            Fact::Committed(id, at) => {
+                self.open(context, id).decision = Some(Decision::Commit(at));
+                (id, Some(at))
+            }
             Fact::Applied(effect) => {
                 let (id, at) = (effect.id, effect.at);
                 context.journal.edit(StoreEdit::Write(effect.writes()));
@@ -119,7 +123,8 @@ impl Replica {
                 record.share.clone().zip(record.vote).map(|(share, vote)| Fact::Voted(share, vote)),
                 record.accepted.map(|(ballot, decision)| Fact::Accepted(id, ballot, decision)),
                 (record.promised > Ballot::default()).then_some(Fact::Promised(id, record.promised)),
-                record.applied.as_ref().map(|applied| Fact::Remembered(applied.clone())),
+                (record.applied.clone().map(Fact::Remembered))
+                    .or(record.committed_at().map(|at| Fact::Committed(id, at))),
             ];
             record.journaled = facts.into_iter().flatten().map(|fact| context.write(fact)).last();
         }

@@ -265,7 +265,9 @@ impl Replicas {
                 self.stir(*range)
             }
             Fact::Voted(share, _) => self.holding(share.id.generation),
-            Fact::Promised(id, _) | Fact::Accepted(id, ..) => self.holding(id.generation),
+            Fact::Promised(id, _) | Fact::Accepted(id, ..) | Fact::Committed(id, _) => {
+                self.holding(id.generation)
+            }
             Fact::Applied(effect) | Fact::Remembered(effect) => self.holding(effect.id.generation),
             _ => unreachable!("other facts are the member's"),
         };

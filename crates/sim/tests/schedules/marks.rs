@@ -202,3 +202,10 @@ fn a_belated_vote_is_above_what_the_replica_voted_for() {
 fn a_belated_vote_is_above_what_the_replica_witnessed_without_a_vote() {
     a_belated_vote_is_above(|message| !pre_accept(message));
 }
+
+/// Each hears from the other that it has no vote, and the two that have one are no quorum.
+#[test]
+fn two_of_five_recollect_their_votes_for_the_id_though_a_third_is_down() {
+    let cluster = after_an_overtaken_vote_is_lost(&[1, 2, 3, 5, 6], &[2, 5], "k0.other");
+    it_is_recovered_at_its_id(cluster, &[1, 2, 5, 3], 2);
+}

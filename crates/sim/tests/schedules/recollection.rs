@@ -1,6 +1,7 @@
 //! What can befall a replica while it recollects.
 
 use tessera_protocol::map::Change;
+use tessera_protocol::message::ToProposer;
 use tessera_protocol::report::Event;
 
 use super::*;
@@ -146,5 +147,138 @@ fn a_newcomer_that_starts_long_before_the_others_still_waits_for_its_witness() {
     cluster.crash(1);
     assert_eq!(cluster.count(Event::RollbackFound), 0);
     assert_eq!(cluster.read(2, "k0"), "1,");
+    cluster.finish();
+}
+
+/// Only 1 has voted for A, and 3 has applied B on its own word and that of 2, which 2 then loses.
+/// 3 answers, and so rules out a vote for A's id. It is gone by the time that 1 does.
+fn a_witness_opposes(merge: bool) {
+    let mut cluster = cluster(&[&[1, 2, 3], &[1, 2, 3]]);
+    cluster.run_for(ms(10));
+    cluster.cut(&[2], &[8, 9, 10, 11, 12]);
+    cluster.back_up(2);
+    cluster.cut(&[1], &[3]);
+    let distance = cluster.cut(&[1], &[2]);
+    let unheard = cluster.withhold(4, &[2, 3], nothing);
+    cluster.append(4, &["k0"]);
+    cluster.run_for(ms(1));
+    cluster.crash(4);
+    cluster.commit(5, &["k0"]);
+    cluster.run_for(ms(20));
+    [3, 5].into_iter().for_each(|machine| cluster.crash(machine));
+    cluster.roll_back(2);
+    cluster.run_for(ms(1));
+    [2, 3].into_iter().for_each(|machine| cluster.start(machine));
+    cluster.run_for(ms(300));
+    cluster.crash(3);
+    if merge {
+        cluster.propose(OPERATOR, Change::Merge(RangeId(1)));
+    }
+    cluster.run_for(ms(50));
+    [distance, unheard].into_iter().for_each(|rule| cluster.lift(rule));
+    cluster.run_for(ms(3000));
+    assert_eq!(cluster.count(Event::RollbackFound), 0);
+    assert!(cluster.read(1, "k0").starts_with("2,"));
+    cluster.finish();
+}
+
+#[test]
+fn a_witness_opposes_a_vote_for_the_id() {
+    a_witness_opposes(false);
+}
+
+#[test]
+fn a_witness_opposes_an_heirs_vote_for_the_id() {
+    a_witness_opposes(true);
+}
+
+/// 2 and 3 have applied the write, so the other range forgets it. 2 loses that, and recollects from both its peers.
+fn a_decision_is_recollected(restarts_again: bool) {
+    let mut cluster = cluster(&[&[1, 2, 3], &[5, 6, 7]]);
+    cluster.run_for(ms(10));
+    cluster.cut(&[2], &[8, 9, 10, 11, 12]);
+    cluster.back_up(2);
+    let unheard = cluster.withhold(4, &[1], pre_accept);
+    cluster.commit(4, &["k0", "k1"]);
+    cluster.run_for(ms(20));
+    [1, 3, 4].into_iter().for_each(|machine| cluster.crash(machine));
+    cluster.roll_back(2);
+    cluster.run_for(FORGETTING);
+    let apart = [cluster.cut(&[2], &[5, 6, 7]), cluster.cut(&[1], &[3])];
+    [1, 2, 3].into_iter().for_each(|machine| cluster.start(machine));
+    cluster.run_until(|cluster| cluster.count(Event::VoteRecollected) > 0);
+    cluster.crash(3);
+    cluster.run_for(ms(10));
+    if restarts_again {
+        restart(&mut cluster, &[2]);
+    }
+    cluster.lift(unheard);
+    cluster.run_for(ms(5000));
+    assert_eq!(cluster.count(Event::RollbackFound), 0);
+    let read = cluster.get(1, &["k0"]);
+    cluster.await_reply(read).ok();
+    apart.into_iter().for_each(|rule| cluster.lift(rule));
+    cluster.finish();
+}
+
+#[test]
+fn a_recollected_decision_stands() {
+    a_decision_is_recollected(false);
+}
+
+#[test]
+fn a_recollected_decision_outlasts_a_restart() {
+    a_decision_is_recollected(true);
+}
+
+/// 2 reports a floor to 3 and loses it. 5 answers its recollection, and only then reaches that floor.
+#[test]
+fn a_report_from_before_a_restart_makes_no_quorum() {
+    let mut cluster = cluster(&[&[1, 2, 3, 5, 6]]);
+    cluster.run_for(ms(10));
+    cluster.cut(&[2], &[8, 9, 10, 11, 12]);
+    cluster.back_up(2);
+    let mute = cluster.discard(|parcel| parcel.from.0 == 2 && ![3, 4].contains(&parcel.to.0));
+    let late = cluster.hold_messages(|parcel, message| {
+        [3, 5].contains(&parcel.to.0)
+            && parcel.from.0 == 4
+            && matches!(message, Message::Share(_, ToShare::Decide(_)))
+    });
+    let no_talk = cluster
+        .discard_messages(|parcel, message| parcel.from.0 != 4 && matches!(message, Message::Share(..)));
+    cluster.withhold(4, &[1, 6], |message| !matches!(message, Message::Share(_, ToShare::Decide(_))));
+    cluster.commit(4, &["k0"]);
+    cluster.cut(&[4], &[1, 6]);
+    cluster.run_for(ms(900));
+    cluster.roll_back(2);
+    cluster.cut(&[2], &[3, 4]);
+    cluster.run_for(ms(1));
+    cluster.lift(mute);
+    cluster.start(2);
+    cluster.run_until(|cluster| cluster.report(2).serving);
+    cluster.run_for(ms(100));
+    cluster.cut(&[5], &[1, 2, 6]);
+    cluster.cut(&[3], &[6]);
+    cluster.discard_messages(|parcel, message| {
+        matches!((parcel.from.0, parcel.to.0), (1, 3) | (3, 1)) && matches!(message, Message::Range(..))
+    });
+    cluster.lift(late);
+    cluster.run_for(FORGETTING);
+    let slow = cluster.discard_messages(|parcel, message| {
+        parcel.from.0 != 3
+            && parcel.from != parcel.to
+            && matches!(message, Message::Proposer(_, ToProposer::Promise { .. }))
+    });
+    let rivals = cluster.discard_messages(|parcel, message| match message {
+        Message::Share(_, ToShare::Prepare(_)) => parcel.from.0 != 1,
+        Message::Share(_, ToShare::Ask { .. }) => parcel.to.0 == 3,
+        _ => false,
+    });
+    cluster.lift(no_talk);
+    cluster.run_for(ms(15_000));
+    [slow, rivals].into_iter().for_each(|rule| cluster.lift(rule));
+    cluster.run_for(ms(3000));
+    assert_eq!(cluster.count(Event::RollbackFound), 0);
+    assert_eq!(cluster.read(1, "k0"), "1,");
     cluster.finish();
 }

@@ -2,6 +2,7 @@
 
 mod bystanders;
 mod disks;
+mod exactness;
 mod feeding;
 mod halves;
 mod holes;

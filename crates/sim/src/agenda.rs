@@ -36,6 +36,15 @@ impl<T> Agenda<T> {
         self.slots[slot].as_ref()
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        self.slots.iter().flatten()
+    }
+
+    /// The others leave a blank at their time.
+    pub fn retain(&mut self, keep: impl Fn(&T) -> bool) {
+        self.slots.iter_mut().for_each(|slot| _ = slot.take_if(|happening| !keep(happening)));
+    }
+
     pub fn take(&mut self) -> Option<T> {
         let Reverse((.., slot)) = self.order.pop()?;
         self.free.push(slot);

@@ -8,6 +8,7 @@ use tessera_protocol::Position;
 use tessera_protocol::disk::{BulkWork, JournalWork, ReadWork, StoreWork};
 
 use crate::backlog::Backlog;
+use crate::pledges::Pledges;
 use crate::store::Store;
 
 type Records = Vec<(Position, Vec<u8>)>;
@@ -19,6 +20,7 @@ pub struct Disk {
     pub store: Store,
     /// The journal has promised to keep this much.
     pub synced: Position,
+    pub pledges: Pledges,
     flipped: bool,
     /// Its node may rightly be told to discard it.
     pub suspect: bool,
@@ -27,7 +29,14 @@ pub struct Disk {
 impl Disk {
     pub fn new(rng: &mut Rng) -> Self {
         let folder = MemoryFolder::new(rng.u64(..));
-        Self { folder, store: Store::default(), synced: Position(0), flipped: false, suspect: false }
+        Self {
+            folder,
+            store: Store::default(),
+            synced: Position(0),
+            pledges: Pledges::default(),
+            flipped: false,
+            suspect: false,
+        }
     }
 
     pub fn copy(&self) -> Self {

@@ -12,7 +12,7 @@
 //! |---|---|
 //! | `id`, `time`, `dice`, `describe`, `breach`, `trace`, `agenda` | the vocabulary |
 //! | `plan` | what a seed draws |
-//! | `store`, `backlog`, `disk`, `network`, `machine` | what a node runs on |
+//! | `store`, `backlog`, `pledges`, `disk`, `network`, `machine` | what a node runs on |
 //! | `world` | one run: sets those to work, acts on the cluster, and checks what must hold |
 //! | `campaign`, `script` | many seeds, and a schedule by hand |
 //! | `story`, `explore` | every schedule of a small story, up to some number of mishaps |
@@ -32,6 +32,7 @@ mod id;
 mod machine;
 mod network;
 mod plan;
+mod pledges;
 mod script;
 mod store;
 mod story;

@@ -55,6 +55,8 @@ pub enum Fault {
     Relapse,
     /// The same, but the witnesses are kept apart, and may go as soon as they have answered.
     Ordeal,
+    /// When the storm has settled, a relapse while another replica is absent.
+    Absence,
     Disown,
     Move,
     /// A move, and then at once a move back to the former owner.
@@ -83,8 +85,10 @@ impl Fault {
     fn weight(self) -> u32 {
         match self {
             Self::Death | Self::TinyLimits | Self::ShortRetention | Self::Skew | Self::Leisure => 0,
+            Self::Absence => 0,
             Self::CrashAll | Self::Resize | Self::Disown | Self::Wipe | Self::Corruption => 1,
             Self::Move | Self::MoveBack | Self::Crash | Self::Ambush | Self::Stall | Self::Censorship => 6,
+            Self::Relapse | Self::Ordeal | Self::LopsidedMerge => 4,
             _ => 2,
         }
     }
@@ -141,7 +145,12 @@ impl Plan {
         // These are drawn apart, so that a seed's other draws do not depend on them.
         let (apart, extras) = (
             &mut Rng::with_seed(!seed),
-            [(Fault::Relapse, share), (Fault::LopsidedMerge, 6), (Fault::Ordeal, share)],
+            [
+                (Fault::Relapse, share),
+                (Fault::LopsidedMerge, 6),
+                (Fault::Ordeal, share),
+                (Fault::Absence, 30),
+            ],
         );
         let is_extra = |fault| fault == Fault::Leisure || extras.iter().any(|&(extra, _)| extra == fault);
         let drawn = Fault::iter().filter(|&fault| !is_extra(fault)).filter_map(|fault| {
@@ -152,7 +161,8 @@ impl Plan {
             };
             rng.percent(share).then(|| (fault, fault.weight() * rng.u32(1..=3)))
         });
-        let extras = extras.iter().filter(|(_, share)| apart.percent(*share)).map(|&(fault, _)| (fault, 4));
+        let extras = extras.iter().filter(|(_, share)| apart.percent(*share));
+        let extras = extras.map(|&(fault, _)| (fault, fault.weight()));
         let mut faults: Vec<_> = drawn.chain(extras).filter(|&(fault, _)| allowed(fault)).collect();
 
         let founders = rng.one_of(&[3, 3, 4, 4, 4, 5, 5, 5, 6, 7]);

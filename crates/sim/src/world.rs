@@ -6,10 +6,11 @@
 //! |---|---|
 //! | `runtime`, `lanes`, `links` | processes, disks and the network at work |
 //! | `clients`, `operator`, `comparisons` | who uses the cluster |
-//! | `nemesis`, `censor`, `damage`, `ordeal` | who harms it |
-//! | `monitor`, `settle` | what must hold at each step, and at the end |
+//! | `nemesis`, `censor`, `damage`, `ordeal`, `absence` | who harms it |
+//! | `monitor`, `votes`, `settle` | what must hold at each step, and at the end |
 //! | `portrait` | how it all stands, for whoever looks into a failure |
 
+mod absence;
 mod censor;
 mod clients;
 mod comparisons;
@@ -23,6 +24,7 @@ mod ordeal;
 mod portrait;
 mod runtime;
 mod settle;
+mod votes;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -86,6 +88,8 @@ pub struct World {
     pub trace: Trace,
     /// When the storm ends. Zero until it begins.
     storm_end: Duration,
+    /// When a node last had any input but a probe or an echo.
+    stirred_at: Duration,
     pub steps: u64,
     /// Covers the time and the output of every turn.
     pub fingerprint: u64,
@@ -117,6 +121,7 @@ impl World {
             monitor: Monitor::default(),
             trace,
             storm_end: Duration::ZERO,
+            stirred_at: Duration::ZERO,
             steps: 0,
             fingerprint: 0,
             tally: BTreeMap::new(),
@@ -125,6 +130,7 @@ impl World {
 
     pub fn play(&mut self) -> Checked {
         let played = self.found().and_then(|()| self.storm()).and_then(|()| self.settle());
+        let played = played.and_then(|()| self.play_absence());
         // A wrong answer says more than whatever came of it later.
         match played {
             Err(breach) if !breach.kind.starts_with("stuck") => Err(breach),

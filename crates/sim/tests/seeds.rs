@@ -29,3 +29,8 @@ fn tracing_does_not_change_a_run() {
         assert_eq!(traced.fingerprint, run(Plan::draw(seed), Trace::default()).fingerprint, "seed {seed}");
     }
 }
+
+#[test]
+fn votes_are_found_in_the_journal() {
+    assert!(run(Plan::draw(0), Trace::default()).tally.contains_key(&("watched", "votes")));
+}

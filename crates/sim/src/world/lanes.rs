@@ -43,6 +43,7 @@ impl World {
             }
         }
         self.machines[id].disk.synced = last;
+        self.recount_votes(id, last);
         self.machines[id].disk.store.finish_replay();
         Ok(Some(Drive::new(journal, self.plan.backlog_bytes)))
     }
@@ -79,13 +80,17 @@ impl World {
         self.after(delay, Happening::Disk(id, self.machines[id].life, job));
     }
 
-    pub fn queue_journal(&mut self, id: MachineId, work: JournalWork) {
+    pub fn queue_journal(&mut self, id: MachineId, work: JournalWork) -> Checked {
         match &work {
-            JournalWork::Append(position, entries) => self.trace_entries(id, "appends", *position, entries),
+            JournalWork::Append(position, entries) => {
+                self.trace_entries(id, "appends", *position, entries);
+                self.watch_votes(id, *position, entries)?
+            }
             JournalWork::Trim(position) => note!(self, id, Journal, "trims to p{position}"),
         }
         self.process(id).drive.for_journal.push(work);
         self.begin_sync(id);
+        Ok(())
     }
 
     fn begin_sync(&mut self, id: MachineId) {

@@ -26,6 +26,7 @@ impl World {
         self.trace_parcel(from, Topic::Send, "->", to, &parcel);
         self.intercept(&parcel);
         self.overhear_questions(&parcel);
+        self.overhear_votes(&parcel)?;
 
         let (now, quiet, network) = (self.now, self.plan.timing.quiet, &self.network);
         let [loss, duplication, reordering, delay] =

@@ -10,6 +10,7 @@ use tessera_protocol::{AttemptId, Cell, Epoch, Key, RangeId, Span, Timestamp, Va
 
 use super::World;
 use super::nemesis::Cue;
+use super::votes::Polls;
 use crate::breach::{Breach, Checked};
 use crate::describe::{describe_members, describe_range, shown};
 use crate::id::MachineId;
@@ -23,6 +24,7 @@ pub struct Monitor {
     /// Every write that any replica has made, and who made it first.
     pub ledger: BTreeMap<Cell, BTreeMap<Version, (Option<Value>, MachineId)>>,
     decisions: BTreeMap<AttemptId, Timestamp>,
+    pub polls: Polls,
 }
 
 impl World {
@@ -191,7 +193,7 @@ fn step_name(step: Step) -> &'static str {
     }
 }
 
-fn condition(report: &Report, range: RangeId) -> Option<Condition> {
+pub fn condition(report: &Report, range: RangeId) -> Option<Condition> {
     report.ranges.iter().find(|one| one.range == range).map(|one| one.condition)
 }
 

@@ -144,6 +144,9 @@ impl World {
     }
 
     fn feed(&mut self, id: MachineId, input: Input) -> Checked {
+        if input.is_work() {
+            self.stirred_at = self.now;
+        }
         match input {
             Input::Envelope(parcel) => {
                 self.trace_parcel(id, Topic::Receive, "<-", parcel.from, &parcel);
@@ -191,7 +194,7 @@ impl World {
         replies.into_iter().try_for_each(|(ticket, reply)| self.answer(id, ticket, reply))?;
         changes.into_iter().try_for_each(|(ticket, result)| self.answer_change(id, ticket, result))?;
         comparisons.iter().flat_map(|(_, one)| one).try_for_each(|one| self.watch_comparison(id, one))?;
-        journal.into_iter().for_each(|work| self.queue_journal(id, work));
+        journal.into_iter().try_for_each(|work| self.queue_journal(id, work))?;
         store.into_iter().try_for_each(|work| self.queue_store(id, work))?;
         reads.into_iter().for_each(|work| self.queue_read(id, work));
         bulk.into_iter().try_for_each(|work| self.queue_bulk(id, work))?;

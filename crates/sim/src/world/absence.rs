@@ -1,0 +1,164 @@
+//! A relapse while another replica is absent, played once the storm has settled.
+//!
+//! R14 bears this unless the absent node is the only other member of a quorum that counted something
+//! which the victim lost. So the power fails only when all that was said has reached every replica, or
+//! when the two share no set in which they would be a quorum. Beforehand a slow link lets attempts
+//! overtake each other. Afterwards the victim may start again, and its ranges may change.
+
+use std::time::Duration;
+
+use tessera_protocol::NodeId;
+use tessera_protocol::map::Map;
+use tessera_protocol::message::{Message, ToShare};
+
+use super::{Happening, World};
+use crate::breach::Checked;
+use crate::dice::Dice;
+use crate::disk::Disk;
+use crate::id::MachineId;
+use crate::machine::Input;
+use crate::network::{Parcel, Target};
+use crate::plan::Fault;
+
+impl World {
+    pub fn play_absence(&mut self) -> Checked {
+        let Some([victim, absent]) = self.cast_absence() else { return Ok(()) };
+        self.nemesis = Default::default();
+        self.agenda
+            .retain(|next| next.is_work() || matches!(next, Happening::Arrival(_) | Happening::Resend(..)));
+        self.storm_end = Duration::MAX;
+
+        let trip = self.plan.hop + self.plan.sync;
+        self.jostle(victim, trip)?;
+        note!(self, victim, Fault, "has its disk copied");
+        let (mut disk, map) = (self.machines[victim].disk.copy(), self.monitor.newest.clone());
+        disk.store.crash(&mut self.rng);
+        let deadline = self.now + self.plan.timing.fence * 2;
+        while self.now < deadline {
+            let pause = self.rng.around(trip);
+            self.run_until(self.now + pause)?;
+            let unchanged = map.as_ref().filter(|map| {
+                self.running().all(|(_, one)| one.map.as_ref().map(Map::epoch) == Some(map.epoch()))
+            });
+            let pair = [victim, absent].map(|id| self.machines[id].node);
+            if unchanged.is_some_and(|map| !are_a_quorum(map, pair)) || self.has_shared_all(victim, &disk) {
+                self.relapse_without(victim, absent, disk)?;
+                break;
+            }
+        }
+        self.settle()
+    }
+
+    /// Two replicas of one range, in a cluster that lacks nobody.
+    fn cast_absence(&mut self) -> Option<[MachineId; 2]> {
+        let map = self.monitor.newest.clone().filter(|_| self.plan.has(Fault::Absence))?;
+        let machine = |node| self.machines.iter().find(|one| one.node == Some(node) && one.is_serving());
+        map.members().try_for_each(|member| self.dispensable(machine(member.id)?.id).map(drop))?;
+        let range = self.rng.pick(map.ranges().filter(|range| !range.is_system()))?;
+        let holds = |node: NodeId| range.replicas().contains(&node);
+        let mut holders: Vec<_> =
+            self.machines.iter().filter(|one| one.node.is_some_and(holds)).map(|one| one.id).collect();
+        self.rng.shuffle(&mut holders);
+        holders.first_chunk().copied()
+    }
+
+    /// Has the victim witness timestamps, some only through their decisions, while lower ids are on their way.
+    fn jostle(&mut self, victim: MachineId, trip: Duration) -> Checked {
+        let lead = self.rng.spread(trip..=self.plan.timing.fence * 2);
+        self.keep_busy(lead)?;
+        let (slow, detour) = (self.any_running(), self.rng.spread(trip..=trip * 8));
+        let test = move |parcel: &Parcel| Some(parcel.from) == slow;
+        self.impose("one node is slow", true, self.now + detour, Target::Parcels(Box::new(test)));
+        if self.rng.bool() {
+            let test = move |parcel: &Parcel, message: &Message| {
+                parcel.to == victim && matches!(message, Message::Share(_, ToShare::Accept(..)))
+            };
+            let story = format!("{victim} is asked to accept nothing");
+            self.impose(&story, false, self.now + detour, Target::Messages(Box::new(test)));
+        }
+        self.keep_busy(detour)
+    }
+
+    fn keep_busy(&mut self, length: Duration) -> Checked {
+        for _ in 0..self.rng.u32(2..8) {
+            let delay = length * self.rng.u32(..100) / 100;
+            self.after(delay, Happening::Job);
+        }
+        self.run_until(self.now + length)
+    }
+
+    /// Nothing is under way or put off, and no voter has refused what the victim is to lose.
+    fn has_shared_all(&self, victim: MachineId, copy: &Disk) -> bool {
+        let is_shared = |id| {
+            let is_voter = |node| self.monitor.polls[id].voters.contains(&node);
+            let mut voters = self.machines.iter().filter(|one| one.node.is_some_and(is_voter));
+            voters.all(|voter| voter.disk.pledges.votes.contains_key(id))
+        };
+        let mut votes = self.machines[victim].disk.pledges.votes.iter();
+        self.now - self.stirred_at > self.plan.timing.lazy_sync
+            && !self.agenda.iter().any(Happening::is_work)
+            && self.running().all(|(_, process)| !process.inbox.iter().any(Input::is_work))
+            && votes.all(|(id, (position, _))| *position <= copy.synced || is_shared(id))
+    }
+
+    fn relapse_without(&mut self, victim: MachineId, absent: MachineId, disk: Disk) -> Checked {
+        note!(self, victim, Fault, "relapses, while {absent} is absent");
+        self.count("fault", Fault::Absence, 1);
+        let timing = self.plan.timing.clone();
+        let length = (timing.straggler + timing.quiet * 4) * self.rng.u32(2..4);
+        let test = move |parcel: &Parcel| parcel.from == absent || parcel.to == absent;
+        self.impose(
+            &format!("{absent} is cut off"),
+            false,
+            self.now + length,
+            Target::Parcels(Box::new(test)),
+        );
+        for id in self.running().map(|(id, _)| id).collect::<Vec<_>>() {
+            if id != absent || self.rng.bool() {
+                self.crash(id, true);
+                self.after(self.plan.hop * 2, Happening::Boot(id));
+            }
+        }
+        (self.machines[victim].disk, self.relapsed) = (disk.suspect(), true);
+
+        for _ in 0..self.rng.u32(..4) {
+            let pause = self.rng.spread(self.plan.hop * 2..=timing.straggler / 2);
+            self.run_until(self.now + pause)?;
+            match self.rng.one_of(&[Fault::Crash, Fault::Crash, Fault::Split, Fault::Merge, Fault::Move]) {
+                Fault::Crash => {
+                    self.crash(victim, true);
+                    self.boot(victim)?
+                }
+                change => _ = self.operate(change),
+            }
+        }
+        self.keep_busy(length)
+    }
+}
+
+fn are_a_quorum(map: &Map, pair: [Option<NodeId>; 2]) -> bool {
+    let mut sets = map.ranges().flat_map(|range| range.generations()).flat_map(|open| &open.sets);
+    sets.any(|set| set.len() < 4 && pair.iter().flatten().all(|node| set.contains(node)))
+}
+
+impl Happening {
+    fn is_work(&self) -> bool {
+        match self {
+            Self::Arrival(parcel) => parcel.is_work(),
+            Self::Input(_, _, input) => input.is_work(),
+            other => matches!(other, Self::Disk(..)),
+        }
+    }
+}
+
+impl Input {
+    pub fn is_work(&self) -> bool {
+        !matches!(self, Self::Envelope(parcel) if !parcel.is_work())
+    }
+}
+
+impl Parcel {
+    fn is_work(&self) -> bool {
+        self.envelope.messages().iter().any(|one| !matches!(one, Message::Probe(_) | Message::Echo(_)))
+    }
+}

@@ -88,7 +88,7 @@ pub(crate) struct Evaluation {
 }
 
 impl Evaluation {
-    /// `pages` answers [`scan_reads`]. Results are kept only if there is somewhere to put them.
+    /// Results are kept only if there is somewhere to put them. Only then must `pages` answer [`scan_reads`].
     pub fn new(
         share: &Share,
         version: Version,
@@ -112,8 +112,8 @@ impl Evaluation {
         let mut pages = pages.into_iter();
         for &(index, ref operation) in &share.operations {
             let Some(key) = operation.key() else {
-                let page = pages.next().expect("each scan has a page");
                 if let (Operation::Scan(scan), Some(results)) = (operation, &mut results) {
+                    let page = pages.next().expect("each scan has a page");
                     results.push((index, cells.scan(scan, page)));
                 }
                 continue;

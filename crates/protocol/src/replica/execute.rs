@@ -12,12 +12,13 @@ use smallvec::SmallVec;
 use super::Replica;
 use super::record::{Pages, Record, Sibling, Stage};
 use super::slots::{Footprint, Slots};
-use crate::attempt::{Decision, Effect, Part, Route, Ruling, ShareId};
+use crate::attempt::{Decision, Effect, Part, Route, Ruling, Share, ShareId};
 use crate::context::{Context, Errand, Reading};
 use crate::disk::{Page, ReadId, ReadWork, StoreEdit};
 use crate::evaluate::{self, Evaluation, Inputs, Results};
 use crate::journal::Fact;
 use crate::link::Haste;
+use crate::map::Range;
 use crate::message::{Message, ToShare};
 use crate::report::Event;
 use crate::{Cell, GenerationId, NodeId, Row, SlotId, Timestamp, amend};
@@ -40,7 +41,7 @@ impl Replica {
 
     /// Takes the attempt as far as it can go.
     fn run(&mut self, context: &mut Context, id: ShareId) -> Option<()> {
-        self.get_ready(id)?;
+        self.get_ready(context, id)?;
         self.evaluate(context, id)?;
         let (effect, slots) = self.conclude(context, id)?;
         let (route, at, ruling) = (effect.route.clone(), effect.at, effect.ruling);
@@ -61,7 +62,7 @@ impl Replica {
         Some(())
     }
 
-    fn get_ready(&mut self, id: ShareId) -> Option<()> {
+    fn get_ready(&mut self, context: &Context, id: ShareId) -> Option<()> {
         let record = self.records.get(&id)?;
         let (at, share, work) = (record.committed_at()?, record.share.as_ref()?, record.work.as_ref()?);
         let place = work.place?;
@@ -72,7 +73,9 @@ impl Replica {
             {
                 return None;
             }
-            let stored_at = share.scans().map(|scan| self.slots.stored_at(&scan.span)).max();
+            // No part or write depends on what a scan finds.
+            let wanted = share.scans().filter(|_| gives_results(context, &self.range, share));
+            let stored_at = wanted.map(|scan| self.slots.stored_at(&scan.span)).max();
             self.records.get_mut(&id)?.work.as_mut()?.stage =
                 Stage::Ready(stored_at.map_or(Pages::Read(vec![]), Pages::After));
         }
@@ -102,14 +105,13 @@ impl Replica {
         }
         let (Pages::Read(pages), true) = (pages, loaded) else { return None };
 
-        let (coordinator, votes) =
-            (id.attempt.coordinator, self.range.generation(id.generation)?.has_voter(context.me));
-        let mut results = (coordinator == context.me || (votes && !share.local)).then(Results::new);
+        let votes = self.range.generation(id.generation)?.has_voter(context.me);
+        let mut results = gives_results(context, &self.range, share).then(Results::new);
         let (inputs, pages) = (Pinned(&self.slots, &work.footprint), std::mem::take(pages));
         let retention = context.map.settings().retention;
         let evaluation = Evaluation::new(share, work.place?, retention, &inputs, pages, results.as_mut());
         if let Some(results) = results {
-            context.send(coordinator, Message::Evaluated(id, evaluation.part.clone(), results));
+            context.send(id.attempt.coordinator, Message::Evaluated(id, evaluation.part.clone(), results));
         }
         if share.route.len() > 1 && votes && share.route.hub() != Some(id.generation) {
             for (node, sibling) in siblings(context, id, &share.route) {
@@ -273,6 +275,12 @@ impl Replica {
             && self.range.current[0].has_voter(context.me)
             && self.range.current[0].quorum(followed)
     }
+}
+
+/// Whether the coordinator counts on this replica for the share's results.
+fn gives_results(context: &Context, range: &Range, share: &Share) -> bool {
+    let votes = || range.generation(share.id.generation).is_some_and(|ours| ours.has_voter(context.me));
+    share.id.attempt.coordinator == context.me || !share.local && votes()
 }
 
 /// A share's cells as they stand.

@@ -18,7 +18,7 @@ use crate::comparer::Comparer;
 use crate::context::{Context, Errand, Timer};
 use crate::coordinator::{Caller, Coordinator};
 use crate::disk::{Completion, ReadWork, StoreWork};
-use crate::map::{Change, Delta};
+use crate::map::{Address, Change, Delta};
 use crate::message::Message;
 use crate::proposer::Proposer;
 use crate::replica::Replicas;
@@ -94,6 +94,12 @@ impl Member {
             self.comparer.begin(&mut self.context, &self.replicas, ticket, span);
         } else {
             self.context.output.comparisons.push((ticket, None));
+        }
+    }
+
+    pub fn unreachable(&mut self, address: &Address) {
+        for node in self.context.unreachable(address) {
+            self.replicas.on_disconnected(&mut self.context, node);
         }
     }
 

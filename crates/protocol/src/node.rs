@@ -76,7 +76,7 @@ impl Node {
     /// A hint that the connection to this peer address broke or was refused.
     pub fn unreachable(&mut self, address: &Address) {
         if let Life::Member(member) = &mut self.0 {
-            member.context.unreachable(address);
+            member.unreachable(address);
         }
     }
 

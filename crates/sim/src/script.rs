@@ -91,6 +91,14 @@ impl Script {
         (!self.world.clients.is_open(call)).then(|| &self.world.clients.history.calls[call].reply)
     }
 
+    /// How long the call takes in all. Waits for its reply if need be.
+    #[track_caller]
+    pub fn await_wait(&mut self, call: usize) -> Duration {
+        _ = self.await_reply(call);
+        let call = &self.world.clients.history.calls[call];
+        call.end - call.start
+    }
+
     #[track_caller]
     pub fn await_reply(&mut self, call: usize) -> Reply {
         self.run_until(|script| script.reply(call).is_some());

@@ -101,3 +101,45 @@ fn a_node_that_missed_a_thousand_epochs_has_the_newest_within_five_seconds() {
     assert_eq!(cluster.node(NODES).map().unwrap().epoch(), cluster.map().epoch());
     cluster.finish();
 }
+
+/// Sends two transfers a millisecond between the hot keys of the first two ranges.
+fn hot_transfers(cluster: &mut Script, node: u32, millis: u64) -> Vec<usize> {
+    let send = |_| {
+        let call = cluster.append(node, &["k0", "k1"]);
+        cluster.run_for(Duration::from_micros(500));
+        call
+    };
+    (0..2 * millis).map(send).collect()
+}
+
+fn longest_wait(cluster: &mut Script, node: u32, millis: u64) -> Duration {
+    let calls = hot_transfers(cluster, node, millis);
+    calls.into_iter().map(|call| cluster.await_wait(call)).max().expect("there are calls")
+}
+
+#[test]
+fn no_step_of_a_move_keeps_a_hot_key_waiting() {
+    // The coordinator leaves, stays and arrives.
+    for node in [1, 2, 7] {
+        let (mut cluster, range) = (cluster(node.into()), RangeId(1));
+        hot_transfers(&mut cluster, node, 50);
+        let at_rest = longest_wait(&mut cluster, node, 100);
+        let (from, to) = (Some(NodeId(1)), Some(NodeId(7)));
+        cluster.propose(7, Change::Move { range, from, to, reason: Reason::Operator });
+        let moving = longest_wait(&mut cluster, node, 400);
+        assert!(!cluster.map().range(range).unwrap().holders().contains(&NodeId(1)));
+        assert!(moving <= at_rest * 6 / 5, "at node {node}: {moving:?} moving, {at_rest:?} at rest");
+    }
+}
+
+#[test]
+fn a_coordinator_whose_connections_break_holds_up_its_keys_for_no_timeout() {
+    for seed in 0..8 {
+        let mut cluster = cluster(seed);
+        hot_transfers(&mut cluster, 1, 50 + 3 * seed);
+        cluster.crash(1);
+        let wait = longest_wait(&mut cluster, 2, 50);
+        assert!(wait < BEAT, "seed {seed}: {wait:?}");
+        cluster.finish();
+    }
+}

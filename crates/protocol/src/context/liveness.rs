@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::Context;
 use crate::link::Link;
-use crate::map::Address;
+use crate::map::{Address, Nodes};
 use crate::{BootId, Instant, NodeId, Now};
 
 const NUDGES_PER_ROUND_TRIP: usize = 512;
@@ -33,11 +33,12 @@ impl Context {
         self.links.values_mut().for_each(|link| link.piled_until = self.turn);
     }
 
-    pub fn unreachable(&mut self, address: &Address) {
-        self.links
-            .values_mut()
-            .filter(|link| link.address == *address)
-            .for_each(|link| link.disconnected = true);
+    /// Returns the peers at the address that were thought to be connected.
+    pub fn unreachable(&mut self, address: &Address) -> Nodes {
+        let there = self.links.iter_mut().filter(|(_, link)| link.address == *address);
+        there
+            .filter_map(|(&node, link)| (!std::mem::replace(&mut link.disconnected, true)).then_some(node))
+            .collect()
     }
 
     /// Has this turn's letter to the peer carry a probe.

@@ -50,6 +50,19 @@ impl Replica {
         }
     }
 
+    /// The coordinator has probably died, so its attempts need not wait to be found overdue.
+    pub(super) fn nudge_orphans(&mut self, context: &mut Context, coordinator: NodeId) {
+        let (now, mut found) = (context.now(), false);
+        for id in self.unfinished.iter().filter(|id| id.attempt.coordinator == coordinator) {
+            if let Some(work) = self.records.get_mut(id).and_then(|record| record.work.as_mut()) {
+                (work.nudge_at, found) = (now, true);
+            }
+        }
+        if found {
+            self.tick_by(context, now);
+        }
+    }
+
     /// Returns how long to leave the attempt alone.
     fn nudge_one(&mut self, context: &mut Context, id: ShareId) -> Duration {
         let record = &self.records[&id];

@@ -104,6 +104,10 @@ impl Replicas {
         self.stir_each(|replica| replica.break_stream(context, node));
     }
 
+    pub fn on_disconnected(&mut self, context: &mut Context, node: NodeId) {
+        self.by_range.values_mut().for_each(|replica| replica.nudge_orphans(context, node));
+    }
+
     /// What the node has said may since have been lost.
     pub fn on_restart(&mut self, context: &mut Context, node: NodeId) {
         self.stir_each(|replica| {

@@ -8,6 +8,8 @@ mod cluster;
 mod common;
 mod completions;
 mod config;
+#[cfg(target_os = "linux")]
+mod cores;
 mod data;
 mod dev;
 mod exit;
@@ -108,6 +110,10 @@ fn run(Cli { command, common }: Cli) -> Result<()> {
         Command::Bench(_) => bench::threads(),
         _ => 1,
     };
+    #[cfg(target_os = "linux")]
+    if matches!(command, Command::Serve(_) | Command::Bench(_)) {
+        cores::avoid_disk_interrupts();
+    }
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     if threads > 1 {
         runtime = tokio::runtime::Builder::new_multi_thread();

@@ -1,0 +1,41 @@
+//! Keeping off the core that serves the disk.
+//!
+//! A disk with one queue, as most virtual ones have, completes every request on one core. The kernel
+//! does that ahead of any thread, and may still count the core as idle. A node's protocol thread that
+//! lands there runs at a fraction of its speed, and every transaction of the node waits for it.
+
+use std::fs;
+
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+/// With fewer cores than this, one is too much to give up.
+const CORES_MIN: u32 = 16;
+
+/// Binds this thread and all that it starts from now on. Where it cannot, nothing changes.
+pub fn avoid_disk_interrupts() -> Option<()> {
+    let mut allowed = sched_getaffinity(None).ok().filter(|allowed| allowed.count() >= CORES_MIN)?;
+    let core =
+        disk_core(&fs::read_to_string("/proc/softirqs").ok()?).filter(|&core| core < CpuSet::MAX_CPU)?;
+    allowed.unset(core);
+    sched_setaffinity(None, &allowed).ok()
+}
+
+/// The core that has completed most of all requests, if one has.
+fn disk_core(softirqs: &str) -> Option<usize> {
+    let row = softirqs.lines().find_map(|line| line.trim_start().strip_prefix("BLOCK:"))?;
+    let counts: Vec<u64> = row.split_whitespace().map(|count| count.parse().ok()).collect::<Option<_>>()?;
+    let total: u64 = counts.iter().sum();
+    let column = counts.iter().position(|&count| count > total / 2)?;
+    softirqs.split_whitespace().nth(column)?.strip_prefix("CPU")?.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_core_with_most_of_the_completions_is_avoided() {
+        let core = |row| disk_core(&format!("   CPU0 CPU1 CPU4\n  TIMER: 900 1 1\n  BLOCK: {row}\n"));
+        assert_eq!(["3 0 70", "30 40 30", "0 0 0"].map(core), [Some(4), None, None]);
+    }
+}

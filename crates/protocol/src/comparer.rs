@@ -70,7 +70,14 @@ impl Comparer {
         } else if context.disk_is_prompt() && replicas.is_prompt(context, range.id) {
             let read = context.begin_read(range.id, Reading::PageEnd);
             let (rows_max, bytes_max) = (PAGE_ROWS, PAGE_BYTES);
-            let scan = ScanRead { span: span.clone(), reverse: false, rows_max, bytes_max, further_max: 1 };
+            let scan = ScanRead {
+                span: span.clone(),
+                reverse: false,
+                rows_max,
+                bytes_max,
+                further_max: 1,
+                unstored: vec![],
+            };
             context.output.reads.push(ReadWork::Scan(read, vec![scan]));
             *self = Self::Sizing(ticket, read, span);
         } else {

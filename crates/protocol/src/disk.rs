@@ -126,6 +126,8 @@ pub struct ScanRead {
     pub rows_max: usize,
     pub bytes_max: usize,
     pub further_max: usize,
+    /// Rows of the span that are newer than the store's, or deleted since, in the order of the scan.
+    pub unstored: Vec<(Key, Option<Row>)>,
 }
 
 impl ScanRead {

@@ -64,6 +64,7 @@ pub(crate) fn scan_reads(share: &Share) -> Vec<ScanRead> {
         rows_max: scan.limit as usize + deletes,
         bytes_max: ANSWER_BYTES_MAX,
         further_max: writes + 1,
+        unstored: Vec::new(),
     };
     share.scans().map(read).collect()
 }

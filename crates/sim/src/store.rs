@@ -237,7 +237,12 @@ impl Store {
 
     fn page(&self, scan: &ScanRead, total_bytes: &mut usize) -> Page {
         let (start, end) = (&scan.span.start, (&scan.span.end).max(&scan.span.start));
-        let mut rows = self.rows.range(Cell::Value(start.clone())..Cell::Value(end.clone()));
+        let unstored: Vec<_> =
+            scan.unstored.iter().map(|(key, row)| (Cell::Value(key.clone()), row)).collect();
+        let stored = self.rows.range(Cell::Value(start.clone())..Cell::Value(end.clone()));
+        let mut rows: BTreeMap<_, _> = stored.map(|(cell, row)| (cell, Some(row))).collect();
+        rows.extend(unstored.iter().map(|(cell, row)| (cell, row.as_ref())));
+        let mut rows = rows.into_iter().filter_map(|(cell, row)| Some((cell, row?)));
         let (mut page, mut bytes) = (Page::default(), 0);
         while let Some((cell, row)) = if scan.reverse { rows.next_back() } else { rows.next() } {
             if page.rows.len() < scan.rows_max

@@ -137,7 +137,14 @@ fn scan(store: &Store, accounts: u64, running: &AtomicBool) -> Result<Vec<Durati
         let account = balance(draw_account(&mut random, accounts));
         let [start, end] = [b"/", b"0"].map(|suffix| Key::new([&account[..], suffix].concat()));
         let span = Span { start, end };
-        let scan = ScanRead { span, reverse: true, rows_max: 20, bytes_max: 1 << 20, further_max: 1 };
+        let scan = ScanRead {
+            span,
+            reverse: true,
+            rows_max: 20,
+            bytes_max: 1 << 20,
+            further_max: 1,
+            unstored: vec![],
+        };
         let began = Instant::now();
         store.read(ReadWork::Scan(ReadId(0), vec![scan]))?;
         times.push(began.elapsed());

@@ -199,13 +199,20 @@ fn check(node: &Node, model: &Model, random: &mut Rng) {
     assert_eq!(node.load(&cells()).unwrap(), expected);
 
     let (span, reverse, rows_max) = (draw_span(random), random.bool(), random.usize(..40));
-    let inside = model.iter().filter(|(cell, _)| matches!(cell, Cell::Value(key) if span.contains(key)));
+    let is_inside = |cell: &Cell| matches!(cell, Cell::Value(key) if span.contains(key));
+    let mut newer = model.clone();
+    let written = if random.bool() { draw_writes(random, &cells(), &mut newer).cells } else { [].into() };
+    let written = written.iter().map(|(cell, _)| cell).filter(|cell| is_inside(cell));
+    let mut unstored: Vec<_> = written.map(|cell| (cell.key().clone(), newer.get(cell).cloned())).collect();
+    unstored.sort_by(|(a, _), (b, _)| a.cmp(b));
+    let inside = newer.iter().filter(|(cell, _)| is_inside(cell));
     let mut expected: Vec<_> = inside.map(|(cell, row)| (cell.key().clone(), row.clone())).collect();
     if reverse {
         expected.reverse();
+        unstored.reverse();
     }
-    let page =
-        &node.scan(vec![ScanRead { span, reverse, rows_max, bytes_max: usize::MAX, further_max: 2 }])[0];
+    let scan = ScanRead { span, reverse, rows_max, bytes_max: usize::MAX, further_max: 2, unstored };
+    let page = &node.scan(vec![scan])[0];
     assert!(page.rows.iter().eq(expected.iter().take(rows_max)));
     assert!(page.further.iter().eq(expected.iter().skip(rows_max).take(2).map(|(key, _)| key)));
 }
@@ -278,6 +285,7 @@ fn reads_never_go_back_while_buffers_drain_and_spans_are_cleared() {
                 rows_max: 200,
                 bytes_max: usize::MAX,
                 further_max: 0,
+                unstored: vec![],
             };
             let scanned = node.scan(vec![all]).remove(0).rows.into_iter().map(|(_, row)| row).collect();
             let loaded: Vec<_> = node.load(&cells).unwrap().into_iter().flatten().collect();
@@ -423,8 +431,14 @@ fn only_old_outcomes_of_the_span_expire() {
 fn scans_stop_at_their_own_and_the_shared_budget() {
     let mut node = Node::new();
     node.apply(vec![Edit::Write(put_numbered(0..20, &[1; 1 << 20]))]);
-    let scan =
-        |bytes_max| ScanRead { span: Span::data(), reverse: false, rows_max: 100, bytes_max, further_max: 3 };
+    let scan = |bytes_max| ScanRead {
+        span: Span::data(),
+        reverse: false,
+        rows_max: 100,
+        bytes_max,
+        further_max: 3,
+        unstored: vec![],
+    };
     let pages = node.scan(vec![scan(3 << 19), scan(usize::MAX), scan(usize::MAX)]);
     assert!(pages.iter().map(|page| (page.rows.len(), page.further.len())).eq([(2, 3), (14, 3), (0, 3)]));
 }

@@ -74,10 +74,9 @@ impl Replica {
                 return None;
             }
             // No part or write depends on what a scan finds.
-            let wanted = share.scans().filter(|_| gives_results(context, &self.range, share));
-            let stored_at = wanted.map(|scan| self.slots.stored_at(&scan.span)).max();
+            let reads = share.scans().next().is_some() && gives_results(context, &self.range, share);
             self.records.get_mut(&id)?.work.as_mut()?.stage =
-                Stage::Ready(stored_at.map_or(Pages::Read(vec![]), Pages::After));
+                Stage::Ready(if reads { Pages::Unread } else { Pages::Read(vec![]) });
         }
         Some(())
     }
@@ -92,16 +91,15 @@ impl Replica {
         for touch in work.footprint.touches.iter().filter(|touch| touch.reads) {
             loaded &= self.slots.load(context, self.range.id, touch.slot, true);
         }
-        match *pages {
-            Pages::After(position) if position > context.journal.stored() => {
-                self.scans_awaiting_store.push(id)
-            }
-            Pages::After(_) => {
+        if let Pages::Unread = pages {
+            let mut scans = evaluate::scan_reads(share);
+            if self.slots.add_unstored(context, &mut scans).is_some() {
                 let read = context.begin_read(self.range.id, Reading::Scan(id));
-                context.output.reads.push(ReadWork::Scan(read, evaluate::scan_reads(share)));
+                context.output.reads.push(ReadWork::Scan(read, scans));
                 *pages = Pages::Reading(read);
+            } else {
+                self.scans_awaiting_store.push(id);
             }
-            Pages::Reading(_) | Pages::Read(_) => {}
         }
         let (Pages::Read(pages), true) = (pages, loaded) else { return None };
 

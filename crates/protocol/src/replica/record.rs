@@ -60,8 +60,7 @@ pub(super) enum Stage {
 }
 
 pub(super) enum Pages {
-    /// To be read once the store has come this far.
-    After(Position),
+    Unread,
     Reading(ReadId),
     Read(Vec<Page>),
 }

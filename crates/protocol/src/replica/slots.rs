@@ -15,9 +15,9 @@ use smallvec::SmallVec;
 use super::queue::Queue;
 use crate::attempt::{Access, Share};
 use crate::context::{Context, Reading};
-use crate::disk::ReadId;
+use crate::disk::{ReadId, ScanRead};
 use crate::marks::Mark;
-use crate::{Cell, Position, RangeId, Row, SlotId, Span, Timestamp};
+use crate::{Cell, OVERHEAD_BYTES, Position, RangeId, Row, SlotId, Span, Timestamp};
 
 #[derive(Default)]
 pub(super) struct Slots {
@@ -186,10 +186,20 @@ impl Slots {
         }
     }
 
-    /// How far the store must have come to hold every write to the span.
-    pub fn stored_at(&self, span: &Span) -> Position {
-        let last = self.unstored.iter().rev().find(|(_, id)| self.slots[*id].is_in(span));
-        last.map(|(position, _)| *position).unwrap_or_default()
+    /// Gives each scan the rows that the store may lack, so that it need not wait for a sync while the
+    /// span's writers wait for it. `None` if they are too many, and the store had better catch up.
+    pub fn add_unstored(&self, context: &Context, scans: &mut [ScanRead]) -> Option<()> {
+        let (stored, mut room) = (context.journal.stored(), context.limits.chunk_bytes);
+        for scan in scans {
+            let written = self.unstored.iter().rev().take_while(|(position, _)| *position > stored);
+            for slot in written.map(|(_, id)| &self.slots[*id]).filter(|slot| slot.is_in(&scan.span)) {
+                room = room.checked_sub(slot.cell.key().len() + OVERHEAD_BYTES)?;
+                scan.unstored.push((slot.cell.key().clone(), slot.row()?.cloned()));
+            }
+            scan.unstored.sort_unstable_by(|(a, _), (b, _)| if scan.reverse { b.cmp(a) } else { a.cmp(b) });
+            scan.unstored.dedup_by(|(a, _), (b, _)| a == b);
+        }
+        Some(())
     }
 
     pub fn within<'a>(&'a self, span: &'a Span) -> impl Iterator<Item = &'a Slot> {

@@ -10,7 +10,7 @@ use crate::page::{self, Buffer, Header, Start};
 use crate::{Error, File, Folder};
 
 const FORMAT: &str = "v1-";
-const EXTENSION: &str = ".segment";
+pub const SEGMENT_EXTENSION: &str = "segment";
 
 pub struct Segment<F: Folder> {
     pub id: u64,
@@ -22,7 +22,11 @@ pub struct Segment<F: Folder> {
 }
 
 fn name(id: u64) -> String {
-    format!("{FORMAT}{id:08}{EXTENSION}")
+    format!("{FORMAT}{id:08}.{SEGMENT_EXTENSION}")
+}
+
+fn stem(name: &str) -> Option<&str> {
+    name.strip_suffix(SEGMENT_EXTENSION)?.strip_suffix('.')
 }
 
 impl<F: Folder> Segment<F> {
@@ -37,12 +41,12 @@ impl<F: Folder> Segment<F> {
 
     pub fn open_all(folder: &F) -> Result<Vec<Self>, Error> {
         let open = |found: String| {
-            let id = found.strip_prefix(FORMAT).and_then(|rest| rest.strip_suffix(EXTENSION)?.parse().ok());
+            let id = stem(&found).and_then(|stem| stem.strip_prefix(FORMAT)?.parse().ok());
             let id = id.ok_or_else(|| Error::UnknownFormat(found.clone()))?;
             let file = folder.open_file(&found)?;
             Ok(Self { id, pages: 0..file.size()? / F::PAGE_BYTES as u64, file, first_group: None })
         };
-        folder.list()?.into_iter().filter(|found| found.ends_with(EXTENSION)).map(open).collect()
+        folder.list()?.into_iter().filter(|found| stem(found).is_some()).map(open).collect()
     }
 
     /// Learns which pages the file was last used for, and returns the newest whole one.

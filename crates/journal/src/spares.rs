@@ -33,21 +33,10 @@ pub struct Chore<F: Folder> {
 impl<F: Folder> Chore<F> {
     /// A failure is reported by a later [`Journal::sync`](crate::Journal::sync).
     pub fn run(self) {
-        self.run_resting(|| {});
-    }
-
-    /// Calls `rest` between removals, each of which may hold up the disk, unless a segment is awaited.
-    pub fn run_resting(self, rest: impl Fn()) {
         let Self { folder, create, remove, done } = self;
         let prepared = remove
             .into_iter()
-            .enumerate()
-            .try_for_each(|(index, segment)| {
-                if index > 0 && create.is_none() {
-                    rest();
-                }
-                segment.remove(&folder)
-            })
+            .try_for_each(|segment| segment.remove(&folder))
             .and_then(|()| create.map(|(id, bytes)| Segment::create(&folder, id, bytes)).transpose());
         // If the journal is gone, the next replay removes the file.
         done.send(prepared).ok();

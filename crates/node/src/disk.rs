@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tessera_journal::{Chore, DiskFolder, Journal};
 use tessera_protocol::disk::{BulkWork, Completion, JournalWork, ReadId, ReadWork, StoreWork};
 use tessera_protocol::{Cell, Output, Position};
-use tessera_store::Store;
+use tessera_store::{Shredder, Store};
 
 use crate::error::Fault;
 use crate::folder::Halves;
@@ -30,12 +30,12 @@ const BULK_JOBS_MAX: usize = 4096;
 const SYNC_SPACING_MAX: Duration = Duration::from_millis(1);
 /// Until the journal is sealed, damage to its last group would pass for a torn write.
 const SEAL_AFTER: Duration = Duration::from_millis(500);
-/// A disk syncs nothing while it frees a file's blocks, so spare segments are removed this far apart.
-const REMOVAL_REST: Duration = Duration::from_millis(50);
 
 pub struct Disk {
     /// Used by one thread at a time, but not always by the same.
     pub journal: Mutex<Journal<DiskFolder>>,
+    /// Frees the segments that the journal removes.
+    pub segments: Shredder,
     pub store: Store,
     pub halves: Halves,
 }
@@ -72,7 +72,10 @@ impl<'scope, 'env> DiskThreads<'scope, 'env> {
         inbox: &'env Inbox,
         meters: &'env Meters,
     ) -> Self {
-        let chore = |chore: Chore<_>| chore.run_resting(|| thread::sleep(REMOVAL_REST));
+        let chore = |chore: Chore<_>| {
+            disk.segments.watch();
+            chore.run();
+        };
         let chores = Workers::pool(scope, "journal-chore", 1, chore);
         let pace = Mutex::new(Pace::new(SYNC_SPACING_MAX, resources.busy_rate, Instant::now()));
         let append = until_fault(inbox, move |jobs: Vec<JournalJob>| {

@@ -8,10 +8,10 @@ use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread;
 use std::time::Instant;
 
-use tessera_journal::{DiskFolder, Journal};
+use tessera_journal::{DiskFolder, Journal, SEGMENT_EXTENSION};
 use tessera_protocol::disk::StoreBatch;
 use tessera_protocol::{Entry, Position, Replay};
-use tessera_store::Store;
+use tessera_store::{Shredder, Store};
 
 use crate::disk::Disk;
 use crate::error::Fault;
@@ -26,6 +26,8 @@ pub fn open(halves: &Halves, resources: &Resources, state: &mut Replay) -> Resul
     let store = Store::open(&halves.store, &resources.store)
         .map_err(|error| Fault::of_store("opening the store", error))?;
     let mark = store.mark();
+    let segments = Shredder::new(halves.journal.clone(), SEGMENT_EXTENSION);
+    segments.watch();
 
     let journal = thread::scope(|scope| {
         let (decoded, batches) = mpsc::sync_channel(BATCHES_MAX);
@@ -59,7 +61,7 @@ pub fn open(halves: &Halves, resources: &Resources, state: &mut Replay) -> Resul
         halves.note_use()?;
         tracing::info!(%mark, %last, took = ?start.elapsed(), "replayed the journal");
     }
-    Ok(Disk { journal: journal.into(), store, halves: halves.clone() })
+    Ok(Disk { journal: journal.into(), segments, store, halves: halves.clone() })
 }
 
 fn read(

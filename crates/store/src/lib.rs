@@ -54,6 +54,7 @@ pub use crate::error::Error;
 pub use crate::options::Options;
 use crate::reclaim::Reclaimer;
 use crate::rows::{Drainer, Glance, Rows};
+pub use crate::shredder::Shredder;
 
 pub struct Store {
     /// First, so that a drain ends before RocksDB is stopped.

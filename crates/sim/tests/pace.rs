@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use tessera_protocol::map::{Change, Reason, Settings};
-use tessera_protocol::{NodeId, RangeId};
+use tessera_protocol::{Answer, Key, NodeId, Operation, RangeId, Request, Scan, Span, Transaction};
 use tessera_sim::{Plan, Script, Trace};
 
 const NODES: u32 = 7;
@@ -142,4 +142,20 @@ fn a_coordinator_whose_connections_break_holds_up_its_keys_for_no_timeout() {
         assert!(wait < BEAT, "seed {seed}: {wait:?}");
         cluster.finish();
     }
+}
+
+#[test]
+fn a_scan_sees_a_write_without_waiting_for_the_store_to_have_it() {
+    let mut cluster = cluster(0);
+    cluster.commit(1, &["k0.a"]);
+    cluster.run_for(10 * BEAT);
+    cluster.stall_journal(1, 10 * BEAT);
+    cluster.commit(1, &["k0.b"]);
+    let scan = Scan { span: Span { start: Key::new("k0."), end: Key::new("k0/") }, limit: 9, reverse: true };
+    let transaction = Transaction { operations: vec![Operation::Scan(scan)], ..Transaction::default() };
+    let call = cluster.submit(1, Request::Transact(transaction));
+    assert!(cluster.await_wait(call) < BEAT);
+    let Ok(Answer::Ran { results, .. }) = cluster.await_reply(call) else { panic!("the scan failed") };
+    assert!(results[0].entries.iter().map(|(key, _)| &**key).eq([b"k0.b", b"k0.a"]));
+    cluster.finish();
 }

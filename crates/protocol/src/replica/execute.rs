@@ -264,13 +264,14 @@ impl Replica {
         self.runnable = self.unfinished.iter().copied().collect();
     }
 
-    /// Whether this replica will have an attempt's results as soon as any other.
+    /// Whether this replica will have an attempt's results as soon as any other. One that has only
+    /// just become a voter may still be asking for what was sent before it was a holder.
     pub(super) fn is_prompt(&self, context: &Context) -> bool {
         let followed = |node| self.peers.iter().any(|peer| peer.node == node && peer.is_live());
         self.is_current()
             && !self.lagging
             && !context.disk_is_swamped()
-            && self.range.current[0].has_voter(context.me)
+            && self.range.replicas().contains(&context.me)
             && self.range.current[0].quorum(followed)
     }
 }

@@ -23,6 +23,8 @@ const WINDOW: usize = 8;
 const ROWS_PER_TAIL: usize = 3;
 /// Writers that want most of the link get one part in this many.
 const LINK_PARTS_IN_HASTE: f64 = 16.0;
+/// However long the tail is, writers keep this much of what they are allowed. It still shrinks.
+const ALLOWED_SHARE_MIN: f64 = 0.25;
 /// A tail this many times its limit means that writers cannot be slowed, and the copy is given up.
 const TAIL_OVERRUN: usize = 4;
 
@@ -41,6 +43,8 @@ pub(super) struct Gift {
     pieces: VecDeque<Piece>,
     staged: u64,
     sent: usize,
+    /// When the rate limit lets the next piece go.
+    turn: Option<Instant>,
     /// The pieces as they are staged.
     link: Flow,
     /// The writers have lately wanted more than the tail's share of the link.
@@ -89,8 +93,18 @@ impl Gift {
             return 1.0;
         }
         let allowed = link / if wanted * 1.5 > link { LINK_PARTS_IN_HASTE } else { parts };
-        allowed * (2.0 - fill).clamp(0.0, 1.0) / wanted.max(1.0)
+        allowed * (2.0 - fill).clamp(ALLOWED_SHARE_MIN, 1.0) / wanted.max(1.0)
     }
+}
+
+/// A node's gifts share one rate limit, and take turns. One that got nothing would stop its range's writers.
+fn book_turn(context: &mut Context, piece: &Piece) -> Instant {
+    let (now, rate) = (context.now(), context.map.settings().copy_bytes_per_second);
+    // A little credit makes up for timers that fire late.
+    let credit = (now - context.copy_pace).min(context.timing.quiet / 4);
+    let turn = context.copy_pace.max(Instant(now.0 - credit.as_nanos() as u64));
+    context.copy_pace = turn + Duration::from_secs_f64(piece.weight() as f64 / rate as f64);
+    turn
 }
 
 impl Replica {
@@ -127,6 +141,7 @@ impl Replica {
             pieces: VecDeque::new(),
             staged: 0,
             sent: 0,
+            turn: None,
             link: Flow::default(),
             outrun: false,
         });
@@ -196,15 +211,12 @@ impl Replica {
             self.fill_window(context, gift);
             let now = context.now();
             while let Some(piece) = gift.pieces.get(gift.sent).filter(|_| gift.sent < WINDOW) {
-                if now < context.copy_pace {
-                    self.tick_by(context, context.copy_pace);
+                let turn = *gift.turn.get_or_insert_with(|| book_turn(context, piece));
+                if now < turn {
+                    self.tick_by(context, turn);
                     break;
                 }
-                let rate = context.map.settings().copy_bytes_per_second;
-                let cost = Duration::from_secs_f64(piece.weight() as f64 / rate as f64);
-                // A little credit makes up for timers that fire late.
-                let credit = (now - context.copy_pace).min(context.timing.quiet / 4);
-                context.copy_pace = Instant(now.0 - credit.as_nanos() as u64) + cost;
+                gift.turn = None;
                 let (copy, index, piece) =
                     (gift.copy, gift.staged + gift.sent as u64, Box::new(piece.clone()));
                 context.send(gift.taker, self.address(ToRange::Piece { copy, index, piece }));

@@ -63,6 +63,31 @@ fn writers_that_fit_in_the_tail_are_not_slowed() {
     assert_eq!(move_under_load(1_200_000).1, 0);
 }
 
+/// Four copies have three sources between them.
+#[test]
+fn copies_from_one_source_take_turns() {
+    let mut plan = plan(&[&[1, 2, 3][..]; 4]);
+    (plan.limits.chunk_bytes, plan.settings.copy_bytes_per_second) = (4 << 10, 40_000);
+    let mut cluster = Script::with(plan);
+    for row in 0..800 {
+        let key = Key::new(format!("k{}.{row}", row % 4));
+        let id = Some(RequestId { home: key.clone(), uuid: cluster.fresh_uuid() });
+        let operations = vec![Operation::Append(key, Value::new("x".repeat(ROW_BYTES) + ","))];
+        cluster.submit(1, Request::Transact(Transaction { id, guards: vec![], operations }));
+        cluster.run_for(ms(1));
+    }
+    (1..=4).for_each(|range| cluster.begin_move(OPERATOR, range, 3, 3 + range as u32));
+    let copied = |cluster: &Script| {
+        [4, 5, 6, 7].map(|taker| cluster.report(taker).ranges[0].copy.as_ref().unwrap().bytes)
+    };
+    cluster.run_for(ms(1000));
+    let before = copied(&cluster);
+    cluster.run_for(ms(2000));
+    let after = copied(&cluster);
+    assert!(before.iter().zip(after).all(|(before, after)| after > before + 10_000), "{before:?}, {after:?}");
+    cluster.finish();
+}
+
 #[test]
 fn a_straggler_has_the_writers_slowed_and_takes_no_copy() {
     let mut plan = Plan { backlog_bytes: 4 << 20, ..plan(&[&[1, 2, 3]]) };

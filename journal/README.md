@@ -9,6 +9,7 @@ One note for each large choice: the problem, the options that were tried, and th
 - [The store's writes and the journal's syncs](background-writes.md)
 - [Showing that the tests can fail](breaking-the-rules.md)
 - [Bugs](bugs.md)
+- [One range's trouble stays its own](bystanders.md)
 - [When the client sends again](client-resends.md)
 - [What gRPC and the load cost: messages, not requests](client-threads.md)
 - [Commands watch, and the cluster acts](commands.md)

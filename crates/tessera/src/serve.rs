@@ -118,7 +118,7 @@ struct Size {
     /// Memory in which the store gathers writes for one file
     #[arg(long, env = "TESSERA_WRITE_BUFFER", value_name = "BYTES")]
     write_buffer: Option<ByteSize>,
-    /// Requests to work on at once; further ones get RESOURCE_EXHAUSTED
+    /// Requests to work on at once, or twice as many if some have stalled; further ones get RESOURCE_EXHAUSTED
     #[arg(long, env = "TESSERA_REQUESTS_MAX", value_name = "REQUESTS")]
     requests_max: Option<NonZeroUsize>,
 }

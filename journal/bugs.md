@@ -96,6 +96,8 @@ In the protocol. Scripts are in `crates/sim/tests/schedules/regressions.rs`.
 - Four more after a rollback, all found by reading the marks. An heir forgot that a witness had answered *without* a vote (`a_witness_opposes_an_heirs_vote_for_the_id`).
   A recollected decision was lost again at the next start, and half a transfer with it (`a_recollected_decision_outlasts_a_restart`). A floor reported before a restart
   still made a quorum (`a_report_from_before_a_restart_makes_no_quorum`). Two of five that had lost the same vote talked each other out of it (`two_of_five_…_though_a_third_is_down`).
+- Two in which an attempt that was invalid committed after all, because a disk lost its accept. The witness had dropped its own on reaching a floor
+  (`an_accept_is_recollected_from_a_witness_whose_floor_is_over_it`), or the decision came first and was not journaled (`…_though_the_decision_came_first`). Found by reading.
 - Under heavy load, a range without a majority [crowded out all other keys](bystanders.md), first in the coordinators and then in the client. Found by
   [the runs under load](../docs/promises.md#under-load). Guarded by `schedules/bystanders.rs`, `a_range_that_refuses_…` in the client, and the scenario `crowded-outage`.
 - Of two copies from one node, one could get none of the copy rate, and its range's writers were then all but stopped. Found by watching those runs.

@@ -43,7 +43,7 @@ pub(crate) enum Fact {
     /// Applied, with writes that the store already has.
     Remembered(Effect),
     /// A decision that was recollected (R14). No other need be journaled.
-    Committed(ShareId, Timestamp),
+    Decided(ShareId, Decision),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

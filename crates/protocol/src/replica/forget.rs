@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use super::Replica;
 use super::stream::Peer;
-use crate::attempt::ShareId;
+use crate::attempt::{Decision, ShareId};
 use crate::context::{Context, Errand};
 use crate::floor::{Floor, Floors};
 use crate::link::Haste;
@@ -299,12 +299,17 @@ impl Replica {
     }
 
     /// Drops the records that the floors now speak for. That something is applied must be remembered
-    /// until it is forgotten here, or a replay of the backlog could apply it again.
+    /// until it is forgotten here, or a replay of the backlog could apply it again. So must that it is invalid,
+    /// since a peer that has lost its accept can recollect it from nothing else (R14).
     pub(super) fn sweep(&mut self, context: &mut Context) {
         let Progress { reached, forgotten, gone, .. } = self.progress.clone();
         self.drop_records(context, |id, record| {
-            forgotten.covers(id) || (reached.covers(id) || gone.covers(id)) && record.applied.is_none()
+            forgotten.covers(id) || gone.covers(id) && record.applied.is_none()
         });
+        let left_out = |id: &ShareId| reached.covers(*id) && self.records[id].applied.is_none();
+        for id in self.unfinished.iter().copied().filter(left_out).collect::<Vec<_>>() {
+            self.decide(context, id, Decision::Invalid);
+        }
         self.behind = !reached.includes(&gone);
     }
 }

@@ -251,12 +251,12 @@ impl Replica {
         }
     }
 
-    /// It may have applied the attempt and said so, and must then never accept it as invalid (R13).
+    /// It stands in for the accept that a decided attempt no longer gets, and for having applied it (R13).
     fn keep_decision(&mut self, context: &mut Context, id: ShareId) {
         if let Some(record) = self.records.get_mut(&id)
-            && let Some(at) = record.committed_at().filter(|_| record.applied.is_none())
+            && let Some(decision) = record.decision.filter(|_| record.applied.is_none())
         {
-            record.journaled.get_or_insert(context.write(Fact::Committed(id, at)));
+            record.journaled.get_or_insert(context.write(Fact::Decided(id, decision)));
         }
     }
 
@@ -295,8 +295,8 @@ impl Replica {
             }
             if let Some(decision) = stances().find_map(|stance| stance.decision) {
                 self.decide(context, id, decision);
-                self.keep_decision(context, id);
             }
+            self.keep_decision(context, id);
         }
         heard.fences.iter().for_each(|&(_, generation, bound)| self.fence(context, generation, bound));
         self.save(context);

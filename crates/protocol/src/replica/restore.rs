@@ -55,9 +55,14 @@ impl Replica {
                 (record.promised, record.accepted) = (ballot, Some((ballot, decision)));
                 (id, if let Decision::Commit(at) = decision { Some(at) } else { None })
             }
-            Fact::Committed(id, at) => {
-                self.open(context, id).decision = Some(Decision::Commit(at));
-                (id, Some(at))
+            Fact::Decided(id, decision) => {
+                let record = self.open(context, id);
+                record.decision = Some(decision);
+                let at = record.committed_at();
+                if at.is_none() {
+                    self.finish(id);
+                }
+                (id, at)
             }
             Fact::Applied(effect) => {
                 let (id, at) = (effect.id, effect.at);
@@ -124,7 +129,7 @@ impl Replica {
                 record.accepted.map(|(ballot, decision)| Fact::Accepted(id, ballot, decision)),
                 (record.promised > Ballot::default()).then_some(Fact::Promised(id, record.promised)),
                 (record.applied.clone().map(Fact::Remembered))
-                    .or(record.committed_at().map(|at| Fact::Committed(id, at))),
+                    .or(record.decision.map(|decision| Fact::Decided(id, decision))),
             ];
             record.journaled = facts.into_iter().flatten().map(|fact| context.write(fact)).last();
         }

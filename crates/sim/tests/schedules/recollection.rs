@@ -3,6 +3,7 @@
 use tessera_protocol::map::Change;
 use tessera_protocol::message::ToProposer;
 use tessera_protocol::report::Event;
+use tessera_sim::RuleId;
 
 use super::*;
 
@@ -281,4 +282,76 @@ fn a_report_from_before_a_restart_makes_no_quorum() {
     assert_eq!(cluster.count(Event::RollbackFound), 0);
     assert_eq!(cluster.read(1, "k0"), "1,");
     cluster.finish();
+}
+
+/// 1 and 2 have voted for A, and then 2 and 3 accept that it is invalid. 3 reaches a floor over it, and 2 loses its accept.
+fn after_an_accept_is_lost() -> (Script, RuleId) {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    cluster.run_for(ms(10));
+    cluster.cut(&[2], &[8, 9, 10, 11, 12]);
+    let apart = cluster.cut(&[1], &[2, 3]);
+    cluster.cut(&[3], &[4]);
+    cluster.append(4, &["k0"]);
+    cluster.run_for(Duration::from_micros(300));
+    cluster.crash(4);
+    let unprepared =
+        cluster.discard_messages(|_, message| matches!(message, Message::Share(_, ToShare::Prepare(_))));
+    cluster.run_for(ms(2000));
+    let accept =
+        cluster.hold_messages(|_, message| matches!(message, Message::Share(_, ToShare::Accept(..))));
+    cluster.lift(unprepared);
+    cluster.run_until(|cluster| !cluster.held(accept).is_empty());
+    cluster.back_up(2);
+    cluster.lift(accept);
+    cluster.run_for(ms(10));
+    assert_eq!(cluster.count(Event::InvalidByBallot), 1);
+    cluster.crash(3);
+    cluster.roll_back(2);
+    cluster.run_for(ms(1));
+    [2, 3].into_iter().for_each(|machine| cluster.start(machine));
+    cluster.run_for(ms(300));
+    (cluster, apart)
+}
+
+fn it_stays_invalid(mut cluster: Script) {
+    cluster.run_for(ms(5000));
+    assert_eq!(cluster.count(Event::RollbackFound), 0);
+    assert_eq!(cluster.read(1, "k0"), "");
+    cluster.finish();
+}
+
+#[test]
+fn an_accept_is_recollected_from_a_witness_whose_floor_is_over_it() {
+    let (mut cluster, apart) = after_an_accept_is_lost();
+    cluster.crash(3);
+    cluster.lift(apart);
+    it_stays_invalid(cluster);
+}
+
+/// 1 hears how it ended, and tells 2 before that has taken on the accept. Both then lose power.
+#[test]
+fn an_accept_is_recollected_though_the_decision_came_first() {
+    let (mut cluster, apart) = after_an_accept_is_lost();
+    cluster.crash(2);
+    let known =
+        cluster.hold_messages(|_, message| matches!(message, Message::Proposer(_, ToProposer::Known(_))));
+    let rules = [
+        cluster.discard(|parcel| (parcel.from.0, parcel.to.0) == (2, 1)),
+        cluster.discard_messages(|parcel, message| match message {
+            Message::Share(..) => parcel.from.0 == 3,
+            Message::Range(_, range) => parcel.from.0 == 1 && matches!(range, ToRange::Subscribe { .. }),
+            _ => false,
+        }),
+    ];
+    cluster.lift(apart);
+    cluster.run_until(|cluster| !cluster.held(known).is_empty());
+    cluster.start(2);
+    cluster.run_for(ms(10));
+    cluster.lift(known);
+    cluster.run_until(|cluster| cluster.report(2).serving);
+    cluster.run_for(Duration::from_micros(300));
+    (1..=3).for_each(|machine| cluster.crash(machine));
+    rules.into_iter().for_each(|rule| cluster.lift(rule));
+    [1, 2].into_iter().for_each(|machine| cluster.start(machine));
+    it_stays_invalid(cluster);
 }

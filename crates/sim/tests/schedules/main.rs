@@ -11,6 +11,7 @@ mod marks;
 mod recollection;
 mod regressions;
 mod rules;
+mod witnesses;
 
 use std::time::Duration;
 

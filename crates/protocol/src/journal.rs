@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::attempt::{Ballot, Decision, Effect, Share, ShareId, Vote};
+use crate::attempt::{Ballot, Decision, Effect, Ruling, Share, ShareId, Vote};
 use crate::boot::{Boot, Chain, Sighting};
 use crate::disk::{JournalWork, StoreBatch, StoreEdit};
 use crate::link::Haste;
@@ -42,8 +42,8 @@ pub(crate) enum Fact {
     Applied(Effect),
     /// Applied, with writes that the store already has.
     Remembered(Effect),
-    /// A decision that was recollected (R14). No other need be journaled.
-    Decided(ShareId, Decision),
+    /// A decision that was recollected (R14), and the ruling if a peer had it. No other need be journaled.
+    Decided(ShareId, Decision, Option<Ruling>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

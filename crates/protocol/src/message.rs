@@ -171,6 +171,8 @@ pub struct Stance {
     pub accepted: Option<(Ballot, Decision)>,
     pub decision: Option<Decision>,
     pub applied: bool,
+    /// The other ranges may have forgotten their parts, on the word of the replica that asks.
+    pub(crate) ruling: Option<Ruling>,
 }
 
 /// Something that a replica has made durable. Notices leave in the order of its journal.

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::Replica;
-use crate::attempt::{Decision, Share, ShareId, Vote};
+use crate::attempt::{Decision, Ruling, Share, ShareId, Vote};
 use crate::context::Context;
 use crate::journal::Fact;
 use crate::map::{Nodes, Range, majority};
@@ -252,11 +252,12 @@ impl Replica {
     }
 
     /// It stands in for the accept that a decided attempt no longer gets, and for having applied it (R13).
-    fn keep_decision(&mut self, context: &mut Context, id: ShareId) {
+    fn keep_decision(&mut self, context: &mut Context, id: ShareId, ruling: Option<Ruling>) {
         if let Some(record) = self.records.get_mut(&id)
             && let Some(decision) = record.decision.filter(|_| record.applied.is_none())
         {
-            record.journaled.get_or_insert(context.write(Fact::Decided(id, decision)));
+            record.learn_ruling(ruling);
+            record.journaled.get_or_insert(context.write(Fact::Decided(id, decision, record.ruling())));
         }
     }
 
@@ -296,7 +297,8 @@ impl Replica {
             if let Some(decision) = stances().find_map(|stance| stance.decision) {
                 self.decide(context, id, decision);
             }
-            self.keep_decision(context, id);
+            let ruling = stances().find_map(|stance| stance.ruling);
+            self.keep_decision(context, id, ruling);
         }
         heard.fences.iter().for_each(|&(_, generation, bound)| self.fence(context, generation, bound));
         self.save(context);

@@ -82,7 +82,15 @@ impl Record {
 
     pub fn stance(&self) -> Stance {
         let Self { vote, promised, accepted, decision, .. } = *self;
-        Stance { vote, promised, accepted, decision, applied: self.applied.is_some() }
+        Stance { vote, promised, accepted, decision, applied: self.applied.is_some(), ruling: self.ruling() }
+    }
+
+    pub fn ruling(&self) -> Option<Ruling> {
+        self.applied.as_ref().map(|applied| applied.ruling).or_else(|| self.work.as_ref()?.ruling)
+    }
+
+    pub fn learn_ruling(&mut self, ruling: Option<Ruling>) {
+        self.work.iter_mut().for_each(|work| work.ruling = work.ruling.or(ruling));
     }
 
     pub fn committed_at(&self) -> Option<Timestamp> {

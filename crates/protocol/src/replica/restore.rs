@@ -55,9 +55,10 @@ impl Replica {
                 (record.promised, record.accepted) = (ballot, Some((ballot, decision)));
                 (id, if let Decision::Commit(at) = decision { Some(at) } else { None })
             }
-            Fact::Decided(id, decision) => {
+            Fact::Decided(id, decision, ruling) => {
                 let record = self.open(context, id);
                 record.decision = Some(decision);
+                record.learn_ruling(ruling);
                 let at = record.committed_at();
                 if at.is_none() {
                     self.finish(id);
@@ -129,7 +130,7 @@ impl Replica {
                 record.accepted.map(|(ballot, decision)| Fact::Accepted(id, ballot, decision)),
                 (record.promised > Ballot::default()).then_some(Fact::Promised(id, record.promised)),
                 (record.applied.clone().map(Fact::Remembered))
-                    .or(record.decision.map(|decision| Fact::Decided(id, decision))),
+                    .or(record.decision.map(|decision| Fact::Decided(id, decision, record.ruling()))),
             ];
             record.journaled = facts.into_iter().flatten().map(|fact| context.write(fact)).last();
         }

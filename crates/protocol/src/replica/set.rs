@@ -269,7 +269,7 @@ impl Replicas {
                 self.stir(*range)
             }
             Fact::Voted(share, _) => self.holding(share.id.generation),
-            Fact::Promised(id, _) | Fact::Accepted(id, ..) | Fact::Decided(id, _) => {
+            Fact::Promised(id, _) | Fact::Accepted(id, ..) | Fact::Decided(id, ..) => {
                 self.holding(id.generation)
             }
             Fact::Applied(effect) | Fact::Remembered(effect) => self.holding(effect.id.generation),

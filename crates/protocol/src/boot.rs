@@ -38,10 +38,14 @@ pub struct Restarts {
 }
 
 impl Restarts {
-    pub fn meet(&mut self, node: NodeId, sighting: Sighting) {
-        if sighting.number > 0 && self.boots.insert(node, sighting.number) != Some(sighting.number) {
+    /// Returns whether the boot is news.
+    pub fn meet(&mut self, node: NodeId, number: u64) -> bool {
+        let is_news = number > self.boots.get(&node).copied().unwrap_or_default();
+        if is_news {
+            self.boots.insert(node, number);
             self.edition += 1;
         }
+        is_news
     }
 }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::attempt::{Ballot, Decision, Effect, Ruling, Share, ShareId, Vote};
-use crate::boot::{Boot, Chain, Sighting};
+use crate::boot::{Boot, Chain, Restarts, Sighting};
 use crate::disk::{JournalWork, StoreBatch, StoreEdit};
 use crate::link::Haste;
 use crate::map::{Delta, Map};
@@ -30,6 +30,8 @@ pub(crate) enum Fact {
     Checkpoint(Box<Checkpoint>),
     Booted(Boot),
     Sighted(NodeId, Sighting),
+    /// The number of a boot that it was told of while it recollected.
+    Restarted(NodeId, u64),
     Delta(Arc<Delta>),
     Map(Box<Map>),
     Range(RangeId, Box<Durable>),
@@ -53,6 +55,7 @@ pub(crate) struct Checkpoint {
     pub map: Map,
 
     pub sightings: Vec<(NodeId, Sighting)>,
+    pub restarts: Restarts,
     pub ranges: Vec<(RangeId, Durable)>,
 }
 

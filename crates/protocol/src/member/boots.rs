@@ -46,7 +46,7 @@ impl Member {
                 let position =
                     context.journal.write(context.clock.monotonic(), Fact::Sighted(from, letter.sender));
                 *link = Link { sighting: Some((letter.sender, position)), ..link.for_new_boot() };
-                self.boots.restarts.meet(from, letter.sender);
+                self.boots.restarts.meet(from, letter.sender.number);
             }
             // It is an old letter, or from a disk that was rolled back. The answer tells the sender which.
             _ => {
@@ -69,6 +69,10 @@ impl Member {
             && self.context.map.is_present(node)
         {
             self.boots.latest.insert(node, number);
+            // This node may have vouched for that boot, and lost having done so.
+            if !self.replicas.all_vouched() && self.boots.restarts.meet(node, number) {
+                self.context.write(Fact::Restarted(node, number));
+            }
             self.coordinator.on_restart(&mut self.context, node);
             self.recoveries
                 .values_mut()

@@ -40,9 +40,9 @@ impl Member {
 
     /// The start of a replay.
     pub fn from_checkpoint(config: &Config, checkpoint: Checkpoint, random: fastrand::Rng, now: Now) -> Self {
-        let Checkpoint { me, chain, map, sightings, ranges } = checkpoint;
+        let Checkpoint { me, chain, map, sightings, restarts, ranges } = checkpoint;
         let mut member = Self::new(Context::new(config, me, map, random, now));
-        member.context.chain = chain;
+        (member.context.chain, member.boots.restarts) = (chain, restarts);
         member.replicas.follow_map(&mut member.context, true);
         let ranges = ranges.into_iter().map(|(range, durable)| Fact::Range(range, Box::new(durable)));
         let sightings = sightings.into_iter().map(|(node, sighting)| Fact::Sighted(node, sighting));
@@ -73,8 +73,9 @@ impl Member {
                     .entry(node)
                     .or_insert_with(|| Link { address: address.unwrap_or_default(), ..Link::default() });
                 link.sighting = Some((sighting, position));
-                self.boots.restarts.meet(node, sighting);
+                self.boots.restarts.meet(node, sighting.number);
             }
+            Fact::Restarted(node, number) => _ = self.boots.restarts.meet(node, number),
             Fact::Delta(delta) => {
                 let map = context.map.advance(&delta).expect("a journaled delta follows the journaled map");
                 self.enter(map, Some(delta));
@@ -115,6 +116,7 @@ impl Member {
             chain: context.chain.clone(),
             map: context.map.clone(),
             sightings: sightings.collect(),
+            restarts: self.boots.restarts.clone(),
             ranges: self.replicas.durable(),
         };
         // The replicas of a range grow alike, and must not all flush their stores at once.

@@ -102,3 +102,7 @@ In the protocol. Scripts are in `crates/sim/tests/schedules/regressions.rs`.
   [the runs under load](../docs/promises.md#under-load). Guarded by `schedules/bystanders.rs`, `a_range_that_refuses_…` in the client, and the scenario `crowded-outage`.
 - Of two copies from one node, one could get none of the copy rate, and its range's writers were then all but stopped. Found by watching those runs.
   Guarded by `copies_from_one_source_take_turns`.
+  minutes into the first hour of the harness (`…_though_the_decision_came_first`). Found by reading.
+- Three from going through every fact and message, and asking what binds a node to each again. The same for a lost promise (`a_witness_keeps_its_promise_for_an_invalid_attempt`).
+  A transfer stayed half applied when its other range had forgotten the part, and the one replica with the ruling died after its answer (`a_ruling_comes_with_the_answer`). And a
+  disk lost the news of *another's* restart, so that one's old accept still counted (`news_of_a_restart_outlasts_a_rollback`).

@@ -53,7 +53,6 @@ pub(crate) struct Checkpoint {
     pub me: NodeId,
     pub chain: Chain,
     pub map: Map,
-
     pub sightings: Vec<(NodeId, Sighting)>,
     pub restarts: Restarts,
     pub ranges: Vec<(RangeId, Durable)>,
@@ -68,6 +67,18 @@ pub(crate) struct Durable {
     pub progress: Progress,
     /// `Some` until it has recollected what its last life may have lost.
     pub legacy: Option<Legacy>,
+}
+
+/// For whoever checks a node from outside.
+impl Entry {
+    pub fn vote(&self) -> Option<(&Arc<Share>, Vote)> {
+        if let Fact::Voted(share, vote) = &self.0 { Some((share, *vote)) } else { None }
+    }
+
+    /// A timestamp that counts for every cell of a range.
+    pub fn witnessed(&self) -> Option<(RangeId, Timestamp)> {
+        if let Fact::Witnessed(range, at) = self.0 { Some((range, at)) } else { None }
+    }
 }
 
 impl Fact {

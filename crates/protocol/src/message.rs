@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-pub use crate::attempt::{Ballot, Decision, Share, ShareId, Vote};
+pub use crate::attempt::{Ballot, Decision, Intent, Share, ShareId, Vote};
 use crate::attempt::{Effect, Part, Ruling, weigh};
 use crate::disk::{BlockId, Writes};
 use crate::evaluate::{Results, entry_bytes};

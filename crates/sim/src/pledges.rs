@@ -2,11 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::de::DeserializeOwned;
-use tessera_protocol::message::{Share, ShareId, Vote};
-use tessera_protocol::{Entry, GenerationId, Position, RangeId, Timestamp};
-
-use crate::store::encode;
+use tessera_protocol::message::{ShareId, Vote};
+use tessera_protocol::{GenerationId, Position, Timestamp};
 
 #[derive(Clone, Default)]
 pub struct Pledges {
@@ -32,20 +29,4 @@ impl Pledges {
         let mut all = self.for_every_cell.range((generation, Timestamp(0))..=(generation, Timestamp::MAX));
         all.next_back().map(|(&(_, at), _)| at)
     }
-}
-
-pub fn witness_in(entry: &Entry) -> Option<(RangeId, Timestamp)> {
-    fields(entry, 7)
-}
-
-pub fn vote_in(entry: &Entry) -> Option<(Share, Vote)> {
-    fields(entry, 8)
-}
-
-/// Entries are opaque, so this goes by the journal's format, where each begins with the number of its kind.
-fn fields<T: DeserializeOwned>(entry: &Entry, kind: u8) -> Option<T> {
-    let bytes = encode(entry);
-    let fields =
-        postcard::take_from_bytes(bytes.strip_prefix(&[kind])?).ok().filter(|(_, rest)| rest.is_empty());
-    Some(fields.expect("the journal's format has changed; mend the numbers of the kinds").0)
 }

@@ -11,7 +11,9 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry::Vacant;
 
 use tessera_protocol::map::Nodes;
-use tessera_protocol::message::{Message, Notice, Progress, Share, ShareId, ToProposer, ToRange, Vote};
+use tessera_protocol::message::{
+    Intent, Message, Notice, Progress, Share, ShareId, ToProposer, ToRange, Vote,
+};
 use tessera_protocol::report::Condition;
 use tessera_protocol::{Cell, Entry, Operation, Position, Span, Timestamp};
 
@@ -20,7 +22,6 @@ use super::monitor::condition;
 use crate::breach::{Breach, Checked};
 use crate::id::MachineId;
 use crate::network::Parcel;
-use crate::pledges::{vote_in, witness_in};
 
 /// Every share that has had a vote.
 pub type Polls = BTreeMap<ShareId, Poll>;
@@ -38,17 +39,17 @@ pub struct Poll {
 }
 
 impl Poll {
-    fn new(share: Share, voters: Nodes) -> Self {
+    fn new(share: &Share, voters: Nodes) -> Self {
         let mut cells: Vec<_> =
-            share.guards.into_iter().map(|(_, one)| (Cell::Value(one.key), false)).collect();
+            share.guards.iter().map(|(_, one)| (Cell::Value(one.key.clone()), false)).collect();
         cells.extend(
-            share.claim.map(|claim| (Cell::Outcome(claim.id), format!("{:?}", claim.intent) != "Peek")),
+            share.claim.iter().map(|claim| (Cell::Outcome(claim.id.clone()), claim.intent != Intent::Peek)),
         );
         let mut scans = vec![];
-        for (_, operation) in share.operations {
+        for (_, operation) in &share.operations {
             cells.extend(operation.key().map(|key| (Cell::Value(key.clone()), operation.writes())));
             if let Operation::Scan(scan) = operation {
-                scans.push(scan.span);
+                scans.push(scan.span.clone());
             }
         }
         Self { cells, scans, voters, agreed: Nodes::new(), told: vec![] }
@@ -70,7 +71,7 @@ impl World {
     /// Only the journal shows when a vote is cast: a message may repeat an old one, or never leave.
     pub fn watch_votes(&mut self, machine: MachineId, position: Position, entries: &[Entry]) -> Checked {
         let Some(map) = self.process(machine).map.clone() else { return Ok(()) };
-        for (share, vote) in entries.iter().filter_map(vote_in) {
+        for (share, vote) in entries.iter().filter_map(Entry::vote) {
             let id = share.id;
             let Some((_, generation)) = map.generation(id.generation) else { continue };
             self.monitor.polls.entry(id).or_insert_with(|| Poll::new(share, generation.voters()));
@@ -81,7 +82,7 @@ impl World {
                 vote_time(vote).map_or(Ok(()), |at| self.check_above(machine, id, at))?;
             }
         }
-        for (range, at) in entries.iter().filter_map(witness_in) {
+        for (range, at) in entries.iter().filter_map(Entry::witnessed) {
             // What it takes on in a recollection does not bind its belated votes.
             if condition(&self.process(machine).report, range) != Some(Condition::Unvouched) {
                 let open = map.range(range).into_iter().flat_map(|range| range.generations());

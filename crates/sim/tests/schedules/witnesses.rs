@@ -104,8 +104,8 @@ fn news_of_a_restart_outlasts_a_rollback() {
     news_of_a_restart(true);
 }
 
-/// 7 proposes that a transfer is invalid on the promises of 1 and 2, and its own range accepts. So 1 drops
-/// a record that has only a promise. 2 loses its own, and the coordinator is still asking it to accept.
+/// 7 proposes that a transfer is invalid on the promises of 1 and 2, and its own range accepts. So 1 reaches
+/// a floor over a record that has only a promise. 2 loses its own, and the coordinator is still asking it to accept.
 #[test]
 fn a_witness_keeps_its_promise_for_an_invalid_attempt() {
     let mut cluster = cluster(&[&[1, 2, 3], &[5, 6, 7]]);

@@ -96,13 +96,16 @@ In the protocol. Scripts are in `crates/sim/tests/schedules/regressions.rs`.
 - Four more after a rollback, all found by reading the marks. An heir forgot that a witness had answered *without* a vote (`a_witness_opposes_an_heirs_vote_for_the_id`).
   A recollected decision was lost again at the next start, and half a transfer with it (`a_recollected_decision_outlasts_a_restart`). A floor reported before a restart
   still made a quorum (`a_report_from_before_a_restart_makes_no_quorum`). Two of five that had lost the same vote talked each other out of it (`two_of_five_…_though_a_third_is_down`).
-- Two in which an attempt that was invalid committed after all, because a disk lost its accept. The witness had dropped its own on reaching a floor
-  (`an_accept_is_recollected_from_a_witness_whose_floor_is_over_it`), or the decision came first and was not journaled (`…_though_the_decision_came_first`). Found by reading.
 - Under heavy load, a range without a majority [crowded out all other keys](bystanders.md), first in the coordinators and then in the client. Found by
   [the runs under load](../docs/promises.md#under-load). Guarded by `schedules/bystanders.rs`, `a_range_that_refuses_…` in the client, and the scenario `crowded-outage`.
 - Of two copies from one node, one could get none of the copy rate, and its range's writers were then all but stopped. Found by watching those runs.
   Guarded by `copies_from_one_source_take_turns`.
-  minutes into the first hour of the harness (`…_though_the_decision_came_first`). Found by reading.
-- Three from going through every fact and message, and asking what binds a node to each again. The same for a lost promise (`a_witness_keeps_its_promise_for_an_invalid_attempt`).
-  A transfer stayed half applied when its other range had forgotten the part, and the one replica with the ruling died after its answer (`a_ruling_comes_with_the_answer`). And a
-  disk lost the news of *another's* restart, so that one's old accept still counted (`news_of_a_restart_outlasts_a_rollback`).
+- Three in which an attempt that was invalid committed after all, because a disk lost its accept or its promise. The witness had dropped its record on reaching a floor
+  (`an_accept_is_recollected_from_a_witness_whose_floor_is_over_it`, `a_witness_keeps_its_promise_for_an_invalid_attempt`), or the decision came first and was not journaled
+  (`an_accept_is_recollected_though_the_decision_came_first`). These and the next two came from going through every fact and message, and asking what binds a node to each again.
+- A transfer stayed half applied when its other range had forgotten the part, and the one replica with the ruling died after its answer (`a_ruling_comes_with_the_answer`).
+  And a disk lost the news of *another's* restart, so that one's old accept still counted (`news_of_a_restart_outlasts_a_rollback`).
+- A full node stayed full by refusing: each refusal left a record, which now lasted until it was forgotten. Found by seed 90040975, in the first 2,000 after that change.
+  Guarded by `refusals_do_not_keep_a_node_full`.
+- A replica that needed no vote at its first start cast a high one at its second, for an attempt of the fast path. It had the decision too, so no answer was wrong. Found by
+  the simulator's check of marks, in seed 23975. Guarded by `a_replica_that_needed_no_vote_casts_none_at_its_next_start`.

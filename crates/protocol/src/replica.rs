@@ -68,6 +68,8 @@ pub(crate) struct Replica {
     progress: Progress,
 
     records: HashMap<ShareId, Box<Record>>,
+    /// How many of them have their bodies.
+    bodies: usize,
     /// The records that still have work attached.
     unfinished: BTreeSet<ShareId>,
     /// The highest timestamp heard of so far, the highest witnessed, and the highest of a scan.
@@ -122,6 +124,7 @@ impl Replica {
             fences: BTreeMap::new(),
             progress: Progress::default(),
             records: HashMap::default(),
+            bodies: 0,
             unfinished: BTreeSet::new(),
             highest: Timestamp::default(),
             highest_witnessed: Timestamp::default(),

@@ -128,6 +128,7 @@ impl Replica {
             heir.unfinished
                 .extend(old.unfinished.extract_if(.., |id| range.generation(id.generation).is_some()));
         }
+        heir.bodies = heir.records.values().filter(|record| record.share.is_some()).count();
         heir.readable_at = heir.last_edit;
         heir.behind = !heir.progress.reached.includes(&heir.progress.gone);
         heir.line_up();

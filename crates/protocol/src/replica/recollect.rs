@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::Replica;
-use crate::attempt::{Decision, Ruling, Share, ShareId, Vote};
+use crate::attempt::{Decision, Share, ShareId, Vote};
 use crate::context::Context;
 use crate::journal::Fact;
 use crate::map::{Nodes, Range, majority};
@@ -198,8 +198,10 @@ impl Replica {
             if self.range.generation(id.generation).is_none() || self.closed(id).is_some() {
                 return false;
             }
-            let decision = self.carried_without_us(id, stances);
-            decision.inspect(|&decision| self.recollect_decision(context, id, decision)).is_none()
+            let Some(decision) = self.carried_without_us(id, stances) else { return true };
+            self.recollect_decision(context, id, decision);
+            self.keep_decision(context, id, stances);
+            false
         });
     }
 
@@ -252,24 +254,23 @@ impl Replica {
     }
 
     /// It stands in for the accept that a decided attempt no longer gets, and for having applied it (R13).
-    fn keep_decision(&mut self, context: &mut Context, id: ShareId, ruling: Option<Ruling>) {
+    fn keep_decision(&mut self, context: &mut Context, id: ShareId, stances: &[(NodeId, Stance)]) {
         if let Some(record) = self.records.get_mut(&id)
             && let Some(decision) = record.decision.filter(|_| record.applied.is_none())
         {
-            record.learn_ruling(ruling);
+            record.learn_ruling(stances.iter().find_map(|(_, stance)| stance.ruling));
             record.journaled.get_or_insert(context.write(Fact::Decided(id, decision, record.ruling())));
         }
     }
 
     /// Whether a vote for the attempt may have been lost. A disk loses only its latest writes, so
-    /// none was if it still has the fence or the promise that forbids one.
+    /// none was if it still has the fence, the promise or the decision that forbids one.
     fn owes_vote(&self, id: ShareId, stances: &[(NodeId, Stance)]) -> bool {
         let ours = self.records.get(&id).map(|record| record.stance()).unwrap_or_default();
-        let mut all = stances.iter().map(|(_, stance)| stance).chain([&ours]);
         stances.iter().any(|(_, stance)| stance.vote.is_some())
-            && !all.any(|stance| stance.decision == Some(Decision::Invalid))
+            && !stances.iter().any(|(_, stance)| stance.decision == Some(Decision::Invalid))
             && ours.vote.is_none()
-            && !ours.applied
+            && ours.decision.is_none()
             && self.may_vote(id)
     }
 
@@ -297,8 +298,7 @@ impl Replica {
             if let Some(decision) = stances().find_map(|stance| stance.decision) {
                 self.decide(context, id, decision);
             }
-            let ruling = stances().find_map(|stance| stance.ruling);
-            self.keep_decision(context, id, ruling);
+            self.keep_decision(context, id, &heard.stances[&id]);
         }
         heard.fences.iter().for_each(|&(_, generation, bound)| self.fence(context, generation, bound));
         self.save(context);

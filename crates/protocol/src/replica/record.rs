@@ -30,7 +30,8 @@ pub(super) struct Record {
     pub work: Option<Box<Work>>,
     /// The first batch of the journal that it depends on.
     pub journaled: Option<Position>,
-    bytes: usize,
+    /// What it counts for against `Limits::record_bytes`.
+    pub bytes: usize,
 }
 
 #[derive(Default)]
@@ -103,16 +104,6 @@ impl Record {
     /// Its keys are unknown, so it could conflict with anything.
     pub fn lacks_body(&self) -> bool {
         self.route().is_none() && self.decision != Some(Decision::Invalid)
-    }
-
-    /// Returns whether it is new.
-    pub fn keep_body(&mut self, context: &mut Context, share: Arc<Share>) -> bool {
-        let new = self.share.is_none();
-        if new {
-            self.grow(context, share.weight());
-            self.share = Some(share);
-        }
-        new
     }
 
     fn grow(&mut self, context: &mut Context, bytes: usize) {
@@ -197,9 +188,21 @@ impl Replica {
     /// Takes in the body of an attempt that has a record, and lines it up for its cells.
     pub(super) fn learn_body(&mut self, context: &mut Context, share: Arc<Share>) {
         let id = share.id;
-        if self.records.get_mut(&id).expect("a body is added to a record").keep_body(context, share) {
+        if self.keep_body(context, share) {
             self.enqueue(id);
         }
+    }
+
+    /// Returns whether it is new.
+    pub(super) fn keep_body(&mut self, context: &mut Context, share: Arc<Share>) -> bool {
+        let record = self.records.get_mut(&share.id).expect("a body is added to a record");
+        let new = record.share.is_none();
+        if new {
+            record.grow(context, share.weight());
+            record.share = Some(share);
+            self.bodies += 1;
+        }
+        new
     }
 
     /// Notes that the attempt's writes are in the rows, or on their way there.
@@ -281,6 +284,7 @@ impl Replica {
         }
         for (_, record) in self.records.extract_if(|id, record| test(*id, record)) {
             self.progress.votes_above = self.progress.votes_above.max(record.witnessed);
+            self.bodies -= usize::from(record.share.is_some());
             context.record_bytes -= record.bytes;
             context.litter.add(record);
         }

@@ -41,9 +41,8 @@ impl Replica {
             Fact::Witnessed(_, at) => return self.vote_above(at),
             Fact::Voted(share, vote) => {
                 let id = share.id;
-                let record = self.open(context, id);
-                record.vote = Some(vote);
-                record.keep_body(context, share);
+                self.open(context, id).vote = Some(vote);
+                self.keep_body(context, share);
                 (id, vote.time())
             }
             Fact::Promised(id, ballot) => {

@@ -16,7 +16,7 @@ use crate::report::Event;
 use crate::{NodeId, Timestamp};
 
 /// A replica always has room for this many, so that a full node starves none of its ranges.
-const RECORDS_RESERVED: usize = 4;
+const BODIES_RESERVED: usize = 4;
 
 impl Replica {
     pub(super) fn on_pre_accept(&mut self, context: &mut Context, from: NodeId, share: Arc<Share>) {
@@ -28,7 +28,7 @@ impl Replica {
         let reply = match self.records.get(&id).and_then(|record| record.vote) {
             Some(Vote::Abstention) => ToProposer::Late(self.highest),
             Some(Vote::For(time)) => ToProposer::Vote(time),
-            None if full && self.records.len() >= RECORDS_RESERVED && !self.range.is_system() => {
+            None if full && self.bodies >= BODIES_RESERVED && !self.range.is_system() => {
                 ToProposer::Busy(None)
             }
             None => match self.record(context, id).map(drop) {
@@ -164,6 +164,10 @@ impl Replica {
     pub(super) fn decide(&mut self, context: &mut Context, id: ShareId, decision: Decision) {
         let Ok(record) = self.record(context, id) else { return };
         let (known, witnessed) = (record.decision.replace(decision), record.witnessed);
+        if record.share.is_none() && decision == Decision::Invalid {
+            // Each refusal leaves such a record. If those counted, a full node would stay full by refusing.
+            context.record_bytes -= std::mem::take(&mut record.bytes);
+        }
         assert!(known.is_none_or(|known| known == decision), "{id:?} was decided twice");
         match decision {
             Decision::Invalid => self.finish(id),

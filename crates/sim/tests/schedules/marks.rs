@@ -209,3 +209,28 @@ fn two_of_five_recollect_their_votes_for_the_id_though_a_third_is_down() {
     let cluster = after_an_overtaken_vote_is_lost(&[1, 2, 3, 5, 6], &[2, 5], "k0.other");
     it_is_recovered_at_its_id(cluster, &[1, 2, 5, 3], 2);
 }
+
+/// 1 and 3 have both applied the write, so 2 needs no vote. At its next start it hears only 1, and has no marks from before.
+#[test]
+fn a_replica_that_needed_no_vote_casts_none_at_its_next_start() {
+    let mut plan = plan(&[&[1, 2, 3]]);
+    plan.timing.fence = FORGETTING;
+    let mut cluster = Script::with(plan);
+    cluster.run_for(ms(10));
+    cluster.back_up(2);
+    cluster.commit(4, &["k0"]);
+    cluster.run_for(ms(10));
+    (1..=OPERATOR).for_each(|machine| cluster.crash(machine));
+    cluster.roll_back(2);
+    let unapplied = cluster.discard_messages(|parcel, message| {
+        parcel.to.0 == 2 && matches!(message, Message::Range(_, ToRange::Subscribed { .. }))
+    });
+    (1..=3).for_each(|machine| cluster.start(machine));
+    cluster.run_for(ms(20));
+    cluster.crash(3);
+    restart(&mut cluster, &[2]);
+    assert_eq!((cluster.count(Event::RollbackFound), cluster.count(Event::VoteRecollected)), (0, 0));
+    cluster.lift(unapplied);
+    assert_eq!(cluster.read(2, "k0"), "1,");
+    cluster.finish();
+}

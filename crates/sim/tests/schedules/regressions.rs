@@ -432,3 +432,20 @@ fn a_node_with_an_old_map_refuses_no_change_that_the_newest_allows() {
     cluster.run_until(|cluster| cluster.map().moving().next().is_some());
     cluster.finish();
 }
+
+/// With 3 away, a record lasts some seconds, and the refusals of that time would fill the budget by themselves.
+#[test]
+fn refusals_do_not_keep_a_node_full() {
+    let mut plan = plan(&[&[1, 2, 3]]);
+    plan.limits.record_bytes = 8 << 10;
+    let mut cluster = Script::with(plan);
+    cluster.crash(3);
+    let mut ask = |_| {
+        let call = cluster.get(4, &["k0", "k0.other"]);
+        cluster.run_for(ms(20));
+        cluster.await_reply(call).is_ok()
+    };
+    let answers: Vec<_> = (0..600).map(&mut ask).collect();
+    assert!(answers[..300].contains(&false) && answers[300..].contains(&true));
+    cluster.finish();
+}

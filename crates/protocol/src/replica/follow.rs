@@ -73,6 +73,9 @@ impl Replica {
         if range.movement.as_ref().is_some_and(|movement| movement.turned_back) {
             context.count(Event::MoveTurnedBack);
         }
+        if range.holders().iter().any(|node| !self.holders.contains(node)) {
+            self.recollection.iter_mut().for_each(|recollection| recollection.renew_patience());
+        }
         self.holders = range.holders();
         self.range = range;
         self.change = ChangeTimes { filled_at: self.change.filled_at, ..ChangeTimes::new(context.now()) };

@@ -87,6 +87,11 @@ impl Recollection {
         due
     }
 
+    /// A holder that it has only just learned of gets as long to answer as the others did.
+    pub fn renew_patience(&mut self) {
+        self.waited = Duration::ZERO;
+    }
+
     /// An heir asks everyone again, but a witness that has answered may not live to do it twice.
     pub fn inherit(&mut self, former: &Replica, range: &Range) {
         self.legacy.inherit(&former.legacy(), &range.span);

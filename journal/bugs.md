@@ -109,3 +109,5 @@ In the protocol. Scripts are in `crates/sim/tests/schedules/regressions.rs`.
   Guarded by `refusals_do_not_keep_a_node_full`.
 - A replica that needed no vote at its first start cast a high one at its second, for an attempt of the fast path. It had the decision too, so no answer was wrong. Found by
   the simulator's check of marks, in seed 23975. Guarded by `a_replica_that_needed_no_vote_casts_none_at_its_next_start`.
+- Two that were reasoned and never shown, and so have no script. A holder that a recollection learned of late got less than its second. And a node that restarted forgot
+  which boots it had been told were over, so a long-delayed letter from one could have counted; TCP would not deliver that.

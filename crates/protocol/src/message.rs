@@ -262,6 +262,10 @@ impl Piece {
 }
 
 impl Message {
+    /// It may complete a quorum, though it answers nothing that the recipient has asked since its start.
+    pub(crate) fn counts_unasked(&self) -> bool {
+        matches!(self, Self::Share(_, ToShare::Applied { .. }) | Self::Range(_, ToRange::Progress(_)))
+    }
     /// About how many bytes it takes when encoded.
     pub(crate) fn weight(&self) -> usize {
         OVERHEAD_BYTES

@@ -99,7 +99,12 @@ impl Member {
             link.gap_at = Some(self.context.clock.monotonic());
             self.replicas.on_gap(&mut self.context, letter.from);
         }
-        for message in letter.messages {
+        // A letter to an earlier boot leaves out the restarts that only that boot was told of (R14).
+        let misaddressed =
+            letter.restarts.is_none() && letter.recipient.is_some_and(|seen| seen.boot != self.context.boot);
+        for message in
+            letter.messages.into_iter().filter(|message| !(misaddressed && message.counts_unasked()))
+        {
             self.handle(letter.from, message);
         }
     }

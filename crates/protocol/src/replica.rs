@@ -6,7 +6,8 @@
 //! - `recollect`: after a start, it first takes on what the others have promised;
 //! - `vote`: the replica votes, promises and accepts, and so *witnesses* timestamps;
 //! - `stream`: it tells the other holders what it has witnessed, which replaces dependency lists;
-//! - `slots`, `queue`, `execute`: it runs committed attempts in order, key by key;
+//! - `queue`, `slots`, `lineup`, `execute`: it runs committed attempts in order, key by key;
+//! - `admission`: it gives no vote to what would wait too long for that;
 //! - `read`: it answers reads of one cell without consensus;
 //! - `nudge`: it chases whatever an attempt has waited for too long;
 //! - `forget`: it fences old ids, raises its floors and drops records;
@@ -17,6 +18,7 @@
 //! - `restore`, `describe`: it is written to the journal and read back, and explains itself;
 //! - `sample`: it tells the autopilot how busy it is, and where.
 
+mod admission;
 mod backlog;
 mod brake;
 mod describe;
@@ -25,6 +27,7 @@ mod follow;
 mod forget;
 mod give;
 mod halves;
+mod lineup;
 mod nudge;
 mod queue;
 mod read;
@@ -82,7 +85,7 @@ pub(crate) struct Replica {
     slots: slots::Slots,
     /// The scans that have yet to be applied.
     scans: Vec<(queue::Waiter, Span)>,
-    latecomers: queue::Latecomers,
+    latecomers: admission::Latecomers,
     /// The attempts that may be able to go further.
     runnable: Vec<ShareId>,
     reads: Vec<read::Read>,
@@ -131,7 +134,7 @@ impl Replica {
             scanned: Timestamp::default(),
             slots: slots::Slots::default(),
             scans: Vec::new(),
-            latecomers: queue::Latecomers::default(),
+            latecomers: admission::Latecomers::default(),
             runnable: Vec::new(),
             reads: Vec::new(),
             scans_awaiting_store: Vec::new(),

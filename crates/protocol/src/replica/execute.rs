@@ -10,9 +10,9 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use super::Replica;
-use super::record::{Pages, Record, Sibling, Stage};
+use super::record::{Pages, Record, Sibling, Stage, siblings};
 use super::slots::{Footprint, Slots};
-use crate::attempt::{Decision, Effect, Part, Route, Ruling, Share, ShareId};
+use crate::attempt::{Decision, Effect, Part, Ruling, Share, ShareId};
 use crate::context::{Context, Errand, Reading};
 use crate::disk::{Page, ReadId, ReadWork, StoreEdit};
 use crate::evaluate::{self, Evaluation, Inputs, Results};
@@ -301,15 +301,4 @@ impl Inputs for Pinned<'_> {
     fn uses(&self) -> &[u16] {
         &self.1.uses
     }
-}
-
-/// Who holds the shares that this one deals with.
-pub(super) fn siblings(context: &Context, id: ShareId, route: &Route) -> SmallVec<[(NodeId, ShareId); 4]> {
-    let mut siblings = SmallVec::new();
-    for other in route.partners(id.generation) {
-        if let Some((range, _)) = context.map.generation(other) {
-            range.holders().iter().for_each(|&node| siblings.push((node, id.sibling(other))));
-        }
-    }
-    siblings
 }

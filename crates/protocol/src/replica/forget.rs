@@ -40,28 +40,6 @@ pub(super) struct Rounds {
     ripening: VecDeque<(Instant, Floors)>,
 }
 
-/// What a holder has said of its floors.
-#[derive(Default)]
-pub(super) struct Reports {
-    pub latest: Progress,
-    /// The latest that this replica has reached as well. Only these count towards a quorum, and
-    /// that keeps two replicas from each forgetting something that the other lacks: their quorums
-    /// share a member, and whoever counted its later report has all that the other forgot.
-    matched: Floors,
-    /// The next to be matched. It is not replaced meanwhile, or a slow replica would never get there.
-    awaited: Option<Floors>,
-}
-
-impl Reports {
-    pub fn confine(&mut self, range: &crate::map::Range) {
-        let Progress { reached, forgotten, .. } = &mut self.latest;
-        [reached, forgotten, &mut self.matched]
-            .into_iter()
-            .chain(&mut self.awaited)
-            .for_each(|floors| floors.confine(range));
-    }
-}
-
 impl Replica {
     pub(super) fn has_round_work(&self) -> bool {
         !self.records.is_empty() || self.progress.reached != self.progress.forgotten

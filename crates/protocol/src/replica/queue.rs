@@ -2,36 +2,53 @@
 //!
 //! A committed attempt stands at its timestamp. An undecided one stands at its id, the earliest
 //! place it can end up in, and so holds up whatever it might precede. Nothing waits for anything
-//! behind it, so there are no cycles. Scans stand in no queue, and are compared with all of them.
-
-mod admission;
+//! behind it, so there are no cycles.
 
 use smallvec::SmallVec;
 
-pub(super) use self::admission::Latecomers;
-use self::admission::Served;
-use super::Replica;
-use super::slots::Touch;
-use crate::attempt::{Share, ShareId};
-use crate::{GenerationId, Timestamp, Version};
+use crate::attempt::ShareId;
+use crate::{GenerationId, Timestamp, Timing, Version};
+
+/// However slowly a queue moves, it has room for this many writers.
+pub(super) const WRITERS_MIN: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Queue {
     waiters: SmallVec<[Waiter; 1]>,
     writers: usize,
-    served: Served,
+    pub served: Served,
 }
 
 #[derive(Clone, Copy)]
 pub(super) struct Waiter {
-    place: Version,
-    generation: GenerationId,
-    writes: bool,
+    pub place: Version,
+    pub generation: GenerationId,
+    pub writes: bool,
 }
 
 impl Waiter {
-    fn id(&self) -> ShareId {
+    pub fn id(&self) -> ShareId {
         ShareId { generation: self.generation, attempt: self.place.attempt }
+    }
+}
+
+/// About how many writers were let through lately, and when that was last halved.
+#[derive(Default)]
+pub(super) struct Served {
+    count: usize,
+    halved_at: Timestamp,
+}
+
+impl Served {
+    pub fn add(&mut self, at: Timestamp, timing: &Timing) {
+        if at > self.halved_at + timing.straggler / 2 {
+            (self.count, self.halved_at) = (self.count / 2, at);
+        }
+        self.count += 1;
+    }
+
+    pub fn lately(&self, time: Timestamp, timing: &Timing) -> usize {
+        if time > self.halved_at + timing.straggler { 0 } else { self.count }
     }
 }
 
@@ -44,12 +61,16 @@ impl Queue {
         self.waiters.is_empty()
     }
 
+    pub fn first(&self) -> Option<&Waiter> {
+        self.waiters.first()
+    }
+
     fn index(&self, place: Version) -> usize {
         self.waiters.partition_point(|waiter| waiter.place < place)
     }
 
     /// The first waiter ahead of `place` that conflicts with a read, or with a write.
-    fn ahead(&self, place: Version, writes: bool) -> Option<ShareId> {
+    pub fn ahead(&self, place: Version, writes: bool) -> Option<ShareId> {
         let mut ahead = self.waiters.iter().take_while(|waiter| waiter.place < place);
         ahead.find(|waiter| writes || waiter.writes).map(Waiter::id)
     }
@@ -60,8 +81,13 @@ impl Queue {
         self.waiters.iter().take(count).map(Waiter::id)
     }
 
+    pub fn insert(&mut self, waiter: Waiter) {
+        self.waiters.insert(self.index(waiter.place), waiter);
+        self.writers += usize::from(waiter.writes);
+    }
+
     /// Takes a waiter out, and adds those whom it held up to `freed`.
-    fn remove(&mut self, place: Version, freed: &mut Vec<ShareId>) {
+    pub fn remove(&mut self, place: Version, freed: &mut Vec<ShareId>) {
         let index = self.index(place);
         let left = self.waiters.remove(index);
         self.writers -= usize::from(left.writes);
@@ -75,80 +101,17 @@ impl Queue {
     pub fn has_writer_up_to(&self, at: Timestamp) -> bool {
         self.ahead(Version { at: at.next(), ..Version::default() }, false).is_some()
     }
-}
 
-impl Replica {
-    /// Lines up an attempt, if it has a body and is still to be applied.
-    pub(super) fn enqueue(&mut self, id: ShareId) {
-        let record = self.records.get_mut(&id).expect("only a record is lined up");
-        if let (Some(share), Some(work), None) = (&record.share, &mut record.work, &record.applied) {
-            work.footprint = self.slots.pin_share(share);
-            work.place = None;
-            self.requeue(id);
-        }
+    pub fn count_served(&mut self, at: Timestamp, timing: &Timing) {
+        self.served.add(at, timing);
     }
 
-    /// Puts an attempt that is lined up where its decision, or the lack of one, says.
-    pub(super) fn requeue(&mut self, id: ShareId) {
-        let record = &self.records[&id];
-        let place = Version { at: record.committed_at().unwrap_or(id.attempt.time), attempt: id.attempt };
-        self.runnable.extend(record.decision.map(|_| id));
-        if record.share.is_none() || record.work.as_ref().is_none_or(|work| work.place == Some(place)) {
-            return;
-        }
-        self.leave_queues(id);
-        let record = self.records.get_mut(&id).expect("just read");
-        let (Some(share), Some(work)) = (&record.share, &mut record.work) else { unreachable!("just read") };
-        work.place = Some(place);
-        let waiter = |writes| Waiter { place, generation: id.generation, writes };
-        for touch in &work.footprint.touches {
-            let queue = &mut self.slots[touch.slot].queue;
-            queue.waiters.insert(queue.index(place), waiter(touch.writes));
-            queue.writers += usize::from(touch.writes);
-        }
-        self.scans.extend(share.scans().map(|scan| (waiter(false), scan.span.clone())));
-    }
-
-    /// Takes an attempt out of its queues for good.
-    pub(super) fn dequeue(&mut self, id: ShareId) {
-        self.leave_queues(id);
-        self.latecomers.waiting.remove(&id);
-        if let Some(work) = &mut self.records.get_mut(&id).expect("only a record is lined up").work {
-            work.footprint.touches.drain(..).for_each(|touch| self.slots.unpin(touch.slot));
-        }
-    }
-
-    fn leave_queues(&mut self, id: ShareId) {
-        let record = self.records.get_mut(&id).expect("only a record is lined up");
-        let (Some(share), Some(work)) = (&record.share, &mut record.work) else { return };
-        let Some(place) = work.place.take() else { return };
-        let touches = &work.footprint.touches;
-        for touch in touches {
-            self.slots[touch.slot].queue.remove(place, &mut self.runnable);
-        }
-        if self.scans.is_empty() {
-            return;
-        }
-        self.scans.retain(|(waiter, _)| waiter.id() != id);
-        let writes_in = |span| touches.iter().any(|touch| touch.writes && self.slots[touch.slot].is_in(span));
-        let freed = self.scans.iter().filter(|(waiter, span)| waiter.place > place && writes_in(span));
-        self.runnable.extend(freed.map(|(waiter, _)| waiter.id()));
-        for scan in share.scans() {
-            let firsts = self.slots.within(&scan.span).filter_map(|slot| slot.queue.waiters.first());
-            self.runnable.extend(firsts.filter(|first| first.writes && first.place > place).map(Waiter::id));
-        }
-    }
-
-    /// An attempt that conflicts with the share and stands ahead of it.
-    pub(super) fn blocker(&self, share: &Share, touches: &[Touch], place: Version) -> Option<ShareId> {
-        let on_cell = |touch: &Touch| self.slots[touch.slot].queue.ahead(place, touch.writes);
-        let writing = |span| self.slots.within(span).find_map(|slot| slot.queue.ahead(place, false));
-        (touches.iter().find_map(|touch| on_cell(touch).or_else(|| self.scan_ahead(touch, place))))
-            .or_else(|| share.scans().find_map(|scan| writing(&scan.span)))
-    }
-
-    fn scan_ahead(&self, touch: &Touch, place: Version) -> Option<ShareId> {
-        let mut scans = self.scans.iter().filter(|(waiter, _)| touch.writes && waiter.place < place);
-        scans.find(|(_, span)| self.slots[touch.slot].is_in(span)).map(|(waiter, _)| waiter.id())
+    /// Whether an attempt that began at `time` would wait here for longer than it is worth. It would
+    /// hold up its other cells meanwhile, and be executed long after its client had given up.
+    pub fn is_jammed(&self, time: Timestamp, writes: bool, timing: &Timing) -> bool {
+        let waits_for = |age| self.ahead(Version { at: time - age, ..Version::default() }, writes).is_some();
+        // Readers wait side by side. Refusing them too would starve any that reads many busy keys.
+        let long = writes && self.writers > WRITERS_MIN + self.served.count;
+        self.waiters.len() > 1 && waits_for(if long { timing.quiet * 2 } else { timing.straggler * 2 })
     }
 }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use super::Replica;
-use super::execute::siblings;
 use super::slots::Footprint;
 use crate::attempt::{Ballot, Decision, Effect, Part, Route, Ruling, Share, ShareId, Vote};
 use crate::context::{Context, Errand};
@@ -292,4 +291,15 @@ impl Replica {
             self.records.shrink_to(2 * self.records.len());
         }
     }
+}
+
+/// Who holds the shares that this one deals with.
+pub(super) fn siblings(context: &Context, id: ShareId, route: &Route) -> SmallVec<[(NodeId, ShareId); 4]> {
+    let mut siblings = SmallVec::new();
+    for other in route.partners(id.generation) {
+        if let Some((range, _)) = context.map.generation(other) {
+            range.holders().iter().for_each(|&node| siblings.push((node, id.sibling(other))));
+        }
+    }
+    siblings
 }

@@ -16,10 +16,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use super::Replica;
-use super::forget::Reports;
 use crate::attempt::{Share, ShareId};
 use crate::context::Context;
+use crate::floor::Floors;
 use crate::link::Haste;
+use crate::map::Range;
 use crate::message::{Message, Notice, Progress, ToRange, ToShare};
 use crate::report::Event;
 use crate::{GenerationId, Instant, NodeId, Span, Timestamp};
@@ -38,6 +39,28 @@ pub(super) struct Peer {
     /// Its fences, as far as its stream has been followed.
     pub fences: BTreeMap<GenerationId, Timestamp>,
     pub reports: Reports,
+}
+
+/// What a holder has said of its floors.
+#[derive(Default)]
+pub(super) struct Reports {
+    pub latest: Progress,
+    /// The latest that this replica has reached as well. Only these count towards a quorum, and
+    /// that keeps two replicas from each forgetting something that the other lacks: their quorums
+    /// share a member, and whoever counted its later report has all that the other forgot.
+    pub matched: Floors,
+    /// The next to be matched. It is not replaced meanwhile, or a slow replica would never get there.
+    pub awaited: Option<Floors>,
+}
+
+impl Reports {
+    pub fn confine(&mut self, range: &Range) {
+        let Progress { reached, forgotten, .. } = &mut self.latest;
+        [reached, forgotten, &mut self.matched]
+            .into_iter()
+            .chain(&mut self.awaited)
+            .for_each(|floors| floors.confine(range));
+    }
 }
 
 enum Stream {

@@ -8,6 +8,7 @@ mod halves;
 mod holes;
 mod hub;
 mod marks;
+mod newcomers;
 mod recollection;
 mod regressions;
 mod rules;

@@ -179,9 +179,15 @@ impl Replica {
 
     /// It waits for ever for a majority of each of its sets, and then a while for every holder.
     fn has_heard_enough(&self, context: &Context, recollection: &Recollection, has_majority: bool) -> bool {
-        let has_answered = |node| node == context.me || recollection.heard.from.contains(&node);
+        let Heard { from, answers, .. } = &recollection.heard;
+        let has_answered = |node| node == context.me || from.contains(&node);
         // Had a newcomer counted in any quorum, one of these would have told it of the joint step.
-        if self.range.generations().all(|open| !open.has_voter(context.me) && open.quorum(has_answered)) {
+        // A peer that is recollecting too may have lost that step.
+        let is_sure = |node| {
+            from.contains(&node)
+                && answers.iter().all(|answer| answer.node != node || answer.legacy.is_none())
+        };
+        if self.range.generations().all(|open| !open.has_voter(context.me) && open.quorum(is_sure)) {
             return true;
         }
         let is_excused =

@@ -21,7 +21,8 @@ fn a_newcomer_does_not_take_the_word_of_a_peer_that_may_have_lost_the_joint_step
     cluster.lift(slow);
     cluster.run_until(|cluster| cluster.map().moving().next().is_none());
     cluster.run_for(ms(5));
-    let parts = cluster.discard_messages(|_, message| matches!(message, Message::Share(_, ToShare::Part(..))));
+    let parts =
+        cluster.discard_messages(|_, message| matches!(message, Message::Share(_, ToShare::Part(..))));
     let unheard = cluster.withhold(4, &[2, 5], nothing);
     cluster.commit(4, &["k0", "k1"]);
 

@@ -111,3 +111,5 @@ In the protocol. Scripts are in `crates/sim/tests/schedules/regressions.rs`.
   the simulator's check of marks, in seed 23975. Guarded by `a_replica_that_needed_no_vote_casts_none_at_its_next_start`.
 - Two that were reasoned and never shown, and so have no script. A holder that a recollection learned of late got less than its second. And a node that restarted forgot
   which boots it had been told were over, so a long-delayed letter from one could have counted; TCP would not deliver that.
+- A read was stale after two of five, one of them a newcomer, lost the joint step: the newcomer took the other's word that it was no voter, and did not wait for its witness.
+  Found by reading. Guarded by `a_newcomer_does_not_take_the_word_of_a_peer_that_may_have_lost_the_joint_step`.

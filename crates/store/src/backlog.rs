@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
@@ -19,6 +20,7 @@ use crate::{checksum, folder};
 /// The oldest blocks are dropped a file at a time, and a file holds about this share of the budget.
 const FILES: u64 = 16;
 const EXTENSION: &str = "blocks";
+const WRITEBACK_BYTES: u64 = 1 << 20;
 
 pub struct Backlog {
     folder: PathBuf,
@@ -91,6 +93,7 @@ impl Backlog {
             }
         };
         run.file.write_all_at(encoded, run.bytes())?;
+        start_writeback(&run.file, run.bytes()..run.bytes() + bytes);
         run.offsets.push(run.bytes() + bytes);
         Ok(())
     }
@@ -104,6 +107,17 @@ impl Backlog {
 
     fn path(&self, first: BlockId) -> PathBuf {
         self.folder.join(format!("{}.{EXTENSION}", first.0))
+    }
+}
+
+/// Sends the disk each piece of a file that an append has completed. Left alone, the kernel would write
+/// half a minute's blocks in one burst, and the journal's syncs would wait behind it.
+fn start_writeback(file: &File, appended: Range<u64>) {
+    let [start, end] = [appended.start, appended.end].map(|offset| offset - offset % WRITEBACK_BYTES);
+    // Linux begins to write dirty pages on this advice, does not wait, and keeps those that it is writing.
+    #[cfg(target_os = "linux")]
+    if let Some(bytes) = std::num::NonZero::new(end - start) {
+        rustix::fs::fadvise(file, start, Some(bytes), rustix::fs::Advice::DontNeed).ok();
     }
 }
 

@@ -21,6 +21,7 @@ One note for each large choice: the problem, the options that were tried, and th
 - [The fault harness](fault-harness.md)
 - [Forgetting without a leader, and catching up](floors.md)
 - [Freeing is what stalls: files and memory](freeing.md)
+- [Where the longest waits came from](long-waits.md)
 - [Copying half of a merge](half-copies.md)
 - [Stopping without a client error](handover.md)
 - [One checker for lists, registers, accounts, scans and outcomes](history-checker.md)

@@ -2,8 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -34,19 +32,11 @@ pub struct Cluster {
 
 /// Tries until the attempt gives no reason to wait, and fails with its last one.
 pub async fn eventually<F: Future<Output = Result<()>>>(what: &str, attempt: impl Fn() -> F) -> Result<()> {
-    within(|| PATIENCE, what, attempt).await
-}
-
-async fn within<F: Future<Output = Result<()>>>(
-    patience: impl Fn() -> Duration,
-    what: &str,
-    attempt: impl Fn() -> F,
-) -> Result<()> {
-    let began = Instant::now();
+    let deadline = Instant::now() + PATIENCE;
     loop {
         match attempt().await {
-            Err(_) if began.elapsed() < patience() => sleep(MOMENT).await,
-            end => return end.with_context(|| format!("waited {:.0?} in vain until {what}", patience())),
+            Err(_) if Instant::now() < deadline => sleep(MOMENT).await,
+            end => return end.with_context(|| format!("waited {PATIENCE:?} in vain until {what}")),
         }
     }
 }
@@ -137,26 +127,15 @@ impl Cluster {
     }
 
     /// Waits until every change has ended, and each of these nodes has the newest map, holds just what
-    /// that gives it, and has forgotten every attempt. The time that the copy rate demands for the
-    /// largest copy is not held against them, as far as that copy has come.
+    /// that gives it, and has forgotten every attempt.
     pub async fn rest(&self, nodes: &[usize]) -> Result<()> {
-        let copied_max = AtomicU64::new(0);
-        let patience = || {
-            let rate = self.map().settings().copy_bytes_per_second.max(1);
-            PATIENCE + Duration::from_secs(copied_max.load(Relaxed) / rate)
-        };
-        within(patience, "the cluster is at rest", async || {
+        eventually("the cluster is at rest", async || {
             let map = self.map();
             for member in map.members().filter(|member| member.standing == Standing::Draining) {
                 self.any().change(Change::Activate(member.profile.name.clone())).await;
             }
-            let reports = join_all(nodes.iter().map(|&index| self.nodes[index].report())).await;
-            for copy in
-                reports.iter().flatten().flat_map(|report| &report.ranges).flat_map(|range| &range.copy)
-            {
-                copied_max.fetch_max(copy.bytes, Relaxed);
-            }
-            for (index, report) in nodes.iter().zip(reports) {
+            for &index in nodes {
+                let report = self.nodes[index].report().await;
                 let report = report.with_context(|| format!("n{} does not answer", index + 1))?;
                 is_at_rest(&report, &map).with_context(|| report.name.clone())?;
             }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use fastrand::Rng;
 use tessera_protocol::disk::Completion;
 use tessera_protocol::map::{Address, Change, Map};
-use tessera_protocol::report::Report;
-use tessera_protocol::{Instant, Node, NodeId, Now, Request, Span, Ticket, Timestamp};
+use tessera_protocol::report::{Condition, Report};
+use tessera_protocol::{Instant, Node, NodeId, Now, RangeId, Request, Span, Ticket, Timestamp};
 
 use crate::dice::Dice;
 use crate::disk::{Disk, Drive, Lane};
@@ -107,4 +107,8 @@ impl IndexMut<MachineId> for Vec<Machine> {
     fn index_mut(&mut self, id: MachineId) -> &mut Machine {
         &mut self[id.0 as usize - 1]
     }
+}
+
+pub fn condition(report: &Report, range: RangeId) -> Option<Condition> {
+    report.ranges.iter().find(|one| one.range == range).map(|one| one.condition)
 }

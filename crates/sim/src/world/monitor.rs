@@ -6,7 +6,7 @@ use std::collections::btree_map::Entry;
 use tessera_protocol::disk::{ReadWork, Writes};
 use tessera_protocol::map::{Map, Range, Step};
 use tessera_protocol::report::{Condition, Report};
-use tessera_protocol::{AttemptId, Cell, Epoch, Key, RangeId, Span, Timestamp, Value, Version};
+use tessera_protocol::{AttemptId, Cell, Epoch, Key, Span, Timestamp, Value, Version};
 
 use super::World;
 use super::nemesis::Cue;
@@ -14,6 +14,7 @@ use super::votes::Polls;
 use crate::breach::{Breach, Checked};
 use crate::describe::{describe_members, describe_range, shown};
 use crate::id::MachineId;
+use crate::machine::condition;
 use crate::plan::Fault;
 
 #[derive(Default)]
@@ -193,11 +194,7 @@ fn step_name(step: Step) -> &'static str {
     }
 }
 
-pub fn condition(report: &Report, range: RangeId) -> Option<Condition> {
-    report.ranges.iter().find(|one| one.range == range).map(|one| one.condition)
-}
-
-fn only(key: &Key) -> Span {
+pub fn only(key: &Key) -> Span {
     Span { start: key.clone(), end: Key::new([key, &[0][..]].concat()) }
 }
 

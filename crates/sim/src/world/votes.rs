@@ -18,9 +18,9 @@ use tessera_protocol::report::Condition;
 use tessera_protocol::{Cell, Entry, Operation, Position, Span, Timestamp};
 
 use super::World;
-use super::monitor::condition;
 use crate::breach::{Breach, Checked};
 use crate::id::MachineId;
+use crate::machine::condition;
 use crate::network::Parcel;
 
 /// Every share that has had a vote.

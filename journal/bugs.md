@@ -113,3 +113,8 @@ In the protocol. Scripts are in `crates/sim/tests/schedules/regressions.rs`.
   which boots it had been told were over, so a long-delayed letter from one could have counted; TCP would not deliver that.
 - A read was stale after two of five, one of them a newcomer, lost the joint step: the newcomer took the other's word that it was no voter, and did not wait for its witness.
   Found by reading. Guarded by `a_newcomer_does_not_take_the_word_of_a_peer_that_may_have_lost_the_joint_step`.
+- A replica stopped waiting for its only witness, which answered every probe but had one slow sync, and an acknowledged write was ruled invalid. Found by seed 100107188.
+  Guarded by `a_witness_that_is_up_is_waited_for_however_long_it_takes`.
+- With tiny limits, a scan's narrow first attempt used up the room that its wide second needed, at every call. Found by seed 100247544. Guarded by `a_scan_that_has_been_widened_waits_for_room`.
+- A node that was removed before it had heard of its place applied again, took the old place, and set its empty disk aside. Found by seed 100348664.
+  Guarded by `an_applicant_takes_no_place_that_it_has_applied_past`.

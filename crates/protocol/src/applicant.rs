@@ -21,6 +21,8 @@ pub(crate) struct Applicant {
     /// A member that has written to the node that was at this address before.
     contact: Option<Address>,
     vacancy: Vacancy,
+    /// The most that any offer has told of. A place in an older map may have been removed, and applied for again.
+    removals: u64,
     started_at: Instant,
 }
 
@@ -38,16 +40,20 @@ impl Applicant {
             apply_at: started_at,
             contact: None,
             vacancy: Vacancy::default(),
+            removals: 0,
             started_at,
         }
     }
 
     pub fn receive(&mut self, Envelope(contents): Envelope) -> Option<Box<Member>> {
         match contents {
-            Contents::Invite(map) => return self.join(*map),
+            Contents::Invite(map) if map.vacancy(&self.config.profile.name).removals >= self.removals => {
+                return self.join(*map);
+            }
             Contents::Letter(letter) => self.contact = Some(letter.reply_to),
             Contents::Offer(vacancy) if vacancy != self.vacancy => {
                 (self.vacancy, self.apply_at) = (vacancy, self.now.monotonic);
+                self.removals = self.removals.max(vacancy.removals);
             }
             Contents::Refuse(token, refusal) if token == self.candidate.token => {
                 self.output.exit = Some(Exit::Refused(refusal))

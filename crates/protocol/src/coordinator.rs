@@ -204,6 +204,7 @@ impl Coordinator {
     ) {
         let Some(&id) = self.by_attempt.get(&share.attempt) else { return };
         let call = &mut self.calls[id];
+        let is_widened = (SCAN_WIDTH + 1..usize::MAX).contains(&call.scan_width);
         let attempt = call.attempt.as_mut().expect("an indexed call has its attempt");
         match *reply {
             ToProposer::Vote(time) => {
@@ -225,6 +226,12 @@ impl Coordinator {
                 call.wake(context, id, wait.max(context.timing.last_vote));
             }
             Some(Milestone::Decided(Decision::Invalid)) => match attempt.failure.take() {
+                // The client's next call would begin narrow again, and might each time use up the room that the wide one needs.
+                Some(Failure::Overloaded) if is_widened && call.attempts < ATTEMPTS_MAX => {
+                    self.by_attempt.remove(&share.attempt);
+                    call.attempt = None;
+                    call.wake(context, id, (context.now() - call.arrived).max(context.timing.quiet));
+                }
                 Some(failure) => {
                     attempt.jammed.take().into_iter().for_each(|key| self.door.jam(context, *key));
                     self.finish(context, id, Err(failure));

@@ -63,7 +63,7 @@ pub enum Change {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vacancy {
     namesake: Option<NodeId>,
-    removals: u64,
+    pub(crate) removals: u64,
 }
 
 /// Why a change was not made.

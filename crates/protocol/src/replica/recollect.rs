@@ -177,7 +177,7 @@ impl Replica {
         self.recollection = Some(recollection);
     }
 
-    /// It waits for ever for a majority of each of its sets, and then a while for every holder.
+    /// It waits for ever for a majority of each of its sets, and for every holder that is up. The rest get a while.
     fn has_heard_enough(&self, context: &Context, recollection: &Recollection, has_majority: bool) -> bool {
         let Heard { from, answers, .. } = &recollection.heard;
         let has_answered = |node| node == context.me || from.contains(&node);
@@ -190,8 +190,10 @@ impl Replica {
         if self.range.generations().all(|open| !open.has_voter(context.me) && open.quorum(is_sure)) {
             return true;
         }
-        let is_excused =
-            |node| recollection.waited >= context.timing.straggler || !context.map.is_present(node);
+        let is_excused = |node| {
+            recollection.waited >= context.timing.straggler && context.is_down(node)
+                || !context.map.is_present(node)
+        };
         has_majority && self.holders.iter().all(|&node| has_answered(node) || is_excused(node))
     }
 

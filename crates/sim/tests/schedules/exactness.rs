@@ -5,6 +5,8 @@ use tessera_protocol::message::{Decision, ToProposer};
 use tessera_protocol::report::Event;
 use tessera_protocol::{Key, Operation, Request, Scan, Span, Transaction};
 
+use tessera_protocol::GenerationId;
+
 use super::*;
 
 /// No fence comes in time to put the votes above everything anyway.
@@ -73,6 +75,10 @@ fn an_heir_has_the_marks_of_a_half_that_had_recollected() {
     let absence = cluster.cut(&[2], &[3]);
     cluster.start(2);
     cluster.run_for(ms(1200));
+    // The answer of 3 would spare it that body.
+    cluster.discard_messages(|parcel, message| {
+        parcel.to.0 == 3 && matches!(message, Message::Range(GenerationId(2), ToRange::Recollect(_)))
+    });
     cluster.lift(absence);
     cluster.run_for(ms(1200));
     assert!(!cluster.report(2).serving);

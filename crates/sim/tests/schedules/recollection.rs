@@ -355,3 +355,23 @@ fn an_accept_is_recollected_though_the_decision_came_first() {
     [1, 2].into_iter().for_each(|machine| cluster.start(machine));
     it_stays_invalid(cluster);
 }
+
+/// 1 answers every probe, but its answer to 2 is lost again and again.
+#[test]
+fn a_witness_that_is_up_is_waited_for_however_long_it_takes() {
+    let mut cluster = after_a_power_cut(Script::new(3, &[&[1, 2, 3]]));
+    cluster.cut(&[1], &[3]);
+    let unanswered = cluster.discard_messages(|parcel, message| {
+        parcel.from.0 == 1
+            && matches!(message, Message::Share(..) | Message::Range(_, ToRange::Recollected(..)))
+    });
+    [1, 2].into_iter().for_each(|machine| cluster.start(machine));
+    cluster.run_for(ms(3000));
+    let early = cluster.report(2).serving;
+    cluster.lift(unanswered);
+    cluster.run_for(ms(300));
+    cluster.crash(1);
+    cluster.run_for(ms(2000));
+    assert_eq!((early, cluster.read(3, "k0")), (false, "1,".into()));
+    cluster.finish();
+}

@@ -449,3 +449,40 @@ fn refusals_do_not_keep_a_node_full() {
     assert!(answers[..300].contains(&false) && answers[300..].contains(&true));
     cluster.finish();
 }
+
+/// The narrow attempt takes the last room of its replicas, and so would that of every later call.
+#[test]
+fn a_scan_that_has_been_widened_waits_for_room() {
+    let mut plan = Plan::calm(3, &[&[1, 2, 3][..]; 6]);
+    plan.limits.record_bytes = 1;
+    let mut cluster = Script::with(plan);
+    (0..3).for_each(|_| cluster.commit(1, &["k0"]));
+    let span = Span { start: Key::new("k0"), end: Key::new("k9") };
+    let operations = vec![Operation::Scan(Scan { span, limit: 10, reverse: false })];
+    let scan = cluster.submit(1, Request::Transact(Transaction { id: None, guards: vec![], operations }));
+    assert!(matches!(cluster.await_reply(scan), Ok(Answer::Ran { .. })));
+    assert!(cluster.count(Event::ScanWidened) == 1 && cluster.count(Event::VoteRefused) > 0);
+    cluster.finish();
+}
+
+/// 4 is given a place, and loses it before it knows. It applies again, and then its first invitation comes.
+#[test]
+fn an_applicant_takes_no_place_that_it_has_applied_past() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    let (first, second) = (NodeId(OPERATOR + 1), NodeId(OPERATOR + 2));
+    cluster.wipe(4);
+    cluster.start(4);
+    let late = cluster.hold(|parcel| format!("{:?}", parcel.envelope).starts_with("Envelope(Invite"));
+    cluster.run_until(|cluster| !cluster.held(late).is_empty());
+    cluster.run_for(ms(500));
+    let silence = cluster.discard(|parcel| parcel.from.0 == 4);
+    cluster.propose(OPERATOR, Change::Remove(first));
+    cluster.run_until(|cluster| cluster.map().member(first).is_none());
+    cluster.run_for(ms(50));
+    cluster.lift(silence);
+    cluster.run_until(|cluster| cluster.map().member(second).is_some());
+    cluster.lift(late);
+    cluster.run_until(|cluster| cluster.report(4).id.is_some());
+    assert_eq!(cluster.report(4).id, Some(second));
+    cluster.finish();
+}

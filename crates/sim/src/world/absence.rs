@@ -27,6 +27,7 @@ impl World {
         self.agenda
             .retain(|next| next.is_work() || matches!(next, Happening::Arrival(_) | Happening::Resend(..)));
         self.storm_end = Duration::MAX;
+        self.monitor.polls.values_mut().for_each(|poll| poll.is_over = true);
 
         let trip = self.plan.hop + self.plan.sync;
         self.jostle(victim, trip)?;
@@ -41,7 +42,9 @@ impl World {
                 self.running().all(|(_, one)| one.map.as_ref().map(Map::epoch) == Some(map.epoch()))
             });
             let pair = [victim, absent].map(|id| self.machines[id].node);
-            if unchanged.is_some_and(|map| !are_a_quorum(map, pair)) || self.has_shared_all(victim, &disk) {
+            if unchanged.is_some_and(|map| !are_a_quorum(map, pair))
+                || self.has_shared_all(victim, &disk) && !self.has_been_passed_over([victim, absent])
+            {
                 self.relapse_without(victim, absent, disk)?;
                 break;
             }
@@ -99,6 +102,16 @@ impl World {
             && !self.agenda.iter().any(Happening::is_work)
             && self.running().all(|(_, process)| !process.inbox.iter().any(Input::is_work))
             && votes.all(|(id, (position, _))| *position <= copy.synced || is_shared(id))
+    }
+
+    /// An attempt is still open that neither of the two has voted for. They alone know what they have certified without it.
+    fn has_been_passed_over(&self, pair: [MachineId; 2]) -> bool {
+        self.monitor.polls.iter().filter(|(_, poll)| !poll.is_over).any(|(id, poll)| {
+            pair.map(|one| &self.machines[one]).iter().all(|one| {
+                one.node.is_some_and(|node| poll.voters.contains(&node))
+                    && !one.disk.pledges.votes.contains_key(id)
+            })
+        })
     }
 
     fn relapse_without(&mut self, victim: MachineId, absent: MachineId, disk: Disk) -> Checked {

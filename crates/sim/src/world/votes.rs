@@ -12,7 +12,7 @@ use std::collections::btree_map::Entry::Vacant;
 
 use tessera_protocol::map::Nodes;
 use tessera_protocol::message::{
-    Intent, Message, Notice, Progress, Share, ShareId, ToProposer, ToRange, Vote,
+    Intent, Message, Notice, Progress, Share, ShareId, ToProposer, ToRange, ToShare, Vote,
 };
 use tessera_protocol::report::Condition;
 use tessera_protocol::{Cell, Entry, Operation, Position, Span, Timestamp};
@@ -31,6 +31,8 @@ pub struct Poll {
     cells: Vec<(Cell, bool)>,
     scans: Vec<Span>,
     pub voters: Nodes,
+    /// Its decision has been sent, or the cluster has settled since.
+    pub is_over: bool,
     /// Those that have sent a vote for the id. Until all have, one that restarts is discounted.
     agreed: Nodes,
     /// Machines that were told in a recollection that it is applied. They may witness it ahead of their
@@ -52,7 +54,7 @@ impl Poll {
                 scans.push(scan.span.clone());
             }
         }
-        Self { cells, scans, voters, agreed: Nodes::new(), told: vec![] }
+        Self { cells, scans, voters, is_over: false, agreed: Nodes::new(), told: vec![] }
     }
 
     fn is_unanimous(&self) -> bool {
@@ -98,6 +100,9 @@ impl World {
             match message {
                 &Message::Proposer(id, ToProposer::Vote(at)) => self.hear_vote(from, id, Some(at))?,
                 &Message::Proposer(id, ToProposer::Promise { vote, .. }) => self.hear_vote(from, id, vote)?,
+                Message::Share(id, ToShare::Decide(_)) => {
+                    self.monitor.polls.get_mut(id).into_iter().for_each(|poll| poll.is_over = true)
+                }
                 Message::Range(_, ToRange::Notice(notice)) => self.hear_notice(from, notice),
                 Message::Range(_, ToRange::Progress(progress)) => self.check_forgotten(from, progress)?,
                 Message::Range(_, ToRange::Subscribed { notices, .. }) => {

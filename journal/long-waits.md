@@ -6,7 +6,8 @@ ranges was missed on nine nodes, and scans beside the transfers raised theirs to
 **Method.** A temporary build logged each slow attempt with the times of its stages and the step of its range, and each slow turn
 and sync. We laid that beside `perf record -e cpu-clock` and `-e block:block_bio_queue`. The clusters had three to six nodes on seven or eight
 cores, at 5,000 to 20,000 transfers a second. Other work shared the machine and its disk, and spoilt many runs, so the evidence
-is in the traces. **The rows of [the benchmarks](../docs/benchmarks.md) were not repeated for this page.**
+is in the traces. Afterwards, [alternated on a machine of their own](../docs/benchmarks.md#against-the-last-build), the changes together took the stall at 40,000 a second from
+76 to 137 ms down to 32 to 41, and the p99 beside scans from 17 to 23 ms down to 8 or 9.
 What the protocol itself costs was measured in the simulator: `cargo test --release -p tessera-sim --test pace`.
 
 ## In the protocol
@@ -44,7 +45,8 @@ but others' bursts hid any gain.
 **The core that takes the disk's interrupts.** This disk has one queue, and core 31 completed all of its 167 million requests. That
 took 5 to 50% of the core, depending on the other work. In one run most turns of 36 to 80 ms were of a protocol thread on that core,
 whose samples were largely of completions. With 16 cores or more, `serve` and `bench` now keep off such a core. Three pairs of runs on eight cores, using
-that core and avoiding it, had p99s of 6.8 and 6.1, 24 and 1,941, and 147 and 7.0. The two worst look like other load on those cores, so no gain is measured.
+that core and avoiding it, had p99s of 6.8 and 6.1, 24 and 1,941, and 147 and 7.0. The two worst look like other load on those cores, so they show nothing.
+Three pairs on 32 cores of their own had p99s of 10.8 and 18.2, 10.9 and 8.4, and 14.3 and 8.5, and stalls of 52 and 32, 39 and 38, and 87 and 41. That is thin, but we kept it.
 
 ## Scans
 

@@ -16,3 +16,6 @@ The last needs no timer, and no message or state on disk. `a_node_with_an_old_ma
 
 **Price.** A refusal costs one transaction on the system range. If that range does not answer, the refusal comes only when the request's five
 seconds are up, and on the node's own map. It is then a guess at the reason, and still true in that nothing changed.
+
+**Left over.** A change is put into words before it is proposed. An unknown range or node, a merge that cannot begin and a cancel with no move
+are refused then, on the map of the node that was asked.

@@ -17,14 +17,19 @@ fn hold_above_the_id(cluster: &mut Script) -> RuleId {
     })
 }
 
+/// The backup of 2 is from just before the write.
+fn after_a_write(mut cluster: Script, coordinator: u32) -> Script {
+    cluster.run_for(ms(10));
+    cluster.back_up(2);
+    cluster.commit(coordinator, &["k0"]);
+    cluster
+}
+
 /// All three vote for the id, and all lose power before any has journaled its effect. A recovery
 /// that found 2 without its vote would call it invalid.
 #[test]
 fn a_vote_that_completed_the_fast_path_is_recollected() {
-    let mut cluster = Script::new(4, &[&[1, 2, 3]]);
-    cluster.run_for(ms(10));
-    cluster.back_up(2);
-    cluster.commit(4, &["k0"]);
+    let mut cluster = after_a_write(Script::new(4, &[&[1, 2, 3]]), 4);
     [1, 3, 4].into_iter().for_each(|machine| cluster.crash(machine));
     cluster.roll_back(2);
     let above_the_id = hold_above_the_id(&mut cluster);
@@ -41,10 +46,7 @@ fn a_vote_that_completed_the_fast_path_is_recollected() {
 /// recovery commit at another timestamp than the one that the client was told.
 #[test]
 fn a_vote_for_the_id_is_recollected_though_one_of_five_is_cut_off() {
-    let mut cluster = Script::new(6, &[&[1, 2, 3, 4, 5]]);
-    cluster.run_for(ms(10));
-    cluster.back_up(2);
-    cluster.commit(6, &["k0"]);
+    let mut cluster = after_a_write(Script::new(6, &[&[1, 2, 3, 4, 5]]), 6);
     cluster.isolate(&[5]);
     [1, 3, 4, 6].into_iter().for_each(|machine| cluster.crash(machine));
     cluster.roll_back(2);
@@ -60,10 +62,7 @@ fn a_vote_for_the_id_is_recollected_though_one_of_five_is_cut_off() {
 /// 1 cannot say whether all three had voted for the id. But 2 has witnessed nothing higher, and so may vote for it.
 #[test]
 fn a_vote_for_the_id_is_recollected_though_one_of_three_is_cut_off() {
-    let mut cluster = Script::new(4, &[&[1, 2, 3]]);
-    cluster.run_for(ms(10));
-    cluster.back_up(2);
-    cluster.commit(4, &["k0"]);
+    let mut cluster = after_a_write(Script::new(4, &[&[1, 2, 3]]), 4);
     let absence = cluster.isolate(&[3]);
     [1, 4].into_iter().for_each(|machine| cluster.crash(machine));
     cluster.roll_back(2);
@@ -80,10 +79,7 @@ fn a_vote_for_the_id_is_recollected_though_one_of_three_is_cut_off() {
 /// The same, but the range is merged after 1 has answered. What 1 has witnessed is not what 2 has.
 #[test]
 fn an_heir_still_votes_for_the_id() {
-    let mut cluster = cluster(&[&[1, 2, 3], &[1, 2, 3]]);
-    cluster.run_for(ms(10));
-    cluster.back_up(2);
-    cluster.commit(4, &["k0"]);
+    let mut cluster = after_a_write(cluster(&[&[1, 2, 3], &[1, 2, 3]]), 4);
     let absence = cluster.isolate(&[3]);
     (1..=OPERATOR).for_each(|machine| cluster.crash(machine));
     cluster.roll_back(2);
@@ -215,10 +211,7 @@ fn two_of_five_recollect_their_votes_for_the_id_though_a_third_is_down() {
 fn a_replica_that_needed_no_vote_casts_none_at_its_next_start() {
     let mut plan = plan(&[&[1, 2, 3]]);
     plan.timing.fence = FORGETTING;
-    let mut cluster = Script::with(plan);
-    cluster.run_for(ms(10));
-    cluster.back_up(2);
-    cluster.commit(4, &["k0"]);
+    let mut cluster = after_a_write(Script::with(plan), 4);
     cluster.run_for(ms(10));
     (1..=OPERATOR).for_each(|machine| cluster.crash(machine));
     cluster.roll_back(2);

@@ -64,4 +64,18 @@ then stayed up. The fault `ordeal` keeps them apart, lets each go once its answe
 `c2e8757`, which had neither the abstention nor a wait that leaves out the node's own pauses, `--only ordeal,stalled-attempts` gave three
 wrong answers in 30,000 seeds. With both it gave none in 60,000. That is still rare, so scripts remain the guard.
 
+**How long to wait for a witness.** A fixed second was wrong: seed 100107188 lost a write to a witness that answered every probe and had one slow sync.
+
+- *Infer the lost vote.* An accepted commit with no voter in sight shows that the replica must have voted. Not built: it covers only attempts
+  that reached an accept, and with five replicas answers from different moments could raise it falsely.
+- **Wait for whoever is up, and a second for the rest.** It has a price. With one of three restarted, a range made no commit for 1.1 to 1.4 s beside a frozen
+  node, but for 3.4 to 6.5 s beside one that talks and cannot hear.
+
+**What a witness must remember.** It used to drop an invalid attempt on reaching a floor over it, and so had nothing to tell a peer that had lost its accept.
+
+- *Keep those that it accepted as invalid.* Tried first. A script then showed the same for a bare promise.
+- *Keep those with any ballot.* That passed the scripts, but a replica that had only recollected the decision would be a poor witness in its turn.
+- **Keep them all until they are forgotten**, like committed ones. Three of the next 2,000 seeds then stuck, because the records that refusals leave kept a
+  full node full. Those without a body no longer count against its memory.
+
 **What is left** takes an old disk and an absent replica at once, which is two failures of three, with nobody in reach who counted the lost vote.

@@ -118,3 +118,8 @@ In the protocol. Scripts are in `crates/sim/tests/schedules/regressions.rs`.
 - With tiny limits, a scan's narrow first attempt used up the room that its wide second needed, at every call. Found by seed 100247544. Guarded by `a_scan_that_has_been_widened_waits_for_room`.
 - A node that was removed before it had heard of its place applied again, took the old place, and set its empty disk aside. Found by seed 100348664.
   Guarded by `an_applicant_takes_no_place_that_it_has_applied_past`.
+
+In what operators do. Scripts are in `crates/sim/tests/schedules/operators.rs`.
+
+- Two changes of different settings both succeeded and one vanished, because each carried all the settings as its proposer's map had them. Found by an outside check.
+  Guarded by `changes_of_different_settings_that_were_proposed_on_the_same_map_all_last`.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tessera_protocol::map::{Autopilot, Map, Profile, Range, Refusal, Settings, Usage};
+use tessera_protocol::map::{Map, Profile, Range, Refusal, SettingsChange};
 use tessera_protocol::{Epoch, NodeId, Span};
 use tonic::{Code, Status};
 
@@ -59,32 +59,21 @@ pub fn status_of_refusal(refusal: &Refusal) -> Status {
     Status::new(code, refusal.to_string())
 }
 
-impl pb::SettingsChange {
-    pub fn applied_to(&self, now: &Settings) -> Settings {
-        Settings {
-            replicas: self.replicas.map_or(now.replicas, |replicas| replicas as usize),
-            copy_bytes_per_second: self.copy_bytes_per_second.unwrap_or(now.copy_bytes_per_second),
-            moves_per_node: self.moves_per_node.map_or(now.moves_per_node, |moves| moves as usize),
-            autopilot: self.autopilot(now.autopilot),
-            ..now.clone()
-        }
-    }
-
-    fn autopilot(&self, now: Autopilot) -> Autopilot {
-        Autopilot {
-            repair: self.repair.unwrap_or(now.repair),
-            split: self.split.unwrap_or(now.split),
-            merge: self.merge.unwrap_or(now.merge),
-            balance: self.balance.unwrap_or(now.balance),
-            repair_after: self.repair_after_ms.map_or(now.repair_after, Duration::from_millis),
-            merge_after: self.merge_after_ms.map_or(now.merge_after, Duration::from_millis),
-            range_max: Usage {
-                bytes: self.range_bytes_max.unwrap_or(now.range_max.bytes),
-                load: self.range_load_max.unwrap_or(now.range_max.load),
-            },
-            ranges_per_node_min: self
-                .ranges_per_node_min
-                .map_or(now.ranges_per_node_min, |ranges| ranges as usize),
+impl From<pb::SettingsChange> for SettingsChange {
+    fn from(change: pb::SettingsChange) -> Self {
+        Self {
+            replicas: change.replicas.map(|replicas| replicas as usize),
+            copy_bytes_per_second: change.copy_bytes_per_second,
+            moves_per_node: change.moves_per_node.map(|moves| moves as usize),
+            repair: change.repair,
+            split: change.split,
+            merge: change.merge,
+            balance: change.balance,
+            repair_after: change.repair_after_ms.map(Duration::from_millis),
+            merge_after: change.merge_after_ms.map(Duration::from_millis),
+            range_bytes_max: change.range_bytes_max,
+            range_load_max: change.range_load_max,
+            ranges_per_node_min: change.ranges_per_node_min.map(|ranges| ranges as usize),
         }
     }
 }

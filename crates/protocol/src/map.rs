@@ -10,6 +10,7 @@ mod flat;
 mod index;
 mod member;
 mod range;
+mod settings;
 
 use std::sync::Arc;
 
@@ -20,9 +21,10 @@ pub use self::autopilot::{Autopilot, Gauge, Health, Usage};
 use self::census::Census;
 pub use self::change::{Change, Refusal, Vacancy};
 use self::flat::Flat;
-pub use self::member::{Address, Candidate, Member, Profile, Settings, Standing};
+pub use self::member::{Address, Candidate, Member, Profile, Standing};
 pub use self::range::{Generation, Move, Nodes, Range, Reason, Step};
 pub(crate) use self::range::{majority, replace, union};
+pub use self::settings::{Settings, SettingsChange};
 use crate::{ClusterId, Epoch, GenerationId, Key, NodeId, RangeId, Span, digest};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

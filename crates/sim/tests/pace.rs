@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
-use tessera_protocol::map::{Change, Reason, Settings};
+use tessera_protocol::map::{Change, Reason, SettingsChange};
 use tessera_protocol::{Answer, Key, NodeId, Operation, RangeId, Request, Scan, Span, Transaction};
 use tessera_sim::{Plan, Script, Trace};
 
@@ -91,7 +91,7 @@ fn a_node_that_missed_a_thousand_epochs_has_the_newest_within_five_seconds() {
     let (absence, last) = (cluster.isolate(&[NODES]), cluster.map().epoch().0 + 1000);
     cluster.pause(NODES, Duration::from_secs(3600));
     while cluster.map().epoch().0 < last {
-        let settings = Settings { moves_per_node: rng.usize(1..100), ..cluster.map().settings().clone() };
+        let settings = SettingsChange { moves_per_node: Some(rng.usize(1..100)), ..Default::default() };
         cluster.propose(1, Change::Configure(settings));
         transfer(&mut cluster, NODES - 1, &mut rng);
     }

@@ -8,7 +8,7 @@ use humantime::format_duration;
 use serde_json::json;
 use tessera_api::pb;
 use tessera_api::pb::change_request::Change;
-use tessera_protocol::map::{Autopilot, Map};
+use tessera_protocol::map::{Autopilot, Map, SettingsChange};
 
 use crate::cluster::Cluster;
 use crate::common::Common;
@@ -119,7 +119,7 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
         ..args.autopilot.change()
     };
     if change != pb::SettingsChange::default() {
-        let made = |map: &Map| change.applied_to(map.settings()) == *map.settings();
+        let made = |map: &Map| SettingsChange::from(change).applied_to(map.settings()) == *map.settings();
         cluster.change(Change::Configure(change), made).await?;
     }
     let settings = cluster.map.settings();

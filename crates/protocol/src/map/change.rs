@@ -9,7 +9,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Candidate, Delta, Edit, Gauge, Health, Map, Member, Move, Range, Reason, Settings, Standing, Step, Usage,
+    Candidate, Delta, Edit, Gauge, Health, Map, Member, Move, Range, Reason, SettingsChange, Standing, Step,
+    Usage,
 };
 use crate::{Epoch, GenerationId, Key, NodeId, RangeId};
 
@@ -43,7 +44,7 @@ pub enum Change {
     Split(Key),
     /// Merges a range with its right neighbour, which must be on the same nodes.
     Merge(RangeId),
-    Configure(Settings),
+    Configure(SettingsChange),
     /// The newcomer of the move that began in this epoch has caught up. Only replicas propose it.
     Filled(RangeId, Epoch),
     /// The generations closing under this current one are settled. Only replicas propose it.
@@ -95,7 +96,7 @@ pub enum Refusal {
     SystemRange,
     #[error("range {0} and its right neighbour are on different nodes; move them together first")]
     Apart(RangeId),
-    #[error("the number of replicas must be 3 or 5, limits must be positive, and retention cannot change")]
+    #[error("the number of replicas must be 3 or 5, and limits must be positive")]
     BadSettings,
     #[error("the map has moved on since this was proposed")]
     Outdated,
@@ -149,7 +150,7 @@ impl Draft {
             Change::Abandon(range, since) => self.copying(range, since).and_then(|_| self.cancel(range)),
             Change::Split(ref key) => self.split(key),
             Change::Merge(range) => self.merge(range),
-            Change::Configure(ref settings) => self.configure(settings),
+            Change::Configure(ref change) => self.configure(change),
             Change::Filled(range, since) => self.filled(range, since),
             Change::Settled(current) => self.settled(current),
             Change::Gauge(current, gauge) => self.gauge(current, gauge),
@@ -160,20 +161,18 @@ impl Draft {
         }
     }
 
-    fn configure(&mut self, settings: &Settings) -> Result<(), Refusal> {
+    fn configure(&mut self, change: &SettingsChange) -> Result<(), Refusal> {
+        let settings = change.applied_to(self.map.settings());
         let Usage { bytes, load } = settings.autopilot.range_max;
         let positive = settings.copy_bytes_per_second.min(bytes).min(load) > 0 && settings.moves_per_node > 0;
-        if !positive
-            || ![3, 5].contains(&settings.replicas)
-            || settings.retention != self.map.settings().retention
-        {
+        if !positive || ![3, 5].contains(&settings.replicas) {
             return Err(Refusal::BadSettings);
         }
         let staying = self.map.members().filter(|member| member.standing.stays()).count();
         if settings.replicas > self.map.settings().replicas.max(staying) {
             return Err(Refusal::TooFewReplicas(settings.replicas));
         }
-        self.map.header.settings = settings.clone();
+        self.map.header.settings = settings;
         Ok(())
     }
 

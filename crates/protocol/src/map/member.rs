@@ -1,11 +1,10 @@
-//! The nodes of a cluster, and the settings that they share.
+//! The nodes of a cluster.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Autopilot, Health};
+use super::Health;
 use crate::NodeId;
 
 /// `HOST:PORT`.
@@ -63,30 +62,5 @@ impl Standing {
     /// Whether a member in this standing keeps its ranges, and may be given more.
     pub fn stays(self) -> bool {
         matches!(self, Self::Joining | Self::Active)
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Settings {
-    /// Replicas of a data range: three or five.
-    pub replicas: usize,
-    /// How long outcomes are kept. Fixed when the cluster is founded.
-    pub retention: Duration,
-    /// The most that one node sends for copies.
-    pub copy_bytes_per_second: u64,
-    /// Moves that the cluster starts by itself with one node as their newcomer, at once.
-    pub moves_per_node: usize,
-    pub autopilot: Autopilot,
-}
-
-impl Default for Settings {
-    fn default() -> Self {
-        Self {
-            replicas: 3,
-            retention: Duration::from_secs(24 * 60 * 60),
-            copy_bytes_per_second: 256 << 20,
-            moves_per_node: 4,
-            autopilot: Autopilot::OFF,
-        }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tessera_protocol::map::{Autopilot, Change, Gauge, Health, Map, Range, Reason, Settings, Usage};
+use tessera_protocol::map::{Autopilot, Change, Gauge, Health, Map, Range, Reason, SettingsChange, Usage};
 use tessera_protocol::placement::{Outage, outage, steer};
 use tessera_protocol::{NodeId, RangeId};
 
@@ -26,7 +26,18 @@ fn data(map: &Map) -> impl Iterator<Item = &Range> {
 
 impl Cluster {
     fn configure(&mut self, autopilot: Autopilot) {
-        self.make(Change::Configure(Settings { autopilot, ..self.map.settings().clone() }));
+        self.make(Change::Configure(SettingsChange {
+            repair: Some(autopilot.repair),
+            split: Some(autopilot.split),
+            merge: Some(autopilot.merge),
+            balance: Some(autopilot.balance),
+            repair_after: Some(autopilot.repair_after),
+            merge_after: Some(autopilot.merge_after),
+            range_bytes_max: Some(autopilot.range_max.bytes),
+            range_load_max: Some(autopilot.range_max.load),
+            ranges_per_node_min: Some(autopilot.ranges_per_node_min),
+            ..Default::default()
+        }));
     }
 
     fn gauge(&mut self, mut read: impl FnMut(&Range, Gauge) -> Gauge) {

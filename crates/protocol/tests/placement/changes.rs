@@ -1,7 +1,7 @@
 //! Changes of every kind, sensible or not, and what must hold of the map after each.
 
 use fastrand::Rng;
-use tessera_protocol::map::{Change, Generation, Map, Reason, Settings};
+use tessera_protocol::map::{Change, Generation, Map, Reason, SettingsChange};
 use tessera_protocol::{Epoch, GenerationId, Key, NodeId, RangeId, Span};
 
 use crate::cluster::{Cluster, candidate, key, progress};
@@ -19,7 +19,7 @@ fn random_change(map: &Map, rng: &mut Rng) -> Change {
         }
         1 => [Change::Activate, Change::Joined, Change::Drain, Change::Disown][rng.usize(..4)](node),
         2 => Change::Remove(node),
-        3 => Change::Configure(Settings { replicas: rng.usize(2..6), ..Settings::default() }),
+        3 => Change::Configure(SettingsChange { replicas: Some(rng.usize(2..6)), ..Default::default() }),
         4..12 => {
             let from = rng.choice(
                 range.replicas().iter().copied().map(Some).chain([None, Some(node)]).collect::<Vec<_>>(),

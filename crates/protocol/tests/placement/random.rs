@@ -1,7 +1,7 @@
 //! Random clusters, to which things happen while earlier moves are still under way.
 
 use fastrand::Rng;
-use tessera_protocol::map::{Change, Settings};
+use tessera_protocol::map::{Change, SettingsChange};
 use tessera_protocol::placement::{drain_obstacles, drain_plan};
 
 use crate::cluster::Cluster;
@@ -28,7 +28,10 @@ fn disturb(cluster: &mut Cluster, zones: usize) {
         6 => cluster.down = [node].into(),
         7 => {
             let replicas = if cluster.rng.bool() { 3 } else { 5 };
-            cluster.offer(&[Change::Configure(Settings { replicas, ..Settings::default() })]);
+            cluster.offer(&[Change::Configure(SettingsChange {
+                replicas: Some(replicas),
+                ..Default::default()
+            })]);
         }
         _ => {
             drain_obstacles(&cluster.map, node, &|_| false);

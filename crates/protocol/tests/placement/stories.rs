@@ -1,7 +1,7 @@
 //! One event at a time, and exactly what it costs.
 
 use tessera_protocol::NodeId;
-use tessera_protocol::map::{Change, Reason, Refusal, Settings, Standing};
+use tessera_protocol::map::{Change, Reason, Refusal, SettingsChange, Standing};
 use tessera_protocol::placement::{Obstacle, drain_obstacles, drain_plan};
 
 use crate::cluster::{Cluster, key};
@@ -130,7 +130,7 @@ fn the_system_range_shrinks_to_three_and_grows_back() {
 fn data_ranges_follow_the_setting() {
     let mut cluster = Cluster::found(9, 3, 45, 3);
     for replicas in [5, 3] {
-        cluster.make(Change::Configure(Settings { replicas, ..Settings::default() }));
+        cluster.make(Change::Configure(SettingsChange { replicas: Some(replicas), ..Default::default() }));
         assert_eq!(cluster.settle(), 90);
         cluster.check_whole();
         cluster.check_zones();

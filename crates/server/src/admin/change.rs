@@ -26,7 +26,7 @@ pub fn resolve(map: &Map, request: pb::ChangeRequest) -> Result<Change, Status> 
         Asked::Activate(name) => Change::Activate(node(map, &name)?),
         Asked::Remove(name) => Change::Remove(node(map, &name)?),
         Asked::Condemn(node) => Change::Condemn(NodeId(node)),
-        Asked::Configure(change) => Change::Configure(change.applied_to(map.settings())),
+        Asked::Configure(change) => Change::Configure(change.into()),
     })
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tessera_protocol::map::{Change, Map, Range, Reason, Refusal, Settings, Standing, Step};
+use tessera_protocol::map::{Change, Map, Range, Reason, Refusal, SettingsChange, Standing, Step};
 use tessera_protocol::{Epoch, NodeId, RangeId, Ticket};
 
 use super::{Happening, World};
@@ -108,7 +108,7 @@ impl World {
             Fault::Resize if self.rng.bool() => movement(resting?, None, self.outsider(&map, resting?)?),
             Fault::Resize => {
                 let replicas = if map.settings().replicas == 3 { 5 } else { 3 };
-                Change::Configure(Settings { replicas, ..map.settings().clone() })
+                Change::Configure(SettingsChange { replicas: Some(replicas), ..Default::default() })
             }
             Fault::Split => Change::Split(draw_cut(&mut self.rng, &self.plan.keys)),
             Fault::Merge => self.toward_merge(&map, resting?)?,

@@ -158,7 +158,7 @@ fn h7_a_node_that_sleeps_while_its_range_leaves_and_returns_distrusts_its_rows()
     move_range(&mut cluster, 1, 1, 4);
     // More epochs than any peer keeps deltas for.
     for _ in 0..100 {
-        cluster.propose(OPERATOR, Change::Configure(cluster.map().settings().clone()));
+        cluster.propose(OPERATOR, Change::Configure(Default::default()));
         cluster.run_for(ms(5));
     }
     cluster.begin_move(OPERATOR, 1, 2, 1);

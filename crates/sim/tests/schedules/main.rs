@@ -9,6 +9,7 @@ mod holes;
 mod hub;
 mod marks;
 mod newcomers;
+mod operators;
 mod recollection;
 mod regressions;
 mod rules;

@@ -1,0 +1,78 @@
+//! The settings that all nodes share, and changes to them.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Autopilot, Usage};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// Replicas of a data range: three or five.
+    pub replicas: usize,
+    /// How long outcomes are kept. Fixed when the cluster is founded.
+    pub retention: Duration,
+    /// The most that one node sends for copies.
+    pub copy_bytes_per_second: u64,
+    /// Moves that the cluster starts by itself with one node as their newcomer, at once.
+    pub moves_per_node: usize,
+    pub autopilot: Autopilot,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            replicas: 3,
+            retention: Duration::from_secs(24 * 60 * 60),
+            copy_bytes_per_second: 256 << 20,
+            moves_per_node: 4,
+            autopilot: Autopilot::OFF,
+        }
+    }
+}
+
+/// Holds only what was set. The rest is taken from the map that the change is finally drafted on,
+/// so two changes of different settings both last, whatever maps their proposers had.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SettingsChange {
+    pub replicas: Option<usize>,
+    pub copy_bytes_per_second: Option<u64>,
+    pub moves_per_node: Option<usize>,
+    pub repair: Option<bool>,
+    pub split: Option<bool>,
+    pub merge: Option<bool>,
+    pub balance: Option<bool>,
+    pub repair_after: Option<Duration>,
+    pub merge_after: Option<Duration>,
+    pub range_bytes_max: Option<u64>,
+    pub range_load_max: Option<u64>,
+    pub ranges_per_node_min: Option<usize>,
+}
+
+impl SettingsChange {
+    pub fn applied_to(&self, now: &Settings) -> Settings {
+        Settings {
+            replicas: self.replicas.unwrap_or(now.replicas),
+            retention: now.retention,
+            copy_bytes_per_second: self.copy_bytes_per_second.unwrap_or(now.copy_bytes_per_second),
+            moves_per_node: self.moves_per_node.unwrap_or(now.moves_per_node),
+            autopilot: self.autopilot(now.autopilot),
+        }
+    }
+
+    fn autopilot(&self, now: Autopilot) -> Autopilot {
+        Autopilot {
+            repair: self.repair.unwrap_or(now.repair),
+            split: self.split.unwrap_or(now.split),
+            merge: self.merge.unwrap_or(now.merge),
+            balance: self.balance.unwrap_or(now.balance),
+            repair_after: self.repair_after.unwrap_or(now.repair_after),
+            merge_after: self.merge_after.unwrap_or(now.merge_after),
+            range_max: Usage {
+                bytes: self.range_bytes_max.unwrap_or(now.range_max.bytes),
+                load: self.range_load_max.unwrap_or(now.range_max.load),
+            },
+            ranges_per_node_min: self.ranges_per_node_min.unwrap_or(now.ranges_per_node_min),
+        }
+    }
+}

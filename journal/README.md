@@ -30,6 +30,7 @@ One note for each large choice: the problem, the options that were tried, and th
 - [Loads that memory can answer stay on the core thread](loads-at-a-glance.md)
 - [A letter is read only under its sender's map](map-before-letters.md)
 - [One thread for a node's letters and turns, and a second when it is needed](one-thread.md)
+- [Operators' slips](operators-slips.md)
 - [Not making overload worse](overload.md)
 - [Links between nodes: receipts, and dropping the oldest](peer-links.md)
 - [Placement: even loads against few replica sets](placement.md)

@@ -16,7 +16,8 @@ looks further.
 - *By name and time of removal,* so that a newer certificate could reuse the name: certificates are backdated for
   skew, so the answer would hang on two clocks.
 - *By name, for good* (chosen): no clock, and one string in the map for each removal. A returning machine needs a new
-  name. A former self that lost its disk is not recorded, since its successor has the name.
+  name. A former self that lost its disk is not recorded, since its successor has the name. A name that is
+  taken again while TLS is off is the one exception; see [Operators' slips](operators-slips.md).
 
 Without TLS a removed node learns its fate from the map that its peers send back. Under TLS that would give it the
 map whenever it asked, and the protocol adopts the news on a letter before it looks at the sender. So the check is in

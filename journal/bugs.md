@@ -123,3 +123,9 @@ In what operators do. Scripts are in `crates/sim/tests/schedules/operators.rs`.
 
 - Two changes of different settings both succeeded and one vanished, because each carried all the settings as its proposer's map had them. Found by an outside check.
   Guarded by `changes_of_different_settings_that_were_proposed_on_the_same_map_all_last`.
+- A mistyped zone stayed in the map after the node was restarted with the right one, so ranges kept two replicas in one real zone. Found by an outside check.
+  Guarded by `a_corrected_zone_reaches_the_map_and_its_ranges_are_spread_again`, on real processes.
+- An empty node at a dead member's address joined that member's cluster, whatever `--join` named, and `status` took its answer for the member's. Found by an outside check.
+  Guarded by `an_empty_node_at_a_dead_member_s_address_joins_only_if_it_is_that_member`, on real processes.
+- A node that had taken a removed node's name without TLS was dismissed once TLS was on, which could end a range's majority. Found by an outside check.
+  Guarded by `a_name_that_was_used_again_is_kept_under_tls_until_it_is_removed_again`, on real processes.

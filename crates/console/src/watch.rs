@@ -123,7 +123,7 @@ impl Watch {
             Some(async move {
                 let report = timeout(CALL_TIMEOUT, admin.report(pb::ReportRequest { brief: false })).await;
                 let report = report.ok()?.ok()?.into_inner();
-                (report.name == member.profile.name).then(|| (member.id, (Instant::now(), report)))
+                report.is_from(map, member.id).then(|| (member.id, (Instant::now(), report)))
             })
         });
         stream::iter(calls)

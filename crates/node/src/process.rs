@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tessera_protocol::map::{Map, Member, Standing};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
-use tracing::{debug, info};
+use tracing::{debug, info, warn};
 
 use crate::folder::DataFolder;
 use crate::inbox::Inbox;
@@ -34,6 +34,17 @@ impl Process {
             debug!(epoch = %map.epoch(), "new map");
         } else if let Some(member) = map.member_named(name) {
             info!(cluster = %map.cluster(), id = %member.id, epoch = %map.epoch(), "a member of the cluster");
+            let (before, now) = (&member.profile.zone, &self.options.config.profile.zone);
+            if before != now {
+                warn!(
+                    "this node's zone changes from {before} to {now}, and ranges that crowd a zone will move"
+                );
+            }
+            if self.options.tls.is_some() && map.has_reused(name) {
+                warn!(
+                    "a removed node was also called {name}; if it had a certificate, replace the authority"
+                );
+            }
         }
 
         // A lost member is forgotten only when each range that it held has been filled elsewhere.

@@ -18,7 +18,8 @@ pub(crate) struct Applicant {
     pub now: Now,
     pub output: Output,
     pub apply_at: Instant,
-    /// A member that has written to the node that was at this address before.
+    /// A member that has written to the node that was at this address before. It is the way back for a
+    /// node that has no seeds, or whose seeds are gone.
     contact: Option<Address>,
     vacancy: Vacancy,
     /// The most that any offer has told of. A place in an older map may have been removed, and applied for again.
@@ -89,10 +90,12 @@ impl Applicant {
         if self.apply_at <= now {
             self.apply_at = now + ((now - self.started_at) / 8).min(timing.gossip).max(timing.quiet * 2);
             let seed = self.random.choice(&self.config.seeds).cloned();
-            for address in seed.into_iter().chain(self.contact.take()) {
-                let application = Contents::Apply(Box::new(self.candidate.clone()), self.vacancy);
-                self.output.envelopes.push((address, Envelope(application)));
-            }
+            let candidate = || Box::new(self.candidate.clone());
+            let apply = || Envelope(Contents::Apply(candidate(), self.vacancy));
+            let reclaim =
+                || Envelope(Contents::Reclaim(candidate(), self.vacancy, self.config.seeds.clone()));
+            self.output.envelopes.extend(seed.map(|seed| (seed, apply())));
+            self.output.envelopes.extend(self.contact.take().map(|contact| (contact, reclaim())));
         }
         std::mem::take(&mut self.output)
     }

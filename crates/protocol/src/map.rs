@@ -21,7 +21,8 @@ pub use self::autopilot::{Autopilot, Gauge, Health, Usage};
 use self::census::Census;
 pub use self::change::{Change, Refusal, Vacancy};
 use self::flat::Flat;
-pub use self::member::{Address, Candidate, Member, Profile, Standing};
+use self::member::Removal;
+pub use self::member::{Address, Candidate, Labels, Member, Profile, Standing};
 pub use self::range::{Generation, Move, Nodes, Range, Reason, Step};
 pub(crate) use self::range::{majority, replace, union};
 pub use self::settings::{Settings, SettingsChange};
@@ -41,7 +42,7 @@ pub struct Map {
     /// Apart from the ranges, so that a new figure is no news to their replicas.
     gauges: OrdMap<RangeId, Gauge>,
     census: Census,
-    removed_names: OrdSet<String>,
+    removed_names: OrdMap<String, Removal>,
     /// The sum of the digests of all members, ranges, gauges and removed names.
     contents: u64,
 }
@@ -55,6 +56,7 @@ struct Header {
     settings: Settings,
     /// How many members have been forgotten.
     removals: u64,
+    rezoned: Option<Epoch>,
     last_node: NodeId,
     last_range: RangeId,
     last_generation: GenerationId,
@@ -73,7 +75,7 @@ enum Edit {
     RemoveMember(NodeId),
     PutRange(Arc<Range>),
     RemoveRange(RangeId),
-    RemoveName(String),
+    PutRemoval(String, Removal),
     PutGauge(RangeId, Gauge),
 }
 
@@ -116,6 +118,7 @@ impl Map {
             parent: 0,
             settings,
             removals: 0,
+            rezoned: None,
             last_node: NodeId(founders.len() as u32),
             last_range: RangeId(layout.len() as u64),
             last_generation: GenerationId(layout.len() as u64),
@@ -133,7 +136,7 @@ impl Map {
             members: members.collect(),
             ranges: ranges.collect(),
             gauges: vec![],
-            removed_names: OrdSet::new(),
+            removed_names: OrdMap::new(),
         }
         .index()
     }
@@ -177,9 +180,29 @@ impl Map {
         self.members().find(|member| member.profile.name == name && member.standing != Standing::Lost)
     }
 
-    /// Whether a node of this name was ever removed, which voids its certificates for good.
+    /// Whether the last node of this name was removed, which voids all certificates with the name.
     pub fn has_removed(&self, name: &str) -> bool {
-        self.removed_names.contains(name)
+        self.removed_names.get(name).is_some_and(|removal| !removal.reused)
+    }
+
+    /// Whether the name has passed from a removed node to another. Certificates do not tell the two apart.
+    pub fn has_reused(&self, name: &str) -> bool {
+        self.removed_names.get(name).is_some_and(|removal| removal.reused)
+    }
+
+    /// Whether an empty node that this cluster has come upon is one of its members that lost a disk. It
+    /// must have a member's name and address, and if it has seeds, one must be or have been a node here.
+    pub(crate) fn recognises(&self, profile: &Profile, seeds: &[Address]) -> bool {
+        let profiles = || self.members().map(|member| &member.profile);
+        let removed = self.removed_names.values().map(|removal| &removal.peer_address);
+        let mut addresses = profiles().map(|known| &known.peer_address).chain(removed);
+        profiles().any(|known| known.name == profile.name && known.peer_address == profile.peer_address)
+            && (seeds.is_empty() || addresses.any(|address| seeds.contains(address)))
+    }
+
+    /// The last epoch in which a member changed its zone, until no range crowds a zone any more.
+    pub fn rezoned(&self) -> Option<Epoch> {
+        self.header.rezoned
     }
 
     /// Whether the node may still speak.

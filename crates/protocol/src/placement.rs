@@ -1,10 +1,10 @@
 //! Where ranges go: pure functions from a map to the changes that it calls for.
 //!
 //! Nothing is remembered between calls, so any node may plan at any time. A move is planned only
-//! for a cause that the map shows (a member that is lost, down, draining or joining, or a range with the
-//! wrong number of replicas) and each move lessens its cause. So plans end, and a steady cluster
-//! keeps its ranges wherever operators put them. A plan may also arrive late: [`Map::draft`]
-//! refuses whatever in it could undo a later decision.
+//! for a cause that the map shows (a member that is lost, down, draining or joining, a zone that has
+//! changed, or a range with the wrong number of replicas) and each move lessens its cause. So plans end, and a
+//! steady cluster keeps its ranges wherever operators put them. A plan may also arrive late:
+//! [`Map::draft`] refuses whatever in it could undo a later decision.
 //!
 //! The work is in three layers. The `ledger` keeps the books while a plan grows, `target` chooses
 //! among nodes, and `repair` and `welcome` decide which replicas should move at all.
@@ -69,10 +69,12 @@ pub fn plan(map: &Map, is_down: &dyn Fn(NodeId) -> bool) -> Vec<Change> {
             _ => {}
         }
     }
-    if unsettled || map.system_range().replicas().len() != system_replicas(staying) {
+    if unsettled || map.rezoned().is_some() || map.system_range().replicas().len() != system_replicas(staying)
+    {
         let mut ledger = Ledger::open(map, is_down);
         ledger.repair();
         ledger.welcome();
+        ledger.separate();
         changes.extend(ledger.close());
     }
     changes

@@ -174,7 +174,14 @@ impl Cluster {
     }
 
     pub async fn reports(&self, wanted: impl Fn(NodeId) -> bool) -> Reports {
-        self.survey(wanted, async |admin| admin.report(pb::ReportRequest { brief: false }).await).await
+        self.reports_and_strangers(wanted).await.0
+    }
+
+    /// Also what other nodes said, that answered at members' addresses.
+    pub async fn reports_and_strangers(&self, wanted: impl Fn(NodeId) -> bool) -> (Reports, Reports) {
+        let answers =
+            self.survey(wanted, async |admin| admin.report(pb::ReportRequest { brief: false }).await);
+        answers.await.into_iter().partition(|(node, report)| report.is_from(&self.map, *node))
     }
 
     /// The answers of those wanted nodes that answer promptly.

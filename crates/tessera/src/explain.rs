@@ -57,10 +57,11 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
     let only = args.range.map(|id| cluster.range(RangeId(id))).transpose()?;
     let asked = |node| only.as_ref().is_none_or(|range| range.holders().contains(&node));
     let ranges = || map.ranges().filter(|range| only.as_ref().is_none_or(|only| only.id == range.id));
-    let (reports, stuck) = tokio::join!(
+    let (reports, mut stuck) = tokio::join!(
         cluster.reports(asked),
         cluster.survey(asked, async |admin| admin.stuck(pb::StuckRequest { limit: 1000 }).await),
     );
+    stuck.retain(|node, _| reports.contains_key(node));
 
     let members = cluster.present().filter(|member| asked(member.id));
     let nodes: Vec<_> =

@@ -5,11 +5,12 @@ mod autopilot;
 use anyhow::Result;
 use bytesize::ByteSize;
 use serde::Serialize;
-use tessera_api::{is_moving, name_of};
-use tessera_protocol::map::{Health, Map, Member, Range, Standing};
+use tessera_api::{is_moving, name_of, pb};
+use tessera_protocol::map::{Health, Map, Member, Profile, Range, Standing};
 use tessera_protocol::{Epoch, RangeId};
 
 use self::autopilot::AutopilotStatus;
+use crate::certificate;
 use crate::cluster::{Cluster, Reports};
 use crate::common::Common;
 use crate::output::{count, escape};
@@ -44,6 +45,8 @@ struct Status {
     /// Why ranges that have to move do not.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     held_up: Vec<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    warnings: Vec<String>,
     open_generations: usize,
     autopilot: AutopilotStatus,
 }
@@ -82,18 +85,20 @@ struct RangeStatus {
 
 pub async fn run(args: Args, common: &Common) -> Result<()> {
     let cluster = Cluster::open(&common.addr).await?;
-    let reports = if args.probe || !common.json { Some(cluster.reports(|_| true).await) } else { None };
-    let (map, reports) = (&cluster.map, reports.as_ref());
+    let probes = args.probe || !common.json;
+    let (reports, strangers) = cluster.reports_and_strangers(|_| probes).await;
+    let (map, reports) = (&cluster.map, probes.then_some(&reports));
     let mut status = Status {
         cluster: format!("{:016x}", map.cluster().0),
         epoch: map.epoch(),
         map_hash: format!("{:016x}", map.hash()),
-        nodes: cluster.present().map(|member| NodeStatus::of(map, member, reports)).collect(),
+        nodes: cluster.present().map(|member| NodeStatus::of(map, member, reports, &strangers)).collect(),
         ranges: map.ranges().map(|range| RangeStatus::of(map, range)).collect(),
         moves: map.ranges().filter_map(|range| Progress::of(map, range, reports)).collect(),
         held_up: reports
             .map(|reports| held_up(map, |node| !reports.contains_key(&node), |_| true))
             .unwrap_or_default(),
+        warnings: warnings(&cluster, &strangers),
         open_generations: map.ranges().map(|range| range.generations().count()).sum(),
         autopilot: AutopilotStatus::of(map),
     };
@@ -102,8 +107,37 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
     Ok(())
 }
 
+fn warnings(cluster: &Cluster, strangers: &Reports) -> Vec<String> {
+    let mut warnings = vec![];
+    for member in cluster.present() {
+        let Profile { name, client_address, .. } = &member.profile;
+        warnings.extend(strangers.get(&member.id).map(
+            |pb::ReportResponse { name: other, cluster, .. }| {
+                let place =
+                    if *cluster == 0 { "no cluster".into() } else { format!("cluster {cluster:016x}") };
+                format!(
+                    "{other} (of {place}) answers at {client_address} in place of {name}. \
+                 If {name} is gone for good, drain and remove it"
+                )
+            },
+        ));
+        if certificate::tls().is_some() && cluster.map.has_reused(name) {
+            warnings.push(format!(
+                "{name} has the name of a removed node, so that node's certificate is accepted again. \
+                 If it had one, replace the authority, or drain and remove {name}"
+            ));
+        }
+    }
+    if cluster.map.rezoned().is_some() {
+        warnings.push(
+            "a node has changed its zone, and some ranges may still have too many replicas in one".into(),
+        );
+    }
+    warnings
+}
+
 impl NodeStatus {
-    fn of(map: &Map, member: &Member, reports: Option<&Reports>) -> Self {
+    fn of(map: &Map, member: &Member, reports: Option<&Reports>, strangers: &Reports) -> Self {
         let report = reports.map(|reports| reports.get(&member.id));
         let ranges = map.held_by(member.id).count();
         Self {
@@ -128,6 +162,7 @@ impl NodeStatus {
             health: report.map(|report| match report {
                 Some(report) if report.serving => "serving",
                 Some(_) => "starting",
+                None if strangers.contains_key(&member.id) => "stranger",
                 None => "silent",
             }),
             resident_bytes: report.flatten().map(|report| report.resident_bytes),
@@ -187,6 +222,9 @@ impl Status {
         let moves: Vec<_> = self.moves.iter().map(Progress::to_string).chain(self.held_up.clone()).collect();
         if !moves.is_empty() {
             sections.push(format!("MOVES\n{}", moves.join("\n")));
+        }
+        if !self.warnings.is_empty() {
+            sections.push(format!("WARNINGS\n{}", self.warnings.join("\n")));
         }
         sections.extend(self.autopilot.history(all));
         sections.join("\n\n")

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Candidate, Delta, Edit, Gauge, Health, Map, Member, Move, Range, Reason, SettingsChange, Standing, Step,
-    Usage,
+    Candidate, Delta, Edit, Gauge, Health, Labels, Map, Member, Move, Range, Reason, SettingsChange,
+    Standing, Step, Usage,
 };
 use crate::{Epoch, GenerationId, Key, NodeId, RangeId};
 
@@ -55,6 +55,10 @@ pub enum Change {
     Divide(GenerationId, Key),
     Health(NodeId, Health),
     Filling(NodeId, bool),
+    /// The member was started with another zone or HTTP address than the map shows.
+    Relabel(NodeId, Labels),
+    /// No range crowds a zone any more, after the change of a zone in this epoch.
+    Separated(Epoch),
     /// Disowns a member, unless one of its ranges needs it for a majority.
     Condemn(NodeId),
 }
@@ -157,6 +161,8 @@ impl Draft {
             Change::Divide(current, ref key) => self.divide(current, key),
             Change::Health(node, health) => self.set_health(node, health),
             Change::Filling(node, filling) => self.set_filling(node, filling),
+            Change::Relabel(node, ref labels) => self.relabel(node, labels),
+            Change::Separated(since) => self.separated(since),
             Change::Condemn(node) => self.condemn(node),
         }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
-use super::{Census, Edit, Gauge, Generation, Header, Map, Member, Range, Usage};
+use super::{Census, Edit, Gauge, Generation, Header, Map, Member, Range, Removal, Usage};
 use crate::RangeId;
 
 #[derive(Serialize, Deserialize)]
@@ -14,7 +14,7 @@ pub(super) struct Flat {
     pub members: Vec<Arc<Member>>,
     pub ranges: Vec<Arc<Range>>,
     pub gauges: Vec<(RangeId, Gauge)>,
-    pub removed_names: OrdSet<String>,
+    pub removed_names: OrdMap<String, Removal>,
 }
 
 impl From<Map> for Flat {
@@ -64,12 +64,13 @@ impl Flat {
             by_holder: OrdSet::new(),
             gauges: OrdMap::new(),
             census: Census::default(),
-            removed_names: OrdSet::new(),
+            removed_names: OrdMap::new(),
             contents: 0,
         };
         let edits = members.into_iter().map(Edit::PutMember).chain(ranges.into_iter().map(Edit::PutRange));
         let edits = edits.chain(gauges.into_iter().map(|(id, gauge)| Edit::PutGauge(id, gauge)));
-        edits.chain(removed_names.into_iter().map(Edit::RemoveName)).for_each(|edit| map.edit(&edit));
+        let removals = removed_names.into_iter().map(|(name, removal)| Edit::PutRemoval(name, removal));
+        edits.chain(removals).for_each(|edit| map.edit(&edit));
         map
     }
 }

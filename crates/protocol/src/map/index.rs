@@ -38,10 +38,10 @@ impl Map {
                     false => self.gauges.insert(id, gauge),
                 };
             }
-            Edit::RemoveName(name) => {
-                if self.removed_names.insert(name.clone()).is_none() {
-                    self.contents = self.contents.wrapping_add(digest(name));
-                }
+            Edit::PutRemoval(name, removal) => {
+                let old = self.removed_names.insert(name.clone(), removal.clone());
+                let old = old.map_or(0, |old| digest(&(name, old)));
+                self.contents = self.contents.wrapping_sub(old).wrapping_add(digest(&(name, removal)));
             }
         }
     }

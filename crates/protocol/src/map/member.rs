@@ -20,6 +20,19 @@ pub struct Profile {
     pub http_address: Address,
 }
 
+impl Profile {
+    pub fn labels(&self) -> Labels {
+        Labels { zone: self.zone.clone(), http_address: self.http_address.clone() }
+    }
+}
+
+/// The part of a profile that may change from one start to the next. The rest identifies the node.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Labels {
+    pub zone: String,
+    pub http_address: Address,
+}
+
 /// A process with an empty disk that wants a place in a cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Candidate {
@@ -63,4 +76,13 @@ impl Standing {
     pub fn stays(self) -> bool {
         matches!(self, Self::Joining | Self::Active)
     }
+}
+
+/// What the map remembers under the name of a node that an operator removed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Removal {
+    /// Other nodes may still have it among their seeds.
+    pub peer_address: Address,
+    /// Another node has joined under the name since, which it can do only without TLS.
+    pub reused: bool,
 }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use super::Member;
 use crate::disk::Survey;
-use crate::map::{Change, Health, Nodes};
+use crate::map::{Change, Health, Labels, Nodes};
 use crate::survey::Surveyor;
 use crate::{Epoch, Instant, NodeId, placement};
 
@@ -22,6 +22,9 @@ const FRUITLESS_MAX: u32 = 8;
 
 #[derive(Default)]
 pub(super) struct Pilot {
+    /// As this process was started. The map is told whenever it differs, so a late finding of an earlier
+    /// process is put right too.
+    pub labels: Labels,
     surveyor: Surveyor,
     /// Peers that do not answer, and for how many gossip periods they have not.
     silent: BTreeMap<NodeId, u32>,
@@ -50,6 +53,9 @@ impl Member {
         let is_up = |node| context.map.member(node).is_some_and(|member| member.health == Health::Up);
         if !is_up(context.me) {
             findings.push(Change::Health(context.me, Health::Up));
+        }
+        if context.map.member(context.me).is_some_and(|me| me.profile.labels() != self.pilot.labels) {
+            findings.push(Change::Relabel(context.me, self.pilot.labels.clone()));
         }
         let watched =
             if context.map.settings().autopilot.is_on() { self.gossip_peers() } else { Nodes::new() };

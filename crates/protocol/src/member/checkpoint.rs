@@ -87,6 +87,7 @@ impl Member {
 
     /// Begins a new life, after the last one has been replayed.
     pub fn boot(&mut self, config: &Config, now: Now) {
+        self.pilot.labels = config.profile.labels();
         let context = &mut self.context;
         context.clock.set(now);
         self.replicas.end_replay(context);

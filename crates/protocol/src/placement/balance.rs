@@ -105,7 +105,7 @@ impl<'a> Ledger<'a> {
     ) -> Option<Prospect<'a>> {
         let (replicas, from, to) = (range.replicas(), Some(from), Some(to));
         let crowding = |set| self.crowding(set, self.shape(range));
-        let allowed = !range.is_system()
+        let allowed = (!range.is_system() || reason == Reason::Zones)
             && to.is_some_and(|to| !replicas.contains(&to) && self.has_room(&self[to]))
             && replicas.iter().all(|&node| self[node].up && self[node].stays())
             && self.is_ready(range)

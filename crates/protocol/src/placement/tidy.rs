@@ -50,15 +50,36 @@ impl<'a> Ledger<'a> {
     pub fn spread(&mut self) {
         let crowded = |set: &&Nodes| self.crowding(set, self.data_shape) > 0;
         for range in self.sample(self.map.census().sets.keys().filter(crowded).map(|set| (0, set))) {
-            let from = self.spare(range);
-            let prospect = self.target(range, Some(from), Reason::Zones).ok().and_then(|to| {
-                let crowding = |set| self.crowding(set, self.data_shape);
-                let helps =
-                    crowding(&replace(range.replicas(), Some(from), Some(to))) < crowding(range.replicas());
-                self.optional(range, from, to, Reason::Zones).filter(|_| helps)
-            });
-            prospect.into_iter().for_each(|prospect| self.start(prospect));
+            self.separation(range).into_iter().for_each(|prospect| self.start(prospect));
         }
+    }
+
+    /// After a member has changed its zone, goes through all ranges until none crowds a zone.
+    pub fn separate(&mut self) {
+        let Some(since) = self.map.rezoned() else { return };
+        let crowded = self.crowded();
+        // A move may have been planned by the old zones.
+        let will_crowd = |range: &Range| self.crowding(&range.destination(), self.shape(range)) > 0;
+        if crowded.is_empty() && !self.has_changes() && !self.map.moving().any(|range| will_crowd(range)) {
+            self.propose(Change::Separated(since));
+        }
+        // The system range is last in the map, and the one that can least be spared.
+        for range in crowded.into_iter().rev() {
+            if self.is_full() {
+                return;
+            }
+            self.separation(range).into_iter().for_each(|prospect| self.start(prospect));
+        }
+    }
+
+    /// A move that leaves the range less crowded. None is made while one of its replicas is down.
+    fn separation(&self, range: &'a Range) -> Option<Prospect<'a>> {
+        self.is_ready(range).then_some(())?;
+        let from = self.spare(range);
+        let to = self.target(range, Some(from), Reason::Zones).ok()?;
+        let crowding = |set| self.crowding(set, self.shape(range));
+        let helps = crowding(&replace(range.replicas(), Some(from), Some(to))) < crowding(range.replicas());
+        self.optional(range, from, to, Reason::Zones).filter(|_| helps)
     }
 
     /// While there are too many sets, moves ranges from the rarest to more common ones, at no cost in strain.

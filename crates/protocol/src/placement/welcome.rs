@@ -152,7 +152,7 @@ impl<'a> Ledger<'a> {
         allowed.then_some(Prospect { range, from, to, reason: Reason::NewNode })
     }
 
-    fn crowded(&self) -> Vec<&'a Range> {
+    pub fn crowded(&self) -> Vec<&'a Range> {
         let ranges = self.map.ranges().map(|range| &**range);
         ranges.filter(|range| self.crowding(range.replicas(), self.shape(range)) > 0).collect()
     }

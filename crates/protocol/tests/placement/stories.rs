@@ -1,7 +1,7 @@
 //! One event at a time, and exactly what it costs.
 
 use tessera_protocol::NodeId;
-use tessera_protocol::map::{Change, Reason, Refusal, SettingsChange, Standing};
+use tessera_protocol::map::{Change, Labels, Reason, Refusal, SettingsChange, Standing};
 use tessera_protocol::placement::{Obstacle, drain_obstacles, drain_plan};
 
 use crate::cluster::{Cluster, key};
@@ -200,4 +200,50 @@ fn the_last_spare_node_is_not_removed() {
     let spare = cluster.join(0);
     cluster.make(Change::Disown(FIRST));
     assert_eq!(cluster.map.draft([&Change::Remove(spare)]).1, [Err(Refusal::TooFewReplicas(3))]);
+}
+
+impl Cluster {
+    fn rezone(&mut self, node: NodeId, zone: &str) {
+        let labels = Labels { zone: zone.into(), ..self.map.member(node).unwrap().profile.labels() };
+        self.make(Change::Relabel(node, labels));
+    }
+}
+
+#[test]
+fn ranges_are_spread_again_after_any_change_of_a_zone() {
+    for (nodes, zones, replicas) in [(3, 3, 3), (6, 6, 3), (7, 4, 3), (9, 2, 3), (9, 4, 5), (20, 5, 5)] {
+        let mut cluster = Cluster::found(nodes, zones, 60, replicas);
+        for _ in 0..12 {
+            let (node, zone) = (NodeId(cluster.rng.u32(1..=nodes)), cluster.rng.usize(..3));
+            if cluster.map.member(node).unwrap().profile.zone != format!("zone{zone}") {
+                cluster.rezone(node, &format!("zone{zone}"));
+            }
+            cluster.follow_plan();
+            cluster.advance_moves();
+        }
+        cluster.settle();
+        cluster.check_whole();
+        cluster.check_zones();
+        assert_eq!(cluster.map.rezoned(), None);
+    }
+}
+
+#[test]
+fn a_range_with_a_replica_down_is_not_moved_for_the_sake_of_zones() {
+    let mut cluster = Cluster::found(4, 4, 40, 3);
+    cluster.down.insert(FIRST);
+    cluster.rezone(FIRST, "zone2");
+    assert_eq!(cluster.settle(), 0);
+    cluster.down.clear();
+    assert_eq!(cluster.settle(), 20);
+    cluster.check_zones();
+}
+
+#[test]
+fn renaming_a_zone_node_by_node_moves_nothing() {
+    let mut cluster = Cluster::found(9, 3, 45, 3);
+    for node in [1, 4, 7] {
+        cluster.rezone(NodeId(node), "east");
+        assert_eq!(cluster.settle(), 0);
+    }
 }

@@ -12,5 +12,6 @@ mod impostors;
 mod lifecycle;
 mod nodes;
 mod operating;
+mod operators;
 mod ranges;
 mod wire;

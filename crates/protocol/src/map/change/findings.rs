@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use super::{Draft, Refusal};
-use crate::map::{Edit, Gauge, Health, Member, Range, Standing, Usage};
-use crate::{GenerationId, Key, NodeId, RangeId};
+use crate::map::{Edit, Gauge, Health, Labels, Member, Range, Standing, Usage};
+use crate::{Epoch, GenerationId, Key, NodeId, RangeId};
 
 impl Draft {
     pub(super) fn gauge(&mut self, current: GenerationId, gauge: Gauge) -> Result<(), Refusal> {
@@ -56,6 +56,28 @@ impl Draft {
         }
         self.edit(Edit::PutMember(Arc::new(Member { filling, ..(*member).clone() })));
         Ok(())
+    }
+
+    pub(super) fn relabel(&mut self, node: NodeId, labels: &Labels) -> Result<(), Refusal> {
+        let mut member = Member::clone(&*self.member(node)?);
+        if member.profile.labels() == *labels {
+            return Err(Refusal::Outdated);
+        }
+        self.note_zone(&member.profile.zone, &labels.zone);
+        Labels { zone: member.profile.zone, http_address: member.profile.http_address } = labels.clone();
+        self.edit(Edit::PutMember(Arc::new(member)));
+        Ok(())
+    }
+
+    /// A change of one node's zone can crowd any range, since the limit depends on how many zones there are.
+    pub(super) fn note_zone(&mut self, before: &str, now: &str) {
+        if before != now {
+            self.map.header.rezoned = Some(self.map.epoch());
+        }
+    }
+
+    pub(super) fn separated(&mut self, since: Epoch) -> Result<(), Refusal> {
+        self.map.header.rezoned.take_if(|rezoned| *rezoned == since).map(drop).ok_or(Refusal::Outdated)
     }
 
     fn resting_in(&self, current: GenerationId) -> Result<Range, Refusal> {

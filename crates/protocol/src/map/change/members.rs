@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::{Draft, Refusal, Vacancy};
 use crate::NodeId;
-use crate::map::{Candidate, Edit, Health, Member, Range, Standing};
+use crate::map::{Candidate, Edit, Health, Member, Profile, Range, Removal, Standing};
 
 impl Draft {
     pub(super) fn join(&mut self, candidate: &Candidate, vacancy: Vacancy) -> Result<(), Refusal> {
@@ -20,10 +20,14 @@ impl Draft {
             }
             standing = namesake.standing;
             self.set_standing(namesake.id, Standing::Lost)?;
+            self.note_zone(&namesake.profile.zone, &profile.zone);
         }
         let id = self.map.header.last_node.next();
         self.map.header.last_node = id;
         self.edit(Edit::PutMember(Arc::new(Member::new(id, candidate.clone(), standing))));
+        if let Some(removal) = self.map.removed_names.get(&profile.name).cloned() {
+            self.edit(Edit::PutRemoval(profile.name.clone(), Removal { reused: true, ..removal }));
+        }
         Ok(())
     }
 
@@ -71,7 +75,7 @@ impl Draft {
     }
 
     pub(super) fn remove(&mut self, node: NodeId) -> Result<(), Refusal> {
-        let name = self.member(node)?.profile.name.clone();
+        let Profile { name, peer_address, .. } = self.member(node)?.profile.clone();
         match self.map.held_by(node).count() {
             0 => {
                 // Though it holds nothing, it may be where a lost or draining node's ranges must go.
@@ -80,7 +84,7 @@ impl Draft {
                 }
                 self.map.header.removals += 1;
                 if self.map.is_present(node) {
-                    self.edit(Edit::RemoveName(name));
+                    self.edit(Edit::PutRemoval(name, Removal { peer_address, reused: false }));
                 }
                 self.edit(Edit::RemoveMember(node));
             }

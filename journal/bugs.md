@@ -129,3 +129,5 @@ In what operators do. Scripts are in `crates/sim/tests/schedules/operators.rs`.
   Guarded by `an_empty_node_at_a_dead_member_s_address_joins_only_if_it_is_that_member`, on real processes.
 - A node that had taken a removed node's name without TLS was dismissed once TLS was on, which could end a range's majority. Found by an outside check.
   Guarded by `a_name_that_was_used_again_is_kept_under_tls_until_it_is_removed_again`, on real processes.
+- One failed sync of RocksDB's manifest, while a copy was installed, cost an intact disk: RocksDB deleted tables that the unsynced record already named.
+  Found by an outside check. Guarded by `a_failed_sync_during_an_install_costs_no_data`.

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// Copies leave one part in this many of a disk free, up to a limit.
 const RESERVE_PARTS: u64 = 20;
@@ -14,6 +14,13 @@ pub fn sync(folder: &Path) -> io::Result<()> {
 
 pub fn remove(folder: &Path) -> io::Result<()> {
     if folder.try_exists()? { fs::remove_dir_all(folder) } else { Ok(()) }
+}
+
+/// In the order of their names.
+pub fn list(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut paths = fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    paths.sort();
+    Ok(paths)
 }
 
 pub fn free_percent(folder: &Path) -> io::Result<u8> {

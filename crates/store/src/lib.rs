@@ -21,6 +21,7 @@
 //! lock        held while the store is open
 //! rows-v2/    RocksDB: values, outcomes, and notes such as the mark
 //! staged/     a folder of table files for each copy
+//! offered/    links to the tables that RocksDB is adopting
 //! backlog/    scratch files
 //! ```
 

@@ -5,6 +5,7 @@
 
 mod compaction;
 mod expiry;
+mod offered;
 mod pace;
 mod times;
 pub mod tuning;
@@ -16,12 +17,13 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 use rocksdb::{
     ColumnFamily, ColumnFamilyDescriptor, DB, DBRawIterator, DEFAULT_COLUMN_FAMILY_NAME, FlushOptions,
-    IngestExternalFileOptions, ReadOptions, WriteBatch,
+    IngestExternalFileOptions, LiveFile, ReadOptions, WriteBatch,
 };
 use tessera_protocol::Position;
 
 use self::compaction::Filters;
 use self::expiry::Expiry;
+use self::offered::Offered;
 use self::pace::Pace;
 pub use self::times::Times;
 use crate::cell::{Bounds, Family};
@@ -40,6 +42,7 @@ pub struct Tables {
     /// Covers all outcomes here, but for those that a buffer also holds or that a replay brings again.
     pub times: RwLock<Times>,
     pub shredder: Shredder,
+    offered: Offered,
     pace: Arc<Pace>,
 }
 
@@ -50,6 +53,10 @@ impl Tables {
             if name.to_string_lossy().starts_with(FOLDER_PREFIX) && name != FOLDER {
                 return Err(Error::UnknownFormat(parent.join(name).display().to_string()));
             }
+        }
+        let offered = Offered::under(parent)?;
+        if offered.is_pending()? {
+            offered.put_back(named_in(&parent.join(FOLDER))?, &parent.join(FOLDER))?;
         }
         let (cache, expiry, pace) = (tuning::cache(options), Arc::default(), Arc::new(Pace::new()));
         let cells = Family::ALL.map(|family| {
@@ -62,6 +69,7 @@ impl Tables {
             ColumnFamilyDescriptor::new(DEFAULT_COLUMN_FAMILY_NAME, tuning::plain_family(options, &cache));
         let families = [notes].into_iter().chain(cells);
         let db = DB::open_cf_descriptors(&tuning::database(options), parent.join(FOLDER), families)?;
+        offered.withdraw()?;
         let times =
             db.get(TIMES)?.map_or_else(|| Ok(Times::default()), |stored| postcard::from_bytes(&stored));
         let times = times.map_err(|_| Error::Corrupt("the times of its outcomes are unreadable".into()))?;
@@ -70,6 +78,7 @@ impl Tables {
             expiry,
             times: times.into(),
             shredder: Shredder::new(parent.join(FOLDER), "sst"),
+            offered,
             pace,
         };
         tables.set_pace();
@@ -106,8 +115,9 @@ impl Tables {
         Ok(())
     }
 
-    /// Takes over finished table files, of which the later wins.
-    pub fn adopt(&self, family: Family, paths: Vec<PathBuf>) -> Result<(), Error> {
+    /// Links in finished table files, of which the later wins.
+    pub fn adopt(&self, family: Family, tables: &[PathBuf]) -> Result<(), Error> {
+        let paths = self.offered.offer(tables)?;
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
         self.db.ingest_external_file_cf_opts(self.family(family), &options, paths)?;
@@ -149,4 +159,15 @@ impl Tables {
         let read = move |family| self.db.property_int_value_cf(self.family(family), name).ok().flatten();
         Family::ALL.into_iter().filter_map(read)
     }
+}
+
+/// The tables that RocksDB's manifest names, even those that are missing or damaged. It changes nothing.
+fn named_in(rows: &Path) -> Result<Vec<LiveFile>, Error> {
+    let mut options = rocksdb::Options::default();
+    options.set_paranoid_checks(false);
+    Ok(DB::open_cf_for_read_only(&options, rows, Family::ALL.map(Family::name), false)?.live_files()?)
+}
+
+fn path_of(table: &LiveFile, rows: &Path) -> PathBuf {
+    rows.join(table.name.trim_start_matches('/'))
 }

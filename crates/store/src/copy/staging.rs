@@ -85,15 +85,16 @@ impl Staging {
         let folder = self.folder_of(copy);
         let tables = self.sealed_tables(copy)?;
         self.installed.lock().insert(copy, position);
-        let offered = folder.join("offered");
-        folder::remove(&offered)?;
-        fs::create_dir(&offered)?;
 
         for family in Family::ALL {
             let bounds = family.bounds(span);
             let mut paths = Vec::new();
             if !rows.tables.is_empty(family, bounds.clone())? {
-                let path = offered.join(format!("old-{}.sst", family.name()));
+                // RocksDB may hold a link to the one from before a restart, which must not be overwritten.
+                let path = folder.join(format!("old-{}.sst", family.name()));
+                if path.try_exists()? {
+                    fs::remove_file(&path)?;
+                }
                 let mut tombstone = draft::create_table(&path)?;
                 tombstone.delete_range(&bounds.start, &bounds.end)?;
                 tombstone.finish()?;
@@ -104,12 +105,12 @@ impl Staging {
                     return Err(Error::BadCopy("holds rows of another range"));
                 }
                 rows.tables.times.write().merge(&table.times);
-                let path = offered.join(&table.name);
-                fs::hard_link(folder.join(&table.name), &path).map_err(|error| unreadable(copy, error))?;
+                let path = folder.join(&table.name);
+                path.metadata().map_err(|error| unreadable(copy, error))?;
                 paths.push(path);
             }
             if !paths.is_empty() {
-                rows.tables.adopt(family, paths)?;
+                rows.tables.adopt(family, &paths)?;
             }
         }
         Ok(())

@@ -134,10 +134,14 @@ pub struct Dev {
 
 impl Dev {
     pub fn start(options: &str) -> Self {
+        Self::start_with(options, &[])
+    }
+
+    pub fn start_with(options: &str, variables: &[(&str, &str)]) -> Self {
         let folder = TempDir::new().unwrap();
         let line = format!("dev --dir {} --base-port {} {options}", folder.path().display(), free_ports());
-        let mut dev =
-            Self { process: Process::start(line.split(' ')), revived: vec![], line, via: "n1", folder };
+        let process = Process::start_with(line.split(' '), variables);
+        let mut dev = Self { process, revived: vec![], line, via: "n1", folder };
         dev.wait_for_listing();
         dev
     }

@@ -7,6 +7,7 @@ mod certificates;
 mod check;
 mod client;
 mod data;
+mod disks;
 mod harness;
 mod impostors;
 mod lifecycle;

@@ -129,5 +129,7 @@ In what operators do. Scripts are in `crates/sim/tests/schedules/operators.rs`.
   Guarded by `an_empty_node_at_a_dead_member_s_address_joins_only_if_it_is_that_member`, on real processes.
 - A node that had taken a removed node's name without TLS was dismissed once TLS was on, which could end a range's majority. Found by an outside check.
   Guarded by `a_name_that_was_used_again_is_kept_under_tls_until_it_is_removed_again`, on real processes.
+- `tessera bench` overwrote the balances of any cluster that it was pointed at. Found by an outside check. Guarded by `a_cluster_that_dev_did_not_make_is_written_to_only_when_told`
+  and `an_account_that_no_run_opened_is_left_alone_and_the_rest_are_opened_only_once`, on real processes.
 - One failed sync of RocksDB's manifest, while a copy was installed, cost an intact disk: RocksDB deleted tables that the unsynced record already named.
   Found by an outside check. Guarded by `a_failed_sync_during_an_install_costs_no_data`.

@@ -38,3 +38,16 @@ Without TLS the name could be used again, and with TLS it was void for good.
 - *Refuse the name without TLS too:* one rule, but whoever numbers nodes in sequence could never shrink a cluster and grow it again.
 - *Forget the removal:* the removed node's certificate, if it had one, would be accepted again and nobody would know.
 - *Remember that the name was reused* (chosen). Under TLS a removed name cannot apply, so only a join without TLS revives it. With TLS on, `status` and the node's log say so.
+
+## The benchmark and real balances
+`tessera bench` wrote its opening balances over whatever was there, on any cluster.
+
+Whether `dev` made a cluster is a setting in the map that never changes, and clients see it in the routing. A key written by `dev` would
+have shown in every scan of a new cluster, and loopback addresses say nothing behind a tunnel.
+
+Each account is now opened under a guard that it is absent. A run that was interrupted must then tell its own accounts from others.
+- *By their value:* some accounts open empty, and so do real ones.
+- *By a note, written in the same transaction as each batch* (chosen).
+
+The guards halve a batch, and the note takes it across ranges. Opening four million accounts in 60 ranges on five nodes took 6.9 and 2.2 s before,
+and 5.6 and 6.3 s after, in alternate runs. The machine was very busy (a load of 44 to 49 on 32 cores), so this says only that it costs seconds.

@@ -26,4 +26,4 @@ pub mod transfer;
 mod usage;
 
 pub use self::report::Report;
-pub use self::target::Target;
+pub use self::target::{NotForDevelopment, Target};

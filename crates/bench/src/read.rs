@@ -75,7 +75,7 @@ struct Results {
 pub async fn run(target: Target, args: Args) -> Result<Report> {
     let settings = &args.settings;
     settings.check()?;
-    let target = target.explore().await?;
+    let target = target.explore(settings).await?;
     let client = target.connect_patiently().await?;
     let team =
         Team::join(&client, settings, format!("{:?}", Args { settings: settings.shared(), ..args })).await?;

@@ -18,6 +18,10 @@ pub struct Settings {
     #[arg(long, value_name = "N", default_value_t = 100_000)]
     #[arg(value_parser = clap::value_parser!(u32).range(2..=i64::from(NUMBERS)))]
     pub accounts: u32,
+    /// Run on a cluster that `tessera dev` did not make. This leaves made-up accounts under acct/, and
+    /// notes under bench/. An account that is already there stops the run, and is not touched
+    #[arg(long, env = "TESSERA_BENCH_ANY_CLUSTER")]
+    pub any_cluster: bool,
     /// How long to measure
     #[arg(long, value_name = "S", default_value = "10", value_parser = seconds)]
     pub seconds: Duration,

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
+use anyhow::ensure;
 use tessera_client::{Client, Error, Options, Tls};
+
+use crate::settings::Settings;
 
 /// Enough addresses to do without any one node.
 const SPARE_ADDRESSES: usize = 3;
@@ -13,10 +16,19 @@ pub struct Target {
     pub tls: Option<Tls>,
 }
 
+/// The cluster may hold real data, so nothing was written to it.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "`tessera dev` did not make this cluster, and a benchmark leaves made-up accounts under acct/; \
+     check --addr, and if the cluster holds nothing real, add --any-cluster"
+)]
+pub struct NotForDevelopment;
+
 impl Target {
-    /// Says soon if there is no cluster. If there is one, learns more of its addresses.
-    pub(crate) async fn explore(mut self) -> Result<Self, Error> {
+    /// Says soon if there is no cluster that may be written to. If there is one, learns more of its addresses.
+    pub(crate) async fn explore(mut self, settings: &Settings) -> anyhow::Result<Self> {
         let routing = self.connect(Options::default()).await?.routing();
+        ensure!(routing.development || settings.any_cluster, NotForDevelopment);
         self.addresses
             .extend(routing.nodes.iter().take(SPARE_ADDRESSES).map(|node| node.address.to_string()));
         Ok(self)

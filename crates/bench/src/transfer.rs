@@ -74,7 +74,7 @@ struct Results {
 
 pub async fn run(target: Target, args: Args) -> Result<Report> {
     args.check()?;
-    let target = target.explore().await?;
+    let target = target.explore(&args.settings).await?;
     let client = target.connect_patiently().await?;
     let routing = client.routing();
     ensure!(

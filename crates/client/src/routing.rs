@@ -18,6 +18,8 @@ pub struct Routing {
     pub nodes: Vec<Node>,
     /// In key order, without the system range.
     pub ranges: Vec<Range>,
+    /// `tessera dev` founded the cluster.
+    pub development: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -60,6 +62,7 @@ impl Routing {
             epoch: Epoch(response.epoch),
             ranges: rank(routes, &nodes),
             nodes,
+            development: response.development,
         })
     }
 }
@@ -104,6 +107,7 @@ pub(crate) mod tests {
             ..Default::default()
         };
         pb::RoutingResponse {
+            development: false,
             epoch: 1,
             nodes: (0..nodes).map(node).collect(),
             ranges: (0..ranges).map(range).collect(),

@@ -187,6 +187,7 @@ impl Plan {
             zones: rng.one_of(&[1, 1, 3, 9]),
             layout: draw_layout(rng, founders, replicas, &keys),
             settings: Settings {
+                development: false,
                 replicas,
                 retention: if has(Fault::ShortRetention) {
                     short_retention

@@ -1,10 +1,11 @@
 //! `tessera bench`: load with checked answers.
 
 use anyhow::{Result, ensure};
-use tessera_bench::{Target, read, transfer};
+use tessera_bench::{NotForDevelopment, Target, read, transfer};
 
 use crate::certificate;
 use crate::common::Common;
+use crate::exit::Exit;
 
 /// Measure a cluster under load, and check its answers
 #[derive(clap::Subcommand)]
@@ -27,9 +28,13 @@ pub fn threads() -> usize {
 pub async fn run(command: Command, common: &Common) -> Result<()> {
     let target = Target { addresses: common.addr.clone(), tls: certificate::tls().cloned() };
     let report = match command {
-        Command::Transfer(args) => transfer::run(target, args).await?,
-        Command::Read(args) => read::run(target, args).await?,
+        Command::Transfer(args) => transfer::run(target, args).await,
+        Command::Read(args) => read::run(target, args).await,
     };
+    let report =
+        report.map_err(
+            |error| if error.is::<NotForDevelopment>() { Exit::Refused.because(error) } else { error },
+        )?;
     common.print(report.figures.clone().into(), report.to_string().trim_end());
     ensure!(
         !report.wrong,

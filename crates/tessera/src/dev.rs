@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tessera_access::Role;
-use tessera_protocol::map::Autopilot;
+use tessera_protocol::map::{Autopilot, Settings};
 
 use self::fleet::Fleet;
 pub use self::folder::Folder;
@@ -91,7 +91,7 @@ async fn tend(fleet: &mut Fleet, founding: &Founding, autopilot: Autopilot, comm
     let answers = attend(fleet, RollCall::answering(&addresses)).await?.into_answers();
     if answers.iter().all(|answer| answer.token.is_some()) {
         founding.check(answers.len())?;
-        founding.found(answers, autopilot).await?;
+        founding.found(answers, Settings { autopilot, development: true, ..Settings::default() }).await?;
     }
     attend(fleet, RollCall::serving(&fleet.addresses())).await?;
     let listing = fleet.publish()?;

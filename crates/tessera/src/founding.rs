@@ -10,7 +10,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use tessera_api::{checked_key, encode_map, pb};
-use tessera_protocol::map::{Autopilot, Candidate, Map, Settings};
+use tessera_protocol::map::{Candidate, Map, Settings};
 use tessera_protocol::placement::founding_layout;
 use tessera_protocol::{ClusterId, Key};
 use tonic::Code;
@@ -52,13 +52,13 @@ impl Founding {
         self.boundaries().map(drop)
     }
 
-    pub async fn found(&self, mut answers: Vec<Answer>, autopilot: Autopilot) -> Result<Map> {
+    /// `settings` gives those for which there is no flag here.
+    pub async fn found(&self, mut answers: Vec<Answer>, settings: Settings) -> Result<Map> {
         answers.sort_by_cached_key(|answer| (answer.profile.name.len(), answer.profile.name.clone()));
         let addresses: Vec<_> = answers.iter().map(|answer| answer.address.clone()).collect();
         let founders = candidates(answers)?;
         let layout = founding_layout(&founders, &self.boundaries()?, self.replicas);
-        let settings =
-            Settings { replicas: self.replicas, retention: self.retention, autopilot, ..Settings::default() };
+        let settings = Settings { replicas: self.replicas, retention: self.retention, ..settings };
         let map = Map::found(ClusterId(fastrand::u64(1..)), settings, founders, layout);
 
         let request = pb::FoundRequest { map: encode_map(&map) };

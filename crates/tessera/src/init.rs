@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use serde_json::json;
 use tessera_access::Privilege;
-use tessera_protocol::map::Autopilot;
+use tessera_protocol::map::{Autopilot, Settings};
 
 use crate::certificate;
 use crate::common::Common;
@@ -33,7 +33,8 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
         tls.identity().may(Privilege::Administer).map_err(|denied| Exit::Denied.because(denied))?;
     }
     let answers = wait_for(RollCall::answering(&common.addr), args.timeout, Exit::Unreachable).await?;
-    let map = args.founding.found(answers, Autopilot::ON).await?;
+    let map =
+        args.founding.found(answers, Settings { autopilot: Autopilot::ON, ..Settings::default() }).await?;
     wait_for(RollCall::serving(&common.addr), args.timeout, Exit::Unknown).await?;
     let (cluster, ranges) = (format!("{:016x}", map.cluster().0), map.ranges().count() - 1);
     let nodes: Vec<_> = map.members().map(|member| &member.profile.name).collect();

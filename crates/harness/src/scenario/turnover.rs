@@ -11,7 +11,7 @@ use crate::cluster::MOMENT;
 use crate::network::Flaw;
 
 const BENCHMARK: &str = "bench transfer --accounts 10000 --skew uniform --cross-range 0.5 --rate 500 \
-                         --seconds 15 --timeout 90 --moves-per-second 5 --json";
+                         --seconds 15 --timeout 90 --moves-per-second 5 --any-cluster --json";
 /// As many as one run of the benchmark asks for.
 const MOVES: u64 = 75;
 const LATENESS: Duration = Duration::from_millis(300);

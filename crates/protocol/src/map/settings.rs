@@ -12,6 +12,8 @@ pub struct Settings {
     pub replicas: usize,
     /// How long outcomes are kept. Fixed when the cluster is founded.
     pub retention: Duration,
+    /// `tessera dev` founded the cluster, so benchmarks may write to it unasked. Never changes.
+    pub development: bool,
     /// The most that one node sends for copies.
     pub copy_bytes_per_second: u64,
     /// Moves that the cluster starts by itself with one node as their newcomer, at once.
@@ -24,6 +26,7 @@ impl Default for Settings {
         Self {
             replicas: 3,
             retention: Duration::from_secs(24 * 60 * 60),
+            development: false,
             copy_bytes_per_second: 256 << 20,
             moves_per_node: 4,
             autopilot: Autopilot::OFF,
@@ -54,6 +57,7 @@ impl SettingsChange {
         Settings {
             replicas: self.replicas.unwrap_or(now.replicas),
             retention: now.retention,
+            development: now.development,
             copy_bytes_per_second: self.copy_bytes_per_second.unwrap_or(now.copy_bytes_per_second),
             moves_per_node: self.moves_per_node.unwrap_or(now.moves_per_node),
             autopilot: self.autopilot(now.autopilot),

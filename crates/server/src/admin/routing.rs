@@ -25,5 +25,10 @@ pub fn of(map: &Map) -> pb::RoutingResponse {
             .and_then(|movement| if movement.turned_back { movement.to } else { movement.from })
             .and_then(|node| indexes.get(&node).copied()),
     });
-    pb::RoutingResponse { epoch: map.epoch().0, nodes: nodes.collect(), ranges: ranges.collect() }
+    pb::RoutingResponse {
+        epoch: map.epoch().0,
+        nodes: nodes.collect(),
+        ranges: ranges.collect(),
+        development: map.settings().development,
+    }
 }

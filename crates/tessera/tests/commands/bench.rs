@@ -1,7 +1,7 @@
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{Dev, eventually};
+use crate::harness::{Dev, Process, eventually, free_ports, tessera};
 
 const TRANSFER: &str = "bench transfer --rate 500 --accounts";
 
@@ -39,4 +39,39 @@ fn a_run_outlives_the_node_that_it_was_pointed_at() {
     eventually("transfers flow", || bench.stderr().contains("commits/s").then_some(()));
     dev.signal("n1", Signal::KILL);
     assert_clean(&serde_json::from_str(&bench.wait().succeeds()).unwrap());
+}
+
+#[test]
+fn an_account_that_no_run_opened_is_left_alone_and_the_rest_are_opened_only_once() {
+    let dev = Dev::start("--nodes 3 --ranges 4");
+    dev.run("put acct/50000000 0").succeeds();
+    for line in [&format!("{TRANSFER} 5000 --seconds 0.1"), "bench read --accounts 2000 --seconds 0.1"] {
+        dev.run(line).fails(1, "acct/50000000 exists");
+        assert_eq!(dev.run("get acct/50000000").succeeds(), "0");
+    }
+    dev.run("delete acct/50000000").succeeds();
+    assert_clean(&dev.json(&format!("{TRANSFER} 5000 --seconds 0.1")));
+}
+
+#[test]
+fn a_cluster_that_dev_did_not_make_is_written_to_only_when_told() {
+    let (folder, first) = (tempfile::tempdir().unwrap(), free_ports());
+    let addresses = [0, 3, 6].map(|offset| format!("127.0.0.1:{}", first + offset));
+    let _nodes = [0, 1, 2].map(|node| {
+        let (data, address) = (folder.path().join(node.to_string()), &addresses[node]);
+        Process::start(
+            format!("serve --name n{node} --data-dir {} --listen {address}", data.display()).split(' '),
+        )
+    });
+    let run = |line: &str| tessera(&format!("{line} --addr {}", addresses.join(",")));
+    run("init").succeeds();
+    let transfer = format!("{TRANSFER} 100 --seconds 0.1");
+    for line in [&transfer, "bench read"] {
+        run(line).fails(4, "--any-cluster");
+    }
+    assert_eq!(
+        ["acct/", "bench/"].map(|prefix| run(&format!("scan --prefix {prefix}")).succeeds()),
+        ["", ""]
+    );
+    run(&format!("{transfer} --any-cluster")).succeeds();
 }

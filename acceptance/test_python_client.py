@@ -1,14 +1,17 @@
 """The Python client against real clusters, with nodes killed and frozen under it."""
 
 import contextlib
+import json
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from threading import Event
+from uuid import UUID
 
 import pytest
 
-from cluster import PATIENCE, Cluster, eventually
+from cluster import PATIENCE, Cluster, eventually, started
 from tessera import Client, NotApplied, Reads, Rejected, RequestId, Scan, Transaction, Unknown, Verdict
 
 # One in each of twelve ranges, so that every node coordinates some.
@@ -35,6 +38,7 @@ def test_guards_and_operations(client: Client) -> None:
 
     declined = client.transact(Transaction().if_exists("a").if_at_least("b", 0).delete("a"))
     assert (declined.verdict, declined.failed_index) == (Verdict.GUARD_FAILED, 1)
+    assert declined.id and found and not any((declined, declined.verdict, client.outcome(declined.id)))
     assert client.transact(Transaction().add("a", 1)).verdict is Verdict.OPERATION_FAILED
     for key, value in (b"\xff", b""), (b"large", bytes(3 << 20)):
         with pytest.raises(Rejected):
@@ -70,6 +74,91 @@ def test_read_then_write_loses_no_update(client: Client) -> None:
         assert all(receipt.committed for receipt in threads.map(client.read_then_write, [lengthen] * 16))
     assert [entry.value for entry in client.scan(Scan.prefix("tally"))] == [b"|" * 16]
     assert client.read_then_write(lambda reads: lengthen(reads).if_exists("nothing")).failed_index == 0
+
+
+def test_read_then_write_runs_once_under_a_saved_id(client: Client) -> None:
+    client.put("payer", "100")
+    id, unpaid, disturbances = RequestId.new("payer"), RequestId.new("payer"), ["200"]
+
+    def pay_half(reads: Reads) -> Transaction:
+        balance = int(reads.get("payer") or 0)
+        if disturbances:
+            client.put("payer", disturbances.pop())
+        return Transaction().if_at_most("payer", balance).add("payer", -balance // 2)
+
+    def decline(_: Reads) -> Transaction:
+        raise ValueError("too poor")
+
+    assert client.read_then_write(pay_half, id=id) and client.outcome(id)
+    for decide in pay_half, decline:
+        again = client.read_then_write(decide, id=id)
+        assert again.committed and again.replayed
+    with pytest.raises(ValueError):
+        client.read_then_write(decline, id=unpaid)
+    assert client.read_then_write(pay_half, id=unpaid).verdict is Verdict.CANCELLED
+    assert number(client, "payer") == 100
+
+
+def test_rivals_under_one_id_pay_once(client: Client) -> None:
+    def lengthen(reads: Reads) -> Transaction:
+        return Transaction().put("tally", (reads.get("tally") or b"") + b"|")
+
+    ids = [RequestId.new("tally") for _ in range(8)]
+    with ThreadPoolExecutor(8) as threads:
+        assert all(threads.map(lambda id: client.read_then_write(lengthen, id=id), sorted(ids * 3, key=str)))
+    assert [entry.value for entry in client.scan(Scan.prefix("tally"))] == [b"|" * len(ids)]
+
+
+def test_no_call_ignores_an_id(client: Client) -> None:
+    id = RequestId.new("count")
+    with pytest.raises(Rejected, match="no id"):
+        client.transact(Transaction(id).get("count"))
+    with pytest.raises(Rejected, match="id=id"):
+        client.read_then_write(lambda _: Transaction(id).add("count", 1))
+    assert client.read_then_write(lambda reads: Transaction().get(reads.get("count") or "other"), id=id)
+    assert client.outcome(id) and number(client, "count") == 0
+
+
+def test_no_error_says_that_a_saved_id_was_not_applied(client: Client, three: Cluster) -> None:
+    def calls(id: RequestId, timeout: float | None) -> Iterator[Unknown]:
+        def count(reads: Reads) -> Transaction:
+            return Transaction().put("count", reads.get("count") or "")
+
+        kinds: tuple[Callable[[], object], ...] = (
+            lambda: client.outcome(id, timeout=timeout),
+            lambda: client.peek(id, timeout=timeout),
+            lambda: client.transact(Transaction(id).add("count", 1), timeout=timeout),
+            lambda: client.read_then_write(count, id=id, timeout=timeout),
+        )
+        for call in kinds:
+            with pytest.raises(Unknown) as unknown:
+                call()
+            yield unknown.value
+
+    assert all(error.lasting for error in calls(RequestId(b"count", UUID(int=7 << 76)), None))
+    with three.frozen(*three.nodes):
+        for timeout in 0, 0.1:
+            assert not any(error.lasting for error in calls(RequestId.new("count"), timeout))
+
+
+def test_an_address_that_passes_to_another_cluster_gets_nothing(client: Client, three: Cluster) -> None:
+    with started("--nodes 3") as other, Client(other.addresses, timeout=PATIENCE) as theirs:
+        address, seed = three.nodes["n3"]["addr"], other.nodes["n1"]["peer"]
+        three.kill("n3")
+        eventually(lambda: not Path(f"/proc/{three.nodes['n3']['pid']}").exists())
+        other.spawn(f"serve --name new --data-dir {other.folder}/new --listen {address} --join {seed}")
+        with Client(address, timeout=PATIENCE) as newcomer:
+            assert newcomer.get("a") is None and newcomer.cluster == theirs.cluster
+        for account in ACCOUNTS:
+            receipt = client.transact(Transaction().add(account, 1))
+            assert receipt.id and client.outcome(receipt.id)
+        assert len(list(client.scan(Scan()))) == len(ACCOUNTS) and not list(theirs.scan(Scan()))
+        assert (
+            client.cluster
+            == json.loads(three.tessera(f"status --json --cluster {client.cluster}"))["cluster"]
+        )
+        with pytest.raises(NotApplied):
+            Client(address, cluster=client.cluster, timeout=0.5)
 
 
 class Transfers:

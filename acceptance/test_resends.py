@@ -81,6 +81,7 @@ def test_every_sending_is_the_same_request(nodes: Scripted) -> None:
         ([StatusCode.ABORTED, StatusCode.OUT_OF_RANGE], Rejected),
         ([StatusCode.UNAVAILABLE, StatusCode.OUT_OF_RANGE], Unknown),
         ([StatusCode.INTERNAL, StatusCode.PERMISSION_DENIED], Unknown),
+        ([StatusCode.NOT_FOUND, StatusCode.OUT_OF_RANGE], Rejected),
     ],
 )
 def test_a_refusal_does_not_speak_for_an_earlier_sending(
@@ -101,6 +102,23 @@ def test_a_rejection_leaves_a_silent_nodes_sending_in_doubt(nodes: Scripted) -> 
     nodes.script = [None, StatusCode.OUT_OF_RANGE]
     with Client(nodes.addresses, timeout=PATIENCE) as client, pytest.raises(Unknown):
         client.transact(WRITE)
+
+
+@pytest.mark.parametrize("code", [StatusCode.ALREADY_EXISTS, StatusCode.INVALID_ARGUMENT])
+@pytest.mark.parametrize("earlier", [None, StatusCode.UNAVAILABLE])
+def test_some_rejections_speak_for_every_sending(
+    nodes: Scripted, earlier: StatusCode | None, code: StatusCode
+) -> None:
+    nodes.script = [earlier, code]
+    with Client(nodes.addresses, timeout=PATIENCE) as client, pytest.raises(Rejected):
+        client.transact(WRITE)
+
+
+def test_a_stale_try_in_doubt_keeps_the_later_tries_in_doubt(nodes: Scripted) -> None:
+    nodes.script = [StatusCode.UNAVAILABLE, StatusCode.FAILED_PRECONDITION, StatusCode.PERMISSION_DENIED]
+    with Client(nodes.addresses, timeout=PATIENCE, slow=60) as client, pytest.raises(Unknown):
+        client.read_then_write(lambda reads: WRITE.put("copy", reads.get("count") or ""))
+    assert len({tessera_pb2.TransactRequest.FromString(body).id.uuid for body in nodes.writes}) == 1
 
 
 def test_an_overloaded_cluster_gets_a_bounded_number_of_resends(nodes: Scripted) -> None:

@@ -31,6 +31,7 @@ One note for each large choice: the problem, the options that were tried, and th
 - [A letter is read only under its sender's map](map-before-letters.md)
 - [One thread for a node's letters and turns, and a second when it is needed](one-thread.md)
 - [Operators' slips](operators-slips.md)
+- [One id for a whole read-then-write, and errors that speak of the payment](one-id.md)
 - [Not making overload worse](overload.md)
 - [Links between nodes: receipts, and dropping the oldest](peer-links.md)
 - [Placement: even loads against few replica sets](placement.md)

@@ -133,3 +133,13 @@ In what operators do. Scripts are in `crates/sim/tests/schedules/operators.rs`.
   and `an_account_that_no_run_opened_is_left_alone_and_the_rest_are_opened_only_once`, on real processes.
 - One failed sync of RocksDB's manifest, while a copy was installed, cost an intact disk: RocksDB deleted tables that the unsynced record already named.
   Found by an outside check. Guarded by `a_failed_sync_during_an_install_costs_no_data`.
+- `read_then_write` dropped the caller's id, so `outcome` called a payment cancelled and the resend paid again. Found by an outside check.
+  Guarded by `read_then_write_runs_once_under_a_saved_id` and `no_call_ignores_an_id`, in both clients, and by the scripts in `premises.rs`.
+- A failed `outcome` or `peek` said "nothing was applied". Found by an outside check. So did a refused resend of a saved id, and an expired one
+  was called a faulty request. Found by reading. Guarded by `no_error_says_that_a_saved_id_was_not_applied`, in both clients.
+- ALREADY_EXISTS became `Unknown` when another sending was silent, and `outcome` then reported the id's first payment. Found by an outside check.
+  Guarded by `a_reused_id_is_rejected_though_another_node_is_silent` and `test_some_rejections_speak_for_every_sending`.
+- A declined Python receipt was true, and `tessera outcome` exited with 0 for a cancelled payment. Found by an outside check and by reading.
+  Guarded by `test_guards_and_operations` and `a_transaction_runs_once_and_its_outcome_is_kept`.
+- When an address passed to another cluster, clients paid there and took its map. Found by an outside check.
+  Guarded by `an_address_that_passes_to_another_cluster_gets_nothing`, in both clients.

@@ -101,8 +101,6 @@ class Wallet:
             id = RequestId.new(home)
             try:
                 outcome: Outcome = self.client.transact(build(id), timeout=TIMEOUT if tries else self.timeout)
-            except NotApplied:
-                continue
             except Unknown:
                 outcome = self.settle(id)
             if outcome.verdict is not Verdict.CANCELLED:
@@ -110,11 +108,16 @@ class Wallet:
         raise NotApplied("the cluster did not take the payment; try again later")
 
     def settle(self, id: RequestId) -> Outcome:
-        """A timeout is not a failure: the payment may have been made. Only the cluster can say."""
+        """A timeout is not a failure: the payment may have been made. Only the cluster can say.
+
+        If even this fails, the order must stay open until a person has looked at the ledger.
+        """
         while True:
             try:
                 return self.client.outcome(id)
-            except NotApplied:
+            except Unknown as error:
+                if error.lasting:
+                    raise
                 time.sleep(1)
 
 

@@ -3,6 +3,7 @@
 //! Whatever crosses inwards is validated here, so the protocol never sees a malformed request.
 
 mod admin;
+mod cluster;
 pub mod decode;
 pub mod limits;
 mod reply;
@@ -19,5 +20,6 @@ pub mod pb {
 }
 
 pub use self::admin::{decode_first_map, decode_map, encode_map, is_moving, name_of, status_of_refusal};
+pub use self::cluster::{MeantCluster, format_cluster, parse_cluster};
 pub use self::reply::{outcome_response, transact_response};
 pub use self::request::{Invalid, checked_key};

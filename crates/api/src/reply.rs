@@ -28,6 +28,7 @@ fn status_of(failure: Failure) -> Status {
         Failure::IdReused => Code::AlreadyExists,
         Failure::IdExpired => Code::OutOfRange,
         Failure::Aborted | Failure::Unreachable(_) => Code::Aborted,
+        Failure::Stale => Code::FailedPrecondition,
         Failure::Overloaded => Code::ResourceExhausted,
         Failure::NotServing | Failure::Unknown => Code::Unavailable,
     };

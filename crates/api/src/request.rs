@@ -43,7 +43,8 @@ impl TryFrom<&pb::TransactRequest> for Request {
         let operations = each("operations", &request.operations, operation)?;
         at_most("request", request.encoded_len(), REQUEST_BYTES_MAX)?;
         let writes = operations.iter().any(Operation::writes);
-        let id = writes.then(|| request_id(request.id.as_ref())).transpose()?;
+        let is_try = request.id.is_some() && guards.iter().any(Guard::is_premise);
+        let id = (writes || is_try).then(|| request_id(request.id.as_ref())).transpose()?;
         Ok(Self::Transact(Transaction { id, guards, operations }))
     }
 }
@@ -80,6 +81,7 @@ fn guard(guard: &pb::Guard) -> Result<Guard, Invalid> {
         Some(Sent::AtLeast(least)) => Test::AtLeast(*least),
         Some(Sent::AtMost(most)) => Test::AtMost(*most),
         Some(Sent::Version(version)) => Test::Version(value("version", version)?),
+        Some(Sent::Premise(version)) => Test::Premise(value("premise", version)?),
         None => return Err(Invalid::new("test", "is missing; set one")),
     };
     Ok(Guard { key: checked_key("key", &guard.key)?, test })

@@ -102,6 +102,7 @@ fn only_a_write_needs_an_id() {
 fn a_code_promises_no_more_than_its_failure() {
     for (failure, code) in [
         (Failure::IdReused, Code::AlreadyExists),
+        (Failure::Stale, Code::FailedPrecondition),
         (Failure::IdExpired, Code::OutOfRange),
         (Failure::Aborted, Code::Aborted),
         (Failure::Unreachable(RangeId(1)), Code::Aborted),

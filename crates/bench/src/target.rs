@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::ensure;
-use tessera_client::{Client, Error, Options, Tls};
+use tessera_client::{Client, ClusterId, Error, Options, Tls};
 
 use crate::settings::Settings;
 
@@ -14,6 +14,7 @@ const SPARE_ADDRESSES: usize = 3;
 pub struct Target {
     pub addresses: Vec<String>,
     pub tls: Option<Tls>,
+    pub cluster: Option<ClusterId>,
 }
 
 /// The cluster may hold real data, so nothing was written to it.
@@ -29,6 +30,7 @@ impl Target {
     pub(crate) async fn explore(mut self, settings: &Settings) -> anyhow::Result<Self> {
         let routing = self.connect(Options::default()).await?.routing();
         ensure!(routing.development || settings.any_cluster, NotForDevelopment);
+        self.cluster = Some(routing.cluster);
         self.addresses
             .extend(routing.nodes.iter().take(SPARE_ADDRESSES).map(|node| node.address.to_string()));
         Ok(self)
@@ -36,7 +38,10 @@ impl Target {
 
     /// The client lives on the runtime that awaits it.
     pub(crate) fn connect(&self, options: Options) -> impl Future<Output = Result<Client, Error>> + use<> {
-        Client::connect_with(self.addresses.clone(), Options { tls: self.tls.clone(), ..options })
+        Client::connect_with(
+            self.addresses.clone(),
+            Options { tls: self.tls.clone(), cluster: self.cluster, ..options },
+        )
     }
 
     /// A client for opening accounts and auditing them, which outwaits a node's restart.

@@ -96,6 +96,7 @@ enum StoredFailure {
     Overloaded,
     NotServing,
     Unknown,
+    Stale,
 }
 
 #[derive(Serialize, Deserialize)]

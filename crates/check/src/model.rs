@@ -75,7 +75,9 @@ impl<'a> Versions<'a> {
     pub fn gather(runs: &[Run<'a>]) -> Self {
         let guards = runs.iter().flat_map(|run| &run.transaction.guards);
         let named = guards.filter_map(|Guard { key, test }| match test {
-            Test::Version(version) => Some(((&**key, (**version).try_into().ok()?), None)),
+            Test::Version(version) | Test::Premise(version) => {
+                Some(((&**key, (**version).try_into().ok()?), None))
+            }
             _ => None,
         });
         let mut values: HashMap<VersionOf, _> = named.collect();
@@ -95,8 +97,10 @@ impl<'a> Versions<'a> {
             Test::Equals(value) => content == Some(value),
             Test::AtLeast(bound) => integer(content).is_some_and(|number| number >= *bound),
             Test::AtMost(bound) => integer(content).is_some_and(|number| number <= *bound),
-            Test::Version(version) if version.is_empty() => content.is_none(),
-            Test::Version(version) => content == Some(self.0[&(&*guard.key, (**version).try_into().ok()?)]?),
+            Test::Version(version) | Test::Premise(version) if version.is_empty() => content.is_none(),
+            Test::Version(version) | Test::Premise(version) => {
+                content == Some(self.0[&(&*guard.key, (**version).try_into().ok()?)]?)
+            }
         })
     }
 }

@@ -1,11 +1,15 @@
 //! Folds all the calls that name one id into one *run*, and checks that they tell one story:
 //! a single outcome, final once known, that some call can have brought about.
+//!
+//! A try whose premise failed is a run of its own, which looked and wrote nothing. It can never run
+//! later, because a workload gives a try one premise, as its first guard, on a version that it read.
 
 use std::time::Duration;
 
 use foldhash::HashMap;
 use tessera_protocol::{
-    Answer, Failure, Operation, OperationResult, Outcome, Request, RequestId, Scan, Transaction, Verdict,
+    Answer, Failure, Guard, Operation, OperationResult, Outcome, Request, RequestId, Scan, Transaction,
+    Verdict,
 };
 
 use crate::{Anomaly, Call, Kind, Show};
@@ -77,7 +81,10 @@ pub fn runs(calls: &[Call]) -> Result<Vec<Run<'_>>, Anomaly> {
     }
     for (id, mut own) in ids {
         own.sort_by_key(|&index| calls[index].start);
-        runs.extend(Story { id, calls, own: &own }.run()?);
+        let mut story = Story { id, calls, own: &own, stale: vec![] };
+        story.stale = story.stale_tries()?;
+        runs.extend(story.run()?);
+        runs.extend(story.stale);
     }
     Ok(runs)
 }
@@ -87,6 +94,7 @@ struct Story<'a, 'b> {
     id: &'a RequestId,
     calls: &'a [Call],
     own: &'b [usize],
+    stale: Vec<Run<'a>>,
 }
 
 impl<'a> Story<'a, '_> {
@@ -98,12 +106,46 @@ impl<'a> Story<'a, '_> {
         Anomaly::new(kind, self.own.iter().copied(), format!("{} {what}", Show(self.id)))
     }
 
-    /// `None` if no call carried a transaction.
+    fn stale_tries(&self) -> Result<Vec<Run<'a>>, Anomaly> {
+        let mut tries: Vec<Run> = vec![];
+        for (index, call) in self.calls().filter(|(_, call)| call.reply == Err(Failure::Stale)) {
+            let Some(transaction) = body(call).filter(|transaction| is_try(transaction)) else {
+                return Err(self.anomaly(Kind::MalformedReply, format!("has no premise to fail in #{index}")));
+            };
+            let ran = |other: &Call| {
+                matches!(other.reply, Ok(Answer::Ran { .. }))
+                    && body(other).is_some_and(|it| same(it, transaction))
+            };
+            if let Some((other, _)) = self.calls().find(|(_, other)| ran(other)) {
+                let what = format!("was stale in #{index}, and yet ran in #{other}");
+                return Err(self.anomaly(Kind::OutcomeChanged, what));
+            }
+            if !tries.iter().any(|run| same(run.transaction, transaction)) {
+                tries.push(Run {
+                    transaction,
+                    call: index,
+                    verdict: Some(Verdict::GuardFailed(0)),
+                    results: &[],
+                    refused: false,
+                    start: Moment { time: call.start, call: index },
+                    end: Some(Moment { time: call.end, call: index }),
+                });
+            }
+        }
+        Ok(tries)
+    }
+
+    /// What the call carried, unless that is a stale try.
+    fn live_body<'c>(&self, call: &'c Call) -> Option<&'c Transaction> {
+        body(call).filter(|transaction| !self.stale.iter().any(|run| same(run.transaction, transaction)))
+    }
+
+    /// `None` if no call carried a transaction that may have run.
     fn run(&self) -> Result<Option<Run<'a>>, Anomaly> {
         let known = self.outcome()?;
-        let first = self.calls().find_map(|(index, call)| Some((index, body(call)?)));
+        let first = self.calls().find_map(|(index, call)| Some((index, self.live_body(call)?)));
         let carries = |call: &Call| body(call).zip(first).is_some_and(|(one, (_, other))| same(one, other));
-        self.check_reuse(carries, known)?;
+        self.check_reuse(first.is_some_and(|(_, first)| is_try(first)), carries, known)?;
         let carriers = self.calls().filter(|(_, call)| carries(call) && !call.refused());
         if let Some((end, outcome)) = known {
             self.check_origin(carriers.clone(), end, outcome.verdict)?;
@@ -122,7 +164,7 @@ impl<'a> Story<'a, '_> {
         }
         let carrier = carriers.clone().next().map(|(index, _)| index);
         let call = runner.map(|(index, _)| index).or(carrier).unwrap_or(first);
-        let unseen = self.calls().filter(|(_, call)| call.reply == Ok(Answer::NotSeen));
+        let unseen = self.calls().filter(|(_, call)| found_open(call));
         let start = unseen.map(|(index, _)| index).chain([call]);
         Ok(start.map(|call| Moment { time: self.calls[call].start, call }).max().map(|start| Run {
             transaction,
@@ -145,7 +187,7 @@ impl<'a> Story<'a, '_> {
         });
         let Some((known, outcome)) = told.clone().min_by_key(|&(end, _)| end) else { return Ok(None) };
         let other = told.clone().find(|&(_, other)| other != outcome).map(|(end, _)| end.call);
-        let unseen = |(_, call): &(_, &Call)| call.reply == Ok(Answer::NotSeen) && call.start > known.time;
+        let unseen = |(_, call): &(_, &Call)| found_open(call) && call.start > known.time;
         match other.or_else(|| self.calls().find(unseen).map(|(index, _)| index)) {
             Some(other) => {
                 let what = format!("had an outcome in #{}, which #{other} contradicts", known.call);
@@ -157,13 +199,15 @@ impl<'a> Story<'a, '_> {
 
     fn check_reuse(
         &self,
+        first_is_try: bool,
         carries: impl Fn(&Call) -> bool,
         known: Option<(Moment, Outcome)>,
     ) -> Result<(), Anomaly> {
         let cancelled = known.is_some_and(|(_, outcome)| outcome.verdict == Verdict::Cancelled);
         for (index, call) in self.calls() {
-            let impostor = body(call).is_some() && !carries(call);
-            let (kind, what) = if impostor && known.is_none_or(|(end, _)| call.start < end.time) {
+            let other = self.live_body(call).is_some() && !carries(call);
+            let impostor = other && !(first_is_try && body(call).is_some_and(is_try));
+            let (kind, what) = if other && known.is_none_or(|(end, _)| call.start < end.time) {
                 (Kind::UnfitWorkload, "was given a second body before its outcome was known")
             } else if impostor && call.reply.is_ok() && !cancelled {
                 (Kind::IdReuse, "was accepted with a second body")
@@ -213,6 +257,15 @@ fn body(call: &Call) -> Option<&Transaction> {
     }
 }
 
+fn is_try(transaction: &Transaction) -> bool {
+    transaction.guards.iter().any(Guard::is_premise)
+}
+
+/// Whether the reply says that the id had no outcome.
+fn found_open(call: &Call) -> bool {
+    matches!(call.reply, Ok(Answer::NotSeen) | Err(Failure::Stale))
+}
+
 fn same(one: &Transaction, other: &Transaction) -> bool {
     std::ptr::eq(one, other) || (one.guards == other.guards && one.operations == other.operations)
 }
@@ -234,7 +287,9 @@ fn well_formed(call: &Call) -> Result<(), &'static str> {
     let Transaction { id, guards, operations } = transaction;
     let possible = match verdict {
         Verdict::Committed => true,
-        Verdict::GuardFailed(index) => usize::from(index) < guards.len(),
+        // What a try replays may be the outcome of another.
+        _ if results.is_none() && is_try(transaction) => true,
+        Verdict::GuardFailed(index) => guards.get(usize::from(index)).is_some_and(|it| !it.is_premise()),
         Verdict::OperationFailed(index) => usize::from(index) < operations.len(),
         Verdict::Cancelled => id.is_some(),
     };

@@ -42,7 +42,9 @@ impl Display for Show<'_, Request> {
                     Some(id) => write!(f, "{} {{", Show(id))?,
                     None => f.write_str("read {")?,
                 }
-                guards.iter().try_for_each(|guard| write!(f, " if {};", Show(guard)))?;
+                guards.iter().try_for_each(|guard| {
+                    write!(f, " {} {};", if guard.is_premise() { "given" } else { "if" }, Show(guard))
+                })?;
                 operations.iter().try_for_each(|operation| write!(f, " {};", Show(operation)))?;
                 f.write_str(" }")
             }
@@ -59,7 +61,7 @@ impl Display for Show<'_, Guard> {
             Test::Equals(value) => write!(f, "{key} = {}", text(value)),
             Test::AtLeast(bound) => write!(f, "{key} >= {bound}"),
             Test::AtMost(bound) => write!(f, "{key} <= {bound}"),
-            Test::Version(version) => match version.first_chunk() {
+            Test::Version(version) | Test::Premise(version) => match version.first_chunk() {
                 Some(&at) => write!(f, "{key} has the version at {}", u64::from_be_bytes(at)),
                 None => write!(f, "{key} has no version"),
             },

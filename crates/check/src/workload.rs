@@ -60,7 +60,8 @@ pub enum Shape {
     Register,
     /// Moves money if there is enough, or pays some in.
     Transfer,
-    /// Writes to one group if another is as it was last read, or passes some other test.
+    /// Writes to one group if another is as it was last read, or passes some other test. Some have a
+    /// premise, and are tried again under the same id if it fails.
     Guarded,
     /// Appends, then fails by an overflow.
     Doomed,
@@ -114,6 +115,9 @@ pub struct Workload {
     recent_writes: VecDeque<Transaction>,
     /// Ids that a transaction is known to have used up.
     recent_spent: VecDeque<RequestId>,
+    /// Tries that are not known to be stale, and the ids of those that are.
+    recent_tries: VecDeque<Transaction>,
+    recent_stale: VecDeque<RequestId>,
 }
 
 impl Workload {
@@ -131,6 +135,8 @@ impl Workload {
             recent_rows: VecDeque::new(),
             recent_writes: VecDeque::new(),
             recent_spent: VecDeque::new(),
+            recent_tries: VecDeque::new(),
+            recent_stale: VecDeque::new(),
         }
     }
 
@@ -144,8 +150,15 @@ impl Workload {
             return vec![request];
         }
         let mut transaction = self.transaction(shape);
-        let Some(id) = self.id_for(&transaction, now) else { return vec![Request::Transact(transaction)] };
+        let is_try = transaction.guards.iter().any(Guard::is_premise);
+        let open = self.recent_stale.pop_back_if(|_| is_try);
+        let Some(id) = open.or_else(|| self.id_for(&transaction, now)) else {
+            return vec![Request::Transact(transaction)];
+        };
         transaction.id = Some(id.clone());
+        if is_try {
+            remember(&mut self.recent_tries, transaction.clone());
+        }
         remember(&mut self.recent_writes, transaction.clone());
         let request = Request::Transact(transaction);
         let rival = (self.rng.u32(..100) < self.mix.raced_percent).then(|| match self.rng.u32(..5) {
@@ -156,8 +169,14 @@ impl Workload {
         [request].into_iter().chain(rival).collect()
     }
 
-    /// Learns versions to guard on, and ids to misuse.
+    /// Learns versions to guard on, ids to try again, and ids to misuse.
     pub fn observe(&mut self, request: &Request, reply: &Reply) {
+        if let (Request::Transact(stale), Err(Failure::Stale)) = (request, reply)
+            && let Some(place) = self.recent_tries.iter().position(|it| it.operations == stale.operations)
+            && let Some(id) = self.recent_tries.remove(place).and_then(|it| it.id)
+        {
+            remember(&mut self.recent_stale, id);
+        }
         let (Request::Transact(transaction), Ok(Answer::Ran { outcome, results })) = (request, reply) else {
             return;
         };
@@ -172,7 +191,7 @@ impl Workload {
 
     /// Whether sending the request again could get a better reply.
     pub fn worth_resending(reply: &Reply) -> bool {
-        !matches!(reply, Ok(_) | Err(Failure::IdReused | Failure::IdExpired))
+        !matches!(reply, Ok(_) | Err(Failure::IdReused | Failure::IdExpired | Failure::Stale))
     }
 
     /// Reads every group. Send these after all other calls have ended, each until it is answered.
@@ -195,7 +214,8 @@ impl Workload {
             2 => Request::Transact(earlier),
             _ => {
                 let id = self.rng.choice(&self.recent_spent).cloned()?;
-                Request::Transact(Transaction { id: Some(id), ..self.transaction(Shape::Append) })
+                let shape = if self.rng.bool() { Shape::Append } else { Shape::Guarded };
+                Request::Transact(Transaction { id: Some(id), ..self.transaction(shape) })
             }
         })
     }
@@ -217,6 +237,10 @@ impl Workload {
             Shape::Transfer => self.transfer(&mut draft),
             Shape::Guarded => {
                 draft.guards = (0..count.min(2)).map(|_| self.guard()).collect();
+                if let Some((key, row)) = self.recent_rows.back().filter(|_| self.rng.bool()) {
+                    let test = Test::Premise(Value::new(row.version.to_bytes()));
+                    draft.guards[0] = Guard { key: key.clone(), test };
+                }
                 self.write_register(&mut draft);
             }
             Shape::Doomed => {

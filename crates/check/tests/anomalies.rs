@@ -132,6 +132,18 @@ fn outcomes_that_are_untrue() {
 }
 
 #[test]
+fn tries_that_break_the_rules_of_premises() {
+    let premise = || [("y", Test::Premise(Value::new(Version::default().to_bytes())))];
+    let attempt = |word: u8| guarded(1, &premise(), &format!("append x {word},"));
+    let (first, stale) = (|| (2, 3, attempt(1), ran("")), || Err(Failure::Stale));
+    finds(Kind::RanTwice, [first(), (4, 5, attempt(2), ran(""))]);
+    finds(Kind::OutcomeChanged, [first(), (4, 5, attempt(2), stale())]);
+    finds(Kind::IdReuse, [first(), (4, 5, attempt(2), Err(Failure::IdReused))]);
+    finds(Kind::MalformedReply, [(0, 1, attempt(1), failed(Verdict::GuardFailed(0)))]);
+    finds(Kind::AbortedWrite, [(0, 1, attempt(1), stale()), (2, 3, read("get x"), ran("x=1,"))]);
+}
+
+#[test]
 fn reads_out_of_their_time() {
     let (one, two) = (|| write(1, "append x 1,"), || write(2, "append x 2,"));
     let get = |start, seen| (start, start + 1, read("get x"), ran(seen));

@@ -100,9 +100,8 @@ impl Wallet {
             let deadline = Instant::now() + if tries == 0 { self.timeout } else { TIMEOUT };
             let verdict = match self.client.transact(build(&id).id(id.clone()).deadline(deadline)).await {
                 Ok(receipt) => receipt.verdict,
-                Err(Error::NotApplied(_)) => continue,
                 Err(Error::Unknown { .. }) => self.settle(&id).await?,
-                Err(rejected @ Error::Rejected { .. }) => return Err(rejected.into()),
+                Err(error) => return Err(error.into()),
             };
             if verdict != Verdict::Cancelled {
                 return Ok((verdict == Verdict::Committed).then_some(id));
@@ -112,10 +111,14 @@ impl Wallet {
     }
 
     /// A timeout is not a failure: the payment may have been made. Only the cluster can say.
+    ///
+    /// If even this fails, the order must stay open until a person has looked at the ledger.
     async fn settle(&self, id: &RequestId) -> Result<Verdict> {
         loop {
             match self.client.outcome(id).await {
-                Err(Error::NotApplied(_)) => tokio::time::sleep(Duration::from_secs(1)).await,
+                Err(Error::Unknown { cause, .. }) if !cause.is_lasting() => {
+                    tokio::time::sleep(Duration::from_secs(1)).await
+                }
                 answer => return Ok(answer?.verdict),
             }
         }

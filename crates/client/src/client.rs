@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
-use tessera_api::limits::REQUEST_BYTES_MAX;
+use tessera_api::pb;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tonic::Code;
 
@@ -12,8 +13,8 @@ use crate::cluster::Cluster;
 use crate::dispatch::{Request, Undecided};
 use crate::transaction::Sealed;
 use crate::{
-    Cause, Counters, Entry, Error, Outcome, Pages, Receipt, RequestId, Routing, Scan, Tls, Transaction,
-    driver, receipt,
+    Cause, ClusterId, Counters, Entry, Error, Outcome, Pages, Receipt, RequestId, Routing, Scan, Tls,
+    Transaction, driver, receipt,
 };
 
 #[derive(Clone, Debug)]
@@ -28,6 +29,9 @@ pub struct Options {
     pub open_max: usize,
     /// The certificate to show, from [`Tls::load`]. A cluster with TLS answers nobody without one.
     pub tls: Option<Tls>,
+    /// The only cluster to talk to, from [`parse_cluster`](crate::parse_cluster). Without it, the client
+    /// keeps to the cluster of the first node that answers.
+    pub cluster: Option<ClusterId>,
 }
 
 impl Default for Options {
@@ -37,6 +41,7 @@ impl Default for Options {
             slow: Duration::from_millis(30),
             open_max: 1 << 15,
             tls: None,
+            cluster: None,
         }
     }
 }
@@ -79,20 +84,28 @@ impl Client {
     /// the resends, but the transaction may still be applied.
     pub async fn transact(&self, transaction: Transaction) -> Result<Receipt, Error> {
         let deadline = transaction.deadline.unwrap_or_else(|| Instant::now() + self.options().timeout);
-        let Sealed { id, home, body } = transaction.seal();
-        check_size(&body)?;
-        let (reply, answer) = oneshot::channel();
-        let request = Request { home, body, deadline, reply };
-        self.0.requests.try_send(request).map_err(|refused| match refused {
-            mpsc::error::TrySendError::Full(_) => Error::NotApplied(Cause::Busy),
-            mpsc::error::TrySendError::Closed(_) => Error::NotApplied(Cause::Stopped),
-        })?;
-        match answer.await.unwrap_or(Err(Undecided { in_doubt: true, cause: Cause::Stopped })) {
-            Ok((Outcome { verdict, epoch }, response)) => {
-                Ok(Receipt { id, verdict, epoch, replayed: response.replayed, results: response.results })
+        let resumed = transaction.resumed;
+        let Sealed { id, home, body } = transaction.seal()?;
+        match self.send(home, body, deadline).await {
+            Ok((outcome, response)) => Ok(Receipt::new(id, outcome, response)),
+            Err(Undecided { in_doubt, cause }) => {
+                Err(Undecided { in_doubt: in_doubt || resumed, cause }.into_error(id))
             }
-            Err(undecided) => Err(undecided.into_error(id)),
         }
+    }
+
+    pub(crate) async fn send(
+        &self,
+        home: Bytes,
+        body: Bytes,
+        deadline: Instant,
+    ) -> Result<(Outcome, pb::TransactResponse), Undecided> {
+        let (reply, answer) = oneshot::channel();
+        self.0.requests.try_send(Request { home, body, deadline, reply }).map_err(|refused| {
+            let full = matches!(refused, mpsc::error::TrySendError::Full(_));
+            Undecided { in_doubt: false, cause: if full { Cause::Busy } else { Cause::Stopped } }
+        })?;
+        answer.await.unwrap_or(Err(Undecided { in_doubt: true, cause: Cause::Stopped }))
     }
 
     pub async fn get(&self, key: impl AsRef<[u8]>) -> Result<Option<Entry>, Error> {
@@ -113,16 +126,19 @@ impl Client {
     }
 
     /// What became of a transaction. One that has not run is cancelled, so the answer is final.
+    /// If the question fails, the error is [`Error::Unknown`], unless the id is malformed.
     pub async fn outcome(&self, id: &RequestId) -> Result<Outcome, Error> {
-        receipt::outcome(self.0.cluster.outcome(id, false).await?).ok_or_else(|| {
-            let message = "the node's verdict is not known to this client; upgrade the client".into();
-            Error::Rejected { code: Code::Unimplemented, message }
-        })
+        let answer = self.0.cluster.outcome(id, false).await.map_err(|error| error.in_asking_about(id))?;
+        receipt::outcome(answer).ok_or_else(|| strange_verdict(id))
     }
 
-    /// The outcome of a transaction, if it has one so far. If not, it may still commit.
+    /// The outcome of a transaction, if it has one so far. If not, it may still commit. It fails as
+    /// [`outcome`](Self::outcome) does.
     pub async fn peek(&self, id: &RequestId) -> Result<Option<Outcome>, Error> {
-        self.0.cluster.outcome(id, true).await.map(receipt::outcome)
+        match self.0.cluster.outcome(id, true).await.map_err(|error| error.in_asking_about(id))? {
+            Some(answer) if answer.verdict() == pb::Verdict::NotSeen => Ok(None),
+            answer => receipt::outcome(answer).map(Some).ok_or_else(|| strange_verdict(id)),
+        }
     }
 
     /// The newest map that the client has heard of. It follows the cluster's while requests flow.
@@ -144,11 +160,7 @@ impl Client {
     }
 }
 
-fn check_size(body: &[u8]) -> Result<(), Error> {
-    if body.len() > REQUEST_BYTES_MAX {
-        let message =
-            format!("the request has {} bytes, over the limit of {REQUEST_BYTES_MAX}; split it", body.len());
-        return Err(Error::Rejected { code: Code::InvalidArgument, message });
-    }
-    Ok(())
+fn strange_verdict(id: &RequestId) -> Error {
+    let message = "the node's verdict is not known to this client; upgrade the client".into();
+    Error::Unknown { id: id.clone(), cause: Cause::Refused { code: Code::Unimplemented, message } }
 }

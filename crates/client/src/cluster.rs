@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use tonic::transport::Channel;
 use tonic::{Response, Status};
 
-use crate::{Cause, Error, Options, RequestId, Routing, connect};
+use crate::{Cause, ClusterChannel, ClusterId, Error, Options, RequestId, Routing, connect};
 
 /// How many nodes of the map are asked for the next one, besides the seeds.
 const INFORMANTS: usize = 4;
@@ -47,6 +47,12 @@ impl Cluster {
         self.routing.borrow().clone()
     }
 
+    /// The cluster that was asked for, or else the one whose map came first.
+    fn id(&self) -> Option<ClusterId> {
+        let routing = self.routing.borrow();
+        self.options.cluster.or((!routing.ranges.is_empty()).then_some(routing.cluster))
+    }
+
     /// Asks for a newer map, first from the node that is said to have one.
     pub async fn refresh(&self, hint: Option<Arc<str>>) -> Result<(), Error> {
         let known = self.routing();
@@ -58,7 +64,9 @@ impl Cluster {
         let request = pb::RoutingRequest { known_epoch: known.epoch.0 };
         let ask = |channel| async move { connect::admin_over(channel).routing(request).await };
         let response = self.race(&addresses, Instant::now() + self.options.timeout, ask).await?;
-        if let Some(routing) = Routing::new(response) {
+        if let Some(routing) = Routing::new(response)
+            && self.id().is_none_or(|id| id == routing.cluster)
+        {
             self.routing.send_if_modified(|known| {
                 let newer = routing.epoch > known.epoch;
                 if newer {
@@ -89,7 +97,7 @@ impl Cluster {
             let routing = self.routing();
             let replicas = &routing.ranges[routing.range_of(&id.home_key)].replicas;
             let replicas = replicas.iter().map(|&node| routing.nodes[node].address.clone());
-            let addresses: Vec<_> = replicas.chain(self.seeds.first().cloned()).collect();
+            let addresses: Vec<_> = replicas.chain(self.seeds.iter().cloned()).collect();
             match self.race(&addresses, deadline, ask).await {
                 Err(Error::NotApplied(_)) if Instant::now() + pause < deadline => sleep(pause).await,
                 answer => return answer.map(|response| response.outcome),
@@ -103,7 +111,7 @@ impl Cluster {
         &self,
         addresses: &[Arc<str>],
         deadline: Instant,
-        ask: impl Fn(Channel) -> F,
+        ask: impl Fn(ClusterChannel) -> F,
     ) -> Result<T, Error>
     where
         F: Future<Output = Result<Response<T>, Status>>,
@@ -113,7 +121,7 @@ impl Cluster {
         let mut error = Error::NotApplied(Cause::Silence);
         while Instant::now() < deadline {
             if let Some(address) = addresses.next() {
-                let call = ask(self.channel(address)?);
+                let call = ask(connect::naming(self.id(), self.channel(address)?));
                 open.push(async move { call.await.map_err(|status| Error::from_status(address, &status)) });
             }
             match tokio::time::timeout(2 * self.options.slow, open.next()).await {

@@ -6,15 +6,16 @@ use std::time::Duration;
 use futures_util::future::BoxFuture;
 use hyper_util::rt::TokioIo;
 use tessera_access::{Port, Secured, Tls};
+use tessera_api::MeantCluster;
 use tessera_api::limits::ADMIN_BYTES_MAX;
 use tessera_api::pb::admin_client::AdminClient;
 use tokio::net::TcpStream;
-use tonic::Code;
+use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Channel, Endpoint, Uri};
 use tower::{Service, service_fn};
 
-use crate::Error;
 use crate::error::root_cause;
+use crate::{ClusterId, Error};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Only clears away dead connections. Requests leave a silent node long before.
@@ -23,10 +24,8 @@ const KEEP_ALIVE: Duration = Duration::from_secs(5);
 const WINDOW_BYTES: u32 = 8 << 20;
 
 fn endpoint(address: &str) -> Result<Endpoint, Error> {
-    let endpoint = Endpoint::from_shared(format!("http://{address}")).map_err(|_| Error::Rejected {
-        code: Code::InvalidArgument,
-        message: format!("{address:?} is not an address; write it as HOST:PORT"),
-    })?;
+    let endpoint = Endpoint::from_shared(format!("http://{address}"))
+        .map_err(|_| Error::invalid(format!("{address:?} is not an address; write it as HOST:PORT")))?;
     Ok(endpoint
         .tcp_nodelay(true)
         .connect_timeout(CONNECT_TIMEOUT)
@@ -71,11 +70,27 @@ pub fn channel(address: &str, tls: Option<&Tls>) -> Result<Channel, Error> {
     })
 }
 
-/// The admin service of one node. Its calls have no deadline of their own.
-pub fn admin(address: &str, tls: Option<&Tls>) -> Result<AdminClient<Channel>, Error> {
-    channel(address, tls).map(admin_over)
+/// A channel whose calls name their cluster, so that the nodes of any other refuse them.
+pub type ClusterChannel = InterceptedService<Channel, MeantCluster>;
+
+pub(crate) fn naming(cluster: Option<ClusterId>, channel: Channel) -> ClusterChannel {
+    InterceptedService::new(channel, MeantCluster(cluster))
 }
 
-pub(crate) fn admin_over(channel: Channel) -> AdminClient<Channel> {
+/// The admin service of whichever node has the address. Its calls have no deadline of their own.
+pub fn admin(address: &str, tls: Option<&Tls>) -> Result<AdminClient<Channel>, Error> {
+    Ok(AdminClient::new(channel(address, tls)?).max_decoding_message_size(ADMIN_BYTES_MAX))
+}
+
+/// The same, but if a cluster is given, a node of any other refuses each call.
+pub fn admin_of(
+    cluster: Option<ClusterId>,
+    address: &str,
+    tls: Option<&Tls>,
+) -> Result<AdminClient<ClusterChannel>, Error> {
+    Ok(admin_over(naming(cluster, channel(address, tls)?)))
+}
+
+pub(crate) fn admin_over(channel: ClusterChannel) -> AdminClient<ClusterChannel> {
     AdminClient::new(channel).max_decoding_message_size(ADMIN_BYTES_MAX)
 }

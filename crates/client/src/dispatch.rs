@@ -30,7 +30,7 @@ use self::health::Standing;
 use self::links::Links;
 use self::pace::{Pace, Resend, backoff};
 use self::shares::Displaceable;
-use crate::error::is_rejection;
+use crate::error::{is_conclusive, is_rejection};
 use crate::wire::{Batch, LinkId, Tagged};
 use crate::{Cause, Epoch, Options, Outcome, Routing, receipt};
 
@@ -124,12 +124,13 @@ impl Dispatcher {
         let overloaded = code == Code::ResourceExhausted;
         self.counters.overloads += u64::from(overloaded);
         self.counters.aborts += u64::from(code == Code::Aborted);
-        if overloaded || is_rejection(code) {
+        let is_about_request = is_rejection(code) || code == Code::FailedPrecondition;
+        if overloaded || is_about_request {
             self.links[link].health.heard();
         } else {
             self.links[link].health.served(false, self.now);
         }
-        let in_doubt = !(overloaded || code == Code::Aborted || is_rejection(code));
+        let in_doubt = !(overloaded || code == Code::Aborted || is_about_request);
         self.failed(id, link, in_doubt, Cause::Refused { code, message });
     }
 
@@ -243,7 +244,9 @@ impl Dispatcher {
         call.in_doubt |= in_doubt;
         call.failures += 1;
         call.last_failure = Some(Box::new((link, cause)));
-        if is_rejection(code) {
+        if is_conclusive(code) || code == Code::FailedPrecondition {
+            return self.give_up(id);
+        } else if is_rejection(code) {
             if call.open.is_empty() {
                 return self.give_up(id);
             }

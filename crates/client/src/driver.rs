@@ -12,13 +12,14 @@ use tokio::time::{MissedTickBehavior, interval};
 use crate::cluster::Cluster;
 use crate::dispatch::{Dispatcher, Request, TICK};
 use crate::wire::{Event, LinkId, Wire};
-use crate::{Counters, Routing, Tls};
+use crate::{ClusterId, Counters, Routing, Tls};
 
 const REQUESTS_PER_TURN_MAX: usize = 4096;
 const EVENTS_QUEUED_MAX: usize = 256;
 
 struct Driver {
     dispatcher: Dispatcher,
+    cluster: ClusterId,
     tls: Option<Tls>,
     wires: HashMap<LinkId, Wire>,
     events: mpsc::Sender<(LinkId, Event)>,
@@ -34,7 +35,15 @@ pub(crate) fn spawn(cluster: &Arc<Cluster>, requests: mpsc::Receiver<Request>) -
     let routing = cluster.routing.subscribe();
     let dispatcher = Dispatcher::new(&cluster.seeds, cluster.routing(), &cluster.options, Instant::now());
     let tls = cluster.options.tls.clone();
-    let driver = Driver { dispatcher, tls, wires: HashMap::new(), events, hints, counters: counters.clone() };
+    let driver = Driver {
+        dispatcher,
+        cluster: cluster.routing().cluster,
+        tls,
+        wires: HashMap::new(),
+        events,
+        hints,
+        counters: counters.clone(),
+    };
     tokio::spawn(driver.run(requests, event_queue, routing));
     tokio::spawn(cluster.clone().follow(hint_queue));
     counters
@@ -96,7 +105,8 @@ impl Driver {
     fn flush(&mut self) {
         for link in self.dispatcher.links_with_output() {
             let address = self.dispatcher.address(link);
-            let open = || Wire::open(link, address.to_string(), self.tls.clone(), self.events.clone());
+            let open =
+                || Wire::open(link, self.cluster, address.to_string(), self.tls.clone(), self.events.clone());
             let wire = self.wires.entry(link).or_insert_with(open);
             while let Ok(room) = wire.batches.try_reserve()
                 && let Some(batch) = self.dispatcher.poll_batch(link)

@@ -9,12 +9,13 @@ pub enum Error {
     /// The request itself is at fault, so sending it again will not help. It applied nothing.
     #[error("{message}")]
     Rejected { code: Code, message: String },
-    /// This call applied nothing and never will. It is safe to try again.
+    /// Nothing was applied, and nothing will be. It is safe to try again. A call under a
+    /// [saved id](crate::Transaction::id) never says this, since an earlier call may have run.
     #[error("nothing was applied: {0}")]
     NotApplied(Cause),
-    /// The transaction may have been applied, or may yet be. Ask [`Client::outcome`](crate::Client::outcome),
-    /// or send it again with this id.
-    #[error("the outcome of {id} is unknown, so ask for it before trying again: {cause}")]
+    /// The transaction may have been applied, or may yet be. Send it again with this id, or ask
+    /// [`Client::outcome`](crate::Client::outcome), unless the cause [is lasting](Cause::is_lasting).
+    #[error("it is not known whether {id} was applied: {cause}")]
     Unknown { id: RequestId, cause: Cause },
 }
 
@@ -40,7 +41,30 @@ pub enum Cause {
     Stopped,
 }
 
+impl Cause {
+    /// Whether asking again would end the same way, as when the id has expired or the certificate
+    /// does not allow it. A person must then look into it.
+    pub fn is_lasting(&self) -> bool {
+        matches!(self, Self::Refused { code, .. } if is_rejection(*code) || *code == Code::Unimplemented)
+            || *self == Self::Stopped
+    }
+}
+
 impl Error {
+    pub(crate) fn invalid(message: impl Into<String>) -> Self {
+        Self::Rejected { code: Code::InvalidArgument, message: message.into() }
+    }
+
+    /// What it means for a transaction that a question about it has failed in this way.
+    pub fn in_asking_about(self, id: &RequestId) -> Self {
+        let cause = match self {
+            Self::Rejected { code: Code::InvalidArgument, .. } => return self,
+            Self::Rejected { code, message } => Cause::Refused { code, message },
+            Self::NotApplied(cause) | Self::Unknown { cause, .. } => cause,
+        };
+        Self::Unknown { id: id.clone(), cause }
+    }
+
     pub(crate) fn from_status(address: &str, status: &Status) -> Self {
         let (code, message) = (status.code(), status.message().to_owned());
         match std::error::Error::source(status) {
@@ -55,7 +79,12 @@ impl Error {
 
 /// Whether every node would answer the same.
 pub(crate) fn is_rejection(code: Code) -> bool {
-    matches!(code, Code::InvalidArgument | Code::AlreadyExists | Code::OutOfRange | Code::PermissionDenied)
+    is_conclusive(code) || matches!(code, Code::OutOfRange | Code::PermissionDenied | Code::Unauthenticated)
+}
+
+/// Whether a rejection shows that no other sending of the request has run, or ever will.
+pub(crate) fn is_conclusive(code: Code) -> bool {
+    matches!(code, Code::InvalidArgument | Code::AlreadyExists)
 }
 
 /// The innermost message, since those wrapped around it say only "transport error".

@@ -33,11 +33,12 @@ mod transaction;
 mod wire;
 
 pub use tessera_access::Tls;
-pub use tessera_protocol::{Epoch, Outcome, RangeId, Verdict};
+pub use tessera_api::{format_cluster, parse_cluster};
+pub use tessera_protocol::{ClusterId, Epoch, Outcome, RangeId, Verdict};
 pub use uuid::Uuid;
 
 pub use self::client::{Client, Options};
-pub use self::connect::{admin, channel};
+pub use self::connect::{ClusterChannel, admin, admin_of, channel};
 pub use self::dispatch::Counters;
 pub use self::error::{Cause, Error};
 pub use self::optimistic::Reads;

@@ -1,4 +1,7 @@
-//! Read, decide, write: the write is guarded by the versions read, and all is redone if one changed.
+//! Read, decide, write: the versions read are the write's premises, and all is redone if one fails.
+//!
+//! Every try has the same id. The cluster leaves an id open when a premise fails, and runs at most one
+//! of the tries, so it does not matter which of them are lost, late, or sent by an earlier process.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -6,9 +9,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tessera_api::pb::guard::Test;
+use tonic::Code;
 
-use crate::transaction::copy;
-use crate::{Cause, Client, Entry, Error, Receipt, Transaction, Verdict};
+use crate::dispatch::Undecided;
+use crate::transaction::{Sealed, copy};
+use crate::{Cause, Client, Entry, Error, Outcome, Receipt, RequestId, Transaction, Verdict};
 
 const PAUSE_MAX: Duration = Duration::from_millis(100);
 
@@ -27,12 +33,31 @@ impl Reads {
         let mut seen = self.seen.lock();
         Ok(seen.entry(copy(key)).or_insert(entry).as_ref().map(|entry| entry.value.clone()))
     }
+
+    /// The premises go last, so that the caller's guards keep their indexes.
+    fn complete(&self, decided: Transaction, id: Option<&RequestId>) -> Result<Transaction, Error> {
+        if decided.id.is_some() && decided.id.as_ref() != id {
+            return Err(Error::invalid("all tries have one id, so give it to `read_then_write_as`"));
+        }
+        let seen = std::mem::take(&mut *self.seen.lock());
+        let decided = Transaction { id: id.cloned(), ..decided };
+        Ok(seen.into_iter().fold(decided, |transaction, (key, entry)| {
+            transaction.guard(key, Test::Premise(entry.unwrap_or_default().version))
+        }))
+    }
+}
+
+/// What the tries of one call share.
+struct Tries {
+    id: Option<RequestId>,
+    /// Some sending under the id may have run, or may yet.
+    in_doubt: bool,
 }
 
 impl Client {
     /// Runs `decide`, and commits the transaction that it returns if no key that it read has
     /// changed. Otherwise runs it again, until the client's timeout. A failure of one of the
-    /// transaction's own guards is a verdict like any other. Each try has a fresh id.
+    /// transaction's own guards is a verdict like any other. At most one try is applied.
     ///
     /// ```no_run
     /// # use tessera_client::{Client, Transaction};
@@ -45,7 +70,33 @@ impl Client {
     ///     .await?;
     /// # Ok(()) }
     /// ```
-    pub async fn read_then_write<F>(&self, mut decide: impl FnMut(Reads) -> F) -> Result<Receipt, Error>
+    pub async fn read_then_write<F>(&self, decide: impl FnMut(Reads) -> F) -> Result<Receipt, Error>
+    where
+        F: Future<Output = Result<Transaction, Error>>,
+    {
+        self.try_until_decided(Tries { id: None, in_doubt: false }, decide).await
+    }
+
+    /// [`read_then_write`](Self::read_then_write) under an id that the caller has saved. After a crash,
+    /// ask for its [`outcome`](Self::outcome) or make this call again. If a try has already run, the
+    /// receipt is a replay of that, whatever `decide` says now. If `decide` returns
+    /// [`Error::Rejected`], the id is cancelled.
+    pub async fn read_then_write_as<F>(
+        &self,
+        id: RequestId,
+        decide: impl FnMut(Reads) -> F,
+    ) -> Result<Receipt, Error>
+    where
+        F: Future<Output = Result<Transaction, Error>>,
+    {
+        self.try_until_decided(Tries { id: Some(id), in_doubt: true }, decide).await
+    }
+
+    async fn try_until_decided<F>(
+        &self,
+        mut tries: Tries,
+        mut decide: impl FnMut(Reads) -> F,
+    ) -> Result<Receipt, Error>
     where
         F: Future<Output = Result<Transaction, Error>>,
     {
@@ -53,27 +104,48 @@ impl Client {
         let mut pause = Duration::from_millis(1);
         loop {
             let reads = Reads { client: self.clone(), seen: Arc::default() };
-            let decided = decide(reads.clone()).await?;
-            let seen = std::mem::take(&mut *reads.seen.lock());
-            // The versions go first, so that a stale read is never reported as the caller's failure.
-            let versions = seen.len();
-            let mut guarded = seen.into_iter().fold(Transaction::new(), |guarded, (key, entry)| {
-                guarded.if_version(key, entry.unwrap_or_default().version)
+            let sealed = decide(reads.clone()).await.and_then(|decided| {
+                let deadline = decided.deadline.unwrap_or(deadline);
+                Ok((reads.complete(decided, tries.id.as_ref())?.seal()?, deadline))
             });
-            guarded.guards.extend(decided.guards);
-            guarded.operations = decided.operations;
-
-            let mut receipt = self.transact(guarded.deadline(decided.deadline.unwrap_or(deadline))).await?;
-            let Verdict::GuardFailed(index) = &mut receipt.verdict else { return Ok(receipt) };
-            if let Some(own) = index.checked_sub(versions as u16) {
-                *index = own;
-                return Ok(receipt);
+            let (Sealed { id, home, body }, deadline) = match sealed {
+                Ok(sealed) => sealed,
+                Err(error) => return self.abandon(tries, error).await,
+            };
+            tries.id = id;
+            let Undecided { in_doubt, mut cause } = match self.send(home, body, deadline).await {
+                Ok((outcome, response)) => return Ok(Receipt::new(tries.id, outcome, response)),
+                Err(undecided) => undecided,
+            };
+            match cause {
+                Cause::Refused { code: code @ Code::InvalidArgument, message } => {
+                    return self.abandon(tries, Error::Rejected { code, message }).await;
+                }
+                Cause::Refused { code: Code::FailedPrecondition, .. } => cause = Cause::Contention,
+                _ => {}
             }
-            if Instant::now() + 2 * pause >= deadline {
-                return Err(Error::NotApplied(Cause::Contention));
+            // A premise that a key is absent can come true again, and let a late sending run.
+            tries.in_doubt |= in_doubt;
+            if cause != Cause::Contention || Instant::now() + 2 * pause >= deadline {
+                return Err(Undecided { in_doubt: tries.in_doubt, cause }.into_error(tries.id));
             }
             tokio::time::sleep(pause.mul_f64(fastrand::f64())).await;
             pause = PAUSE_MAX.min(2 * pause);
+        }
+    }
+
+    /// Ends a call that cannot make another try. That may be because an earlier one has been applied
+    /// and has, say, emptied the account. So a rejection is passed on only once the id is cancelled.
+    async fn abandon(&self, tries: Tries, error: Error) -> Result<Receipt, Error> {
+        let Some(id) = tries.id.filter(|_| tries.in_doubt) else { return Err(error) };
+        if let Error::NotApplied(cause) | Error::Unknown { cause, .. } = error {
+            return Err(Error::Unknown { id, cause });
+        }
+        match self.outcome(&id).await? {
+            Outcome { verdict: Verdict::Cancelled, .. } => Err(error),
+            Outcome { verdict, epoch } => {
+                Ok(Receipt { id: Some(id), verdict, epoch, replayed: true, results: vec![] })
+            }
         }
     }
 }

@@ -8,7 +8,7 @@ use crate::{Cause, Epoch, Error, Outcome, RequestId, Verdict};
 #[derive(Clone, Debug, PartialEq)]
 #[must_use = "the verdict may be that nothing was applied"]
 pub struct Receipt {
-    /// `None` if the transaction does not write.
+    /// `None` if the transaction does not write, and was given none.
     pub id: Option<RequestId>,
     pub verdict: Verdict,
     pub epoch: Epoch,
@@ -20,11 +20,17 @@ pub struct Receipt {
 }
 
 impl Receipt {
+    pub(crate) fn new(id: Option<RequestId>, outcome: Outcome, response: pb::TransactResponse) -> Self {
+        let Outcome { verdict, epoch } = outcome;
+        Self { id, verdict, epoch, replayed: response.replayed, results: response.results }
+    }
+
+    #[must_use]
     pub fn is_committed(&self) -> bool {
         self.verdict == Verdict::Committed
     }
 
-    /// What the get or the add at this index returned.
+    /// What the get or the add at this index returned. Also `None` if there are no `results`.
     pub fn entry(&self, operation: usize) -> Option<&Entry> {
         self.results.get(operation)?.entries.first()
     }

@@ -10,10 +10,11 @@ use smallvec::SmallVec;
 use tessera_api::pb;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Epoch, RangeId};
+use crate::{ClusterId, Epoch, RangeId};
 
 #[derive(Clone, Debug, Default)]
 pub struct Routing {
+    pub cluster: ClusterId,
     pub epoch: Epoch,
     pub nodes: Vec<Node>,
     /// In key order, without the system range.
@@ -59,6 +60,7 @@ impl Routing {
         let known = |range: &pb::RangeRoute| range.replicas.iter().all(|&node| (node as usize) < nodes.len());
         let routes: Vec<_> = response.ranges.into_iter().filter(|range| !range.system).collect();
         (!routes.is_empty() && routes.iter().all(known)).then(|| Self {
+            cluster: ClusterId(response.cluster),
             epoch: Epoch(response.epoch),
             ranges: rank(routes, &nodes),
             nodes,
@@ -108,6 +110,7 @@ pub(crate) mod tests {
         };
         pb::RoutingResponse {
             development: false,
+            cluster: 1,
             epoch: 1,
             nodes: (0..nodes).map(node).collect(),
             ranges: (0..ranges).map(range).collect(),

@@ -5,12 +5,13 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use prost::Message;
+use tessera_api::limits::REQUEST_BYTES_MAX;
 use tessera_api::pb;
 use tessera_api::pb::guard::Test;
 use tessera_api::pb::operation::Kind;
 use uuid::{NoContext, Timestamp, Uuid};
 
-use crate::Scan;
+use crate::{Error, Scan};
 
 /// The name of a transaction that writes. However often it is sent, it runs at most once.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -42,6 +43,8 @@ impl From<&RequestId> for pb::RequestId {
 #[must_use = "a transaction does nothing until it is given to `Client::transact`"]
 pub struct Transaction {
     pub(crate) id: Option<RequestId>,
+    /// An earlier call may have sent it under this id.
+    pub(crate) resumed: bool,
     pub(crate) guards: Vec<pb::Guard>,
     pub(crate) operations: Vec<pb::Operation>,
     pub(crate) deadline: Option<Instant>,
@@ -49,7 +52,7 @@ pub struct Transaction {
 
 /// A transaction that is encoded once, however often it is sent.
 pub(crate) struct Sealed {
-    /// There is one if it writes, and none if not.
+    /// There is one if it will have an outcome.
     pub id: Option<RequestId>,
     /// The key whose replicas should coordinate.
     pub home: Bytes,
@@ -67,9 +70,18 @@ impl Transaction {
     }
 
     /// Without this it gets a fresh id, at home on the first key that it writes. Choose the id
-    /// beforehand to be able to ask for the outcome after a crash.
+    /// beforehand to be able to ask for the outcome after a crash. A transaction that only reads has
+    /// no outcome, and is rejected if it has an id.
+    ///
+    /// An earlier call may have sent this id, so a call that gets no verdict is [`Error::Unknown`].
     pub fn id(self, id: RequestId) -> Self {
-        Self { id: Some(id), ..self }
+        Self { id: Some(id), resumed: true, ..self }
+    }
+
+    /// Like [`id`](Self::id), with the promise that nobody else sends this id, and that this is the first
+    /// call to. A call that the cluster refuses is then [`Error::NotApplied`], and needs no further question.
+    pub fn unsent_id(self, id: RequestId) -> Self {
+        Self { id: Some(id), resumed: false, ..self }
     }
 
     /// Replaces the client's [timeout](crate::Options::timeout).
@@ -129,7 +141,7 @@ impl Transaction {
         self.operation(Kind::Append(pb::Append { key: copy(key), suffix: copy(suffix) }))
     }
 
-    fn guard(mut self, key: impl AsRef<[u8]>, test: Test) -> Self {
+    pub(crate) fn guard(mut self, key: impl AsRef<[u8]>, test: Test) -> Self {
         self.guards.push(pb::Guard { key: copy(key), test: Some(test) });
         self
     }
@@ -139,10 +151,14 @@ impl Transaction {
         self
     }
 
-    pub(crate) fn seal(self) -> Sealed {
+    pub(crate) fn seal(self) -> Result<Sealed, Error> {
         let mut keys = self.operations.iter().filter_map(|operation| operation.kind.as_ref()).map(key_of);
         let written = keys.clone().find_map(|(key, writes)| writes.then_some(key));
-        let id = written.map(|key| self.id.unwrap_or_else(|| RequestId::new(key)));
+        let is_premise = |guard: &pb::Guard| matches!(guard.test, Some(Test::Premise(_)));
+        if self.id.is_some() && written.is_none() && !self.guards.iter().any(is_premise) {
+            return Err(Error::invalid("a transaction that only reads has no outcome, so give it no id"));
+        }
+        let id = self.id.or_else(|| written.map(RequestId::new));
         let home = (id.as_ref().map(|id| &id.home_key))
             .or_else(|| keys.next().map(|(key, _)| key))
             .or_else(|| self.guards.first().map(|guard| &guard.key))
@@ -153,7 +169,14 @@ impl Transaction {
             guards: self.guards,
             operations: self.operations,
         };
-        Sealed { id, home, body: request.encode_to_vec().into() }
+        let body = Bytes::from(request.encode_to_vec());
+        if body.len() > REQUEST_BYTES_MAX {
+            let (bytes, limit) = (body.len(), REQUEST_BYTES_MAX);
+            return Err(Error::invalid(format!(
+                "the request has {bytes} bytes, over the limit of {limit}; split it"
+            )));
+        }
+        Ok(Sealed { id, home, body })
     }
 }
 

@@ -6,14 +6,13 @@ use tessera_api::limits::RESPONSE_BATCH_BYTES_MAX;
 use tessera_api::pb;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
-use tonic::Status;
 use tonic::client::Grpc;
 use tonic::codegen::http::uri::PathAndQuery;
-use tonic::transport::Channel;
+use tonic::{Code, Status};
 use tonic_prost::ProstCodec;
 
 use crate::error::root_cause;
-use crate::{Tls, connect};
+use crate::{ClusterChannel, ClusterId, Tls, connect};
 
 const BATCHES_QUEUED_MAX: usize = 64;
 
@@ -38,7 +37,8 @@ pub(crate) struct Tagged {
 
 pub(crate) enum Event {
     Answers(pb::ResponseBatch),
-    /// The stream's last event. If it never `connected`, nothing that it was given has left.
+    /// The stream's last event. If it never `connected` to a node of its cluster, nothing that it was
+    /// given has been read.
     Broken {
         connected: bool,
         reason: String,
@@ -54,6 +54,7 @@ pub(crate) struct Wire {
 impl Wire {
     pub fn open(
         link: LinkId,
+        cluster: ClusterId,
         address: String,
         tls: Option<Tls>,
         events: mpsc::Sender<(LinkId, Event)>,
@@ -62,10 +63,13 @@ impl Wire {
         let task = tokio::spawn(async move {
             let (connected, reason) = match connect::dial(&address, tls).await {
                 Err(reason) => (false, reason),
-                Ok(channel) => match exchange(channel, queue, link, &events).await {
-                    Ok(()) => (true, "the node closed the stream".into()),
-                    Err(status) => (true, root_cause(&status)),
-                },
+                Ok(channel) => {
+                    match exchange(connect::naming(Some(cluster), channel), queue, link, &events).await {
+                        Ok(()) => (true, "the node closed the stream".into()),
+                        Err(status) if status.code() == Code::NotFound => (false, status.message().into()),
+                        Err(status) => (true, root_cause(&status)),
+                    }
+                }
             };
             let _ = events.send((link, Event::Broken { connected, reason })).await;
         });
@@ -80,7 +84,7 @@ impl Drop for Wire {
 }
 
 async fn exchange(
-    channel: Channel,
+    channel: ClusterChannel,
     mut queue: mpsc::Receiver<Batch>,
     link: LinkId,
     events: &mpsc::Sender<(LinkId, Event)>,

@@ -238,6 +238,7 @@ fn describe(call: &Call) -> &'static str {
         Ok(Answer::Ran { .. }) => "committed",
         Ok(Answer::Recorded(_) | Answer::NotSeen) => "told an outcome",
         Err(Failure::IdReused) => "id reused",
+        Err(Failure::Stale) => "stale",
         Err(_) if call.refused() => "refused",
         Err(_) => "unknown",
     }

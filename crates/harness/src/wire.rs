@@ -32,6 +32,7 @@ fn guard(guard: &Guard) -> pb::Guard {
         Test::AtLeast(least) => Sent::AtLeast(*least),
         Test::AtMost(most) => Sent::AtMost(*most),
         Test::Version(version) => Sent::Version(bytes(version)),
+        Test::Premise(version) => Sent::Premise(bytes(version)),
     };
     pb::Guard { key: bytes(&guard.key), test: Some(test) }
 }
@@ -103,6 +104,7 @@ fn failure(status: Status) -> Failure {
         _ if std::error::Error::source(&status).is_some() => Failure::Unknown,
         Code::AlreadyExists => Failure::IdReused,
         Code::OutOfRange => Failure::IdExpired,
+        Code::FailedPrecondition => Failure::Stale,
         Code::Aborted => Failure::Aborted,
         Code::ResourceExhausted => Failure::Overloaded,
         _ => Failure::Unknown,

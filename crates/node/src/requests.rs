@@ -46,7 +46,7 @@ impl Submission {
 fn bytes_of(request: &Request) -> usize {
     let Request::Transact(transaction) = request else { return 0 };
     let guards = transaction.guards.iter().map(|guard| match &guard.test {
-        Test::Equals(value) | Test::Version(value) => guard.key.len() + value.len(),
+        Test::Equals(value) | Test::Version(value) | Test::Premise(value) => guard.key.len() + value.len(),
         _ => guard.key.len(),
     });
     let operations = transaction.operations.iter().map(|operation| match operation {

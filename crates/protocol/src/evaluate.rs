@@ -102,9 +102,12 @@ impl Evaluation {
         if let Some((Claim { id, intent }, cell)) = share.claim.as_ref().zip(uses.clone().next_back()) {
             part.bar = bar(id, *intent, inputs.row(cell), version.at, retention);
         }
-        let mut guards = share.guards.iter().zip(&mut uses);
-        let failed = guards.find(|((_, guard), cell)| !holds(&guard.test, inputs.row(*cell)));
-        part.failed_guard = failed.map(|((index, _), _)| *index);
+        for ((index, guard), cell) in share.guards.iter().zip(&mut uses) {
+            if !holds(&guard.test, inputs.row(cell)) {
+                part.failed_guard.get_or_insert(*index);
+                part.bar = part.bar.or(guard.is_premise().then_some(Bar::Stale));
+            }
+        }
         if part.bar.is_some() || part.failed_guard.is_some() {
             return Self { part, updates: Updates::new() };
         }
@@ -154,9 +157,10 @@ impl Evaluation {
     }
 }
 
-/// The lowest failed guard wins, else the lowest operation that fails or overfills the answer.
+/// What the outcome row says wins, else a failed premise, else the lowest failed guard, else the lowest
+/// operation that fails or overfills the answer.
 pub(crate) fn rule<'a>(parts: impl Iterator<Item = &'a Part> + Clone) -> Ruling {
-    if let Some(bar) = parts.clone().find_map(|part| part.bar) {
+    if let Some(bar) = parts.clone().filter_map(|part| part.bar).min_by_key(|bar| *bar == Bar::Stale) {
         return Err(bar);
     }
     if let Some(guard) = parts.clone().filter_map(|part| part.failed_guard).min() {
@@ -185,7 +189,9 @@ fn holds(test: &Test, row: Option<&Row>) -> bool {
         Test::Equals(value) => row.is_some_and(|row| row.value == *value),
         Test::AtLeast(least) => integer(row).is_some_and(|number| number >= *least),
         Test::AtMost(most) => integer(row).is_some_and(|number| number <= *most),
-        Test::Version(version) => row.map_or(version.is_empty(), |row| row.version.to_bytes() == **version),
+        Test::Version(version) | Test::Premise(version) => {
+            row.map_or(version.is_empty(), |row| row.version.to_bytes() == **version)
+        }
     }
 }
 

@@ -18,7 +18,7 @@ pub enum Request {
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Transaction {
-    /// Present if an operation writes, and only then.
+    /// Present if an operation writes. Otherwise only a transaction with a premise may have one.
     pub id: Option<RequestId>,
     pub guards: Vec<Guard>,
     pub operations: Vec<Operation>,
@@ -30,6 +30,12 @@ pub struct Guard {
     pub test: Test,
 }
 
+impl Guard {
+    pub fn is_premise(&self) -> bool {
+        matches!(self.test, Test::Premise(_))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Test {
     Exists(bool),
@@ -38,6 +44,9 @@ pub enum Test {
     AtMost(i64),
     /// As from [`Version::to_bytes`](crate::Version::to_bytes), or empty for an absent key.
     Version(Value),
+    /// The same test, for a key from which the transaction was worked out. If it fails, the id stays
+    /// open for another try, which may have other guards and operations (R8).
+    Premise(Value),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -82,6 +91,7 @@ pub enum Verdict {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[must_use = "the verdict may be that nothing was applied"]
 pub struct Outcome {
     pub verdict: Verdict,
     pub epoch: Epoch,
@@ -103,6 +113,7 @@ pub enum Answer {
     NotSeen,
 }
 
+/// No message says what was applied, since another call with the same id may have run.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 pub enum Failure {
     #[error("the id was used with other guards or operations; give each transaction a new id")]
@@ -110,18 +121,21 @@ pub enum Failure {
     #[error("the id is older than the retention time, or over an hour ahead; check the client's clock")]
     IdExpired,
     /// This call applied nothing and never will.
-    #[error("the attempt was abandoned and applied nothing; send it again with the same id")]
+    #[error("the attempt was abandoned; send it again with the same id")]
     Aborted,
     /// This call applied nothing and never will.
-    #[error("range {0} has no reachable majority, so nothing was applied; send it again with the same id")]
+    #[error("range {0} has no reachable majority; send it again with the same id")]
     Unreachable(RangeId),
     /// This call applied nothing and never will.
-    #[error("the node is overloaded and applied nothing; wait, then send it again with the same id")]
+    #[error("the node is overloaded; wait, then send it again with the same id")]
     Overloaded,
     #[error("the node is not yet serving; send it to another node with the same id")]
     NotServing,
     #[error("the outcome is unknown; send it again with the same id, or ask for the outcome")]
     Unknown,
+    /// A premise failed. This call applied nothing and never will.
+    #[error("a key has changed since it was read; read it again, and send a new try with the same id")]
+    Stale,
 }
 
 pub type Reply = Result<Answer, Failure>;
@@ -147,8 +161,10 @@ impl Request {
         if let Self::Transact(transaction) = self { &transaction.operations } else { &[] }
     }
 
+    /// Whether it is a transaction that writes a key, or at least its outcome.
     pub(crate) fn writes(&self) -> bool {
-        self.operations().iter().any(Operation::writes)
+        matches!(self, Self::Transact(Transaction { id: Some(_), .. }))
+            || self.operations().iter().any(Operation::writes)
     }
 
     /// R7: only a read of one cell may skip consensus.
@@ -171,7 +187,7 @@ impl Request {
 impl Guard {
     pub(crate) fn weight(&self) -> usize {
         let value = match &self.test {
-            Test::Equals(value) | Test::Version(value) => value.len(),
+            Test::Equals(value) | Test::Version(value) | Test::Premise(value) => value.len(),
             _ => 0,
         };
         OVERHEAD_BYTES + self.key.len() + value

@@ -8,7 +8,7 @@ mod routing;
 use std::time::Duration;
 
 use tessera_access::Privilege;
-use tessera_api::{decode_first_map, encode_map, pb, status_of_refusal};
+use tessera_api::{MeantCluster, decode_first_map, encode_map, pb, status_of_refusal};
 use tessera_node::{Handle, NotRunning};
 use tessera_protocol::map::{Map, Profile};
 use tokio_util::sync::CancellationToken;
@@ -39,7 +39,14 @@ impl AdminService {
     }
 
     fn require<T>(&self, privilege: Privilege, request: &Request<T>) -> Result<(), Status> {
+        self.check_cluster(request)?;
         Caller::of(request).may(privilege, &self.node)
+    }
+
+    /// A node that is starting may say who it is to anyone.
+    fn check_cluster<T>(&self, request: &Request<T>) -> Result<(), Status> {
+        let meant = MeantCluster::of(request.metadata())?;
+        self.map().map_or(Ok(()), |map| meant.check(Some(map.cluster())))
     }
 
     async fn take_first_map(&self, request: &pb::FoundRequest) -> Answer<pb::FoundResponse> {
@@ -88,7 +95,7 @@ impl pb::admin_server::Admin for AdminService {
         Ok(Response::new(if epoch > request.get_ref().known_epoch {
             routing::of(&map)
         } else {
-            pb::RoutingResponse { epoch, ..Default::default() }
+            pb::RoutingResponse { cluster: map.cluster().0, epoch, ..Default::default() }
         }))
     }
 
@@ -130,6 +137,7 @@ impl pb::admin_server::Admin for AdminService {
 
     async fn change(&self, request: Request<pb::ChangeRequest>) -> Answer<pb::ChangeResponse> {
         let work = async {
+            self.check_cluster(&request)?;
             let change = change::resolve(&self.map()?, request.get_ref().clone())?;
             let epoch = self.node.propose(change).await.map_err(|refusal| status_of_refusal(&refusal))?;
             Ok(Response::new(pb::ChangeResponse { epoch: epoch.0 }))

@@ -11,7 +11,7 @@ use futures_util::stream::{BoxStream, Stream, StreamExt};
 use prost::Message;
 use tessera_api::decode::{Batch, Tagged};
 use tessera_api::limits::{ANSWER_BYTES_MAX, RESPONSE_BATCH_BYTES_MAX};
-use tessera_api::{pb, transact_response};
+use tessera_api::{MeantCluster, pb, transact_response};
 use tessera_node::{Handle, Replies, Submitter, Tag};
 use tessera_protocol::Reply;
 use tessera_protocol::map::Map;
@@ -36,6 +36,7 @@ pub struct Exchange {
     /// The rest of the last batch that was read.
     unadmitted: Batch,
     caller: Caller,
+    meant: MeantCluster,
     submitter: Submitter,
     replies: Replies,
     /// Admitted, and not yet handed to the transport.
@@ -46,13 +47,20 @@ pub struct Exchange {
 }
 
 impl Exchange {
-    pub fn new(node: &Handle, caller: Caller, incoming: Streaming<Batch>, stop: CancellationToken) -> Self {
+    pub fn new(
+        node: &Handle,
+        caller: Caller,
+        meant: MeantCluster,
+        incoming: Streaming<Batch>,
+        stop: CancellationToken,
+    ) -> Self {
         let (submitter, replies) = node.stream();
         Self {
             incoming: Some(incoming.take_until(stop.cancelled_owned()).boxed()),
             broken: None,
             unadmitted: Default::default(),
             caller,
+            meant,
             submitter,
             replies,
             unanswered: 0,
@@ -64,6 +72,14 @@ impl Exchange {
 
     /// Hands the node all that has arrived and fits, in one piece.
     fn admit(&mut self, context: &mut Context) {
+        // A stream can outlive the node's disk, and with that its place in the cluster.
+        let ours = self.map.borrow().as_ref().map(Map::cluster);
+        if self.incoming.is_some()
+            && let Err(foreign) = self.meant.check(ours)
+        {
+            self.unadmitted = Batch::default();
+            return self.stop_reading(Status::unavailable(foreign.message()));
+        }
         let mut admitted = vec![];
         while self.unanswered < UNANSWERED_MAX {
             let Some((tag, request)) = self.next_request(context) else { break };

@@ -26,7 +26,8 @@ pub fn threads() -> usize {
 }
 
 pub async fn run(command: Command, common: &Common) -> Result<()> {
-    let target = Target { addresses: common.addr.clone(), tls: certificate::tls().cloned() };
+    let target =
+        Target { addresses: common.addr.clone(), tls: certificate::tls().cloned(), cluster: common.cluster };
     let report = match command {
         Command::Transfer(args) => transfer::run(target, args).await,
         Command::Read(args) => read::run(target, args).await,

@@ -4,6 +4,7 @@
 //! that waits carries on through another node.
 
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use anyhow::{Chain, Result};
@@ -12,10 +13,10 @@ use futures_util::stream::{self, FuturesUnordered};
 use tessera_api::pb::admin_client::AdminClient;
 use tessera_api::pb::change_request::Change;
 use tessera_api::{decode_map, pb};
+use tessera_client::ClusterChannel;
 use tessera_protocol::map::{Map, Member, Range, Refusal, Standing};
-use tessera_protocol::{Epoch, NodeId, RangeId};
+use tessera_protocol::{ClusterId, Epoch, NodeId, RangeId};
 use tokio::time::{sleep, timeout};
-use tonic::transport::Channel;
 use tonic::{Code, Response, Status};
 
 use crate::certificate;
@@ -34,9 +35,20 @@ const FOLLOW: Duration = Duration::from_millis(500);
 const CHANGE: Duration = Duration::from_secs(10);
 const CALLS_AT_ONCE: usize = 256;
 
-pub type Admin = AdminClient<Channel>;
+pub type Admin = AdminClient<ClusterChannel>;
 /// By node. A node that did not answer is missing.
 pub type Reports = BTreeMap<NodeId, pb::ReportResponse>;
+
+/// The cluster that every call of this process names: the one that it was told, or else the first that it met.
+static MEANT: OnceLock<ClusterId> = OnceLock::new();
+
+pub fn keep_to(cluster: ClusterId) {
+    _ = MEANT.set(cluster);
+}
+
+pub fn admin(address: &str) -> Result<Admin, tessera_client::Error> {
+    tessera_client::admin_of(MEANT.get().copied(), address, certificate::tls())
+}
 
 /// Makes one call on a connection of its own.
 pub async fn ask<T>(
@@ -44,8 +56,7 @@ pub async fn ask<T>(
     limit: Duration,
     call: impl AsyncFnOnce(&mut Admin) -> Result<Response<T>, Status>,
 ) -> Result<T, Status> {
-    let mut admin = tessera_client::admin(address, certificate::tls())
-        .map_err(|error| Status::invalid_argument(error.to_string()))?;
+    let mut admin = admin(address).map_err(|error| Status::invalid_argument(error.to_string()))?;
     let answer =
         timeout(limit, call(&mut admin)).await.map_err(|_| Status::deadline_exceeded("no answer in time"))?;
     answer.map(Response::into_inner).map_err(|status| match Chain::new(&status).skip(1).last() {
@@ -79,7 +90,10 @@ impl Cluster {
         loop {
             trying.extend(untried.next().map(async |address| (address, newer_map(address, Epoch(0)).await)));
             match timeout(HEAD_START, trying.next()).await {
-                Ok(Some((address, Ok(Some(map))))) => return Ok(Self { address: address.clone(), map }),
+                Ok(Some((address, Ok(Some(map))))) => {
+                    keep_to(map.cluster());
+                    return Ok(Self { address: address.clone(), map });
+                }
                 Ok(Some((_, Err(status)))) if status.code() == Code::PermissionDenied => {
                     return Err(Exit::Denied.because(status.message()));
                 }

@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 
 use tabwriter::TabWriter;
+use tessera_client::{ClusterId, parse_cluster};
 
 use crate::config;
 
@@ -16,6 +17,9 @@ pub struct Common {
     #[arg(long, global = true, env = "TESSERA_ADDR", value_name = "HOST:PORT", value_delimiter = ',')]
     #[arg(default_value = "127.0.0.1:7401,127.0.0.1:7404,127.0.0.1:7407", hide_default_value = true)]
     pub addr: Vec<String>,
+    /// Talk only to the cluster with this id, which `tessera status` shows [default: the first to answer]
+    #[arg(long, global = true, env = "TESSERA_CLUSTER", value_name = "ID", value_parser = parse_cluster)]
+    pub cluster: Option<ClusterId>,
     /// A TOML file whose keys are flags of `serve`. Variables win over it, and flags over both
     #[arg(long, global = true, env = config::VARIABLE, value_name = "FILE")]
     config: Option<PathBuf>,

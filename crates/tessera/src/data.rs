@@ -11,7 +11,8 @@ use bytes::Bytes;
 use serde_json::{Value, json};
 use tessera_api::limits::SCAN_ENTRIES_MAX;
 use tessera_client::{
-    Cause, Client, Entry, Error, Options, Receipt, RequestId, Scan, Transaction, Uuid, Verdict,
+    Cause, Client, ClusterId, Entry, Error, Options, Receipt, RequestId, Scan, Transaction, Uuid, Verdict,
+    format_cluster,
 };
 use tonic::Code;
 
@@ -70,6 +71,8 @@ pub enum Command {
         id: Vec<String>,
     },
     /// Say what became of a transaction; one that has not run is cancelled, so the answer is final
+    ///
+    /// The exit code is 0 only if it committed: 6 if it did not and never will, and 5 if that is not known.
     #[command(after_help = "Example:\n  tessera outcome alice 01a2ce8b-d400-7c3e-9b1f-5d0c8e6a4f21")]
     Outcome {
         home_key: String,
@@ -99,14 +102,27 @@ pub struct ScanArgs {
     reverse: bool,
 }
 
+impl Command {
+    /// An earlier command may have sent it, so not even a failure to connect means that nothing changed.
+    fn given_id(&self) -> Result<Option<RequestId>> {
+        match self {
+            Self::Outcome { home_key, uuid, .. } => request_id(home_key, uuid).map(Some),
+            Self::Txn { id, .. } if let [home_key, uuid] = &id[..] => request_id(home_key, uuid).map(Some),
+            _ => Ok(None),
+        }
+    }
+}
+
 pub async fn run(command: Command, common: &Common) -> Result<()> {
+    let id = command.given_id()?;
     // A resend can lose the results of a write, which a person would rather wait for.
-    let options =
-        Options { slow: Duration::from_millis(500), tls: certificate::tls().cloned(), ..Options::default() };
-    let client = &Client::connect_with(&common.addr, options).await.map_err(failure)?;
+    let (slow, tls, cluster) = (Duration::from_millis(500), certificate::tls().cloned(), common.cluster);
+    let connected = Client::connect_with(&common.addr, Options { slow, tls, cluster, ..Options::default() });
+    let client =
+        &connected.await.map_err(|error| failure(id.iter().fold(error, Error::in_asking_about), cluster))?;
     match command {
         Command::Get { key } => {
-            let entry = client.get(&key).await.map_err(failure)?;
+            let entry = client.get(&key).await.map_err(|error| failure_of(client, error))?;
             let entry =
                 entry.ok_or_else(|| Exit::Absent.because(format!("there is no key {}", escape(&key))))?;
             common.print(entry_json(&entry), escape(&entry.value));
@@ -115,17 +131,15 @@ pub async fn run(command: Command, common: &Common) -> Result<()> {
         Command::Put { key, value } => write(client, Transaction::new().put(key, value), common).await,
         Command::Delete { key } => write(client, Transaction::new().delete(key), common).await,
         Command::Scan(args) => scan(client, args, common).await,
-        Command::Txn { steps, id } => txn(client, steps, &id, common).await,
-        Command::Outcome { home_key, uuid, peek } => {
-            outcome(client, &request_id(&home_key, &uuid)?, peek, common).await
-        }
+        Command::Txn { steps, .. } => txn(client, steps, id, common).await,
+        Command::Outcome { peek, .. } => outcome(client, &id.expect("it is given one"), peek, common).await,
     }
 }
 
 async fn write(client: &Client, transaction: Transaction, common: &Common) -> Result<()> {
-    let receipt = client.transact(transaction).await.map_err(failure)?;
+    let receipt = client.transact(transaction).await.map_err(|error| failure_of(client, error))?;
     common.print(receipt_json(&receipt), verdict_parts(receipt.verdict).0);
-    committed(&receipt)
+    committed(receipt.verdict)
 }
 
 async fn scan(client: &Client, args: ScanArgs, common: &Common) -> Result<()> {
@@ -136,7 +150,7 @@ async fn scan(client: &Client, args: ScanArgs, common: &Common) -> Result<()> {
     let mut pages = client.scan(scan.limit(limit.min(SCAN_ENTRIES_MAX)));
     let (mut entries, limit) = (vec![], limit as usize);
     while entries.len() < limit
-        && let Some(page) = pages.next().await.map_err(failure)?
+        && let Some(page) = pages.next().await.map_err(|error| failure_of(client, error))?
     {
         entries.extend(page);
     }
@@ -153,7 +167,7 @@ async fn scan(client: &Client, args: ScanArgs, common: &Common) -> Result<()> {
     Ok(())
 }
 
-async fn txn(client: &Client, mut steps: Vec<Step>, id: &[String], common: &Common) -> Result<()> {
+async fn txn(client: &Client, mut steps: Vec<Step>, id: Option<RequestId>, common: &Common) -> Result<()> {
     if steps.is_empty() {
         let text = io::read_to_string(io::stdin())?;
         let lines = text.lines().filter(|line| !line.trim().is_empty());
@@ -163,10 +177,10 @@ async fn txn(client: &Client, mut steps: Vec<Step>, id: &[String], common: &Comm
     }
     let (guards, operations): (Vec<_>, Vec<_>) = steps.iter().partition(|step| step.is_guard());
     let mut transaction = Step::transaction(&steps);
-    if let [home_key, uuid] = id {
-        transaction = transaction.id(request_id(home_key, uuid)?);
+    if let Some(id) = id {
+        transaction = transaction.id(id);
     }
-    let receipt = client.transact(transaction).await.map_err(failure)?;
+    let receipt = client.transact(transaction).await.map_err(|error| failure_of(client, error))?;
 
     let mut text = verdict_parts(receipt.verdict).0.to_owned();
     let failed = match receipt.verdict {
@@ -183,33 +197,37 @@ async fn txn(client: &Client, mut steps: Vec<Step>, id: &[String], common: &Comm
         text.extend(result.more.then_some("\n  and more"));
     }
     common.print(receipt_json(&receipt), text);
-    committed(&receipt)
+    committed(receipt.verdict)
 }
 
 async fn outcome(client: &Client, id: &RequestId, peek: bool, common: &Common) -> Result<()> {
     let outcome = if peek { client.peek(id).await } else { client.outcome(id).await.map(Some) };
-    match outcome.map_err(failure)? {
-        None => common.print(json!({"verdict": "not seen"}), "not seen so far; it may still commit"),
-        Some(outcome) => {
-            let (verdict, failed_index) = verdict_parts(outcome.verdict);
-            let at = failed_index.map(|index| format!(" at index {index}")).unwrap_or_default();
-            common.print(
-                json!({"verdict": verdict, "failed_index": failed_index, "epoch": outcome.epoch}),
-                format_args!("{verdict}{at}"),
-            );
-        }
-    }
-    Ok(())
+    let Some(outcome) = outcome.map_err(|error| failure_of(client, error))? else {
+        common.print(json!({"verdict": "not seen"}), "not seen");
+        return Err(Exit::Unknown.because("the transaction has not run so far, and may still commit"));
+    };
+    let (verdict, failed_index) = verdict_parts(outcome.verdict);
+    let at = failed_index.map(|index| format!(" at index {index}")).unwrap_or_default();
+    common.print(
+        json!({"verdict": verdict, "failed_index": failed_index, "epoch": outcome.epoch}),
+        format_args!("{verdict}{at}"),
+    );
+    committed(outcome.verdict)
 }
 
-fn committed(receipt: &Receipt) -> Result<()> {
-    match receipt.is_committed() {
-        true => Ok(()),
-        false => Err(Exit::Declined.because("the transaction did not commit, and applied nothing")),
+fn committed(verdict: Verdict) -> Result<()> {
+    match verdict {
+        Verdict::Committed => Ok(()),
+        _ => Err(Exit::Declined.because("the transaction did not commit, and applied nothing")),
     }
 }
 
-fn failure(error: Error) -> anyhow::Error {
+fn failure_of(client: &Client, error: Error) -> anyhow::Error {
+    failure(error, Some(client.routing().cluster))
+}
+
+/// Any other cluster would call the id cancelled, so the advice names this one.
+fn failure(error: Error, cluster: Option<ClusterId>) -> anyhow::Error {
     match error {
         Error::Rejected { code: Code::PermissionDenied, .. } => Exit::Denied.because(error),
         Error::Rejected { .. } => Exit::Invalid.because(error),
@@ -217,9 +235,13 @@ fn failure(error: Error) -> anyhow::Error {
             Exit::Unreachable.because(format!("{error}{}", certificate::hint()))
         }
         Error::NotApplied(_) => Exit::Unreachable.because(error),
+        Error::Unknown { cause, .. } if cause.is_lasting() => {
+            Exit::Unknown.because(format!("the outcome is unknown: {cause}"))
+        }
         Error::Unknown { id, cause } => Exit::Unknown.because(format!(
-            "the outcome is unknown; learn it with `tessera outcome {}` (the last of several tries: {cause})",
-            id_text(&id)
+            "the outcome is unknown; learn it with `tessera outcome {}{}` (the last of several tries: {cause})",
+            id_text(&id),
+            cluster.map(|cluster| format!(" --cluster {}", format_cluster(cluster))).unwrap_or_default()
         )),
     }
 }

@@ -105,6 +105,11 @@ fn run(Cli { command, common }: Cli) -> Result<()> {
     {
         certificate::adopt(folder)?;
     }
+    if let Some(id) = common.cluster
+        && !matches!(command, Command::Dev(_) | Command::Init(_))
+    {
+        cluster::keep_to(id);
+    }
     let threads = match &command {
         Command::Serve(args) => args.client_threads(),
         Command::Bench(_) => bench::threads(),

@@ -16,21 +16,21 @@ from queue import Empty, SimpleQueue
 
 from grpc import StatusCode
 
-from ._errors import Error, NotApplied, Rejected, Unknown
+from ._errors import Error, NotApplied, Rejected, Stale, Unknown
 from ._link import Link, Sending, failure_of
 from ._pace import Pace, backoff
 from ._transaction import RequestId
 
+# No other sending of the request has run either, or ever will.
+CONCLUSIVE = {StatusCode.INVALID_ARGUMENT, StatusCode.ALREADY_EXISTS}
 # Every node would answer the same.
-REJECTIONS = {
-    StatusCode.INVALID_ARGUMENT,
-    StatusCode.ALREADY_EXISTS,
+REJECTIONS = CONCLUSIVE | {
     StatusCode.OUT_OF_RANGE,
     StatusCode.PERMISSION_DENIED,
     StatusCode.UNAUTHENTICATED,
 }
 # That sending applied nothing and never will. Any other failure leaves its fate unknown.
-HARMLESS = REJECTIONS | {StatusCode.ABORTED, StatusCode.RESOURCE_EXHAUSTED}
+HARMLESS = REJECTIONS | {StatusCode.ABORTED, StatusCode.RESOURCE_EXHAUSTED, StatusCode.NOT_FOUND}
 # A rejected call waits this long for its other sendings, since until they answer it is in doubt.
 LAST_REJECTIONS = 1.0
 
@@ -43,14 +43,17 @@ class Call:
         id: RequestId | None,
         candidates: Callable[[], Sequence[Link]],
         pace: Pace,
+        in_doubt: bool = False,
     ) -> None:
-        """`id` is given if the request writes. `candidates` lists nodes, the best first."""
+        """`id` is given if the request writes, or asks about one that does. It begins `in_doubt` if an
+        earlier call may have sent that id. `candidates` lists nodes, the best first.
+        """
         self._method, self._body, self._id = method, body, id
         self._candidates, self._pace = candidates, pace
         self._open: dict[Link, tuple[Sending, float]] = {}
         self._ended: SimpleQueue[Link] = SimpleQueue()
         self._failures: dict[Link, int] = {}
-        self._in_doubt = False
+        self._in_doubt = in_doubt
         self._free = True
         self._rejection: Rejected | None = None
         self._cause = "no node answered before the deadline"
@@ -74,11 +77,11 @@ class Call:
                 due = now + self._failed(link, *failure)
                 if self._rejection:
                     due = deadline = min(deadline, now + LAST_REJECTIONS) if self._open else now
-            raise self._given_up(self._rejection or NotApplied(self._cause))
-        except (ValueError, OSError) as error:
-            # The client has been closed, or its certificates cannot be read.
-            self._cause = str(error)
-            raise self._given_up(NotApplied(self._cause)) from error
+            raise self._given_up(self._rejection or NotApplied(self._cause), lasting=bool(self._rejection))
+        except (ValueError, OSError, RuntimeError) as error:
+            # The client has been closed, its certificates cannot be read, or gRPC got no thread.
+            self._in_doubt |= isinstance(error, RuntimeError)
+            raise self._given_up(NotApplied(str(error)), lasting=isinstance(error, ValueError)) from error
         finally:
             for sending, _ in self._open.values():
                 sending.cancel()
@@ -102,16 +105,20 @@ class Call:
         return hedge * (1 << min(len(self._open) - 1, 4))
 
     def _failed(self, link: Link, code: StatusCode, message: str) -> float:
-        """Returns how long to wait before sending again."""
-        if code in REJECTIONS:
-            self._rejection = Rejected(code.name, message)
-        if code in HARMLESS:
+        """Returns how long to wait before sending again, or raises what ends the call."""
+        if code in HARMLESS or code is StatusCode.FAILED_PRECONDITION:
             link.heard_at = time.monotonic()
         else:
             self._in_doubt = True
+        if code in CONCLUSIVE:
+            raise Rejected(code.name, message)
+        if code is StatusCode.FAILED_PRECONDITION:
+            raise Stale(message, self._in_doubt or bool(self._open))
+        if code in REJECTIONS:
+            self._rejection = Rejected(code.name, message)
         if code is StatusCode.DEADLINE_EXCEEDED:
             return self._pace.hedge
-        if code not in HARMLESS:
+        if code not in HARMLESS or code is StatusCode.NOT_FOUND:
             link.shun()
         self._cause = f"{link.address}: {message}"
         self._failures[link] = self._failures.get(link, 0) + 1
@@ -119,8 +126,9 @@ class Call:
         self._free = failures == 1 and not self._open and code is not StatusCode.RESOURCE_EXHAUSTED
         return 0 if self._free else backoff(failures)
 
-    def _given_up(self, otherwise: Error) -> Error:
+    def _given_up(self, otherwise: Rejected | NotApplied, lasting: bool) -> Error:
         """A refusal speaks only for its own sending, and another may have run."""
         if self._id and (self._in_doubt or self._open):
-            return Unknown(self._id, self._cause)
+            cause = otherwise.message if isinstance(otherwise, Rejected) else otherwise.cause
+            return Unknown(self._id, cause, lasting)
         return otherwise

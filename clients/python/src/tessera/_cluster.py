@@ -24,7 +24,11 @@ REFRESH_PAUSE_MAX = 1.0
 
 
 class Cluster:
-    def __init__(self, seeds: Iterable[str], certs: Path | None, timeout: float, slow: float) -> None:
+    def __init__(
+        self, seeds: Iterable[str], certs: Path | None, timeout: float, slow: float, id: str | None
+    ) -> None:
+        self.id = id
+        """The cluster that was asked for, or else the one whose map came first."""
         self.routing = Routing()
         self._seeds, self._certs, self._timeout = tuple(seeds), certs, timeout
         self._pace, self._map_pace = Pace(slow), Pace(2 * slow)
@@ -33,7 +37,9 @@ class Cluster:
         self._refreshing = Lock()
         self._closed = False
 
-    def ask(self, method: str, body: bytes, home: bytes, id: RequestId | None, deadline: float) -> bytes:
+    def ask(
+        self, method: str, body: bytes, home: bytes, id: RequestId | None, in_doubt: bool, deadline: float
+    ) -> bytes:
         def candidates() -> list[Link]:
             links = self._named(self.routing.replicas_of(home))
             if not all(link.trusted for link in links):
@@ -46,7 +52,7 @@ class Cluster:
                     link.probe(home, self._pace.hedge)
             return links
 
-        return Call(method, body, id, candidates, self._pace).run(deadline)
+        return Call(method, body, id, candidates, self._pace, in_doubt).run(deadline)
 
     def refresh(self) -> None:
         known = self.routing
@@ -54,8 +60,9 @@ class Cluster:
         body = pb.RoutingRequest(known_epoch=known.epoch).SerializeToString()
         call = Call(ROUTING, body, None, lambda: self._named((*informants, *self._seeds)), self._map_pace)
         response = pb.RoutingResponse.FromString(call.run(time.monotonic() + self._timeout))
-        if response.epoch > known.epoch and response.ranges:
-            self.routing = Routing.read(response)
+        theirs = f"{response.cluster:016x}"
+        if response.epoch > known.epoch and response.ranges and self.id in (None, theirs):
+            self.id, self.routing = theirs, Routing.read(response)
             wanted = {*self.routing.addresses, *self._seeds}
             with self._lock:
                 self._links = {address: link for address, link in self._links.items() if address in wanted}
@@ -74,7 +81,11 @@ class Cluster:
                 self._refreshing.release()
 
         if self._refreshing.acquire(blocking=False):
-            Thread(target=refresh, name="tessera-map", daemon=True).start()
+            try:
+                Thread(target=refresh, name="tessera-map", daemon=True).start()
+            except RuntimeError:
+                # There is no thread to be had, which must not hide the verdict that the caller waits for.
+                self._refreshing.release()
 
     def close(self) -> None:
         with self._lock:
@@ -88,5 +99,5 @@ class Cluster:
                 raise ValueError("the client is closed")
             for address in (wanted := dict.fromkeys(addresses)):
                 if address not in self._links:
-                    self._links[address] = Link(address, self._certs)
+                    self._links[address] = Link(address, self._certs, lambda: self.id)
             return [self._links[address] for address in wanted]

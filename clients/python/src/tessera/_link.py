@@ -53,11 +53,12 @@ def failure_of(sending: Sending) -> tuple[grpc.StatusCode, str] | None:
 
 
 class Link:
-    def __init__(self, address: str, certs: Path | None) -> None:
+    def __init__(self, address: str, certs: Path | None, cluster: Callable[[], str | None]) -> None:
+        """`cluster` gives the id that each call names, once that is known."""
         self.address = address
         self.trusted = True
         self.heard_at = 0.0
-        self._certs = certs
+        self._certs, self._cluster = certs, cluster
         self._certificates = read_certificates(certs) if certs else None
         self._channel = self._dial()
         self._lock = Lock()
@@ -66,7 +67,8 @@ class Link:
 
     def send(self, method: str, body: bytes, timeout: float, ended: Callable[[Sending], None]) -> Sending:
         call: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self._channel.unary_unary(method)
-        sending = call.future(body, timeout=timeout)
+        metadata = (("tessera-cluster", cluster),) if (cluster := self._cluster()) else ()
+        sending = call.future(body, timeout=timeout, metadata=metadata)
         sending.add_done_callback(ended)
         return sending
 

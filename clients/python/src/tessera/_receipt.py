@@ -17,6 +17,9 @@ class Verdict(Enum):
     CANCELLED = pb.VERDICT_CANCELLED
     """`Client.outcome` was asked before the transaction ran."""
 
+    def __bool__(self) -> bool:
+        return self is Verdict.COMMITTED
+
 
 @dataclass(frozen=True)
 class Entry:
@@ -35,6 +38,8 @@ class OperationResult:
 
 @dataclass(frozen=True)
 class Outcome:
+    """True only if the transaction committed."""
+
     verdict: Verdict
     failed_index: int | None
     """Which guard, or which operation, failed first."""
@@ -44,11 +49,14 @@ class Outcome:
     def committed(self) -> bool:
         return self.verdict is Verdict.COMMITTED
 
+    def __bool__(self) -> bool:
+        return self.committed
+
 
 @dataclass(frozen=True)
 class Receipt(Outcome):
     id: RequestId | None
-    """`None` if the transaction does not write."""
+    """`None` if the transaction does not write, and was given none."""
     replayed: bool
     """An earlier sending under this id had run it, so there are no results. That sending may be one
     of the client's own. A transaction that only reads is never replayed."""
@@ -56,7 +64,7 @@ class Receipt(Outcome):
     """One for each operation, if it committed and was not replayed."""
 
     def entry(self, operation: int) -> Entry | None:
-        """What the get or the add at this index returned."""
+        """What the get or the add at this index returned. Also `None` if there are no `results`."""
         entries = self.results[operation].entries if operation < len(self.results) else ()
         return entries[0] if entries else None
 

@@ -66,7 +66,9 @@ class Transaction:
     """Each method returns a longer transaction, and leaves this one as it is.
 
     Without an `id` it gets a fresh one each time it is run, at home on the first key that it writes.
-    Choose the id beforehand to be able to ask for the outcome after a crash.
+    Choose the id beforehand to be able to ask for the outcome after a crash. An earlier call may have
+    sent such an id, so a call that gets no verdict is then `Unknown`. A transaction that only reads has
+    no outcome, and is rejected if it has an id.
     """
 
     id: RequestId | None = None
@@ -121,15 +123,21 @@ class Transaction:
         return Transaction(self.id, self.guards, (*self.operations, operation))
 
 
+def leaves_outcome(transaction: Transaction) -> bool:
+    """Whether the cluster would heed an id on it."""
+    writes = any(_first_key(operation)[1] for operation in transaction.operations)
+    return writes or any(guard.HasField("premise") for guard in transaction.guards)
+
+
 def seal(transaction: Transaction) -> tuple[RequestId | None, bytes, pb.TransactRequest]:
-    """Its id if it writes, the key whose replicas should coordinate, and the request."""
+    """Its id if it will have an outcome, the key whose replicas should coordinate, and the request."""
     request = pb.TransactRequest(guards=transaction.guards, operations=transaction.operations)
     touched = [_first_key(operation) for operation in transaction.operations]
     written = next((key for key, writes in touched if writes), None)
-    if written is None:
+    id = transaction.id or (None if written is None else RequestId.new(written))
+    if id is None:
         keys = [key for key, _ in touched] + [guard.key for guard in transaction.guards]
         return None, keys[0] if keys else b"", request
-    id = transaction.id or RequestId.new(written)
     request.id.CopyFrom(id_message(id))
     return id, id.home_key, request
 

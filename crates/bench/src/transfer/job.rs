@@ -72,7 +72,7 @@ impl Transfers {
         let payer = self.workload.accounts.number(parties[0]).key();
         let id = RequestId::new(payer);
         let uuid = id.uuid;
-        let mut transaction = Transaction::new().id(id).if_at_least(payer, -gains[0]);
+        let mut transaction = Transaction::new().unsent_id(id).if_at_least(payer, -gains[0]);
         let mut rows = Vec::with_capacity(parties.len());
         for (&party, gain) in parties.iter().zip(gains) {
             let (account, value) =

@@ -84,9 +84,17 @@ impl Store {
             }
             Request::Transact(transaction) => transaction,
         };
+        let is_try = |transaction: &Transaction| transaction.guards.iter().any(Guard::is_premise);
+        let is_same = |first: &Transaction| {
+            first.operations == transaction.operations || is_try(first) && is_try(transaction)
+        };
+        let is_stale = |guard: &Guard| {
+            guard.is_premise() && !holds(&guard.test, self.view(Flaw::StaleGuard).get(&guard.key))
+        };
         match transaction.id.as_ref().and_then(|id| self.outcomes.get(id)) {
-            Some((Some(first), _)) if first.operations != transaction.operations => Err(Failure::IdReused),
+            Some((Some(first), _)) if !is_same(first) => Err(Failure::IdReused),
             Some(&(_, outcome)) if self.flaw != Some(Flaw::ForgottenOutcome) => Ok(Answer::Recorded(outcome)),
+            _ if transaction.guards.iter().any(is_stale) => Err(Failure::Stale),
             _ => {
                 let (verdict, results) = match self.run(transaction) {
                     Ok(results) => (Verdict::Committed, results),
@@ -172,6 +180,8 @@ fn holds(test: &Test, row: Option<&Row>) -> bool {
         Test::Equals(value) => row.is_some_and(|row| row.value == *value),
         Test::AtLeast(bound) => integer(row).is_some_and(|number| number >= *bound),
         Test::AtMost(bound) => integer(row).is_some_and(|number| number <= *bound),
-        Test::Version(version) => row.map_or(version.is_empty(), |row| row.version.to_bytes() == **version),
+        Test::Version(version) | Test::Premise(version) => {
+            row.map_or(version.is_empty(), |row| row.version.to_bytes() == **version)
+        }
     }
 }

@@ -8,7 +8,7 @@ use tessera_api::pb;
 use tokio::sync::oneshot;
 
 use super::pace::Resend;
-use crate::error::is_rejection;
+use crate::error::{is_conclusive, is_rejection};
 use crate::wire::LinkId;
 use crate::{Cause, Error, Outcome, RequestId};
 
@@ -29,6 +29,7 @@ pub(crate) struct Undecided {
 impl Undecided {
     pub fn into_error(self, id: Option<RequestId>) -> Error {
         match (id.filter(|_| self.in_doubt), self.cause) {
+            (_, Cause::Refused { code, message }) if is_conclusive(code) => Error::Rejected { code, message },
             (Some(id), cause) => Error::Unknown { id, cause },
             (None, Cause::Refused { code, message }) if is_rejection(code) => {
                 Error::Rejected { code, message }

@@ -106,7 +106,7 @@ impl Link {
         let start = &routing.ranges[range.copied().unwrap_or(0)].start;
         let mut key = [start, PROBE_SUFFIX].concat();
         key.truncate(KEY_BYTES_MAX);
-        Transaction::new().get(key).seal().body
+        Transaction::new().get(key).seal().expect("a short read is valid").body
     }
 }
 

@@ -278,3 +278,13 @@ fn a_rejection_waits_for_a_slow_node_that_was_asked_before() {
     world.run(1, 0);
     assert!(matches!(world.ended[..], [(_, Err(Undecided { in_doubt: false, .. }))]), "{:?}", world.ended);
 }
+
+#[test]
+fn a_reused_id_is_rejected_though_another_node_is_silent() {
+    let reused = Conduct::Fails(Code::AlreadyExists);
+    let mut world = World::new([Conduct::Frozen, reused, reused]);
+    world.run(1, 1);
+    world.run(500, 0);
+    let error = world.ended.remove(0).1.unwrap_err().into_error(Some(crate::RequestId::new("key")));
+    assert!(matches!(error, crate::Error::Rejected { code: Code::AlreadyExists, .. }), "{error:?}");
+}

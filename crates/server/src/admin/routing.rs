@@ -26,6 +26,7 @@ pub fn of(map: &Map) -> pb::RoutingResponse {
             .and_then(|node| indexes.get(&node).copied()),
     });
     pb::RoutingResponse {
+        cluster: map.cluster().0,
         epoch: map.epoch().0,
         nodes: nodes.collect(),
         ranges: ranges.collect(),

@@ -207,6 +207,7 @@ fn name(reply: &Reply) -> &'static str {
         Ok(Answer::NotSeen) => "not-seen",
         Err(Failure::IdReused) => "id-reused",
         Err(Failure::IdExpired) => "id-expired",
+        Err(Failure::Stale) => "stale",
         Err(Failure::Aborted) => "aborted",
         Err(Failure::Unreachable(_)) => "unreachable",
         Err(Failure::Overloaded) => "overloaded",

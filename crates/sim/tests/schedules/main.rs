@@ -10,6 +10,7 @@ mod hub;
 mod marks;
 mod newcomers;
 mod operators;
+mod premises;
 mod recollection;
 mod regressions;
 mod rules;

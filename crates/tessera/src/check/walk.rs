@@ -12,8 +12,7 @@ use tessera_protocol::{Key, NodeId};
 use tokio::time::{sleep, timeout};
 use tonic::Code;
 
-use crate::certificate;
-use crate::cluster::{Admin, Cluster, PATIENCE};
+use crate::cluster::{Admin, Cluster, PATIENCE, admin};
 use crate::exit::Exit;
 use crate::output::{count, note};
 
@@ -129,7 +128,7 @@ impl Walker<'_> {
                 let map = &self.cluster.map;
                 let voters = map.range_of(&self.start).replicas();
                 let Some(voter) = map.member(voters[self.turn % voters.len()]) else { return Ok(None) };
-                none.insert(tessera_client::admin(&voter.profile.client_address, certificate::tls())?)
+                none.insert(admin(&voter.profile.client_address)?)
             }
         };
         match timeout(PATIENCE, admin.compare(request)).await {

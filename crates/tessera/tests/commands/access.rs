@@ -10,7 +10,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use serde_json::Value;
 use tessera_api::pb;
 use tessera_api::pb::store_client::StoreClient;
-use tessera_client::{Client, Error, Options, RequestId, Scan, Tls, Transaction};
+use tessera_client::{Cause, Client, Error, Options, RequestId, Scan, Tls, Transaction};
 use tonic::Code;
 
 use crate::harness::{Dev, tessera};
@@ -31,6 +31,13 @@ fn start() -> Dev {
 #[track_caller]
 fn assert_denied<T: std::fmt::Debug>(result: Result<T, Error>) {
     assert!(matches!(result, Err(Error::Rejected { code: Code::PermissionDenied, .. })), "{result:?}");
+}
+
+/// That a question was denied says nothing of the transaction.
+#[track_caller]
+fn assert_not_told<T: std::fmt::Debug>(result: Result<T, Error>) {
+    let Err(Error::Unknown { cause, .. }) = result else { panic!("{result:?}") };
+    assert!(matches!(cause, Cause::Refused { code: Code::PermissionDenied, .. }) && cause.is_lasting());
 }
 
 /// The whole answer to one request, with the holder's certificate or with none.
@@ -70,7 +77,7 @@ async fn a_client_is_kept_to_its_prefixes() {
         allowed().append("secret", "0"),
         allowed().if_exists("secret"),
         allowed().if_at_least("secret", 7),
-        allowed().id(RequestId::new("secret")),
+        allowed().unsent_id(RequestId::new("secret")),
         allowed().scan(Scan::new("", "")),
         allowed().scan(Scan::new("acct/", "")),
         allowed().scan(Scan::new("acct", "acct0").reverse()),
@@ -80,8 +87,8 @@ async fn a_client_is_kept_to_its_prefixes() {
         assert_denied(wallet.transact(trespass).await);
     }
     let foreign = RequestId::new("secret");
-    assert_denied(wallet.peek(&foreign).await);
-    assert_denied(wallet.outcome(&foreign).await);
+    assert_not_told(wallet.peek(&foreign).await);
+    assert_not_told(wallet.outcome(&foreign).await);
     assert_eq!(connect(&dev, "admin").await.peek(&foreign).await, Ok(None));
 
     let receipt = wallet.transact(allowed().scan(Scan::prefix("acct/"))).await.unwrap();
@@ -110,9 +117,9 @@ async fn a_reader_changes_nothing_and_a_node_touches_no_key() {
         assert_denied(reader.transact(write).await);
     }
     assert_denied(reader.get("secret").await);
-    assert_denied(reader.outcome(&id).await);
+    assert_not_told(reader.outcome(&id).await);
     assert_denied(node.transact(read()).await);
-    assert_denied(node.peek(&id).await);
+    assert_not_told(node.peek(&id).await);
     assert_eq!(reader.peek(&id).await, Ok(None));
     assert_eq!(dev.run_as("reader", "get acct/1").succeeds(), "5");
 }

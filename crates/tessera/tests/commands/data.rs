@@ -35,9 +35,13 @@ fn a_transaction_runs_once_and_its_outcome_is_kept() {
     pay(declined).fails(6, "applied nothing");
 
     assert_eq!(dev.run(&format!("outcome acct/1 {paid}")).succeeds(), "committed");
-    assert_eq!(dev.run(&format!("outcome acct/1 {declined}")).succeeds(), "guard failed at index 0");
-    assert_eq!(dev.json(&format!("outcome acct/1 {late} --peek"))["verdict"], "not seen");
-    assert_eq!(dev.run(&format!("outcome acct/1 {late}")).succeeds(), "cancelled");
+    let outcome = |line: String| {
+        let ended = dev.run(&format!("outcome acct/1 {line}"));
+        (ended.code.unwrap(), ended.stdout.trim_end().to_owned())
+    };
+    assert_eq!(outcome(declined.to_string()), (6, "guard failed at index 0".into()));
+    assert_eq!(outcome(format!("{late} --peek --json")), (5, r#"{"verdict":"not seen"}"#.into()));
+    assert_eq!(outcome(late.to_string()), (6, "cancelled".into()));
     assert_eq!(receipt(late)["verdict"], "cancelled");
 }
 
@@ -45,6 +49,9 @@ fn a_transaction_runs_once_and_its_outcome_is_kept() {
 fn without_a_cluster_a_command_says_what_to_do() {
     tessera("status --addr 127.0.0.1:1").fails(3, "tessera dev");
     tessera("get a --addr 127.0.0.1:1").fails(3, "127.0.0.1:1");
+    let id = format!("a {}", Uuid::now_v7());
+    tessera(&format!("outcome {id} --addr 127.0.0.1:1")).fails(5, "127.0.0.1:1");
+    tessera(&format!("txn --id {id} --addr 127.0.0.1:1")).fails(5, "127.0.0.1:1");
     tessera("node add --dir /nonexistent").fails(3, "tessera serve --join");
     tessera("txn frobnicate").fails(2, "tessera txn --help");
 }

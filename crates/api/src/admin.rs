@@ -59,14 +59,6 @@ pub fn status_of_refusal(refusal: &Refusal) -> Status {
     Status::new(code, refusal.to_string())
 }
 
-impl pb::ReportResponse {
-    /// A member's address may have passed to another node, even one of the same name in another cluster.
-    pub fn is_from(&self, map: &Map, node: NodeId) -> bool {
-        map.member(node).is_some_and(|member| member.profile.name == self.name)
-            && [0, map.cluster().0].contains(&self.cluster)
-    }
-}
-
 impl From<pb::SettingsChange> for SettingsChange {
     fn from(change: pb::SettingsChange) -> Self {
         Self {

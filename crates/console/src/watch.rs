@@ -17,10 +17,10 @@ use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use tessera_api::pb;
 use tessera_api::pb::admin_client::AdminClient;
+use tessera_client::ClusterChannel;
 use tessera_protocol::map::{Address, Map};
 use tokio::sync::watch;
 use tokio::time::timeout;
-use tonic::transport::Channel;
 
 use crate::Host;
 use crate::survey::{Heard, Survey};
@@ -108,22 +108,26 @@ impl Watch {
         audience.is_some()
     }
 
-    async fn ask_all(&self, map: &Map, connections: &mut HashMap<Address, AdminClient<Channel>>) -> Heard {
+    async fn ask_all(
+        &self,
+        map: &Map,
+        connections: &mut HashMap<Address, AdminClient<ClusterChannel>>,
+    ) -> Heard {
         // The node needs its file descriptors more. Nodes beyond this are dialled anew in each round.
         let kept_max = getrlimit(Resource::Nofile).current.map_or(u64::MAX, |files| files / 4);
         let mut earlier = std::mem::take(connections);
         let calls = map.members().filter(|member| map.is_present(member.id)).filter_map(|member| {
             let address = &member.profile.client_address;
-            let mut admin = earlier
-                .remove(address)
-                .or_else(|| tessera_client::admin(address, self.host.tls.as_ref()).ok())?;
+            let mut admin = earlier.remove(address).or_else(|| {
+                tessera_client::admin_of(Some(map.cluster()), address, self.host.tls.as_ref()).ok()
+            })?;
             if (connections.len() as u64) < kept_max {
                 connections.insert(address.clone(), admin.clone());
             }
             Some(async move {
                 let report = timeout(CALL_TIMEOUT, admin.report(pb::ReportRequest { brief: false })).await;
                 let report = report.ok()?.ok()?.into_inner();
-                report.is_from(map, member.id).then(|| (member.id, (Instant::now(), report)))
+                (report.name == member.profile.name).then(|| (member.id, (Instant::now(), report)))
             })
         });
         stream::iter(calls)

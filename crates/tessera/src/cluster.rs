@@ -38,6 +38,8 @@ const CALLS_AT_ONCE: usize = 256;
 pub type Admin = AdminClient<ClusterChannel>;
 /// By node. A node that did not answer is missing.
 pub type Reports = BTreeMap<NodeId, pb::ReportResponse>;
+/// The members at whose address another node answered, each with how that showed.
+pub type Strangers = BTreeMap<NodeId, String>;
 
 /// The cluster that every call of this process names: the one that it was told, or else the first that it met.
 static MEANT: OnceLock<ClusterId> = OnceLock::new();
@@ -191,11 +193,24 @@ impl Cluster {
         self.reports_and_strangers(wanted).await.0
     }
 
-    /// Also what other nodes said, that answered at members' addresses.
-    pub async fn reports_and_strangers(&self, wanted: impl Fn(NodeId) -> bool) -> (Reports, Reports) {
+    /// A member's address may have passed to a node of another name, or to one of another cluster, which refuses.
+    pub async fn reports_and_strangers(&self, wanted: impl Fn(NodeId) -> bool) -> (Reports, Strangers) {
+        let members: Vec<_> = self.present().filter(|member| wanted(member.id)).collect();
+        let addresses = members.iter().map(|member| &member.profile.client_address);
         let answers =
-            self.survey(wanted, async |admin| admin.report(pb::ReportRequest { brief: false }).await);
-        answers.await.into_iter().partition(|(node, report)| report.is_from(&self.map, *node))
+            ask_each(addresses, GLANCE, async |admin| admin.report(pb::ReportRequest { brief: false }).await);
+        let (mut reports, mut strangers) = (Reports::new(), Strangers::new());
+        for (member, answer) in members.iter().zip(answers.await) {
+            match answer {
+                Ok(report) if report.name == member.profile.name => _ = reports.insert(member.id, report),
+                Ok(report) => _ = strangers.insert(member.id, format!("it is called {}", report.name)),
+                Err(status) if status.code() == Code::NotFound => {
+                    _ = strangers.insert(member.id, status.message().into())
+                }
+                Err(_) => {}
+            }
+        }
+        (reports, strangers)
     }
 
     /// The answers of those wanted nodes that answer promptly.

@@ -5,13 +5,13 @@ mod autopilot;
 use anyhow::Result;
 use bytesize::ByteSize;
 use serde::Serialize;
-use tessera_api::{is_moving, name_of, pb};
+use tessera_api::{is_moving, name_of};
 use tessera_protocol::map::{Health, Map, Member, Profile, Range, Standing};
 use tessera_protocol::{Epoch, RangeId};
 
 use self::autopilot::AutopilotStatus;
 use crate::certificate;
-use crate::cluster::{Cluster, Reports};
+use crate::cluster::{Cluster, Reports, Strangers};
 use crate::common::Common;
 use crate::output::{count, escape};
 use crate::progress::{Progress, held_up};
@@ -107,20 +107,16 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
     Ok(())
 }
 
-fn warnings(cluster: &Cluster, strangers: &Reports) -> Vec<String> {
+fn warnings(cluster: &Cluster, strangers: &Strangers) -> Vec<String> {
     let mut warnings = vec![];
     for member in cluster.present() {
         let Profile { name, client_address, .. } = &member.profile;
-        warnings.extend(strangers.get(&member.id).map(
-            |pb::ReportResponse { name: other, cluster, .. }| {
-                let place =
-                    if *cluster == 0 { "no cluster".into() } else { format!("cluster {cluster:016x}") };
-                format!(
-                    "{other} (of {place}) answers at {client_address} in place of {name}. \
+        if let Some(sign) = strangers.get(&member.id) {
+            warnings.push(format!(
+                "another node answers at {client_address} in place of {name} ({sign}). \
                  If {name} is gone for good, drain and remove it"
-                )
-            },
-        ));
+            ));
+        }
         if certificate::tls().is_some() && cluster.map.has_reused(name) {
             warnings.push(format!(
                 "{name} has the name of a removed node, so that node's certificate is accepted again. \
@@ -137,7 +133,7 @@ fn warnings(cluster: &Cluster, strangers: &Reports) -> Vec<String> {
 }
 
 impl NodeStatus {
-    fn of(map: &Map, member: &Member, reports: Option<&Reports>, strangers: &Reports) -> Self {
+    fn of(map: &Map, member: &Member, reports: Option<&Reports>, strangers: &Strangers) -> Self {
         let report = reports.map(|reports| reports.get(&member.id));
         let ranges = map.held_by(member.id).count();
         Self {

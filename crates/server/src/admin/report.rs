@@ -22,7 +22,6 @@ impl Names {
             name: name.into(),
             serving: report.serving,
             epoch: self.0.as_ref().map_or(0, |map| map.epoch().0),
-            cluster: self.0.as_ref().map_or(0, |map| map.cluster().0),
             counters: counters.collect(),
             cpu_us: process::cpu_time().as_micros() as u64,
             resident_bytes: process::resident_bytes().unwrap_or(0),

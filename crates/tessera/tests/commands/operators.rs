@@ -97,3 +97,12 @@ fn a_name_that_was_used_again_is_kept_under_tls_until_it_is_removed_again() {
     wipe(&dev, "n4");
     dev.start_again("n4").wait().fails(77, "was removed");
 }
+
+#[test]
+fn status_does_not_take_a_namesake_in_another_cluster_for_a_member() {
+    let (dev, other) = (Dev::start("--nodes 4 --ranges 1"), Dev::start("--nodes 3 --ranges 1"));
+    kill(&dev, "n4");
+    let _namesake = serve_in_place(&dev, "n4", "n4", &format!("--join {}", other.text("n1", "peer")));
+    eventually("it has joined", || (status_of(&other, "n4")["health"] == "serving").then_some(()));
+    assert_eq!(status_of(&dev, "n4")["health"], "stranger");
+}

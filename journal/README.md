@@ -19,6 +19,7 @@ One note for each large choice: the problem, the options that were tried, and th
 - [Watching a cluster without loading it](console.md)
 - [A copy replaces the rows in one step](copy.md)
 - [The fault harness](fault-harness.md)
+- [A node that keeps crashing must not replay more each time](crash-loops.md)
 - [Forgetting without a leader, and catching up](floors.md)
 - [Freeing is what stalls: files and memory](freeing.md)
 - [Where the longest waits came from](long-waits.md)

@@ -24,6 +24,21 @@ Scripts also go blind. When a range at rest began to wait twice as long for a st
 no longer brought on any forgetting, and those for R12 and H2 passed with their rule broken. Waiting 3.5 s
 blinded the one for R8, whose call then timed out by itself. It now waits for the forgetting, not for a time.
 
+## Three rules that nothing tested
+
+An outside check broke three more rules, and each build passed the scripts, the short exploration and 1,500 seeds. None of the rules is needless.
+
+- *Vouching* looked needless, since a majority that answers a recollection has thereby met the boot. The two differ only when a replica enters a new
+  set afterwards. There a replica with an old disk would vote before the one peer who knows better had met it, and a read then misses an acknowledged write
+  (`R14-vouching`). The mention of vouching in `is_current` carries no safety, because an unvouched replica does no work at all. Without it a read waits 80 ms for that
+  replica before it turns to the others (`R14-vouching-current`).
+- *Streams after a leap.* A node that is away loses letters in nearly every story, and a lost letter breaks the stream anyway. The script only delays them, while the range
+  leaves the node and returns. With the streams kept, the node skips a committed append (`R5-leap`).
+- *Expiry and a floor's exceptions.* A resend must be stuck for longer than the retention, behind another attempt, and its replicas must then restart, since a row
+  that was loaded stays in memory. Then the payment is made twice (`R8-exceptions`).
+
+Edits that no longer fitted the code used to show only in a full run. `cargo test -p tessera-mutants` now finds them without building anything.
+
 ## Exploration
 
 A node cannot be cloned, and its state holds clocks, so states would rarely repeat. A search over

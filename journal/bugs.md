@@ -143,3 +143,5 @@ In what operators do. Scripts are in `crates/sim/tests/schedules/operators.rs`.
   Guarded by `test_guards_and_operations` and `a_transaction_runs_once_and_its_outcome_is_kept`.
 - When an address passed to another cluster, clients paid there and took its map. Found by an outside check.
   Guarded by `an_address_that_passes_to_another_cluster_gets_nothing`, in both clients.
+- A node that was killed every few seconds never finished a checkpoint, so each replay was longer than the last, until it no longer came up between kills.
+  Found by an outside check. Guarded by `a_node_that_keeps_crashing_replays_no_more_each_time`.

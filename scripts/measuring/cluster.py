@@ -25,6 +25,7 @@ ADDRESS_DIAL, DISK_DELAY_DIAL, DISK_STALLED_DIAL = 0, 2, 3
 SHIMMED_ADDRESS = IPv4Address("127.0.1.1")
 OWN_NETWORK = "TESSERA_BENCHMARK_OWN_NETWORK"
 LAGGING = re.compile(r'^tessera_replicas\{condition="(?:unvouched|unfilled|behind)"\} (\d+)', re.M)
+REPLAY = re.compile(r"replayed the journal .*took=([\d.]+)(m?)s")
 
 
 def ip(arguments):
@@ -97,6 +98,11 @@ class Node:
                 break
             time.sleep(0.1)
         return {"serving_s": serving, "current_s": current}
+
+    def replay_seconds(self):
+        """How long each replay of its journal took, of those that ended."""
+        replays = REPLAY.findall(self.log.read_text())
+        return [round(float(number) / (1000 if unit else 1), 1) for number, unit in replays]
 
     def resident_mib(self):
         found = re.search(r"VmRSS:\s+(\d+)", Path(f"/proc/{self.pid}/status").read_text())

@@ -5,7 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
-from . import Failure, others
+from . import Failure, others, scenarios, wait_until
 from .cluster import Node
 from .load import Load
 
@@ -13,6 +13,8 @@ ROWS = {}
 SMALL = {"ranges": 8, "accounts": 100_000}
 EVEN = {"skew": "uniform", "cross_range": 0}
 COPY_RATE = 5000
+# Too short for a checkpoint.
+SHORT_LIFE_SECONDS = 1.5
 # Added to each write and sync.
 SLOW_DISK_MS = 40
 FILL_ROW_BYTES, FILL_MB_PER_SECOND = 20_000, 30
@@ -83,6 +85,24 @@ def restart(clusters, options, rate):
         load.mark("killed")
     recovery = node.await_recovery(load.remaining())
     return load.figures() | recovery
+
+
+@row
+def crash_loop(clusters, options, rate):
+    """one node of three is killed 1.5 s after each replay of its journal, at 10,000 a second"""
+    clusters.stop()
+    cluster = clusters.get(nodes=3, **SMALL)
+    node, load = cluster.nodes[-1], Load(cluster, rate=rate or 10_000)
+    while load.remaining() > SHORT_LIFE_SECONDS:
+        time.sleep(SHORT_LIFE_SECONDS)
+        replays = len(node.replay_seconds())
+        node.kill()
+        node.start()
+        wait_until(lambda: len(node.replay_seconds()) > replays, 120, "the journal was replayed")
+    recovery = node.await_recovery(60)
+    figures = load.figures() | recovery | {"replays_s": node.replay_seconds()}
+    clusters.stop()
+    return figures
 
 
 @row
@@ -222,6 +242,22 @@ def slow_replica(clusters, options, rate):
     figures = load.figures() | {"per_s_while_slow": load.between(0, ends)[0], "current_s": recovery["current_s"]}
     clusters.stop()
     return figures | events
+
+
+@row
+def old_map(clusters, options, _):
+    """moves started in 15 s, of 75 that are due, while one node of seven hears everything 300 ms late"""
+    clusters.stop()
+    started, ended = scenarios.play(options, "old-map", r"(\d+) started and (\d+) also ended")
+    return {"moves_started": int(started), "moves_ended": int(ended)}
+
+
+@row
+def frozen_node(clusters, options, _):
+    """how soon a node that was frozen for 1,000 epochs has the newest map"""
+    clusters.stop()
+    (waking,) = scenarios.play(options, "frozen-node", r"woken, it had epoch \d+ after (\d+) ms")
+    return {"waking": int(waking)}
 
 
 @row

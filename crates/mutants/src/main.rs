@@ -6,7 +6,7 @@
 mod graft;
 mod scratch;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use clap::Parser;
@@ -44,11 +44,20 @@ struct Mutant {
     tests: Vec<String>,
 }
 
+/// Of the workspace.
+fn root() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
+}
+
+fn read_mutants() -> Result<Vec<Mutant>> {
+    let text = std::fs::read_to_string(root().join("crates/mutants/mutants.toml"))?;
+    Ok(toml::from_str::<Table>(&text)?.mutant)
+}
+
 fn main() -> Result<()> {
     let options = Options::parse();
-    let here = Path::new(env!("CARGO_MANIFEST_DIR"));
-    let Table { mutant: mutants } = toml::from_str(&std::fs::read_to_string(here.join("mutants.toml"))?)?;
-    let scratch = Scratch::build(&here.join("../.."), &mutants)?;
+    let mutants = read_mutants()?;
+    let scratch = Scratch::build(&root(), &mutants)?;
     let failing = scratch.failing_tests("")?;
     ensure!(failing.is_empty(), "these tests fail with nothing broken, so mend them first: {failing:?}");
 

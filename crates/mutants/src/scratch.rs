@@ -12,6 +12,7 @@ use crate::graft::{self, Sources};
 
 /// Those of the simulator's test programs that answer within seconds. Seeds are run apart.
 const SUITES: [&str; 3] = ["scenarios", "schedules", "exhaustive"];
+const PROTOCOL: &str = "crates/protocol/src";
 /// Seconds after which a mutant is taken to loop for ever.
 const PATIENCE: &str = "600";
 
@@ -29,7 +30,7 @@ pub struct Catch {
 
 impl Scratch {
     pub fn build(root: &Path, mutants: &[Mutant]) -> Result<Self> {
-        let (scratch, protocol) = (root.join("target/mutants"), Path::new("crates/protocol/src"));
+        let (scratch, protocol) = (root.join("target/mutants"), Path::new(PROTOCOL));
         let mut files = Sources::new();
         for path in ["Cargo.toml", "Cargo.lock", "crates"] {
             read_tree(root, Path::new(path), &mut files)?;
@@ -129,4 +130,28 @@ fn read_tree(root: &Path, path: &Path, files: &mut Sources) -> Result<()> {
         files.insert(path.into(), text);
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Builds nothing, so a replacement that no longer compiles shows only when the mutants are run.
+    #[test]
+    fn every_mutant_fits_the_code_and_names_tests_that_exist() -> Result<()> {
+        let (root, mutants) = (crate::root(), crate::read_mutants()?);
+        let (mut protocol, mut tests) = (Sources::new(), Sources::new());
+        read_tree(&root, Path::new(PROTOCOL), &mut protocol)?;
+        read_tree(&root, Path::new("crates/sim/tests"), &mut tests)?;
+        let misfits = graft::graft(&mut protocol, &mutants);
+        assert!(misfits.is_empty(), "mend these in mutants.toml: {misfits:#?}");
+
+        let exists = |test: &str| {
+            let name = test.rsplit("::").next().unwrap_or(test);
+            tests.values().any(|code| code.contains(name))
+        };
+        let unknown = Vec::from_iter(mutants.iter().flat_map(|one| &one.tests).filter(|test| !exists(test)));
+        assert!(unknown.is_empty(), "mutants.toml names tests that are gone: {unknown:?}");
+        Ok(())
+    }
 }

@@ -56,6 +56,9 @@ pub fn open(halves: &Halves, resources: &Resources, state: &mut Replay) -> Resul
     if last == Position(0) && halves.was_used() {
         return Err(Fault::Untrusted("the journal has lost all that it held".into()));
     }
+    if state.will_trim() {
+        store.flush().map_err(store_fault)?;
+    }
     store.finish_replay().map_err(store_fault)?;
     if last > Position(0) {
         halves.note_use()?;

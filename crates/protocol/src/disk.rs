@@ -17,7 +17,7 @@ pub enum JournalWork {
     /// Write the batch as one record, which a crash keeps whole or not at all, and sync it.
     /// Ends in [`Completion::Synced`].
     Append(Position, Vec<Entry>),
-    /// From now on a replay may start at this batch. It must start exactly at this or an earlier
+    /// Once this batch is synced, a replay may start at it. It must start exactly at this or an earlier
     /// trim, or at the first batch ever written.
     Trim(Position),
 }

@@ -14,16 +14,18 @@ pub struct Replay {
     random: fastrand::Rng,
     now: Now,
     member: Option<Box<Member>>,
+    first: Option<Position>,
 }
 
 impl Replay {
     /// `seed` must be new at each start.
     pub fn new(config: Config, seed: u64, now: Now) -> Self {
-        Self { config, random: fastrand::Rng::with_seed(seed), now, member: None }
+        Self { config, random: fastrand::Rng::with_seed(seed), now, member: None, first: None }
     }
 
     /// Takes the next batch, and returns its effects, for a store whose mark is below `position`.
     pub fn batch(&mut self, position: Position, entries: Vec<Entry>) -> StoreBatch {
+        self.first.get_or_insert(position);
         let mut entries = entries.into_iter();
         let member = self.member.get_or_insert_with(|| {
             let checkpoint = entries
@@ -34,11 +36,23 @@ impl Replay {
         member.replay(position, entries)
     }
 
-    /// Every batch must by now be durable, and its effects in the store.
+    /// Whether the start will drop all that was replayed. It does if the journal was not trimmed since
+    /// the last start, so that lives which are too short for a checkpoint do not add up.
+    pub fn will_trim(&self) -> bool {
+        let last_start = self.member.as_ref().map(|member| member.context.chain.current().start);
+        last_start > self.first
+    }
+
+    /// Every batch must by now be durable, and its effects in the store. If [`Replay::will_trim`], the
+    /// store must have been flushed too.
     pub fn finish(self, now: Now) -> Node {
+        let trims = self.will_trim();
         Node(match self.member {
             Some(mut member) => {
                 member.boot(&self.config, now);
+                if trims {
+                    member.checkpoint_at_start();
+                }
                 Life::Member(member)
             }
             None => Life::Applicant(Box::new(Applicant::new(self.config, self.random, now))),

@@ -290,6 +290,11 @@ impl Script {
         self.world.tally.get(&("event", event.into())).copied().unwrap_or_default()
     }
 
+    /// Of journal, by all starts since the script began.
+    pub fn replayed_bytes(&self) -> u64 {
+        self.world.tally.get(&("replayed", "bytes")).copied().unwrap_or_default()
+    }
+
     #[track_caller]
     pub fn run_for(&mut self, length: Duration) {
         self.checked(|world| world.run_until(world.now + length));

@@ -1,17 +1,17 @@
 //! Nothing waits for a node that is away, and nothing piles up for it.
 
-use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use fastrand::Rng;
 use rustix::process::Signal;
+use tessera_protocol::Epoch;
 use tessera_protocol::map::{Map, Range};
 use tokio::time::{Instant, sleep};
 
 use super::Stage;
-use crate::cluster::{PATIENCE, eventually};
+use crate::cluster::{MOMENT, PATIENCE, eventually};
 use crate::fleet::Usage;
 use crate::operator::operate;
 
@@ -23,8 +23,8 @@ const EPOCHS_SETTLING: u64 = 400;
 const LEVEL_PERCENT: u64 = 140;
 /// A small node's journal may take this much before it goes round, however early that is.
 const JOURNAL_MIB: u64 = 32;
-/// A woken node may report an old map this often. On an idle machine that takes under five seconds.
-const STALE_REPORTS_MAX: u32 = 200;
+/// A peer may report this often before a woken node has the newest map. On an idle machine that takes under five seconds.
+const WAKING_REPORTS_MAX: u32 = 200;
 const CHANGES_PER_SECOND: u32 = 100;
 /// Requests gather in the sleeper's sockets for this long, and are the first thing that it sees.
 const AMBUSH: Duration = Duration::from_millis(200);
@@ -54,26 +54,36 @@ impl Stage<'_> {
             clients.ask_only(vec![SLEEPER]);
             sleep(AMBUSH).await;
             fleet.machines[SLEEPER].signal(Signal::CONT);
-            let (woken, stale_reports) = (Instant::now(), Cell::new(0));
-            eventually("the sleeper has the newest map", async || {
-                let epoch = cluster.nodes[SLEEPER].report().await.context("it does not answer")?.epoch;
-                stale_reports.update(|count| count + u32::from(epoch < after.epoch().0));
-                ensure!(epoch >= after.epoch().0, "it has epoch {epoch}");
-                Ok(())
-            })
-            .await?;
-            say!("woken, it had epoch {} after {:.0?}", after.epoch(), woken.elapsed());
-            let stale_reports = stale_reports.get();
-            ensure!(
-                stale_reports <= STALE_REPORTS_MAX,
-                "the sleeper reported an old map {stale_reports} times"
-            );
+            let woken = Instant::now();
+            self.watch_waking(after.epoch(), others[0]).await?;
+            say!("woken, it had epoch {} after {} ms", after.epoch(), woken.elapsed().as_millis());
             clients.ask_only(fleet.all());
             sleep(AMBUSH * 5).await;
             Ok(())
         };
         clients.work_during(story).await?;
         self.close(&clients, &fleet.all()).await
+    }
+
+    /// Waits until the sleeper has the epoch. The reports of a peer are the measure, since they slow down
+    /// with the machine, and go on whether the sleeper answers with an old map or not at all.
+    async fn watch_waking(&self, newest: Epoch, peer: usize) -> Result<()> {
+        let nodes = &self.cluster.nodes;
+        let waking = eventually("the sleeper has the newest map", async || {
+            let epoch = nodes[SLEEPER].report().await.context("it does not answer")?.epoch;
+            ensure!(epoch >= newest.0, "it has epoch {epoch}");
+            Ok(())
+        });
+        let reports = async {
+            for _ in 0..WAKING_REPORTS_MAX {
+                nodes[peer].report().await;
+                sleep(MOMENT).await;
+            }
+        };
+        tokio::select! {
+            end = waking => end,
+            () = reports => bail!("a peer reported {WAKING_REPORTS_MAX} times before the sleeper had the map"),
+        }
     }
 
     /// Fails unless what the machines use has levelled off, and generations keep being retired.

@@ -3,6 +3,9 @@
 //! A checkpoint holds everything except the records, so writing one never holds up a busy node.
 //! The journal is trimmed to it when the store has been flushed past it, and the records from before
 //! it have been forgotten, as nearly all are within a second. The few that linger are written again.
+//!
+//! That takes seconds, which a node that keeps crashing never has. So a start may take a whole
+//! checkpoint in its first batch, before the node has said anything.
 
 use super::Member;
 use crate::context::{Context, Timer};
@@ -123,6 +126,15 @@ impl Member {
         // The replicas of a range grow alike, and must not all flush their stores at once.
         context.journal.grown_bytes = context.random.usize(..=context.limits.checkpoint_bytes / 4);
         context.write(Fact::Checkpoint(Box::new(checkpoint)))
+    }
+
+    /// The store has been flushed. The boot, the checkpoint, the records and the trim share one sync, so a
+    /// crash leaves either the old journal or the new.
+    pub fn checkpoint_at_start(&mut self) {
+        let position = self.write_checkpoint();
+        self.replicas.rewrite(&mut self.context, position);
+        self.context.count(Event::Checkpoint);
+        self.context.output.journal.push(JournalWork::Trim(position));
     }
 
     pub(super) fn begin_checkpoint_if_due(&mut self) {

@@ -31,6 +31,7 @@ impl World {
         for (position, bytes) in records {
             let entries: Vec<Entry> =
                 postcard::from_bytes(&bytes).expect("entries decode as they were encoded");
+            self.count("replayed", "bytes", bytes.len() as u64);
             self.trace_entries(id, "replays", position, &entries);
             let batch = replay.batch(position, entries);
             if position > mark {
@@ -44,7 +45,11 @@ impl World {
         }
         self.machines[id].disk.synced = last;
         self.recount_votes(id, last);
-        self.machines[id].disk.store.finish_replay();
+        let store = &mut self.machines[id].disk.store;
+        if replay.will_trim() {
+            store.flush(store.batches());
+        }
+        store.finish_replay();
         Ok(Some(Drive::new(journal, self.plan.backlog_bytes)))
     }
 

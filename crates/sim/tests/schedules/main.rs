@@ -1,12 +1,15 @@
 //! Schedules that need one rule each. `mutants.toml` names the breakage that each must catch.
 
 mod bystanders;
+mod crash_loops;
 mod disks;
 mod exactness;
+mod expiry;
 mod feeding;
 mod halves;
 mod holes;
 mod hub;
+mod leaps;
 mod marks;
 mod newcomers;
 mod operators;
@@ -14,6 +17,7 @@ mod premises;
 mod recollection;
 mod regressions;
 mod rules;
+mod vouching;
 mod witnesses;
 
 use std::time::Duration;

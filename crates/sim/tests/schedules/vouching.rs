@@ -1,0 +1,62 @@
+//! What a replica must leave alone until its peers have checked its disk (R14).
+
+use tessera_protocol::map::Step;
+use tessera_protocol::report::{Condition, Event};
+
+use super::*;
+
+/// 4 replaces 1, who is away. 2 and 3 acknowledge a write in the joint step, and 3 dies. 2 returns to a disk from
+/// before the move, for which 1 vouches. With 1 and 4 it would make a quorum that lacks the write. So it
+/// must not vote in the new set until it has met 4, who knows that its disk is old.
+#[test]
+fn a_replica_votes_in_a_new_set_only_once_a_majority_of_it_has_checked_its_disk() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    cluster.run_for(ms(10));
+    let absence = cluster.isolate(&[1]);
+    cluster.run_for(ms(10));
+    cluster.back_up(2);
+    cluster.begin_move(OPERATOR, 1, 1, 4);
+    let is_joint = |cluster: &Script, machine| {
+        cluster.node(machine).map().unwrap().range(RangeId(1)).unwrap().step() == Some(Step::Joint)
+    };
+    cluster.run_until(|cluster| (2..=4).all(|machine| is_joint(cluster, machine)));
+    let no_next_step = cluster.discard_messages(|_, message| matches!(message, Message::Petition(_)));
+    let unheard = cluster.isolate(&[4]);
+    cluster.commit(2, &["k0"]);
+
+    cluster.crash(3);
+    cluster.roll_back(2);
+    cluster.run_for(ms(1));
+    let apart = cluster.isolate(&[1, 2]);
+    [absence, unheard].into_iter().for_each(|rule| cluster.lift(rule));
+    cluster.start(2);
+    cluster.run_until(|cluster| replica(cluster, 2).unwrap().condition == Condition::Current);
+    let strangers = cluster.cut(&[2], &Vec::from_iter(3..=OPERATOR));
+    cluster.lift(apart);
+    cluster.run_until(|cluster| is_joint(cluster, 1) && is_joint(cluster, 2));
+    cluster.run_for(ms(500));
+    let read = cluster.get(1, &["k0"]);
+    let reply = cluster.await_reply(read);
+    assert!(reply.is_err(), "no replica that is up has the write, and yet: {reply:?}");
+
+    cluster.start(3);
+    [strangers, no_next_step].into_iter().for_each(|rule| cluster.lift(rule));
+    cluster.run_until(|cluster| cluster.count(Event::RollbackFound) > 0);
+    cluster.finish();
+}
+
+/// 2 waits a second for 5. Its own replica cannot answer a read meanwhile, and the other three can.
+#[test]
+fn a_read_does_not_wait_for_a_replica_that_is_not_vouched_for() {
+    let mut cluster = cluster(&[&[1, 2, 3, 4, 5]]);
+    cluster.commit(1, &["k0"]);
+    cluster.isolate(&[5]);
+    cluster.crash(2);
+    cluster.start(2);
+    cluster.run_for(ms(500));
+    let read = cluster.get(2, &["k0"]);
+    let wait = cluster.await_wait(read);
+    assert!(cluster.reply(read).unwrap().is_ok() && wait < ms(10), "it took {wait:?}");
+    assert_eq!(replica(&cluster, 2).unwrap().condition, Condition::Unvouched);
+    cluster.finish();
+}

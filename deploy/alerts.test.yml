@@ -194,3 +194,22 @@ tests:
           - exp_labels: {job: tessera, instance: n1, severity: ticket}
             exp_annotations: {summary: "n1 could not trust its disk, and has started afresh"}
       - {alertname: TesseraDiskSetAside, eval_time: 70m}
+
+  - name: a halt pages at once, and a node that waits for a word after five minutes
+    interval: 1m
+    input_series:
+      - {series: 'tessera_replicas{job="tessera", instance="n1", condition="halted"}', values: 2x10}
+      - {series: 'tessera_replicas_awaiting_witnesses{job="tessera", instance="n2"}', values: 0x10}
+      - {series: 'tessera_candidate{job="tessera", instance="n2"}', values: 1x10}
+    alert_rule_test:
+      - alertname: TesseraRangeHalted
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {job: tessera, severity: page}
+            exp_annotations: {summary: "Ranges on 1 nodes may have lost writes to an old disk, and have stopped"}
+      - {alertname: TesseraNodeAwaitsOperator, eval_time: 2m}
+      - alertname: TesseraNodeAwaitsOperator
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {job: tessera, instance: n2, severity: page}
+            exp_annotations: {summary: "n2 does not vote until its disk is confirmed or given up"}

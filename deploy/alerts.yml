@@ -129,3 +129,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} could not trust its disk, and has started afresh"
+      - alert: TesseraRangeHalted
+        expr: count by (job) (tessera_replicas{condition="halted"} > 0)
+        labels: {severity: page}
+        annotations:
+          summary: "Ranges on {{ $value }} nodes may have lost writes to an old disk, and have stopped"
+      - alert: TesseraNodeAwaitsOperator
+        expr: tessera_replicas_awaiting_witnesses + tessera_candidate > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} does not vote until its disk is confirmed or given up"

@@ -145,3 +145,12 @@ In what operators do. Scripts are in `crates/sim/tests/schedules/operators.rs`.
   Guarded by `an_address_that_passes_to_another_cluster_gets_nothing`, in both clients.
 - A node that was killed every few seconds never finished a checkpoint, so each replay was longer than the last, until it no longer came up between kills.
   Found by an outside check. Guarded by `a_node_that_keeps_crashing_replays_no_more_each_time`.
+
+Giving up disks, and old ones. Scripts are in `majorities.rs` and `old_disks.rs`, and the tests on real processes in `folders.rs`.
+
+- **Lost range.** Two nodes that were started in turn on empty folders both gave up their intact disks, and said meanwhile that they were ready.
+  Found by an outside check. See [giving-up-a-disk.md](giving-up-a-disk.md).
+- A drain could shrink the system range onto nodes that had just died, after which no map could be written. Found by the same check.
+- **Money spent twice.** A folder restored from files voted while its only witness was paused, and the cluster looked healthy afterwards. Once a
+  node panicked on two decisions for one attempt. Found by an outside check. See [old-disks.md](old-disks.md).
+- A restart beside a replica that talked but could not hear took 16 s. Found by a script that times restarts.

@@ -65,6 +65,7 @@ impl From<pb::SettingsChange> for SettingsChange {
             replicas: change.replicas.map(|replicas| replicas as usize),
             copy_bytes_per_second: change.copy_bytes_per_second,
             moves_per_node: change.moves_per_node.map(|moves| moves as usize),
+            strict_restarts: change.strict_restarts,
             repair: change.repair,
             split: change.split,
             merge: change.merge,

@@ -1,4 +1,5 @@
-//! `/livez` says whether to restart the process, and `/readyz` whether to send it requests.
+//! `/livez` says whether to restart the process, and `/readyz` whether to send it requests, and to go on
+//! with a rolling restart.
 //!
 //! Neither depends on other nodes being up, so an outage never makes a supervisor restart the survivors.
 
@@ -25,6 +26,9 @@ pub async fn live(State(host): State<Host>) -> Health {
 
 pub async fn ready(State(host): State<Host>) -> Health {
     match timeout(WEDGED, host.node.report()).await {
+        Ok(report) if report.refilling => {
+            (StatusCode::SERVICE_UNAVAILABLE, "being refilled; stop no other node until this one is ready\n")
+        }
         Ok(report) if report.serving => (StatusCode::OK, "ok\n"),
         _ => (StatusCode::SERVICE_UNAVAILABLE, "not serving; `tessera status` says why\n"),
     }

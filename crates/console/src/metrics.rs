@@ -81,6 +81,7 @@ fn protocol(out: &mut Exposition, report: &Report, stuck: &[Stuck]) {
     out.gauge("tessera_record_bytes", "Memory that those records hold.").value(report.record_bytes);
 
     let conditions = [
+        ("halted", Condition::Halted),
         ("unvouched", Condition::Unvouched),
         ("unfilled", Condition::Unfilled),
         ("behind", Condition::Behind),
@@ -89,6 +90,14 @@ fn protocol(out: &mut Exposition, report: &Report, stuck: &[Stuck]) {
     let count = |condition| report.ranges.iter().filter(|range| range.condition == condition).count();
     out.gauge("tessera_replicas", "This node's replicas, by condition.")
         .by("condition", conditions.map(|(name, condition)| (name, count(condition))));
+
+    out.gauge(
+        "tessera_replicas_awaiting_witnesses",
+        "Those that wait for an absent replica to confirm this disk.",
+    )
+    .value(report.ranges.iter().filter(|range| !range.awaited.is_empty()).count());
+    out.gauge("tessera_candidate", "Whether the node has an empty disk, and waits for a place.")
+        .value(u8::from(report.candidate));
 
     let copies = || report.ranges.iter().filter_map(|range| range.copy.as_ref());
     out.gauge("tessera_copy_bytes", "Bytes so far of the copies that this node is taking.")

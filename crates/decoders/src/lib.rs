@@ -65,19 +65,22 @@ pub fn entries(bytes: &[u8]) {
 pub fn segments(mut bytes: &[u8]) {
     const NEW_FILE: u8 = 1;
     const TORN: u8 = 2;
+    /// The file's identity may be any number, so the input leaves it out.
+    const IDENTITY_AT: usize = 5 * size_of::<u64>();
     let mut files = vec![vec![]];
     while let [flags, length, rest @ ..] = bytes {
         let given;
         (given, bytes) = rest.split_at(rest.len().min(usize::from(*length)));
         let mut covered = given.to_vec();
-        covered.resize(MemoryFolder::PAGE_BYTES - size_of::<u64>(), 0);
+        covered.resize(MemoryFolder::PAGE_BYTES - 2 * size_of::<u64>(), 0);
+        covered.splice(IDENTITY_AT..IDENTITY_AT, [0; size_of::<u64>()]);
         let checksum = xxh3_64(&covered) ^ u64::from(flags & TORN);
         files.extend((flags & NEW_FILE != 0).then(Vec::new));
         files.last_mut().expect("never empty").extend(checksum.to_le_bytes().into_iter().chain(covered));
     }
     let folder = MemoryFolder::new(0);
     for (id, pages) in files.iter().enumerate() {
-        let file = folder.create(&format!("v1-{id:08}.segment")).expect("the name is new");
+        let file = folder.create(&format!("v2-{id:08}.segment")).expect("the name is new");
         file.write(0, pages).expect("the disk is sound");
     }
 

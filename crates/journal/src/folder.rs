@@ -2,8 +2,11 @@
 
 use std::fs::{self, OpenOptions};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Creations and removals may be lost in a crash, each by itself, until the folder is synced.
 pub trait Folder: Clone {
@@ -21,6 +24,8 @@ pub trait Folder: Clone {
 
 /// Any sector of a write may be lost in a crash until the file is synced.
 pub trait File {
+    /// Differs between a file and a copy of it.
+    fn identity(&self) -> io::Result<u64>;
     fn size(&self) -> io::Result<u64>;
     fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()>;
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
@@ -91,6 +96,15 @@ impl Folder for DiskFolder {
 }
 
 impl File for fs::File {
+    /// Numbers of inodes are used again, so the time of birth counts too where it is kept. Those of devices
+    /// may change with a reboot.
+    fn identity(&self) -> io::Result<u64> {
+        let metadata = self.metadata()?;
+        let born =
+            metadata.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
+        Ok(xxh3_64_with_seed(&born.as_nanos().to_le_bytes(), metadata.ino()))
+    }
+
     fn size(&self) -> io::Result<u64> {
         Ok(self.metadata()?.len())
     }

@@ -156,6 +156,11 @@ impl Folder for MemoryFolder {
 }
 
 impl File for MemoryFile {
+    /// A copy of the folder is like a snapshot of a block device.
+    fn identity(&self) -> io::Result<u64> {
+        Ok(0)
+    }
+
     fn size(&self) -> io::Result<u64> {
         Ok(self.folder.disk().file(&self.name)?.size() as u64)
     }

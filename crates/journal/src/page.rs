@@ -6,7 +6,7 @@
 //!
 //! ```text
 //! page    checksum, number, group's first page, group's end, start page, start position,
-//!         payload length (each a little-endian u64), payload, zeros
+//!         the file's identity, payload length (each a little-endian u64), payload, zeros
 //! group   the payloads of its pages, joined: any number of records
 //! record  position, length (each a little-endian u64), bytes
 //! ```
@@ -17,7 +17,7 @@ use tessera_protocol::Position;
 use xxhash_rust::xxh3::xxh3_64;
 
 const WORD_BYTES: usize = size_of::<u64>();
-pub const HEADER_BYTES: usize = 7 * WORD_BYTES;
+pub const HEADER_BYTES: usize = 8 * WORD_BYTES;
 /// No journal counts this far, and counting on from here cannot overflow.
 const NUMBER_MAX: u64 = 1 << 62;
 
@@ -38,11 +38,13 @@ pub struct Header {
     pub group: Range<u64>,
     /// Where a replay begins, once this group is durable.
     pub start: Start,
+    /// The identity of the file that the page was written into.
+    pub file: u64,
 }
 
 pub fn encode(page: &mut [u8], header: &Header, payload: &[u8]) {
-    let Header { number, group, start } = header;
-    let words = [*number, group.start, group.end, start.page, start.position.0, payload.len() as u64];
+    let Header { number, group, start, file } = header;
+    let words = [*number, group.start, group.end, start.page, start.position.0, *file, payload.len() as u64];
     let (checksum, covered) = page.split_at_mut(WORD_BYTES);
     let (head, body) = covered.split_at_mut(HEADER_BYTES - WORD_BYTES);
     head.copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
@@ -53,13 +55,13 @@ pub fn encode(page: &mut [u8], header: &Header, payload: &[u8]) {
 
 /// `None` if the page is unused, torn or damaged.
 pub fn decode(page: &[u8]) -> Option<(Header, &[u8])> {
-    let ([checksum, number, first, end, start_page, position, length], body) = split_words(page)?;
+    let ([checksum, number, first, end, start_page, position, file, length], body) = split_words(page)?;
     let sensible = (first..end).contains(&number) && start_page <= first && position > 0;
     if !sensible || end.max(position) > NUMBER_MAX || checksum != xxh3_64(&page[WORD_BYTES..]) {
         return None;
     }
     let start = Start { page: start_page, position: Position(position) };
-    Some((Header { number, group: first..end, start }, body.get(..length as usize)?))
+    Some((Header { number, group: first..end, start, file }, body.get(..length as usize)?))
 }
 
 pub fn push_record(group: &mut Vec<u8>, position: Position, record: &[u8]) {

@@ -26,6 +26,7 @@ pub struct Replay<F: Folder> {
     group: Vec<u8>,
     group_bytes_read: usize,
     next_position: Position,
+    copied: bool,
     failed: bool,
 }
 
@@ -46,6 +47,8 @@ impl<F: Folder> Replay<F> {
             return Err(Error::Corrupt(format!("two files claim page {}", pair[1].pages.start)));
         }
 
+        let copied = (newest.as_ref())
+            .is_some_and(|newest| newest.file != segments[index_of(&segments, newest.number)].identity);
         let mut reader = Reader { segments, buffer, buffered: 0..0 };
         let (start, end) = match reader.last_whole_group(newest)? {
             Some(header) => (header.start, header.group.end),
@@ -61,8 +64,15 @@ impl<F: Folder> Replay<F> {
             group: Vec::new(),
             group_bytes_read: 0,
             next_position: start.position,
+            copied,
             failed: false,
         })
+    }
+
+    /// Whether the newest page is in another file than it was written into. Every replay says so
+    /// until a record has been appended, which gives the caller the chance to write that down.
+    pub fn is_copied(&self) -> bool {
+        self.copied
     }
 
     /// Skips the records that are left, and erases all that lies beyond them: a later torn write
@@ -73,7 +83,8 @@ impl<F: Folder> Replay<F> {
         }
         while self.next_record()?.is_some() {}
 
-        let Self { folder, options, reader, blank, start, unread_pages: Range { end, .. }, .. } = self;
+        let Self { folder, options, reader, blank, start, copied, unread_pages: Range { end, .. }, .. } =
+            self;
         let next_id = reader.segments.iter().chain(&blank).map(|segment| segment.id + 1).max().unwrap_or(0);
         let (live, idle): (Vec<_>, Vec<_>) = reader
             .segments
@@ -86,7 +97,8 @@ impl<F: Folder> Replay<F> {
         }
 
         let last = Position(self.next_position.0 - 1);
-        let mut journal = Journal::resume(live, Spares::new(folder, options, next_id), start, end, last);
+        let mut journal =
+            Journal::resume(live, Spares::new(folder, options, next_id), start, end, last, copied);
         journal.seal()?;
         Ok(journal)
     }

@@ -9,12 +9,13 @@ use std::ops::Range;
 use crate::page::{self, Buffer, Header, Start};
 use crate::{Error, File, Folder};
 
-const FORMAT: &str = "v1-";
+const FORMAT: &str = "v2-";
 pub const SEGMENT_EXTENSION: &str = "segment";
 
 pub struct Segment<F: Folder> {
     pub id: u64,
     file: F::File,
+    pub identity: u64,
     /// The numbers of its pages. Those of a spare mean nothing.
     pub pages: Range<u64>,
     /// The first group that begins here.
@@ -33,7 +34,8 @@ impl<F: Folder> Segment<F> {
     /// Writes the whole file, so that later syncs have only data to carry.
     pub fn create(folder: &F, id: u64, bytes: u64) -> io::Result<Self> {
         let pages = 0..bytes.div_ceil(F::PAGE_BYTES as u64).max(1);
-        let segment = Self { id, file: folder.create(&name(id))?, pages, first_group: None };
+        let file = folder.create(&name(id))?;
+        let segment = Self { id, identity: file.identity()?, file, pages, first_group: None };
         segment.erase_from(0)?;
         folder.sync()?;
         Ok(segment)
@@ -44,7 +46,8 @@ impl<F: Folder> Segment<F> {
             let id = stem(&found).and_then(|stem| stem.strip_prefix(FORMAT)?.parse().ok());
             let id = id.ok_or_else(|| Error::UnknownFormat(found.clone()))?;
             let file = folder.open_file(&found)?;
-            Ok(Self { id, pages: 0..file.size()? / F::PAGE_BYTES as u64, file, first_group: None })
+            let pages = 0..file.size()? / F::PAGE_BYTES as u64;
+            Ok(Self { id, identity: file.identity()?, file, pages, first_group: None })
         };
         folder.list()?.into_iter().filter(|found| stem(found).is_some()).map(open).collect()
     }

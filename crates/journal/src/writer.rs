@@ -27,6 +27,8 @@ pub struct Journal<F: Folder> {
     /// The records appended since the last sync.
     group: Vec<u8>,
     buffer: Buffer,
+    /// It was opened from a copy, and has had no record since.
+    copied: bool,
     sealed: bool,
     failed: bool,
 }
@@ -43,6 +45,7 @@ impl<F: Folder> Journal<F> {
         start: Start,
         next_page: u64,
         last: Position,
+        copied: bool,
     ) -> Self {
         Self {
             segments,
@@ -54,6 +57,7 @@ impl<F: Folder> Journal<F> {
             trim_wanted: start.position,
             group: Vec::new(),
             buffer: Buffer::default(),
+            copied,
             sealed: false,
             failed: false,
         }
@@ -68,7 +72,7 @@ impl<F: Folder> Journal<F> {
     pub fn append(&mut self, position: Position, record: &[u8]) {
         assert_eq!(position, self.last.next(), "positions have no gaps");
         page::push_record(&mut self.group, position, record);
-        self.last = position;
+        (self.last, self.copied) = (position, false);
     }
 
     /// Makes replays start exactly at this record, from the first sync that finds it appended.
@@ -152,10 +156,11 @@ impl<F: Folder> Journal<F> {
 
     fn write_group(&mut self, pages: u64) -> io::Result<()> {
         let group = self.next_page..self.next_page + pages;
-        let mut header = Header { number: group.start, group: group.clone(), start: self.start };
+        let mut header = Header { number: group.start, group: group.clone(), start: self.start, file: 0 };
         let mut payloads = self.group.chunks(F::PAGE_BYTES - page::HEADER_BYTES);
         let segments = &self.segments[index_of(&self.segments, group.start)..];
         for segment in segments {
+            header.file = if self.copied { !segment.identity } else { segment.identity };
             for stride in page::strides(header.number..group.end.min(segment.pages.end)) {
                 let bytes = self.buffer.pages(stride.end - stride.start, F::PAGE_BYTES);
                 for page in bytes.chunks_mut(F::PAGE_BYTES) {

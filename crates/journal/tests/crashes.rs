@@ -134,7 +134,7 @@ fn a_failed_sync_is_final() {
 #[test]
 fn an_unknown_format_is_refused() {
     let folder = MemoryFolder::new(0);
-    folder.create("v2-00000000.segment").unwrap();
+    folder.create("v3-00000000.segment").unwrap();
     assert!(matches!(replay(&folder, Options::tiny()), Err(Error::UnknownFormat(_))));
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tessera_protocol::map::{Candidate, Change, Map, Refusal};
 use tessera_protocol::report::{Report, Stuck};
-use tessera_protocol::{Comparison, Epoch, Failure, Node, Reply, Request, Span};
+use tessera_protocol::{Comparison, Epoch, Failure, Node, Overrule, Reply, Request, Span};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use crate::inbox::{Command, Inbox};
@@ -84,6 +84,10 @@ impl Handle {
     /// Gives a candidate the map of epoch 1. False if the map does not name this candidate.
     pub async fn found(&self, map: Map) -> Result<bool, NotRunning> {
         self.call(|node| node.found(map)).await
+    }
+
+    pub async fn overrule(&self, ruling: Overrule) -> Result<(), NotRunning> {
+        self.call(move |node| node.overrule(ruling)).await
     }
 
     /// `None` once the node has a place in a cluster.

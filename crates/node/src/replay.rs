@@ -29,7 +29,7 @@ pub fn open(halves: &Halves, resources: &Resources, state: &mut Replay) -> Resul
     let segments = Shredder::new(halves.journal.clone(), SEGMENT_EXTENSION);
     segments.watch();
 
-    let journal = thread::scope(|scope| {
+    let (journal, copied) = thread::scope(|scope| {
         let (decoded, batches) = mpsc::sync_channel(BATCHES_MAX);
         let (replayed, effects) = mpsc::sync_channel(BATCHES_MAX);
         let stage = || thread::Builder::new().name("replay".into());
@@ -60,6 +60,13 @@ pub fn open(halves: &Halves, resources: &Resources, state: &mut Replay) -> Resul
         store.flush().map_err(store_fault)?;
     }
     store.finish_replay().map_err(store_fault)?;
+    if copied {
+        tracing::warn!(
+            "this data folder was copied or restored from files, so it may be old; each range waits to hear from \
+             all of its other replicas, or for `tessera node trust`"
+        );
+        state.note_copied();
+    }
     if last > Position(0) {
         halves.note_use()?;
         tracing::info!(%mark, %last, took = ?start.elapsed(), "replayed the journal");
@@ -67,12 +74,13 @@ pub fn open(halves: &Halves, resources: &Resources, state: &mut Replay) -> Resul
     Ok(Disk { journal: journal.into(), segments, store, halves: halves.clone() })
 }
 
+/// Also returns whether the journal is a copy.
 fn read(
     halves: &Halves,
     resources: &Resources,
     mark: Position,
     decoded: SyncSender<(Position, Vec<Entry>)>,
-) -> Result<Journal<DiskFolder>, Fault> {
+) -> Result<(Journal<DiskFolder>, bool), Fault> {
     let fault = |error| Fault::of_journal("opening the journal", error);
     let folder = DiskFolder::open(&halves.journal).map_err(|error| fault(error.into()))?;
     let mut records = Journal::open(folder, resources.journal.clone()).map_err(fault)?;
@@ -88,7 +96,8 @@ fn read(
         // The next stage goes away only after a fault of its own, which is reported instead.
         _ = decoded.send((position, entries));
     }
-    records.finish().map_err(fault)
+    let copied = records.is_copied();
+    Ok((records.finish().map_err(fault)?, copied))
 }
 
 fn write(store: &Store, effects: Receiver<StoreBatch>) -> Result<(), Fault> {

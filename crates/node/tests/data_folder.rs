@@ -153,7 +153,7 @@ fn a_later_format_is_refused() {
     let folder = TempDir::new().unwrap();
     let options = options(folder.path(), "a");
     fs::create_dir(&options.data_dir).unwrap();
-    fs::write(options.data_dir.join("FORMAT"), "tessera data folder, format 3\n").unwrap();
+    fs::write(options.data_dir.join("FORMAT"), "tessera data folder, format 99\n").unwrap();
     assert!(matches!(start(options), Err(Error::UnknownFormat(_))));
 }
 

@@ -7,16 +7,17 @@
 //! An operator may know of an epoch that is still on its way here. So a change is refused only once that
 //! same guard has held, with or without a delta behind it: the map that refused it was the newest.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use crate::attempt::Cells;
 use crate::context::{Context, Timer};
-use crate::map::{Change, Delta, Refusal};
+use crate::map::{Change, Delta, Range, Refusal};
 use crate::message::Message;
 use crate::{
-    Answer, Epoch, Guard, Instant, Key, NodeId, Operation, Reply, Request, Test, Ticket, Transaction, Value,
-    Verdict,
+    Answer, Epoch, Guard, Instant, Key, NodeId, Operation, Reply, Request, Span, Test, Ticket, Transaction,
+    Value, Verdict,
 };
 
 /// Holds the number of epochs after the first.
@@ -47,6 +48,9 @@ fn amendment(epoch: Epoch, delta: Option<&Delta>) -> Transaction {
 #[derive(Default)]
 pub(crate) struct Amender {
     pending: Vec<Wish>,
+    /// Those that would take a vote from some range, and until when they wait to hear from its other replicas.
+    checking: Vec<(Wish, Instant)>,
+    fitness: Fitness,
     /// Refused by the map that the submitted transaction is guarded by, which may be old.
     doubted: Vec<(Wish, Refusal)>,
     referred: Vec<Referral>,
@@ -57,6 +61,16 @@ pub(crate) struct Amender {
     /// A node that wrote epoch after epoch would always know the newest first, and shut operators at
     /// other nodes out. So its own wishes wait at least as long as its last epoch took.
     yield_until: Instant,
+}
+
+/// The nodes that have answered since they were last asked, with the spans in which they are not fit.
+#[derive(Default)]
+struct Fitness(BTreeMap<NodeId, Vec<Span>>);
+
+impl Fitness {
+    fn is_fit(&self, node: NodeId, range: &Range) -> bool {
+        self.0.get(&node).is_some_and(|unfit| !unfit.iter().any(|span| span.overlaps(&range.span)))
+    }
 }
 
 /// What the coordinator is working on.
@@ -100,12 +114,35 @@ impl Wish {
 impl Amender {
     pub fn wish(&mut self, context: &mut Context, asker: Option<Asker>, change: Change) {
         let wish = Wish { change, asker, deadline: context.now() + context.timing.request };
-        let mut known = self.pending.iter().chain(self.drafted.iter().flat_map(|(_, wishes)| wishes));
-        if self.pending.len() + self.doubted.len() >= PENDING_MAX {
+        let drafted = self.drafted.iter().flat_map(|(_, wishes)| wishes);
+        let mut known = self.pending.iter().chain(drafted).chain(self.checking.iter().map(|(wish, _)| wish));
+        if self.pending.len() + self.checking.len() + self.doubted.len() >= PENDING_MAX {
             wish.answer(context, Err(Refusal::Unknown));
         } else if asker.is_some() || !known.any(|other| other.change == wish.change) {
-            self.pending.push(wish);
+            self.check(context, wish);
         }
+    }
+
+    fn check(&mut self, context: &mut Context, wish: Wish) {
+        let guarantors = context.map.guarantors(&wish.change);
+        if guarantors.is_empty() {
+            return self.pending.push(wish);
+        }
+        for node in guarantors {
+            self.fitness.0.remove(&node);
+            context.send(node, Message::AskFitness);
+            context.suspect(node);
+        }
+        let until = context.now() + context.timing.straggler;
+        self.checking.push((wish, until));
+        context.wake(until, Timer::Amend);
+    }
+
+    pub fn on_fitness(&mut self, context: &Context, node: NodeId, unfit: Vec<Span>) {
+        self.fitness.0.insert(node, unfit);
+        let is_fit = |node, range: &Range| self.fitness.is_fit(node, range);
+        let passes = |(wish, _): &mut (Wish, _)| context.map.check_majorities(&wish.change, &is_fit).is_ok();
+        self.pending.extend(self.checking.extract_if(.., passes).map(|(wish, _)| wish));
     }
 
     pub fn refer(&mut self, context: &mut Context, writer: NodeId, ticket: Ticket, change: Change) {
@@ -124,8 +161,9 @@ impl Amender {
         }
     }
 
-    /// Gives up the referrals that were due by then.
+    /// Stops waiting for the answers that were due by then.
     pub fn expire(&mut self, context: &mut Context, time: Instant) {
+        self.pending.extend(self.checking.extract_if(.., |(_, until)| *until <= time).map(|(wish, _)| wish));
         let overdue = self.referred.extract_if(.., |referral| referral.deadline <= time);
         context.output.changes.extend(overdue.map(|referral| (referral.ticket, Err(Refusal::Unknown))));
     }
@@ -162,7 +200,9 @@ impl Amender {
     }
 
     fn draft(&mut self, context: &Context) {
-        let (delta, results) = context.map.draft(self.pending.iter().map(|wish| &wish.change));
+        let changes = self.pending.iter().map(|wish| &wish.change);
+        let (delta, results) =
+            context.map.draft_knowing(changes, &|node, range| self.fitness.is_fit(node, range));
         let mut wishes = Vec::new();
         for (wish, result) in self.pending.drain(..).zip(results) {
             match result {
@@ -216,7 +256,7 @@ impl Amender {
     /// Answers every wish, for a node that is ending.
     pub fn abandon(&mut self, context: &mut Context) {
         self.on_epoch(context, None);
-        self.expire(context, context.now() + context.timing.request);
+        self.expire(context, Instant(u64::MAX));
         self.pending.extend(self.doubted.drain(..).map(|(wish, _)| wish));
         self.pending.drain(..).for_each(|wish| wish.answer(context, Err(Refusal::Unknown)));
     }

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::map::Settings;
 use crate::{BootId, NodeId, Position};
 
 /// A peer whose memory is older than this many boots has nothing to check it against.
@@ -49,6 +50,22 @@ impl Restarts {
     }
 }
 
+/// How far a starting node trusts its own disk.
+#[derive(Default)]
+pub struct Trust {
+    /// Its files are not those that it wrote, so they may be a backup's.
+    pub copied: bool,
+    /// An operator has said that it is not old.
+    pub overruled: bool,
+}
+
+impl Trust {
+    /// Whether its replicas may vote without having heard from every other holder.
+    pub fn excuses_the_absent(&self, settings: &Settings) -> bool {
+        self.overruled || !(self.copied || settings.strict_restarts)
+    }
+}
+
 /// A node's latest boots, oldest first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Chain(Vec<Boot>);
@@ -67,6 +84,12 @@ impl Chain {
 
     pub fn current(&self) -> Boot {
         *self.0.last().expect("a member has booted")
+    }
+
+    /// The first boot that is known to have come after the loss of a point that the chain does not contain.
+    pub fn first_after_losing(&self, sighting: Sighting) -> u64 {
+        let is_ours = self.0.iter().any(|boot| (boot.number, boot.id) == (sighting.number, sighting.boot));
+        (sighting.number + u64::from(is_ours)).min(self.current().number)
     }
 
     pub fn contains(&self, sighting: Sighting) -> bool {

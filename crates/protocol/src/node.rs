@@ -6,7 +6,9 @@ use crate::journal::Fact;
 use crate::map::{Address, Candidate, Change, Map, Refusal};
 use crate::member::Member;
 use crate::report::{Report, Stuck};
-use crate::{Config, Entry, Envelope, Failure, Instant, Now, Output, Position, Request, Span, Ticket};
+use crate::{
+    Config, Entry, Envelope, Failure, Instant, Now, Output, Position, RangeId, Request, Span, Ticket,
+};
 
 /// Rebuilds a node from its journal. An empty journal makes a candidate.
 pub struct Replay {
@@ -15,12 +17,18 @@ pub struct Replay {
     now: Now,
     member: Option<Box<Member>>,
     first: Option<Position>,
+    copied: bool,
 }
 
 impl Replay {
     /// `seed` must be new at each start.
     pub fn new(config: Config, seed: u64, now: Now) -> Self {
-        Self { config, random: fastrand::Rng::with_seed(seed), now, member: None, first: None }
+        Self { config, random: fastrand::Rng::with_seed(seed), now, member: None, first: None, copied: false }
+    }
+
+    /// The journal's files are not those that the node wrote, so it must hear from every witness (R14).
+    pub fn note_copied(&mut self) {
+        self.copied = true;
     }
 
     /// Takes the next batch, and returns its effects, for a store whose mark is below `position`.
@@ -50,6 +58,9 @@ impl Replay {
         Node(match self.member {
             Some(mut member) => {
                 member.boot(&self.config, now);
+                if self.copied {
+                    member.note_copied(true);
+                }
                 if trims {
                     member.checkpoint_at_start();
                 }
@@ -62,6 +73,15 @@ impl Replay {
 
 /// One node. A *turn* is [`Node::set_time`], any number of inputs, and [`Node::poll`].
 pub struct Node(Life);
+
+/// An operator's word to one node. It is no change of the map, since the system range may be what waits for it.
+#[derive(Clone, Copy, Debug)]
+pub enum Overrule {
+    /// The disk is not old, so the witnesses that are absent need not be waited for.
+    TrustDisk,
+    /// The halted range goes on, whatever it has lost.
+    Resume(RangeId),
+}
 
 enum Life {
     Applicant(Box<Applicant>),
@@ -131,6 +151,12 @@ impl Node {
         }
     }
 
+    pub fn overrule(&mut self, ruling: Overrule) {
+        if let Life::Member(member) = &mut self.0 {
+            member.overrule(ruling);
+        }
+    }
+
     pub fn complete(&mut self, completion: Completion) {
         if let Life::Member(member) = &mut self.0 {
             member.complete(completion);
@@ -171,7 +197,7 @@ impl Node {
 
     /// Takes time in proportion to the ranges held.
     pub fn report(&self) -> Report {
-        self.member().map(Member::report).unwrap_or_default()
+        self.member().map_or_else(|| Report { candidate: true, ..Report::default() }, Member::report)
     }
 
     /// The oldest unfinished attempts, at most `limit`.

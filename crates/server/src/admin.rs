@@ -8,9 +8,10 @@ mod routing;
 use std::time::Duration;
 
 use tessera_access::Privilege;
-use tessera_api::{MeantCluster, decode_first_map, encode_map, pb, status_of_refusal};
+use tessera_api::{Invalid, MeantCluster, decode_first_map, encode_map, pb, status_of_refusal};
 use tessera_node::{Handle, NotRunning};
 use tessera_protocol::map::{Map, Profile};
+use tessera_protocol::{Overrule, RangeId};
 use tokio_util::sync::CancellationToken;
 use tonic::{Request, Response, Status};
 
@@ -133,6 +134,25 @@ impl pb::admin_server::Admin for AdminService {
     async fn compare(&self, request: Request<pb::CompareRequest>) -> Answer<pb::CompareResponse> {
         self.require(Privilege::Administer, &request)?;
         compare::page(&self.node, request.get_ref()).await.map(Response::new)
+    }
+
+    async fn overrule(&self, request: Request<pb::OverruleRequest>) -> Answer<pb::OverruleResponse> {
+        use pb::overrule_request::Ruling;
+        let (words, ruling) = match &request.get_ref().ruling {
+            Some(Ruling::TrustDisk(name)) if *name == self.profile.name => {
+                (format!("node trust {name}"), Overrule::TrustDisk)
+            }
+            Some(Ruling::Resume(range)) => {
+                (format!("range resume {range}"), Overrule::Resume(RangeId(*range)))
+            }
+            _ => return Err(Invalid::new("ruling", "must name a range, or this node").into()),
+        };
+        let work = async {
+            self.check_cluster(&request)?;
+            self.node.overrule(ruling).await.map_err(not_running)?;
+            Ok(Response::new(pb::OverruleResponse {}))
+        };
+        Caller::of(&request).administer(&words, &self.node, work).await
     }
 
     async fn change(&self, request: Request<pb::ChangeRequest>) -> Answer<pb::ChangeResponse> {

@@ -201,9 +201,11 @@ impl Findings {
         self.failures.values().map(|failures| failures.seeds.len()).sum()
     }
 
-    /// The paths of the protocol that no seed took.
+    /// The paths of the protocol that no seed took, though it might have within the promises.
     pub fn unreached(&self) -> Vec<Event> {
-        Event::iter().filter(|&event| !self.tally.contains_key(&("event", event.into()))).collect()
+        let expected =
+            Event::iter().filter(|event| ![Event::RangeHalted, Event::Contradiction].contains(event));
+        expected.filter(|&event| !self.tally.contains_key(&("event", event.into()))).collect()
     }
 }
 

@@ -7,7 +7,7 @@ use fastrand::Rng;
 use tessera_protocol::disk::Completion;
 use tessera_protocol::map::{Address, Change, Map};
 use tessera_protocol::report::{Condition, Report};
-use tessera_protocol::{Instant, Node, NodeId, Now, RangeId, Request, Span, Ticket, Timestamp};
+use tessera_protocol::{Instant, Node, NodeId, Now, Overrule, RangeId, Request, Span, Ticket, Timestamp};
 
 use crate::dice::Dice;
 use crate::disk::{Disk, Drive, Lane};
@@ -22,6 +22,7 @@ pub enum Input {
     Request(Ticket, Request),
     Change(Ticket, Box<Change>),
     Compare(Span),
+    Overrule(Overrule),
     Done(Completion),
     Found(Box<Map>),
 }
@@ -36,6 +37,8 @@ pub struct Machine {
     pub disk: Disk,
     /// A copy of the disk as an earlier process left it.
     pub backup: Option<Disk>,
+    /// Its next start finds that its files are copies.
+    pub copied: bool,
     /// The node that was last seen running on this disk.
     pub node: Option<NodeId>,
     /// Nanoseconds by which its wall clock is always ahead, and by which it has jumped.
@@ -72,6 +75,7 @@ impl Machine {
             process: None,
             disk: Disk::new(rng),
             backup: None,
+            copied: false,
             node: None,
             skew: rng.i64(-skew_max..=skew_max) * i64::from(plan.has(Fault::Skew)),
             jump: 0,

@@ -196,6 +196,7 @@ impl Plan {
                 },
                 copy_bytes_per_second: rng.one_of(&[100_000, 1 << 20, 256 << 20]),
                 moves_per_node: rng.usize(1..=4),
+                strict_restarts: seed % 8 == 7,
                 autopilot: draw_autopilot(seed, &timing),
             },
             limits: if has(Fault::TinyLimits) { tiny } else { Limits::default() },

@@ -9,13 +9,14 @@ use tessera_protocol::map::{Change, Map, Reason};
 use tessera_protocol::message::Message;
 use tessera_protocol::report::{Event, Report};
 use tessera_protocol::{
-    Answer, Key, Node, NodeId, Operation, RangeId, Reply, Request, RequestId, Transaction, Uuid, Value,
-    Verdict,
+    Answer, Key, Node, NodeId, Operation, Overrule, RangeId, Reply, Request, RequestId, Transaction, Uuid,
+    Value, Verdict,
 };
 
 use crate::breach::Checked;
 use crate::disk::Lane;
 use crate::id::MachineId;
+use crate::machine::Input;
 use crate::network::{Parcel, RuleId, Target, share};
 use crate::plan::Plan;
 use crate::time::{WALL_ORIGIN, ms};
@@ -135,6 +136,10 @@ impl Script {
         self.world.propose_at(MachineId(machine), change);
     }
 
+    pub fn overrule(&mut self, machine: u32, ruling: Overrule) {
+        self.world.give(MachineId(machine), Input::Overrule(ruling));
+    }
+
     /// Proposes a move, and waits until it has begun.
     #[track_caller]
     pub fn begin_move(&mut self, machine: u32, range: u64, from: u32, to: u32) {
@@ -220,6 +225,13 @@ impl Script {
         self.world.wipe(MachineId(machine));
     }
 
+    /// The same, but keeps its backup.
+    pub fn swap_in_empty_disk(&mut self, machine: u32) {
+        let backup = self.world.machines[MachineId(machine)].backup.take();
+        self.wipe(machine);
+        self.world.machines[MachineId(machine)].backup = backup;
+    }
+
     /// Copies the disk of a machine, as a power cut at this moment might leave it.
     pub fn back_up(&mut self, machine: u32) {
         let machine = &mut self.world.machines[MachineId(machine)];
@@ -234,6 +246,13 @@ impl Script {
         self.crash(machine);
         let machine = &mut self.world.machines[MachineId(machine)];
         machine.disk = machine.backup.take().expect("the machine was backed up").suspect();
+    }
+
+    /// The same, from copies of its files and not from a snapshot of the device.
+    #[track_caller]
+    pub fn restore_files(&mut self, machine: u32) {
+        self.roll_back(machine);
+        self.world.machines[MachineId(machine)].copied = true;
     }
 
     /// Starts a machine that is down, or the spare one that follows the founders.

@@ -13,6 +13,7 @@ use tessera_api::{name_of, pb};
 use tessera_protocol::map::{Map, Range};
 use tessera_protocol::{NodeId, RangeId};
 
+use crate::alarms::alarms;
 use crate::cluster::{Cluster, Reports};
 use crate::common::Common;
 use crate::output::{escape, roughly, some_of};
@@ -71,7 +72,9 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
     let moves: Vec<_> = ranges().filter_map(|range| Progress::of(map, range, Some(&reports))).collect();
     let attempts = attempts(map, stuck, &args);
 
+    let alarms = alarms(map, &reports);
     let sections = [
+        section("Alarms", &alarms),
         section("Nodes", &nodes),
         section("Ranges", &replicas),
         section("Moves", &moves),
@@ -79,7 +82,7 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
     ];
     let text = sections.into_iter().flatten().reduce(|text, section| format!("{text}\n\n{section}"));
     common.print(
-        json!({"epoch": map.epoch(), "nodes": nodes, "ranges": replicas, "moves": moves, "attempts": attempts}),
+        json!({"epoch": map.epoch(), "alarms": alarms, "nodes": nodes, "ranges": replicas, "moves": moves, "attempts": attempts}),
         text.as_deref().unwrap_or("Nothing is waiting: every node serves, no range moves, no attempt is stuck."),
     );
     Ok(())
@@ -113,6 +116,7 @@ fn range_trouble(map: &Map, range: &Range, reports: &Reports) -> Vec<String> {
     }
     for holder in range.holders().into_iter().filter(|&holder| Some(holder) != range.newcomer()) {
         let state = match condition(holder) {
+            Some(pb::Condition::Halted) => "has halted",
             Some(pb::Condition::Unvouched) => "waits for its peers to vouch for its disk",
             Some(pb::Condition::Unfilled) => "needs a copy",
             Some(pb::Condition::Behind) => "is catching up",

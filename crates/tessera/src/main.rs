@@ -1,5 +1,6 @@
 //! The `tessera` command. Each subcommand has a module with its `Args` and its `run`.
 
+mod alarms;
 mod bench;
 mod cert;
 mod certificate;

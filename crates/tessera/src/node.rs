@@ -13,6 +13,7 @@ use tessera_protocol::map::{Map, Range, Standing};
 use tessera_protocol::placement::drain_plan;
 use tessera_protocol::{NodeId, RangeId};
 
+use crate::alarms;
 use crate::cluster::Cluster;
 use crate::common::Common;
 use crate::dev::Folder;
@@ -49,6 +50,22 @@ pub enum Command {
     /// Under TLS, no certificate with its name is ever accepted again.
     #[command(after_help = "Example:\n  tessera node remove n2")]
     Remove { name: String },
+    /// Give a node's disk up for good, so that its replicas are replaced from the others
+    ///
+    /// A node on an empty folder does this by itself, once no range needs its old disk for a majority.
+    #[command(after_help = "Example:\n  tessera node disown n2")]
+    Disown {
+        name: String,
+        /// Do it though a range needs the disk. That range never serves again unless its other replicas return
+        #[arg(long)]
+        force: bool,
+    },
+    /// Tell a node that its disk is not old, so that it stops waiting for replicas that are absent
+    ///
+    /// A node waits for all of them if its folder was copied, or restarts are strict. If the disk is old
+    /// after all, writes that only it and the absent replicas had are lost.
+    #[command(after_help = "Example:\n  tessera node trust n2")]
+    Trust { name: String },
 }
 
 pub async fn run(command: Command, common: &Common) -> Result<()> {
@@ -58,6 +75,8 @@ pub async fn run(command: Command, common: &Common) -> Result<()> {
         Command::Drain { name, dry_run: true, .. } => rehearse(&open().await?, &name, common),
         Command::Drain { name, cancel: true, .. } => call_off(&mut open().await?, &name, common).await,
         Command::Drain { name, .. } => drain(&mut open().await?, &name, common).await,
+        Command::Disown { name, force } => alarms::disown(&mut open().await?, &name, force, common).await,
+        Command::Trust { name } => alarms::trust(&open().await?, &name, common).await,
         Command::Remove { name } => remove(&mut open().await?, &name, common).await,
     }
 }

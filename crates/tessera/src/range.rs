@@ -13,6 +13,7 @@ use tessera_api::{name_of, pb};
 use tessera_protocol::map::{self, Map, Range, Reason, Refusal, Step};
 use tessera_protocol::{Key, NodeId, RangeId};
 
+use crate::alarms;
 use crate::cluster::Cluster;
 use crate::common::Common;
 use crate::exit::Exit;
@@ -47,6 +48,9 @@ pub enum Command {
     /// Turn a range's move back
     #[command(after_help = "Example:\n  tessera range cancel 3")]
     Cancel { id: u64 },
+    /// Have a halted range serve again, whatever it has lost
+    #[command(after_help = "Example:\n  tessera range resume 3")]
+    Resume { id: u64 },
 }
 
 pub async fn run(command: Command, common: &Common) -> Result<()> {
@@ -67,6 +71,7 @@ pub async fn run(command: Command, common: &Common) -> Result<()> {
             let absorbed = merge(cluster, &range).await?;
             (range.span.start, format!("merged with range {absorbed}"))
         }
+        Command::Resume { id } => return alarms::resume(cluster, RangeId(id), common).await,
         Command::Cancel { id } => {
             let range = cluster.range(RangeId(id))?;
             cancel(cluster, &range).await?;

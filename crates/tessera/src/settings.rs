@@ -28,6 +28,9 @@ pub struct Args {
     /// Moves that the cluster starts by itself towards one node, at once
     #[arg(long, value_name = "MOVES")]
     moves_per_node: Option<u32>,
+    /// Have a node that starts wait for every other replica, for disks that may be restored from snapshots
+    #[arg(long, value_name = "BOOL")]
+    strict_restarts: Option<bool>,
     #[command(flatten)]
     autopilot: AutopilotArgs,
 }
@@ -116,6 +119,7 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
         replicas: args.replicas,
         copy_bytes_per_second: args.copy_rate.map(|rate| rate.as_u64()),
         moves_per_node: args.moves_per_node,
+        strict_restarts: args.strict_restarts,
         ..args.autopilot.change()
     };
     if change != pb::SettingsChange::default() {
@@ -130,6 +134,7 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
             "replicas": settings.replicas,
             "copy_bytes_per_second": settings.copy_bytes_per_second,
             "moves_per_node": settings.moves_per_node,
+            "strict_restarts": settings.strict_restarts,
             "retention_seconds": settings.retention.as_secs(),
             "repair": autopilot.repair,
             "split": autopilot.split,
@@ -142,10 +147,12 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
             "ranges_per_node_min": autopilot.ranges_per_node_min,
         }),
         format_args!(
-            "replicas\t{}\ncopy-rate\t{}/s\nmoves-per-node\t{}\nretention\t{} (fixed at `tessera init`)\n{}",
+            "replicas\t{}\ncopy-rate\t{}/s\nmoves-per-node\t{}\nstrict-restarts\t{}\n\
+             retention\t{} (fixed at `tessera init`)\n{}",
             settings.replicas,
             ByteSize(settings.copy_bytes_per_second),
             settings.moves_per_node,
+            settings.strict_restarts,
             format_duration(settings.retention),
             describe(autopilot),
         ),

@@ -10,6 +10,7 @@ use tessera_protocol::map::{Health, Map, Member, Profile, Range, Standing};
 use tessera_protocol::{Epoch, RangeId};
 
 use self::autopilot::AutopilotStatus;
+use crate::alarms::alarms;
 use crate::certificate;
 use crate::cluster::{Cluster, Reports, Strangers};
 use crate::common::Common;
@@ -39,6 +40,9 @@ struct Status {
     cluster: String,
     epoch: Epoch,
     map_hash: String,
+    /// What waits for an operator.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    alarms: Vec<String>,
     nodes: Vec<NodeStatus>,
     ranges: Vec<RangeStatus>,
     moves: Vec<Progress>,
@@ -92,6 +96,7 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
         cluster: format!("{:016x}", map.cluster().0),
         epoch: map.epoch(),
         map_hash: format!("{:016x}", map.hash()),
+        alarms: reports.map(|reports| alarms(map, reports)).unwrap_or_default(),
         nodes: cluster.present().map(|member| NodeStatus::of(map, member, reports, &strangers)).collect(),
         ranges: map.ranges().map(|range| RangeStatus::of(map, range)).collect(),
         moves: map.ranges().filter_map(|range| Progress::of(map, range, reports)).collect(),
@@ -156,6 +161,8 @@ impl NodeStatus {
                 Health::Down => Some("down"),
             },
             health: report.map(|report| match report {
+                Some(report) if report.candidate => "empty",
+                Some(report) if report.refilling => "refilling",
                 Some(report) if report.serving => "serving",
                 Some(_) => "starting",
                 None if strangers.contains_key(&member.id) => "stranger",
@@ -210,8 +217,9 @@ impl Status {
             let moving = if range.moving { "  moving" } else { "" };
             (format!("{}\t{start}\t{}{moving}", range.id, range.replicas.join(" ")), range.moving)
         });
+        let alarms: String = self.alarms.iter().map(|alarm| format!("ALARM: {alarm}\n")).collect();
         let mut sections = vec![
-            format!("{summary}\n{}", self.autopilot),
+            format!("{summary}\n{alarms}{}", self.autopilot),
             table("node", "NODE\tZONE\tADDRESS\tSTATE\tHEALTH\tRANGES\tDATA\tMEMORY", nodes, all),
             table("range", "RANGE\tFIRST KEY\tREPLICAS", ranges, all),
         ];

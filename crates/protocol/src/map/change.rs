@@ -1,6 +1,7 @@
 //! Every way in which the map can change.
 
 mod findings;
+mod majority;
 mod members;
 mod ranges;
 
@@ -8,6 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use self::majority::IsFit;
 use super::{
     Candidate, Delta, Edit, Gauge, Health, Labels, Map, Member, Move, Range, Reason, SettingsChange,
     Standing, Step, Usage,
@@ -26,7 +28,7 @@ pub enum Change {
     /// A joining node has its share. Unlike `Activate`, this cannot undo a drain by arriving late.
     Joined(NodeId),
     Drain(NodeId),
-    /// Declares a member's disk untrustworthy. Its process discards it and joins again.
+    /// An operator gives a member's disk up, though a range may need it. Its process sets it aside and joins again.
     Disown(NodeId),
     /// Forgets a node that holds nothing.
     Remove(NodeId),
@@ -116,15 +118,23 @@ impl Map {
     }
 
     /// Drafts the next epoch from as many of the changes as are allowed, in order.
-    /// There is no delta if all are refused.
+    /// There is no delta if all are refused. It takes every replica that has its disk to be fit.
     pub fn draft<'a>(
         &self,
         changes: impl IntoIterator<Item = &'a Change>,
     ) -> (Option<Delta>, Vec<Result<(), Refusal>>) {
+        self.draft_knowing(changes, &|_, _| true)
+    }
+
+    pub(crate) fn draft_knowing<'a>(
+        &self,
+        changes: impl IntoIterator<Item = &'a Change>,
+        is_fit: IsFit,
+    ) -> (Option<Delta>, Vec<Result<(), Refusal>>) {
         let mut draft = Draft { map: self.clone(), edits: vec![], published: self.header.last_generation };
         draft.map.header.epoch = self.epoch().next();
         draft.map.header.parent = self.hash();
-        let results: Vec<_> = changes.into_iter().map(|change| draft.make(change)).collect();
+        let results: Vec<_> = changes.into_iter().map(|change| draft.make(change, is_fit)).collect();
         let delta = Delta { header: draft.map.header, edits: draft.edits };
         (results.iter().any(Result::is_ok).then_some(delta), results)
     }
@@ -139,13 +149,14 @@ struct Draft {
 }
 
 impl Draft {
-    fn make(&mut self, change: &Change) -> Result<(), Refusal> {
+    fn make(&mut self, change: &Change, is_fit: IsFit) -> Result<(), Refusal> {
+        self.map.check_majorities(change, is_fit)?;
         match *change {
             Change::Join { ref candidate, vacancy } => self.join(candidate, vacancy),
             Change::Activate(node) => self.set_standing(node, Standing::Active),
             Change::Joined(node) => self.joined(node),
             Change::Drain(node) => self.drain(node),
-            Change::Disown(node) => self.set_standing(node, Standing::Lost),
+            Change::Disown(node) | Change::Condemn(node) => self.set_standing(node, Standing::Lost),
             Change::Remove(node) => self.remove(node),
             Change::Move { range, from, to, reason } => {
                 self.begin_move(range, Move { from, to, since: self.map.epoch(), reason, turned_back: false })
@@ -163,7 +174,6 @@ impl Draft {
             Change::Filling(node, filling) => self.set_filling(node, filling),
             Change::Relabel(node, ref labels) => self.relabel(node, labels),
             Change::Separated(since) => self.separated(since),
-            Change::Condemn(node) => self.condemn(node),
         }
     }
 

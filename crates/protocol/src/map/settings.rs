@@ -18,6 +18,8 @@ pub struct Settings {
     pub copy_bytes_per_second: u64,
     /// Moves that the cluster starts by itself with one node as their newcomer, at once.
     pub moves_per_node: usize,
+    /// Every start waits for every other holder, as one from a copied disk does.
+    pub strict_restarts: bool,
     pub autopilot: Autopilot,
 }
 
@@ -29,6 +31,7 @@ impl Default for Settings {
             development: false,
             copy_bytes_per_second: 256 << 20,
             moves_per_node: 4,
+            strict_restarts: false,
             autopilot: Autopilot::OFF,
         }
     }
@@ -41,6 +44,7 @@ pub struct SettingsChange {
     pub replicas: Option<usize>,
     pub copy_bytes_per_second: Option<u64>,
     pub moves_per_node: Option<usize>,
+    pub strict_restarts: Option<bool>,
     pub repair: Option<bool>,
     pub split: Option<bool>,
     pub merge: Option<bool>,
@@ -60,6 +64,7 @@ impl SettingsChange {
             development: now.development,
             copy_bytes_per_second: self.copy_bytes_per_second.unwrap_or(now.copy_bytes_per_second),
             moves_per_node: self.moves_per_node.unwrap_or(now.moves_per_node),
+            strict_restarts: self.strict_restarts.unwrap_or(now.strict_restarts),
             autopilot: self.autopilot(now.autopilot),
         }
     }

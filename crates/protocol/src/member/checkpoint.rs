@@ -43,9 +43,10 @@ impl Member {
 
     /// The start of a replay.
     pub fn from_checkpoint(config: &Config, checkpoint: Checkpoint, random: fastrand::Rng, now: Now) -> Self {
-        let Checkpoint { me, chain, map, sightings, restarts, ranges } = checkpoint;
+        let Checkpoint { me, chain, copied, map, sightings, restarts, ranges } = checkpoint;
         let mut member = Self::new(Context::new(config, me, map, random, now));
         (member.context.chain, member.boots.restarts) = (chain, restarts);
+        member.context.trust.copied = copied;
         member.replicas.follow_map(&mut member.context, true);
         let ranges = ranges.into_iter().map(|(range, durable)| Fact::Range(range, Box::new(durable)));
         let sightings = sightings.into_iter().map(|(node, sighting)| Fact::Sighted(node, sighting));
@@ -69,6 +70,7 @@ impl Member {
         match fact {
             Fact::Checkpoint(_) => {}
             Fact::Booted(boot) => context.chain.push(boot),
+            Fact::Copied(copied) => context.trust.copied = copied,
             Fact::Sighted(node, sighting) => {
                 let address = context.map.member(node).map(|member| member.profile.peer_address.clone());
                 let link = context
@@ -118,6 +120,7 @@ impl Member {
         let checkpoint = Checkpoint {
             me: context.me,
             chain: context.chain.clone(),
+            copied: context.trust.copied,
             map: context.map.clone(),
             sightings: sightings.collect(),
             restarts: self.boots.restarts.clone(),

@@ -268,7 +268,7 @@ impl Replica {
     /// Applies what another replica has, unless this one has too.
     pub(super) fn replay_effect(&mut self, context: &mut Context, effect: Effect) {
         let (id, at) = (effect.id, effect.at);
-        if self.range.generation(id.generation).is_some() && self.reopen(context, id) {
+        if self.range.generation(id.generation).is_some() && self.reopen(context, &effect) {
             self.vote_above(at);
             let slots: Vec<_> = effect.cells.iter().map(|(cell, _)| self.slots.pin(cell.clone())).collect();
             self.apply(context, effect, &slots);

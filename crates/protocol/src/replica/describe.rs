@@ -13,6 +13,7 @@ const KEYS_MAX: usize = 8;
 impl Replica {
     pub(super) fn report(&self, context: &Context) -> RangeReport {
         let condition = match self {
+            _ if self.is_halted() => Condition::Halted,
             Replica { vouched: false, .. } => Condition::Unvouched,
             Replica { filled: false, .. } => Condition::Unfilled,
             _ if !self.is_current() => Condition::Behind,
@@ -22,6 +23,7 @@ impl Replica {
             range: self.range.id,
             condition,
             filled_half: self.filled_half,
+            awaited: self.awaited_witnesses(context),
             records: self.records.len(),
             applied: self.applied_count,
             copy: self.taking.progress(context.now()),

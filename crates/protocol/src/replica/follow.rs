@@ -122,6 +122,7 @@ impl Replica {
             heir.progress.join(&old.progress, &range);
             heir.backlog.inherit(&old.backlog);
             heir.fences.extend(old.fences.iter().filter(|(id, _)| range.generation(**id).is_some()));
+            heir.went_without = heir.went_without.max(old.went_without);
             heir.highest = heir.highest.max(old.highest);
             heir.highest_witnessed = heir.highest_witnessed.max(old.highest_witnessed);
             heir.scanned = heir.scanned.max(old.scanned);

@@ -177,7 +177,8 @@ impl Replica {
         self.recollection = Some(recollection);
     }
 
-    /// It waits for ever for a majority of each of its sets, and for every holder that is up. The rest get a while.
+    /// It waits for ever for a majority of each of its sets, and for every holder that is up. The rest get a while,
+    /// unless there is reason to be strict.
     fn has_heard_enough(&self, context: &Context, recollection: &Recollection, has_majority: bool) -> bool {
         let Heard { from, answers, .. } = &recollection.heard;
         let has_answered = |node| node == context.me || from.contains(&node);
@@ -191,10 +192,19 @@ impl Replica {
             return true;
         }
         let is_excused = |node| {
-            recollection.waited >= context.timing.straggler && context.is_down(node)
-                || !context.map.is_present(node)
+            let is_gone = recollection.waited >= context.timing.straggler && context.is_down(node)
+                || !context.map.is_present(node);
+            is_gone && context.trust.excuses_the_absent(context.map.settings())
         };
         has_majority && self.holders.iter().all(|&node| has_answered(node) || is_excused(node))
+    }
+
+    /// The holders that it would have stopped waiting for by now, if it were not strict.
+    pub(super) fn awaited_witnesses(&self, context: &Context) -> Vec<NodeId> {
+        let strict = !context.trust.excuses_the_absent(context.map.settings());
+        let Some(recollection) = self.recollection.as_ref().filter(|_| strict) else { return vec![] };
+        let is_absent = |node: &NodeId| !recollection.heard.from.contains(node) && context.is_down(*node);
+        self.others(context).into_iter().filter(is_absent).collect()
     }
 
     fn has_heard_a_majority(&self, context: &Context, heard: &Heard) -> bool {
@@ -290,6 +300,10 @@ impl Replica {
     /// Votes go first, since promises and fences forbid them.
     fn adopt(&mut self, context: &mut Context, recollection: Recollection) {
         let heard = &recollection.heard;
+        let votes = self.range.generations().any(|open| open.has_voter(context.me));
+        if votes && self.others(context).iter().any(|node| !heard.from.contains(node)) {
+            self.went_without = Some(context.chain.current().number);
+        }
         for (&id, stances) in &heard.stances {
             if let Some(share) = self.body(heard, id).filter(|_| self.owes_vote(id, stances)) {
                 context.count(Event::VoteRecollected);

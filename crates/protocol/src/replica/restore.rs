@@ -18,6 +18,7 @@ impl Replica {
             fences: self.fences.clone(),
             progress: self.progress.clone(),
             legacy: self.recollection.as_ref().map(|recollection| recollection.legacy.clone()),
+            went_without: self.went_without,
         }
     }
 
@@ -30,7 +31,8 @@ impl Replica {
     pub(super) fn restore(&mut self, context: &mut Context, position: Position, fact: Fact) {
         let (id, at) = match fact {
             Fact::Range(_, durable) => {
-                let Durable { filled, filled_half, fences, progress, legacy } = *durable;
+                let Durable { filled, filled_half, fences, progress, legacy, went_without } = *durable;
+                self.went_without = went_without;
                 (self.filled, self.filled_half, self.fences, self.progress) =
                     (filled, filled_half, fences, progress);
                 self.recollection = legacy.map(|legacy| Recollection::begin(context, legacy));

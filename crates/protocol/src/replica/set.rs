@@ -11,7 +11,7 @@ use crate::journal::{Durable, Fact};
 use crate::map::Range;
 use crate::message::{Message, ToProposer, ToRange, ToShare};
 use crate::report::{RangeReport, Stuck};
-use crate::{CallId, Cell, GenerationId, HashMap, Key, NodeId, Position, RangeId, Timestamp};
+use crate::{CallId, Cell, GenerationId, HashMap, Key, NodeId, Position, RangeId, Span, Timestamp};
 
 #[derive(Default)]
 pub(crate) struct Replicas {
@@ -284,8 +284,39 @@ impl Replicas {
         self.by_range.values_mut().for_each(|replica| replica.end_replay(context));
     }
 
+    /// A halted range does not count, since the node goes on serving its others.
     pub fn all_vouched(&self) -> bool {
-        self.by_range.values().all(|replica| replica.vouched)
+        let is_done = |replica: &Replica| replica.is_halted() && replica.recollection.is_none();
+        self.by_range.values().all(|replica| replica.vouched || is_done(replica))
+    }
+
+    /// This boot of the node, and those after it, ran on a disk that was rolled back.
+    pub fn halt_those_spoilt_since(&mut self, context: &mut Context, boot: u64) {
+        self.by_range.values_mut().for_each(|replica| replica.halt_if_spoilt_since(context, boot));
+    }
+
+    pub fn alone_know_of_a_halt(&self, context: &Context) -> bool {
+        self.by_range.values().any(|replica| replica.alone_knows_of_halt(context))
+    }
+
+    pub fn spread_halts(&self, context: &mut Context) {
+        let halted = self.by_range.values().filter(|replica| replica.is_halted());
+        halted.for_each(|replica| replica.spread_halt(context));
+    }
+
+    pub fn resume(&mut self, context: &mut Context, range: RangeId) {
+        self.stir(range).into_iter().for_each(|replica| replica.resume(context));
+    }
+
+    /// The spans of the replicas that their ranges could not go on with.
+    pub fn unfit_spans(&self) -> Vec<Span> {
+        let unfit = self.by_range.values().filter(|replica| !(replica.vouched && replica.filled));
+        unfit.map(|replica| replica.range.span.clone()).collect()
+    }
+
+    /// Whether the node votes in a range whose rows it does not have.
+    pub fn lack_rows(&self, me: NodeId) -> bool {
+        self.by_range.values().any(|replica| !replica.filled && replica.range.replicas().contains(&me))
     }
 
     pub fn reports(&self, context: &Context) -> Vec<RangeReport> {

@@ -268,7 +268,7 @@ impl Replica {
 
         for effect in remembered {
             let id = effect.id;
-            if self.range.generation(id.generation).is_some() && self.reopen(context, id) {
+            if self.range.generation(id.generation).is_some() && self.reopen(context, &effect) {
                 let position = context.write(Fact::Remembered(effect.clone()));
                 self.open(context, id).journaled.get_or_insert(position);
                 self.mark_applied(context, effect);

@@ -26,6 +26,7 @@ pub fn resolve(map: &Map, request: pb::ChangeRequest) -> Result<Change, Status> 
         Asked::Activate(name) => Change::Activate(node(map, &name)?),
         Asked::Remove(name) => Change::Remove(node(map, &name)?),
         Asked::Condemn(node) => Change::Condemn(NodeId(node)),
+        Asked::Disown(node) => Change::Disown(NodeId(node)),
         Asked::Configure(change) => Change::Configure(change.into()),
     })
 }
@@ -41,7 +42,8 @@ pub fn describe(request: &pb::ChangeRequest) -> String {
         Some(Asked::Drain(name)) => format!("node drain {name}"),
         Some(Asked::Activate(name)) => format!("node drain {name} --cancel"),
         Some(Asked::Remove(name)) => format!("node remove {name}"),
-        Some(Asked::Condemn(node)) => format!("check, which replaces member {node}"),
+        Some(Asked::Condemn(node)) => format!("check or node disown, which replaces member {node}"),
+        Some(Asked::Disown(node)) => format!("node disown --force, which replaces member {node}"),
         Some(other) => format!("{other:?}"),
         None => "nothing".into(),
     };

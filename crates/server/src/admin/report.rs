@@ -21,6 +21,8 @@ impl Names {
         pb::ReportResponse {
             name: name.into(),
             serving: report.serving,
+            refilling: report.refilling,
+            candidate: report.candidate,
             epoch: self.0.as_ref().map_or(0, |map| map.epoch().0),
             counters: counters.collect(),
             cpu_us: process::cpu_time().as_micros() as u64,
@@ -51,6 +53,7 @@ impl Names {
 
     fn range(&self, report: &RangeReport) -> pb::RangeReport {
         let condition = match report.condition {
+            Condition::Halted => pb::Condition::Halted,
             Condition::Unvouched => pb::Condition::Unvouched,
             Condition::Unfilled => pb::Condition::Unfilled,
             Condition::Behind => pb::Condition::Behind,
@@ -61,6 +64,7 @@ impl Names {
             condition: condition.into(),
             records: report.records as u64,
             applied: report.applied,
+            awaited: report.awaited.iter().map(|&node| self.node(node)).collect(),
             copy: report.copy.as_ref().map(|copy| pb::CopyProgress {
                 source: self.node(copy.source),
                 bytes: copy.bytes,

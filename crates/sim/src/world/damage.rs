@@ -4,14 +4,16 @@
 //! last. A disk that returns to an earlier state finds all its peers within reach, as R14 asks. After
 //! a *rollback* they know better. After a *relapse*, which is shorter, they may have lost power too.
 
-use tessera_protocol::NodeId;
 use tessera_protocol::map::{Change, Map, Standing};
+use tessera_protocol::report::{Condition, RangeReport};
+use tessera_protocol::{NodeId, Overrule};
 
 use super::{Happening, World};
 use crate::breach::Breach;
 use crate::dice::Dice;
 use crate::disk::Disk;
 use crate::id::MachineId;
+use crate::machine::Input;
 use crate::plan::Fault;
 
 #[derive(Clone, Copy, Debug)]
@@ -105,8 +107,24 @@ impl World {
         self.is_truce() && self.injury.is_some_and(|injury| injury.machine == id) && (absent || unsettled)
     }
 
+    /// The operator knows that no fault went beyond what R14 promises, and so overrules whoever waits for that.
+    fn answer_alarms(&mut self) {
+        let ruling = |replica: &RangeReport| match replica.condition {
+            Condition::Halted => Some(Overrule::Resume(replica.range)),
+            _ => (!replica.awaited.is_empty()).then_some(Overrule::TrustDisk),
+        };
+        let alarms = self.running().flat_map(|(id, process)| {
+            process.report.ranges.iter().filter_map(ruling).map(move |ruling| (id, ruling))
+        });
+        alarms
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|(id, ruling)| self.give(id, Input::Overrule(ruling)));
+    }
+
     /// Notices when the injury has been made good, or has turned out to be harmless.
     pub fn nurse(&mut self) {
+        self.answer_alarms();
         let Some((Injury { fault, machine, node }, map)) = self.injury.zip(self.monitor.newest.as_ref())
         else {
             return;

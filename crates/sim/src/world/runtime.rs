@@ -6,7 +6,7 @@ use std::time::Duration;
 use tessera_check::Show;
 use tessera_protocol::disk::Completion;
 use tessera_protocol::map::Profile;
-use tessera_protocol::report::Report;
+use tessera_protocol::report::{Event, Report};
 use tessera_protocol::{Config, Exit, Output, Replay, Ticket};
 
 use super::nemesis::Cue;
@@ -73,6 +73,9 @@ impl World {
             self.wipe(id);
             return self.boot(id);
         };
+        if std::mem::take(&mut self.machines[id].copied) {
+            replay.note_copied();
+        }
         self.machines[id].paused_until = Duration::ZERO;
         self.machines[id].process = Some(Process {
             node: replay.finish(now),
@@ -137,6 +140,12 @@ impl World {
             return Err(Breach::new("spin", format!("{id} keeps asking for a turn that is already due")));
         }
         let former_report = self.watch_report(id);
+        if self.process(id).report.counters.get(Event::Contradiction) > 0 {
+            return Err(Breach::new(
+                "decided twice",
+                format!("{id} has heard two decisions for one attempt"),
+            ));
+        }
         self.watch_reads(id, &output.reads, &former_maps, &former_report)?;
         self.carry_out(id, output)?;
         self.spring_ambush(id);
@@ -167,6 +176,7 @@ impl World {
                 self.process(id).node.propose(ticket, *change);
             }
             Input::Compare(span) => self.process(id).node.compare(Ticket::default(), span),
+            Input::Overrule(ruling) => self.process(id).node.overrule(ruling),
             Input::Done(completion) => {
                 note!(self, id, Done, "{completion:?}");
                 match completion {

@@ -8,6 +8,7 @@ mod check;
 mod client;
 mod data;
 mod disks;
+mod folders;
 mod harness;
 mod impostors;
 mod lifecycle;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::{Draft, Refusal, Vacancy};
 use crate::NodeId;
-use crate::map::{Candidate, Edit, Health, Member, Profile, Range, Removal, Standing};
+use crate::map::{Candidate, Edit, Member, Profile, Removal, Standing};
 
 impl Draft {
     pub(super) fn join(&mut self, candidate: &Candidate, vacancy: Vacancy) -> Result<(), Refusal> {
@@ -38,18 +38,6 @@ impl Draft {
         }
         self.edit(Edit::PutMember(Arc::new(Member { standing, ..(*member).clone() })));
         Ok(())
-    }
-
-    pub(super) fn condemn(&mut self, node: NodeId) -> Result<(), Refusal> {
-        let name = self.member(node)?.profile.name.clone();
-        let is_up = |other| self.map.member(other).is_some_and(|member| member.health == Health::Up);
-        let remains = |other| other != node && self.map.is_present(other) && is_up(other);
-        let needs_it =
-            |range: &&Arc<Range>| !range.generations().all(|generation| generation.quorum(remains));
-        if let Some(range) = self.map.held_by(node).find(needs_it) {
-            return Err(Refusal::Needed(range.id, name));
-        }
-        self.set_standing(node, Standing::Lost)
     }
 
     pub(super) fn joined(&mut self, node: NodeId) -> Result<(), Refusal> {

@@ -1,0 +1,88 @@
+//! Nothing automatic gives up a disk that a range's majority needs.
+
+use tessera_protocol::map::{Change, Standing};
+
+use super::*;
+
+fn is_lost(cluster: &Script, node: u32) -> bool {
+    cluster.map().member(NodeId(node)).is_none_or(|member| member.standing == Standing::Lost)
+}
+
+/// Starts the machine on an empty folder, and keeps its own for later.
+fn start_on_the_wrong_folder(cluster: &mut Script, machine: u32) {
+    cluster.crash(machine);
+    cluster.back_up(machine);
+    cluster.swap_in_empty_disk(machine);
+    cluster.start(machine);
+}
+
+#[test]
+fn two_nodes_on_empty_folders_do_not_both_lose_their_disks() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    cluster.commit(1, &["k0"]);
+    let slow_copy = cluster.hold_messages(|_, message| asks_for_help(message));
+    start_on_the_wrong_folder(&mut cluster, 1);
+    cluster.run_until(|cluster| cluster.report(1).serving);
+    assert!(is_lost(&cluster, 1) && cluster.report(1).refilling);
+    start_on_the_wrong_folder(&mut cluster, 2);
+    cluster.run_for(ms(10_000));
+    assert!(!is_lost(&cluster, 2) && cluster.report(2).candidate);
+    cluster.roll_back(2);
+    cluster.start(2);
+    cluster.lift(slow_copy);
+    cluster.run_until(|cluster| !cluster.report(1).refilling);
+    assert_eq!(cluster.read(1, "k0"), "1,");
+    cluster.finish();
+}
+
+/// The map shows nothing wrong with 2, which has only just died.
+#[test]
+fn an_empty_folder_takes_no_place_while_another_replica_is_down() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    cluster.commit(1, &["k0"]);
+    cluster.destroy(2);
+    start_on_the_wrong_folder(&mut cluster, 1);
+    cluster.run_for(ms(10_000));
+    assert!(!is_lost(&cluster, 1));
+    cluster.roll_back(1);
+    restart(&mut cluster, &[1]);
+    assert_eq!(cluster.read(3, "k0"), "1,");
+    cluster.start(2);
+    cluster.finish();
+}
+
+/// 2 answers, but waits for 1 to confirm its disk. Only the disk of 1 has the write.
+#[test]
+fn an_empty_folder_does_not_replace_the_witness_of_a_copied_disk() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    cluster.run_for(ms(10));
+    cluster.back_up(2);
+    let absence = cluster.isolate(&[3]);
+    cluster.commit(1, &["k0"]);
+    cluster.restore_files(2);
+    start_on_the_wrong_folder(&mut cluster, 1);
+    cluster.pause(1, ms(100));
+    cluster.lift(absence);
+    cluster.start(2);
+    cluster.run_for(ms(10_000));
+    assert!(!is_lost(&cluster, 1));
+    cluster.roll_back(1);
+    cluster.start(1);
+    cluster.run_for(FORGETTING);
+    assert_eq!(cluster.read(3, "k0"), "1,");
+    cluster.finish();
+}
+
+/// Without 1, the two that are left alive would be no majority of four.
+#[test]
+fn a_drain_does_not_shrink_the_system_range_onto_dead_nodes() {
+    let mut cluster = Script::new(5, &[&[1, 2, 3]]);
+    cluster.run_for(ms(100));
+    [4, 5].into_iter().for_each(|machine| cluster.crash(machine));
+    cluster.propose(1, Change::Drain(NodeId(3)));
+    cluster.run_for(ms(10_000));
+    assert_eq!(cluster.map().system_range().step(), None);
+    cluster.propose(1, Change::Activate(NodeId(3)));
+    cluster.run_until(|cluster| cluster.map().member(NodeId(3)).unwrap().standing == Standing::Active);
+    cluster.finish();
+}

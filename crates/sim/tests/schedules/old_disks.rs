@@ -1,0 +1,122 @@
+//! An old disk beside an absent witness: when it waits, and what happens if it did not.
+//!
+//! 1 and 2 acknowledge a write while 3 is cut off. Then 2 returns to a disk from before it, and 1 is absent.
+
+use tessera_protocol::Overrule;
+use tessera_protocol::report::{Condition, Event};
+use tessera_sim::RuleId;
+
+use super::*;
+
+fn beside_an_absent_witness(plan: Plan, restore: fn(&mut Script, u32)) -> (Script, RuleId) {
+    let mut cluster = Script::with(plan);
+    cluster.run_for(ms(10));
+    cluster.back_up(2);
+    let missed = cluster.isolate(&[3]);
+    cluster.commit(1, &["k0"]);
+    restore(&mut cluster, 2);
+    cluster.run_for(ms(1));
+    let absence = cluster.isolate(&[1]);
+    cluster.lift(missed);
+    cluster.start(2);
+    cluster.run_for(ms(10_000));
+    (cluster, absence)
+}
+
+fn condition(cluster: &Script, machine: u32) -> Condition {
+    replica(cluster, machine).unwrap().condition
+}
+
+fn the_write_is_kept(mut cluster: Script, absence: RuleId) {
+    assert_eq!(condition(&cluster, 2), Condition::Unvouched);
+    assert_eq!(replica(&cluster, 2).unwrap().awaited, [NodeId(1)]);
+    cluster.lift(absence);
+    cluster.run_for(FORGETTING);
+    assert_eq!((cluster.read(3, "k0"), cluster.count(Event::RangeHalted)), ("1,".into(), 0));
+    cluster.finish();
+}
+
+#[test]
+fn a_copied_disk_waits_for_every_witness_through_further_restarts() {
+    let (mut cluster, absence) = beside_an_absent_witness(plan(&[&[1, 2, 3]]), Script::restore_files);
+    cluster.crash(2);
+    cluster.start(2);
+    cluster.run_for(ms(10_000));
+    the_write_is_kept(cluster, absence);
+}
+
+#[test]
+fn with_strict_restarts_a_snapshot_waits_for_every_witness() {
+    let mut plan = plan(&[&[1, 2, 3]]);
+    plan.settings.strict_restarts = true;
+    let (cluster, absence) = beside_an_absent_witness(plan, Script::roll_back);
+    the_write_is_kept(cluster, absence);
+}
+
+#[test]
+fn a_copy_that_is_not_old_goes_on_at_an_operators_word_and_is_trusted_afterwards() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    cluster.commit(1, &["k0"]);
+    [1, 2].into_iter().for_each(|machine| cluster.crash(machine));
+    cluster.back_up(2);
+    cluster.restore_files(2);
+    cluster.start(2);
+    cluster.run_for(ms(5000));
+    assert!(!cluster.report(2).serving);
+    cluster.overrule(2, Overrule::TrustDisk);
+    cluster.run_for(ms(3000));
+    assert_eq!(cluster.read(3, "k0"), "1,");
+    restart(&mut cluster, &[2]);
+    cluster.finish();
+}
+
+/// Range 2 is on 2 as well, but there it has heard from everyone.
+fn found_out_late(restarts: bool) {
+    let (mut cluster, absence) = beside_an_absent_witness(plan(&[&[1, 2, 3], &[2, 4, 5]]), Script::roll_back);
+    assert_eq!(condition(&cluster, 2), Condition::Current);
+    if restarts {
+        cluster.crash(2);
+        cluster.start(2);
+    }
+    // The old disk is not set aside before another replica knows of the halt.
+    let unheard = cluster.cut(&[2], &[3]);
+    cluster.lift(absence);
+    cluster.run_until(|cluster| cluster.count(Event::RollbackFound) > 0);
+    cluster.run_for(ms(3000));
+    cluster.lift(unheard);
+    cluster.run_for(ms(3000));
+    [1, 3].into_iter().for_each(|machine| cluster.crash(machine));
+    [1, 3].into_iter().for_each(|machine| cluster.start(machine));
+    cluster.run_for(FORGETTING);
+    assert_eq!([1, 3].map(|machine| condition(&cluster, machine)), [Condition::Halted; 2]);
+    let call = cluster.append(3, &["k0"]);
+    assert!(cluster.await_reply(call).is_err());
+    cluster.commit(4, &["k1"]);
+
+    cluster.overrule(3, Overrule::Resume(RangeId(1)));
+    cluster.run_until(|cluster| cluster.map().member(NodeId(2)).is_none());
+    assert!(cluster.read(3, "k0").starts_with("1,"));
+    cluster.finish();
+}
+
+#[test]
+fn a_rollback_that_is_found_late_halts_what_it_touched() {
+    found_out_late(false);
+}
+
+#[test]
+fn a_rollback_that_is_found_at_a_later_start_halts_what_it_touched() {
+    found_out_late(true);
+}
+
+#[test]
+fn a_deaf_replica_is_not_waited_for_long() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    cluster.crash(2);
+    cluster.commit(1, &["k0"]);
+    cluster.discard(|parcel| parcel.to.0 == 3);
+    cluster.start(2);
+    cluster.run_for(ms(3500));
+    assert!(cluster.report(2).serving);
+    cluster.finish();
+}

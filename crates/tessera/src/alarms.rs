@@ -1,0 +1,119 @@
+//! What waits for an operator's word, and the commands that give it.
+
+use anyhow::Result;
+use serde_json::json;
+use tessera_api::pb::change_request::Change;
+use tessera_api::pb::overrule_request::Ruling;
+use tessera_api::{name_of, pb};
+use tessera_protocol::map::{self, Map};
+use tessera_protocol::{NodeId, RangeId};
+
+use crate::cluster::{Cluster, Reports};
+use crate::common::Common;
+use crate::exit::Exit;
+use crate::output::some_of;
+
+/// One sentence for each, with what to do.
+pub fn alarms(map: &Map, reports: &Reports) -> Vec<String> {
+    let halted =
+        map.ranges().filter(|range| range.holders().iter().any(|node| is_halted(reports, *node, range.id)));
+    let halted = some_of(halted.map(|range| range.id.to_string()));
+    let mut alarms = Vec::from_iter((!halted.is_empty()).then(|| {
+        format!(
+            "halted ranges: {halted}. A node voted from an old disk, so they may have lost writes; \
+             see \"A range has halted\" in the runbook before `tessera range resume`"
+        )
+    }));
+    for (&node, report) in reports {
+        let name = name_of(map, node);
+        let mut awaited: Vec<_> = report.ranges.iter().flat_map(|replica| &replica.awaited).collect();
+        awaited.sort_unstable();
+        awaited.dedup();
+        if !awaited.is_empty() {
+            alarms.push(format!(
+                "{name} waits for {} to confirm that its disk is not old; start them, or if you are sure, \
+                 run `tessera node trust {name}`",
+                some_of(awaited)
+            ));
+        } else if let Some(range) = needing(map, reports, node).filter(|_| report.candidate) {
+            alarms.push(format!(
+                "{name} runs on an empty folder, and range {range} needs its own; start it on that, bring the \
+                 other replicas back, or give the disk up with `tessera node disown {name} --force`"
+            ));
+        }
+    }
+    alarms
+}
+
+fn condition(reports: &Reports, node: NodeId, range: RangeId) -> Option<pb::Condition> {
+    Some(reports.get(&node)?.ranges.iter().find(|replica| replica.range == range.0)?.condition())
+}
+
+fn is_halted(reports: &Reports, node: NodeId, range: RangeId) -> bool {
+    condition(reports, node, range) == Some(pb::Condition::Halted)
+}
+
+/// A range that has no majority without the node.
+fn needing(map: &Map, reports: &Reports, node: NodeId) -> Option<RangeId> {
+    let is_fit = |other, range: &map::Range| {
+        matches!(condition(reports, other, range.id), Some(pb::Condition::Current | pb::Condition::Behind))
+    };
+    match map.check_majorities(&map::Change::Condemn(node), &is_fit) {
+        Err(map::Refusal::Needed(range, _)) => Some(range),
+        _ => None,
+    }
+}
+
+/// Fails unless one of the nodes took it.
+async fn overrule(cluster: &Cluster, nodes: &[NodeId], ruling: Ruling) -> Result<()> {
+    let request = pb::OverruleRequest { ruling: Some(ruling) };
+    let addresses = nodes.iter().filter_map(|&node| cluster.map.member(node));
+    let addresses = addresses.map(|member| &member.profile.client_address);
+    let answers = crate::cluster::ask_each(addresses, crate::cluster::PATIENCE, async |admin| {
+        admin.overrule(request.clone()).await
+    });
+    match answers.await.into_iter().reduce(Result::or) {
+        Some(Err(status)) if status.code() == tonic::Code::PermissionDenied => {
+            Err(Exit::Denied.because(status.message()))
+        }
+        Some(Err(status)) => Err(Exit::Unreachable.because(status.message())),
+        _ => Ok(()),
+    }
+}
+
+pub async fn trust(cluster: &Cluster, name: &str, common: &Common) -> Result<()> {
+    overrule(cluster, &[cluster.node(name)?.id], Ruling::TrustDisk(name.into())).await?;
+    common.print(
+        json!({"name": name, "trusted": true}),
+        format_args!("{name} no longer waits for replicas that are absent, as long as it has a majority"),
+    );
+    Ok(())
+}
+
+pub async fn resume(cluster: &Cluster, id: RangeId, common: &Common) -> Result<()> {
+    let mut holders = cluster.range(id)?.holders();
+    let reports = cluster.reports(|node| holders.contains(&node)).await;
+    holders.retain(|node| is_halted(&reports, *node, id));
+    if holders.is_empty() {
+        return Err(Exit::Refused.because(format!("no replica of range {id} says that it has halted")));
+    }
+    overrule(cluster, &holders, Ruling::Resume(id.0)).await?;
+    common.print(
+        json!({"range": id, "resumed": true}),
+        format_args!(
+            "range {id} serves again; `tessera check --range {id} --dry-run` shows where its replicas differ"
+        ),
+    );
+    Ok(())
+}
+
+pub async fn disown(cluster: &mut Cluster, name: &str, force: bool, common: &Common) -> Result<()> {
+    let node = cluster.node(name)?.id;
+    let change = if force { Change::Disown(node.0) } else { Change::Condemn(node.0) };
+    cluster.change(change, |map| !map.is_present(node)).await?;
+    common.print(
+        json!({"name": name, "state": "lost", "epoch": cluster.map.epoch()}),
+        format_args!("the disk of {name} was given up, and the node is refilled when it runs"),
+    );
+    Ok(())
+}

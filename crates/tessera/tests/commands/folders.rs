@@ -1,0 +1,111 @@
+//! Nodes that are started on the wrong folder, or on an old one.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::process::Command;
+
+use rustix::process::Signal;
+
+use crate::harness::{Dev, eventually};
+
+fn kill(dev: &Dev, name: &str) {
+    dev.signal(name, Signal::KILL);
+    dev.wait_for_end(name);
+}
+
+fn is_ready(dev: &Dev, name: &str) -> bool {
+    let mut stream = TcpStream::connect(dev.text(name, "http")).unwrap();
+    stream.write_all(b"GET /readyz HTTP/1.0\r\n\r\n").unwrap();
+    let mut answer = String::new();
+    stream.read_to_string(&mut answer).unwrap();
+    answer.contains(" 200 ")
+}
+
+fn await_status(dev: &Dev, words: &str) {
+    eventually(words, || dev.run("status").stdout.contains(words).then_some(()));
+}
+
+fn shell(script: &str) {
+    assert!(Command::new("sh").args(["-ec", script]).status().unwrap().success());
+}
+
+#[test]
+fn a_node_on_an_empty_folder_waits_while_a_range_needs_its_own() {
+    let mut dev = Dev::start("--nodes 5");
+    dev.run("put a/alice 100").succeeds();
+    let data = dev.text("n2", "data_dir");
+    ["n2", "n3"].into_iter().for_each(|name| kill(&dev, name));
+    fs::rename(&data, format!("{data}.own")).unwrap();
+    let mut astray = dev.start_again("n2");
+    await_status(&dev, "ALARM: n2 runs on an empty folder");
+    assert!(!is_ready(&dev, "n2"));
+    dev.refuses("node disown n2", 4, "would have no majority");
+    astray.stop();
+
+    shell(&format!("rm -r {data}; mv {data}.own {data}"));
+    dev.revive("n2");
+    assert_eq!(
+        eventually("alice is read", || Some(dev.run("get a/alice")).filter(|read| read.code == Some(0)))
+            .succeeds(),
+        "100"
+    );
+}
+
+#[test]
+fn a_node_is_not_ready_until_it_is_refilled() {
+    let mut dev = Dev::start("--nodes 3");
+    dev.run(&format!("put a/ballast {}", "x".repeat(100_000))).succeeds();
+    dev.run("settings --copy-rate 1").succeeds();
+    kill(&dev, "n2");
+    fs::remove_dir_all(dev.text("n2", "data_dir")).unwrap();
+    dev.revive("n2");
+    await_status(&dev, "refilling");
+    assert!(!is_ready(&dev, "n2"));
+}
+
+/// Alice spends her money on n1 and n2. Then n2 is restored from before that, and n1 is paused.
+fn restore_beside_a_paused_witness(restore: &str) -> Dev {
+    let mut dev = Dev::start("--nodes 3");
+    dev.via = "n3";
+    dev.run("put a/alice 100").succeeds();
+    let data = dev.text("n2", "data_dir");
+    dev.signal("n2", Signal::STOP);
+    shell(&format!("sleep 0.2; cp -a {data} {data}.old"));
+    kill(&dev, "n3");
+    dev.signal("n2", Signal::CONT);
+    dev.via = "n1";
+    dev.run("put a/alice 0").succeeds();
+    kill(&dev, "n2");
+    dev.signal("n1", Signal::STOP);
+    shell(&format!("cd {data}; {restore}"));
+    ["n2", "n3"].into_iter().for_each(|name| dev.revive(name));
+    dev.via = "n3";
+    dev
+}
+
+#[test]
+fn a_folder_whose_journal_was_restored_from_files_waits_for_its_witness() {
+    let dev = restore_beside_a_paused_witness("rm -r current/*/*; cp -a ../data.old/current/. current");
+    await_status(&dev, "ALARM: n2 waits for n1");
+    assert_ne!(dev.run("get a/alice --timeout 2s").code, Some(0));
+    dev.signal("n1", Signal::CONT);
+    assert_eq!(
+        eventually("alice is read", || Some(dev.run("get a/alice")).filter(|read| read.code == Some(0)))
+            .succeeds(),
+        "0"
+    );
+}
+
+#[test]
+fn a_rollback_that_is_found_late_raises_an_alarm_until_the_range_is_resumed() {
+    let in_place =
+        "for file in $(find . -type f); do [ -e ../data.old/$file ] || rm $file; done; cp -R ../data.old/. .";
+    let dev = restore_beside_a_paused_witness(in_place);
+    eventually("the range goes on", || (dev.run("put a/bob 1").code == Some(0)).then_some(()));
+    dev.signal("n1", Signal::CONT);
+    await_status(&dev, "ALARM: halted ranges: 1");
+    assert_ne!(dev.run("get a/alice --timeout 2s").code, Some(0));
+    dev.run("range resume 1").succeeds();
+    eventually("the range serves", || (dev.run("put a/alice 0").code == Some(0)).then_some(()));
+}

@@ -154,3 +154,8 @@ Giving up disks, and old ones. Scripts are in `majorities.rs` and `old_disks.rs`
 - **Money spent twice.** A folder restored from files voted while its only witness was paused, and the cluster looked healthy afterwards. Once a
   node panicked on two decisions for one attempt. Found by an outside check. See [old-disks.md](old-disks.md).
 - A restart beside a replica that talked but could not hear took 16 s. Found by a script that times restarts.
+- One read of 1,000 gets of a large value sent a gigabyte from each replica, though it could only fail. Found by an outside check. Guarded by `a_read_that_fails_sends_no_large_values`.
+- One append to 300 large values made an effect that fitted no frame, so a returning replica never caught up, and guards on as many loaded them all. Found by an outside
+  check. Guarded by `reading_too_much_fails_alike_wherever_the_ranges_are_cut` and `values_past_the_limit_are_not_loaded`.
+- A thousand wide scans, or one over millions of deleted rows, held up the writers of their span for seconds. Found by an outside check.
+  Guarded by `a_slow_scan_neither_holds_up_later_writers_nor_sees_them` and `scans_share_one_limit_on_entries`.

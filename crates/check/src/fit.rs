@@ -2,10 +2,10 @@
 
 use std::borrow::Cow;
 
-use tessera_protocol::Verdict;
+use tessera_protocol::{Operation, Verdict};
 
-use crate::group::{Group, list_of};
-use crate::model::{Content, Versions, apply, sighting};
+use crate::group::{Group, Groups, list_of};
+use crate::model::{Content, Spending, Versions, apply, sighting};
 use crate::outcome::Run;
 
 /// The first thing in a run that would have gone otherwise.
@@ -15,14 +15,28 @@ pub enum Misfit {
     Operation(usize),
 }
 
-/// Runs the transaction on the group as its first `writers` writers left it, and compares.
+/// Runs the transaction on the group as its first `writers` writers left it, and compares. Of the other
+/// groups' values it knows only how large they have ever been.
 pub fn fit<'a>(
     run: &Run<'a>,
     group: &Group<'a>,
     writers: usize,
+    groups: &Groups<'a>,
     versions: &Versions<'a>,
 ) -> Result<(), Misfit> {
     let ours = |key: &[u8]| list_of(key) == group.list;
+    let size = |key: &[u8], content: Option<&[u8]>| match ours(key) {
+        true => [content.map_or(0, <[u8]>::len); 2],
+        false => [0, groups.largest_value_beside(key)],
+    };
+    let stored = |key: &[u8]| size(key, group.content(key, writers));
+    let mut spending = Spending::default();
+    run.transaction.guards.iter().for_each(|guard| spending.use_key(&guard.key, stored(&guard.key)));
+    if run.verdict == Some(Verdict::OperationFailed(0)) && spending.may_be_over() {
+        return Ok(());
+    } else if spending.is_over() {
+        return Err(Misfit::Guard(0));
+    }
     for (index, guard) in run.transaction.guards.iter().enumerate() {
         let failed = run.verdict == Some(Verdict::GuardFailed(index as u16));
         if ours(&guard.key) && versions.holds(guard, group.content(&guard.key, writers)) == Some(failed) {
@@ -35,19 +49,27 @@ pub fn fit<'a>(
     let mut written: Vec<(&[u8], Content)> = vec![];
     for (index, operation) in run.transaction.operations.iter().enumerate() {
         let failed = run.verdict == Some(Verdict::OperationFailed(index as u16));
-        if let Some(key) = operation.key().filter(|key| ours(key)) {
-            let before = match written.iter().position(|(own, _)| *own == &**key) {
-                Some(place) => written.swap_remove(place).1,
-                None => group.content(key, writers).map(Cow::Borrowed),
-            };
-            match apply(operation, before) {
-                Some(after) if !failed => written.push((key, after)),
-                None if failed => {}
-                _ => return Err(Misfit::Operation(index)),
+        let mut fails = None;
+        if let Some(key) = operation.key() {
+            spending.use_key(key, if operation.reads() { stored(key) } else { [0; 2] });
+            let mut after = None;
+            if ours(key) {
+                let before = match written.iter().position(|(own, _)| *own == &**key) {
+                    Some(place) => written.swap_remove(place).1,
+                    None => group.content(key, writers).map(Cow::Borrowed),
+                };
+                let done = apply(operation, before);
+                (fails, after) = (Some(done.is_none()), done.flatten());
             }
+            if matches!(operation, Operation::Get(_) | Operation::Add(..)) {
+                spending.answer(key, size(key, after.as_deref()));
+            }
+            written.extend(ours(key).then_some((&**key, after)));
         }
-        if failed {
+        if failed && (fails != Some(false) || spending.may_be_over()) {
             break;
+        } else if failed || fails == Some(true) || spending.is_over() {
+            return Err(Misfit::Operation(index));
         }
         let Some(result) = run.results.get(index) else { continue };
         let content = |key: &[u8]| match written.iter().find(|(own, _)| *own == key) {

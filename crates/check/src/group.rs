@@ -38,6 +38,8 @@ pub struct Group<'a> {
     lengths: Vec<usize>,
     /// Each field's content in each state.
     fields: Vec<(&'a [u8], Vec<Content<'a>>)>,
+    /// The most bytes that any of its keys has held.
+    largest: usize,
 }
 
 impl<'a> Group<'a> {
@@ -164,6 +166,8 @@ impl<'a> Group<'a> {
                 states.push(content.clone());
             }
         }
+        let contents = self.fields.iter().flat_map(|(_, states)| states).flatten();
+        self.largest = contents.map(|content| content.len()).fold(self.longest.len(), usize::max);
     }
 }
 
@@ -199,6 +203,11 @@ impl<'a> Groups<'a> {
             }
         }
         Ok(groups)
+    }
+
+    /// The most bytes that any key of this one's group has held.
+    pub fn largest_value_beside(&self, key: &[u8]) -> usize {
+        self.by_list.get(list_of(key)).map_or(0, |&group| self.all[group].largest)
     }
 
     fn index(&mut self, key: &'a [u8]) -> usize {

@@ -4,7 +4,9 @@ use std::borrow::Cow;
 use std::ops::{Bound, RangeBounds};
 
 use foldhash::HashMap;
-use tessera_protocol::{Guard, Operation, OperationResult, Scan, Test, VALUE_BYTES_MAX, Version};
+use tessera_protocol::{
+    ANSWER_BYTES_MAX, Guard, Operation, OperationResult, READ_BYTES_MAX, Scan, Test, VALUE_BYTES_MAX, Version,
+};
 
 use crate::outcome::Run;
 
@@ -30,6 +32,42 @@ pub fn apply<'a>(operation: &'a Operation, before: Content<'a>) -> Option<Conten
 fn integer(content: Option<&[u8]>) -> Option<i64> {
     let Some(bytes) = content else { return Some(0) };
     str::from_utf8(bytes).ok()?.parse().ok().filter(|number: &i64| number.to_string().as_bytes() == bytes)
+}
+
+/// The least and the most bytes that a value can have.
+pub type Size = [usize; 2];
+
+/// What a transaction's steps so far have taken of the limits on what it reads and answers.
+#[derive(Default)]
+pub struct Spending<'a> {
+    keys: Vec<&'a [u8]>,
+    read: Size,
+    answered: Size,
+}
+
+impl<'a> Spending<'a> {
+    /// The contract does not say what frames an entry and an answer. It is no more than this.
+    const FRAMING: [usize; 2] = [64, 16 << 10];
+
+    /// Only a key's first use can read its stored value, and a put or a delete does not.
+    pub fn use_key(&mut self, key: &'a [u8], stored: Size) {
+        if !self.keys.contains(&key) {
+            self.keys.push(key);
+            self.read = [self.read[0] + stored[0], self.read[1] + stored[1]];
+        }
+    }
+
+    pub fn answer(&mut self, key: &[u8], [least, most]: Size) {
+        self.answered = [self.answered[0] + least, self.answered[1] + key.len() + most + Self::FRAMING[0]];
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.read[0] > READ_BYTES_MAX || self.answered[0] > ANSWER_BYTES_MAX
+    }
+
+    pub fn may_be_over(&self) -> bool {
+        self.read[1] > READ_BYTES_MAX || self.answered[1] + Self::FRAMING[1] > ANSWER_BYTES_MAX
+    }
 }
 
 pub type Bounds<'a> = (Bound<&'a [u8]>, Bound<&'a [u8]>);

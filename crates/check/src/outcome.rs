@@ -290,7 +290,7 @@ fn well_formed(call: &Call) -> Result<(), &'static str> {
         // What a try replays may be the outcome of another.
         _ if results.is_none() && is_try(transaction) => true,
         Verdict::GuardFailed(index) => guards.get(usize::from(index)).is_some_and(|it| !it.is_premise()),
-        Verdict::OperationFailed(index) => usize::from(index) < operations.len(),
+        Verdict::OperationFailed(index) => usize::from(index) < operations.len().max(1),
         Verdict::Cancelled => id.is_some(),
     };
     let expected = if verdict == Verdict::Committed { operations.len() } else { 0 };
@@ -320,9 +320,11 @@ fn suits(operation: &Operation, result: &OperationResult, all: &[OperationResult
     }
 }
 
-/// Whether one more row, with room for framing, could have taken the answer past its limit.
+/// Whether one more row, with room for framing, could have taken the answer past its limit,
+/// or its scans have listed all that they may.
 fn nearly_full(results: &[OperationResult]) -> bool {
     let entries = results.iter().flat_map(|result| &result.entries);
-    let bytes: usize = entries.map(|(key, row)| key.len() + row.value.len() + 64).sum();
+    let bytes: usize = entries.clone().map(|(key, row)| key.len() + row.value.len() + 64).sum();
     bytes + 2 * tessera_protocol::VALUE_BYTES_MAX > tessera_protocol::ANSWER_BYTES_MAX
+        || entries.count() >= tessera_protocol::SCANNED_ENTRIES_MAX
 }

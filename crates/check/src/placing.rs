@@ -23,7 +23,7 @@ pub fn place<'a>(runs: &[Run<'a>], groups: &Groups<'a>) -> Result<(Graph, usize)
     let mut graph = Graph::default();
     let mut unjudged = 0;
     for (number, (group, lookers)) in groups.all.iter().zip(&groups.lookers).enumerate() {
-        let past = Past::new(runs, group, &versions);
+        let past = Past::new(runs, group, groups, &versions);
         let committed = |late: &usize| runs[*late].verdict == Some(Verdict::Committed);
         let latecomers: Vec<_> = group.latecomers.iter().copied().filter(committed).collect();
         let following = |state: usize| group.writers.get(state..=state).unwrap_or(&latecomers);
@@ -51,6 +51,7 @@ pub fn place<'a>(runs: &[Run<'a>], groups: &Groups<'a>) -> Result<(Graph, usize)
 struct Past<'a, 'b> {
     runs: &'b [Run<'a>],
     group: &'b Group<'a>,
+    groups: &'b Groups<'a>,
     versions: &'b Versions<'a>,
     /// The state that each writer found.
     turns: HashMap<usize, usize>,
@@ -61,7 +62,12 @@ struct Past<'a, 'b> {
 }
 
 impl<'a, 'b> Past<'a, 'b> {
-    fn new(runs: &'b [Run<'a>], group: &'b Group<'a>, versions: &'b Versions<'a>) -> Self {
+    fn new(
+        runs: &'b [Run<'a>],
+        group: &'b Group<'a>,
+        groups: &'b Groups<'a>,
+        versions: &'b Versions<'a>,
+    ) -> Self {
         let mut not_before: Vec<_> = group.writers.iter().map(|&run| (runs[run].start.time, run)).collect();
         let mut done_by: Vec<_> = group.writers.iter().map(|&run| (runs[run].end_time(), run)).collect();
         for turn in 1..group.writers.len() {
@@ -70,11 +76,11 @@ impl<'a, 'b> Past<'a, 'b> {
             done_by[back - 1] = done_by[back - 1].min(done_by[back]);
         }
         let turns = group.writers.iter().copied().zip(0..).collect();
-        Self { runs, group, versions, turns, not_before, done_by }
+        Self { runs, group, groups, versions, turns, not_before, done_by }
     }
 
     fn fit(&self, run: &Run<'a>, state: usize) -> Result<(), Misfit> {
-        fit(run, self.group, state, self.versions)
+        fit(run, self.group, state, self.groups, self.versions)
     }
 
     /// The first and last state that the run can have seen. `None` if it may have seen a latecomer.

@@ -202,3 +202,24 @@ fn a_history_survives_a_file() {
     assert_eq!(format!("{:?}", History::from_bytes(&bytes).unwrap()), format!("{before:?}"));
     assert!(History::from_bytes(&bytes[..bytes.len() - 1]).is_err());
 }
+
+#[test]
+fn a_transaction_fails_where_it_reads_too_much_and_only_there() {
+    let large = "v".repeat(VALUE_BYTES_MAX);
+    let fill: Vec<_> = (0..5).map(|field| format!("put x/{field} {large}")).collect();
+    let guards: Vec<_> = ["x/0", "x/1", "x/2", "x/3", "x/4"].map(|key| (key, Test::Exists(true))).into();
+    for (guarded_fields, reply, is_sound) in [
+        (3, ran("x=1,"), true),
+        (3, failed(Verdict::OperationFailed(0)), false),
+        (4, ran("x=1,"), false),
+        (4, failed(Verdict::OperationFailed(0)), true),
+        (5, failed(Verdict::OperationFailed(0)), true),
+    ] {
+        let history = history([
+            (0, 1, write(1, &format!("append x 1,; {}", fill.join("; "))), ran(";;;;;")),
+            (2, 3, guarded(0, &guards[..guarded_fields], "get x"), reply),
+            (4, 5, read("get x"), ran("x=1,")),
+        ]);
+        assert_eq!(check(&history).is_ok(), is_sound, "with {guarded_fields} guards");
+    }
+}

@@ -59,6 +59,7 @@ pub struct DiskThreads<'scope, 'env> {
     unsealed_since: Option<Instant>,
     store: Workers<'scope, 'env, StoreWork>,
     loads: Workers<'scope, 'env, ReadWork>,
+    long_loads: Workers<'scope, 'env, ReadWork>,
     scans: Workers<'scope, 'env, ReadWork>,
     copies: Workers<'scope, 'env, ReadWork>,
     bulk: Workers<'scope, 'env, BulkWork>,
@@ -112,6 +113,7 @@ impl<'scope, 'env> DiskThreads<'scope, 'env> {
             unsealed_since: None,
             store: Workers::in_order(scope, "store-write", STORE_BATCHES_MAX, write),
             loads: Workers::pool(scope, "store-load", readers, load),
+            long_loads: Workers::pool(scope, "store-load-many", readers, read),
             scans: Workers::pool(scope, "store-scan", readers, read),
             copies: Workers::pool(scope, "store-copy", readers.min(COPY_THREADS_MAX), read),
             bulk: Workers::in_order(scope, "store-bulk", 1, bulk),
@@ -128,7 +130,10 @@ impl<'scope, 'env> DiskThreads<'scope, 'env> {
         }
         for work in output.reads.drain(..) {
             match work {
-                ReadWork::Load(cells) => self.load(cells)?,
+                ReadWork::Load(cells) => self.loads.give(self.glance(cells).map(ReadWork::Load))?,
+                ReadWork::LoadFirst(cells) => {
+                    self.long_loads.give(self.glance(cells).map(ReadWork::LoadFirst))?
+                }
                 ReadWork::Scan(..) => self.scans.give([work])?,
                 ReadWork::Chunk { .. } | ReadWork::Measure(_) | ReadWork::Survey { .. } => {
                     self.copies.give([work])?
@@ -142,13 +147,13 @@ impl<'scope, 'env> DiskThreads<'scope, 'env> {
         self.bulk.give(mem::take(&mut output.bulk))
     }
 
-    /// Wakes a thread only for what takes a search.
-    fn load(&self, mut cells: Vec<(ReadId, Cell)>) -> Result<(), Error> {
+    /// Answers what memory can, and returns what takes a search, and so a thread.
+    fn glance(&self, mut cells: Vec<(ReadId, Cell)>) -> Option<Vec<(ReadId, Cell)>> {
         let loaded = self.disk.store.load_now(&mut cells);
         if !loaded.is_empty() {
             self.inbox.complete([Completion::Loaded(loaded)]);
         }
-        self.loads.give((!cells.is_empty()).then_some(ReadWork::Load(cells)))
+        (!cells.is_empty()).then_some(cells)
     }
 }
 

@@ -89,8 +89,11 @@ pub struct ReadId(pub u64);
 pub enum ReadWork {
     /// Ends in [`Completion::Loaded`].
     Load(Vec<(ReadId, Cell)>),
-    /// Ends in [`Completion::Scanned`], with one page for each scan.
-    Scan(ReadId, Vec<ScanRead>),
+    /// Loads the cells in order, and may stop once their values exceed [`READ_BYTES_MAX`](crate::READ_BYTES_MAX).
+    /// Ends in [`Completion::LoadedFirst`].
+    LoadFirst(Vec<(ReadId, Cell)>),
+    /// Runs the scans in order, all within one budget. Ends in [`Completion::Scanned`], with a page for each.
+    Scan(ReadId, Vec<ScanRead>, ScanBudget),
     /// The next cells of the span, outcomes included, about `bytes` of them and at least one.
     /// `cursor` is that of the previous chunk. Ends in [`Completion::Chunk`].
     Chunk { copy: CopyId, span: Span, cursor: Option<Opaque>, bytes: usize },
@@ -116,28 +119,41 @@ pub struct Size {
     pub middle: Option<Key>,
 }
 
-/// Reads value cells until it has `rows_max` rows, or keys and values of `bytes_max` bytes or more,
-/// then up to `further_max` more keys. The pages of one [`ReadWork::Scan`] also share a budget:
-/// once they hold [`ScanRead::TOTAL_BYTES_MAX`], only further keys are read.
+/// Reads value cells until it has `rows_max` rows, or the budget is spent.
 #[derive(Clone, Debug)]
 pub struct ScanRead {
     pub span: Span,
     pub reverse: bool,
     pub rows_max: usize,
-    pub bytes_max: usize,
-    pub further_max: usize,
-    /// Rows of the span that are newer than the store's, or deleted since, in the order of the scan.
+    /// Rows that are newer than the store's, or deleted since, for this scan and those after it. Of two
+    /// for one key, the later counts.
     pub unstored: Vec<(Key, Option<Row>)>,
 }
 
-impl ScanRead {
-    pub const TOTAL_BYTES_MAX: usize = 16 << 20;
+/// What scans may still read. The last row may take more bytes than are left.
+#[derive(Clone, Copy, Debug)]
+pub struct ScanBudget {
+    pub rows: usize,
+    /// Of keys and values.
+    pub bytes: usize,
 }
 
-#[derive(Clone, Debug, Default)]
+impl ScanBudget {
+    pub fn is_spent(self) -> bool {
+        self.rows == 0 || self.bytes == 0
+    }
+
+    pub fn spend(&mut self, key: &[u8], row: &Row) {
+        self.rows -= 1;
+        self.bytes = self.bytes.saturating_sub(key.len() + row.value.len());
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Page {
     pub rows: Vec<(Key, Row)>,
-    pub further: Vec<Key>,
+    /// The key that follows them in the span.
+    pub next: Option<Key>,
 }
 
 /// Work that no transaction waits for, done in order.
@@ -170,6 +186,8 @@ pub enum Completion {
     Stored(Position),
     Flushed(Position),
     Loaded(Vec<(ReadId, Option<Row>)>),
+    /// The cells that were loaded, and those that were left out.
+    LoadedFirst(Vec<(ReadId, Option<Row>)>, Vec<ReadId>),
     Scanned(ReadId, Vec<Page>),
     /// `cursor` is `None` if this chunk, which may be empty, is the last.
     Chunk {

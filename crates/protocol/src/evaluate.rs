@@ -3,17 +3,19 @@
 //! Everything here is a function of the share, its timestamp and the rows before it, so all
 //! replicas agree without talking.
 
-use std::collections::BTreeMap;
+mod workspace;
+
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 
-use crate::attempt::{Bar, Claim, Intent, Part, Ruling, Share};
-use crate::disk::{Page, ScanRead};
+use self::workspace::Workspace;
+use crate::attempt::{Bar, Claim, Cost, Intent, Part, Ruling, Share};
+use crate::disk::ScanRead;
 use crate::{
-    ANSWER_BYTES_MAX, Cell, Key, Operation, OperationResult, Outcome, RequestId, Row, Scan, Test, Timestamp,
-    VALUE_BYTES_MAX, Value, Verdict, Version,
+    ANSWER_BYTES_MAX, Cell, Key, Operation, OperationResult, Outcome, READ_BYTES_MAX, RequestId, Row, Test,
+    Timestamp, Value, Verdict, Version,
 };
 
 /// The bytes of an answer that entries may take. The rest frames the outcome and 1,000 results.
@@ -52,24 +54,16 @@ pub(crate) fn bar(
     })
 }
 
-/// What the store must read for the share's scans. The share's own writes may hide or replace some
-/// rows, and one key beyond those must still show whether there are more.
-pub(crate) fn scan_reads(share: &Share) -> Vec<ScanRead> {
-    let deletes =
-        share.operations.iter().filter(|(_, operation)| matches!(operation, Operation::Delete(_))).count();
-    let writes = share.operations.iter().filter(|(_, operation)| operation.writes()).count();
-    let read = |scan: &Scan| ScanRead {
-        span: scan.span.clone(),
-        reverse: scan.reverse,
-        rows_max: scan.limit as usize + deletes,
-        bytes_max: ANSWER_BYTES_MAX,
-        further_max: writes + 1,
-        unstored: Vec::new(),
-    };
-    share.scans().map(read).collect()
+/// What a share has to tell the coordinator, should the transaction commit.
+#[derive(Debug, Default)]
+pub(crate) struct Findings {
+    pub results: Results,
+    /// What the store has yet to read, by the index of the operation.
+    pub scans: Vec<(u16, ScanRead)>,
 }
 
-/// The cells of a share before it runs, each once.
+/// The cells of a share before it runs, each once and in the order of their first use. A row is asked for
+/// only if that use reads it, and only while those before it are within [`READ_BYTES_MAX`].
 pub(crate) trait Inputs {
     fn count(&self) -> usize;
     fn cell(&self, index: u16) -> &Cell;
@@ -89,57 +83,61 @@ pub(crate) struct Evaluation {
 }
 
 impl Evaluation {
-    /// Results are kept only if there is somewhere to put them. Only then must `pages` answer [`scan_reads`].
+    /// Findings are kept only if there is somewhere to put them. It stops where this share alone breaks a limit.
     pub fn new(
         share: &Share,
         version: Version,
         retention: Duration,
         inputs: &impl Inputs,
-        pages: Vec<Page>,
-        mut results: Option<&mut Results>,
+        mut findings: Option<&mut Findings>,
     ) -> Self {
         let (mut part, mut uses) = (Part::default(), inputs.uses().iter().copied());
         if let Some((Claim { id, intent }, cell)) = share.claim.as_ref().zip(uses.clone().next_back()) {
             part.bar = bar(id, *intent, inputs.row(cell), version.at, retention);
         }
+        let (mut cells, mut tally) = (Workspace::new(inputs, version), Tally::default());
         for ((index, guard), cell) in share.guards.iter().zip(&mut uses) {
+            tally.read_bytes += cells.enter(cell, true);
+            if tally.is_over() {
+                break;
+            }
             if !holds(&guard.test, inputs.row(cell)) {
                 part.failed_guard.get_or_insert(*index);
                 part.bar = part.bar.or(guard.is_premise().then_some(Bar::Stale));
             }
         }
-        if part.bar.is_some() || part.failed_guard.is_some() {
+        part.guard_bytes = tally.read_bytes as u32;
+        if part.bar.is_some() || part.failed_guard.is_some() || tally.is_over() {
             return Self { part, updates: Updates::new() };
         }
 
-        let mut cells = Workspace { inputs, written: smallvec![None; inputs.count()], version };
-        let mut pages = pages.into_iter();
         for &(index, ref operation) in &share.operations {
             let Some(key) = operation.key() else {
-                if let (Operation::Scan(scan), Some(results)) = (operation, &mut results) {
-                    let page = pages.next().expect("each scan has a page");
-                    results.push((index, cells.scan(scan, page)));
+                if let (Operation::Scan(scan), Some(findings)) = (operation, &mut findings) {
+                    findings.scans.push((index, cells.scan(scan)));
                 }
                 continue;
             };
             let cell = uses.next().expect("each operation on a key uses a cell");
-            if cells.run(operation, cell).is_none() {
+            let read_bytes = cells.enter(cell, operation.reads()) as u32;
+            let done = cells.run(operation, cell).is_some();
+            let answers = matches!(operation, Operation::Get(_) | Operation::Add(..));
+            let row = if answers { cells.get(cell) } else { None };
+            let answer_bytes = row.map_or(0, |row| entry_bytes(key, row) as u32);
+            let cost = Cost { operation: index, read_bytes, answer_bytes };
+            tally.add(&cost);
+            if !done || tally.is_over() {
                 part.failed_operation = Some(index);
-                break;
+                findings.into_iter().for_each(|findings| *findings = Findings::default());
+                return Self { part, updates: Updates::new() };
             }
-            if let (Operation::Get(_) | Operation::Add(..), Some(row)) = (operation, cells.get(cell)) {
-                part.sizes.push((index, entry_bytes(key, row) as u32));
-                if let Some(results) = &mut results {
-                    results.push((
-                        index,
-                        OperationResult { entries: vec![(key.clone(), row.clone())], more: false },
-                    ));
-                }
+            part.costs.extend((read_bytes + answer_bytes > 0).then_some(cost));
+            if let (Some(row), Some(findings)) = (row, &mut findings) {
+                let entries = vec![(key.clone(), row.clone())];
+                findings.results.push((index, OperationResult { entries, more: false }));
             }
         }
-        let written =
-            (0..).zip(cells.written).filter_map(|(cell, row)| Some((cell, row?.map(|row| row.value))));
-        Self { part, updates: written.collect() }
+        Self { part, updates: cells.into_updates() }
     }
 
     /// The updates if it committed, and the outcome row whatever the verdict (R8).
@@ -157,25 +155,55 @@ impl Evaluation {
     }
 }
 
-/// What the outcome row says wins, else a failed premise, else the lowest failed guard, else the lowest
-/// operation that fails or overfills the answer.
+/// What the steps so far have taken of a transaction's limits.
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    read_bytes: usize,
+    answer_bytes: usize,
+}
+
+impl Tally {
+    fn add(&mut self, cost: &Cost) {
+        self.read_bytes += cost.read_bytes as usize;
+        self.answer_bytes += cost.answer_bytes as usize;
+    }
+
+    fn is_over(self) -> bool {
+        self.read_bytes > READ_BYTES_MAX || self.answer_bytes > ENTRIES_BYTES_MAX
+    }
+}
+
+/// What the outcome row says wins, else guards that read too much, else a failed premise, else the lowest
+/// failed guard, else the lowest operation that fails or goes over a limit.
+///
+/// A range stops counting only where it is over a limit by itself, and there the whole is over it too.
+/// So the ruling is the same however the keys are spread over ranges.
 pub(crate) fn rule<'a>(parts: impl Iterator<Item = &'a Part> + Clone) -> Ruling {
-    if let Some(bar) = parts.clone().filter_map(|part| part.bar).min_by_key(|bar| *bar == Bar::Stale) {
+    let read_bytes = parts.clone().map(|part| part.guard_bytes as usize).sum();
+    let mut tally = Tally { read_bytes, answer_bytes: 0 };
+    // Past the limit, whether a premise was tested depends on the range that it is in.
+    let bars = parts.clone().filter_map(|part| part.bar).filter(|bar| *bar != Bar::Stale || !tally.is_over());
+    if let Some(bar) = bars.min_by_key(|bar| *bar == Bar::Stale) {
         return Err(bar);
+    }
+    if tally.is_over() {
+        return Ok(Verdict::OperationFailed(0));
     }
     if let Some(guard) = parts.clone().filter_map(|part| part.failed_guard).min() {
         return Ok(Verdict::GuardFailed(guard));
     }
-    let sizes = parts.clone().flat_map(|part| &part.sizes).map(|&(index, bytes)| (index, bytes as usize));
-    let mut overfills = None;
-    if sizes.clone().map(|(_, bytes)| bytes).sum::<usize>() > ENTRIES_BYTES_MAX {
-        let mut total = 0;
-        overfills = sizes.collect::<BTreeMap<_, _>>().into_iter().find_map(|(index, bytes)| {
-            total += bytes;
-            (total > ENTRIES_BYTES_MAX).then_some(index)
+    let (costs, mut total) = (parts.clone().flat_map(|part| &part.costs), tally);
+    costs.clone().for_each(|cost| total.add(cost));
+    let mut excessive = None;
+    if total.is_over() {
+        let mut costs: Vec<_> = costs.collect();
+        costs.sort_unstable_by_key(|cost| cost.operation);
+        excessive = costs.into_iter().find_map(|cost| {
+            tally.add(cost);
+            tally.is_over().then_some(cost.operation)
         });
     }
-    let failed = parts.filter_map(|part| part.failed_operation).chain(overfills).min();
+    let failed = parts.filter_map(|part| part.failed_operation).chain(excessive).min();
     Ok(failed.map_or(Verdict::Committed, Verdict::OperationFailed))
 }
 
@@ -192,59 +220,5 @@ fn holds(test: &Test, row: Option<&Row>) -> bool {
         Test::Version(version) | Test::Premise(version) => {
             row.map_or(version.is_empty(), |row| row.version.to_bytes() == **version)
         }
-    }
-}
-
-/// The cells of a share, as its operations change them.
-struct Workspace<'a, I> {
-    inputs: &'a I,
-    written: SmallVec<[Option<Option<Row>>; 6]>,
-    version: Version,
-}
-
-impl<I: Inputs> Workspace<'_, I> {
-    fn get(&self, cell: u16) -> Option<&Row> {
-        self.written[usize::from(cell)].as_ref().map_or_else(|| self.inputs.row(cell), Option::as_ref)
-    }
-
-    /// `None` if the operation cannot be done.
-    fn run(&mut self, operation: &Operation, cell: u16) -> Option<()> {
-        let value = match operation {
-            Operation::Get(_) | Operation::Scan(_) => return Some(()),
-            Operation::Put(_, value) => Some(value.clone()),
-            Operation::Delete(_) => None,
-            Operation::Add(_, delta) => Some(integer(self.get(cell))?.checked_add(*delta)?.into()),
-            Operation::Append(_, suffix) => {
-                let prefix = self.get(cell).map_or(&[][..], |row| &row.value);
-                let fits = prefix.len() + suffix.len() <= VALUE_BYTES_MAX;
-                Some(fits.then(|| Value::new([prefix, suffix].concat()))?)
-            }
-        };
-        self.written[usize::from(cell)] = Some(value.map(|value| Row { value, version: self.version }));
-        Some(())
-    }
-
-    /// Lays the writes so far over a page.
-    fn scan(&self, scan: &Scan, page: Page) -> OperationResult {
-        let unread = page.further.into_iter().map(|key| (key, None));
-        let mut found: Vec<_> =
-            page.rows.into_iter().map(|(key, row)| (key, Some(row))).chain(unread).collect();
-        let writes = (0..)
-            .zip(&self.written)
-            .filter_map(|(cell, row)| Some((self.inputs.cell(cell).key(), row.as_ref()?.as_ref())));
-        for (key, row) in writes {
-            let place = found
-                .binary_search_by(|(other, _)| if scan.reverse { key.cmp(other) } else { other.cmp(key) });
-            match (place, row.filter(|_| scan.span.contains(key)).cloned()) {
-                (Ok(index), None) => drop(found.remove(index)),
-                (Ok(index), row) => found[index].1 = row,
-                (Err(_), None) => {}
-                (Err(index), row) => found.insert(index, (key.clone(), row)),
-            }
-        }
-        let count = found.len();
-        let entries = found.into_iter().map_while(|(key, row)| Some((key, row?))).take(scan.limit as usize);
-        let entries: Vec<_> = entries.collect();
-        OperationResult { more: entries.len() < count, entries }
     }
 }

@@ -137,6 +137,35 @@ pub struct Span {
     pub end: Key,
 }
 
+/// The keys of any number of spans. A key is looked up in a few steps, however many they are.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Spans(Vec<Span>);
+
+impl Spans {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn contains(&self, key: &Key) -> bool {
+        self.0.get(self.0.partition_point(|span| span.end <= *key)).is_some_and(|span| span.contains(key))
+    }
+}
+
+impl FromIterator<Span> for Spans {
+    fn from_iter<I: IntoIterator<Item = Span>>(spans: I) -> Self {
+        let mut spans: Vec<_> = spans.into_iter().filter(|span| !span.is_empty()).collect();
+        spans.sort_unstable_by(|a, b| a.start.cmp(&b.start));
+        spans.dedup_by(|next, last| {
+            let joins = next.start <= last.end;
+            if joins && next.end > last.end {
+                last.end = next.end.clone();
+            }
+            joins
+        });
+        Self(spans)
+    }
+}
+
 impl Span {
     /// Every key that a client may use.
     pub fn data() -> Self {

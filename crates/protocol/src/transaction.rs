@@ -6,6 +6,11 @@ use crate::{Cell, Epoch, Key, OVERHEAD_BYTES, RangeId, RequestId, Row, Span, Val
 
 pub const VALUE_BYTES_MAX: usize = 1 << 20;
 pub const ANSWER_BYTES_MAX: usize = 4 << 20;
+/// Of the stored values that a transaction's guards, gets, adds and appends read, each key counted once.
+/// With the request's own size, this also bounds what a transaction writes.
+pub const READ_BYTES_MAX: usize = 4 << 20;
+/// Of all the scans of a transaction together.
+pub const SCANNED_ENTRIES_MAX: usize = 20_000;
 
 #[derive(Clone, Debug, Hash)]
 pub enum Request {
@@ -67,6 +72,11 @@ impl Operation {
             Self::Get(key) | Self::Delete(key) | Self::Add(key, _) => Some(key),
             Self::Put(key, _) | Self::Append(key, _) => Some(key),
         }
+    }
+
+    /// Whether what its keys held before matters.
+    pub fn reads(&self) -> bool {
+        !matches!(self, Self::Put(..) | Self::Delete(_))
     }
 
     pub fn writes(&self) -> bool {

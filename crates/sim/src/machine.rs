@@ -49,6 +49,10 @@ pub struct Machine {
     pub slow_until: Duration,
     /// Until then its disk has no room for copies.
     pub crammed_until: Duration,
+    /// The least that a scan takes.
+    pub scan_time: Duration,
+    /// Of all the values that its store has loaded.
+    pub loaded_bytes: usize,
 }
 
 pub struct Process {
@@ -83,6 +87,8 @@ impl Machine {
             stalled_until: Default::default(),
             slow_until: Duration::ZERO,
             crammed_until: Duration::ZERO,
+            scan_time: Duration::ZERO,
+            loaded_bytes: 0,
         }
     }
 

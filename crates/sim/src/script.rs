@@ -275,6 +275,14 @@ impl Script {
         self.world.machines[MachineId(machine)].stalled_until[Lane::Bulk as usize] = self.world.now + length;
     }
 
+    pub fn slow_scans(&mut self, machine: u32, time: Duration) {
+        self.world.machines[MachineId(machine)].scan_time = time;
+    }
+
+    pub fn loaded_bytes(&self, machine: u32) -> usize {
+        self.world.machines[MachineId(machine)].loaded_bytes
+    }
+
     /// Leaves the disk no room for copies.
     pub fn cram(&mut self, machine: u32, length: Duration) {
         self.world.machines[MachineId(machine)].crammed_until = self.world.now + length;

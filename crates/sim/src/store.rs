@@ -7,9 +7,9 @@ use std::ops::Bound;
 use fastrand::Rng;
 use serde::Serialize;
 use tessera_protocol::disk::{
-    BulkWork, Completion, Page, ReadWork, ScanRead, Size, StoreBatch, StoreEdit, Survey, Writes,
+    BulkWork, Completion, Page, ReadWork, ScanBudget, ScanRead, Size, StoreBatch, StoreEdit, Survey, Writes,
 };
-use tessera_protocol::{Cell, CopyId, Key, Opaque, Position, Row, Span, Timestamp, Version};
+use tessera_protocol::{Cell, CopyId, Key, Opaque, Position, READ_BYTES_MAX, Row, Span, Timestamp, Version};
 
 use crate::breach::{Breach, Checked};
 use crate::dice::Dice;
@@ -205,12 +205,26 @@ impl Store {
             ReadWork::Load(cells) => Completion::Loaded(
                 cells.into_iter().map(|(read, cell)| (read, self.rows.get(&cell).cloned())).collect(),
             ),
-            ReadWork::Scan(read, scans) => {
-                let mut total_bytes = 0;
-                Completion::Scanned(
-                    read,
-                    scans.iter().map(|scan| self.page(scan, &mut total_bytes)).collect(),
-                )
+            ReadWork::LoadFirst(cells) => {
+                let (mut loaded, mut left_out, mut bytes) = (vec![], vec![], 0);
+                for (read, cell) in cells {
+                    let row = self.rows.get(&cell);
+                    if bytes > READ_BYTES_MAX {
+                        left_out.push(read);
+                    } else {
+                        bytes += row.map_or(0, |row| row.value.len());
+                        loaded.push((read, row.cloned()));
+                    }
+                }
+                Completion::LoadedFirst(loaded, left_out)
+            }
+            ReadWork::Scan(read, scans, mut budget) => {
+                let mut unstored = BTreeMap::new();
+                let page = |scan: &ScanRead| {
+                    unstored.extend(scan.unstored.iter().cloned());
+                    self.page(scan, &unstored, &mut budget)
+                };
+                Completion::Scanned(read, scans.iter().map(page).collect())
             }
             ReadWork::Chunk { copy, span, cursor, bytes } => {
                 let (rows, cursor) = self.chunk(&span, cursor, bytes);
@@ -235,26 +249,19 @@ impl Store {
         Size { span, bytes, middle }
     }
 
-    fn page(&self, scan: &ScanRead, total_bytes: &mut usize) -> Page {
+    fn page(&self, scan: &ScanRead, unstored: &BTreeMap<Key, Option<Row>>, budget: &mut ScanBudget) -> Page {
         let (start, end) = (&scan.span.start, (&scan.span.end).max(&scan.span.start));
-        let unstored: Vec<_> =
-            scan.unstored.iter().map(|(key, row)| (Cell::Value(key.clone()), row)).collect();
         let stored = self.rows.range(Cell::Value(start.clone())..Cell::Value(end.clone()));
-        let mut rows: BTreeMap<_, _> = stored.map(|(cell, row)| (cell, Some(row))).collect();
-        rows.extend(unstored.iter().map(|(cell, row)| (cell, row.as_ref())));
-        let mut rows = rows.into_iter().filter_map(|(cell, row)| Some((cell, row?)));
-        let (mut page, mut bytes) = (Page::default(), 0);
-        while let Some((cell, row)) = if scan.reverse { rows.next_back() } else { rows.next() } {
-            if page.rows.len() < scan.rows_max
-                && bytes < scan.bytes_max
-                && *total_bytes < ScanRead::TOTAL_BYTES_MAX
-            {
-                bytes += weight((cell, row));
-                *total_bytes += weight((cell, row));
-                page.rows.push((cell.key().clone(), row.clone()));
-            } else if page.further.len() < scan.further_max {
-                page.further.push(cell.key().clone());
+        let mut rows: BTreeMap<_, _> = stored.map(|(cell, row)| (cell.key(), Some(row))).collect();
+        rows.extend(unstored.range(start..end).map(|(key, row)| (key, row.as_ref())));
+        let mut rows = rows.into_iter().filter_map(|(key, row)| Some((key, row?)));
+        let mut page = Page::default();
+        while let Some((key, row)) = if scan.reverse { rows.next_back() } else { rows.next() } {
+            if page.rows.len() == scan.rows_max || budget.is_spent() {
+                return Page { next: Some(key.clone()), ..page };
             }
+            budget.spend(key, row);
+            page.rows.push((key.clone(), row.clone()));
         }
         page
     }

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use fastrand::Rng;
 use rustix::time::{ClockId, clock_gettime};
 use tessera_protocol::disk::{
-    BulkWork, Completion, ReadId, ReadWork, ScanRead, StoreBatch, StoreEdit, Writes,
+    BulkWork, Completion, ReadId, ReadWork, ScanBudget, ScanRead, StoreBatch, StoreEdit, Writes,
 };
 use tessera_protocol::{Cell, CopyId, Key, Position, RequestId, Span, Timestamp, Uuid, Value, Version};
 use tessera_store::{Options, Store};
@@ -137,16 +137,9 @@ fn scan(store: &Store, accounts: u64, running: &AtomicBool) -> Result<Vec<Durati
         let account = balance(draw_account(&mut random, accounts));
         let [start, end] = [b"/", b"0"].map(|suffix| Key::new([&account[..], suffix].concat()));
         let span = Span { start, end };
-        let scan = ScanRead {
-            span,
-            reverse: true,
-            rows_max: 20,
-            bytes_max: 1 << 20,
-            further_max: 1,
-            unstored: vec![],
-        };
+        let scan = ScanRead { span, reverse: true, rows_max: 20, unstored: vec![] };
         let began = Instant::now();
-        store.read(ReadWork::Scan(ReadId(0), vec![scan]))?;
+        store.read(ReadWork::Scan(ReadId(0), vec![scan], ScanBudget { rows: 20, bytes: 1 << 20 }))?;
         times.push(began.elapsed());
         thread::sleep(SCAN_EVERY);
     }

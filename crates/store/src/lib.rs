@@ -146,7 +146,10 @@ impl Store {
         rows.steadily(|| {
             Ok(match &work {
                 ReadWork::Load(cells) => Completion::Loaded(read::load(rows, cells)?),
-                ReadWork::Scan(id, scans) => Completion::Scanned(*id, read::scan(rows, scans)?),
+                ReadWork::LoadFirst(cells) => read::load_first(rows, cells)?,
+                ReadWork::Scan(id, scans, budget) => {
+                    Completion::Scanned(*id, read::scan(rows, scans, *budget)?)
+                }
                 ReadWork::Measure(span) => {
                     Completion::Measured { bytes: read::measure(rows, span)?, span: span.clone() }
                 }

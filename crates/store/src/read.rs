@@ -5,7 +5,7 @@ mod scan;
 mod size;
 mod walk;
 
-pub use self::load::load;
+pub use self::load::{load, load_first};
 pub use self::scan::scan;
 pub use self::size::{measure, survey};
 pub use self::walk::Walk;

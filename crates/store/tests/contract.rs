@@ -9,7 +9,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use tempfile::TempDir;
 use tessera_protocol::disk::{
-    BulkWork, Completion, Page, ReadId, ReadWork, ScanRead, StoreBatch, StoreEdit, Writes,
+    BulkWork, Completion, Page, ReadId, ReadWork, ScanBudget, ScanRead, StoreBatch, StoreEdit, Writes,
 };
 use tessera_protocol::*;
 use tessera_store::{Error, Options, Store};
@@ -90,7 +90,11 @@ impl Node {
     }
 
     fn scan(&self, scans: Vec<ScanRead>) -> Vec<Page> {
-        match self.store.read(ReadWork::Scan(ReadId(0), scans)).unwrap() {
+        self.scan_within(scans, ScanBudget { rows: usize::MAX, bytes: usize::MAX })
+    }
+
+    fn scan_within(&self, scans: Vec<ScanRead>, budget: ScanBudget) -> Vec<Page> {
+        match self.store.read(ReadWork::Scan(ReadId(0), scans, budget)).unwrap() {
             Completion::Scanned(_, pages) => pages,
             other => panic!("{other:?}"),
         }
@@ -198,23 +202,25 @@ fn check(node: &Node, model: &Model, random: &mut Rng) {
     let expected: Vec<_> = cells().iter().map(|cell| model.get(cell).cloned()).collect();
     assert_eq!(node.load(&cells()).unwrap(), expected);
 
-    let (span, reverse, rows_max) = (draw_span(random), random.bool(), random.usize(..40));
-    let is_inside = |cell: &Cell| matches!(cell, Cell::Value(key) if span.contains(key));
-    let mut newer = model.clone();
-    let written = if random.bool() { draw_writes(random, &cells(), &mut newer).cells } else { [].into() };
-    let written = written.iter().map(|(cell, _)| cell).filter(|cell| is_inside(cell));
-    let mut unstored: Vec<_> = written.map(|cell| (cell.key().clone(), newer.get(cell).cloned())).collect();
-    unstored.sort_by(|(a, _), (b, _)| a.cmp(b));
-    let inside = newer.iter().filter(|(cell, _)| is_inside(cell));
-    let mut expected: Vec<_> = inside.map(|(cell, row)| (cell.key().clone(), row.clone())).collect();
-    if reverse {
-        expected.reverse();
-        unstored.reverse();
+    let (mut newer, mut scans, mut pages) = (model.clone(), vec![], vec![]);
+    let budget = ScanBudget { rows: random.usize(..100), bytes: usize::MAX };
+    let mut rows_left = budget.rows;
+    for _ in 0..random.usize(1..6) {
+        let (span, reverse, rows_max) = (draw_span(random), random.bool(), random.usize(..40));
+        let written = if random.bool() { draw_writes(random, &cells(), &mut newer).cells } else { [].into() };
+        let written = written.iter().map(|(cell, _)| cell).filter(|cell| matches!(cell, Cell::Value(_)));
+        let unstored = written.map(|cell| (cell.key().clone(), newer.get(cell).cloned())).collect();
+        let inside = newer.iter().filter(|(cell, _)| matches!(cell, Cell::Value(key) if span.contains(key)));
+        let mut rows: Vec<_> = inside.map(|(cell, row)| (cell.key().clone(), row.clone())).collect();
+        if reverse {
+            rows.reverse();
+        }
+        let next = rows.drain(rows_max.min(rows_left).min(rows.len())..).next().map(|(key, _)| key);
+        rows_left -= rows.len();
+        pages.push(Page { rows, next });
+        scans.push(ScanRead { span, reverse, rows_max, unstored });
     }
-    let scan = ScanRead { span, reverse, rows_max, bytes_max: usize::MAX, further_max: 2, unstored };
-    let page = &node.scan(vec![scan])[0];
-    assert!(page.rows.iter().eq(expected.iter().take(rows_max)));
-    assert!(page.further.iter().eq(expected.iter().skip(rows_max).take(2).map(|(key, _)| key)));
+    assert_eq!(node.scan_within(scans, budget), pages);
 }
 
 #[test]
@@ -279,14 +285,8 @@ fn reads_never_go_back_while_buffers_drain_and_spans_are_cleared() {
         while let round = stored.load(Ordering::SeqCst)
             && round < rounds
         {
-            let all = ScanRead {
-                span: Span::data(),
-                reverse: round % 2 == 0,
-                rows_max: 200,
-                bytes_max: usize::MAX,
-                further_max: 0,
-                unstored: vec![],
-            };
+            let all =
+                ScanRead { span: Span::data(), reverse: round % 2 == 0, rows_max: 200, unstored: vec![] };
             let scanned = node.scan(vec![all]).remove(0).rows.into_iter().map(|(_, row)| row).collect();
             let loaded: Vec<_> = node.load(&cells).unwrap().into_iter().flatten().collect();
             for rows in [scanned, loaded] {
@@ -428,19 +428,22 @@ fn only_old_outcomes_of_the_span_expire() {
 }
 
 #[test]
-fn scans_stop_at_their_own_and_the_shared_budget() {
-    let mut node = Node::new();
-    node.apply(vec![Edit::Write(put_numbered(0..20, &[1; 1 << 20]))]);
-    let scan = |bytes_max| ScanRead {
-        span: Span::data(),
-        reverse: false,
-        rows_max: 100,
-        bytes_max,
-        further_max: 3,
-        unstored: vec![],
-    };
-    let pages = node.scan(vec![scan(3 << 19), scan(usize::MAX), scan(usize::MAX)]);
-    assert!(pages.iter().map(|page| (page.rows.len(), page.further.len())).eq([(2, 3), (14, 3), (0, 3)]));
+fn scans_and_long_loads_stop_at_their_budgets() {
+    let (mut node, writes) = (Node::new(), put_numbered(0..20, &[1; 1 << 20]));
+    let cells = (0..).map(ReadId).zip(writes.cells.iter().map(|(cell, _)| cell.clone())).collect();
+    node.apply(vec![Edit::Write(writes)]);
+    let scan = |rows_max| ScanRead { span: Span::data(), reverse: false, rows_max, unstored: vec![] };
+    let pages =
+        node.scan_within(vec![scan(2), scan(100), scan(100)], ScanBudget { rows: 100, bytes: 16 << 20 });
+    assert!(pages.iter().map(|page| (page.rows.len(), page.next.is_some())).eq([
+        (2, true),
+        (14, true),
+        (0, true)
+    ]));
+    let loaded = node.store.read(ReadWork::LoadFirst(cells)).unwrap();
+    assert!(
+        matches!(loaded, Completion::LoadedFirst(rows, left_out) if (rows.len(), left_out.len()) == (5, 15))
+    );
 }
 
 #[test]

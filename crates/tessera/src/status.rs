@@ -5,9 +5,9 @@ mod autopilot;
 use anyhow::Result;
 use bytesize::ByteSize;
 use serde::Serialize;
-use tessera_api::{is_moving, name_of};
+use tessera_api::{is_moving, name_of, pb};
 use tessera_protocol::map::{Health, Map, Member, Profile, Range, Standing};
-use tessera_protocol::{Epoch, RangeId};
+use tessera_protocol::{Epoch, NodeId, RangeId};
 
 use self::autopilot::AutopilotStatus;
 use crate::alarms::alarms;
@@ -163,6 +163,7 @@ impl NodeStatus {
             health: report.map(|report| match report {
                 Some(report) if report.candidate => "empty",
                 Some(report) if report.refilling => "refilling",
+                Some(report) if report.serving && lags(map, member.id, report) => "behind",
                 Some(report) if report.serving => "serving",
                 Some(_) => "starting",
                 None if strangers.contains_key(&member.id) => "stranger",
@@ -171,6 +172,12 @@ impl NodeStatus {
             resident_bytes: report.flatten().map(|report| report.resident_bytes),
         }
     }
+}
+
+/// Whether the node is a replica of some range that it cannot answer for.
+fn lags(map: &Map, node: NodeId, report: &pb::ReportResponse) -> bool {
+    let counts = |range| map.range(RangeId(range)).is_some_and(|range| range.replicas().contains(&node));
+    report.ranges.iter().any(|replica| replica.condition() != pb::Condition::Current && counts(replica.range))
 }
 
 impl RangeStatus {

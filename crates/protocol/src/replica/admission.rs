@@ -41,9 +41,7 @@ impl Replica {
         // A scan meets the worst of many queues, so it is refused only when there is no hope.
         let hopeless = |slot: &&Slot| slot.queue.has_writer_up_to(time - timing.request);
         let crowded = self.scans.len() > SCANS_MIN;
-        if crowded
-            && let Some(slot) = share.scans().find_map(|scan| self.slots.within(&scan.span).find(hopeless))
-        {
+        if crowded && let Some(slot) = self.slots.within(&work.footprint.spans).find(hopeless) {
             return Err(slot.cell.key().clone());
         }
         let old = Version { at: time - timing.quiet * 4, ..Version::default() };

@@ -94,11 +94,11 @@ impl Replica {
             _ if !self.is_current() => Wait::CatchUp,
             (Some(at), Stage::Waiting) if !self.is_certified(id, at, &work.witnesses) => Wait::Witnesses,
             (_, Stage::Waiting) => {
-                let blocker = self.blocker(record.share.as_ref()?, &work.footprint.touches, work.place?);
+                let blocker = self.blocker(&work.footprint, work.place?);
                 blocker.map_or(Wait::Disk, |blocker| Wait::Attempt(blocker.attempt))
             }
-            (_, Stage::Ready(_)) => Wait::Disk,
-            (_, Stage::Evaluated(_)) => {
+            (_, Stage::Ready) => Wait::Disk,
+            (_, Stage::Evaluated(..)) => {
                 let has_part = |other| work.sibling(other).is_some_and(|known| known.part.is_some());
                 Wait::Parts(ranges(&mut route.partners(id.generation).filter(|&other| !has_part(other))))
             }

@@ -4,9 +4,9 @@
 
 use super::Replica;
 use super::queue::Waiter;
-use super::slots::Touch;
+use super::slots::{Footprint, Touch};
 use crate::Version;
-use crate::attempt::{Share, ShareId};
+use crate::attempt::ShareId;
 
 impl Replica {
     /// Lines up an attempt, if it has a body and is still to be applied.
@@ -29,13 +29,15 @@ impl Replica {
         }
         self.leave_queues(id);
         let record = self.records.get_mut(&id).expect("just read");
-        let (Some(share), Some(work)) = (&record.share, &mut record.work) else { unreachable!("just read") };
+        let Some(work) = &mut record.work else { unreachable!("just read") };
         work.place = Some(place);
         let waiter = |writes| Waiter { place, generation: id.generation, writes };
         for touch in &work.footprint.touches {
             self.slots[touch.slot].queue.insert(waiter(touch.writes));
         }
-        self.scans.extend(share.scans().map(|scan| (waiter(false), scan.span.clone())));
+        if !work.footprint.spans.is_empty() {
+            self.scans.push((waiter(false), work.footprint.spans.clone()));
+        }
     }
 
     /// Takes an attempt out of its queues for good.
@@ -49,9 +51,9 @@ impl Replica {
 
     fn leave_queues(&mut self, id: ShareId) {
         let record = self.records.get_mut(&id).expect("only a record is lined up");
-        let (Some(share), Some(work)) = (&record.share, &mut record.work) else { return };
+        let Some(work) = &mut record.work else { return };
         let Some(place) = work.place.take() else { return };
-        let touches = &work.footprint.touches;
+        let Footprint { touches, spans, .. } = &work.footprint;
         for touch in touches {
             self.slots[touch.slot].queue.remove(place, &mut self.runnable);
         }
@@ -62,18 +64,19 @@ impl Replica {
         let writes_in = |span| touches.iter().any(|touch| touch.writes && self.slots[touch.slot].is_in(span));
         let freed = self.scans.iter().filter(|(waiter, span)| waiter.place > place && writes_in(span));
         self.runnable.extend(freed.map(|(waiter, _)| waiter.id()));
-        for scan in share.scans() {
-            let firsts = self.slots.within(&scan.span).filter_map(|slot| slot.queue.first());
-            self.runnable.extend(firsts.filter(|first| first.writes && first.place > place).map(Waiter::id));
-        }
+        let firsts = self.slots.within(spans).filter_map(|slot| slot.queue.first());
+        self.runnable.extend(firsts.filter(|first| first.writes && first.place > place).map(Waiter::id));
     }
 
-    /// An attempt that conflicts with the share and stands ahead of it.
-    pub(super) fn blocker(&self, share: &Share, touches: &[Touch], place: Version) -> Option<ShareId> {
+    /// An attempt that conflicts with the footprint and stands ahead of it.
+    pub(super) fn blocker(
+        &self,
+        Footprint { touches, spans, .. }: &Footprint,
+        place: Version,
+    ) -> Option<ShareId> {
         let on_cell = |touch: &Touch| self.slots[touch.slot].queue.ahead(place, touch.writes);
-        let writing = |span| self.slots.within(span).find_map(|slot| slot.queue.ahead(place, false));
         (touches.iter().find_map(|touch| on_cell(touch).or_else(|| self.scan_ahead(touch, place))))
-            .or_else(|| share.scans().find_map(|scan| writing(&scan.span)))
+            .or_else(|| self.slots.within(spans).find_map(|slot| slot.queue.ahead(place, false)))
     }
 
     pub(super) fn scan_ahead(&self, touch: &Touch, place: Version) -> Option<ShareId> {

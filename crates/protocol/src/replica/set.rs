@@ -6,12 +6,12 @@ use super::Replica;
 use super::stream::Peer;
 use crate::attempt::ShareId;
 use crate::context::{Context, Reading};
-use crate::disk::{Completion, StoreEdit};
+use crate::disk::{Completion, ReadId, StoreEdit};
 use crate::journal::{Durable, Fact};
 use crate::map::Range;
 use crate::message::{Message, ToProposer, ToRange, ToShare};
 use crate::report::{RangeReport, Stuck};
-use crate::{CallId, Cell, GenerationId, HashMap, Key, NodeId, Position, RangeId, Span, Timestamp};
+use crate::{CallId, Cell, GenerationId, HashMap, Key, NodeId, Position, RangeId, Row, Span, Timestamp};
 
 #[derive(Default)]
 pub(crate) struct Replicas {
@@ -130,19 +130,16 @@ impl Replicas {
     pub fn on_completion(&mut self, context: &mut Context, completion: Completion) {
         match completion {
             Completion::Loaded(rows) => {
-                for (read, row) in rows {
-                    if let (range, Reading::Load(slot)) = context.end_read(read)
-                        && let Some(replica) = self.stir(range)
-                    {
-                        replica.on_loaded(read, slot, row);
-                    }
-                }
+                rows.into_iter().for_each(|(read, row)| self.on_loaded(context, read, Some(row)))
+            }
+            Completion::LoadedFirst(rows, left_out) => {
+                rows.into_iter().for_each(|(read, row)| self.on_loaded(context, read, Some(row)));
+                left_out.into_iter().for_each(|read| self.on_loaded(context, read, None));
             }
             Completion::Scanned(read, pages) => {
-                if let (range, Reading::Scan(id)) = context.end_read(read)
-                    && let Some(replica) = self.stir(range)
-                {
-                    replica.on_scanned(read, id, pages);
+                if let (_, Reading::Scan(scanning)) = context.end_read(read) {
+                    scanning.finish(context, read, pages);
+                    self.stir_all(std::mem::take(&mut context.awaiting_store));
                 }
             }
             Completion::Recalled(read, block) => {
@@ -169,6 +166,14 @@ impl Replicas {
             | Completion::Surveyed(_) => {
                 unreachable!("what concerns the whole disk is the member's business")
             }
+        }
+    }
+
+    fn on_loaded(&mut self, context: &mut Context, read: ReadId, loaded: Option<Option<Row>>) {
+        if let (range, Reading::Load(slot)) = context.end_read(read)
+            && let Some(replica) = self.stir(range)
+        {
+            replica.on_loaded(read, slot, loaded);
         }
     }
 

@@ -15,9 +15,15 @@ use smallvec::SmallVec;
 use super::queue::Queue;
 use crate::attempt::{Access, Share};
 use crate::context::{Context, Reading};
-use crate::disk::{ReadId, ScanRead};
+use crate::disk::{ReadId, ReadWork};
+use crate::key::Spans;
 use crate::marks::Mark;
-use crate::{Cell, OVERHEAD_BYTES, Position, RangeId, Row, SlotId, Span, Timestamp};
+use crate::{
+    Cell, Key, OVERHEAD_BYTES, Position, READ_BYTES_MAX, RangeId, Row, SlotId, Timestamp, VALUE_BYTES_MAX,
+};
+
+/// So many cells can be loaded without a look at their sizes: an outcome, and values that are within the limit.
+const FEW_CELLS: usize = 1 + READ_BYTES_MAX / VALUE_BYTES_MAX;
 
 #[derive(Default)]
 pub(super) struct Slots {
@@ -51,10 +57,12 @@ enum Content {
 /// The slots of one share, all pinned.
 #[derive(Default)]
 pub(super) struct Footprint {
-    /// Each cell once.
+    /// Each cell once, in the order of their first use.
     pub touches: SmallVec<[Touch; 6]>,
     /// The touch of each guard, of each operation but the scans, and of the claim.
     pub uses: SmallVec<[u16; 8]>,
+    /// What its scans cover.
+    pub spans: Spans,
 }
 
 #[derive(Clone, Copy)]
@@ -71,8 +79,8 @@ impl Slot {
         if let Content::Known(row) = &self.content { Some(row.as_ref()) } else { None }
     }
 
-    pub fn is_in(&self, span: &Span) -> bool {
-        matches!(&self.cell, Cell::Value(key) if span.contains(key))
+    pub fn is_in(&self, spans: &Spans) -> bool {
+        matches!(&self.cell, Cell::Value(key) if spans.contains(key))
     }
 }
 
@@ -105,21 +113,21 @@ impl Slots {
     }
 
     pub fn pin_share(&mut self, share: &Share) -> Footprint {
-        let mut footprint = Footprint::default();
+        let spans = share.scans().map(|scan| scan.span.clone()).collect();
+        let mut footprint = Footprint { spans, ..Footprint::default() };
         share.for_each_access(|cell, access| self.touch(&mut footprint, cell, access));
         footprint
     }
 
     fn touch(
         &mut self,
-        Footprint { touches, uses }: &mut Footprint,
+        Footprint { touches, uses, .. }: &mut Footprint,
         cell: Cell,
         Access { reads, writes }: Access,
     ) {
         let id = self.pin(cell);
         let slot = &mut self.slots[id];
         if let Some(earlier) = touches.get_mut(usize::from(slot.touch)).filter(|touch| touch.slot == id) {
-            earlier.reads |= reads;
             earlier.writes |= writes;
             slot.pins -= 1;
         } else {
@@ -157,14 +165,41 @@ impl Slots {
         false
     }
 
-    /// Returns the slot if it was awaited. A write may have overtaken the load, or a copy voided it.
-    pub fn on_loaded(&mut self, read: ReadId, id: SlotId, row: Option<Row>) -> Option<&Slot> {
+    /// Likewise for what a share reads. Its evaluation stops at the value that takes it over
+    /// [`READ_BYTES_MAX`], so those behind that one are not needed.
+    pub fn load_share(
+        &mut self,
+        context: &mut Context,
+        range: RangeId,
+        footprint: &Footprint,
+        awaited: bool,
+    ) -> bool {
+        let reads = footprint.touches.iter().filter(|touch| touch.reads).map(|touch| touch.slot);
+        let is_few = reads.clone().count() <= FEW_CELLS;
+        let (mut known, mut bytes, mut many) = (true, 0, Vec::new());
+        for id in reads {
+            if is_few || matches!(self.slots[id].cell, Cell::Outcome(_)) {
+                known &= self.load(context, range, id, awaited);
+            } else if bytes <= READ_BYTES_MAX {
+                let asked = context.loads.len();
+                known &= self.load(context, range, id, awaited && known);
+                many.extend(context.loads.drain(asked..));
+                bytes += self.slots[id].row().flatten().map_or(0, |row| row.value.len());
+            }
+        }
+        context.output.reads.extend((!many.is_empty()).then_some(ReadWork::LoadFirst(many)));
+        known
+    }
+
+    /// Returns the slot if it was awaited. The store may have left the cell out, a write may have
+    /// overtaken the load, or a copy voided it.
+    pub fn on_loaded(&mut self, read: ReadId, id: SlotId, loaded: Option<Option<Row>>) -> Option<&Slot> {
         let slot = self.slots.get_mut(id)?;
         let Content::Loading(ours, awaited) = slot.content else { return None };
         if ours != read {
             return None;
         }
-        slot.content = Content::Known(row);
+        slot.content = loaded.map_or(Content::Unknown, Content::Known);
         awaited.then_some(slot)
     }
 
@@ -186,24 +221,21 @@ impl Slots {
         }
     }
 
-    /// Gives each scan the rows that the store may lack, so that it need not wait for a sync while the
-    /// span's writers wait for it. `None` if they are too many, and the store had better catch up.
-    pub fn add_unstored(&self, context: &Context, scans: &mut [ScanRead]) -> Option<()> {
+    /// The rows of the spans that the store may lack, so that a scan need not wait for a sync while
+    /// their writers wait for it. `None` if they are too many, and the store had better catch up.
+    pub fn unstored(&self, context: &Context, spans: &Spans) -> Option<Vec<(Key, Option<Row>)>> {
         let (stored, mut room) = (context.journal.stored(), context.limits.chunk_bytes);
-        for scan in scans {
-            let written = self.unstored.iter().rev().take_while(|(position, _)| *position > stored);
-            for slot in written.map(|(_, id)| &self.slots[*id]).filter(|slot| slot.is_in(&scan.span)) {
-                room = room.checked_sub(slot.cell.key().len() + OVERHEAD_BYTES)?;
-                scan.unstored.push((slot.cell.key().clone(), slot.row()?.cloned()));
-            }
-            scan.unstored.sort_unstable_by(|(a, _), (b, _)| if scan.reverse { b.cmp(a) } else { a.cmp(b) });
-            scan.unstored.dedup_by(|(a, _), (b, _)| a == b);
-        }
-        Some(())
+        let written = self.unstored.iter().rev().take_while(|(position, _)| *position > stored);
+        let copy = |slot: &Slot| {
+            room = room.checked_sub(slot.cell.key().len() + OVERHEAD_BYTES)?;
+            Some((slot.cell.key().clone(), slot.row()?.cloned()))
+        };
+        written.map(|(_, id)| &self.slots[*id]).filter(|slot| slot.is_in(spans)).map(copy).collect()
     }
 
-    pub fn within<'a>(&'a self, span: &'a Span) -> impl Iterator<Item = &'a Slot> {
-        self.slots.values().filter(|slot| !slot.queue.is_empty() && slot.is_in(span))
+    pub fn within<'a>(&'a self, spans: &'a Spans) -> impl Iterator<Item = &'a Slot> {
+        let slots = (!spans.is_empty()).then(|| self.slots.values()).into_iter().flatten();
+        slots.filter(|slot| !slot.queue.is_empty() && slot.is_in(spans))
     }
 
     /// The store's rows were replaced.

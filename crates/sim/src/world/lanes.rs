@@ -136,6 +136,15 @@ impl World {
 
     pub fn queue_read(&mut self, id: MachineId, work: ReadWork) {
         note!(self, id, Store, "{work:?}");
+        if let ReadWork::Scan(..) = work {
+            // Long enough for later writes to reach the store first, were they not held back.
+            let is_long = self.is_stormy() && self.rng.percent(10);
+            let usual = if is_long { self.plan.timing.lazy_store * 2 } else { Duration::ZERO };
+            let delay = self.machines[id].scan_time.max(usual);
+            if !delay.is_zero() {
+                return self.after(delay, Happening::Disk(id, self.machines[id].life, Job::Read(work)));
+            }
+        }
         if self.rng.percent(25) { self.read(id, work) } else { self.begin(id, Job::Read(work)) }
     }
 
@@ -228,6 +237,10 @@ impl World {
     /// What a read saw may be old by the time that the node hears of it.
     fn read(&mut self, id: MachineId, work: ReadWork) {
         let completion = self.machines[id].disk.store.read(work);
+        if let Completion::Loaded(rows) | Completion::LoadedFirst(rows, _) = &completion {
+            let bytes = rows.iter().flat_map(|(_, row)| row).map(|row| row.value.len());
+            self.machines[id].loaded_bytes += bytes.sum::<usize>();
+        }
         let delay = self.disk_time(id, self.plan.access / 2);
         self.after(delay, Happening::Input(id, self.machines[id].life, Input::Done(completion)));
     }

@@ -132,8 +132,10 @@ impl World {
         };
         for read in reads {
             let spans = match read {
-                ReadWork::Load(cells) => cells.iter().map(|(_, cell)| only(cell.key())).collect(),
-                ReadWork::Scan(_, scans) => scans.iter().map(|scan| scan.span.clone()).collect(),
+                ReadWork::Load(cells) | ReadWork::LoadFirst(cells) => {
+                    cells.iter().map(|(_, cell)| only(cell.key())).collect()
+                }
+                ReadWork::Scan(_, scans, _) => scans.iter().map(|scan| scan.span.clone()).collect(),
                 ReadWork::Chunk { span, .. } => vec![span.clone()],
                 ReadWork::Measure(_) | ReadWork::Survey { .. } => vec![],
             };

@@ -9,6 +9,7 @@ mod feeding;
 mod halves;
 mod holes;
 mod hub;
+mod large;
 mod leaps;
 mod majorities;
 mod marks;

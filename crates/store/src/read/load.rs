@@ -1,12 +1,25 @@
 //! Searches for single cells: among the recent values, in the buffers, and then in RocksDB for all the others together.
 
 use rocksdb::ReadOptions;
-use tessera_protocol::disk::ReadId;
-use tessera_protocol::{Cell, Row};
+use tessera_protocol::disk::{Completion, ReadId};
+use tessera_protocol::{Cell, READ_BYTES_MAX, Row, VALUE_BYTES_MAX};
 
 use crate::Error;
 use crate::cell::{self, Family};
 use crate::rows::Rows;
+
+/// Loads cells until their values exceed what one transaction may read.
+pub fn load_first(rows: &Rows, cells: &[(ReadId, Cell)]) -> Result<Completion, Error> {
+    let (mut loaded, mut bytes) = (Vec::with_capacity(cells.len()), 0);
+    while bytes <= READ_BYTES_MAX && loaded.len() < cells.len() {
+        let count = (1 + (READ_BYTES_MAX - bytes) / VALUE_BYTES_MAX).min(cells.len() - loaded.len());
+        let found = load(rows, &cells[loaded.len()..][..count])?;
+        bytes += found.iter().flat_map(|(_, row)| row).map(|row| row.value.len()).sum::<usize>();
+        loaded.extend(found);
+    }
+    let left_out = cells[loaded.len()..].iter().map(|(id, _)| *id).collect();
+    Ok(Completion::LoadedFirst(loaded, left_out))
+}
 
 /// Answers in the order of asking.
 pub fn load(rows: &Rows, cells: &[(ReadId, Cell)]) -> Result<Vec<(ReadId, Option<Row>)>, Error> {

@@ -1,6 +1,12 @@
-//! Pages of rows in key order, within their budgets.
+//! Pages of rows in key order, within one budget.
+//!
+//! The scans of one request walk no stretch of the store twice. However many they are, they cost one
+//! pass over the rows that they return and the deleted rows between those, and a seek each.
 
-use tessera_protocol::disk::{Page, ScanRead};
+use std::collections::BTreeMap;
+
+use rangemap::RangeSet;
+use tessera_protocol::disk::{Page, ScanBudget, ScanRead};
 use tessera_protocol::{Key, Row};
 
 use super::Walk;
@@ -8,62 +14,104 @@ use crate::Error;
 use crate::cell::Family;
 use crate::rows::Rows;
 
-pub fn scan(rows: &Rows, scans: &[ScanRead]) -> Result<Vec<Page>, Error> {
-    let mut shared_bytes_left = ScanRead::TOTAL_BYTES_MAX;
-    scans.iter().map(|scan| page(rows, scan, &mut shared_bytes_left)).collect()
+pub fn scan(rows: &Rows, scans: &[ScanRead], budget: ScanBudget) -> Result<Vec<Page>, Error> {
+    let mut scanner = Scanner { rows, budget, known: BTreeMap::new(), walked: RangeSet::new() };
+    let mut pages: Vec<Page> = Vec::with_capacity(scans.len());
+    for scan in scans {
+        let found = pages.last().into_iter().flat_map(|page| &page.rows);
+        scanner.known.extend(found.map(|(key, row)| (key.clone(), Some(row.clone()))));
+        scanner.known.extend(scan.unstored.iter().cloned());
+        pages.push(if scan.span.is_empty() { Page::default() } else { scanner.page(scan)? });
+    }
+    Ok(pages)
 }
 
-fn page(rows: &Rows, scan: &ScanRead, shared_bytes_left: &mut usize) -> Result<Page, Error> {
-    let bytes_max = scan.bytes_max.min(*shared_bytes_left);
-    let mut filler = Filler { scan, bytes_max, bytes: 0, page: Page::default() };
-    let mut unstored = scan.unstored.iter().peekable();
-    let keys = Family::Short.bounds(&scan.span);
-    Walk { families: &Family::VALUES, keys, reverse: scan.reverse, fill_cache: true }.run(
-        rows,
-        |key, stored| {
-            let is_due = |other: &[u8]| if scan.reverse { other >= key } else { other <= key };
-            let mut replaced = false;
-            while let Some((other, row)) = unstored.next_if(|(other, _)| is_due(other)) {
-                replaced = **other == *key;
-                row.iter().try_for_each(|row| filler.add(other, || Ok(row.clone())))?;
+struct Scanner<'a> {
+    rows: &'a Rows,
+    budget: ScanBudget,
+    /// The unstored rows, and those that earlier scans found. They win over the store's.
+    known: BTreeMap<Key, Option<Row>>,
+    /// Where the store has nothing to add to them.
+    walked: RangeSet<Key>,
+}
+
+impl Scanner<'_> {
+    fn page(&mut self, scan: &ScanRead) -> Result<Page, Error> {
+        let (span, reverse) = (scan.span.start.clone()..scan.span.end.clone(), scan.reverse);
+        let mut filler = Filler { rows_max: scan.rows_max, budget: &mut self.budget, page: Page::default() };
+        let mut known = directed(self.known.range(span.clone()), reverse).peekable();
+        let gaps: Vec<_> = self.walked.gaps(&span).collect();
+        for mut gap in directed(gaps.into_iter(), reverse) {
+            let precedes = |key: &Key| if reverse { *key >= gap.end } else { *key < gap.start };
+            while let Some((key, row)) = known.next_if(|(key, _)| !filler.is_full() && precedes(key)) {
+                filler.add_known(key, row);
             }
-            if !replaced {
-                filler.add(key, || Family::Short.decode_row(stored))?;
+            if filler.is_full() {
+                break;
             }
-            Ok(!filler.is_full())
-        },
-    )?;
-    for (key, row) in unstored {
-        row.iter().try_for_each(|row| filler.add(key, || Ok(row.clone())))?;
+            let keys = gap.start.to_vec()..gap.end.to_vec();
+            let walk =
+                Walk { families: &Family::VALUES, keys, reverse, fill_cache: !filler.budget.is_spent() };
+            walk.run(self.rows, |key, stored| {
+                let is_due = |other: &[u8]| if reverse { other >= key } else { other <= key };
+                let mut replaced = false;
+                while let Some((other, row)) = known.next_if(|(other, _)| is_due(other)) {
+                    replaced = **other == *key;
+                    filler.add_known(other, row);
+                }
+                if !replaced && filler.offer(key) {
+                    filler.add(key, Family::Short.decode_row(stored)?);
+                }
+                match (filler.is_full(), reverse) {
+                    (false, _) => {}
+                    (true, false) => gap.end = Key::new(key),
+                    (true, true) => gap.start = Key::new([key, &[0]].concat()),
+                }
+                Ok(!filler.is_full())
+            })?;
+            if !gap.is_empty() {
+                self.walked.insert(gap);
+            }
+        }
+        while let Some((key, row)) = known.next_if(|_| !filler.is_full()) {
+            filler.add_known(key, row);
+        }
+        Ok(filler.page)
     }
-    *shared_bytes_left = shared_bytes_left.saturating_sub(filler.bytes);
-    Ok(filler.page)
+}
+
+fn directed<T>(mut items: impl DoubleEndedIterator<Item = T>, reverse: bool) -> impl Iterator<Item = T> {
+    std::iter::from_fn(move || if reverse { items.next_back() } else { items.next() })
 }
 
 struct Filler<'a> {
-    scan: &'a ScanRead,
-    bytes_max: usize,
-    bytes: usize,
+    rows_max: usize,
+    budget: &'a mut ScanBudget,
     page: Page,
 }
 
 impl Filler<'_> {
-    fn takes_rows(&self) -> bool {
-        self.page.rows.len() < self.scan.rows_max && self.bytes < self.bytes_max
-    }
-
     fn is_full(&self) -> bool {
-        !self.takes_rows() && self.page.further.len() >= self.scan.further_max
+        self.page.next.is_some()
     }
 
-    fn add(&mut self, key: &[u8], row: impl FnOnce() -> Result<Row, Error>) -> Result<(), Error> {
-        if self.takes_rows() {
-            let row = row()?;
-            self.bytes += key.len() + row.value.len();
-            self.page.rows.push((Key::new(key), row));
-        } else if !self.is_full() {
-            self.page.further.push(Key::new(key));
+    /// Returns whether the key's row is wanted. The first key whose row is not ends the page.
+    fn offer(&mut self, key: &[u8]) -> bool {
+        let is_wanted = self.page.rows.len() < self.rows_max && !self.budget.is_spent();
+        if !is_wanted {
+            self.page.next.get_or_insert_with(|| Key::new(key));
         }
-        Ok(())
+        is_wanted
+    }
+
+    fn add(&mut self, key: &[u8], row: Row) {
+        self.budget.spend(key, &row);
+        self.page.rows.push((Key::new(key), row));
+    }
+
+    fn add_known(&mut self, key: &Key, row: &Option<Row>) {
+        if let Some(row) = row.as_ref().filter(|_| self.offer(key)) {
+            self.add(key, row.clone());
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! The writes that RocksDB has not been given yet, and a filter that spares most loads a look at them.
 
 use std::hint::black_box;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use parking_lot::RwLock;
 use tessera_protocol::{Position, Span};
@@ -21,6 +21,7 @@ pub struct Buffer {
     filter: Box<[AtomicU64]>,
     /// The last batch that this buffer and those before it hold whole.
     mark: AtomicU64,
+    deletions: AtomicUsize,
     spares: Spares,
 }
 
@@ -28,7 +29,7 @@ impl Buffer {
     pub fn new(bytes: usize, mark: Position, spares: Spares) -> Self {
         let filter = (0..=bytes / BYTES_PER_WORD).map(|_| AtomicU64::new(0)).collect();
         let families = Family::ALL.map(|_| Leaves::new(spares.clone())).into();
-        Self { families, filter, mark: mark.0.into(), spares }
+        Self { families, filter, mark: mark.0.into(), deletions: 0.into(), spares }
     }
 
     pub fn mark(&self) -> Position {
@@ -43,6 +44,10 @@ impl Buffer {
         self.families.read().iter().map(Leaves::bytes).sum()
     }
 
+    pub fn deletions(&self) -> usize {
+        self.deletions.load(Ordering::Relaxed)
+    }
+
     pub fn bytes_within(&self, family: Family, keys: &Bounds) -> usize {
         self.families.read()[family as usize].bytes_within(keys)
     }
@@ -50,8 +55,13 @@ impl Buffer {
     /// One thread at a time.
     pub fn write(&self, family: Family, log: &Log) {
         let mut families = self.families.write();
-        log.records().for_each(|record| families[family as usize].push(record));
+        let mut deletions = 0;
+        for record in log.records() {
+            deletions += usize::from(record.1.is_none());
+            families[family as usize].push(record);
+        }
         drop(families);
+        self.deletions.fetch_add(deletions, Ordering::Relaxed);
         self.warm(log.records().map(|(key, _)| key));
         for (word, bits) in log.records().map(|(key, _)| self.place(key)) {
             word.store(word.load(Ordering::Relaxed) | bits, Ordering::Relaxed);

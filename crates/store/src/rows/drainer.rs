@@ -6,6 +6,9 @@ use std::thread::{self, JoinHandle};
 use super::Rows;
 use crate::Error;
 
+/// Scans step over each deleted row until it has been drained and compacted, and a buffer has room for millions.
+const DELETIONS_MAX: usize = 1 << 17;
+
 #[derive(Default)]
 pub struct Drainer(Option<JoinHandle<Result<(), Error>>>);
 
@@ -16,7 +19,9 @@ impl Drainer {
         if let Some(thread) = self.0.take_if(|thread| overfull || thread.is_finished()) {
             thread.join().expect("a panic ends the process")?;
         }
-        if self.0.is_none() && rows.newest().bytes() >= rows.buffer_bytes {
+        let is_full =
+            rows.newest().bytes() >= rows.buffer_bytes || rows.newest().deletions() >= DELETIONS_MAX;
+        if self.0.is_none() && is_full {
             let rows = rows.clone();
             self.0 = Some(thread::Builder::new().name("store-drain".into()).spawn(move || rows.drain())?);
         }

@@ -10,6 +10,9 @@ use crate::cell::Family;
 /// A compaction would use up any amount, and has a [pace](super::pace) of its own besides.
 const BACKGROUND_BYTES_PER_SECOND_MAX: i64 = 20 * (128 << 20);
 
+/// A file in which so many rows in a run are nearly all deleted is compacted, since scans step over each.
+const DELETED_RUN: usize = 16 << 10;
+
 pub fn cache(options: &Options) -> Cache {
     Cache::new_hyper_clock_cache(options.block_cache_bytes(), 0)
 }
@@ -58,6 +61,7 @@ pub fn cell_family(family: Family, options: &Options, cache: &Cache) -> rocksdb:
     cells.set_arena_block_size((options.write_buffer_bytes / 32).min(1 << 20));
     // Each installed copy adds files that few reads touch, and a compaction costs far more than a filter.
     cells.set_level_zero_file_num_compaction_trigger(24);
+    cells.add_compact_on_deletion_collector_factory(DELETED_RUN, DELETED_RUN / 8 * 7, 0.0);
     // Level 1 is about as large as what level 0 brings it.
     let level_buffers = match family {
         Family::Short => 4,

@@ -1,0 +1,111 @@
+//! The cells of a share, as its operations change them.
+
+use smallvec::{SmallVec, smallvec};
+
+use super::{Inputs, Updates, integer};
+use crate::disk::ScanRead;
+use crate::{ANSWER_BYTES_MAX, Operation, Row, Scan, VALUE_BYTES_MAX, Value, Version};
+
+pub(super) struct Workspace<'a, I> {
+    inputs: &'a I,
+    version: Version,
+    contents: SmallVec<[Content; 6]>,
+    /// How many of the cells have been used.
+    entered: u16,
+    /// The cells that were written since a scan last covered them.
+    unscanned: SmallVec<[u16; 8]>,
+    /// The bytes that were copied to show appended values to scans.
+    copied_bytes: usize,
+}
+
+#[derive(Clone)]
+enum Content {
+    Stored,
+    Written(Option<Row>),
+    /// A run of appends copies the value once, and not for each.
+    Growing(Vec<u8>),
+}
+
+impl<'a, I: Inputs> Workspace<'a, I> {
+    pub fn new(inputs: &'a I, version: Version) -> Self {
+        let contents = smallvec![Content::Stored; inputs.count()];
+        Self { inputs, version, contents, entered: 0, unscanned: SmallVec::new(), copied_bytes: 0 }
+    }
+
+    /// Begins a use of the cell, and returns the stored bytes that it is the first to read.
+    pub fn enter(&mut self, cell: u16, reads: bool) -> usize {
+        let is_first = cell == self.entered;
+        self.entered += u16::from(is_first);
+        if is_first && reads { self.inputs.row(cell).map_or(0, |row| row.value.len()) } else { 0 }
+    }
+
+    pub fn get(&mut self, cell: u16) -> Option<&Row> {
+        let content = &mut self.contents[usize::from(cell)];
+        if let Content::Growing(bytes) = content {
+            *content = Content::Written(Some(Row { value: Value::new(bytes), version: self.version }));
+        }
+        if let Content::Written(row) = content { row.as_ref() } else { self.inputs.row(cell) }
+    }
+
+    /// `None` if the operation cannot be done.
+    pub fn run(&mut self, operation: &Operation, cell: u16) -> Option<()> {
+        let version = self.version;
+        let written = |value| Content::Written(Some(Row { value, version }));
+        self.contents[usize::from(cell)] = match operation {
+            Operation::Get(_) | Operation::Scan(_) => return Some(()),
+            Operation::Put(_, value) => written(value.clone()),
+            Operation::Delete(_) => Content::Written(None),
+            Operation::Add(_, delta) => written(integer(self.get(cell))?.checked_add(*delta)?.into()),
+            Operation::Append(_, suffix) => {
+                let mut bytes = match &mut self.contents[usize::from(cell)] {
+                    Content::Growing(bytes) => std::mem::take(bytes),
+                    _ => self.get(cell).map_or_else(Vec::new, |row| row.value.to_vec()),
+                };
+                bytes.extend_from_slice(suffix);
+                (bytes.len() <= VALUE_BYTES_MAX).then_some(Content::Growing(bytes))?
+            }
+        };
+        self.unscanned.push(cell);
+        Some(())
+    }
+
+    /// What the store must read for the scan, with the writes so far to lay over it.
+    ///
+    /// Appends and scans in turn would copy a value again and again. Once that has come to a whole
+    /// answer, scans list no more entries, and are told only which keys exist.
+    pub fn scan(&mut self, Scan { span, limit, reverse }: &Scan) -> ScanRead {
+        let (mut unstored, mut rows_max) = (Vec::new(), *limit as usize);
+        let (inputs, mut unscanned) = (self.inputs, std::mem::take(&mut self.unscanned));
+        unscanned.retain(|&mut cell| {
+            let key = inputs.cell(cell).key();
+            if !span.contains(key) {
+                return true;
+            }
+            let row = match &self.contents[usize::from(cell)] {
+                Content::Growing(_) if self.copied_bytes > ANSWER_BYTES_MAX => {
+                    Some(Row { value: Value::default(), version: self.version })
+                }
+                content => {
+                    self.copied_bytes += if let Content::Growing(bytes) = content { bytes.len() } else { 0 };
+                    self.get(cell).cloned()
+                }
+            };
+            unstored.push((key.clone(), row));
+            false
+        });
+        self.unscanned = unscanned;
+        if self.copied_bytes > ANSWER_BYTES_MAX {
+            rows_max = 0;
+        }
+        ScanRead { span: span.clone(), reverse: *reverse, rows_max, unstored }
+    }
+
+    pub fn into_updates(self) -> Updates {
+        let update = |(cell, content)| match content {
+            Content::Stored => None,
+            Content::Written(row) => Some((cell, row.map(|row| row.value))),
+            Content::Growing(bytes) => Some((cell, Some(Value::new(bytes)))),
+        };
+        (0..).zip(self.contents).filter_map(update).collect()
+    }
+}

@@ -2,8 +2,11 @@
 //!
 //! A certificate says all there is to know of its holder, so there is no table of users to keep or
 //! to look up. It is read once for each connection, and a request costs a few comparisons of keys.
+//!
+//! Who may hold how much of a node's memory is for a [`Budget`] to say.
 
 mod authority;
+mod budget;
 mod connection;
 mod credentials;
 mod error;
@@ -12,6 +15,7 @@ mod rules;
 mod tls;
 
 pub use self::authority::Authority;
+pub use self::budget::{Account, Budget, Charge, Holder, Usage, widen_backlog};
 pub use self::connection::Secured;
 pub use self::credentials::Port;
 pub use self::error::Error;

@@ -14,7 +14,7 @@ use std::path::PathBuf;
 
 use axum::Router;
 use axum::routing::get;
-use tessera_access::{Privilege, Tls};
+use tessera_access::{Budget, Privilege, Tls};
 use tessera_node::Handle;
 use tessera_protocol::map::Profile;
 use tessera_server::restrict;
@@ -29,6 +29,8 @@ pub struct Host {
     pub data_dir: PathBuf,
     /// What the console shows to the other nodes.
     pub tls: Option<Tls>,
+    /// What the connections to the gRPC and HTTP ports are charged to.
+    pub callers: Budget,
 }
 
 /// With TLS, the health checks are open to all, since a supervisor's probe shows no certificate.

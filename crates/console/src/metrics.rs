@@ -51,6 +51,7 @@ fn render(host: &Host, report: &Report, stuck: &[Stuck]) -> String {
     if let Some(map) = map {
         cluster(&mut out, &map, report);
     }
+    connections(&mut out, host);
     runtime(&mut out, host.node.meters());
     if let Err(error) = disk(&mut out, &host.data_dir) {
         tracing::warn!(%error, "cannot measure the data folder, so its metrics are left out");
@@ -166,6 +167,21 @@ fn cluster(out: &mut Exposition, map: &Map, report: &Report) {
         "peer",
         quiet().take(QUIET_PEERS_MAX).map(|&(peer, quiet)| (name_of(map, peer), quiet.as_secs_f64())),
     );
+}
+
+fn connections(out: &mut Exposition, host: &Host) {
+    let usages = [("clients", host.callers.usage()), ("peers", host.node.meters().peer_budget().usage())];
+    out.gauge("tessera_connections", "Connections that others have open to this node.")
+        .by("from", usages.map(|(from, usage)| (from, usage.connections)));
+    out.gauge(
+        "tessera_connection_bytes",
+        "Memory charged to them, with unfinished messages and unread answers.",
+    )
+    .by("from", usages.map(|(from, usage)| (from, usage.bytes)));
+    out.gauge("tessera_connection_limit_bytes", "The most that they may be charged together.")
+        .by("from", usages.map(|(from, usage)| (from, usage.bytes_max)));
+    out.counter("tessera_connections_evicted_total", "Connections closed to keep within that limit.")
+        .by("from", usages.map(|(from, usage)| (from, usage.evictions)));
 }
 
 fn runtime(out: &mut Exposition, meters: &Meters) {

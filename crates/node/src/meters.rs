@@ -5,7 +5,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use strum::{EnumCount, EnumIter, IntoEnumIterator, IntoStaticStr};
+use tessera_access::Budget;
 
+/// Holds the largest frame beside the connections of a thousand peers.
+const PEER_BUDGET_BYTES: usize = 384 << 20;
 const SLOW: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount, EnumIter, IntoStaticStr)]
@@ -29,12 +32,28 @@ pub enum Meter {
     DisksSetAside,
 }
 
-#[derive(Debug, Default)]
-pub struct Meters([AtomicU64; Meter::COUNT]);
+pub struct Meters {
+    totals: [AtomicU64; Meter::COUNT],
+    peer_budget: Budget,
+}
+
+impl Default for Meters {
+    fn default() -> Self {
+        Self {
+            totals: [const { AtomicU64::new(0) }; Meter::COUNT],
+            peer_budget: Budget::new(PEER_BUDGET_BYTES),
+        }
+    }
+}
 
 impl Meters {
+    /// What the connections that peers have dialled are charged to.
+    pub fn peer_budget(&self) -> &Budget {
+        &self.peer_budget
+    }
+
     pub(crate) fn add(&self, meter: Meter, amount: impl TryInto<u64>) {
-        self.0[meter as usize].fetch_add(amount.try_into().unwrap_or_default(), Ordering::Relaxed);
+        self.totals[meter as usize].fetch_add(amount.try_into().unwrap_or_default(), Ordering::Relaxed);
     }
 
     /// A total hides the one step that makes a spike in the waits.
@@ -45,7 +64,7 @@ impl Meters {
     }
 
     pub fn get(&self, meter: Meter) -> u64 {
-        self.0[meter as usize].load(Ordering::Relaxed)
+        self.totals[meter as usize].load(Ordering::Relaxed)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Meter, u64)> {

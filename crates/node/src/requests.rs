@@ -28,8 +28,8 @@ impl Submission {
     /// About how much memory it holds.
     pub fn bytes(&self) -> usize {
         match self {
-            Self::One(request, _) => bytes_of(request),
-            Self::Batch(requests, _) => requests.iter().map(|(_, request)| bytes_of(request)).sum(),
+            Self::One(request, _) => request_bytes(request),
+            Self::Batch(requests, _) => requests.iter().map(|(_, request)| request_bytes(request)).sum(),
         }
     }
 
@@ -43,7 +43,8 @@ impl Submission {
     }
 }
 
-fn bytes_of(request: &Request) -> usize {
+/// About how much memory it holds.
+pub fn request_bytes(request: &Request) -> usize {
     let Request::Transact(transaction) = request else { return 0 };
     let guards = transaction.guards.iter().map(|guard| match &guard.test {
         Test::Equals(value) | Test::Version(value) | Test::Premise(value) => guard.key.len() + value.len(),

@@ -91,7 +91,7 @@ impl Traffic {
         }
     }
 
-    pub(crate) fn refused(&self, failure: &Failure, requests: usize) {
+    pub fn refused(&self, failure: &Failure, requests: usize) {
         self.answers[AnswerKind::of_failure(failure) as usize].fetch_add(requests as u64, Relaxed);
     }
 

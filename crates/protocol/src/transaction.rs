@@ -167,12 +167,12 @@ impl Request {
         if let Self::Transact(transaction) = self { &transaction.guards } else { &[] }
     }
 
-    pub(crate) fn operations(&self) -> &[Operation] {
+    pub fn operations(&self) -> &[Operation] {
         if let Self::Transact(transaction) = self { &transaction.operations } else { &[] }
     }
 
     /// Whether it is a transaction that writes a key, or at least its outcome.
-    pub(crate) fn writes(&self) -> bool {
+    pub fn writes(&self) -> bool {
         matches!(self, Self::Transact(Transaction { id: Some(_), .. }))
             || self.operations().iter().any(Operation::writes)
     }

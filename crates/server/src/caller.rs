@@ -4,11 +4,13 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use tessera_access::{Denied, Identity, Privilege, Role};
+use tessera_access::{Account, Denied, Holder, Identity, Privilege, Role};
 use tessera_node::Handle;
 use tessera_protocol::Request;
 use tonic::{Code, Status};
 use tracing::{info, warn};
+
+use crate::window::{Unread, Window};
 
 /// The target of the audit log's lines.
 pub const AUDIT: &str = "audit";
@@ -21,6 +23,10 @@ struct Shared {
     proof: Proof,
     from: SocketAddr,
     was_denied: AtomicBool,
+    has_spoken: AtomicBool,
+    account: Account,
+    /// The answers that are expected or unread.
+    window: Arc<Window>,
 }
 
 enum Proof {
@@ -31,16 +37,44 @@ enum Proof {
 }
 
 impl Caller {
-    pub fn unchecked(from: SocketAddr) -> Self {
-        Self::new(Proof::NotAsked, from)
+    pub fn unchecked(from: SocketAddr, account: Account) -> Self {
+        Self::new(Proof::NotAsked, from, account)
     }
 
-    pub fn showing(identity: Option<Arc<Identity>>, from: SocketAddr) -> Self {
-        Self::new(identity.map_or(Proof::Missing, Proof::Certificate), from)
+    pub fn showing(identity: Option<Arc<Identity>>, from: SocketAddr, account: Account) -> Self {
+        Self::new(identity.map_or(Proof::Missing, Proof::Certificate), from, account)
     }
 
-    fn new(proof: Proof, from: SocketAddr) -> Self {
-        Self(Arc::new(Shared { proof, from, was_denied: false.into() }))
+    fn new(proof: Proof, from: SocketAddr, account: Account) -> Self {
+        let (was_denied, has_spoken) = (false.into(), false.into());
+        Self(Arc::new(Shared { proof, from, was_denied, has_spoken, account, window: Arc::default() }))
+    }
+
+    /// A connection is a stranger's until it has made a call, or asked for a page.
+    pub fn has_spoken(&self) {
+        if !self.0.has_spoken.swap(true, Ordering::Relaxed) {
+            self.0.account.belongs_to(self.holder());
+        }
+    }
+
+    pub fn holder(&self) -> Holder {
+        match &self.0.proof {
+            Proof::NotAsked => Holder::Address(self.0.from.ip()),
+            Proof::Missing => Holder::Strangers,
+            Proof::Certificate(identity) => Holder::Name(identity.name.as_str().into()),
+        }
+    }
+
+    pub fn account(&self) -> &Account {
+        &self.0.account
+    }
+
+    pub fn window(&self) -> &Arc<Window> {
+        &self.0.window
+    }
+
+    pub fn unread(&self, bytes: usize) -> Unread {
+        Unread { charge: self.0.account.charge(bytes), _portion: self.0.window.fill(bytes) }
     }
 
     pub fn of<T>(call: &tonic::Request<T>) -> &Self {

@@ -1,143 +1,95 @@
 //! Accepts connections on one port, and finds out who is calling before any service sees them.
 //!
-//! Handshakes run side by side, each with a time limit, so a caller that stalls keeps nobody out.
+//! The door never closes: each connection gets a task and an account at once, and the budget says who
+//! must leave. So callers that stall keep nobody out.
 
-use std::io::{self, IoSlice};
+use std::io;
 use std::net::SocketAddr;
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::connect_info;
-use axum::serve::{IncomingStream, Listener};
-use tessera_access::{Port, Tls};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use axum::serve::Listener;
+use parking_lot::Mutex;
+use tessera_access::{Account, Budget, Port, Tls, widen_backlog};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinSet;
+use tokio::runtime;
 use tokio::time::{Instant, timeout};
-use tonic::transport::server::Connected;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use tracing::warn;
 
 use crate::Caller;
 
-const HANDSHAKES_MAX: usize = 4096;
-const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
+pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
 /// Anyone who reaches the port can fail a handshake, and must not fill the disk with its log.
 const WARNINGS_APART: Duration = Duration::from_secs(1);
 
-pub struct Door {
-    listener: TcpListener,
-    port: Port,
-    tls: Option<Tls>,
-    handshakes: JoinSet<(SocketAddr, io::Result<Connection>)>,
-    next_warning: Instant,
-}
+pub type Socket = Pin<Box<dyn Stream>>;
 
-pub struct Connection {
-    stream: Pin<Box<dyn Stream>>,
-    caller: Caller,
-}
-
-trait Stream: AsyncRead + AsyncWrite + Send {}
+pub trait Stream: AsyncRead + AsyncWrite + Send {}
 impl<S: AsyncRead + AsyncWrite + Send> Stream for S {}
 
+#[derive(Clone)]
+pub struct Door {
+    pub budget: Budget,
+    pub tls: Option<Tls>,
+    /// Where handshakes are computed. Anyone can ask for one, so it is not where requests are served.
+    pub handshakes: runtime::Handle,
+    pub stop: CancellationToken,
+}
+
 impl Door {
-    pub fn new(listener: TcpListener, port: Port, tls: Option<Tls>) -> Self {
-        Self { listener, port, tls, handshakes: JoinSet::new(), next_warning: Instant::now() }
-    }
-
-    pub async fn next(&mut self) -> Connection {
-        loop {
-            tokio::select! {
-                (stream, from) = Listener::accept(&mut self.listener), if self.handshakes.len() < HANDSHAKES_MAX => {
-                    _ = stream.set_nodelay(true);
-                    let Some(tls) = self.tls.clone() else {
-                        return Connection { stream: Box::pin(stream), caller: Caller::unchecked(from) };
-                    };
-                    let port = self.port;
-                    self.handshakes.spawn(async move { (from, shake_hands(&tls, port, stream, from).await) });
+    /// Returns once `stop` is cancelled and every connection has ended.
+    pub async fn serve<F: Future<Output = ()> + Send>(
+        self,
+        mut listener: TcpListener,
+        port: Port,
+        converse: impl FnOnce(Socket, Caller) -> F + Clone + Send + 'static,
+    ) {
+        widen_backlog(&listener);
+        let (connections, next_warning) = (TaskTracker::new(), Arc::new(Mutex::new(Instant::now())));
+        while let Some((stream, from)) = self.stop.run_until_cancelled(Listener::accept(&mut listener)).await
+        {
+            let (door, converse, next_warning) = (self.clone(), converse.clone(), next_warning.clone());
+            connections.spawn(self.budget.clone().run(move |account| async move {
+                match door.stop.run_until_cancelled(door.identify(stream, port, from, account)).await {
+                    Some(Ok((socket, caller))) => converse(socket, caller).await,
+                    Some(Err(reason)) => warn_of_handshake(&mut next_warning.lock(), port, from, &reason),
+                    None => {}
                 }
-                Some(Ok((from, result))) = self.handshakes.join_next() => match result {
-                    Ok(connection) => return connection,
-                    Err(reason) => self.warn(from, &reason),
-                },
-            }
+            }));
+            // Lets the evicted close their sockets, and those who are in be served, before the next is let in.
+            tokio::task::yield_now().await;
         }
+        drop(listener);
+        connections.close();
+        connections.wait().await;
     }
 
-    /// A load balancer that only tests the port hangs up without a word.
-    fn warn(&mut self, from: SocketAddr, reason: &io::Error) {
-        if reason.kind() != io::ErrorKind::UnexpectedEof && Instant::now() >= self.next_warning {
-            self.next_warning = Instant::now() + WARNINGS_APART;
-            warn!(%from, port = ?self.port, "a TLS handshake failed: {reason}");
-        }
-    }
-}
-
-async fn shake_hands(tls: &Tls, port: Port, stream: TcpStream, from: SocketAddr) -> io::Result<Connection> {
-    let stream = timeout(HANDSHAKE_TIME_MAX, tls.accept(port, stream)).await??;
-    Ok(Connection { caller: Caller::showing(stream.peer().cloned(), from), stream: Box::pin(stream) })
-}
-
-impl Listener for Door {
-    type Io = Connection;
-    type Addr = ();
-
-    async fn accept(&mut self) -> (Connection, ()) {
-        (self.next().await, ())
-    }
-
-    fn local_addr(&self) -> io::Result<()> {
-        Ok(())
+    async fn identify(
+        &self,
+        stream: TcpStream,
+        port: Port,
+        from: SocketAddr,
+        account: Account,
+    ) -> io::Result<(Socket, Caller)> {
+        _ = stream.set_nodelay(true);
+        let Some(tls) = self.tls.clone() else {
+            return Ok((Box::pin(stream), Caller::unchecked(from, account)));
+        };
+        let handshake = async move { timeout(HANDSHAKE_TIME_MAX, tls.accept(port, stream)).await };
+        let stream = AbortOnDropHandle::new(self.handshakes.spawn(handshake)).await???;
+        let caller = Caller::showing(stream.peer().cloned(), from, account);
+        Ok((Box::pin(stream), caller))
     }
 }
 
-impl connect_info::Connected<IncomingStream<'_, Door>> for Caller {
-    fn connect_info(incoming: IncomingStream<Door>) -> Self {
-        incoming.io().caller.clone()
-    }
-}
-
-impl Connected for Connection {
-    type ConnectInfo = Caller;
-
-    fn connect_info(&self) -> Caller {
-        self.caller.clone()
-    }
-}
-
-impl AsyncRead for Connection {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-        buffer: &mut ReadBuf,
-    ) -> Poll<io::Result<()>> {
-        self.stream.as_mut().poll_read(context, buffer)
-    }
-}
-
-impl AsyncWrite for Connection {
-    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.stream.as_mut().poll_write(context, bytes)
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-        slices: &[IoSlice],
-    ) -> Poll<io::Result<usize>> {
-        self.stream.as_mut().poll_write_vectored(context, slices)
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        self.stream.is_write_vectored()
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        self.stream.as_mut().poll_flush(context)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        self.stream.as_mut().poll_shutdown(context)
+/// A load balancer that only tests the port hangs up without a word.
+fn warn_of_handshake(next_warning: &mut Instant, port: Port, from: SocketAddr, reason: &io::Error) {
+    if reason.kind() != io::ErrorKind::UnexpectedEof && Instant::now() >= *next_warning {
+        *next_warning = Instant::now() + WARNINGS_APART;
+        warn!(%from, ?port, "a TLS handshake failed: {reason}");
     }
 }

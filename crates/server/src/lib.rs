@@ -1,53 +1,54 @@
 //! The services in front of a node: `Store` and `Admin` over gRPC, and the door of the HTTP port.
 //!
 //! They check who is calling, translate and pass on. What becomes of a request is the node's to say.
+//!
+//! Two things bound what callers cost. What a caller has sent, and what it has yet to read, is charged to
+//! a [`Budget`], which evicts whoever holds most. Answers that may be large are made only as the `pacer`
+//! finds room for them, so a caller that reads its answers holds little, however much it asks for.
 
 mod admin;
 mod caller;
 mod door;
+mod grpc;
 mod http;
-mod oversized;
+mod pacer;
 pub mod process;
+mod queues;
 mod store;
 mod stream;
+mod window;
 
-use std::io;
-use std::time::Duration;
+use std::{io, thread};
 
-use futures_util::stream::unfold;
-use tessera_access::{Port, Tls};
-use tessera_api::limits::{ADMIN_BYTES_MAX, REQUEST_BATCH_BYTES_MAX};
+use tessera_access::{Budget, Port, Tls};
+use tessera_api::limits::ADMIN_BYTES_MAX;
 use tessera_api::pb;
 use tessera_api::pb::admin_server::AdminServer;
-use tessera_api::pb::store_server::StoreServer;
 use tessera_node::Handle;
 use tessera_protocol::map::Profile;
 use tokio::net::TcpListener;
+use tokio::runtime;
+use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
-use tonic::transport::Server;
+use tonic::service::Routes;
 use tonic_reflection::server::Builder as Reflection;
-use tower::util::MapResponseLayer;
 
 use self::admin::AdminService;
 pub use self::caller::AUDIT;
 use self::caller::Caller;
 use self::door::Door;
+use self::grpc::Services;
 pub use self::http::restrict;
-use self::store::StoreService;
-
-/// A whole batch fits in a stream's window, so a sender never waits in the middle of one.
-const STREAM_WINDOW_BYTES: u32 = REQUEST_BATCH_BYTES_MAX as u32;
-const CONNECTION_WINDOW_BYTES: u32 = 4 * STREAM_WINDOW_BYTES;
-const FRAME_BYTES_MAX: u32 = 256 << 10;
-const CALLS_PER_CONNECTION_MAX: u32 = 4096;
-/// Frees the streams of clients that vanished without closing their connection.
-const KEEPALIVE: Duration = Duration::from_secs(30);
+use self::pacer::Room;
+use self::queues::Queues;
 
 pub struct Listeners {
     pub client: TcpListener,
     pub http: TcpListener,
     /// Without it, whoever reaches a port may do everything.
     pub tls: Option<Tls>,
+    /// For the connections to both ports.
+    pub budget: Budget,
 }
 
 /// Serves until `stop` is cancelled and the calls under way are answered.
@@ -58,29 +59,29 @@ pub async fn serve(
     pages: axum::Router,
     stop: CancellationToken,
 ) -> io::Result<()> {
-    let routes = pages.into_make_service_with_connect_info::<Caller>();
-    let http = axum::serve(Door::new(listeners.http, Port::Http, listeners.tls.clone()), routes)
-        .with_graceful_shutdown(stop.clone().cancelled_owned());
-
-    let store = StoreService { node: node.clone(), stop: stop.clone() };
-    let admin = AdminService { node, profile, stop: stop.clone() };
-    let door = Door::new(listeners.client, Port::Client, listeners.tls);
-    let connections = unfold(door, async |mut door| Some((io::Result::Ok(door.next().await), door)));
+    let Listeners { client, http, tls, budget } = listeners;
+    let admin = AdminService { node: node.clone(), profile, stop: stop.clone() };
     let reflection = || Reflection::configure().register_encoded_file_descriptor_set(pb::DESCRIPTORS);
-    let grpc = Server::builder()
-        .initial_stream_window_size(STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-        .max_frame_size(FRAME_BYTES_MAX)
-        .max_concurrent_streams(CALLS_PER_CONNECTION_MAX)
-        // Clients that hedge or have short deadlines cancel many calls, and must keep their connection.
-        .http2_max_pending_accept_reset_streams(Some(CALLS_PER_CONNECTION_MAX as usize))
-        .http2_keepalive_interval(Some(KEEPALIVE))
-        .layer(MapResponseLayer::new(oversized::reject))
-        .add_service(StoreServer::new(store).max_decoding_message_size(REQUEST_BATCH_BYTES_MAX))
-        .add_service(AdminServer::new(admin).max_decoding_message_size(ADMIN_BYTES_MAX))
+    let others = Routes::new(AdminServer::new(admin).max_decoding_message_size(ADMIN_BYTES_MAX))
         .add_service(reflection().build_v1().map_err(io::Error::other)?)
         .add_service(reflection().build_v1alpha().map_err(io::Error::other)?)
-        .serve_with_incoming_shutdown(connections, stop.cancelled());
+        .prepare();
+    let services = Services { node, room: Room::new(), turns: Queues::new(), others, stop: stop.clone() };
 
-    tokio::try_join!(http.into_future(), async { grpc.await.map_err(io::Error::other) }).map(drop)
+    let aside = runtime::Builder::new_current_thread().enable_all().build()?;
+    let door = Door { budget, tls, handshakes: aside.handle().clone(), stop: stop.clone() };
+    let (http, http_door, (ended, http_end)) = (http.into_std()?, door.clone(), oneshot::channel());
+    let serve_http = async move {
+        let converse = move |socket, caller| http::converse(socket, caller, pages, stop);
+        http_door.serve(TcpListener::from_std(http)?, Port::Http, converse).await;
+        io::Result::Ok(())
+    };
+    thread::Builder::new().name("http".into()).spawn(move || ended.send(aside.block_on(serve_http)))?;
+
+    let grpc = async {
+        door.serve(client, Port::Client, move |socket, caller| grpc::converse(socket, caller, services))
+            .await;
+        Ok(())
+    };
+    tokio::try_join!(grpc, async { http_end.await.map_err(io::Error::other)? }).map(drop)
 }

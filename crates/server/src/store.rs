@@ -1,52 +1,74 @@
-//! The service that applications call.
+//! The service that applications call, as one connection sees it.
 
-use tessera_api::decode::{Batch, Counted};
+use tessera_api::decode::{Counted, Decode};
 use tessera_api::{MeantCluster, outcome_response, pb, transact_response};
 use tessera_node::Handle;
 use tessera_protocol::map::Map;
-use tokio_util::sync::CancellationToken;
-use tonic::{Request, Response, Status, Streaming};
+use tessera_protocol::{Failure, Reply, Request};
+use tokio::sync::mpsc;
+use tonic::Status;
+use tonic::codegen::http::request;
+use tonic::metadata::MetadataMap;
 
 use crate::Caller;
-use crate::stream::Exchange;
+use crate::grpc::{Call, Services};
+use crate::pacer::{Pacer, has_small_answer};
+use crate::stream;
 
-pub struct StoreService {
+pub const PATH: &str = "/tessera.v1.Store/";
+
+#[derive(Clone)]
+pub struct Store {
     pub node: Handle,
-    pub stop: CancellationToken,
+    pub caller: Caller,
+    pub pacer: Pacer,
 }
 
-impl StoreService {
-    fn check_cluster<T>(&self, request: &Request<T>) -> Result<MeantCluster, Status> {
-        let meant = MeantCluster::of(request.metadata())?;
-        meant.check(self.node.map().borrow().as_ref().map(Map::cluster)).map(|()| meant)
-    }
-}
-
-#[tonic::async_trait]
-impl pb::store_server::Store for StoreService {
-    async fn transact(&self, request: Request<Counted>) -> Result<Response<pb::TransactResponse>, Status> {
-        self.check_cluster(&request)?;
-        let request = Caller::of(&request).admit(&request.get_ref().0)?;
-        transact_response(self.node.submit(request).await).map(Response::new)
-    }
-
-    async fn get_outcome(
+impl Store {
+    pub async fn serve(
         &self,
-        request: Request<pb::GetOutcomeRequest>,
-    ) -> Result<Response<pb::GetOutcomeResponse>, Status> {
-        self.check_cluster(&request)?;
-        let request = Caller::of(&request).admit(request.get_ref())?;
-        outcome_response(self.node.submit(request).await).map(Response::new)
+        head: request::Parts,
+        call: &mut Call,
+        services: &Services,
+    ) -> Result<(), Status> {
+        let meant = MeantCluster::of(&MetadataMap::from_headers(head.headers))?;
+        match head.uri.path().strip_prefix(PATH) {
+            Some("Transact") => self.transact(call, meant).await,
+            Some("GetOutcome") => self.get_outcome(call, meant).await,
+            Some("TransactStream") => {
+                self.check_cluster(meant)?;
+                stream::exchange(call, self, meant, services).await
+            }
+            _ => Err(Status::unimplemented("this node has no such call; upgrade it")),
+        }
     }
 
-    type TransactStreamStream = Exchange;
+    fn check_cluster(&self, meant: MeantCluster) -> Result<(), Status> {
+        meant.check(self.node.map().borrow().as_ref().map(Map::cluster))
+    }
 
-    async fn transact_stream(
-        &self,
-        request: Request<Streaming<Batch>>,
-    ) -> Result<Response<Exchange>, Status> {
-        let meant = self.check_cluster(&request)?;
-        let caller = Caller::of(&request).clone();
-        Ok(Response::new(Exchange::new(&self.node, caller, meant, request.into_inner(), self.stop.clone())))
+    async fn transact(&self, call: &mut Call, meant: MeantCluster) -> Result<(), Status> {
+        let message = call.only_message().await?;
+        self.check_cluster(meant)?;
+        let request = self.caller.admit(&Counted::from_wire(message)?.0)?;
+        let response = transact_response(call.attend(self.run(request, meant)).await?)?;
+        call.outgoing.send(&response)
+    }
+
+    async fn get_outcome(&self, call: &mut Call, meant: MeantCluster) -> Result<(), Status> {
+        let message = call.only_message().await?;
+        self.check_cluster(meant)?;
+        let request = self.caller.admit(&pb::GetOutcomeRequest::from_wire(message)?)?;
+        let response = outcome_response(call.attend(self.run(request, meant)).await?)?;
+        call.outgoing.send(&response)
+    }
+
+    async fn run(&self, request: Request, meant: MeantCluster) -> Reply {
+        if has_small_answer(&request) {
+            return self.node.submit(request).await;
+        }
+        let (sender, mut answers) = mpsc::unbounded_channel();
+        self.pacer.submit(0, request, meant, sender);
+        answers.recv().await.map_or(Err(Failure::Unknown), |answer| answer.reply)
     }
 }

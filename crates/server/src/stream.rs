@@ -1,92 +1,147 @@
-//! One `TransactStream` call, with no task or channel of its own.
+//! One `TransactStream` call.
 //!
-//! The transport polls an [`Exchange`] whenever it has room for responses, and only then are requests
-//! read. So a client that stops reading stops being read, and what it holds on the node is bounded.
+//! Requests are read only while the client takes its responses, so one that stops reading stops being
+//! read. Those with small answers, as payments have, go straight to the node and come back in batches.
+//! The others go by the connection's pacer, and hold up none of the first kind.
 
 use std::collections::VecDeque;
-use std::pin::Pin;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::task::{Context, Poll};
 
-use futures_util::stream::{BoxStream, Stream, StreamExt};
 use prost::Message;
-use tessera_api::decode::{Batch, Tagged};
+use tessera_access::Charge;
+use tessera_api::decode::{Batch, Decode, Tagged};
 use tessera_api::limits::{ANSWER_BYTES_MAX, RESPONSE_BATCH_BYTES_MAX};
 use tessera_api::{MeantCluster, pb, transact_response};
-use tessera_node::{Handle, Replies, Submitter, Tag};
+use tessera_node::{Replies, Submitter, Tag};
 use tessera_protocol::Reply;
 use tessera_protocol::map::Map;
-use tokio::sync::watch;
-use tokio_util::sync::CancellationToken;
-use tonic::{Status, Streaming};
+use tokio::sync::{mpsc, watch};
+use tonic::Status;
 
-use crate::Caller;
-use crate::oversized::oversized;
+use crate::grpc::{Call, Incoming, Services};
+use crate::pacer::{Answer, SMALL_ANSWER_BYTES, has_small_answer};
+use crate::store::Store;
 
 /// Above what a node admits by default, so that overload is refused and does not queue here.
 const UNANSWERED_MAX: usize = 8192;
+/// A stream reads this many requests, and then lets the other calls have their turn.
+const TURN_REQUESTS: usize = 256;
 /// A batch takes no further response once it has this many bytes.
 const FULL_BATCH_BYTES: usize = 256 << 10;
 const _: () = assert!(FULL_BATCH_BYTES + ANSWER_BYTES_MAX < RESPONSE_BATCH_BYTES_MAX);
 
-pub struct Exchange {
-    /// `None` once no more requests will be read.
-    incoming: Option<BoxStream<'static, Result<Batch, Status>>>,
-    /// The error that ended `incoming`. It ends the call once all before it is answered.
-    broken: Option<Status>,
+struct Exchange<'a> {
+    store: &'a Store,
+    meant: MeantCluster,
+    map: watch::Receiver<Option<Map>>,
+    /// Set once no more batches will be read. It ends the call once all before it is answered.
+    end: Option<Result<(), Status>>,
     /// The rest of the last batch that was read.
     unadmitted: Batch,
-    caller: Caller,
-    meant: MeantCluster,
     submitter: Submitter,
     replies: Replies,
-    /// Admitted, and not yet handed to the transport.
-    unanswered: usize,
-    rejected: Vec<pb::TaggedResponse>,
     unsent: VecDeque<(Tag, Reply)>,
-    map: watch::Receiver<Option<Map>>,
+    paced: (mpsc::UnboundedSender<Answer>, mpsc::UnboundedReceiver<Answer>),
+    /// Admitted, and not yet handed to the transport. Each is charged as a small answer.
+    unanswered: usize,
+    charge: Charge,
 }
 
-impl Exchange {
-    pub fn new(
-        node: &Handle,
-        caller: Caller,
-        meant: MeantCluster,
-        incoming: Streaming<Batch>,
-        stop: CancellationToken,
-    ) -> Self {
-        let (submitter, replies) = node.stream();
+/// What a stream has to show for being woken.
+struct Turn {
+    responses: Vec<pb::TaggedResponse>,
+    /// It stopped with more to do.
+    is_full: bool,
+}
+
+pub async fn exchange(
+    call: &mut Call,
+    store: &Store,
+    meant: MeantCluster,
+    services: &Services,
+) -> Result<(), Status> {
+    let (mut exchange, mut stop) = (Exchange::new(store, meant), pin!(services.stop.cancelled()));
+    call.outgoing.begin()?;
+    loop {
+        let next_turn = poll_fn(|context| {
+            call.listen(context)?;
+            if exchange.end.is_none() && stop.as_mut().poll(context).is_ready() {
+                exchange.end = Some(Ok(()));
+            }
+            exchange.poll_turn(&mut call.incoming, context).map(Ok::<_, Status>)
+        });
+        let Some(Turn { responses, is_full }) = next_turn.await? else {
+            return exchange.end.unwrap_or(Ok(()));
+        };
+        if !responses.is_empty() {
+            let epoch = exchange.map.borrow().as_ref().map_or(0, |map| map.epoch().0);
+            call.outgoing.send(&pb::ResponseBatch { responses, epoch })?;
+            poll_fn(|context| {
+                call.listen(context)?;
+                call.outgoing.poll_room(context)
+            })
+            .await?;
+        }
+        if is_full {
+            call.attend(services.turns.next_turn(&store.caller)).await?;
+        }
+    }
+}
+
+impl<'a> Exchange<'a> {
+    fn new(store: &'a Store, meant: MeantCluster) -> Self {
+        let (submitter, replies) = store.node.stream();
         Self {
-            incoming: Some(incoming.take_until(stop.cancelled_owned()).boxed()),
-            broken: None,
-            unadmitted: Default::default(),
-            caller,
+            store,
             meant,
+            map: store.node.map(),
+            end: None,
+            unadmitted: Batch::default(),
             submitter,
             replies,
-            unanswered: 0,
-            rejected: vec![],
             unsent: VecDeque::new(),
-            map: node.map(),
+            paced: mpsc::unbounded_channel(),
+            unanswered: 0,
+            charge: store.caller.account().charge(0),
         }
     }
 
-    /// Hands the node all that has arrived and fits, in one piece.
-    fn admit(&mut self, context: &mut Context) {
-        // A stream can outlive the node's disk, and with that its place in the cluster.
-        let ours = self.map.borrow().as_ref().map(Map::cluster);
-        if self.incoming.is_some()
-            && let Err(foreign) = self.meant.check(ours)
-        {
-            self.unadmitted = Batch::default();
-            return self.stop_reading(Status::unavailable(foreign.message()));
+    /// `None` once all is answered and no more will be read.
+    fn poll_turn(&mut self, incoming: &mut Incoming, context: &mut Context) -> Poll<Option<Turn>> {
+        let mut turn = Turn { responses: vec![], is_full: false };
+        self.admit(incoming, &mut turn);
+        self.answer(context, &mut turn);
+        self.charge.set(self.unanswered * SMALL_ANSWER_BYTES);
+        if turn.is_full || !turn.responses.is_empty() {
+            Poll::Ready(Some(turn))
+        } else if self.end.is_some() && self.unanswered == 0 {
+            Poll::Ready(None)
+        } else {
+            Poll::Pending
         }
-        let mut admitted = vec![];
-        while self.unanswered < UNANSWERED_MAX {
-            let Some((tag, request)) = self.next_request(context) else { break };
+    }
+
+    /// Hands the node what has arrived and fits, in one piece.
+    fn admit(&mut self, incoming: &mut Incoming, turn: &mut Turn) {
+        // A stream can outlive the node's disk, and with that its place in the cluster.
+        if let Err(foreign) = self.meant.check(self.map.borrow().as_ref().map(Map::cluster)) {
+            (self.unadmitted, self.end) =
+                (Batch::default(), Some(Err(Status::unavailable(foreign.message()))));
+        }
+        let (mut admitted, mut read) = (vec![], 0);
+        while self.unanswered < UNANSWERED_MAX
+            && !turn.is_full
+            && let Some((tag, request)) = self.next_request(incoming)
+        {
             self.unanswered += 1;
-            match request.map_err(Status::from).and_then(|request| self.caller.admit(&request)) {
-                Ok(request) => admitted.push((tag, request)),
-                Err(status) => self.rejected.push(pb::TaggedResponse::new(tag, Err(status))),
+            read += 1;
+            turn.is_full = read == TURN_REQUESTS;
+            match request.map_err(Status::from).and_then(|request| self.store.caller.admit(&request)) {
+                Ok(request) if has_small_answer(&request) => admitted.push((tag, request)),
+                Ok(request) => self.store.pacer.submit(tag, request, self.meant, self.paced.0.clone()),
+                Err(status) => turn.responses.push(pb::TaggedResponse::new(tag, Err(status))),
             }
         }
         if !admitted.is_empty() {
@@ -94,60 +149,46 @@ impl Exchange {
         }
     }
 
-    fn next_request(&mut self, context: &mut Context) -> Option<Tagged> {
+    fn next_request(&mut self, incoming: &mut Incoming) -> Option<Tagged> {
         loop {
             match self.unadmitted.take() {
                 Ok(Some(request)) => return Some(request),
                 Ok(None) => {}
-                Err(invalid) => self.stop_reading(invalid.into()),
+                Err(invalid) => self.end = Some(Err(invalid.into())),
             }
-            match self.incoming.as_mut()?.poll_next_unpin(context) {
-                Poll::Pending => return None,
-                Poll::Ready(Some(Ok(batch))) => self.unadmitted = batch,
-                Poll::Ready(Some(Err(status))) => {
-                    self.stop_reading(oversized(&status).map_or(status, Status::from))
-                }
-                Poll::Ready(None) => self.incoming = None,
+            // An empty batch still holds the buffer that it came in.
+            self.unadmitted = Batch::default();
+            if self.end.is_some() {
+                return None;
+            }
+            let Poll::Ready(message) = incoming.take() else { return None };
+            match message.and_then(|message| Ok(message.map(Batch::from_wire).transpose()?)) {
+                Ok(Some(batch)) => self.unadmitted = batch,
+                end => self.end = Some(end.map(drop)),
             }
         }
     }
 
-    fn stop_reading(&mut self, reason: Status) {
-        (self.incoming, self.broken) = (None, Some(reason));
-    }
-
-    fn take_responses(&mut self, context: &mut Context) -> Vec<pb::TaggedResponse> {
+    fn answer(&mut self, context: &mut Context, turn: &mut Turn) {
         while let Poll::Ready(Some(replies)) = self.replies.poll_recv(context) {
             self.unsent.extend(replies);
         }
-        let mut responses = std::mem::take(&mut self.rejected);
-        responses.reserve(self.unsent.len());
+        turn.responses.reserve(self.unsent.len());
         let mut bytes = 0;
         while bytes < FULL_BATCH_BYTES
-            && let Some((tag, reply)) = self.unsent.pop_front()
+            && let Some((tag, reply)) = self.unsent.pop_front().or_else(|| self.next_paced(context))
         {
             let response = pb::TaggedResponse::new(tag, transact_response(reply));
             bytes += response.encoded_len();
-            responses.push(response);
+            turn.responses.push(response);
         }
-        self.unanswered -= responses.len();
-        responses
+        self.unsent.shrink_to(self.unanswered.max(TURN_REQUESTS));
+        self.unanswered -= turn.responses.len();
+        turn.is_full |= bytes >= FULL_BATCH_BYTES;
     }
-}
 
-impl Stream for Exchange {
-    type Item = Result<pb::ResponseBatch, Status>;
-
-    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
-        self.admit(context);
-        let responses = self.take_responses(context);
-        if !responses.is_empty() {
-            let epoch = self.map.borrow().as_ref().map_or(0, |map| map.epoch().0);
-            Poll::Ready(Some(Ok(pb::ResponseBatch { responses, epoch })))
-        } else if self.incoming.is_none() && self.unanswered == 0 {
-            Poll::Ready(self.broken.take().map(Err))
-        } else {
-            Poll::Pending
-        }
+    fn next_paced(&mut self, context: &mut Context) -> Option<(Tag, Reply)> {
+        let Poll::Ready(answer) = self.paced.1.poll_recv(context) else { return None };
+        answer.map(|answer| (answer.tag, answer.reply))
     }
 }

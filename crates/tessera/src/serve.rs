@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use futures_util::future::{FusedFuture, FutureExt};
 use humantime::parse_duration;
-use tessera_access::{Role, Tls};
+use tessera_access::{Budget, Role, Tls};
 use tessera_console::Host;
 use tessera_node::{Options, Resources};
 use tessera_protocol::map::{Address, Profile};
@@ -121,6 +121,9 @@ struct Size {
     /// Requests to work on at once, or twice as many if some have stalled; further ones get RESOURCE_EXHAUSTED
     #[arg(long, env = "TESSERA_REQUESTS_MAX", value_name = "REQUESTS")]
     requests_max: Option<NonZeroUsize>,
+    /// Memory for clients' connections, unfinished messages and unread answers; beyond it, whoever holds most is cut off
+    #[arg(long, env = "TESSERA_CALLER_MEMORY", value_name = "BYTES", default_value = "384MiB", value_parser = caller_memory)]
+    caller_memory: ByteSize,
 }
 
 #[derive(clap::Args)]
@@ -174,10 +177,12 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let tls = certificate::tls().cloned();
     tls.iter().try_for_each(|tls| check_certificate(tls, &profile))?;
+    let callers = Budget::new(size.caller_memory.as_u64() as usize);
     let listeners = Listeners {
         client: bind(client.local, "clients").await?,
         http: bind(http.local, "HTTP").await?,
         tls: tls.clone(),
+        budget: callers.clone(),
     };
     // A small heap touches a little of more and more huge pages, and so would keep growing.
     #[cfg(target_os = "linux")]
@@ -196,7 +201,8 @@ pub async fn run(args: Args) -> Result<()> {
     tracing::info!(name = profile.name, clients = %client.local, peers = %peer.local, http = %http.local, "listening");
 
     let closing = CancellationToken::new();
-    let pages = tessera_console::pages(Host { node: node.clone(), profile: profile.clone(), data_dir, tls });
+    let pages =
+        tessera_console::pages(Host { node: node.clone(), profile: profile.clone(), data_dir, tls, callers });
     let services =
         tokio::spawn(tessera_server::serve(node.clone(), profile, listeners, pages, closing.clone()));
     let (mut services, mut ended) = (services.fuse(), pin!(running.wait()));
@@ -353,6 +359,11 @@ fn address(text: &str) -> Result<Address, &'static str> {
 
 fn positive(text: &str) -> Result<Duration> {
     Some(parse_duration(text)?).filter(|duration| !duration.is_zero()).context("it must be more than zero")
+}
+
+fn caller_memory(text: &str) -> Result<ByteSize, String> {
+    let is_enough = |bytes: &ByteSize| *bytes >= ByteSize::mib(64);
+    Some(text.parse()?).filter(is_enough).ok_or("one busy client needs 64MiB; give at least that".into())
 }
 
 fn shown(duration: Duration) -> String {

@@ -4,7 +4,7 @@
 //! depend on the map, so they are asked again of all that is read, and a removal ends connections
 //! that are already open.
 
-use tessera_access::{Identity, Role, Secured};
+use tessera_access::{Holder, Identity, Role, Secured};
 use tessera_protocol::map::Map;
 
 use super::Recipient;
@@ -29,6 +29,10 @@ impl Signer {
             Role::Node => Ok(Self(peer.name.clone())),
             _ => Err(Refusal::NotANode(Identity::clone(peer))),
         }
+    }
+
+    pub fn holder(&self) -> Holder {
+        Holder::Name(self.0.as_str().into())
     }
 
     pub fn check<R: Recipient>(&self, messages: &[R::Message], map: Option<&Map>) -> Result<(), Refusal> {

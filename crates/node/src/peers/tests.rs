@@ -2,6 +2,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::sync::mpsc;
 
+use tessera_access::Holder;
 use tokio::io::{AsyncReadExt, duplex};
 use tokio::time::{Instant, advance, timeout};
 
@@ -231,7 +232,9 @@ async fn receipts_keep_a_connection_until_it_is_idle() {
         wire::greet(&mut near, None).await?;
         outgoing::pump(near, None, &link, &mut Frames::new(), &shared).await
     };
-    let (sent, received) = tokio::join!(sending, incoming::receive(far, None, &shared));
+    let receiving = async |account| incoming::receive(far, None, Holder::Strangers, &account, &shared).await;
+    let (sent, received) = tokio::join!(sending, shared.meters.peer_budget().clone().run(receiving));
+    let received = received.unwrap();
     assert!(matches!((sent, received), (Ok(()), Break::Closed)));
 }
 

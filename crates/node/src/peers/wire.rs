@@ -82,7 +82,12 @@ pub fn encode(message: &impl Serialize, buffer: &mut Vec<u8>) -> Result<(), Erro
     Ok(())
 }
 
-/// Takes the first frame off `bytes`, if all of it is there. Its length is never used to allocate.
+/// How long the frame that begins so claims to be, or 0 if that is still to come.
+pub fn frame_bytes(start: &[u8]) -> usize {
+    start.first_chunk().map_or(0, |length| HEADER_BYTES + u32::from_le_bytes(*length) as usize)
+}
+
+/// Takes the first frame off `bytes`, if all of it is there.
 pub fn decode<M: DeserializeOwned>(bytes: &mut &[u8]) -> Result<Option<M>, Error> {
     let Some((length, rest)) = bytes.split_first_chunk() else { return Ok(None) };
     let length = u32::from_le_bytes(*length) as usize;

@@ -1,8 +1,10 @@
 //! The `tessera` command, run as a person would, against real processes.
 
 mod access;
+mod attacks;
 mod autopilot;
 mod bench;
+mod callers;
 mod certificates;
 mod check;
 mod client;

@@ -1,0 +1,202 @@
+//! gRPC over one HTTP/2 connection, such that every byte kept for the caller is charged to it.
+//!
+//! That is why this stands on `h2` alone. The usual server above it has buffers that cannot be measured,
+//! and a stream there keeps them for as long as it lives, at the size of its largest message.
+
+mod incoming;
+mod outgoing;
+mod socket;
+
+use std::future::{pending, poll_fn};
+use std::pin::pin;
+use std::time::Duration;
+
+use bytes::Bytes;
+use h2::server::{Builder, SendResponse};
+use h2::{Ping, PingPong, RecvStream};
+use http_body_util::{BodyExt, Full};
+use tessera_api::limits::{ADMIN_BYTES_MAX, REQUEST_BATCH_BYTES_MAX};
+use tessera_node::Handle;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use tonic::codegen::http::{Request, request};
+use tonic::service::Routes;
+use tonic::{Code, Status};
+use tower::ServiceExt;
+
+pub use self::incoming::Incoming;
+pub use self::outgoing::Outgoing;
+use self::socket::Watched;
+use crate::Caller;
+use crate::door::{HANDSHAKE_TIME_MAX, Socket};
+use crate::pacer::{Pacer, Room};
+use crate::queues::Queues;
+use crate::store::{self, Store};
+
+/// Before each message: whether it is compressed, and its length.
+const PREFIX_BYTES: usize = 5;
+/// A whole batch fits in a stream's window, so a sender never waits in the middle of one.
+const STREAM_WINDOW_BYTES: u32 = REQUEST_BATCH_BYTES_MAX as u32;
+const CONNECTION_WINDOW_BYTES: u32 = 4 * STREAM_WINDOW_BYTES;
+const HEADERS_BYTES_MAX: u32 = 16 << 10;
+const CALLS_PER_CONNECTION_MAX: u32 = 4096;
+/// What a call costs beside its headers and messages, and what a header costs beside its text.
+const CALL_BYTES: usize = 8 << 10;
+const HEADER_BYTES: usize = 128;
+/// The transport's tables never shrink, so this is charged for the most calls that were ever open at once.
+const TABLE_BYTES: usize = 1 << 10;
+/// Of a message to any service but `Store`, unless it is a whole map.
+const QUESTION_BYTES_MAX: usize = 64 << 10;
+/// Frees the streams of clients that vanished without closing their connection.
+const KEEPALIVE: Duration = Duration::from_secs(30);
+
+#[derive(Clone)]
+pub struct Services {
+    pub node: Handle,
+    pub room: Room,
+    /// For turns on the thread.
+    pub turns: Queues,
+    /// All but `Store`.
+    pub others: Routes,
+    pub stop: CancellationToken,
+}
+
+pub async fn converse(socket: Socket, caller: Caller, services: Services) {
+    let (socket, unflushed) = Watched::new(socket, caller.clone(), services.turns.clone());
+    let handshake = Builder::new()
+        .initial_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .max_header_list_size(HEADERS_BYTES_MAX)
+        .max_concurrent_streams(CALLS_PER_CONNECTION_MAX)
+        // Clients that hedge or have short deadlines cancel many calls, and must keep their connection.
+        .max_pending_accept_reset_streams(CALLS_PER_CONNECTION_MAX as usize)
+        .handshake(socket);
+    let handshake = services.stop.run_until_cancelled(timeout(HANDSHAKE_TIME_MAX, handshake));
+    let Some(Ok(Ok(mut connection))) = handshake.await else { return };
+
+    let pacer = Pacer::start(&services.node, &services.room, &caller);
+    let store = Store { node: services.node.clone(), caller, pacer };
+    let (mut vanished, mut stop) = (pin!(vanish(connection.ping_pong())), pin!(services.stop.cancelled()));
+    let (mut is_closing, mut tables) = (false, store.caller.account().charge(0));
+    loop {
+        tokio::select! {
+            biased;
+            () = &mut stop, if !is_closing => {
+                is_closing = true;
+                connection.graceful_shutdown();
+            }
+            call = connection.accept() => {
+                let Some(Ok((request, respond))) = call else { return };
+                store.caller.has_spoken();
+                let charge = store.caller.account().charge(bytes_of(&request));
+                tables.set(tables.bytes().max(unflushed.calls() * TABLE_BYTES));
+                let (store, services, unflushed) = (store.clone(), services.clone(), unflushed.clone());
+                tokio::spawn(async move {
+                    serve(request, respond, store, services).await;
+                    unflushed.keep(charge);
+                });
+            }
+            () = &mut vanished => return,
+        }
+    }
+}
+
+async fn vanish(pings: Option<PingPong>) {
+    let Some(mut pings) = pings else { return pending().await };
+    loop {
+        sleep(KEEPALIVE).await;
+        let Ok(Ok(_)) = timeout(KEEPALIVE, pings.ping(Ping::opaque())).await else { return };
+    }
+}
+
+fn bytes_of(request: &Request<RecvStream>) -> usize {
+    let headers = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len());
+    let (host, path) = (request.uri().authority(), request.uri().path_and_query());
+    let uri = host.map_or(0, |host| host.as_str().len()) + path.map_or(0, |path| path.as_str().len());
+    CALL_BYTES + uri + headers.map(|text| HEADER_BYTES + text).sum::<usize>()
+}
+
+async fn serve(request: Request<RecvStream>, respond: SendResponse<Bytes>, store: Store, services: Services) {
+    let (head, body) = request.into_parts();
+    let path = head.uri.path();
+    let bytes_max = match path {
+        _ if path.starts_with(store::PATH) => REQUEST_BATCH_BYTES_MAX,
+        "/tessera.v1.Admin/Found" => ADMIN_BYTES_MAX,
+        _ => QUESTION_BYTES_MAX,
+    };
+    let mut call = Call {
+        incoming: Incoming::new(body, bytes_max, store.caller.account()),
+        outgoing: Outgoing::new(respond, store.caller.clone()),
+    };
+    let result = match path.starts_with(store::PATH) {
+        true => store.serve(head, &mut call, &services).await,
+        false => Box::pin(call.pass_on(&head, &store.caller, services.others)).await,
+    };
+    call.outgoing.finish(result);
+}
+
+/// Both directions of one call. Whoever waits in a call does so by [`Call::attend`].
+pub struct Call {
+    pub incoming: Incoming,
+    pub outgoing: Outgoing,
+}
+
+impl Call {
+    /// Waits for `work`, unless the caller gives up. What arrives meanwhile is taken in, and so charged.
+    pub async fn attend<T>(&mut self, work: impl Future<Output = T>) -> Result<T, Status> {
+        let mut work = pin!(work);
+        poll_fn(|context| {
+            self.listen(context)?;
+            work.as_mut().poll(context).map(Ok)
+        })
+        .await
+    }
+
+    pub fn listen(&mut self, context: &mut std::task::Context) -> Result<(), Status> {
+        self.incoming.receive(context);
+        self.outgoing.is_wanted(context)
+    }
+
+    pub async fn next_message(&mut self) -> Result<Option<Bytes>, Status> {
+        poll_fn(|context| {
+            self.listen(context)?;
+            self.incoming.take()
+        })
+        .await
+    }
+
+    pub async fn only_message(&mut self) -> Result<Bytes, Status> {
+        self.next_message().await?.ok_or_else(|| Status::invalid_argument("the call has no message"))
+    }
+
+    /// Has the generated services answer. Reflection is a stream of questions, each of which stands alone.
+    async fn pass_on(
+        &mut self,
+        head: &request::Parts,
+        caller: &Caller,
+        routes: Routes,
+    ) -> Result<(), Status> {
+        let is_stream = head.uri.path().starts_with("/grpc.reflection.");
+        let mut next = if is_stream { self.next_message().await? } else { Some(self.only_message().await?) };
+        while let Some(message) = next {
+            let framed = [&prefix(message.len())[..], &message].concat();
+            let mut request = Request::from_parts(head.clone(), Full::new(Bytes::from(framed)));
+            request.extensions_mut().insert(caller.clone());
+            let Ok(response) = self.attend(routes.clone().oneshot(request)).await?;
+            let (head, body) = response.into_parts();
+            let body = self.attend(body.collect()).await??;
+            let status = Status::from_header_map(body.trailers().unwrap_or(&head.headers));
+            if let Some(failure) = status.filter(|status| status.code() != Code::Ok) {
+                return Err(failure);
+            }
+            self.outgoing.send_framed(body.to_bytes())?;
+            next = if is_stream { self.next_message().await? } else { None };
+        }
+        Ok(())
+    }
+}
+
+fn prefix(length: usize) -> [u8; PREFIX_BYTES] {
+    let [a, b, c, d] = (length as u32).to_be_bytes();
+    [0, a, b, c, d]
+}

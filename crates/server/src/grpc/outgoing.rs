@@ -1,0 +1,87 @@
+//! The messages that a caller is sent in one call. Each is charged until the socket has taken all of it.
+
+use std::task::{Context, Poll, ready};
+
+use bytes::Bytes;
+use h2::SendStream;
+use h2::server::SendResponse;
+use prost::Message;
+use tonic::Status;
+use tonic::codegen::http::header::CONTENT_TYPE;
+use tonic::codegen::http::{HeaderMap, HeaderValue, Response};
+use tonic::metadata::GRPC_CONTENT_TYPE;
+
+use super::{PREFIX_BYTES, prefix};
+use crate::Caller;
+
+pub struct Outgoing {
+    respond: SendResponse<Bytes>,
+    /// Once the headers have been sent.
+    body: Option<SendStream<Bytes>>,
+    caller: Caller,
+}
+
+impl Outgoing {
+    pub fn new(respond: SendResponse<Bytes>, caller: Caller) -> Self {
+        Self { respond, body: None, caller }
+    }
+
+    /// Sends the headers, if that is still to do.
+    pub fn begin(&mut self) -> Result<&mut SendStream<Bytes>, Status> {
+        let body = match self.body.take() {
+            Some(body) => body,
+            None => {
+                let mut head = Response::new(());
+                head.headers_mut().insert(CONTENT_TYPE, GRPC_CONTENT_TYPE);
+                self.respond.send_response(head, false).map_err(gone)?
+            }
+        };
+        Ok(self.body.insert(body))
+    }
+
+    pub(super) fn is_wanted(&mut self, context: &mut Context) -> Result<(), Status> {
+        let reset = match &mut self.body {
+            Some(body) => body.poll_reset(context),
+            None => self.respond.poll_reset(context),
+        };
+        if reset.is_ready() { Err(gone(reset)) } else { Ok(()) }
+    }
+
+    /// Ready once the caller's window has room beyond what was sent before.
+    pub fn poll_room(&mut self, context: &mut Context) -> Poll<Result<(), Status>> {
+        let body = self.begin()?;
+        body.reserve_capacity(1);
+        while body.capacity() == 0 {
+            ready!(body.poll_capacity(context)).ok_or(()).map_err(gone)?.map_err(gone)?;
+        }
+        body.reserve_capacity(0);
+        Poll::Ready(Ok(()))
+    }
+
+    pub fn send(&mut self, message: &impl Message) -> Result<(), Status> {
+        let length = message.encoded_len();
+        let mut framed = Vec::with_capacity(PREFIX_BYTES + length);
+        framed.extend(prefix(length));
+        message.encode_raw(&mut framed);
+        self.send_framed(framed)
+    }
+
+    pub(super) fn send_framed(&mut self, framed: impl AsRef<[u8]> + Send + 'static) -> Result<(), Status> {
+        let framed = self.caller.unread(framed.as_ref().len()).wrap(framed);
+        self.begin()?.send_data(framed, false).map_err(gone)
+    }
+
+    pub(super) fn finish(mut self, result: Result<(), Status>) {
+        let mut trailers = HeaderMap::new();
+        match result {
+            Ok(()) => _ = trailers.insert(Status::GRPC_STATUS, HeaderValue::from_static("0")),
+            Err(status) if self.body.is_some() => _ = status.add_header(&mut trailers),
+            Err(status) => return drop(self.respond.send_response(status.into_http(), true)),
+        }
+        _ = self.begin().map(|body| body.send_trailers(trailers));
+    }
+}
+
+fn gone<E>(_: E) -> Status {
+    Status::cancelled("the caller has gone")
+}

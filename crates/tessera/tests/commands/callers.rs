@@ -1,0 +1,100 @@
+//! No caller takes a node down, and those that behave are served beside those that do not.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use futures_util::{TryStreamExt, stream};
+use tessera_api::limits::RESPONSE_BATCH_BYTES_MAX;
+use tessera_api::pb;
+use tessera_api::pb::store_client::StoreClient;
+use tessera_api::pb::tagged_response::Result::Response;
+use tokio::sync::Mutex;
+
+use crate::attacks::Attack::{self, *};
+use crate::attacks::{Target, allow_many_files, scan};
+use crate::harness::Dev;
+
+const GROWTH_MIB_MAX: usize = 950;
+/// What the budget admits, and the node's own.
+const FILES_MAX: usize = 4096 + 400;
+/// The attacks share this process's open files.
+static ALONE: Mutex<()> = Mutex::const_new(());
+
+/// Each attack is made with the certificate of the holder beside it, if the cluster has TLS.
+async fn withstands(options: &str, attacks: &[(Attack, &str)]) {
+    let _alone = ALONE.lock().await;
+    allow_many_files();
+    let dev = Dev::start(format!("--nodes 3 --ranges 1 {options}").trim_end());
+    let has_tls = dev.certs("admin").exists();
+    if has_tls {
+        dev.certify("read-only metrics --prefix none/");
+        dev.certify("read-write mallory --prefix a/");
+    }
+    let target = |holder| Target::new(dev.node("n1"), has_tls.then(|| dev.certs(holder)).as_deref());
+    let honest = target("admin");
+    honest.fill().await;
+    let at_rest = honest.mebibytes("VmRSS");
+    for &(attack, holder) in attacks {
+        let held = target(holder).suffer(attack).await;
+        assert!(!held.is_empty(), "{attack:?} did not reach the node");
+        // Gives the node time to do what it was asked. Nothing depends on its being done.
+        tokio::time::sleep(Duration::from_secs(1)).await;
+
+        let tls = has_tls.then(|| tessera_client::Tls::load(dev.certs("admin")).unwrap());
+        let channel = tessera_client::channel(honest.address("addr"), tls.as_ref()).unwrap();
+        let put = pb::operation::Kind::Put(pb::Put { key: "a/small".into(), value: "1".into() });
+        let id = Some((&tessera_client::RequestId::new("a/small")).into());
+        let put =
+            pb::TransactRequest { id, guards: vec![], operations: vec![pb::Operation { kind: Some(put) }] };
+        for request in [put, scan()] {
+            let answer = StoreClient::new(channel.clone()).transact(request).await;
+            let outcome = answer.unwrap_or_else(|status| panic!("{attack:?}: {status}")).into_inner().outcome;
+            assert_eq!(outcome.unwrap().verdict(), pb::Verdict::Committed);
+        }
+        let (peak, files) = (honest.mebibytes("VmHWM"), honest.open_files());
+        assert!(peak < at_rest + GROWTH_MIB_MAX, "{attack:?} took the node from {at_rest} to {peak} MiB");
+        assert!(files < FILES_MAX, "{attack:?} holds {files} files");
+    }
+}
+
+#[tokio::test]
+async fn strangers_cost_a_node_little_and_keep_nobody_out() {
+    withstands("", &[Headers, SilentClients, SilentHttp, SilentPeers, Frames].map(|it| (it, ""))).await;
+}
+
+#[tokio::test]
+async fn strangers_cost_a_node_with_tls_little_and_keep_nobody_out() {
+    withstands("--tls", &[Headers, SilentClients, SilentHttp, SilentPeers].map(|it| (it, "metrics"))).await;
+}
+
+#[tokio::test]
+async fn what_callers_send_is_bounded() {
+    withstands("", &[Messages, IdleStreams, EmptyRequests].map(|it| (it, ""))).await;
+    withstands("--tls", &[(Messages, "metrics"), (Messages, "mallory")]).await;
+}
+
+#[tokio::test]
+async fn answers_that_nobody_reads_are_bounded() {
+    withstands("", &[UnreadStream, UnreadCalls, BaitAndSwitch].map(|it| (it, ""))).await;
+    withstands("--tls", &[(UnreadStream, "mallory"), (UnreadConnections, "mallory")]).await;
+}
+
+#[tokio::test]
+async fn a_client_that_reads_gets_far_more_answers_than_the_node_could_hold() {
+    const SCANS: u64 = 50;
+    let dev = Dev::start("--nodes 3 --ranges 1 -- --caller-memory 64MiB");
+    Target::new(dev.node("n1"), None).fill().await;
+    let mut store = StoreClient::new(tessera_client::channel(&dev.address(), None).unwrap())
+        .max_decoding_message_size(RESPONSE_BATCH_BYTES_MAX);
+
+    let calls = join_all((0..SCANS).map(async |_| store.clone().transact(scan()).await.map(drop))).await;
+    calls.into_iter().for_each(Result::unwrap);
+
+    let requests = (0..SCANS).map(|tag| pb::TaggedRequest { tag, request: Some(scan()) }).collect();
+    let answers = store.transact_stream(stream::iter([pb::RequestBatch { requests }])).await.unwrap();
+    let (mut answers, mut answered) = (answers.into_inner(), 0);
+    while let Some(batch) = answers.try_next().await.unwrap() {
+        answered += batch.responses.iter().filter(|it| matches!(it.result, Some(Response(_)))).count() as u64;
+    }
+    assert_eq!(answered, SCANS);
+}

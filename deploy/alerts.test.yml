@@ -29,6 +29,19 @@ tests:
           - exp_labels: {job: tessera, instance: n1, severity: page}
             exp_annotations: {summary: "n1 refuses 25% of its requests"}
 
+  - name: evictions name the port
+    interval: 1m
+    input_series:
+      - {series: 'tessera_connections_evicted_total{job="tessera", instance="n1", from="clients"}', values: 0x10 40x10}
+      - {series: 'tessera_connections_evicted_total{job="tessera", instance="n1", from="peers"}', values: 0x21}
+    alert_rule_test:
+      - {alertname: TesseraEvictingConnections, eval_time: 9m}
+      - alertname: TesseraEvictingConnections
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {job: tessera, instance: n1, from: clients, severity: ticket}
+            exp_annotations: {summary: "n1 closes connections of clients for lack of memory"}
+
   - name: a slow tail
     interval: 1m
     input_series:

@@ -26,6 +26,11 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} refuses {{ $value | humanizePercentage }} of its requests"
+      - alert: TesseraEvictingConnections
+        expr: rate(tessera_connections_evicted_total[5m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} closes connections of {{ $labels.from }} for lack of memory"
       - alert: TesseraAttemptsStuck
         expr: max by (job) (tessera_stuck_attempt_age_seconds) > 30
         for: 1m

@@ -159,3 +159,5 @@ Giving up disks, and old ones. Scripts are in `majorities.rs` and `old_disks.rs`
   check. Guarded by `reading_too_much_fails_alike_wherever_the_ranges_are_cut` and `values_past_the_limit_are_not_loaded`.
 - A thousand wide scans, or one over millions of deleted rows, held up the writers of their span for seconds. Found by an outside check.
   Guarded by `a_slow_scan_neither_holds_up_later_writers_nor_sees_them` and `scans_share_one_limit_on_entries`.
+- Unfinished HTTP headers, unfinished gRPC messages and unread answers each took a node to several GB, and silent connections kept clients out: every bound was for one call
+  or one connection. Found by an outside check. Guarded by the tests in `crates/tessera/tests/commands/callers.rs`.

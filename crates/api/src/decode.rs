@@ -4,14 +4,9 @@
 //! stays encoded and gives up one request at a time, and a request's steps are counted before they are
 //! built. No other message that a server receives has a list.
 
-use std::marker::PhantomData;
-
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use prost::encoding::{self, DecodeContext};
 use prost::{DecodeError, Message};
-use tonic::Status;
-use tonic::codec::{self, BufferSettings, DecodeBuf};
-use tonic_prost::ProstEncoder;
 
 use crate::limits::STEPS_MAX;
 use crate::pb;
@@ -117,39 +112,4 @@ fn decode_tagged(bytes: Bytes) -> Result<Tagged, DecodeError> {
     }
     let pb::TaggedRequest { tag, request } = pb::TaggedRequest::decode(bytes)?;
     Ok((tag, Ok(request.unwrap_or_default())))
-}
-
-/// For the generated servers. It encodes as usual.
-pub(crate) struct Codec<Response, Request>(PhantomData<(Response, Request)>);
-
-impl<Response, Request> Default for Codec<Response, Request> {
-    fn default() -> Self {
-        Self(PhantomData)
-    }
-}
-
-impl<Response: Message + 'static, Request: Decode + Send + 'static> codec::Codec
-    for Codec<Response, Request>
-{
-    type Encode = Response;
-    type Decode = Request;
-    type Encoder = ProstEncoder<Response>;
-    type Decoder = Self;
-
-    fn encoder(&mut self) -> Self::Encoder {
-        ProstEncoder::new(BufferSettings::default())
-    }
-
-    fn decoder(&mut self) -> Self {
-        Self::default()
-    }
-}
-
-impl<Response, Request: Decode> codec::Decoder for Codec<Response, Request> {
-    type Item = Request;
-    type Error = Status;
-
-    fn decode(&mut self, message: &mut DecodeBuf) -> Result<Option<Request>, Status> {
-        Ok(Some(Request::from_wire(message.copy_to_bytes(message.remaining()))?))
-    }
 }

@@ -13,7 +13,6 @@ mod request;
 #[allow(clippy::doc_overindented_list_items, clippy::large_enum_variant)]
 pub mod pb {
     tonic::include_proto!("tessera.v1");
-    include!(concat!(env!("OUT_DIR"), "/servers/tessera.v1.rs"));
 
     /// For gRPC reflection.
     pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));

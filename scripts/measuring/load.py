@@ -18,8 +18,8 @@ SHORT_NAMES = {
     "reads_per_second": "per_s",
     "p50_ms": "p50",
     "p99_ms": "p99",
-    "max_ms": "max",
     "longest_stall_ms": "stall",
+    "max_ms": "longest_wait",
     "moving_p99_ms": "moving_p99",
     "same_ranges_at_rest_p99_ms": "resting_p99",
     "moves_completed": "moves",
@@ -40,7 +40,7 @@ SHORT_NAMES = {
     "wrong_answers": "wrong",
     "audit": "audit",
 }
-DETAILS = {"max", "hot_per_s", "fast", "mib", "lag_p99", "resends"}
+DETAILS = {"hot_per_s", "fast", "mib", "lag_p99", "resends"}
 LEFT_OUT_IF_ZERO = {"moves", "moves_failed", "statement_errors", "resends", "aborts", "refusals"}
 
 
@@ -133,6 +133,6 @@ class Load:
         groups = [self.slots[first : first + step] for first in range(0, len(self.slots), step)]
         waits = {
             name: [rounded(max(milliseconds(slot[f"{name}_ms"]) for slot in group)) for group in groups]
-            for name in ("p50", "p99")
+            for name in ("p50", "p99", "max")
         }
         return {"step_s": step / 10, "marks": self.marks, **waits}

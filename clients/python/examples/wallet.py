@@ -7,7 +7,9 @@ All of an account's keys begin alike, so they lie together and one read sees the
 
     acct/NAME                the balance that can be spent, in cents
     acct/NAME/hold/UUID      cents set aside
-    acct/NAME/ledger/UUID    one change of the balance, and why
+    acct/NAME/ledger/ROW     one change of the balance, and why
+
+The newest rows sort first, next to the balance, so a ledger that outgrows its range sheds only old rows.
 """
 
 import os
@@ -29,9 +31,13 @@ class Hold:
     cents: int
 
 
+def ledger(account: str) -> str:
+    return f"{account}/ledger/"
+
+
 def post(transaction: Transaction, id: RequestId, account: str, cents: int, memo: str) -> Transaction:
     """A balance never changes without its ledger row."""
-    return transaction.add(account, cents).put(f"{account}/ledger/{id.uuid.hex}", f"{cents:+} {memo}")
+    return transaction.add(account, cents).put(id.row(ledger(account)), f"{cents:+} {memo}")
 
 
 def require(condition: bool, problem: str) -> None:
@@ -84,21 +90,21 @@ class Wallet:
 
     def statement(self, account: str, rows: int = 20) -> tuple[int, list[str]]:
         """The balance and the latest rows, newest first, as of one moment."""
-        latest = Scan.prefix(f"{account}/ledger/", limit=rows, reverse=True)
+        latest = Scan.prefix(ledger(account), limit=rows)
         receipt = self.client.transact(Transaction().get(account).scan(latest))
         balance = receipt.entry(0)
         return int(balance.value) if balance else 0, [
             row.value.decode() for row in receipt.results[1].entries
         ]
 
-    def run(self, home: str, build: Callable[[RequestId], Transaction]) -> RequestId | None:
+    def run(self, payer: str, build: Callable[[RequestId], Transaction]) -> RequestId | None:
         """Applies a payment exactly once and returns its id, or `None` if it is declined.
 
         A new id is taken only when the last one is known to have applied nothing.
         """
         for tries in range(TRIES_MAX):
             # A service saves the id with its order here, and after a crash calls `settle` with it.
-            id = RequestId.new(home)
+            id = RequestId.in_ledger(ledger(payer))
             try:
                 outcome: Outcome = self.client.transact(build(id), timeout=TIMEOUT if tries else self.timeout)
             except Unknown:

@@ -1,7 +1,8 @@
 //! How accounts and their ledgers are laid out in keys and values.
 //!
-//! A balance is `acct/NNNNNNNN`. A ledger row is that, a slash and the transfer's UUID in hex, and
-//! holds the account's gain, the run's tag and random bytes, with spaces between.
+//! A balance is `acct/NNNNNNNN`. A ledger row is that, a slash and the complement of the transfer's
+//! UUID in hex, so that the newest rows sort next to the balance. It holds the account's gain, the
+//! run's tag and random bytes, with spaces between.
 
 use std::io::Write;
 use std::ops::Range;
@@ -34,10 +35,18 @@ impl Number {
         key
     }
 
+    /// What the keys of its ledger rows begin with.
+    pub fn ledger(self) -> [u8; BALANCE_KEY_BYTES + 1] {
+        let mut prefix = [b'/'; _];
+        prefix[..BALANCE_KEY_BYTES].copy_from_slice(&self.key());
+        prefix
+    }
+
     pub fn row_key(self, transfer: Uuid) -> [u8; BALANCE_KEY_BYTES + 33] {
-        let mut key = [b'/'; _];
-        key[..BALANCE_KEY_BYTES].copy_from_slice(&self.key());
-        transfer.simple().encode_lower(&mut key[BALANCE_KEY_BYTES + 1..]);
+        let mut key = [0; _];
+        let (prefix, name) = key.split_at_mut(BALANCE_KEY_BYTES + 1);
+        prefix.copy_from_slice(&self.ledger());
+        complement(transfer).simple().encode_lower(name);
         key
     }
 
@@ -60,9 +69,15 @@ pub fn parse_key(key: &[u8]) -> Option<(Number, Option<Uuid>)> {
     let number = Number(digits.iter().try_fold(0, add)?);
     match rest {
         [] => Some((number, None)),
-        [b'/', hex @ ..] if hex.len() == 32 => Some((number, Some(Uuid::try_parse_ascii(hex).ok()?))),
+        [b'/', hex @ ..] if hex.len() == 32 => {
+            Some((number, Some(complement(Uuid::try_parse_ascii(hex).ok()?))))
+        }
         _ => None,
     }
+}
+
+fn complement(uuid: Uuid) -> Uuid {
+    Uuid::from_u128(!uuid.as_u128())
 }
 
 pub fn integer(text: &[u8]) -> Option<i64> {
@@ -139,5 +154,12 @@ mod tests {
             }
         }
         assert!(!Accounts(7).contains(Number(1)));
+    }
+
+    #[test]
+    fn the_newest_row_is_next_to_the_balance_and_home_to_its_id() {
+        let (account, id) = (Number(7), tessera_client::RequestId::in_ledger(Number(7).ledger()));
+        assert_eq!(*id.home_key, account.row_key(id.uuid));
+        assert!(account.row_key(id.uuid) < account.row_key(Uuid::from_u128(id.uuid.as_u128() - 1)));
     }
 }

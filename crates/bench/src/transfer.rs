@@ -181,6 +181,8 @@ impl Results {
         report.wait("same_ranges_at_rest_p99_ms", self.at_rest.quantile(0.99));
         report.set("moving_transfers", books.moving.count());
         report.wait("longest_stall_ms", Some(Wait::Took(self.longest_stall)));
+        // A range is not stalled while any of its keys is answered, so one key may have waited far longer.
+        report.wait("longest_wait_ms", transfers.waits.quantile(1.0));
         report.ratio("hot_account_per_second", books.hot_commits, seconds, 1);
         report.ratio("multi_range_share", books.multi_range, transfers.waits.count() as f64, 4);
         report.ratio(

@@ -10,8 +10,10 @@
 //! ```text
 //! acct/NAME                the balance that can be spent, in cents
 //! acct/NAME/hold/UUID      cents set aside
-//! acct/NAME/ledger/UUID    one change of the balance, and why
+//! acct/NAME/ledger/ROW     one change of the balance, and why
 //! ```
+//!
+//! The newest rows sort first, next to the balance, so a ledger that outgrows its range sheds only old rows.
 
 use std::env;
 use std::time::{Duration, Instant};
@@ -34,10 +36,13 @@ struct Hold {
     cents: i64,
 }
 
+fn ledger(account: &str) -> String {
+    format!("{account}/ledger/")
+}
+
 /// A balance never changes without its ledger row.
 fn post(transaction: Transaction, id: &RequestId, account: &str, cents: i64, memo: &str) -> Transaction {
-    let row = format!("{account}/ledger/{}", id.uuid.simple());
-    transaction.add(account, cents).put(row, format!("{cents:+} {memo}"))
+    transaction.add(account, cents).put(id.row(ledger(account)), format!("{cents:+} {memo}"))
 }
 
 impl Wallet {
@@ -83,7 +88,7 @@ impl Wallet {
 
     /// The balance and the latest rows, newest first, as of one moment.
     async fn statement(&self, account: &str, rows: u32) -> Result<(i64, Vec<String>)> {
-        let latest = Scan::prefix(format!("{account}/ledger/")).limit(rows).reverse();
+        let latest = Scan::prefix(ledger(account)).limit(rows);
         let receipt = self.client.transact(Transaction::new().get(account).scan(latest)).await?;
         let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
         let balance = receipt.entry(0).map_or(Ok(0), |entry| text(&entry.value).parse())?;
@@ -93,10 +98,10 @@ impl Wallet {
     /// Applies a payment exactly once and returns its id, or `None` if it is declined.
     ///
     /// A new id is taken only when the last one is known to have applied nothing.
-    async fn run(&self, home: &str, build: impl Fn(&RequestId) -> Transaction) -> Result<Option<RequestId>> {
+    async fn run(&self, payer: &str, build: impl Fn(&RequestId) -> Transaction) -> Result<Option<RequestId>> {
         for tries in 0..TRIES_MAX {
             // A service saves the id with its order here, and after a crash calls `settle` with it.
-            let id = RequestId::new(home);
+            let id = RequestId::in_ledger(ledger(payer));
             let deadline = Instant::now() + if tries == 0 { self.timeout } else { TIMEOUT };
             let verdict = match self.client.transact(build(&id).id(id.clone()).deadline(deadline)).await {
                 Ok(receipt) => receipt.verdict,

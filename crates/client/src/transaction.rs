@@ -25,6 +25,19 @@ impl RequestId {
     pub fn new(home_key: impl AsRef<[u8]>) -> Self {
         Self { home_key: copy(home_key), uuid: Uuid::new_v7(Timestamp::now(NoContext)) }
     }
+
+    /// An id at home on its own [`row`](Self::row) of a ledger. The outcomes of a busy account then lie
+    /// along its ledger and are split with it, whereas those of one home key can never be parted.
+    pub fn in_ledger(prefix: impl AsRef<[u8]>) -> Self {
+        let id = Self::new([]);
+        Self { home_key: id.row(prefix).into(), ..id }
+    }
+
+    /// The prefix, and then the complement of the UUID in hex, so that the newest rows sort first.
+    pub fn row(&self, prefix: impl AsRef<[u8]>) -> Vec<u8> {
+        let complement = Uuid::from_u128(!self.uuid.as_u128());
+        [prefix.as_ref(), complement.simple().encode_lower(&mut Uuid::encode_buffer()).as_bytes()].concat()
+    }
 }
 
 impl fmt::Display for RequestId {

@@ -33,6 +33,20 @@ class RequestId:
         upper = milliseconds << 16 | 0x7000 | nanoseconds * 4096 // 1_000_000
         return cls(encode(home_key), UUID(int=upper << 64 | 1 << 63 | secrets.randbits(62)))
 
+    @classmethod
+    def in_ledger(cls, prefix: Data) -> RequestId:
+        """An id at home on its own `row` of a ledger.
+
+        The outcomes of a busy account then lie along its ledger and are split with it, whereas those of one
+        home key can never be parted.
+        """
+        id = cls.new(b"")
+        return cls(id.row(prefix), id.uuid)
+
+    def row(self, prefix: Data) -> bytes:
+        """The prefix, and then the complement of the UUID in hex, so that the newest rows sort first."""
+        return encode(prefix) + b"%032x" % (self.uuid.int ^ (1 << 128) - 1)
+
     def __str__(self) -> str:
         return f"{self.uuid} at {self.home_key.decode(errors='backslashreplace')}"
 

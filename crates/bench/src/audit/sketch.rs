@@ -32,7 +32,7 @@ impl Row {
 
 impl std::fmt::Display for Row {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        write!(f, "{}/{:032x}", self.account, self.transfer)
+        self.account.row_key(Uuid::from_u128(self.transfer)).escape_ascii().fmt(f)
     }
 }
 

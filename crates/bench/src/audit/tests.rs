@@ -105,19 +105,19 @@ fn a_transfer_applied_twice() {
 
 #[test]
 fn a_transfer_applied_on_one_side() {
-    check(|bank| bank.undo(900, 2), &["changed by -7", "02 was committed, and is missing"]);
+    check(|bank| bank.undo(900, 2), &["changed by -7", "fd was committed, and is missing"]);
     check(|bank| bank.undo(11, 1), &["changed by -5"]);
 }
 
 #[test]
 fn an_acknowledged_transfer_lost_without_a_trace() {
     let lose = |bank: &mut Bank| [10, 900].into_iter().for_each(|index| bank.undo(index, 2));
-    check(lose, &["acct/01000000/00000000000000000000000000000002 was committed", "acct/90000000/"]);
+    check(lose, &["acct/01000000/fffffffffffffffffffffffffffffffd was committed", "acct/90000000/"]);
 }
 
 #[test]
 fn a_declined_transfer_applied() {
-    check(|bank| _ = bank.transfer(RUN, 3, 20, 21, 1), &["03 is not what any committed transfer wrote"]);
+    check(|bank| _ = bank.transfer(RUN, 3, 20, 21, 1), &["fc is not what any committed transfer wrote"]);
 }
 
 #[test]

@@ -69,10 +69,10 @@ impl Transfers {
     fn draft(&self, parties: &[u32]) -> (Transaction, Vec<Row>) {
         let mut gains: Vec<_> = parties.iter().map(|_| fastrand::i64(1..=AMOUNT_MAX)).collect();
         gains[0] = -gains[1..].iter().sum::<i64>();
-        let payer = self.workload.accounts.number(parties[0]).key();
-        let id = RequestId::new(payer);
+        let payer = self.workload.accounts.number(parties[0]);
+        let id = RequestId::in_ledger(payer.ledger());
         let uuid = id.uuid;
-        let mut transaction = Transaction::new().unsent_id(id).if_at_least(payer, -gains[0]);
+        let mut transaction = Transaction::new().unsent_id(id).if_at_least(payer.key(), -gains[0]);
         let mut rows = Vec::with_capacity(parties.len());
         for (&party, gain) in parties.iter().zip(gains) {
             let (account, value) =
@@ -135,7 +135,7 @@ impl Job for Statements {
 
     async fn run(&self, lane: &Lane<Self>, turn: Turn) -> Fate {
         let account = self.0.accounts.number(self.0.any_account());
-        let newest = Scan::prefix(format!("{account}/")).reverse().limit(STATEMENT_ROWS);
+        let newest = Scan::prefix(account.ledger()).limit(STATEMENT_ROWS);
         match lane.client.transact(Transaction::new().scan(newest).deadline(turn.deadline)).await {
             Ok(receipt) if receipt.is_committed() => Fate::Committed,
             Ok(receipt) => Fate::GivenUp(format!("a statement ended as {:?}", receipt.verdict)),

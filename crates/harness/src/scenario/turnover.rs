@@ -48,7 +48,9 @@ impl Stage<'_> {
             let [started, completed] =
                 ["moves_started", "moves_completed"].map(|figure| result[figure].as_u64().unwrap_or(0));
             say!("of {MOVES} moves that were due, {started} started and {completed} also ended");
-            for figure in ["errors", "audit", "p99_ms", "moving_p99_ms", "longest_stall_ms"] {
+            for figure in
+                ["errors", "audit", "p99_ms", "moving_p99_ms", "longest_stall_ms", "longest_wait_ms"]
+            {
                 say!("  {figure}: {}", result[figure]);
             }
             ensure!(result["errors"] == 0 && result["audit"] == "ok", "the transfers went wrong: {result}");

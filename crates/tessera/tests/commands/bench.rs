@@ -8,6 +8,7 @@ const TRANSFER: &str = "bench transfer --rate 500 --accounts";
 #[track_caller]
 fn assert_clean(report: &Value) {
     assert_eq!((&report["audit"], &report["errors"]), (&"ok".into(), &0.into()), "{report}");
+    assert!(report["longest_wait_ms"].is_number(), "{report}");
 }
 
 #[test]

@@ -37,6 +37,7 @@ One note for each large choice: the problem, the options that were tried, and th
 - [Links between nodes: receipts, and dropping the oldest](peer-links.md)
 - [Placement: even loads against few replica sets](placement.md)
 - [The shape of the Python client](python-client.md)
+- [Two limits that left real processes: were their replacements as strict?](replaced-limits.md)
 - [Repairing a short rollback, since it cannot be detected](recollection.md)
 - [Telling whether a lost vote was for the fast path](marks.md)
 - [A change is refused only by the newest map](refusals.md)

@@ -161,3 +161,5 @@ Giving up disks, and old ones. Scripts are in `majorities.rs` and `old_disks.rs`
   Guarded by `a_slow_scan_neither_holds_up_later_writers_nor_sees_them` and `scans_share_one_limit_on_entries`.
 - Unfinished HTTP headers, unfinished gRPC messages and unread answers each took a node to several GB, and silent connections kept clients out: every bound was for one call
   or one connection. Found by an outside check. Guarded by the tests in `crates/tessera/tests/commands/callers.rs`.
+- Each step of a move waited for the attempts of a coordinator that heard everything late, so at 500 transfers a second only 60 to 64 of 75 moves started in time.
+  Found by giving a simulated story the load of the scenario that it stood for. Guarded by `five_ranges_a_second_move_though_one_node_hears_everything_late`.

@@ -28,7 +28,7 @@ In the simulator one node of three was crashed forty times, every half second. W
 `a_node_that_keeps_crashing_replays_no_more_each_time` now holds the last thirty to within half again of the first ten.
 
 `scripts/benchmark --seconds 80 --threads 1 crash-loop` kills a real node 1.5 s after each replay. The two builds ran side by side, once each, on a machine
-that was overloaded by other work (a load of 40 to 50 on 32 cores), so clients timed out in both. Both audits were clean.
+that was overloaded by other work (a load of 40 to 50 on 32 cores), and clients had errors in both: 951 before and 10,116 after, with twice as many kills. Both audits were clean.
 
 | build | starts | replays, in seconds |
 |---|--:|---|

@@ -20,7 +20,7 @@ on a busy machine if they last more. Instead the faults stay until the cluster h
 The 90 s of patience only end a wait that would never end.
 Two scenarios did keep a stopwatch: 70 of 75 moves started in 15 s, and 5 s for a woken node to get the map. The first failed
 on an overloaded machine, with 69 started, no error and a clean audit. Both figures are now asserted in the simulator, and the
-scenarios count moves and stale reports. A slowness that only the threads or sockets cause is therefore printed, and fails nothing.
+scenarios count moves and reports. [A later review](replaced-limits.md) found that less strict, and mended what it could.
 
 **Rounds.** The checker needs a whole history, and an hour's does not fit in memory. Each round has its own,
 and what it leaves is compared again a round later, so that a loss after the check is still seen.

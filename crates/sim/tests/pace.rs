@@ -2,6 +2,7 @@
 //! scenarios `old-map` and `frozen-node` tell the same stories with real processes.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -18,13 +19,15 @@ fn cluster(seed: u64) -> Script {
     Script::traced(Plan { seed, ..Plan::calm(NODES as usize, &RANGES) }, Trace::default())
 }
 
-/// Sends one transaction across two ranges, to one of the first so many nodes, and lets a beat pass.
-fn transfer(cluster: &mut Script, nodes: u32, rng: &mut Rng) {
-    let payer = rng.usize(..RANGES.len());
-    let payee = (payer + rng.usize(1..RANGES.len())) % RANGES.len();
-    let [payer, payee] = [payer, payee].map(|range| format!("k{range}.{}", rng.u32(..1000)));
-    cluster.append(rng.u32(1..=nodes), &[&payer, &payee]);
-    cluster.run_for(BEAT);
+/// Lets a beat pass, with 500 transactions a second across two ranges, each sent to one of these nodes.
+fn transfer(cluster: &mut Script, nodes: RangeInclusive<u32>, rng: &mut Rng) {
+    for _ in 0..5 {
+        let payer = rng.usize(..RANGES.len());
+        let payee = (payer + rng.usize(1..RANGES.len())) % RANGES.len();
+        let [payer, payee] = [payer, payee].map(|range| format!("k{range}.{}", rng.u32(..1000)));
+        cluster.append(rng.u32(nodes.clone()), &[&payer, &payee]);
+        cluster.run_for(BEAT / 5);
+    }
 }
 
 /// The moves that were asked for and have not ended, each with its newcomer.
@@ -32,12 +35,12 @@ fn transfer(cluster: &mut Script, nodes: u32, rng: &mut Rng) {
 struct Moves(BTreeMap<RangeId, NodeId>);
 
 impl Moves {
-    /// Asks its newcomer for a move at random, unless every range is busy.
-    fn start(&mut self, cluster: &mut Script, rng: &mut Rng) -> Option<()> {
+    /// Asks its newcomer, one of the first so many nodes, for a move at random, unless every range is busy.
+    fn start(&mut self, cluster: &mut Script, nodes: u32, rng: &mut Rng) -> Option<()> {
         let resting =
             cluster.map().ranges().filter(|range| !range.is_system() && !self.0.contains_key(&range.id));
         let range = rng.choice(resting.collect::<Vec<_>>())?;
-        let outsiders = (1..=NODES).map(NodeId).filter(|node| !range.replicas().contains(node));
+        let outsiders = (1..=nodes).map(NodeId).filter(|node| !range.replicas().contains(node));
         let (from, to) = (*rng.choice(range.replicas())?, rng.choice(outsiders.collect::<Vec<_>>())?);
         let range = range.id;
         self.0.insert(range, to);
@@ -57,49 +60,74 @@ impl Moves {
     }
 }
 
-#[test]
-fn five_ranges_a_second_move_though_one_node_hears_everything_late() {
+fn move_beside_a_late_node(seed: u64) {
     const BEATS_PER_MOVE: u32 = 20;
     const DUE: u32 = 75;
     // Those of the last second may still be waiting for a range at rest.
     const STARTED_MIN: u32 = 70;
-    for seed in 0..8 {
-        let (mut cluster, mut rng) = (cluster(seed), Rng::with_seed(seed));
-        let (mut moves, mut started) = (Moves::default(), 0);
-        cluster.delay(NODES, Duration::from_millis(300));
-        // Until a node has noticed that it is late, it refuses changes that its old map does not allow.
-        (0..300).for_each(|_| transfer(&mut cluster, NODES, &mut rng));
-        for beat in 0..DUE * BEATS_PER_MOVE {
-            let due = (beat + BEATS_PER_MOVE / 2) / BEATS_PER_MOVE;
-            if started < due && moves.start(&mut cluster, &mut rng).is_some() {
-                started += 1;
-            }
-            // An operator hears of a move's end a beat later, when the system range's replicas all have.
-            moves.0 = moves.unfinished(&cluster);
-            transfer(&mut cluster, NODES, &mut rng);
+    // As in `tessera bench`, a move that is over a second late is not made up for.
+    const OWED_MAX: u32 = 5;
+    let (mut cluster, mut rng) = (cluster(seed), Rng::with_seed(seed));
+    let (mut moves, mut started, mut owed, mut lag_max) = (Moves::default(), 0, 0, 0);
+    cluster.delay(NODES, Duration::from_millis(300));
+    // Until a node has noticed that it is late, it refuses changes that its old map does not allow.
+    (0..300).for_each(|_| transfer(&mut cluster, 1..=NODES, &mut rng));
+    for beat in 0..DUE * BEATS_PER_MOVE {
+        owed = OWED_MAX.min(owed + u32::from(beat % BEATS_PER_MOVE == BEATS_PER_MOVE / 2));
+        if owed > 0 && moves.start(&mut cluster, NODES, &mut rng).is_some() {
+            (started, owed) = (started + 1, owed - 1);
         }
-        assert!(started >= STARTED_MIN, "seed {seed}: {started} of {DUE} moves started");
-        cluster.run_until(|cluster| moves.unfinished(cluster).is_empty());
-        cluster.delay(NODES, Duration::ZERO);
-        cluster.finish();
+        lag_max = lag_max.max(cluster.map().epoch().0 - cluster.node(NODES).map().unwrap().epoch().0);
+        // An operator hears of a move's end a beat later, when the system range's replicas all have.
+        moves.0 = moves.unfinished(&cluster);
+        transfer(&mut cluster, 1..=NODES, &mut rng);
     }
+    assert!(started >= STARTED_MIN, "seed {seed}: {started} of {DUE} moves started");
+    assert!(lag_max > 1, "seed {seed}: the late node never had an old map");
+    cluster.run_until(|cluster| moves.unfinished(cluster).is_empty());
+    cluster.delay(NODES, Duration::ZERO);
+    cluster.finish();
 }
 
 #[test]
-fn a_node_that_missed_a_thousand_epochs_has_the_newest_within_five_seconds() {
-    let (mut cluster, mut rng) = (cluster(0), Rng::with_seed(0));
-    let (absence, last) = (cluster.isolate(&[NODES]), cluster.map().epoch().0 + 1000);
+fn five_ranges_a_second_move_though_one_node_hears_everything_late() {
+    std::thread::scope(|scope| {
+        (0..8).for_each(|seed| _ = scope.spawn(move || move_beside_a_late_node(seed)))
+    });
+}
+
+/// The last node is frozen while ranges move, its own among them. Requests wait for it when it wakes.
+fn wake_after_a_thousand_epochs(seed: u64, letters_are_lost: bool) {
+    let (mut cluster, mut rng, mut moves) = (cluster(seed), Rng::with_seed(seed), Moves::default());
+    let held = |cluster: &Script| Vec::from_iter(cluster.map().held_by(NodeId(NODES)).map(|range| range.id));
+    let (held_before, last) = (held(&cluster), cluster.map().epoch().0 + 1000);
+    let absence = letters_are_lost.then(|| cluster.isolate(&[NODES]));
     cluster.pause(NODES, Duration::from_secs(3600));
     while cluster.map().epoch().0 < last {
         let settings = SettingsChange { moves_per_node: Some(rng.usize(1..100)), ..Default::default() };
         cluster.propose(1, Change::Configure(settings));
-        transfer(&mut cluster, NODES - 1, &mut rng);
+        moves.0 = moves.unfinished(&cluster);
+        moves.start(&mut cluster, NODES - 1, &mut rng);
+        transfer(&mut cluster, 1..=NODES - 1, &mut rng);
     }
-    cluster.lift(absence);
+    cluster.run_until(|cluster| moves.unfinished(cluster).is_empty());
+    assert_ne!(held(&cluster), held_before, "none of its ranges moved");
+    (0..20).for_each(|_| transfer(&mut cluster, NODES..=NODES, &mut rng));
+    absence.into_iter().for_each(|rule| cluster.lift(rule));
     cluster.pause(NODES, Duration::ZERO);
     cluster.run_for(Duration::from_secs(5));
     assert_eq!(cluster.node(NODES).map().unwrap().epoch(), cluster.map().epoch());
     cluster.finish();
+}
+
+#[test]
+fn a_node_that_missed_a_thousand_epochs_has_the_newest_within_five_seconds() {
+    wake_after_a_thousand_epochs(0, true);
+}
+
+#[test]
+fn a_node_that_wakes_to_the_letters_of_a_thousand_epochs_has_the_newest_within_five_seconds() {
+    wake_after_a_thousand_epochs(1, false);
 }
 
 /// Sends two transfers a millisecond between the hot keys of the first two ranges.

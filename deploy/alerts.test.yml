@@ -196,6 +196,25 @@ tests:
           - exp_labels: {job: tessera, instance: n1, severity: ticket}
             exp_annotations: {summary: "A sync takes 20ms on n1"}
 
+  - name: a repair is told of for an hour, and replicas that stay damaged page
+    interval: 1m
+    input_series:
+      - {series: 'tessera_store_repairs_total{job="tessera", instance="n1"}', values: 1x90}
+      - {series: 'tessera_replicas{job="tessera", instance="n1", condition="damaged"}', values: 2x90}
+    alert_rule_test:
+      - alertname: TesseraStoreRepaired
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: tessera, instance: n1, severity: ticket}
+            exp_annotations: {summary: "n1 found damage in its store, and has repaired it"}
+      - {alertname: TesseraStoreRepaired, eval_time: 70m}
+      - {alertname: TesseraReplicasDamaged, eval_time: 5m}
+      - alertname: TesseraReplicasDamaged
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {job: tessera, instance: n1, condition: damaged, severity: page}
+            exp_annotations: {summary: "2 replicas on n1 have lost rows, and still have no copy"}
+
   - name: a disk that is set aside before the first scrape is told of for an hour
     interval: 1m
     input_series:

@@ -129,6 +129,17 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A sync takes {{ $value | humanizeDuration }} on {{ $labels.instance }}"
+      - alert: TesseraStoreRepaired
+        expr: tessera_store_repairs_total > 0 unless tessera_store_repairs_total == tessera_store_repairs_total offset 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} found damage in its store, and has repaired it"
+      - alert: TesseraReplicasDamaged
+        expr: tessera_replicas{condition="damaged"} > 0
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} have lost rows, and still have no copy"
       - alert: TesseraDiskSetAside
         expr: tessera_disks_set_aside_total > 0 unless tessera_disks_set_aside_total == tessera_disks_set_aside_total offset 1h
         labels: {severity: ticket}

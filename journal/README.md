@@ -7,6 +7,7 @@ One note for each large choice: the problem, the options that were tried, and th
 - [An exact audit that remembers no transfer](audit.md)
 - [The autopilot: local eyes, one ledger](autopilot.md)
 - [The store's writes and the journal's syncs](background-writes.md)
+- [A bad block costs only its own rows](bad-blocks.md)
 - [Showing that the tests can fail](breaking-the-rules.md)
 - [Bugs](bugs.md)
 - [One range's trouble stays its own](bystanders.md)

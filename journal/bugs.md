@@ -163,3 +163,6 @@ Giving up disks, and old ones. Scripts are in `majorities.rs` and `old_disks.rs`
   or one connection. Found by an outside check. Guarded by the tests in `crates/tessera/tests/commands/callers.rs`.
 - Each step of a move waited for the attempts of a coordinator that heard everything late, so at 500 transfers a second only 60 to 64 of 75 moves started in time.
   Found by giving a simulated story the load of the scenario that it stood for. Guarded by `five_ranges_a_second_move_though_one_node_hears_everything_late`.
+- One flipped bit in one range's rows set the whole disk aside, promises and all, and so ended another range that had just lost a disk.
+  Found by an outside check. Guarded by `a_bad_block_costs_only_its_own_range_and_is_made_good`.
+- The harness's `data-flip` flipped nothing, because it looked for files one folder too high. Found when nine flips in a row were harmless. It now fails if it finds no file.

@@ -85,6 +85,7 @@ fn protocol(out: &mut Exposition, report: &Report, stuck: &[Stuck]) {
         ("halted", Condition::Halted),
         ("unvouched", Condition::Unvouched),
         ("unfilled", Condition::Unfilled),
+        ("damaged", Condition::Damaged),
         ("behind", Condition::Behind),
         ("current", Condition::Current),
     ];

@@ -35,7 +35,7 @@ impl Nemesis<'_> {
         let target = self.aim(clients, fault).await;
         let (machine, identity) = (&fleet.machines[target], fleet.member_on(&cluster.map(), target));
         let (data, backup) = (machine.data(), machine.folder.join("backup"));
-        self.damaged = Some(target);
+        self.damaged = Some((target, fault));
         if fault == Fault::OldDisk {
             machine.freeze();
             copy_folder(&data, &backup)?;
@@ -61,18 +61,21 @@ impl Nemesis<'_> {
         Ok(())
     }
 
-    /// Waits for the cluster to be whole, and checks that only a damaged disk was given up. Damage
+    /// Waits for the cluster to be whole, and checks that only a damaged journal cost a disk. Damage
     /// that nothing has read yet must not meet the next round's, so that disk is replaced too.
     pub async fn make_good(&mut self, cluster: &Cluster, before: &Map) -> Result<()> {
         cluster.rest(&cluster.all()).await?;
         let (fleet, damaged) = (self.fleet, self.damaged.take());
         let kept = |map: &Map, index| fleet.member_on(map, index) == fleet.member_on(before, index);
-        for index in fleet.all_but(damaged.as_slice()) {
-            ensure!(kept(&cluster.map(), index), "n{} gave up a disk that nobody had damaged", index + 1);
+        let excused = damaged.filter(|(_, fault)| *fault != Fault::DataFlip).map(|(index, _)| index);
+        for index in fleet.all_but(excused.as_slice()) {
+            ensure!(kept(&cluster.map(), index), "n{} gave up a disk whose journal was sound", index + 1);
         }
-        let Some(damaged) = damaged else { return Ok(()) };
+        let Some((damaged, _)) = damaged else { return Ok(()) };
         let noticed = !kept(&cluster.map(), damaged);
-        cluster.tally.add("damaged disks", if noticed { "replaced" } else { "harmless or unread" });
+        let repaired = fleet.machines[damaged].data().join("current/store/damaged").exists();
+        let kept_as = if repaired { "repaired" } else { "harmless or unread" };
+        cluster.tally.add("damaged disks", if noticed { "replaced" } else { kept_as });
         if !noticed {
             wipe(&fleet.machines[damaged])?;
             cluster
@@ -107,8 +110,9 @@ fn flip_in_journal(data: &Path, age: std::ops::Range<usize>, rng: &mut Rng) -> R
 
 /// A few bits, in files of any kind that the store reads.
 fn flip_in_store(data: &Path, rng: &mut Rng) -> Result<()> {
-    let mut files = files_in(&data.join("current/store"))?;
+    let mut files = files_in(&data.join("current/store/rows-v2"))?;
     files.retain(|file| !file.to_string_lossy().contains("/LOG") && bytes_in(file) > 0);
+    ensure!(!files.is_empty(), "the store has no files to damage");
     for file in rng.choose_multiple(files, 2) {
         flip(&file, rng.u64(..bytes_in(&file)), rng)?;
     }

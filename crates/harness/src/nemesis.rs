@@ -85,8 +85,8 @@ pub struct Nemesis<'a> {
     failing_disks: BTreeSet<usize>,
     /// The one machine whose clock may be wrong in this round.
     wild_clock: usize,
-    /// The one machine whose disk was damaged in this round.
-    pub damaged: Option<usize>,
+    /// The one machine whose disk was damaged in this round, and how.
+    pub damaged: Option<(usize, Fault)>,
 }
 
 impl<'a> Nemesis<'a> {
@@ -113,7 +113,8 @@ impl<'a> Nemesis<'a> {
             self.linger(400).await;
         }
         self.linger(2000).await;
-        let among = |set: &BTreeSet<usize>| set.iter().copied().chain(self.damaged).collect::<Vec<_>>();
+        let damaged = self.damaged.map(|(index, _)| index);
+        let among = |set: &BTreeSet<usize>| set.iter().copied().chain(damaged).collect::<Vec<_>>();
         let sound = self.fleet.all_but(&[among(&self.down), among(&self.unsound)].concat());
         let alive = self.fleet.all_but(&Vec::from_iter(self.down.iter().copied()));
         say!("  trial, counting on {}", self.names(&sound));

@@ -53,6 +53,8 @@ pub struct NotRunning;
 pub(crate) enum Fault {
     /// The disk may have lost a promise, for this reason. The node starts again as a candidate.
     Untrusted(String),
+    /// The store is damaged, but the journal holds all promises. The node repairs it and starts again as itself.
+    Damaged(tessera_store::Error),
     Fatal(Error),
 }
 
@@ -69,7 +71,7 @@ impl Fault {
     pub fn of_store(action: &'static str, error: tessera_store::Error) -> Self {
         use tessera_store::Error::*;
         match error {
-            Corrupt(_) => Self::Untrusted(error.to_string()),
+            Corrupt(_) | LostCopy(_) => Self::Damaged(error),
             Locked(path) => Error::Locked(path.into()).into(),
             UnknownFormat(format) => Error::UnknownFormat(format).into(),
             Io(cause) => Error::Disk { action, cause }.into(),

@@ -107,10 +107,8 @@ impl DataFolder {
             self.create(&current).map_err(&failed)?;
         }
         let halves = Halves::under(&current);
-        for half in [&halves.journal, &halves.store] {
-            if !half.try_exists().map_err(&failed)? {
-                return Err(Fault::Untrusted(format!("{} is missing", half.display())));
-            }
+        if !halves.journal.try_exists().map_err(&failed)? {
+            return Err(Fault::Untrusted(format!("{} is missing", halves.journal.display())));
         }
         Ok(halves)
     }

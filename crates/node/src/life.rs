@@ -12,18 +12,19 @@ use crate::disk::{Disk, DiskThreads};
 use crate::driver::Driver;
 use crate::error::Fault;
 use crate::process::Process;
-use crate::{Error, Meter, Options, replay};
+use crate::{Error, Meter, Options, repair, replay};
 
 impl Process {
     pub fn run(self) -> Result<(), Error> {
         loop {
-            match self.live() {
+            match self.live_and_repair() {
                 Ok(()) => {
                     debug!(totals = ?self.meters.iter().collect::<Vec<_>>());
                     info!("stopped");
                     return Ok(());
                 }
                 Err(Fault::Fatal(error)) => return Err(error),
+                Err(Fault::Damaged(error)) => return Err(repair::failed(&error)),
                 Err(Fault::Untrusted(reason)) => {
                     self.publish(None);
                     let place = self.folder.set_aside()?;
@@ -39,7 +40,7 @@ impl Process {
         }
     }
 
-    fn live(&self) -> Result<(), Fault> {
+    pub(crate) fn live(&self) -> Result<(), Fault> {
         let Options { config, resources, .. } = &self.options;
         let clock = Clock::start();
         let seed = RandomState::new().hash_one(clock.now().wall);
@@ -63,7 +64,7 @@ impl Process {
     }
 
     /// Does slow work on another thread. Peers are read meanwhile, so that nothing stale piles up.
-    fn aside<T: Send>(&self, work: impl FnOnce() -> Result<T, Fault> + Send) -> Result<T, Fault> {
+    pub(crate) fn aside<T: Send>(&self, work: impl FnOnce() -> Result<T, Fault> + Send) -> Result<T, Fault> {
         let (done, result) = oneshot::channel();
         thread::scope(|scope| {
             let builder = thread::Builder::new().name("replay".into());

@@ -30,6 +30,7 @@ pub enum Meter {
     PeerBytesSent,
     PeerBytesReceived,
     DisksSetAside,
+    StoreRepairs,
 }
 
 pub struct Meters {

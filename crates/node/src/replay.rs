@@ -33,7 +33,7 @@ pub fn open(halves: &Halves, resources: &Resources, state: &mut Replay) -> Resul
         let (decoded, batches) = mpsc::sync_channel(BATCHES_MAX);
         let (replayed, effects) = mpsc::sync_channel(BATCHES_MAX);
         let stage = || thread::Builder::new().name("replay".into());
-        let reader = stage().spawn_scoped(scope, || read(halves, resources, mark, decoded));
+        let reader = stage().spawn_scoped(scope, || read(halves, resources, &store, mark, decoded));
         let writer = stage().spawn_scoped(scope, || write(&store, effects));
         let (reader, writer) = (reader.map_err(Error::Thread)?, writer.map_err(Error::Thread)?);
         for (position, entries) in batches {
@@ -59,7 +59,11 @@ pub fn open(halves: &Halves, resources: &Resources, state: &mut Replay) -> Resul
     if state.will_trim() {
         store.flush().map_err(store_fault)?;
     }
-    store.finish_replay().map_err(store_fault)?;
+    let lost = store.finish_replay().map_err(store_fault)?;
+    if !lost.is_empty() {
+        tracing::warn!(?lost, "the store has lost rows; replicas that held any of them take a fresh copy");
+    }
+    state.lose_rows(&lost);
     if copied {
         tracing::warn!(
             "this data folder was copied or restored from files, so it may be old; each range waits to hear from \
@@ -78,6 +82,7 @@ pub fn open(halves: &Halves, resources: &Resources, state: &mut Replay) -> Resul
 fn read(
     halves: &Halves,
     resources: &Resources,
+    store: &Store,
     mark: Position,
     decoded: SyncSender<(Position, Vec<Entry>)>,
 ) -> Result<(Journal<DiskFolder>, bool), Fault> {
@@ -87,8 +92,8 @@ fn read(
     for (index, record) in records.by_ref().enumerate() {
         let (position, bytes) = record.map_err(fault)?;
         if index == 0 && position > mark.next() {
-            let gap = format!("the store ends at batch {mark}, but the journal starts at {position}");
-            return Err(Fault::Untrusted(gap));
+            tracing::error!("the store ends at batch {mark}, but the journal starts at {position}");
+            store.lose_all().map_err(store_fault)?;
         }
         // The checksum held, so this is no damage: every node would meet it, and must keep its data.
         let entries = postcard::from_bytes(&bytes)

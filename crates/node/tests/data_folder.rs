@@ -8,6 +8,7 @@ use std::time::Duration;
 use tempfile::TempDir;
 use tessera_node::{Error, Handle, Meter, Options, Resources, Running, start};
 use tessera_protocol::map::{Map, Profile, Settings};
+use tessera_protocol::report::{Condition, Event, Report};
 use tessera_protocol::*;
 
 /// Below the ports of outgoing connections, one of which could take it while its node is down.
@@ -58,10 +59,16 @@ struct Cluster {
 
 impl Cluster {
     async fn found() -> Self {
+        Self::found_with(Limits::default()).await
+    }
+
+    async fn found_with(limits: Limits) -> Self {
         let folder = TempDir::new().unwrap();
         let mut options: Vec<_> = ["a", "b", "c"].map(|name| options(folder.path(), name)).into();
         let seeds: Vec<_> = options.iter().map(|node| node.config.profile.peer_address.clone()).collect();
-        options.iter_mut().for_each(|node| node.config.seeds = seeds.clone());
+        options
+            .iter_mut()
+            .for_each(|node| (node.config.seeds, node.config.limits) = (seeds.clone(), limits.clone()));
         let nodes: Vec<_> = options.iter().map(|options| start(options.clone()).unwrap()).collect();
 
         let mut founders = Vec::new();
@@ -127,6 +134,21 @@ async fn check_returns_as_a_new_member(damage: impl FnOnce(&Path)) {
     cluster.stop().await;
 }
 
+/// After the damage, the node must come back as itself, with every range whole.
+async fn check_keeps_its_identity(damage: impl FnOnce(&Path)) {
+    let mut cluster = Cluster::found().await;
+    let folder = cluster.stop_one().await;
+    damage(&folder.join("current"));
+    let node = cluster.start_one();
+    let is_whole =
+        |report: Report| report.serving && report.ranges.iter().all(|it| it.condition == Condition::Current);
+    eventually(async || is_whole(node.report().await).then_some(())).await;
+    assert_reads_the_key(&node).await;
+    assert_eq!(node.report().await.id, Some(NodeId(3)));
+    assert!(!folder.join("set-aside").exists());
+    cluster.stop().await;
+}
+
 fn overwrite_files(folder: &Path) {
     for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
         if path.is_dir() {
@@ -186,8 +208,8 @@ async fn a_missing_journal_is_not_trusted() {
 }
 
 #[tokio::test]
-async fn a_missing_store_is_not_trusted() {
-    check_returns_as_a_new_member(|disk| fs::remove_dir_all(disk.join("store")).unwrap()).await;
+async fn a_missing_store_costs_no_promise() {
+    check_keeps_its_identity(|disk| fs::remove_dir_all(disk.join("store")).unwrap()).await;
 }
 
 #[tokio::test]
@@ -205,8 +227,8 @@ async fn a_damaged_journal_is_not_trusted() {
 }
 
 #[tokio::test]
-async fn a_damaged_store_is_not_trusted() {
-    check_returns_as_a_new_member(|disk| overwrite_files(&disk.join("store"))).await;
+async fn a_damaged_store_costs_no_promise() {
+    check_keeps_its_identity(|disk| overwrite_files(&disk.join("store"))).await;
 }
 
 #[tokio::test]
@@ -225,5 +247,26 @@ async fn a_rolled_back_disk_is_set_aside_while_the_node_runs() {
     eventually(async || (node.report().await.id == Some(NodeId(4))).then_some(())).await;
     assert_reads_the_key(&node).await;
     assert!(folder.join("set-aside/1").is_dir());
+    cluster.stop().await;
+}
+
+#[tokio::test]
+async fn a_store_that_the_journal_cannot_rebuild_is_filled_by_copies() {
+    let mut cluster = Cluster::found_with(Limits { checkpoint_bytes: 1 << 10, ..Limits::default() }).await;
+    let node = cluster.nodes[2].0.clone();
+    // Reads of two keys are journaled, and so bring on the checkpoints that trim the journal.
+    let operations = ["key", "other"].map(|key| Operation::Get(Key::new(key))).into();
+    let reads = Request::Transact(Transaction { operations, ..Default::default() });
+    eventually(async || {
+        node.submit(reads.clone()).await.ok()?;
+        (node.report().await.counters.get(Event::Checkpoint) > 1).then_some(())
+    })
+    .await;
+    fs::remove_dir_all(cluster.stop_one().await.join("current/store")).unwrap();
+
+    let node = cluster.start_one();
+    eventually(async || (node.report().await.counters.get(Event::LostRowsReplaced) == 2).then_some(())).await;
+    assert_reads_the_key(&node).await;
+    assert_eq!(node.report().await.id, Some(NodeId(3)));
     cluster.stop().await;
 }

@@ -3,7 +3,8 @@
 //! A node has a *journal*, which is synced before promises leave; a *store*, which holds the rows
 //! and trails the journal; and a *backlog*, scratch space that is never synced.
 //!
-//! Any work that fails ends the process, except where a completion can say so.
+//! Any work that fails ends the process, except where a completion can say so. A store that finds
+//! damage ends it too, and tells the next [`Replay`](crate::Replay) which spans it has lost.
 
 use std::sync::Arc;
 

@@ -44,6 +44,11 @@ impl Replay {
         member.replay(position, entries)
     }
 
+    /// After the last batch: the store no longer has the right rows of these spans.
+    pub fn lose_rows(&mut self, lost: &[Span]) {
+        self.member.iter_mut().for_each(|member| member.lose_rows(lost));
+    }
+
     /// Whether the start will drop all that was replayed. It does if the journal was not trimmed since
     /// the last start, so that lives which are too short for a checkpoint do not add up.
     pub fn will_trim(&self) -> bool {

@@ -50,6 +50,8 @@ pub enum Fault {
     Ambush,
     Wipe,
     Corruption,
+    /// The store loses the rows of a span.
+    BadBlock,
     Rollback,
     /// A disk loses its latest writes, while most or all other nodes lose power.
     Relapse,
@@ -88,7 +90,7 @@ impl Fault {
             Self::Absence => 0,
             Self::CrashAll | Self::Resize | Self::Disown | Self::Wipe | Self::Corruption => 1,
             Self::Move | Self::MoveBack | Self::Crash | Self::Ambush | Self::Stall | Self::Censorship => 6,
-            Self::Relapse | Self::Ordeal | Self::LopsidedMerge => 4,
+            Self::Relapse | Self::Ordeal | Self::LopsidedMerge | Self::BadBlock => 4,
             _ => 2,
         }
     }
@@ -150,6 +152,7 @@ impl Plan {
                 (Fault::LopsidedMerge, 6),
                 (Fault::Ordeal, share),
                 (Fault::Absence, 30),
+                (Fault::BadBlock, share),
             ],
         );
         let is_extra = |fault| fault == Fault::Leisure || extras.iter().any(|&(extra, _)| extra == fault);

@@ -232,6 +232,13 @@ impl Script {
         self.world.machines[MachineId(machine)].backup = backup;
     }
 
+    /// Crashes the machine, as finding a bad block does. Its store has lost the rows of the range.
+    pub fn lose_rows(&mut self, machine: u32, range: u64) {
+        self.crash(machine);
+        let span = self.map().range(RangeId(range)).expect("the range exists").span.clone();
+        self.world.lose_rows(MachineId(machine), span);
+    }
+
     /// Copies the disk of a machine, as a power cut at this moment might leave it.
     pub fn back_up(&mut self, machine: u32) {
         let machine = &mut self.world.machines[MachineId(machine)];

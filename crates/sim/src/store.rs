@@ -80,6 +80,8 @@ pub struct Store {
     staged: BTreeMap<CopyId, Staged>,
     /// The last write of each key since a crash or a copy, which a deleted row no longer shows.
     written: BTreeMap<Key, Version>,
+    /// Spans whose rows are wrong until they are replaced.
+    lost: Vec<Span>,
     /// What a replay must arrive at.
     before_crash: Option<(Position, Rows)>,
 }
@@ -126,10 +128,21 @@ impl Store {
         })
     }
 
-    pub fn finish_replay(&mut self) {
+    /// Returns the spans that are lost.
+    pub fn finish_replay(&mut self) -> Vec<Span> {
         for copy in self.staged().collect::<Vec<_>>() {
             self.staged.remove(&copy);
         }
+        self.lost.clone()
+    }
+
+    /// After a crash: the span's rows vanish, but for those that a replay writes again.
+    pub fn lose(&mut self, span: Span) {
+        for rows in [&mut self.rows, &mut self.durable] {
+            rows.retain(|cell, _| !span.contains(cell.key()));
+        }
+        self.before_crash = None;
+        self.lost.push(span);
     }
 
     fn check_rise(&mut self, edit: &StoreEdit) -> Checked {
@@ -153,6 +166,14 @@ impl Store {
     }
 
     fn edit(&mut self, edit: StoreEdit) -> Checked {
+        if let StoreEdit::Clear(span) | StoreEdit::Install(_, span) = &edit {
+            let rest = |lost: &Span| {
+                let before = Span { start: lost.start.clone(), end: span.start.clone() };
+                let after = Span { start: span.end.clone(), end: lost.end.clone() };
+                [before.intersect(lost), after.intersect(lost)]
+            };
+            self.lost = self.lost.iter().flat_map(rest).filter(|rest| !rest.is_empty()).collect();
+        }
         let batch = self.unflushed.back_mut().expect("edits belong to a batch");
         let first = batch.pieces.len();
         match edit {

@@ -17,7 +17,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tessera_protocol::{AttemptId, BootId, Cell, NodeId, Row, Span, Timestamp, Uuid, Value, Version};
+use tessera_protocol::{AttemptId, BootId, Cell, Key, NodeId, Row, Span, Timestamp, Uuid, Value, Version};
 
 use crate::Error;
 
@@ -61,6 +61,16 @@ impl Family {
             Self::Short | Self::Long => span.start.to_vec()..end.to_vec(),
             Self::Outcomes => escape(&span.start)..escape(end),
         }
+    }
+
+    /// The least span that has every cell from `first` to `last`, which need not be whole keys.
+    pub fn span_over(self, first: &[u8], last: &[u8]) -> Span {
+        let [start, mut end] = [first, last].map(|key| match self {
+            Self::Short | Self::Long => key.to_vec(),
+            Self::Outcomes => unescape(key),
+        });
+        end.push(0);
+        Span { start: Key::new(start), end: Key::new(end) }
     }
 
     /// Appends to `stored`.
@@ -108,6 +118,16 @@ fn escape(home: &[u8]) -> Vec<u8> {
         }
     }
     escaped
+}
+
+/// As much of a home key as these bytes begin with.
+fn unescape(mut escaped: &[u8]) -> Vec<u8> {
+    let mut home = Vec::new();
+    while let [byte @ 0, 0xFF, rest @ ..] | [byte @ 1..=0xFF, rest @ ..] = escaped {
+        home.push(*byte);
+        escaped = rest;
+    }
+    home
 }
 
 fn split_version(stored: &[u8]) -> Option<(Version, &[u8])> {

@@ -4,9 +4,12 @@
 pub enum Error {
     #[error("{0} is in use by another process; stop that process, or give this node a folder of its own")]
     Locked(String),
-    /// Something that was durable is damaged or missing.
-    #[error("the store is damaged: {0}; this node's data must be replaced from its peers")]
+    /// Something that was durable is damaged or missing. Close the store, and [`repair`](crate::repair) it.
+    #[error("the store is damaged: {0}")]
     Corrupt(String),
+    /// The same, but it was found by an install, whose span is already among the lost.
+    #[error("a copy of a range could not be installed: {0}")]
+    LostCopy(String),
     #[error("{0} has a format that this version does not know; run the version that wrote it")]
     UnknownFormat(String),
     /// What is on disk can still be trusted, and a restart carries on from it.
@@ -15,6 +18,16 @@ pub enum Error {
     /// As with [`Error::Io`], what is on disk can still be trusted.
     #[error("a copy of a range {0}; start the node again, and check the memory and network of both ends")]
     BadCopy(&'static str),
+}
+
+impl Error {
+    /// RocksDB takes a file that it names and cannot find for a failure of the disk.
+    pub(crate) fn of_opening(error: rocksdb::Error) -> Self {
+        match error.into() {
+            Self::Io(cause) if cause.contains("No such file") => Self::Corrupt(cause),
+            error => error,
+        }
+    }
 }
 
 impl From<std::io::Error> for Error {

@@ -1,7 +1,7 @@
 //! Syncing and removing folders, and the room that is left on their disk.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 /// Copies leave one part in this many of a disk free, up to a limit.
@@ -16,8 +16,21 @@ pub fn remove(folder: &Path) -> io::Result<()> {
     if folder.try_exists()? { fs::remove_dir_all(folder) } else { Ok(()) }
 }
 
-/// In the order of their names.
+/// Gives a file new contents, durably and all at once. Other links to it keep the old.
+pub fn replace(file: &Path, bytes: &[u8]) -> io::Result<()> {
+    let draft = file.with_extension("new");
+    let mut written = File::create(&draft)?;
+    written.write_all(bytes)?;
+    written.sync_all()?;
+    fs::rename(draft, file)?;
+    sync(file.parent().expect("a file is in a folder"))
+}
+
+/// In the order of their names. A folder that is missing has none.
 pub fn list(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    if !folder.try_exists()? {
+        return Ok(vec![]);
+    }
     let mut paths = fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
     paths.sort();
     Ok(paths)

@@ -12,6 +12,7 @@
 //! copy       spans on their way between stores
 //! reclaim    clears spans, and gives their space back
 //! backlog    blocks for peers that were away
+//! damage     mends tables with bad blocks, and keeps track of the rows that were lost
 //! shredder   frees deleted files a little at a time
 //! ```
 //!
@@ -23,12 +24,15 @@
 //! staged/     a folder of table files for each copy
 //! offered/    links to the tables that RocksDB is adopting
 //! backlog/    scratch files
+//! lost        the spans whose rows were lost, and have not been replaced
+//! damaged/    files as they were before a repair
 //! ```
 
 mod backlog;
 mod cell;
 mod checksum;
 mod copy;
+mod damage;
 mod error;
 mod folder;
 mod options;
@@ -42,15 +46,18 @@ use std::fs::{self, File, TryLockError};
 use std::mem;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use tessera_protocol::disk::{BulkWork, Completion, ReadId, ReadWork, StoreBatch, StoreEdit};
-use tessera_protocol::{Cell, Position, Row};
+use tessera_protocol::{Cell, CopyId, Position, Row, Span};
 
 use crate::backlog::Backlog;
 use crate::copy::chunk;
 pub use crate::copy::chunk::for_each_row;
 use crate::copy::staging::Staging;
+use crate::damage::Losses;
+pub use crate::damage::repair;
 pub use crate::error::Error;
 pub use crate::options::Options;
 use crate::reclaim::Reclaimer;
@@ -64,6 +71,8 @@ pub struct Store {
     rows: Arc<Rows>,
     staging: Staging,
     backlog: Mutex<Backlog>,
+    losses: Losses,
+    replaying: AtomicBool,
     /// Last, so that it is released last.
     _lock: File,
 }
@@ -87,6 +96,8 @@ impl Store {
             backlog: Backlog::open(folder.join("backlog"), options.backlog_bytes)?.into(),
             rows,
             staging,
+            losses: Losses::open(folder)?,
+            replaying: true.into(),
             _lock: lock,
         })
     }
@@ -96,9 +107,17 @@ impl Store {
         self.rows.newest().mark()
     }
 
+    /// Records that any row may be wrong, since batches after the mark can no longer be replayed.
+    pub fn lose_all(&self) -> Result<(), Error> {
+        Ok(self.losses.add(&Span { start: Span::data().start, end: Span::system().end })?)
+    }
+
     /// Drops the staged copies that a crash left. Call it once the replayed batches are written.
-    pub fn finish_replay(&self) -> Result<(), Error> {
-        self.staging.discard_all()
+    /// Returns the spans whose rows are lost. Reads of those give wrong answers until a copy is installed.
+    pub fn finish_replay(&self) -> Result<Vec<Span>, Error> {
+        self.replaying.store(false, Ordering::Relaxed);
+        self.staging.discard_all()?;
+        Ok(self.losses.spans())
     }
 
     /// One thread at a time.
@@ -114,10 +133,11 @@ impl Store {
                     StoreEdit::Clear(span) => {
                         rows.write(&mem::take(&mut pending));
                         rows.replace(span, || self.reclaimer.clear(span, *position))?;
+                        self.losses.remove(span)?;
                     }
                     StoreEdit::Install(copy, span) => {
                         rows.write(&mem::take(&mut pending));
-                        rows.replace(span, || self.staging.install(rows, *copy, span, *position))?;
+                        self.install(*copy, span, *position)?;
                     }
                 }
             }
@@ -127,6 +147,19 @@ impl Store {
             rows.newest().set_mark(last.position);
         }
         Ok(())
+    }
+
+    /// A replay goes on past a copy that is damaged, since the loss is reported at its end.
+    fn install(&self, copy: CopyId, span: &Span, position: Position) -> Result<(), Error> {
+        match self.rows.replace(span, || self.staging.install(&self.rows, &self.losses, copy, span, position))
+        {
+            Ok(()) => Ok(self.losses.remove(span)?),
+            Err(Error::Corrupt(cause)) => {
+                self.losses.add(span)?;
+                if self.replaying.load(Ordering::Relaxed) { Ok(()) } else { Err(Error::LostCopy(cause)) }
+            }
+            Err(error) => Err(error),
+        }
     }
 
     /// Returns once all earlier writes are durable. Other threads may go on writing.

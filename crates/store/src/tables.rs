@@ -28,10 +28,10 @@ use self::pace::Pace;
 pub use self::times::Times;
 use crate::cell::{Bounds, Family};
 use crate::shredder::Shredder;
-use crate::{Error, Options};
+use crate::{Error, Options, folder};
 
 const FOLDER_PREFIX: &str = "rows-";
-const FOLDER: &str = "rows-v2";
+pub const FOLDER: &str = "rows-v2";
 const MARK: &[u8] = b"mark";
 const TIMES: &[u8] = b"times";
 
@@ -54,9 +54,14 @@ impl Tables {
                 return Err(Error::UnknownFormat(parent.join(name).display().to_string()));
             }
         }
-        let offered = Offered::under(parent)?;
-        if offered.is_pending()? {
-            offered.put_back(named_in(&parent.join(FOLDER))?, &parent.join(FOLDER))?;
+        let (rows, offered) = (parent.join(FOLDER), Offered::under(parent)?);
+        if rows.join("CURRENT").try_exists()? {
+            if offered.is_pending()? {
+                offered.put_back(named_in(&rows)?, &rows)?;
+            }
+        } else if folder::list(&rows)?.iter().any(|file| file.extension() == Some("sst".as_ref())) {
+            // RocksDB would begin afresh, and delete the tables.
+            return Err(Error::Corrupt("its manifest is missing".into()));
         }
         let (cache, expiry, pace) = (tuning::cache(options), Arc::default(), Arc::new(Pace::new()));
         let cells = Family::ALL.map(|family| {
@@ -68,19 +73,14 @@ impl Tables {
         let notes =
             ColumnFamilyDescriptor::new(DEFAULT_COLUMN_FAMILY_NAME, tuning::plain_family(options, &cache));
         let families = [notes].into_iter().chain(cells);
-        let db = DB::open_cf_descriptors(&tuning::database(options), parent.join(FOLDER), families)?;
+        let db = DB::open_cf_descriptors(&tuning::database(options), &rows, families)
+            .map_err(Error::of_opening)?;
         offered.withdraw()?;
         let times =
             db.get(TIMES)?.map_or_else(|| Ok(Times::default()), |stored| postcard::from_bytes(&stored));
         let times = times.map_err(|_| Error::Corrupt("the times of its outcomes are unreadable".into()))?;
-        let tables = Self {
-            db,
-            expiry,
-            times: times.into(),
-            shredder: Shredder::new(parent.join(FOLDER), "sst"),
-            offered,
-            pace,
-        };
+        let tables =
+            Self { db, expiry, times: times.into(), shredder: Shredder::new(rows, "sst"), offered, pace };
         tables.set_pace();
         Ok(tables)
     }
@@ -162,12 +162,13 @@ impl Tables {
 }
 
 /// The tables that RocksDB's manifest names, even those that are missing or damaged. It changes nothing.
-fn named_in(rows: &Path) -> Result<Vec<LiveFile>, Error> {
+pub fn named_in(rows: &Path) -> Result<Vec<LiveFile>, Error> {
     let mut options = rocksdb::Options::default();
     options.set_paranoid_checks(false);
-    Ok(DB::open_cf_for_read_only(&options, rows, Family::ALL.map(Family::name), false)?.live_files()?)
+    let db = DB::open_cf_for_read_only(&options, rows, Family::ALL.map(Family::name), false);
+    Ok(db.map_err(Error::of_opening)?.live_files()?)
 }
 
-fn path_of(table: &LiveFile, rows: &Path) -> PathBuf {
+pub fn path_of(table: &LiveFile, rows: &Path) -> PathBuf {
     rows.join(table.name.trim_start_matches('/'))
 }

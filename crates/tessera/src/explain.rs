@@ -108,7 +108,12 @@ fn range_trouble(map: &Map, range: &Range, reports: &Reports) -> Vec<String> {
         Some(replica.condition())
     };
     let mut trouble = vec![];
-    let votes = |node| matches!(condition(node), Some(pb::Condition::Current | pb::Condition::Behind));
+    let votes = |node| {
+        matches!(
+            condition(node),
+            Some(pb::Condition::Current | pb::Condition::Behind | pb::Condition::Damaged)
+        )
+    };
     if let Some(generation) = range.generations().find(|generation| !generation.quorum(votes)) {
         let missing = generation.voters().into_iter().filter(|&node| !votes(node));
         let missing = some_of(missing.map(|node| name_of(map, node)));
@@ -119,6 +124,7 @@ fn range_trouble(map: &Map, range: &Range, reports: &Reports) -> Vec<String> {
             Some(pb::Condition::Halted) => "has halted",
             Some(pb::Condition::Unvouched) => "waits for its peers to vouch for its disk",
             Some(pb::Condition::Unfilled) => "needs a copy",
+            Some(pb::Condition::Damaged) => "has lost rows to a damaged disk, and needs a copy",
             Some(pb::Condition::Behind) => "is catching up",
             _ => continue,
         };

@@ -80,6 +80,9 @@ struct RangeStatus {
     start: String,
     end: String,
     replicas: Vec<String>,
+    /// Those that have lost rows to a damaged disk, and wait for a copy.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    damaged: Vec<String>,
     moving: bool,
     bytes: u64,
     load: u64,
@@ -98,7 +101,7 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
         map_hash: format!("{:016x}", map.hash()),
         alarms: reports.map(|reports| alarms(map, reports)).unwrap_or_default(),
         nodes: cluster.present().map(|member| NodeStatus::of(map, member, reports, &strangers)).collect(),
-        ranges: map.ranges().map(|range| RangeStatus::of(map, range)).collect(),
+        ranges: map.ranges().map(|range| RangeStatus::of(map, range, reports)).collect(),
         moves: map.ranges().filter_map(|range| Progress::of(map, range, reports)).collect(),
         held_up: reports
             .map(|reports| held_up(map, |node| !reports.contains_key(&node), |_| true))
@@ -181,12 +184,18 @@ fn lags(map: &Map, node: NodeId, report: &pb::ReportResponse) -> bool {
 }
 
 impl RangeStatus {
-    fn of(map: &Map, range: &Range) -> Self {
+    fn of(map: &Map, range: &Range, reports: Option<&Reports>) -> Self {
+        let is_damaged = |node: &NodeId| {
+            let mut replicas =
+                reports.and_then(|reports| reports.get(node)).into_iter().flat_map(|it| &it.ranges);
+            replicas.any(|it| it.range == range.id.0 && it.condition() == pb::Condition::Damaged)
+        };
         Self {
             id: range.id,
             start: escape(&range.span.start),
             end: escape(&range.span.end),
             replicas: range.replicas().iter().map(|&node| name_of(map, node)).collect(),
+            damaged: range.holders().into_iter().filter(is_damaged).map(|node| name_of(map, node)).collect(),
             moving: is_moving(map, range),
             bytes: map.gauge(range.id).usage.bytes,
             load: map.gauge(range.id).usage.load,
@@ -222,7 +231,9 @@ impl Status {
                 start => start,
             };
             let moving = if range.moving { "  moving" } else { "" };
-            (format!("{}\t{start}\t{}{moving}", range.id, range.replicas.join(" ")), range.moving)
+            let damaged: String = range.damaged.iter().map(|node| format!("  damaged on {node}")).collect();
+            let row = format!("{}\t{start}\t{}{moving}{damaged}", range.id, range.replicas.join(" "));
+            (row, range.moving || !damaged.is_empty())
         });
         let alarms: String = self.alarms.iter().map(|alarm| format!("ALARM: {alarm}\n")).collect();
         let mut sections = vec![

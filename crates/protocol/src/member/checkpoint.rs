@@ -14,7 +14,7 @@ use crate::journal::{Checkpoint, Entry, Fact};
 use crate::link::Link;
 use crate::map::Map;
 use crate::report::Event;
-use crate::{Config, Exit, Instant, NodeId, Now, Output, Position};
+use crate::{Config, Exit, Instant, NodeId, Now, Output, Position, Span};
 
 pub(super) struct Pending {
     position: Position,
@@ -88,6 +88,10 @@ impl Member {
             Fact::Map(map) => self.enter(*map, None),
             fact => self.replicas.restore(context, position, fact),
         }
+    }
+
+    pub fn lose_rows(&mut self, lost: &[Span]) {
+        self.replicas.lose_rows(&self.context, lost);
     }
 
     /// Begins a new life, after the last one has been replayed.

@@ -15,6 +15,7 @@ impl Replica {
         let condition = match self {
             _ if self.is_halted() => Condition::Halted,
             Replica { vouched: false, .. } => Condition::Unvouched,
+            Replica { damaged: true, .. } => Condition::Damaged,
             Replica { filled: false, .. } => Condition::Unfilled,
             _ if !self.is_current() => Condition::Behind,
             _ => Condition::Current,

@@ -120,6 +120,7 @@ impl Replica {
                 recollection.inherit(old, &range);
             }
             heir.progress.join(&old.progress, &range);
+            heir.damaged |= old.damaged;
             heir.backlog.inherit(&old.backlog);
             heir.fences.extend(old.fences.iter().filter(|(id, _)| range.generation(**id).is_some()));
             heir.went_without = heir.went_without.max(old.went_without);

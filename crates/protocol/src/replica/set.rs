@@ -285,6 +285,10 @@ impl Replicas {
             .restore(context, position, fact);
     }
 
+    pub fn lose_rows(&mut self, context: &Context, lost: &[Span]) {
+        self.by_range.values_mut().for_each(|replica| replica.lose_rows(context, lost));
+    }
+
     pub fn end_replay(&mut self, context: &mut Context) {
         self.by_range.values_mut().for_each(|replica| replica.end_replay(context));
     }

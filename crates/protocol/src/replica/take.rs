@@ -261,6 +261,9 @@ impl Replica {
         self.backlog = super::backlog::Backlog::default();
         self.gifts.clear();
         self.filled = true;
+        if std::mem::take(&mut self.damaged) {
+            context.count(Event::LostRowsReplaced);
+        }
         self.change.filled_at = context.now();
         self.last_edit = context.write(Fact::Installed(self.range.id, id, span.clone()));
         self.readable_at = self.last_edit;

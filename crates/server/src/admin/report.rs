@@ -56,6 +56,7 @@ impl Names {
             Condition::Halted => pb::Condition::Halted,
             Condition::Unvouched => pb::Condition::Unvouched,
             Condition::Unfilled => pb::Condition::Unfilled,
+            Condition::Damaged => pb::Condition::Damaged,
             Condition::Behind => pb::Condition::Behind,
             Condition::Current => pb::Condition::Current,
         };

@@ -6,7 +6,7 @@
 
 use tessera_protocol::map::{Change, Map, Standing};
 use tessera_protocol::report::{Condition, RangeReport};
-use tessera_protocol::{NodeId, Overrule};
+use tessera_protocol::{Key, NodeId, Overrule, Span};
 
 use super::{Happening, World};
 use crate::breach::Breach;
@@ -52,6 +52,26 @@ impl World {
             None => self.wipe(id),
         }
         Some(())
+    }
+
+    /// The node that finds a bad block starts again, and is told which rows it has lost.
+    pub fn spoil_block(&mut self, id: MachineId) -> Option<()> {
+        let node = self.dispensable(id)?;
+        let keys = self.machines[id].disk.store.rows.keys().map(|cell| cell.key().clone());
+        let (one, other) = (self.rng.pick(keys.clone())?, self.rng.pick(keys)?);
+        let other = if self.rng.bool() { &other } else { &one };
+        let span =
+            Span { start: other.min(&one).clone(), end: Key::new([&other.max(&one)[..], &[0]].concat()) };
+        self.injury = Some(Injury { fault: Fault::BadBlock, machine: id, node });
+        self.bounce(id);
+        self.lose_rows(id, span);
+        Some(())
+    }
+
+    /// The machine must be down.
+    pub fn lose_rows(&mut self, id: MachineId, span: Span) {
+        note!(self, id, Fault, "loses the rows of {span:?}");
+        self.machines[id].disk.store.lose(span);
     }
 
     pub fn prepare_relapse(&mut self, fault: Fault, id: MachineId) -> Option<()> {
@@ -100,6 +120,11 @@ impl World {
         self.machines[id].is_serving() && epoch == self.monitor.newest.as_ref().map(Map::epoch)
     }
 
+    fn has_its_rows(&self, id: MachineId) -> bool {
+        let mut replicas = self.machines[id].process.iter().flat_map(|process| &process.report.ranges);
+        replicas.all(|replica| replica.condition != Condition::Damaged)
+    }
+
     pub fn must_await_witnesses(&self, id: MachineId) -> bool {
         let absent =
             self.machines.iter().any(|other| other.id != id && other.wanted && other.process.is_none());
@@ -129,7 +154,9 @@ impl World {
         else {
             return;
         };
-        let unharmed = self.is_vouched_for(machine) && self.machines[machine].node == Some(node);
+        let unharmed = self.is_vouched_for(machine)
+            && self.machines[machine].node == Some(node)
+            && (fault != Fault::BadBlock || self.has_its_rows(machine));
         let dismissed = self.machines[machine].node.is_some_and(|now| self.operator.dismissed.contains(&now));
         let back = self.machines[machine].is_serving() || (dismissed && !self.machines[machine].wanted);
         let replaced = map.member(node).is_none() && !has_lost(map) && back;

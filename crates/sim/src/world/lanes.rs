@@ -49,7 +49,7 @@ impl World {
         if replay.will_trim() {
             store.flush(store.batches());
         }
-        store.finish_replay();
+        replay.lose_rows(&store.finish_replay());
         Ok(Some(Drive::new(journal, self.plan.backlog_bytes)))
     }
 

@@ -113,7 +113,10 @@ impl World {
         let check = |span: &Span, read: &ReadWork| {
             let holds = |range: &Range| process.report.id.is_some_and(|node| range.holders().contains(&node));
             let unfilled = |range: &Range| {
-                let unfilled = |report| condition(report, range.id).map(|one| one == Condition::Unfilled);
+                let unfilled = |report| {
+                    condition(report, range.id)
+                        .map(|one| matches!(one, Condition::Unfilled | Condition::Damaged))
+                };
                 unfilled(&process.report) == Some(true) && unfilled(former) != Some(false)
             };
             let gives_half = |range: &Range| {

@@ -128,6 +128,7 @@ impl World {
             Fault::Wipe | Fault::Corruption | Fault::Rollback | Fault::Disown => {
                 self.injure(fault, victim)?
             }
+            Fault::BadBlock => self.spoil_block(victim)?,
             Fault::Relapse => self.prepare_relapse(fault, victim)?,
             Fault::Ordeal => self.prepare_ordeal(victim)?,
             Fault::LopsidedMerge => self.merge_lopsidedly()?,

@@ -2,6 +2,7 @@
 
 mod bystanders;
 mod crash_loops;
+mod damage;
 mod disks;
 mod exactness;
 mod expiry;

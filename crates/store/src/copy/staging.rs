@@ -16,6 +16,7 @@ use tessera_protocol::{CopyId, Position, Span};
 
 use super::draft::{self, Draft, Table};
 use crate::cell::Family;
+use crate::damage::Losses;
 use crate::rows::Rows;
 use crate::{Error, checksum, folder, reclaim};
 
@@ -81,7 +82,15 @@ impl Staging {
         Ok(())
     }
 
-    pub fn install(&self, rows: &Rows, copy: CopyId, span: &Span, position: Position) -> Result<(), Error> {
+    /// A mended table may hide rows only until it is compacted, so a span with `losses` never counts as empty.
+    pub fn install(
+        &self,
+        rows: &Rows,
+        losses: &Losses,
+        copy: CopyId,
+        span: &Span,
+        position: Position,
+    ) -> Result<(), Error> {
         let folder = self.folder_of(copy);
         let tables = self.sealed_tables(copy)?;
         self.installed.lock().insert(copy, position);
@@ -89,7 +98,7 @@ impl Staging {
         for family in Family::ALL {
             let bounds = family.bounds(span);
             let mut paths = Vec::new();
-            if !rows.tables.is_empty(family, bounds.clone())? {
+            if losses.overlap(span) || !rows.tables.is_empty(family, bounds.clone())? {
                 // RocksDB may hold a link to the one from before a restart, which must not be overwritten.
                 let path = folder.join(format!("old-{}.sst", family.name()));
                 if path.try_exists()? {

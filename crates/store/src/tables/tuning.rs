@@ -1,6 +1,6 @@
 //! How RocksDB is set up. `journal/store-tuning.md` has the measurements behind each choice.
 
-use rocksdb::{BlockBasedOptions, Cache, DBCompressionType, LogLevel};
+use rocksdb::{BlockBasedOptions, Cache, ChecksumType, DBCompressionType, LogLevel};
 
 use crate::Options;
 use crate::cell::Family;
@@ -19,8 +19,10 @@ pub fn cache(options: &Options) -> Cache {
 
 pub fn database(options: &Options) -> rocksdb::Options {
     // What is reserved for a file and not used is freed as the file is closed, which holds up syncs.
-    let unreserved = rocksdb::Options::default().get_options_from_string("allow_fallocate=false");
-    let mut database = unreserved.expect("RocksDB knows this option");
+    // A table that was mended has fewer rows than it says.
+    let named = "allow_fallocate=false;compaction_verify_record_count=false";
+    let mut database =
+        rocksdb::Options::default().get_options_from_string(named).expect("RocksDB knows these");
     database.create_if_missing(true);
     database.create_missing_column_families(true);
     database.set_atomic_flush(true);
@@ -82,5 +84,9 @@ pub fn staged_tables() -> rocksdb::Options {
 fn tables() -> BlockBasedOptions {
     let mut tables = BlockBasedOptions::default();
     tables.set_bloom_filter(10.0, false);
+    // The defaults, on which the mending of bad blocks depends.
+    tables.set_format_version(7);
+    tables.set_checksum_type(ChecksumType::XXH3);
+    tables.set_index_block_restart_interval(1);
     tables
 }

@@ -1,7 +1,10 @@
 //! Disks that fail a call, or return something other than what they were given.
 
+use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
 
+use rustix::process::Signal;
 use tempfile::TempDir;
 
 use crate::harness::{Dev, eventually};
@@ -26,4 +29,54 @@ fn a_failed_sync_during_an_install_costs_no_data() {
     let log =
         eventually("it starts", || Some(again.stderr()).filter(|log| log.contains("replayed the journal")));
     assert!(!log.contains("ERROR"), "{log}");
+}
+
+/// Range 1 gets large rows, and shares its tables with a balance in range 2. Returns n2's store, stopped.
+fn fill_and_stop(dev: &Dev, rows: usize) -> PathBuf {
+    dev.run("put acct/50000001 100").succeeds();
+    for row in 0..rows {
+        dev.run(&format!("put a/{row} {}", "x".repeat(100_000))).succeeds();
+    }
+    dev.run("check --dry-run").succeeds();
+    dev.signal("n2", Signal::TERM);
+    dev.wait_for_end("n2");
+    dev.folder().join("n2/data/current/store")
+}
+
+#[test]
+fn a_bad_block_costs_only_its_own_range_and_is_made_good() {
+    let mut dev = Dev::start("--nodes 3 --ranges 2");
+    let store = fill_and_stop(&dev, 10);
+    let files = fs::read_dir(store.join("rows-v2")).unwrap().map(|entry| entry.unwrap().path());
+    let table = files.max_by_key(|file| file.metadata().unwrap().len()).unwrap();
+    let mut bytes = fs::read(&table).unwrap();
+    bytes[150_000] ^= 1;
+    fs::write(table, bytes).unwrap();
+
+    // The copy must last long enough to be seen.
+    dev.via = "n3";
+    dev.run("settings --copy-rate 64KiB").succeeds();
+    let n2 = dev.start_again("n2");
+    eventually("n2 serves", || dev.run("status").succeeds().contains("3 of 3 nodes serving").then_some(()));
+    dev.signal("n1", Signal::KILL);
+    let damaged = || {
+        dev.json("status --probe")["ranges"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|range| range["damaged"][0] == "n2")
+            .collect::<Vec<_>>()
+    };
+    eventually("the damage is found", || {
+        dev.run("check --range 1 --dry-run");
+        n2.stderr().contains("repairs its store").then_some(())
+    });
+    eventually("it is shown", || (damaged() == [true, false, false]).then_some(()));
+    assert_eq!(dev.run("get acct/50000001").succeeds(), "100");
+
+    dev.run("settings --copy-rate 64MiB").succeeds();
+    eventually("it is made good", || (damaged() == [false; 3]).then_some(()));
+    dev.via = "n2";
+    assert!((0..10).all(|row| dev.run(&format!("get a/{row}")).succeeds().len() == 100_000));
+    assert!(store.join("damaged").exists() && !dev.folder().join("n2/data/set-aside").exists());
 }

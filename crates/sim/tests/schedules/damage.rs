@@ -1,0 +1,61 @@
+//! A store loses rows, while the journal keeps every promise (R11).
+
+use tessera_protocol::report::{Condition, Event};
+
+use super::*;
+
+/// Range 1 is on disk everywhere, so that no replay writes its rows again.
+fn two_ranges_on_the_same_nodes() -> Script {
+    let mut plan = plan(&[&[1, 2, 3], &[1, 2, 3]]);
+    plan.limits.checkpoint_bytes = 1 << 10;
+    let mut cluster = Script::with(plan);
+    cluster.commit(1, &["k0", "k1"]);
+    for _ in 0..20 {
+        cluster.commit(1, &["k1.other"]);
+        cluster.run_for(ms(500));
+    }
+    cluster
+}
+
+fn conditions(cluster: &Script, machine: u32) -> Vec<Condition> {
+    cluster.report(machine).ranges.iter().map(|range| range.condition).collect()
+}
+
+#[test]
+fn lost_rows_cost_neither_votes_nor_other_ranges_and_are_copied_again() {
+    let mut cluster = two_ranges_on_the_same_nodes();
+    cluster.destroy(1);
+    let no_copies = cluster.discard_messages(|_, message| asks_for_help(message));
+    cluster.lose_rows(2, 1);
+    for _ in 0..2 {
+        restart(&mut cluster, &[2]);
+        assert_eq!(conditions(&cluster, 2), [Condition::Damaged, Condition::Current]);
+    }
+    cluster.commit(3, &["k0", "k1"]);
+    assert_eq!(cluster.read(4, "k0"), cluster.read(2, "k1"));
+
+    cluster.lift(no_copies);
+    cluster.run_until(|cluster| cluster.count(Event::LostRowsReplaced) == 1);
+    assert_eq!(cluster.read(2, "k0"), cluster.read(2, "k1"));
+    cluster.finish();
+}
+
+/// 1 and 2 have forgotten a write that 3 lacks. A copy from 3 would leave it on 1 alone.
+#[test]
+fn lost_rows_are_not_replaced_by_older_ones() {
+    let mut cluster = two_ranges_on_the_same_nodes();
+    let apart = cluster.isolate(&[3]);
+    cluster.commit(1, &["k0"]);
+    cluster.run_for(FORGETTING);
+    cluster.crash(1);
+    cluster.lose_rows(2, 1);
+    cluster.lift(apart);
+    cluster.start(2);
+    cluster.run_for(FORGETTING);
+    assert_eq!(conditions(&cluster, 2)[0], Condition::Damaged);
+
+    cluster.start(1);
+    cluster.run_until(|cluster| conditions(cluster, 2)[0] == Condition::Current);
+    assert_eq!(cluster.read(2, "k0").matches(',').count(), 2);
+    cluster.finish();
+}

@@ -1,0 +1,170 @@
+//! Just enough of RocksDB's table format to find the blocks that fail their checksums, and empty them.
+//!
+//! ```text
+//! table    data blocks, filter, index, range tombstones, properties, metaindex, footer
+//! block    entries, restart offsets (u32 each), their count (u32), compression (u8), checksum (u32)
+//! ```
+//!
+//! Each is overwritten by a sound block of the same size. So a table keeps its length and identity, and the
+//! manifest stays true. Zeros make an index or a list of tombstones without entries, and a filter that lets
+//! every key through. A search of such a data block would crash RocksDB, so that gets one entry.
+//! [`tuning`](crate::tables::tuning) pins the version of the format and the kind of checksum.
+
+use std::ops::Range;
+
+use xxhash_rust::xxh3::xxh3_64;
+
+const FOOTER_BYTES: usize = 53;
+const TRAILER_BYTES: usize = 5;
+/// The sequence number and the type, which follow a key inside a table.
+const KEY_SUFFIX_BYTES: usize = 8;
+
+/// What a bad block may have held.
+pub enum Extent {
+    /// It was a filter.
+    Nothing,
+    /// Both ends are included. The first block begins where the table does.
+    Keys {
+        first: Option<Vec<u8>>,
+        last: Vec<u8>,
+    },
+    WholeTable,
+}
+
+/// One extent for each block that was emptied. `None` if the damage is in what describes the table.
+pub fn empty_the_bad(bytes: &mut [u8]) -> Option<Vec<Extent>> {
+    let (table, metaindex) = Table::open(bytes)?;
+    let (salt, bad) = (table.salt, table.bad_blocks(metaindex)?);
+    let empty = |(place, extent): (Range<usize>, Extent)| {
+        let (summed, stored) =
+            bytes.get_mut(place.start..place.end + TRAILER_BYTES)?.split_last_chunk_mut()?;
+        summed.fill(0);
+        if let Extent::Keys { last, .. } = &extent {
+            write_deletion(&mut summed[..place.len()], last)?;
+        }
+        *stored = checksum(summed, place.start, salt).to_le_bytes();
+        Some(extent)
+    };
+    bad.into_iter().map(empty).collect()
+}
+
+/// Turns zeros into a block with one entry, which deletes the key and has a value that takes up the slack.
+/// The entry's sequence number and type, and the one restart offset, are zeros already.
+fn write_deletion(block: &mut [u8], key: &[u8]) -> Option<()> {
+    let (entry, restarts) = block.split_last_chunk_mut::<8>()?;
+    restarts[4] = 1;
+    let key_bytes = key.len() + KEY_SUFFIX_BYTES;
+    let mut head = postcard::to_stdvec(&(0_usize, key_bytes)).ok()?;
+    let room = entry.len().checked_sub(head.len() + key_bytes)?;
+    // The value's length shares that room with the value, so it may need more digits than it has.
+    let digits = postcard::to_stdvec(&room).ok()?.len();
+    let value_bytes = room.checked_sub(digits)?;
+    head.extend(
+        (0..digits).map(|at| (value_bytes >> (7 * at)) as u8 & 0x7F | u8::from(at + 1 < digits) << 7),
+    );
+    head.extend_from_slice(key);
+    entry[..head.len()].copy_from_slice(&head);
+    Some(())
+}
+
+struct Table<'a> {
+    bytes: &'a [u8],
+    /// Makes a block's checksum hold only in this table.
+    salt: u32,
+}
+
+impl<'a> Table<'a> {
+    /// With the place of its metaindex.
+    fn open(bytes: &'a [u8]) -> Option<(Self, Range<usize>)> {
+        let (body, footer) = bytes.split_last_chunk::<FOOTER_BYTES>()?;
+        let word = |at: usize| u32::from_le_bytes(*footer[at..].first_chunk().expect("it is in the footer"));
+        let (stored, salt, metaindex_bytes) = (word(5), word(9), word(13) as usize);
+        let mut summed = *footer;
+        summed[5..9].fill(0);
+        let end = body.len().checked_sub(TRAILER_BYTES)?;
+        (checksum(&summed, body.len(), salt) == stored)
+            .then_some((Self { bytes, salt }, end.checked_sub(metaindex_bytes)?..end))
+    }
+
+    fn bad_blocks(&self, metaindex: Range<usize>) -> Option<Vec<(Range<usize>, Extent)>> {
+        let (mut data, mut bad) = (Vec::new(), Vec::new());
+        for (name, place) in self.places(metaindex, Values::Sized)? {
+            match (&name[..], self.block(place.clone())) {
+                (b"rocksdb.properties", Some(block)) => {
+                    // Otherwise a key has versions in two blocks, which only a snapshot brings about.
+                    let plain_index = (b"rocksdb.index.key.is.user.key".to_vec(), &[1][..]);
+                    entries(block, Values::Sized)?.contains(&plain_index).then_some(())?;
+                }
+                (b"rocksdb.index", Some(_)) => data = self.places(place, Values::Places)?,
+                (_, Some(_)) => {}
+                (b"rocksdb.index" | b"rocksdb.range_del", None) => bad.push((place, Extent::WholeTable)),
+                (name, None) if name.starts_with(b"fullfilter.") => bad.push((place, Extent::Nothing)),
+                (_, None) => return None,
+            }
+        }
+        // An entry of the index is no lower than the keys of its block, and lower than those of the next.
+        let mut first = None;
+        for (last, place) in data {
+            let first = first.replace([&last[..], &[0]].concat());
+            if self.block(place.clone()).is_none() {
+                bad.push((place, Extent::Keys { first, last }));
+            }
+        }
+        Some(bad)
+    }
+
+    /// `None` if it is damaged.
+    fn block(&self, place: Range<usize>) -> Option<&'a [u8]> {
+        let (summed, stored) = self.bytes.get(place.start..place.end + TRAILER_BYTES)?.split_last_chunk()?;
+        (checksum(summed, place.start, self.salt) == u32::from_le_bytes(*stored)).then(|| &self.bytes[place])
+    }
+
+    /// The entries of a block that says where other blocks are.
+    fn places(&self, block: Range<usize>, values: Values) -> Option<Vec<(Vec<u8>, Range<usize>)>> {
+        let place = |(key, mut value)| {
+            let (offset, bytes) = (take_number(&mut value)?, take_number(&mut value)?);
+            Some((key, offset..offset + bytes))
+        };
+        entries(self.block(block)?, values)?.into_iter().map(place).collect()
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Values {
+    Sized,
+    /// The index leaves out the length of its values, each of which is two numbers.
+    Places,
+}
+
+fn entries(block: &[u8], values: Values) -> Option<Vec<(Vec<u8>, &[u8])>> {
+    let (rest, restarts) = block.split_last_chunk()?;
+    let restarts = u32::from_le_bytes(*restarts) as usize;
+    let mut unread = if restarts == 0 { &[] } else { &rest[..rest.len().checked_sub(4 * restarts)?] };
+    let (mut key, mut entries) = (Vec::new(), Vec::new());
+    while !unread.is_empty() {
+        let (shared_bytes, own_bytes) = (take_number(&mut unread)?, take_number(&mut unread)?);
+        let value_bytes = if values == Values::Sized { Some(take_number(&mut unread)?) } else { None };
+        key.truncate(shared_bytes);
+        key.extend_from_slice(unread.split_off(..own_bytes)?);
+        let value_bytes = value_bytes.or_else(|| {
+            let mut after = unread;
+            take_number(&mut after).and(take_number(&mut after)).map(|_| unread.len() - after.len())
+        })?;
+        entries.push((key.clone(), unread.split_off(..value_bytes)?));
+    }
+    Some(entries)
+}
+
+/// RocksDB's numbers of varying length are the same as postcard's.
+fn take_number(unread: &mut &[u8]) -> Option<usize> {
+    let (number, rest) = postcard::take_from_bytes(unread).ok()?;
+    *unread = rest;
+    Some(number)
+}
+
+fn checksum(summed: &[u8], offset: usize, salt: u32) -> u32 {
+    let (&last, rest) = summed.split_last().expect("a block ends with its compression");
+    let sum = xxh3_64(rest) as u32 ^ u32::from(last).wrapping_mul(0x6b90_83d9);
+    let offset = (offset as u32).wrapping_add((offset as u64 >> 32) as u32);
+    sum.wrapping_add(if salt == 0 { 0 } else { salt ^ offset })
+}

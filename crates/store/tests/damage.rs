@@ -1,0 +1,228 @@
+//! Flipped bits in the store's files: what they cost, and that the store works afterwards.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use tempfile::TempDir;
+use tessera_protocol::disk::{BulkWork, Completion, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
+use tessera_protocol::*;
+use tessera_store::{Error, Options, Store, repair};
+
+const ROWS: u32 = 600;
+
+struct Disk {
+    folder: TempDir,
+    store: Option<Store>,
+    lost: Vec<Span>,
+}
+
+impl Disk {
+    /// Every row in two versions, each in tables of its own.
+    fn new() -> Self {
+        let mut disk = Self { folder: tempfile::tempdir().unwrap(), store: None, lost: vec![] };
+        disk.reopen(&[]);
+        for value in [1, 2] {
+            disk.write(StoreEdit::Write(put(0..ROWS, value))).unwrap();
+            disk.store().flush().unwrap();
+        }
+        disk
+    }
+
+    fn store(&self) -> &Store {
+        self.store.as_ref().unwrap()
+    }
+
+    fn reopen(&mut self, replayed: &[StoreBatch]) {
+        self.store = None;
+        match Store::open(self.folder.path(), &Options::small()) {
+            Ok(store) => {
+                store.write(replayed).unwrap();
+                (self.lost, self.store) = (store.finish_replay().unwrap(), Some(store));
+            }
+            Err(report) => self.repair(&report, replayed),
+        }
+    }
+
+    fn repair(&mut self, report: &Error, replayed: &[StoreBatch]) {
+        assert!(matches!(report, Error::Corrupt(_) | Error::LostCopy(_)), "{report}");
+        self.store = None;
+        repair(self.folder.path(), &Options::small(), report).unwrap();
+        self.reopen(replayed);
+    }
+
+    fn write(&self, edit: StoreEdit) -> Result<(), Error> {
+        self.store().write(&[StoreBatch { position: self.store().mark().next(), edits: vec![edit] }])
+    }
+
+    fn files(&self, folder: &str, mark: &str) -> Vec<PathBuf> {
+        let files = fs::read_dir(self.folder.path().join(folder)).unwrap().map(|entry| entry.unwrap().path());
+        let mut files: Vec<_> =
+            files.filter(|file| file.file_name().unwrap().to_string_lossy().contains(mark)).collect();
+        files.sort();
+        files
+    }
+
+    /// Those of the newer version: the values' and the outcomes'.
+    fn tables(&self) -> Vec<PathBuf> {
+        let mut tables = self.files("rows-v2", ".sst");
+        tables.retain(|table| fs::read(table).unwrap().windows(100).any(|bytes| bytes == [2; 100]));
+        tables
+    }
+
+    fn load(&self) -> Result<Vec<(ReadId, Option<Row>)>, Error> {
+        match self.store().read(ReadWork::Load((0..).map(ReadId).zip(cells(0..ROWS)).collect()))? {
+            Completion::Loaded(rows) => Ok(rows),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// Repairs what a read finds. Every row must then be right or reported lost. Returns how many are lost.
+    fn count_lost(&mut self) -> usize {
+        while let Err(report) = self.load() {
+            self.repair(&report, &[]);
+        }
+        let all = ReadWork::Chunk { copy: CopyId(0), span: Span::data(), cursor: None, bytes: 1 << 20 };
+        self.store().read(all).unwrap();
+        let is_lost = |cell: &Cell| self.lost.iter().any(|span| span.contains(cell.key()));
+        for (cell, (_, row)) in cells(0..ROWS).zip(self.load().unwrap()) {
+            assert!(is_lost(&cell) || row.is_some_and(|row| row.value[0] == 2), "{cell:?} is wrong");
+        }
+        cells(0..ROWS).filter(is_lost).count() / 2
+    }
+
+    fn stage(&self, copy: u64) -> [StoreBatch; 1] {
+        self.store().bulk(BulkWork::StageTail(CopyId(copy), vec![put(0..ROWS, 2)])).unwrap();
+        self.store().bulk(BulkWork::Seal(CopyId(copy))).unwrap();
+        let edits = vec![StoreEdit::Install(CopyId(copy), Span::data())];
+        [StoreBatch { position: self.store().mark().next(), edits }]
+    }
+}
+
+fn cells(numbers: std::ops::Range<u32>) -> impl Iterator<Item = Cell> {
+    let keys = numbers.map(|number| Key::new(number.to_be_bytes()));
+    keys.flat_map(|key| {
+        [Cell::Value(key.clone()), Cell::Outcome(RequestId { home: key, uuid: Uuid([0; 16]) })]
+    })
+}
+
+fn put(numbers: std::ops::Range<u32>, byte: u8) -> Writes {
+    let cells = cells(numbers).map(|cell| (cell, Some(Value::new([byte; 200])))).collect();
+    Writes { version: Version::default(), cells }
+}
+
+/// A negative place counts from the end.
+fn flip(file: &PathBuf, place: isize) {
+    let mut bytes = fs::read(file).unwrap();
+    let place = place.rem_euclid(bytes.len() as isize) as usize;
+    bytes[place] ^= 1;
+    fs::write(file, bytes).unwrap();
+}
+
+#[test]
+fn a_bad_block_costs_its_own_rows_until_a_copy_replaces_them() {
+    for (table, place) in [(0, 10), (0, 50_000), (1, 10), (1, 70_000)] {
+        let mut disk = Disk::new();
+        flip(&disk.tables()[table], place);
+        assert!((1..25).contains(&disk.count_lost()));
+        assert_eq!(disk.files("damaged", ".sst").len(), 1);
+        disk.reopen(&[]);
+        assert!(disk.count_lost() > 0);
+
+        disk.store().write(&disk.stage(1)).unwrap();
+        disk.reopen(&[]);
+        assert_eq!(disk.count_lost(), 0);
+    }
+}
+
+/// The end of a table has its last rows, its filter, its index and its description.
+#[test]
+fn no_flipped_bit_in_a_table_makes_a_row_wrong_unreported() {
+    let mut costs = std::collections::BTreeSet::new();
+    for place in (1..3_000).step_by(97) {
+        let mut disk = Disk::new();
+        flip(&disk.tables()[place as usize % 2], -place);
+        disk.reopen(&[]);
+        costs.insert(match disk.store().mark() {
+            Position(0) if disk.files("damaged", "rows-v2").len() == 1 => "the tables",
+            _ => match disk.count_lost() as u32 {
+                0 => "nothing",
+                ROWS => "the table",
+                _ => "a block",
+            },
+        });
+    }
+    assert_eq!(Vec::from_iter(costs), ["a block", "nothing", "the table", "the tables"]);
+}
+
+/// In a table with a range tombstone: its rows, the end of its index, and that tombstone.
+#[test]
+fn compaction_goes_on_after_a_repair() {
+    let tombstone = Span { start: Key::new("cleared"), end: Key::new("clears") };
+    for (offset, rows_lost) in [(-50_000, 1..25), (-30, 600..601), (0, 600..601)] {
+        let mut disk = Disk::new();
+        disk.write(StoreEdit::Write(put(0..ROWS, 2))).unwrap();
+        disk.write(StoreEdit::Clear(tombstone.clone())).unwrap();
+        disk.store().flush().unwrap();
+        disk.store = None;
+        let table = disk.tables().remove(2);
+        let place = fs::read(&table).unwrap().windows(7).position(|bytes| bytes == b"cleared").unwrap();
+        flip(&table, place as isize + offset);
+        disk.reopen(&[]);
+
+        let compacted = (0..6_000).any(|_| {
+            let written = disk.write(StoreEdit::Write(put(0..1, 2))).and_then(|()| disk.store().flush());
+            written.unwrap_or_else(|report| disk.repair(&report, &[]));
+            std::thread::sleep(Duration::from_millis(10));
+            !table.exists()
+        });
+        assert!(compacted && disk.files("damaged", ".sst").len() == 1);
+        assert!(rows_lost.contains(&disk.count_lost()));
+    }
+}
+
+#[test]
+fn tables_that_cannot_be_made_sense_of_are_kept() {
+    let mishaps: [fn(&Disk); 4] = [
+        |disk| flip(&disk.files("rows-v2", "MANIFEST")[0], 40),
+        |disk| flip(&disk.files("rows-v2", "CURRENT")[0], -2),
+        |disk| fs::remove_file(&disk.files("rows-v2", "CURRENT")[0]).unwrap(),
+        |disk| fs::remove_file(&disk.tables()[0]).unwrap(),
+    ];
+    for mishap in mishaps {
+        let mut disk = Disk::new();
+        disk.store = None;
+        mishap(&disk);
+        let tables = disk.files("rows-v2", ".sst").len();
+        disk.reopen(&[]);
+        assert_eq!(
+            (disk.store().mark(), disk.files("damaged/1-rows-v2", ".sst").len()),
+            (Position(0), tables)
+        );
+    }
+}
+
+#[test]
+fn a_damaged_copy_costs_its_span_and_is_not_installed_again() {
+    for (file, place) in [("seal", 3), ("1.sst", -20), ("1.sst", 50_000)] {
+        let mut disk = Disk::new();
+        let install = disk.stage(1);
+        flip(&disk.files("staged/1", file)[0], place);
+        let report = disk.store().write(&install).and_then(|()| disk.load()).unwrap_err();
+        disk.repair(&report, &install);
+        assert_eq!(disk.lost, [Span::data()]);
+        disk.store().write(&disk.stage(2)).unwrap();
+        disk.reopen(&[]);
+        assert_eq!(disk.count_lost(), 0);
+    }
+}
+
+#[test]
+fn a_report_that_the_files_do_not_bear_out_costs_nothing() {
+    let mut disk = Disk::new();
+    disk.store = None;
+    let repaired = repair(disk.folder.path(), &Options::small(), &Error::Corrupt("a fluke".into()));
+    assert!(matches!(repaired, Err(Error::Io(_))));
+    disk.reopen(&[]);
+    assert_eq!(disk.count_lost(), 0);
+}

@@ -135,6 +135,15 @@ impl<'scope, 'env> DiskThreads<'scope, 'env> {
                     self.long_loads.give(self.glance(cells).map(ReadWork::LoadFirst))?
                 }
                 ReadWork::Scan(..) => self.scans.give([work])?,
+                ReadWork::Withdraw(read) => {
+                    if self
+                        .scans
+                        .withdraw(|job| matches!(job, ReadWork::Scan(other, ..) if *other == read))
+                        .is_some()
+                    {
+                        self.inbox.complete([Completion::Scanned(read, vec![])]);
+                    }
+                }
                 ReadWork::Chunk { .. } | ReadWork::Measure(_) | ReadWork::Survey { .. } => {
                     self.copies.give([work])?
                 }

@@ -65,6 +65,12 @@ impl<'scope, 'env, Job: Send + 'scope> Workers<'scope, 'env, Job> {
         self.shared.state.lock().jobs.len()
     }
 
+    /// Takes back a job that has not begun.
+    pub fn withdraw(&self, is_meant: impl Fn(&Job) -> bool) -> Option<Job> {
+        let jobs = &mut self.shared.state.lock().jobs;
+        jobs.remove(jobs.iter().position(is_meant)?)
+    }
+
     /// Never waits. The caller bounds the jobs that it has outstanding.
     pub fn give(&self, jobs: impl IntoIterator<Item = Job>) -> Result<(), Error> {
         let mut jobs = jobs.into_iter().peekable();

@@ -95,6 +95,9 @@ pub enum ReadWork {
     LoadFirst(Vec<(ReadId, Cell)>),
     /// Runs the scans in order, all within one budget. Ends in [`Completion::Scanned`], with a page for each.
     Scan(ReadId, Vec<ScanRead>, ScanBudget),
+    /// Nobody needs the pages of this [`ReadWork::Scan`]. If it has not begun, it may end without any.
+    /// This has no completion of its own.
+    Withdraw(ReadId),
     /// The next cells of the span, outcomes included, about `bytes` of them and at least one.
     /// `cursor` is that of the previous chunk. Ends in [`Completion::Chunk`].
     Chunk { copy: CopyId, span: Span, cursor: Option<Opaque>, bytes: usize },

@@ -251,6 +251,7 @@ impl Store {
                 let (rows, cursor) = self.chunk(&span, cursor, bytes);
                 Completion::Chunk { copy, rows, cursor }
             }
+            ReadWork::Withdraw(_) => unreachable!("this is for whoever queues the reads"),
             ReadWork::Measure(span) => {
                 let rows = self.durable.iter().filter(|(cell, _)| span.contains(cell.key()));
                 Completion::Measured { bytes: rows.map(weight).sum::<usize>() as u64, span }

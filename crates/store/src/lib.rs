@@ -183,6 +183,7 @@ impl Store {
                 ReadWork::Scan(id, scans, budget) => {
                     Completion::Scanned(*id, read::scan(rows, scans, *budget)?)
                 }
+                ReadWork::Withdraw(_) => unreachable!("this is for whoever queues the reads"),
                 ReadWork::Measure(span) => {
                     Completion::Measured { bytes: read::measure(rows, span)?, span: span.clone() }
                 }

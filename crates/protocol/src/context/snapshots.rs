@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 
+use crate::attempt::ShareId;
 use crate::disk::{ReadId, StoreWork};
 
 /// The store is held back for as long as a scan waits for a thread, so only this many may.
@@ -14,7 +15,7 @@ const OPEN_MAX: usize = 64;
 /// Oldest first, each scan with the work that came after it and before the next.
 #[derive(Default)]
 pub(crate) struct Snapshots {
-    open: VecDeque<(ReadId, Vec<StoreWork>)>,
+    open: VecDeque<(ShareId, ReadId, Vec<StoreWork>)>,
     released: Vec<StoreWork>,
 }
 
@@ -23,19 +24,25 @@ impl Snapshots {
         self.open.len() < OPEN_MAX
     }
 
-    pub fn open(&mut self, scan: ReadId) {
-        self.open.push_back((scan, Vec::new()));
+    pub fn open(&mut self, share: ShareId, scan: ReadId) {
+        self.open.push_back((share, scan, Vec::new()));
     }
 
-    pub fn close(&mut self, scan: ReadId) {
-        let index = self.open.iter().position(|(open, _)| *open == scan).expect("a scan ends once");
-        let (_, held) = self.open.remove(index).expect("just found");
-        index.checked_sub(1).map_or(&mut self.released, |older| &mut self.open[older].1).extend(held);
+    pub fn scan_of(&self, share: ShareId) -> Option<ReadId> {
+        self.open.iter().find_map(|(other, scan, _)| (*other == share).then_some(*scan))
+    }
+
+    /// `None` if it was closed before, in which case the scan may have seen later writes.
+    pub fn close(&mut self, scan: ReadId) -> Option<()> {
+        let index = self.open.iter().position(|(_, other, _)| *other == scan)?;
+        let (.., held) = self.open.remove(index)?;
+        index.checked_sub(1).map_or(&mut self.released, |older| &mut self.open[older].2).extend(held);
+        Some(())
     }
 
     /// Takes in a turn's work for the store, and leaves in its place what no scan holds back.
     pub fn pass(&mut self, work: &mut Vec<StoreWork>) {
-        if let Some((_, held)) = self.open.back_mut() {
+        if let Some((.., held)) = self.open.back_mut() {
             held.append(work);
         }
         work.splice(..0, self.released.drain(..));

@@ -4,6 +4,7 @@
 //! that fails, as one that asks for too much does, reads no span and sends no rows. No part or write
 //! depends on what a scan finds, so the attempt is applied while the store is still reading.
 
+use super::Replica;
 use super::slots::Slots;
 use crate::attempt::{Part, Share, ShareId};
 use crate::context::{Context, Reading};
@@ -51,9 +52,21 @@ pub(super) fn complete(
     let scanning = Scanning { id: share.id, part: part.clone(), results, operations };
     let read = context.begin_read(range, Reading::Scan(Box::new(scanning)));
     let bytes = ANSWER_BYTES_MAX * FULL_PAGES_MAX / share.route.len().max(FULL_PAGES_MAX);
-    context.snapshots.open(read);
+    context.snapshots.open(share.id, read);
     context.output.reads.push(ReadWork::Scan(read, scans, ScanBudget { rows: SCANNED_ENTRIES_MAX, bytes }));
     Some(())
+}
+
+impl Replica {
+    /// A client is paced by the fastest replica, so its scans would pile up on one that is much slower.
+    pub(super) fn on_scanned_elsewhere(&mut self, context: &mut Context, id: ShareId) {
+        if let Some(scan) = context.snapshots.scan_of(id) {
+            context.snapshots.close(scan);
+            context.output.reads.push(ReadWork::Withdraw(scan));
+        } else if let Some(work) = self.records.get_mut(&id).and_then(|record| record.work.as_mut()) {
+            work.answered = true;
+        }
+    }
 }
 
 /// Results that lack only their pages. They need nothing more of the replica, which may be gone by then.
@@ -66,7 +79,9 @@ pub(crate) struct Scanning {
 
 impl Scanning {
     pub(super) fn finish(mut self, context: &mut Context, read: ReadId, pages: Vec<Page>) {
-        context.snapshots.close(read);
+        if context.snapshots.close(read).is_none() {
+            return;
+        }
         let result = |Page { rows, next }| OperationResult { entries: rows, more: next.is_some() };
         self.results.extend(self.operations.into_iter().zip(pages.into_iter().map(result)));
         send(context, self.id, self.part, self.results);

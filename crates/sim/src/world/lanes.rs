@@ -136,6 +136,9 @@ impl World {
 
     pub fn queue_read(&mut self, id: MachineId, work: ReadWork) {
         note!(self, id, Store, "{work:?}");
+        if let ReadWork::Withdraw(_) = work {
+            return;
+        }
         if let ReadWork::Scan(..) = work {
             // Long enough for later writes to reach the store first, were they not held back.
             let is_long = self.is_stormy() && self.rng.percent(10);

@@ -140,7 +140,7 @@ impl World {
                 }
                 ReadWork::Scan(_, scans, _) => scans.iter().map(|scan| scan.span.clone()).collect(),
                 ReadWork::Chunk { span, .. } => vec![span.clone()],
-                ReadWork::Measure(_) | ReadWork::Survey { .. } => vec![],
+                ReadWork::Withdraw(_) | ReadWork::Measure(_) | ReadWork::Survey { .. } => vec![],
             };
             spans.iter().filter(|span| !span.is_empty()).try_for_each(|span| check(span, read))?;
         }

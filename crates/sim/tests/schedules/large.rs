@@ -138,3 +138,17 @@ fn a_slow_scan_neither_holds_up_later_writers_nor_sees_them() {
     assert!(matches!(&results[0].entries[..], [(_, row)] if *row.value == *b"1,"), "{results:?}");
     cluster.finish();
 }
+
+#[test]
+fn scans_that_others_have_answered_do_not_pile_up_on_a_slow_replica() {
+    let mut cluster = Script::new(4, &[&[1, 2, 3]]);
+    cluster.slow_scans(1, ms(5000));
+    for _ in 0..100 {
+        run(&mut cluster, vec![], vec![scan(10)]);
+    }
+    let write = cluster.append(1, &["k0"]);
+    assert!(cluster.await_wait(write) < ms(20));
+    cluster.run_for(ms(5));
+    assert_eq!(replica(&cluster, 1).unwrap().applied, replica(&cluster, 2).unwrap().applied);
+    cluster.finish();
+}

@@ -166,3 +166,6 @@ Giving up disks, and old ones. Scripts are in `majorities.rs` and `old_disks.rs`
 - One flipped bit in one range's rows set the whole disk aside, promises and all, and so ended another range that had just lost a disk.
   Found by an outside check. Guarded by `a_bad_block_costs_only_its_own_range_and_is_made_good`.
 - The harness's `data-flip` flipped nothing, because it looked for files one folder too high. Found when nine flips in a row were harmless. It now fails if it finds no file.
+- `tessera status` showed a node as serving while one of its replicas was behind and answered nothing. Found by an outside check. It now says `behind`.
+- Once scans no longer held up writers, a caller's loop ran at the pace of the fastest replica, and its scans piled up on one that had yet to compact. Found by measuring.
+  Guarded by `scans_that_others_have_answered_do_not_pile_up_on_a_slow_replica`.

@@ -184,6 +184,20 @@ tests:
           - exp_labels: {job: tessera, instance: n1, severity: page}
             exp_annotations: {summary: "n1 has 4% of its disk left"}
 
+  - name: a disk has no room for new rows, and then has again
+    interval: 1m
+    input_series:
+      - {series: 'tessera_disk_headroom{job="tessera", instance="n1", level="ample"}', values: 1x9 0x4 1x9}
+      - {series: 'tessera_disk_headroom{job="tessera", instance="n1", level="low"}', values: 0x9 1x4 0x9}
+    alert_rule_test:
+      - {alertname: TesseraDiskFull, eval_time: 9m}
+      - alertname: TesseraDiskFull
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {job: tessera, instance: n1, severity: page}
+            exp_annotations: {summary: "The disk of n1 has no room for new rows"}
+      - {alertname: TesseraDiskFull, eval_time: 20m}
+
   - name: a slow disk
     interval: 1m
     input_series:

@@ -123,6 +123,11 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left"
+      - alert: TesseraDiskFull
+        expr: sum without (level) (max_over_time(tessera_disk_headroom{level!="ample"}[2m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has no room for new rows"
       - alert: TesseraDiskSlow
         expr: rate(tessera_journal_sync_seconds_total[5m]) / rate(tessera_journal_syncs_total[5m]) > 0.01
         for: 10m

@@ -23,6 +23,7 @@ One note for each large choice: the problem, the options that were tried, and th
 - [A node that keeps crashing must not replay more each time](crash-loops.md)
 - [Forgetting without a leader, and catching up](floors.md)
 - [Freeing is what stalls: files and memory](freeing.md)
+- [Full disks](full-disks.md)
 - [Where the longest waits came from](long-waits.md)
 - [Copying half of a merge](half-copies.md)
 - [Stopping without a client error](handover.md)

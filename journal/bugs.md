@@ -169,3 +169,5 @@ Giving up disks, and old ones. Scripts are in `majorities.rs` and `old_disks.rs`
 - `tessera status` showed a node as serving while one of its replicas was behind and answered nothing. Found by an outside check. It now says `behind`.
 - Once scans no longer held up writers, a caller's loop ran at the pace of the fastest replica, and its scans piled up on one that had yet to compact. Found by measuring.
   Guarded by `scans_that_others_have_answered_do_not_pile_up_on_a_slow_replica`.
+- Clients could fill the disks until the nodes ended, and a node could not start on a full one. Found by an outside check. Guarded by `full_disks.rs`, in the
+  schedules and in the tests of the commands.

@@ -29,7 +29,7 @@ fn status_of(failure: Failure) -> Status {
         Failure::IdExpired => Code::OutOfRange,
         Failure::Aborted | Failure::Unreachable(_) => Code::Aborted,
         Failure::Stale => Code::FailedPrecondition,
-        Failure::Overloaded => Code::ResourceExhausted,
+        Failure::Overloaded | Failure::DiskFull(_) => Code::ResourceExhausted,
         Failure::NotServing | Failure::Unknown => Code::Unavailable,
     };
     Status::new(code, failure.to_string())

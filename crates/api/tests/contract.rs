@@ -107,6 +107,7 @@ fn a_code_promises_no_more_than_its_failure() {
         (Failure::Aborted, Code::Aborted),
         (Failure::Unreachable(RangeId(1)), Code::Aborted),
         (Failure::Overloaded, Code::ResourceExhausted),
+        (Failure::DiskFull("n1".into()), Code::ResourceExhausted),
         (Failure::NotServing, Code::Unavailable),
         (Failure::Unknown, Code::Unavailable),
     ] {

@@ -94,6 +94,7 @@ enum StoredFailure {
     Aborted,
     Unreachable(RangeId),
     Overloaded,
+    DiskFull(Box<str>),
     NotServing,
     Unknown,
     Stale,

@@ -27,6 +27,7 @@ pub struct Host {
     pub node: Handle,
     pub profile: Profile,
     pub data_dir: PathBuf,
+    pub quota: Option<tessera_node::Quota>,
     /// What the console shows to the other nodes.
     pub tls: Option<Tls>,
     /// What the connections to the gRPC and HTTP ports are charged to.

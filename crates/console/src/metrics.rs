@@ -3,14 +3,15 @@
 //! No label names a range, so a node has about a hundred series however large the cluster is.
 
 use std::io;
-use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
+use strum::IntoEnumIterator;
 use tessera_api::name_of;
-use tessera_node::{LATENCY_BOUNDS_US, Meters, Traffic};
+use tessera_node::{LATENCY_BOUNDS_US, Meters, Space, Traffic, bytes_under};
+use tessera_protocol::disk::Headroom;
 use tessera_protocol::map::{Health, Map, Member, Standing, Step};
 use tessera_protocol::placement::outage;
 use tessera_protocol::report::{Condition, Report, Stuck};
@@ -23,8 +24,6 @@ const STUCK_MAX: usize = 100;
 /// The protocol stops waiting for a peer within milliseconds, which a busy one often takes.
 const QUIET_MIN: Duration = Duration::from_secs(1);
 const QUIET_PEERS_MAX: usize = 16;
-/// A data folder is shallow. This only ends the walk if it is not.
-const FOLDER_DEPTH_MAX: usize = 8;
 
 pub async fn scrape(State(host): State<Host>) -> impl IntoResponse {
     let (report, stuck) = (host.node.report().await, host.node.stuck(STUCK_MAX).await);
@@ -53,7 +52,13 @@ fn render(host: &Host, report: &Report, stuck: &[Stuck]) -> String {
     }
     connections(&mut out, host);
     runtime(&mut out, host.node.meters());
-    if let Err(error) = disk(&mut out, &host.data_dir) {
+    let headroom = host.node.headroom();
+    out.gauge(
+        "tessera_disk_headroom",
+        "Which level of headroom the disk is at. Below ample, writes are refused.",
+    )
+    .by("level", Headroom::iter().map(|level| (<&str>::from(level), u8::from(level == headroom))));
+    if let Err(error) = disk(&mut out, host) {
         tracing::warn!(%error, "cannot measure the data folder, so its metrics are left out");
     }
     out.text
@@ -202,24 +207,11 @@ fn runtime(out: &mut Exposition, meters: &Meters) {
     }
 }
 
-fn disk(out: &mut Exposition, folder: &Path) -> io::Result<()> {
-    let disk = rustix::fs::statvfs(folder)?;
-    out.gauge("tessera_disk_size_bytes", "The size of the data folder's file system.")
-        .value(disk.f_blocks * disk.f_frsize);
-    out.gauge("tessera_disk_free_bytes", "What the node may still use of it.")
-        .value(disk.f_bavail * disk.f_frsize);
-    out.gauge("tessera_data_bytes", "The size of the data folder.")
-        .value(bytes_under(folder, FOLDER_DEPTH_MAX));
+fn disk(out: &mut Exposition, host: &Host) -> io::Result<()> {
+    let Space { size_bytes, free_bytes } = Space::of(&host.data_dir, host.quota.as_ref())?;
+    out.gauge("tessera_disk_size_bytes", "The size of the data folder's file system, or its quota.")
+        .value(size_bytes);
+    out.gauge("tessera_disk_free_bytes", "What the node may still use of it.").value(free_bytes);
+    out.gauge("tessera_data_bytes", "The size of the data folder.").value(bytes_under(&host.data_dir));
     Ok(())
-}
-
-/// Files come and go during the walk, so one that cannot be read counts as empty.
-fn bytes_under(folder: &Path, depth: usize) -> u64 {
-    let entries = std::fs::read_dir(folder).into_iter().flatten().flatten();
-    let sizes = entries.map(|entry| match entry.metadata() {
-        Ok(metadata) if metadata.is_dir() && depth > 0 => bytes_under(&entry.path(), depth - 1),
-        Ok(metadata) => metadata.len(),
-        Err(_) => 0,
-    });
-    sizes.sum()
 }

@@ -30,6 +30,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// RocksDB gives its causes only as text.
+    pub(crate) fn is_lack_of_room(&self) -> bool {
+        matches!(self, Self::Disk { cause, .. } if cause.contains("No space left on device"))
+    }
+
     /// What the process should exit with, numbered as in `sysexits.h`.
     pub fn exit_code(&self) -> u8 {
         match self {

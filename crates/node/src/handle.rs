@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tessera_protocol::disk::Headroom;
 use tessera_protocol::map::{Candidate, Change, Map, Refusal};
 use tessera_protocol::report::{Report, Stuck};
 use tessera_protocol::{Comparison, Epoch, Failure, Node, Overrule, Reply, Request, Span};
@@ -98,6 +99,11 @@ impl Handle {
     /// The newest map, or `None` while the node has none.
     pub fn map(&self) -> watch::Receiver<Option<Map>> {
         self.map.clone()
+    }
+
+    /// Of the node's disk. It is known even while the node is not running.
+    pub fn headroom(&self) -> Headroom {
+        *self.inbox.headroom.lock()
     }
 
     /// Empty, and so not serving, while the node is not running.

@@ -23,6 +23,11 @@ impl Process {
                     info!("stopped");
                     return Ok(());
                 }
+                Err(Fault::Fatal(error)) if error.is_lack_of_room() => {
+                    error!(%error, "a write found no room, so the node starts again by itself once there is some");
+                    self.publish(None);
+                    self.pause_for_room();
+                }
                 Err(Fault::Fatal(error)) => return Err(error),
                 Err(Fault::Damaged(error)) => return Err(repair::failed(&error)),
                 Err(Fault::Untrusted(reason)) => {
@@ -41,6 +46,9 @@ impl Process {
     }
 
     pub(crate) fn live(&self) -> Result<(), Fault> {
+        if !self.await_room() {
+            return Ok(());
+        }
         let Options { config, resources, .. } = &self.options;
         let clock = Clock::start();
         let seed = RandomState::new().hash_one(clock.now().wall);
@@ -54,6 +62,7 @@ impl Process {
         // Before any envelope is let in, so that none is checked against no map.
         self.peers.set_map(node.map());
         thread::scope(|scope| {
+            let _watch = self.watch_headroom(scope, &disk.store)?;
             let threads = DiskThreads::new(scope, &disk, resources, &self.inbox, &self.meters);
             self.inbox.open();
             let end = Driver::new(self, threads, node, clock).run(scope);

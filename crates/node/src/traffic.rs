@@ -33,6 +33,7 @@ pub enum AnswerKind {
     Aborted,
     Unreachable,
     Overloaded,
+    DiskFull,
     NotServing,
     Unknown,
 }
@@ -58,6 +59,7 @@ impl AnswerKind {
             Failure::Aborted => Self::Aborted,
             Failure::Unreachable(_) => Self::Unreachable,
             Failure::Overloaded => Self::Overloaded,
+            Failure::DiskFull(_) => Self::DiskFull,
             Failure::NotServing => Self::NotServing,
             Failure::Unknown => Self::Unknown,
         }

@@ -115,6 +115,33 @@ pub struct Survey {
     pub free_percent: u8,
 }
 
+/// How much room a node's disk has left, from the least to the most.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    strum::EnumIter,
+    strum::IntoStaticStr,
+)]
+#[strum(serialize_all = "snake_case")]
+pub enum Headroom {
+    /// The node takes no part in anything, and its ranges carry on as if it were down.
+    Exhausted,
+    /// Its ranges take only reads.
+    Critical,
+    /// Its ranges take reads, deletes and questions about outcomes.
+    Low,
+    #[default]
+    Ample,
+}
+
 #[derive(Debug)]
 pub struct Size {
     pub span: Span,

@@ -1,7 +1,7 @@
 //! The surface of the state machine: inputs go in through methods, and [`Node::poll`] says what to do.
 
 use crate::applicant::Applicant;
-use crate::disk::{Completion, StoreBatch};
+use crate::disk::{Completion, Headroom, StoreBatch};
 use crate::journal::Fact;
 use crate::map::{Address, Candidate, Change, Map, Refusal};
 use crate::member::Member;
@@ -98,6 +98,13 @@ impl Node {
         match &mut self.0 {
             Life::Applicant(applicant) => applicant.now = now,
             Life::Member(member) => member.context.set_time(now),
+        }
+    }
+
+    /// Holds until the next call. A candidate takes no notice, so call it in every turn.
+    pub fn set_headroom(&mut self, headroom: Headroom) {
+        if let Life::Member(member) = &mut self.0 {
+            member.context.headroom = headroom;
         }
     }
 

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use crate::context::Context;
-use crate::disk::{ReadWork, Survey};
+use crate::disk::{Headroom, ReadWork, Survey};
 use crate::map::{Change, Gauge, Health, Map, Range, Usage};
 use crate::replica::Replicas;
 use crate::{Instant, Key, NodeId, RangeId, Span};
@@ -71,7 +71,8 @@ impl Surveyor {
         let autopilot = map.settings().autopilot;
         let was_filling = map.member(context.me).is_some_and(|me| me.filling);
         let needed = if was_filling { FREE_PERCENT.1 } else { FREE_PERCENT.0 };
-        let filling = autopilot.is_on() && survey.free_percent < needed;
+        let filling =
+            autopilot.is_on() && (survey.free_percent < needed || context.headroom < Headroom::Ample);
         let mut changes =
             Vec::from_iter((filling != was_filling).then_some(Change::Filling(context.me, filling)));
 

@@ -121,7 +121,7 @@ impl pb::admin_server::Admin for AdminService {
         if request.get_ref().brief {
             report.ranges.clear();
         }
-        Ok(Response::new(Names(self.map().ok()).report(&self.profile.name, &report, self.node.traffic())))
+        Ok(Response::new(Names(self.map().ok()).report(&self.profile.name, &report, &self.node)))
     }
 
     async fn stuck(&self, request: Request<pb::StuckRequest>) -> Answer<pb::StuckResponse> {

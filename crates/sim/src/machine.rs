@@ -4,7 +4,7 @@ use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use fastrand::Rng;
-use tessera_protocol::disk::Completion;
+use tessera_protocol::disk::{Completion, Headroom};
 use tessera_protocol::map::{Address, Change, Map};
 use tessera_protocol::report::{Condition, Report};
 use tessera_protocol::{Instant, Node, NodeId, Now, Overrule, RangeId, Request, Span, Ticket, Timestamp};
@@ -53,6 +53,8 @@ pub struct Machine {
     pub scan_time: Duration,
     /// Of all the values that its store has loaded.
     pub loaded_bytes: usize,
+    /// What it has room for meanwhile.
+    pub crammed_to: Headroom,
 }
 
 pub struct Process {
@@ -89,7 +91,12 @@ impl Machine {
             crammed_until: Duration::ZERO,
             scan_time: Duration::ZERO,
             loaded_bytes: 0,
+            crammed_to: Headroom::Ample,
         }
+    }
+
+    pub fn headroom(&self, now: Duration) -> Headroom {
+        if now < self.crammed_until { self.crammed_to } else { Headroom::Ample }
     }
 
     pub fn turn_due(&self) -> Option<Duration> {

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use tessera_protocol::disk::Headroom;
 use tessera_protocol::map::{Change, Map, Reason};
 use tessera_protocol::message::Message;
 use tessera_protocol::report::{Event, Report};
@@ -293,6 +294,12 @@ impl Script {
     /// Leaves the disk no room for copies.
     pub fn cram(&mut self, machine: u32, length: Duration) {
         self.world.machines[MachineId(machine)].crammed_until = self.world.now + length;
+    }
+
+    /// Leaves it no room for copies, and only this much for anything else.
+    pub fn fill(&mut self, machine: u32, headroom: Headroom, length: Duration) {
+        self.cram(machine, length);
+        self.world.machines[MachineId(machine)].crammed_to = headroom;
     }
 
     /// Sets the wall clock this far ahead of the true time.

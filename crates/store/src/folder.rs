@@ -4,9 +4,51 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-/// Copies leave one part in this many of a disk free, up to a limit.
-const RESERVE_PARTS: u64 = 20;
-const RESERVE_BYTES_MAX: u64 = 2 << 30;
+/// Deep enough for a disk that was set aside, and no deeper, in case of a loop.
+const DEPTH_MAX: usize = 8;
+
+/// The most that a folder may take, with all that is in it. It then counts as a disk of that size.
+#[derive(Clone, Debug)]
+pub struct Quota {
+    pub folder: PathBuf,
+    pub bytes: u64,
+}
+
+/// As `df` counts it: space that is reserved for others is neither used nor free.
+#[derive(Clone, Copy, Debug)]
+pub struct Space {
+    pub size_bytes: u64,
+    pub free_bytes: u64,
+}
+
+impl Space {
+    pub fn of(folder: &Path, quota: Option<&Quota>) -> io::Result<Self> {
+        let disk = rustix::fs::statvfs(folder)?;
+        let size_bytes = (disk.f_blocks.saturating_sub(disk.f_bfree) + disk.f_bavail) * disk.f_frsize;
+        let free_bytes = disk.f_bavail * disk.f_frsize;
+        let Some(Quota { folder, bytes }) = quota else { return Ok(Self { size_bytes, free_bytes }) };
+        let unused = bytes.saturating_sub(bytes_under(folder));
+        Ok(Self { size_bytes: size_bytes.min(*bytes), free_bytes: free_bytes.min(unused) })
+    }
+
+    pub(crate) fn free_percent(self) -> u8 {
+        (self.free_bytes * 100).checked_div(self.size_bytes).map_or(100, |percent| percent as u8)
+    }
+}
+
+/// Files come and go during the walk, so one that cannot be read counts as empty.
+pub fn bytes_under(folder: &Path) -> u64 {
+    fn walk(folder: &Path, depth: usize) -> u64 {
+        let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+        let sizes = entries.map(|entry| match entry.metadata() {
+            Ok(metadata) if metadata.is_dir() && depth > 0 => walk(&entry.path(), depth - 1),
+            Ok(metadata) => metadata.len(),
+            Err(_) => 0,
+        });
+        sizes.sum()
+    }
+    walk(folder, DEPTH_MAX)
+}
 
 pub fn sync(folder: &Path) -> io::Result<()> {
     File::open(folder)?.sync_all()
@@ -34,22 +76,4 @@ pub fn list(folder: &Path) -> io::Result<Vec<PathBuf>> {
     let mut paths = fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
     paths.sort();
     Ok(paths)
-}
-
-pub fn free_percent(folder: &Path) -> io::Result<u8> {
-    let (free, usable) = free_and_usable_bytes(folder)?;
-    Ok((free * 100).checked_div(usable).map_or(100, |percent| percent as u8))
-}
-
-/// What copies may take of the disk.
-pub fn room_bytes(folder: &Path) -> io::Result<u64> {
-    let (free, usable) = free_and_usable_bytes(folder)?;
-    Ok(free.saturating_sub((usable / RESERVE_PARTS).min(RESERVE_BYTES_MAX)))
-}
-
-/// As `df` counts it: space that is reserved for others is neither used nor free.
-fn free_and_usable_bytes(folder: &Path) -> io::Result<(u64, u64)> {
-    let disk = rustix::fs::statvfs(folder)?;
-    let usable = disk.f_blocks.saturating_sub(disk.f_bfree) + disk.f_bavail;
-    Ok((disk.f_bavail * disk.f_frsize, usable * disk.f_frsize))
 }

@@ -10,7 +10,8 @@
 //! tables     the lowest layer, which is RocksDB, and what keeps its work out of the journal's way
 //! read       loads, scans and sizes, across all layers
 //! copy       spans on their way between stores
-//! reclaim    clears spans, and gives their space back
+//! reclaim    gives back the space of cleared spans and deleted rows
+//! headroom   how much of the disk may still be filled
 //! backlog    blocks for peers that were away
 //! damage     mends tables with bad blocks, and keeps track of the rows that were lost
 //! shredder   frees deleted files a little at a time
@@ -35,6 +36,7 @@ mod copy;
 mod damage;
 mod error;
 mod folder;
+mod headroom;
 mod options;
 mod read;
 mod reclaim;
@@ -49,7 +51,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
-use tessera_protocol::disk::{BulkWork, Completion, ReadId, ReadWork, StoreBatch, StoreEdit};
+use tessera_protocol::disk::{BulkWork, Completion, Headroom, ReadId, ReadWork, StoreBatch, StoreEdit};
 use tessera_protocol::{Cell, CopyId, Position, Row, Span};
 
 use crate::backlog::Backlog;
@@ -59,6 +61,8 @@ use crate::copy::staging::Staging;
 use crate::damage::Losses;
 pub use crate::damage::repair;
 pub use crate::error::Error;
+pub use crate::folder::{Quota, Space, bytes_under};
+pub use crate::headroom::Measurement;
 pub use crate::options::Options;
 use crate::reclaim::Reclaimer;
 use crate::rows::{Drainer, Glance, Rows};
@@ -73,6 +77,8 @@ pub struct Store {
     backlog: Mutex<Backlog>,
     losses: Losses,
     replaying: AtomicBool,
+    options: Options,
+    headroom: Mutex<Headroom>,
     /// Last, so that it is released last.
     _lock: File,
 }
@@ -92,7 +98,9 @@ impl Store {
         folder.ancestors().take(2).try_for_each(folder::sync)?;
         Ok(Self {
             drainer: Mutex::default(),
-            reclaimer: Reclaimer::start(rows.clone())?,
+            reclaimer: Reclaimer::start(rows.clone(), options.reserve_bytes)?,
+            options: options.clone(),
+            headroom: Mutex::default(),
             backlog: Backlog::open(folder.join("backlog"), options.backlog_bytes)?.into(),
             rows,
             staging,
@@ -200,8 +208,7 @@ impl Store {
 
     /// One thread at a time.
     pub fn bulk(&self, work: BulkWork) -> Result<Option<Completion>, Error> {
-        let room_bytes = || folder::room_bytes(self.rows.tables.db.path());
-        let staged = |copy| room_bytes().map(|room_bytes| Completion::Staged { copy, room_bytes });
+        let staged = |copy| self.room_for_copies().map(|room_bytes| Completion::Staged { copy, room_bytes });
         Ok(match work {
             BulkWork::StageChunk(copy, chunk) => {
                 self.staging.add_chunk(copy, &chunk)?;

@@ -1,5 +1,7 @@
 //! How much of the machine a store may use.
 
+use crate::Quota;
+
 /// Memory is taken only as it is used.
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -11,6 +13,11 @@ pub struct Options {
     /// For flushes and compactions together; at least two are used.
     pub background_threads: usize,
     pub backlog_bytes: u64,
+    /// The size of the files that a compaction writes.
+    pub table_bytes: u64,
+    /// What neither new rows nor copies may take of the disk.
+    pub reserve_bytes: u64,
+    pub quota: Option<Quota>,
 }
 
 impl Default for Options {
@@ -20,6 +27,9 @@ impl Default for Options {
             write_buffer_bytes: 192 << 20,
             background_threads: 4,
             backlog_bytes: 1 << 30,
+            table_bytes: 64 << 20,
+            reserve_bytes: 3 << 30,
+            quota: None,
         }
     }
 }
@@ -32,6 +42,8 @@ impl Options {
             write_buffer_bytes: 2 << 20,
             background_threads: 2,
             backlog_bytes: 8 << 20,
+            reserve_bytes: 256 << 20,
+            ..Self::default()
         }
     }
 

@@ -1,4 +1,4 @@
-//! Clears spans, and gives their space back.
+//! Clears spans, and gives back their space and that of deleted rows.
 //!
 //! A tombstone hides the rows and the files that lie wholly inside are dropped, both at once. What
 //! shares a file with other spans needs a compaction, which RocksDB would put off for ever on a
@@ -7,12 +7,16 @@
 //!
 //! Compacting even a small span rewrites much of the store, since every flushed file overlaps it. So
 //! the notes wait until there is much to gain, and a busy node's own compactions often get there first.
+//!
+//! Deleted rows are likewise left to those compactions, until the disk is short of room. Then writes are
+//! refused, so none would come, and the same thread compacts wherever there are tombstones.
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::thread::{self, JoinHandle};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rangemap::RangeSet;
 use rocksdb::{BottommostLevelCompaction, CompactOptions, ReadOptions, WriteBatch};
@@ -21,7 +25,7 @@ use tessera_protocol::{Position, Span};
 
 use crate::cell::{Bounds, Family};
 use crate::rows::Rows;
-use crate::{Error, folder};
+use crate::{Error, headroom};
 
 const NOTE_PREFIX: &[u8] = b"reclaim/";
 /// The thread rests this many times as long as it has worked, so that many moves share one round.
@@ -29,6 +33,10 @@ const REST_RATIO: u32 = 9;
 /// A round begins when cleared spans take this much of the tables, or less than this of the disk is free.
 const PERCENT: u8 = 20;
 const NOTES_MAX: usize = 1024;
+/// While the disk is short of room, rounds are this far apart.
+const SHORT_REST: Duration = Duration::from_secs(1);
+/// A compaction that filled the disk would stop the journal, so it needs one part in this many of the reserve.
+const COMPACTION_PARTS: u64 = 8;
 
 #[derive(Serialize, Deserialize)]
 struct Note {
@@ -46,15 +54,31 @@ impl Note {
 
 pub struct Reclaimer {
     rows: Arc<Rows>,
+    is_short: Arc<AtomicBool>,
     thread: Option<(SyncSender<()>, JoinHandle<()>)>,
 }
 
 impl Reclaimer {
-    pub fn start(rows: Arc<Rows>) -> io::Result<Self> {
-        let (wake, woken) = mpsc::sync_channel(1);
-        let shared = rows.clone();
-        let thread = thread::Builder::new().name("reclaim".into()).spawn(move || run(&shared, &woken))?;
-        Ok(Self { rows, thread: Some((wake, thread)) })
+    pub fn start(rows: Arc<Rows>, reserve_bytes: u64) -> io::Result<Self> {
+        let ((wake, woken), is_short) = (mpsc::sync_channel(1), Arc::<AtomicBool>::default());
+        let shared = (rows.clone(), is_short.clone());
+        let run = move || run(&shared.0, &shared.1, reserve_bytes, &woken);
+        let thread = thread::Builder::new().name("reclaim".into()).spawn(run)?;
+        Ok(Self { rows, is_short, thread: Some((wake, thread)) })
+    }
+
+    /// Call it again and again for as long as the disk is short of room.
+    pub fn set_short(&self, is_short: bool) {
+        self.is_short.store(is_short, Relaxed);
+        if is_short {
+            self.wake();
+        }
+    }
+
+    fn wake(&self) {
+        if let Some((wake, _)) = &self.thread {
+            wake.try_send(()).ok();
+        }
     }
 
     pub fn clear(&self, span: &Span, position: Position) -> Result<(), Error> {
@@ -76,9 +100,7 @@ impl Reclaimer {
                 self.rows.tables.db.delete_file_in_range_cf(handle, &keys.start[..], last)?;
             }
         }
-        if let Some((wake, _)) = &self.thread {
-            wake.try_send(()).ok();
-        }
+        self.wake();
         Ok(())
     }
 }
@@ -112,12 +134,18 @@ fn notes(rows: &Rows) -> Result<Vec<Note>, Error> {
     Ok(notes)
 }
 
-fn run(rows: &Rows, woken: &Receiver<()>) {
+fn run(rows: &Rows, is_short: &AtomicBool, reserve_bytes: u64, woken: &Receiver<()>) {
     loop {
         let began = Instant::now();
         // Whatever fails here also fails the store's next write or flush, which reports it.
-        reclaim(rows).ok();
-        let rested = Instant::now() + began.elapsed() * REST_RATIO;
+        let is_short = is_short.load(Relaxed);
+        let needed = reserve_bytes / COMPACTION_PARTS;
+        if !is_short {
+            reclaim(rows, false).ok();
+        } else if headroom::spare_bytes(rows, needed).is_ok_and(|spare| spare >= needed) {
+            reclaim(rows, true).and_then(|()| purge_deleted(rows)).ok();
+        }
+        let rested = Instant::now() + if is_short { SHORT_REST } else { began.elapsed() * REST_RATIO };
         let mut wanted = false;
         loop {
             match woken.recv_timeout(rested.saturating_duration_since(Instant::now())) {
@@ -140,13 +168,13 @@ fn is_due(rows: &Rows, notes: &[Note]) -> Result<bool, Error> {
         cleared.iter().map(|keys| tables.estimate(family, keys)).sum::<u64>()
     });
     Ok(cleared_bytes.sum::<u64>() * 100 >= tables.live_bytes() * u64::from(PERCENT)
-        || folder::free_percent(tables.db.path())? < PERCENT
+        || tables.space()?.free_percent() < PERCENT
         || notes.len() > NOTES_MAX)
 }
 
-fn reclaim(rows: &Rows) -> Result<(), Error> {
+fn reclaim(rows: &Rows, is_short: bool) -> Result<(), Error> {
     let notes = notes(rows)?;
-    if notes.is_empty() || !is_due(rows, &notes)? {
+    if notes.is_empty() || !(is_short || is_due(rows, &notes)?) {
         return Ok(());
     }
     rows.flush_tables()?;
@@ -164,6 +192,29 @@ fn reclaim(rows: &Rows) -> Result<(), Error> {
         let mut batch = WriteBatch::default();
         batch.delete(note.key());
         rows.tables.write(batch)?;
+    }
+    Ok(())
+}
+
+/// Compacts what tombstones cover.
+fn purge_deleted(rows: &Rows) -> Result<(), Error> {
+    let tables = &rows.tables;
+    if rows.has_buffered_deletes.load(Relaxed) {
+        rows.drain()?;
+    }
+    let files = tables.db.live_files()?;
+    let mut options = CompactOptions::default();
+    options.set_exclusive_manual_compaction(false);
+    options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
+    for family in Family::ALL {
+        let wanted =
+            files.iter().filter(|file| file.column_family_name == family.name() && file.num_deletions > 0);
+        let spans = wanted
+            .filter_map(|file| Some(file.start_key.clone()?..[file.end_key.as_deref()?, &[0]].concat()));
+        for keys in spans.collect::<RangeSet<_>>() {
+            tables.shredder.watch();
+            tables.db.compact_range_cf_opt(tables.family(family), Some(keys.start), Some(keys.end), &options);
+        }
     }
     Ok(())
 }

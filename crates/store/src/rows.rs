@@ -14,6 +14,7 @@ mod warm;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use rocksdb::WriteBatch;
@@ -56,6 +57,8 @@ pub struct Rows {
     recent: RwLock<Recent>,
     pub tables: Tables,
     pub buffer_bytes: usize,
+    /// A row was deleted since the last drain began.
+    pub has_buffered_deletes: AtomicBool,
     spares: Spares,
 }
 
@@ -73,6 +76,7 @@ impl Rows {
             tables,
             removals: Mutex::default(),
             buffer_bytes: options.write_buffer_bytes,
+            has_buffered_deletes: AtomicBool::default(),
             spares,
         })
     }
@@ -101,6 +105,7 @@ impl Rows {
         for Writes { version, cells } in writes {
             changes.extend(cells.iter().map(|(cell, value)| (cell, *version, value.as_ref())));
         }
+        self.has_buffered_deletes.fetch_or(changes.iter().any(|(.., value)| value.is_none()), Relaxed);
         let mut logs = Family::ALL.map(|_| self.spares.take());
         for changes in changes.chunks(CHANGES_AT_ONCE) {
             let values = changes.iter().filter_map(|(.., value)| *value);
@@ -175,6 +180,7 @@ impl Rows {
         let full = {
             let (_writing, mut buffers) = (self.writing.lock(), self.buffers.write());
             let full = buffers.clone();
+            self.has_buffered_deletes.store(false, Relaxed);
             fresh.set_mark(full[0].mark());
             *buffers = [&fresh].into_iter().chain(&*full).cloned().collect();
             full

@@ -28,10 +28,14 @@ use self::pace::Pace;
 pub use self::times::Times;
 use crate::cell::{Bounds, Family};
 use crate::shredder::Shredder;
-use crate::{Error, Options, folder};
+use crate::{Error, Options, Quota, Space, bytes_under, folder};
 
 const FOLDER_PREFIX: &str = "rows-";
 pub const FOLDER: &str = "rows-v2";
+/// RocksDB fills its levels from this one up, so about nine tenths of a large store are here.
+const LAST_LEVEL: i32 = 6;
+/// What RocksDB lets one compaction below level 0 take.
+const COMPACTION_TABLES_MAX: u64 = 25;
 const MARK: &[u8] = b"mark";
 const TIMES: &[u8] = b"times";
 
@@ -44,6 +48,11 @@ pub struct Tables {
     pub shredder: Shredder,
     offered: Offered,
     pace: Arc<Pace>,
+    compaction_bytes: Mutex<u64>,
+    /// Of the last level, by all compactions at once.
+    merged_bytes_max: u64,
+    compacts: Mutex<bool>,
+    quota: Option<Quota>,
 }
 
 impl Tables {
@@ -64,8 +73,11 @@ impl Tables {
             return Err(Error::Corrupt("its manifest is missing".into()));
         }
         let (cache, expiry, pace) = (tuning::cache(options), Arc::default(), Arc::new(Pace::new()));
+        // Otherwise compaction waits until the headroom has been measured.
+        let compacts = Space::of(parent, options.quota.as_ref())?.free_bytes > bytes_under(parent);
         let cells = Family::ALL.map(|family| {
             let mut cells = tuning::cell_family(family, options, &cache);
+            cells.set_disable_auto_compactions(!compacts);
             let expiry = (family == Family::Outcomes).then(|| Arc::clone(&expiry));
             cells.set_compaction_filter_factory(Filters { pace: pace.clone(), expiry });
             ColumnFamilyDescriptor::new(family.name(), cells)
@@ -79,8 +91,20 @@ impl Tables {
         let times =
             db.get(TIMES)?.map_or_else(|| Ok(Times::default()), |stored| postcard::from_bytes(&stored));
         let times = times.map_err(|_| Error::Corrupt("the times of its outcomes are unreadable".into()))?;
-        let tables =
-            Self { db, expiry, times: times.into(), shredder: Shredder::new(rows, "sst"), offered, pace };
+        let tables = Self {
+            db,
+            expiry,
+            times: times.into(),
+            shredder: Shredder::new(rows, "sst"),
+            offered,
+            pace,
+            compaction_bytes: Mutex::default(),
+            merged_bytes_max: (options.background_threads.max(2) as u64 - 1)
+                * COMPACTION_TABLES_MAX
+                * options.table_bytes,
+            compacts: compacts.into(),
+            quota: options.quota.clone(),
+        };
         tables.set_pace();
         Ok(tables)
     }
@@ -144,12 +168,47 @@ impl Tables {
         self.db.get_approximate_sizes_cf(self.family(family), &[range])[0]
     }
 
+    /// Of the disk that they are on.
+    pub fn space(&self) -> Result<Space, Error> {
+        Ok(Space::of(self.db.path(), self.quota.as_ref())?)
+    }
+
     pub fn live_bytes(&self) -> u64 {
         self.property("rocksdb.live-sst-files-size").sum()
     }
 
+    /// About the most that compactions write before they delete anything: all that is above the last level,
+    /// and the pieces of that level into which they merge it.
+    pub fn compaction_bytes(&self) -> Result<u64, Error> {
+        let (mut known, mut upper, mut last) = (self.compaction_bytes.lock(), 0, 0);
+        for file in self.db.live_files()? {
+            *(if file.level < LAST_LEVEL { &mut upper } else { &mut last }) += file.size as u64;
+        }
+        *known = upper + last.min(self.merged_bytes_max);
+        Ok(*known)
+    }
+
+    /// The same, as of the last time that files were added. It costs nothing.
+    pub fn compaction_bytes_max(&self) -> u64 {
+        *self.compaction_bytes.lock()
+    }
+
+    /// Says whether RocksDB may begin compactions of its own.
+    pub fn allow_compaction(&self, allowed: bool) -> Result<(), Error> {
+        let mut compacts = self.compacts.lock();
+        if *compacts != allowed {
+            let option = [("disable_auto_compactions", if allowed { "false" } else { "true" })];
+            Family::ALL
+                .into_iter()
+                .try_for_each(|family| self.db.set_options_cf(self.family(family), &option))?;
+            *compacts = allowed;
+        }
+        Ok(())
+    }
+
     /// Call it when files were added.
     fn set_pace(&self) {
+        self.compaction_bytes().ok();
         let level_zero_files = self.property("rocksdb.num-files-at-level0").max().unwrap_or_default();
         self.pace.set(self.property("rocksdb.estimate-pending-compaction-bytes").sum(), level_zero_files);
     }

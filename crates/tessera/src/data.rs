@@ -59,7 +59,9 @@ pub enum Command {
         key: Bytes,
     },
     /// List keys and values in order
-    #[command(after_help = "Examples:\n  tessera scan a m\n  tessera scan --prefix acct/00000042/ --limit 20")]
+    #[command(
+        after_help = "Examples:\n  tessera scan a m\n  tessera scan --prefix acct/00000042/ --limit 20"
+    )]
     Scan(ScanArgs),
     /// Run guards and operations as one transaction
     #[command(after_help = TXN_HELP)]

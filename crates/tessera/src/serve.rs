@@ -12,7 +12,7 @@ use futures_util::future::{FusedFuture, FutureExt};
 use humantime::parse_duration;
 use tessera_access::{Budget, Role, Tls};
 use tessera_console::Host;
-use tessera_node::{Options, Resources};
+use tessera_node::{Options, Quota, Resources};
 use tessera_protocol::map::{Address, Profile};
 use tessera_protocol::{Config, Limits, Timing};
 use tessera_server::Listeners;
@@ -118,6 +118,9 @@ struct Size {
     /// Memory in which the store gathers writes for one file
     #[arg(long, env = "TESSERA_WRITE_BUFFER", value_name = "BYTES")]
     write_buffer: Option<ByteSize>,
+    /// The most that the data folder may take, on a disk that it shares [default: all of the disk]
+    #[arg(long, env = "TESSERA_DISK_QUOTA", value_name = "BYTES")]
+    disk_quota: Option<ByteSize>,
     /// Requests to work on at once, or twice as many if some have stalled; further ones get RESOURCE_EXHAUSTED
     #[arg(long, env = "TESSERA_REQUESTS_MAX", value_name = "REQUESTS")]
     requests_max: Option<NonZeroUsize>,
@@ -189,7 +192,9 @@ pub async fn run(args: Args) -> Result<()> {
     if size.small {
         rustix::thread::disable_transparent_huge_pages(true).ok();
     }
-    let (resources, limits) = size.budget();
+    let (mut resources, limits) = size.budget();
+    let quota = size.disk_quota.map(|quota| Quota { folder: data_dir.clone(), bytes: quota.as_u64() });
+    resources.store.quota = quota.clone();
     let config = Config { profile: profile.clone(), seeds: join, timing: pace.timing(), limits };
     let (node, running) = tessera_node::start(Options {
         data_dir: data_dir.clone(),
@@ -201,8 +206,14 @@ pub async fn run(args: Args) -> Result<()> {
     tracing::info!(name = profile.name, clients = %client.local, peers = %peer.local, http = %http.local, "listening");
 
     let closing = CancellationToken::new();
-    let pages =
-        tessera_console::pages(Host { node: node.clone(), profile: profile.clone(), data_dir, tls, callers });
+    let pages = tessera_console::pages(Host {
+        node: node.clone(),
+        profile: profile.clone(),
+        data_dir,
+        quota,
+        tls,
+        callers,
+    });
     let services =
         tokio::spawn(tessera_server::serve(node.clone(), profile, listeners, pages, closing.clone()));
     let (mut services, mut ended) = (services.fuse(), pin!(running.wait()));

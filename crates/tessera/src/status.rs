@@ -72,6 +72,9 @@ struct NodeStatus {
     health: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     resident_bytes: Option<u64>,
+    /// Of its disk, unless that is ample.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    headroom: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -173,7 +176,19 @@ impl NodeStatus {
                 None => "silent",
             }),
             resident_bytes: report.flatten().map(|report| report.resident_bytes),
+            headroom: report.flatten().map(|report| report.headroom.clone()).filter(|level| level != "ample"),
         }
+    }
+
+    fn disk_warning(&self) -> Option<String> {
+        let consequence = match self.headroom.as_deref()? {
+            "low" => {
+                "nearly full, so its ranges take only reads and deletes; delete rows, free or grow it, or drain the node"
+            }
+            "critical" => "nearly full, so its ranges take only reads; free or grow it, or drain the node",
+            _ => "full, so it waits for room and its ranges carry on without it; free or grow it",
+        };
+        Some(format!("the disk of {} is {consequence}", self.name))
     }
 }
 
@@ -241,6 +256,10 @@ impl Status {
             table("node", "NODE\tZONE\tADDRESS\tSTATE\tHEALTH\tRANGES\tDATA\tMEMORY", nodes, all),
             table("range", "RANGE\tFIRST KEY\tREPLICAS", ranges, all),
         ];
+        let warnings: Vec<_> = self.nodes.iter().filter_map(NodeStatus::disk_warning).collect();
+        if !warnings.is_empty() {
+            sections.push(format!("DISKS\n{}", warnings.join("\n")));
+        }
         let moves: Vec<_> = self.moves.iter().map(Progress::to_string).chain(self.held_up.clone()).collect();
         if !moves.is_empty() {
             sections.push(format!("MOVES\n{}", moves.join("\n")));

@@ -172,7 +172,8 @@ impl Replica {
         let Some(copy) = self.taking.get(id) else { return false };
         copy.staging -= 1;
         let size = copy.bytes_expected.max(copy.bytes);
-        let needed = size - copy.bytes + size / SLACK_PARTS + 1;
+        // The system range is small enough for the reserve, and a drain cannot end without it.
+        let needed = if self.range.is_system() { 0 } else { size - copy.bytes + size / SLACK_PARTS + 1 };
         self.taking.shortage = (needed > room_bytes).then(|| needed - room_bytes);
         if self.taking.shortage.is_some() {
             context.count(Event::NoRoomForCopy);

@@ -1,7 +1,7 @@
 //! What a node says about itself, put into words and names that an operator knows.
 
 use tessera_api::{name_of, pb};
-use tessera_node::Traffic;
+use tessera_node::Handle;
 use tessera_protocol::map::Map;
 use tessera_protocol::report::{Condition, Obstacle, RangeReport, Report, Stuck, Wait};
 use tessera_protocol::{NodeId, RangeId};
@@ -12,7 +12,8 @@ use crate::process;
 pub struct Names(pub Option<Map>);
 
 impl Names {
-    pub fn report(&self, name: &str, report: &Report, traffic: &Traffic) -> pb::ReportResponse {
+    pub fn report(&self, name: &str, report: &Report, node: &Handle) -> pb::ReportResponse {
+        let traffic = node.traffic();
         let counters = report.counters.iter().map(|(event, count)| (<&str>::from(event).into(), count));
         let quiet = report.quiet.iter().map(|(peer, quiet)| pb::QuietPeer {
             name: self.node(*peer),
@@ -33,6 +34,7 @@ impl Names {
             quiet: quiet.collect(),
             ranges: report.ranges.iter().map(|range| self.range(range)).collect(),
             answers: traffic.answers().map(|(kind, count)| (<&str>::from(kind).into(), count)).collect(),
+            headroom: <&str>::from(node.headroom()).into(),
             latencies: traffic.latencies().collect(),
         }
     }

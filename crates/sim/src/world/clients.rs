@@ -211,6 +211,7 @@ fn name(reply: &Reply) -> &'static str {
         Err(Failure::Aborted) => "aborted",
         Err(Failure::Unreachable(_)) => "unreachable",
         Err(Failure::Overloaded) => "overloaded",
+        Err(Failure::DiskFull(_)) => "disk-full",
         Err(Failure::NotServing) => "not-serving",
         Err(Failure::Unknown) => "unknown",
     }

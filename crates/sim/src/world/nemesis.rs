@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use strum::IntoEnumIterator;
+use tessera_protocol::disk::Headroom;
 use tessera_protocol::report::Event;
 
 use super::censor::Censor;
@@ -98,7 +99,9 @@ impl World {
                     Fault,
                     "disk is slow: {slow}, and nearly full: {full}, until {until:.3?}"
                 );
+                let levels = [Headroom::Exhausted, Headroom::Critical, Headroom::Low, Headroom::Ample];
                 let machine = &mut self.machines[victim];
+                machine.crammed_to = self.rng.one_of(&levels);
                 machine.slow_until = if slow { until } else { machine.slow_until };
                 machine.crammed_until = if full { until } else { machine.crammed_until };
             }

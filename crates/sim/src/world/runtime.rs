@@ -123,7 +123,9 @@ impl World {
         let inputs = std::mem::take(&mut self.process(id).inbox);
         let idle = inputs.is_empty();
         let mut former_maps = vec![];
+        let headroom = self.machines[id].headroom(self.now);
         self.process(id).node.set_time(now);
+        self.process(id).node.set_headroom(headroom);
         for input in inputs {
             self.feed(id, input)?;
             former_maps.extend(self.watch_map(id)?);

@@ -7,6 +7,7 @@ mod disks;
 mod exactness;
 mod expiry;
 mod feeding;
+mod full_disks;
 mod halves;
 mod holes;
 mod hub;

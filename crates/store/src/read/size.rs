@@ -4,9 +4,9 @@ use tessera_protocol::disk::{Size, Survey};
 use tessera_protocol::{Key, Span};
 
 use super::Walk;
+use crate::Error;
 use crate::cell::{Bounds, Family};
 use crate::rows::Rows;
-use crate::{Error, folder};
 
 /// Estimates are coarse and include overwritten rows, so a span is counted row by row up to this size.
 const COUNTED_BYTES_MAX: u64 = 64 << 10;
@@ -20,7 +20,7 @@ pub fn survey(rows: &Rows, spans: Vec<Span>, halve_above: u64) -> Result<Survey,
         Ok(Size { span, bytes, middle })
     };
     let sizes = spans.into_iter().map(size).collect::<Result<_, Error>>()?;
-    Ok(Survey { sizes, free_percent: folder::free_percent(rows.tables.db.path())? })
+    Ok(Survey { sizes, free_percent: rows.tables.space()?.free_percent() })
 }
 
 /// The shortest key that has two to three fifths of the span's bytes below it. Being short, it keeps

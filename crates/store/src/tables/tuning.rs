@@ -64,6 +64,7 @@ pub fn cell_family(family: Family, options: &Options, cache: &Cache) -> rocksdb:
     // Each installed copy adds files that few reads touch, and a compaction costs far more than a filter.
     cells.set_level_zero_file_num_compaction_trigger(24);
     cells.add_compact_on_deletion_collector_factory(DELETED_RUN, DELETED_RUN / 8 * 7, 0.0);
+    cells.set_target_file_size_base(options.table_bytes);
     // Level 1 is about as large as what level 0 brings it.
     let level_buffers = match family {
         Family::Short => 4,

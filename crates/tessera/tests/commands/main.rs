@@ -11,6 +11,7 @@ mod client;
 mod data;
 mod disks;
 mod folders;
+mod full_disks;
 mod harness;
 mod impostors;
 mod lifecycle;

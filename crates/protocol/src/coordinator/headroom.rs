@@ -1,0 +1,36 @@
+//! Refusing what a replica's disk has no room for.
+//!
+//! A replica cannot protect its disk by withholding its vote, since it would be outvoted and must apply
+//! whatever commits. So every letter says how much headroom its sender has, and a coordinator begins no
+//! attempt that any voter lacks the room for. A voter that is down has no say.
+
+use crate::attempt::Share;
+use crate::context::Context;
+use crate::disk::Headroom;
+use crate::map::Range;
+use crate::{NodeId, Operation};
+
+/// A voter whose disk is too full for the share. It is asked again, so that the refusals end by themselves.
+pub(super) fn full_voter(context: &mut Context, range: &Range, share: &Share) -> Option<NodeId> {
+    let headroom = |node| match context.links.get(&node) {
+        _ if node == context.me => context.headroom,
+        link => link.map_or(Headroom::Ample, |link| link.headroom),
+    };
+    let is_full = |&node: &NodeId| {
+        headroom(node) < Headroom::Ample && headroom(node) < needed(share) && !context.is_down(node)
+    };
+    // Drains and repairs, which end the trouble, depend on the system range.
+    let full = range.current[0].voters().into_iter().find(is_full).filter(|_| !range.is_system())?;
+    context.suspect(full);
+    Some(full)
+}
+
+fn needed(share: &Share) -> Headroom {
+    let grows = |operation: &Operation| operation.writes() && !matches!(operation, Operation::Delete(_));
+    if share.operations.iter().any(|(_, operation)| grows(operation)) {
+        return Headroom::Ample;
+    }
+    let mut writes = false;
+    share.for_each_access(|_, access| writes |= access.writes);
+    if writes { Headroom::Low } else { Headroom::Exhausted }
+}

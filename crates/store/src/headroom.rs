@@ -1,0 +1,72 @@
+//! How much of its disk a node may still fill.
+//!
+//! Not all that is free is *spare*. The rows in the buffers have yet to be written, and a compaction
+//! writes all its rows again before it deletes any. Of what is spare, a reserve is kept for the writes that are
+//! already on their way, for the journal, and for the deletes that make room.
+
+use std::io;
+use std::path::Path;
+
+use tessera_protocol::disk::Headroom;
+
+use crate::rows::Rows;
+use crate::{Error, Options, Space, Store, bytes_under};
+
+/// With less than one part in so many of the reserve, the headroom is critical.
+const CRITICAL_PARTS: u64 = 4;
+const EXHAUSTED_PARTS: u64 = 16;
+/// Growth resumes only with one part in this many beyond the reserve, so that it does not stop again at once.
+const RESUME_PARTS: u64 = 8;
+
+pub struct Measurement {
+    pub headroom: Headroom,
+    /// How much may be written before growth has to stop.
+    pub margin_bytes: u64,
+}
+
+impl Options {
+    /// Whether the disk of this folder is too full to work on at all.
+    pub fn is_exhausted(&self, folder: &Path) -> io::Result<bool> {
+        Ok(Space::of(folder, self.quota.as_ref())?.free_bytes < self.reserve_bytes / EXHAUSTED_PARTS)
+    }
+}
+
+impl Store {
+    /// Call it again before the margin can be used up. While it is short, the store frees what it can.
+    pub fn measure_headroom(&self) -> Result<Measurement, Error> {
+        let reserve = self.options.reserve_bytes;
+        let mut headroom = self.headroom.lock();
+        let ample = if *headroom == Headroom::Ample { reserve } else { reserve + reserve / RESUME_PARTS };
+        let spare = spare_bytes(&self.rows, ample)?;
+        *headroom = match spare {
+            _ if self.options.is_exhausted(self.rows.tables.db.path())? => Headroom::Exhausted,
+            _ if spare < reserve / CRITICAL_PARTS => Headroom::Critical,
+            _ if spare < ample => Headroom::Low,
+            _ => Headroom::Ample,
+        };
+        // A compaction that filled the disk would stop the journal. If this fails, the next call tries again.
+        self.rows.tables.allow_compaction(spare > 0).ok();
+        self.reclaimer.set_short(*headroom < Headroom::Ample);
+        Ok(Measurement { headroom: *headroom, margin_bytes: spare.saturating_sub(ample) })
+    }
+
+    /// What a copy may take without stopping the writes of the node's other ranges.
+    pub(crate) fn room_for_copies(&self) -> Result<u64, Error> {
+        let reserve = self.options.reserve_bytes;
+        Ok(spare_bytes(&self.rows, reserve)?.saturating_sub(reserve))
+    }
+}
+
+/// Above `enough` it may be too little, because the exact figure takes a look at every file.
+pub fn spare_bytes(rows: &Rows, enough: u64) -> Result<u64, Error> {
+    let tables = &rows.tables;
+    let buffered: u64 = rows.buffers().iter().map(|buffer| buffer.bytes() as u64).sum();
+    let at_least = tables.space()?.free_bytes.saturating_sub(buffered + tables.compaction_bytes_max());
+    if at_least >= enough {
+        return Ok(at_least);
+    }
+    // What a flush or a compaction has written so far is part of what is set aside for it.
+    let unfinished = bytes_under(tables.db.path()).saturating_sub(tables.live_bytes());
+    let set_aside = (buffered + tables.compaction_bytes()?).saturating_sub(unfinished);
+    Ok(tables.space()?.free_bytes.saturating_sub(set_aside))
+}

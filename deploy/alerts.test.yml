@@ -153,6 +153,25 @@ tests:
           - exp_labels: {job: tessera, instance: n1, severity: ticket}
             exp_annotations: {summary: "The core thread of n1 is 90% busy"}
 
+  - name: one clock is wrong, in a cluster that was off for a day
+    interval: 1m
+    input_series:
+      - {series: 'tessera_clock_offset_seconds{job="tessera", instance="n1"}', values: -30x20}
+      - {series: 'tessera_clock_offset_seconds{job="tessera", instance="n2"}', values: 0x20}
+      - {series: 'tessera_expiry_lag_seconds{job="tessera", instance="n2"}', values: 86400x20}
+    alert_rule_test:
+      - {alertname: TesseraClockWrong, eval_time: 5m}
+      - alertname: TesseraClockWrong
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: tessera, instance: n1, severity: ticket}
+            exp_annotations: {summary: "The clock of n1 differs from the cluster's"}
+      - alertname: TesseraExpiryLagging
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: tessera, severity: ticket}
+            exp_annotations: {summary: "Outcomes are kept over six hours longer than the retention time"}
+
   - name: a certificate runs out
     interval: 1m
     input_series:

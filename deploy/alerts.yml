@@ -100,6 +100,20 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The core thread of {{ $labels.instance }} is {{ $value | humanizePercentage }} busy"
+      - alert: TesseraClockWrong
+        expr: abs(tessera_clock_offset_seconds) > 2
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from the cluster's"
+
+      - alert: TesseraExpiryLagging
+        expr: min by (job) (tessera_expiry_lag_seconds) > 6 * 3600
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Outcomes are kept over six hours longer than the retention time"
+
       - alert: TesseraCertificateExpiring
         expr: tessera_certificate_expiry_timestamp_seconds - time() < 14 * 24 * 3600
         labels: {severity: ticket}

@@ -171,3 +171,9 @@ Giving up disks, and old ones. Scripts are in `majorities.rs` and `old_disks.rs`
   Guarded by `scans_that_others_have_answered_do_not_pile_up_on_a_slow_replica`.
 - Clients could fill the disks until the nodes ended, and a node could not start on a full one. Found by an outside check. Guarded by `full_disks.rs`, in the
   schedules and in the tests of the commands.
+
+In clocks. Scripts are in `crates/sim/tests/schedules/clocks.rs`.
+
+- Four nodes of twelve, on one machine, ran 48 hours ahead for three seconds, and every write was refused from then on. They outvoted the few other peers that
+  they had heard, and ids expired by timestamps, which never come down. Found by an outside check. Guarded by
+  `a_zone_whose_clocks_jump_together_has_one_vote_on_the_time` and `a_jump_of_all_clocks_expires_nothing_whichever_way_it_goes`.

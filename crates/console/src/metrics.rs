@@ -11,10 +11,11 @@ use axum::response::IntoResponse;
 use strum::IntoEnumIterator;
 use tessera_api::name_of;
 use tessera_node::{LATENCY_BOUNDS_US, Meters, Space, Traffic, bytes_under};
+use tessera_protocol::Timestamp;
 use tessera_protocol::disk::Headroom;
 use tessera_protocol::map::{Health, Map, Member, Standing, Step};
 use tessera_protocol::placement::outage;
-use tessera_protocol::report::{Condition, Report, Stuck};
+use tessera_protocol::report::{ClockReport, Condition, Report, Stuck};
 use tessera_server::process;
 
 use crate::Host;
@@ -49,6 +50,7 @@ fn render(host: &Host, report: &Report, stuck: &[Stuck]) -> String {
     let map = host.node.map().borrow().clone();
     if let Some(map) = map {
         cluster(&mut out, &map, report);
+        time(&mut out, &map, report.clock);
     }
     connections(&mut out, host);
     runtime(&mut out, host.node.meters());
@@ -116,6 +118,25 @@ fn protocol(out: &mut Exposition, report: &Report, stuck: &[Stuck]) {
         .value(stuck.len());
     out.gauge("tessera_stuck_attempt_age_seconds", "The age of the oldest of them.")
         .value(stuck.iter().map(|attempt| attempt.age).max().unwrap_or_default().as_secs_f64());
+}
+
+fn time(out: &mut Exposition, map: &Map, clock: Option<ClockReport>) {
+    out.gauge("tessera_clock_compared", "Whether the node has heard a clock of another zone or host.")
+        .value(u8::from(clock.is_some()));
+    let Some(ClockReport { own, median, timestamps }) = clock else { return };
+    let seconds = |from: Timestamp, to: Timestamp| (i128::from(to.0) - i128::from(from.0)) as f64 / 1e9;
+    out.gauge("tessera_clock_offset_seconds", "How far this node's clock is ahead of the cluster's.")
+        .value(seconds(median, own));
+    out.gauge(
+        "tessera_timestamp_lead_seconds",
+        "How far this node's timestamps are ahead of the cluster's clock.",
+    )
+    .value(seconds(median, timestamps));
+    out.gauge(
+        "tessera_expiry_lag_seconds",
+        "How much longer than the retention time outcomes are being kept.",
+    )
+    .value(seconds(map.horizon() + map.settings().retention, median));
 }
 
 fn cluster(out: &mut Exposition, map: &Map, report: &Report) {

@@ -3,62 +3,126 @@
 //! Time affects speed and retention, never order. Each clock is kept as its offset from this
 //! process's monotonic clock, so a sample stays good however old it is, and a node whose own wall
 //! clock jumps can carry on with its peers'.
+//!
+//! A timestamp that has been voted for binds all later ones, so a wild one must never be issued.
+//! Each failure domain therefore has one vote on the time, however many nodes it has. A node that has
+//! heard from no other domain believes no clock, and goes by the timestamps that it has observed.
 
+mod domains;
+
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use smallvec::SmallVec;
 
+use self::domains::{Domain, Unit};
+use crate::map::{Map, Nodes};
+use crate::report::ClockReport;
 use crate::{Instant, NodeId, Now, Timestamp};
 
 /// A clock this near the median is believed. Samples are late by their time on the way.
 const TOLERANCE: Duration = Duration::from_secs(2);
-const SAMPLES_MAX: usize = 6;
+/// The domains that have a vote, and the clocks that make up each one's, this node's own included.
+const DOMAINS_MAX: usize = 7;
+const CLOCKS_MAX: usize = 3;
+/// Timestamps that are ahead of the clocks lose this part of the time that passes, until they are not.
+const SLEW_PARTS: Offset = 8;
 
 type Offset = i128;
+type Samples = SmallVec<[(NodeId, Offset); CLOCKS_MAX]>;
 
 pub(crate) struct Clock {
     now: Now,
-    samples: SmallVec<[(NodeId, Offset); SAMPLES_MAX]>,
-    believed: Offset,
+    unit: Unit,
+    /// This node's own domain, and then the others in the order in which they were heard.
+    domains: Vec<(Domain, Samples)>,
+    /// The median of the domains' votes, once there are two.
+    median: Option<Offset>,
     /// The least offset at which no timestamp that was observed lies in the future.
     observed: Offset,
     issued: Timestamp,
 }
 
 impl Clock {
-    pub fn new(now: Now) -> Self {
-        let samples = SmallVec::new();
-        let mut clock = Self { now, samples, believed: 0, observed: Offset::MIN, issued: Timestamp(0) };
-        clock.set(now);
+    pub fn new(now: Now, map: &Map, me: NodeId) -> Self {
+        let (domains, issued) = (Vec::new(), Timestamp(0));
+        let mut clock = Self { now, unit: Unit::Node, domains, median: None, observed: Offset::MIN, issued };
+        clock.regroup(map, me);
+        clock.observe(map.vouched_time());
         clock
     }
 
-    pub fn set(&mut self, now: Now) {
-        self.now = now;
-        let own = self.offset(now.wall);
-        let mut offsets: SmallVec<[Offset; SAMPLES_MAX + 1]> = self.offsets().collect();
-        offsets.sort_unstable();
-        // Of two, the lower: a slow clock is set right by refusals, but a fast one drags all along.
-        let median = offsets[(offsets.len() - 1) / 2];
-        self.believed = if own.abs_diff(median) <= TOLERANCE.as_nanos() { own } else { median };
+    /// Sorts the samples into domains again, because the members have changed.
+    pub fn regroup(&mut self, map: &Map, me: NodeId) {
+        self.unit = Unit::of(map);
+        let own = self.unit.domain(&map.member(me).expect("a member is in its map").profile);
+        let former = std::mem::replace(&mut self.domains, vec![(own, Samples::new())]);
+        for (node, offset) in former.into_iter().flat_map(|(_, samples)| samples) {
+            self.admit(map, node, offset);
+        }
+        self.count_votes();
     }
 
-    pub fn sample(&mut self, node: NodeId, wall: Timestamp) {
+    pub fn set(&mut self, now: Now) {
+        let passed = Offset::from(now.monotonic.0.saturating_sub(self.now.monotonic.0));
+        self.now = now;
+        self.count_votes();
+        if self.believed().is_some_and(|believed| self.at(self.observed) > believed + TOLERANCE) {
+            self.observed -= passed / SLEW_PARTS;
+        }
+    }
+
+    pub fn sample(&mut self, map: &Map, node: NodeId, wall: Timestamp) {
         let offset = self.offset(wall);
-        if let Some(sample) = self.samples.iter_mut().find(|(other, _)| *other == node) {
+        let mut samples = self.domains.iter_mut().flat_map(|(_, samples)| samples);
+        if let Some(sample) = samples.find(|(other, _)| *other == node) {
             sample.1 = offset;
-            return;
+        } else {
+            self.admit(map, node, offset);
+            self.count_votes();
         }
-        if self.samples.len() == SAMPLES_MAX {
-            self.samples.remove(0);
+    }
+
+    /// A new sample displaces the oldest of its own domain, and a new domain the oldest other one.
+    fn admit(&mut self, map: &Map, node: NodeId, offset: Offset) {
+        let Some(member) = map.member(node).filter(|_| map.is_present(node)) else { return };
+        let domain = self.unit.domain(&member.profile);
+        let index = self.domains.iter().position(|(other, _)| *other == domain).unwrap_or_else(|| {
+            if self.domains.len() == DOMAINS_MAX {
+                self.domains.remove(1);
+            }
+            self.domains.push((domain, Samples::new()));
+            self.domains.len() - 1
+        });
+        let samples = &mut self.domains[index].1;
+        if samples.len() + usize::from(index == 0) == CLOCKS_MAX {
+            samples.remove(0);
         }
-        self.samples.push((node, offset));
-        self.set(self.now);
+        samples.push((node, offset));
+    }
+
+    fn count_votes(&mut self) {
+        let mut own = Some(self.offset(self.now.wall));
+        let vote = |(_, samples): &(Domain, Samples)| {
+            median(samples.iter().map(|(_, offset)| *offset).chain(own.take()))
+        };
+        self.median = (self.domains.len() > 1).then(|| median(self.domains.iter().map(vote)));
     }
 
     /// Whether it has been compared with any other clock.
     pub fn is_checked(&self) -> bool {
-        !self.samples.is_empty()
+        self.samples().next().is_some()
+    }
+
+    /// The peers whose samples differ from this node's clock. Those are worth taking again, or one
+    /// from a jump that is long over might side with the next domain that goes wrong.
+    pub fn dissenters(&self) -> Nodes {
+        let own = self.offset(self.now.wall);
+        let samples = self.domains.iter().flat_map(|(_, samples)| samples);
+        samples
+            .filter(|(_, offset)| own.abs_diff(*offset) > TOLERANCE.as_nanos())
+            .map(|(node, _)| *node)
+            .collect()
     }
 
     pub fn monotonic(&self) -> Instant {
@@ -69,13 +133,21 @@ impl Clock {
         self.now.wall
     }
 
+    /// What the wall clocks say. Unlike [`Clock::time`], it comes back when they are set right.
+    pub fn believed(&self) -> Option<Timestamp> {
+        let own = self.offset(self.now.wall);
+        self.median
+            .map(|median| self.at(if own.abs_diff(median) <= TOLERANCE.as_nanos() { own } else { median }))
+    }
+
+    /// The time for timestamps.
     pub fn time(&self) -> Timestamp {
-        self.at(self.believed.max(self.observed))
+        self.at(self.observed).max(self.believed().unwrap_or_default())
     }
 
     /// The time by the fastest clock known.
     pub fn latest(&self) -> Timestamp {
-        self.at(self.offsets().fold(self.observed, Offset::max))
+        self.at(self.samples().fold(self.observed, Offset::max)).max(self.now.wall)
     }
 
     pub fn observe(&mut self, time: Timestamp) {
@@ -88,8 +160,12 @@ impl Clock {
         self.issued
     }
 
-    fn offsets(&self) -> impl Iterator<Item = Offset> {
-        self.samples.iter().map(|(_, offset)| *offset).chain([self.offset(self.now.wall)])
+    pub fn report(&self) -> Option<ClockReport> {
+        Some(ClockReport { own: self.now.wall, median: self.at(self.median?), timestamps: self.time() })
+    }
+
+    fn samples(&self) -> impl Iterator<Item = Offset> {
+        self.domains.iter().flat_map(|(_, samples)| samples).map(|(_, offset)| *offset)
     }
 
     fn offset(&self, time: Timestamp) -> Offset {
@@ -99,4 +175,20 @@ impl Clock {
     fn at(&self, offset: Offset) -> Timestamp {
         Timestamp((offset + Offset::from(self.now.monotonic.0)).clamp(0, i64::MAX.into()) as u64)
     }
+}
+
+/// The time by the clocks of all the members, which come in the order of their ids.
+pub(crate) fn agreed_time(map: &Map, clocks: impl IntoIterator<Item = Timestamp>) -> Timestamp {
+    let (unit, mut domains) = (Unit::of(map), BTreeMap::<_, Vec<_>>::new());
+    for (member, clock) in map.members().zip(clocks) {
+        domains.entry(unit.domain(&member.profile)).or_default().push(clock);
+    }
+    median(domains.into_values().map(median))
+}
+
+/// Of two, the lower: a slow clock is set right by refusals, but a fast one drags all along.
+fn median<T: Ord + Copy>(values: impl IntoIterator<Item = T>) -> T {
+    let mut values: SmallVec<[T; DOMAINS_MAX]> = values.into_iter().collect();
+    values.sort_unstable();
+    values[(values.len() - 1) / 2]
 }

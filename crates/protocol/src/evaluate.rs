@@ -5,8 +5,6 @@
 
 mod workspace;
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -14,8 +12,8 @@ use self::workspace::Workspace;
 use crate::attempt::{Bar, Claim, Cost, Intent, Part, Ruling, Share};
 use crate::disk::ScanRead;
 use crate::{
-    ANSWER_BYTES_MAX, Cell, Key, Operation, OperationResult, Outcome, READ_BYTES_MAX, RequestId, Row, Test,
-    Timestamp, Value, Verdict, Version,
+    ANSWER_BYTES_MAX, Cell, Key, Operation, OperationResult, Outcome, READ_BYTES_MAX, Row, Test, Value,
+    Verdict, Version,
 };
 
 /// The bytes of an answer that entries may take. The rest frames the outcome and 1,000 results.
@@ -36,17 +34,8 @@ struct OutcomeRow {
     outcome: Outcome,
 }
 
-/// Whether an outcome row, or the age of its id at `at`, stands in the way of an intent.
-pub(crate) fn bar(
-    id: &RequestId,
-    intent: Intent,
-    row: Option<&Row>,
-    at: Timestamp,
-    retention: Duration,
-) -> Option<Bar> {
-    if id.uuid.time() < at - retention {
-        return Some(Bar::Expired);
-    }
+/// Whether an outcome row stands in the way of an intent.
+pub(crate) fn bar(intent: Intent, row: Option<&Row>) -> Option<Bar> {
     let row: OutcomeRow = postcard::from_bytes(&row?.value).expect("an outcome row holds an outcome");
     Some(match (intent, row.digest) {
         (Intent::Run(ours), Some(theirs)) if ours != theirs => Bar::Reused,
@@ -87,13 +76,12 @@ impl Evaluation {
     pub fn new(
         share: &Share,
         version: Version,
-        retention: Duration,
         inputs: &impl Inputs,
         mut findings: Option<&mut Findings>,
     ) -> Self {
         let (mut part, mut uses) = (Part::default(), inputs.uses().iter().copied());
-        if let Some((Claim { id, intent }, cell)) = share.claim.as_ref().zip(uses.clone().next_back()) {
-            part.bar = bar(id, *intent, inputs.row(cell), version.at, retention);
+        if let Some((Claim { intent, .. }, cell)) = share.claim.as_ref().zip(uses.clone().next_back()) {
+            part.bar = bar(*intent, inputs.row(cell));
         }
         let (mut cells, mut tally) = (Workspace::new(inputs, version), Tally::default());
         for ((index, guard), cell) in share.guards.iter().zip(&mut uses) {

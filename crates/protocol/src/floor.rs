@@ -5,9 +5,28 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::attempt::ShareId;
+use crate::attempt::{Share, ShareId};
 use crate::map::Range;
 use crate::{AttemptId, GenerationId, Timestamp};
+
+/// A replica's promise to cast no more votes in one generation, for two kinds of attempt.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fence {
+    /// For those that began before this.
+    pub bound: Timestamp,
+    /// For those that claim a request id from before this (R8).
+    pub horizon: Timestamp,
+}
+
+impl Fence {
+    pub(crate) fn shuts_out(self, share: &Share) -> bool {
+        share.id.attempt.time < self.bound || share.claim_time().is_some_and(|time| time < self.horizon)
+    }
+
+    pub(crate) fn join(self, other: Fence) -> Fence {
+        Fence { bound: self.bound.max(other.bound), horizon: self.horizon.max(other.horizon) }
+    }
+}
 
 /// Covers the attempts that began before `bound`, less the exceptions.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

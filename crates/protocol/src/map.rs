@@ -7,6 +7,7 @@ mod autopilot;
 mod census;
 mod change;
 mod flat;
+mod horizon;
 mod index;
 mod member;
 mod range;
@@ -26,7 +27,7 @@ pub use self::member::{Address, Candidate, Labels, Member, Profile, Standing};
 pub use self::range::{Generation, Move, Nodes, Range, Reason, Step};
 pub(crate) use self::range::{majority, replace, union};
 pub use self::settings::{Settings, SettingsChange};
-use crate::{ClusterId, Epoch, GenerationId, Key, NodeId, RangeId, Span, digest};
+use crate::{ClusterId, Epoch, GenerationId, Key, NodeId, RangeId, Span, Timestamp, digest};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(try_from = "Flat", into = "Flat")]
@@ -54,6 +55,7 @@ struct Header {
     /// The hash of the map before.
     parent: u64,
     settings: Settings,
+    horizon: Timestamp,
     /// How many members have been forgotten.
     removals: u64,
     rezoned: Option<Epoch>,
@@ -105,7 +107,7 @@ impl Delta {
 
 impl Map {
     /// Epoch 1. `layout` gives each range's span and replicas, and must cover [`Span::data`] and
-    /// [`Span::system`]. The candidates become nodes 1, 2 and so on.
+    /// [`Span::system`]. The candidates become nodes 1, 2 and so on. No id expires unless it is [`Map::dated`].
     pub fn found(
         cluster: ClusterId,
         settings: Settings,
@@ -117,6 +119,7 @@ impl Map {
             epoch: Epoch(1),
             parent: 0,
             settings,
+            horizon: Timestamp(0),
             removals: 0,
             rezoned: None,
             last_node: NodeId(founders.len() as u32),

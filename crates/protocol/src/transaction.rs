@@ -157,7 +157,7 @@ pub enum Failure {
 pub type Reply = Result<Answer, Failure>;
 
 impl Request {
-    pub(crate) fn id(&self) -> Option<&RequestId> {
+    pub fn id(&self) -> Option<&RequestId> {
         match self {
             Self::Transact(transaction) => transaction.id.as_ref(),
             Self::Close(id) | Self::Peek(id) => Some(id),

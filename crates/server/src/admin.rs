@@ -82,6 +82,7 @@ impl pb::admin_server::Admin for AdminService {
             place: Some(place),
             serving: self.node.report().await.serving,
             version: env!("CARGO_PKG_VERSION").into(),
+            clock: std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64,
         }))
     }
 

@@ -13,6 +13,7 @@ use tessera_protocol::map::{Autopilot, Nodes, Settings, Usage};
 use tessera_protocol::{Key, Limits, NodeId, Span, Timing};
 
 use crate::dice::Dice;
+use crate::id::MachineId;
 use crate::time::{ms, us};
 
 /// Everything that a seed may do to a cluster, well-meant changes included.
@@ -43,6 +44,9 @@ pub enum Fault {
     /// A disk is slow, or has no room for copies, or both.
     SlowDisk,
     ClockJump,
+    /// The clocks of the first machine's zone jump together.
+    ZoneClockJump,
+    AllClocksJump,
     Crash,
     CrashMany,
     CrashAll,
@@ -131,7 +135,7 @@ pub struct Plan {
     pub lull: Duration,
     /// With their weights.
     pub faults: Vec<(Fault, u32)>,
-    /// Only the first machine's clock ever jumps.
+    /// Only the first machine's clock ever jumps alone.
     pub one_wild_clock: bool,
 }
 
@@ -153,6 +157,8 @@ impl Plan {
                 (Fault::Ordeal, share),
                 (Fault::Absence, 30),
                 (Fault::BadBlock, share),
+                (Fault::ZoneClockJump, share),
+                (Fault::AllClocksJump, share / 2),
             ],
         );
         let is_extra = |fault| fault == Fault::Leisure || extras.iter().any(|&(extra, _)| extra == fault);
@@ -280,9 +286,8 @@ impl Plan {
         self.faults.iter().any(|&(fault, _)| fault == wanted)
     }
 
-    /// Whether ids may rightly be refused as expired.
-    pub(crate) fn ids_may_expire(&self) -> bool {
-        self.has(Fault::ShortRetention) || (self.has(Fault::ClockJump) && !self.one_wild_clock)
+    pub(crate) fn zone(&self, machine: MachineId) -> usize {
+        machine.0 as usize % self.zones
     }
 }
 

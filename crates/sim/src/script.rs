@@ -304,7 +304,7 @@ impl Script {
 
     /// Sets the wall clock this far ahead of the true time.
     pub fn set_clock(&mut self, machine: u32, ahead_ms: i64) {
-        self.world.machines[MachineId(machine)].jump = ahead_ms * 1_000_000;
+        self.world.set_clock(MachineId(machine), ahead_ms * 1_000_000);
     }
 
     /// The newest map that any node has.

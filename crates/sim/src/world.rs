@@ -6,13 +6,14 @@
 //! |---|---|
 //! | `runtime`, `lanes`, `links` | processes, disks and the network at work |
 //! | `clients`, `operator`, `comparisons` | who uses the cluster |
-//! | `nemesis`, `censor`, `damage`, `ordeal`, `absence` | who harms it |
+//! | `nemesis`, `censor`, `clocks`, `damage`, `ordeal`, `absence` | who harms it |
 //! | `monitor`, `votes`, `settle` | what must hold at each step, and at the end |
 //! | `portrait` | how it all stands, for whoever looks into a failure |
 
 mod absence;
 mod censor;
 mod clients;
+mod clocks;
 mod comparisons;
 mod damage;
 mod lanes;
@@ -146,7 +147,8 @@ impl World {
         self.run_until(self.plan.hop)?;
         let candidates = self.running().filter_map(|(_, process)| process.node.candidate()).collect();
         let (cluster, plan) = (ClusterId(self.rng.u64(..)), &self.plan);
-        let map = Map::found(cluster, plan.settings.clone(), candidates, plan.layout.clone());
+        let clocks = founders.iter().map(|&id| self.machines[id].clocks(self.now, self.now).wall);
+        let map = Map::found(cluster, plan.settings.clone(), candidates, plan.layout.clone()).dated(clocks);
         let first = self.rng.one_of(&founders);
         self.give(first, Input::Found(Box::new(map)));
         self.wait(ms(20_000), |world| {

@@ -56,10 +56,11 @@ impl Founding {
     pub async fn found(&self, mut answers: Vec<Answer>, settings: Settings) -> Result<Map> {
         answers.sort_by_cached_key(|answer| (answer.profile.name.len(), answer.profile.name.clone()));
         let addresses: Vec<_> = answers.iter().map(|answer| answer.address.clone()).collect();
+        let clocks: Vec<_> = answers.iter().map(Answer::clock).collect();
         let founders = candidates(answers)?;
         let layout = founding_layout(&founders, &self.boundaries()?, self.replicas);
         let settings = Settings { replicas: self.replicas, retention: self.retention, ..settings };
-        let map = Map::found(ClusterId(fastrand::u64(1..)), settings, founders, layout);
+        let map = Map::found(ClusterId(fastrand::u64(1..)), settings, founders, layout).dated(clocks);
 
         let request = pb::FoundRequest { map: encode_map(&map) };
         let give = async |admin: &mut Admin| admin.found(request.clone()).await;

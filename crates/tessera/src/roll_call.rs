@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use tessera_api::pb;
 use tessera_api::pb::identify_response::Place;
+use tessera_protocol::Timestamp;
 
 use crate::cluster::{PATIENCE, ask_each};
 use crate::output::{note, some_of};
@@ -18,6 +19,15 @@ pub struct Answer {
     pub profile: pb::Profile,
     /// Only a node that has no cluster yet has one.
     pub token: Option<u64>,
+    clock: Timestamp,
+    heard_at: Instant,
+}
+
+impl Answer {
+    /// What its clock says by now.
+    pub fn clock(&self) -> Timestamp {
+        self.clock + self.heard_at.elapsed()
+    }
 }
 
 pub struct RollCall {
@@ -43,10 +53,13 @@ impl RollCall {
                 .await;
         for (address, answer) in std::mem::take(&mut self.missing).into_iter().zip(answers) {
             match answer {
-                Ok(pb::IdentifyResponse { profile, place, serving, .. }) if serving || !self.must_serve => {
+                Ok(pb::IdentifyResponse { profile, place, serving, clock, .. })
+                    if serving || !self.must_serve =>
+                {
                     let token =
                         if let Some(Place::CandidateToken(token)) = place { Some(token) } else { None };
-                    self.answers.push(Answer { address, profile: profile.unwrap_or_default(), token });
+                    let (profile, clock) = (profile.unwrap_or_default(), Timestamp(clock));
+                    self.answers.push(Answer { address, profile, token, clock, heard_at: Instant::now() });
                 }
                 _ => self.missing.push(address),
             }

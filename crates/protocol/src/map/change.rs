@@ -14,7 +14,7 @@ use super::{
     Candidate, Delta, Edit, Gauge, Health, Labels, Map, Member, Move, Range, Reason, SettingsChange,
     Standing, Step, Usage,
 };
-use crate::{Epoch, GenerationId, Key, NodeId, RangeId};
+use crate::{Epoch, GenerationId, Key, NodeId, RangeId, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
@@ -63,6 +63,11 @@ pub enum Change {
     Separated(Epoch),
     /// Disowns a member, unless one of its ranges needs it for a majority.
     Condemn(NodeId),
+    /// Moves the horizon on. It names the one that it replaces, so that no stretch of time counts twice.
+    Expire {
+        from: Timestamp,
+        to: Timestamp,
+    },
 }
 
 /// The cluster as a candidate found it. An application that was delayed no longer matches, so it
@@ -174,7 +179,16 @@ impl Draft {
             Change::Filling(node, filling) => self.set_filling(node, filling),
             Change::Relabel(node, ref labels) => self.relabel(node, labels),
             Change::Separated(since) => self.separated(since),
+            Change::Expire { from, to } => self.expire(from, to),
         }
+    }
+
+    fn expire(&mut self, from: Timestamp, to: Timestamp) -> Result<(), Refusal> {
+        if from != self.map.horizon() || to <= from {
+            return Err(Refusal::Outdated);
+        }
+        self.map.header.horizon = to;
+        Ok(())
     }
 
     fn configure(&mut self, change: &SettingsChange) -> Result<(), Refusal> {

@@ -73,7 +73,9 @@ impl Member {
                 map.is_present(node) || node > map.last_node()
             });
             self.tree = Tree::new(&map, context.me);
+            context.clock.regroup(&map, context.me);
         }
+        context.clock.observe(map.vouched_time());
         let before = std::mem::replace(&mut context.map, map);
         let holds = |map: &Map, id| map.range(id).is_some_and(|range| range.holders().contains(&context.me));
         let is_ours = |id| holds(&before, id) || holds(&context.map, id);
@@ -131,6 +133,7 @@ impl Member {
         } else if let Some(&node) = longest_unprobed {
             context.probe(node);
         }
+        context.clock.dissenters().into_iter().for_each(|node| context.probe(node));
         let pause = context.jitter(if lonely { context.timing.quiet * 4 } else { context.timing.gossip });
         context.wake(context.now() + pause, Timer::Gossip);
     }

@@ -1,4 +1,4 @@
-//! What a member does for the cluster as a whole: admitting nodes, planning moves, and writing epochs.
+//! What a member does for the cluster as a whole: admitting nodes, planning moves, expiring ids, and writing epochs.
 //!
 //! The plan is made by whichever replica of the system range comes first among those that answer.
 //! The same one is *petitioned* for the steps that nodes want, and puts them all in one epoch: each
@@ -12,7 +12,7 @@ use crate::context::Timer;
 use crate::envelope::Contents;
 use crate::map::{Candidate, Change, Refusal, Standing, Vacancy};
 use crate::message::Message;
-use crate::{Envelope, Epoch, Instant, NodeId, placement};
+use crate::{Envelope, Epoch, Instant, NodeId, Timestamp, placement};
 
 #[derive(Default)]
 pub(super) struct Steward {
@@ -21,6 +21,8 @@ pub(super) struct Steward {
     petitioning: (Epoch, Instant),
     /// When each lost member was first seen to be lost.
     lost_since: BTreeMap<NodeId, Instant>,
+    /// The map's horizon, and when this node first saw it.
+    horizon: Option<(Timestamp, Instant)>,
 }
 
 impl Member {
@@ -99,6 +101,7 @@ impl Member {
     pub(super) fn plan(&mut self) {
         self.steward.plan_at = None;
         let (map, now) = (self.context.map.clone(), self.context.now());
+        let expiry = self.due_expiry();
         let stewards = map.system_range().replicas();
         if !stewards.contains(&self.context.me) {
             return self.pilot.stand_down();
@@ -127,6 +130,17 @@ impl Member {
         changes
             .into_iter()
             .chain(overdue)
+            .chain(expiry)
             .for_each(|change| self.amender.wish(&mut self.context, None, change));
+    }
+
+    /// Every member times the horizon, so that none of that time is lost when another has to plan.
+    fn due_expiry(&mut self) -> Option<Change> {
+        let (context, from) = (&self.context, self.context.map.horizon());
+        self.steward.horizon.take_if(|(seen, _)| *seen != from);
+        let (_, since) = *self.steward.horizon.get_or_insert((from, context.now()));
+        let (wall, stood) = (context.clock.believed()?, context.now() - since);
+        let to = context.map.next_horizon(wall, stood, context.timing.gossip / 2)?;
+        Some(Change::Expire { from, to })
     }
 }

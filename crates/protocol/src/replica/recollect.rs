@@ -13,12 +13,13 @@ use std::time::Duration;
 use super::Replica;
 use crate::attempt::{Decision, Share, ShareId, Vote};
 use crate::context::Context;
+use crate::floor::Fence;
 use crate::journal::Fact;
 use crate::map::{Nodes, Range, majority};
 use crate::marks::Legacy;
 use crate::message::{Memory, Message, Stance, ToRange, ToShare};
 use crate::report::Event;
-use crate::{GenerationId, Instant, NodeId, Span, Timestamp};
+use crate::{GenerationId, Instant, NodeId, Span};
 
 /// Bodies that are asked for at once.
 const FETCHES_MAX: usize = 2048;
@@ -47,7 +48,7 @@ struct Heard {
     answers: Vec<Answer>,
     stances: BTreeMap<ShareId, Vec<(NodeId, Stance)>>,
     bodies: BTreeMap<ShareId, Arc<Share>>,
-    fences: Vec<(NodeId, GenerationId, Timestamp)>,
+    fences: Vec<(NodeId, GenerationId, Fence)>,
 }
 
 struct Answer {
@@ -142,7 +143,7 @@ impl Replica {
         let heard = &mut recollection.heard;
         heard.from.push(node);
         heard.answers.push(Answer { node, span: self.range.span.clone(), legacy: memory.legacy });
-        heard.fences.extend(memory.fences.into_iter().map(|(generation, bound)| (node, generation, bound)));
+        heard.fences.extend(memory.fences.into_iter().map(|(generation, fence)| (node, generation, fence)));
         heard.bodies.extend(memory.bodies.into_iter().map(|share| (share.id, share)));
         for (id, stance) in memory.stances {
             heard.stances.entry(id).or_default().push((node, stance));
@@ -305,7 +306,9 @@ impl Replica {
             self.went_without = Some(context.chain.current().number);
         }
         for (&id, stances) in &heard.stances {
-            if let Some(share) = self.body(heard, id).filter(|_| self.owes_vote(id, stances)) {
+            if let Some(share) = self.body(heard, id).filter(|_| self.owes_vote(id, stances))
+                && !self.own_fence(id.generation).shuts_out(&share)
+            {
                 context.count(Event::VoteRecollected);
                 self.open(context, id);
                 self.learn_body(context, share.clone());
@@ -327,7 +330,7 @@ impl Replica {
             }
             self.keep_decision(context, id, &heard.stances[&id]);
         }
-        heard.fences.iter().for_each(|&(_, generation, bound)| self.fence(context, generation, bound));
+        heard.fences.iter().for_each(|&(_, generation, fence)| self.fence(context, generation, fence.bound));
         self.save(context);
     }
 
@@ -344,9 +347,9 @@ impl Replica {
         };
         let counts =
             |answer: &&Answer| generation.has_voter(answer.node) && answer.span.overlaps(&generation.span);
-        let shuts_out = |&(node, fenced, bound): &(NodeId, GenerationId, Timestamp)| {
+        let shuts_out = |&(node, fenced, fence): &(NodeId, GenerationId, Fence)| {
             fenced == id.generation
-                && time < bound
+                && fence.shuts_out(share)
                 && generation.has_voter(node)
                 && vote_of(stances, node).is_none()
         };

@@ -138,15 +138,16 @@ impl Replica {
         self.save(context);
     }
 
-    /// Lets the store drop the outcomes that have expired for every attempt still to be evaluated
-    /// here. Those of this generation are above its floor or excepted. One of a later generation is
-    /// either known here, or gets a vote above the fence behind that floor.
+    /// Lets the store drop the outcomes that no attempt will ever be evaluated against here (R8).
+    /// An attempt that can commit with an id from before a quorum's horizon had a vote from that quorum
+    /// ahead of the fence, so it is known here. A generation that is not known yet gets no such attempt.
     pub(super) fn expire_outcomes(&self, context: &mut Context) {
-        if self.is_current() && self.range.closing.is_empty() {
-            let floor = self.progress.reached.of(self.range.current[0].id);
-            let earliest = floor.except.first().map_or(floor.bound, |attempt| attempt.time);
-            let before = earliest - context.map.settings().retention;
-            context.journal.edit(StoreEdit::Expire(self.range.span.clone(), before));
-        }
+        let fenced = self.range.generations().map(|open| self.fenced_by_quorum(open, |fence| fence.horizon));
+        let Some(horizon) = fenced.min().flatten().filter(|_| self.is_current()) else { return };
+        let unapplied =
+            self.unfinished.iter().map(|id| &self.records[id]).filter(|record| record.applied.is_none());
+        let claimed = unapplied.filter_map(|record| record.share.as_ref()?.claim_time());
+        let before = claimed.fold(horizon, Ord::min);
+        context.journal.edit(StoreEdit::Expire(self.range.span.clone(), before));
     }
 }

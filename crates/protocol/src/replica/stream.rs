@@ -18,7 +18,7 @@ use std::sync::Arc;
 use super::Replica;
 use crate::attempt::{Share, ShareId};
 use crate::context::Context;
-use crate::floor::Floors;
+use crate::floor::{Fence, Floors};
 use crate::link::Haste;
 use crate::map::Range;
 use crate::message::{Message, Notice, Progress, ToRange, ToShare};
@@ -37,7 +37,7 @@ pub(super) struct Peer {
     /// Notices that wait behind a vote for an attempt whose body is missing.
     notices: VecDeque<Notice>,
     /// Its fences, as far as its stream has been followed.
-    pub fences: BTreeMap<GenerationId, Timestamp>,
+    pub fences: BTreeMap<GenerationId, Fence>,
     pub reports: Reports,
 }
 
@@ -139,7 +139,7 @@ impl Replica {
         let witnessed = self.records.iter().filter(|(_, record)| record.witnessed > Timestamp(0));
         let witnessed =
             witnessed.map(|(&id, record)| Notice::Witnessed { id, at: record.witnessed, voted: false });
-        let fences = self.fences.iter().map(|(&generation, &bound)| Notice::Fenced { generation, bound });
+        let fences = self.fences.iter().map(|(&generation, &fence)| Notice::Fenced { generation, fence });
         let (notices, progress) =
             (votes.chain(witnessed).chain(fences).collect(), Arc::new(self.progress.clone()));
         context.promise(from, self.address(ToRange::Subscribed { nonce, progress, notices }));
@@ -165,8 +165,8 @@ impl Replica {
     }
 
     pub(super) fn on_notice(&mut self, context: &mut Context, peer: usize, notice: Notice) {
-        if let Notice::Fenced { generation, bound } = notice {
-            self.fence(context, generation, bound);
+        if let Notice::Fenced { generation, fence } = notice {
+            self.fence(context, generation, fence.bound);
         }
         let follows_on = self.peers[peer].is_followed() && self.heed(context, peer, notice);
         let peer = &mut self.peers[peer];
@@ -182,9 +182,9 @@ impl Replica {
     fn heed(&mut self, context: &mut Context, peer: usize, notice: Notice) -> bool {
         let node = self.peers[peer].node;
         match notice {
-            Notice::Fenced { generation, bound } => {
-                let fence = self.peers[peer].fences.entry(generation).or_default();
-                *fence = bound.max(*fence);
+            Notice::Fenced { generation, fence } => {
+                let followed = self.peers[peer].fences.entry(generation).or_default();
+                *followed = followed.join(fence);
                 self.rounds.floor_may_rise = true;
             }
             Notice::Witnessed { id, at, voted } if self.range.generation(id.generation).is_some() => {

@@ -16,7 +16,7 @@ use crate::breach::{Breach, Checked};
 use crate::dice::Dice;
 use crate::id::MachineId;
 use crate::machine::Input;
-use crate::plan::{Fault, Plan};
+use crate::plan::Plan;
 use crate::time::{WALL_ORIGIN, us};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -145,9 +145,10 @@ impl World {
         if self.clients.open.get(&index).is_none_or(|&(asked, _)| asked != machine) {
             let detail = format!("{machine} answers #{index} with {}, but owes no reply", Show(&reply));
             return Err(Breach::new("second reply", detail));
-        } else if reply == Err(Failure::IdExpired) && !self.plan.ids_may_expire() {
-            let detail = format!("{machine} says that the id of #{index} has expired; most clocks are right");
-            return Err(Breach::new("false expiry", detail));
+        }
+        if reply == Err(Failure::IdExpired) {
+            let id = self.clients.history.calls[index].request.id().expect("only an id expires");
+            self.watch_expiry(machine, "refuses an id from", id.uuid.time())?;
         }
         self.count("reply", name(&reply), 1);
         if reply.is_ok() {
@@ -173,8 +174,7 @@ impl World {
         let Some(id) = open.remove(&index).and_then(|(_, task)| task) else { return };
         let Some(task) = tasks.get_mut(&id) else { return };
 
-        let clocks_wrong = call.reply == Err(Failure::IdExpired) && !self.plan.has(Fault::ShortRetention);
-        if !Workload::worth_resending(&call.reply) && !clocks_wrong {
+        if !Workload::worth_resending(&call.reply) {
             let Some(Task { request, .. }) = tasks.remove(&id) else { return };
             return self.follow_up(&request);
         }

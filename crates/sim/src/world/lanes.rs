@@ -62,8 +62,10 @@ impl World {
     fn watch_edits(&mut self, id: MachineId, position: Position, edits: &[StoreEdit]) -> Checked {
         for edit in edits {
             note!(self, id, Store, "p{position} {edit:?}");
-            if let StoreEdit::Write(writes) = edit {
-                self.watch_writes(id, writes)?;
+            match edit {
+                StoreEdit::Write(writes) => self.watch_writes(id, writes)?,
+                StoreEdit::Expire(_, before) => self.watch_expiry(id, "drops outcomes up to", *before)?,
+                _ => {}
             }
         }
         Ok(())
@@ -213,7 +215,9 @@ impl World {
             match work {
                 StoreWork::Write(batch) => {
                     self.process(id).drive.stored.push(batch.position);
-                    self.machines[id].disk.store.write(batch, self.rng.bool())?;
+                    // A real store drops rows when it likes. A script must be able to count on it.
+                    let expires = self.rng.bool() || self.plan.jobs == 0;
+                    self.machines[id].disk.store.write(batch, expires)?;
                     if self.rng.percent(25) {
                         break;
                     }

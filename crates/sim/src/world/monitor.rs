@@ -9,13 +9,13 @@ use tessera_protocol::report::{Condition, Report};
 use tessera_protocol::{AttemptId, Cell, Epoch, Key, Span, Timestamp, Value, Version};
 
 use super::World;
+use super::clocks::Clocks;
 use super::nemesis::Cue;
 use super::votes::Polls;
 use crate::breach::{Breach, Checked};
 use crate::describe::{describe_members, describe_range, shown};
 use crate::id::MachineId;
 use crate::machine::condition;
-use crate::plan::Fault;
 
 #[derive(Default)]
 pub struct Monitor {
@@ -26,6 +26,7 @@ pub struct Monitor {
     pub ledger: BTreeMap<Cell, BTreeMap<Version, (Option<Value>, MachineId)>>,
     decisions: BTreeMap<AttemptId, Timestamp>,
     pub polls: Polls,
+    pub clocks: Clocks,
 }
 
 impl World {
@@ -46,6 +47,8 @@ impl World {
             return Err(Breach::new("maps differ", format!("{first} and {id} differ on e{epoch}")));
         }
         if self.monitor.newest.as_ref().is_none_or(|newest| newest.epoch() < epoch) {
+            self.watch_expiry(id, "has its horizon at", map.horizon())?;
+            self.monitor.clocks.watch_map(&map);
             self.publish(&map);
         }
         Ok(former)
@@ -148,6 +151,7 @@ impl World {
     }
 
     pub fn watch_writes(&mut self, id: MachineId, Writes { version, cells }: &Writes) -> Checked {
+        self.watch_timestamp(id, version.at)?;
         let at = *self.monitor.decisions.entry(version.attempt).or_insert(version.at);
         if at != version.at {
             return Err(Breach::new("decided twice", format!("{id} writes {version:?}, decided at {at:?}")));
@@ -167,7 +171,7 @@ impl World {
             };
             let (earlier, later) = (past.range(..version).next_back(), past.range(version..).nth(1));
             match cell {
-                Cell::Outcome(_) if !self.plan.has(Fault::ShortRetention) => {
+                Cell::Outcome(_) => {
                     earlier.or(later).map_or(Ok(()), |other| conflict("outcome written twice", other))?;
                 }
                 Cell::Value(key) if Span::data().contains(key) && !key.contains(&b'/') => {

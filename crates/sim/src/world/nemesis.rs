@@ -14,7 +14,6 @@ use crate::disk::Lane;
 use crate::id::MachineId;
 use crate::network::{Parcel, Spell, Target};
 use crate::plan::Fault;
-use crate::time::{ms, us};
 
 /// Something that a node does, and that an ambush may be waiting for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,7 +104,7 @@ impl World {
                 machine.slow_until = if slow { until } else { machine.slow_until };
                 machine.crammed_until = if full { until } else { machine.crammed_until };
             }
-            Fault::ClockJump => self.jump_clock(victim),
+            Fault::ClockJump | Fault::ZoneClockJump | Fault::AllClocksJump => self.jump_clocks(fault, victim),
             Fault::Crash => self.bounce(victim),
             Fault::CrashMany | Fault::CrashAll => {
                 for id in self.running().map(|(id, _)| id).collect::<Vec<_>>() {
@@ -216,19 +215,6 @@ impl World {
     fn pause(&mut self, id: MachineId) {
         self.machines[id].paused_until = self.lasting();
         note!(self, id, Fault, "pauses until {:.3?}", self.machines[id].paused_until);
-    }
-
-    /// Half the time the process restarts into the new time. Clocks are set right when the storm ends.
-    fn jump_clock(&mut self, victim: MachineId) {
-        let id = if self.plan.one_wild_clock { MachineId(1) } else { victim };
-        let hours = self.rng.around(ms(3 * 3_600_000));
-        let sizes = [Duration::ZERO, self.rng.spread(us(100)..=ms(60_000)), hours, hours];
-        let size = self.rng.one_of(&sizes);
-        self.machines[id].jump = size.as_nanos() as i64 * self.rng.one_of(&[-1, 1]);
-        note!(self, id, Fault, "clock is now off by {:+.3} s", self.machines[id].jump as f64 / 1e9);
-        if self.plan.has(Fault::Crash) && self.rng.bool() {
-            self.bounce(id);
-        }
     }
 
     /// Crashes the machine, and has it start again later.

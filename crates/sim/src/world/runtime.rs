@@ -38,7 +38,7 @@ impl World {
         let address = &self.machines[id].address;
         let profile = Profile {
             name: id.to_string(),
-            zone: format!("z{}", id.0 as usize % self.plan.zones),
+            zone: format!("z{}", self.plan.zone(id)),
             peer_address: address.clone(),
             client_address: address.clone(),
             http_address: address.clone(),

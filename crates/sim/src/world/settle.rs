@@ -13,8 +13,7 @@ use crate::describe::{describe_range, shown};
 use crate::dice::Dice;
 use crate::id::MachineId;
 use crate::machine::{Machine, Process};
-use crate::plan::Fault;
-use crate::time::{WALL_ORIGIN, ms};
+use crate::time::ms;
 
 fn stuck(kind: &str, detail: String) -> Option<Breach> {
     Some(Breach::new(format!("stuck: {kind}"), detail))
@@ -42,6 +41,7 @@ impl World {
         for request in audited.collect::<Vec<_>>().into_iter().chain(self.clients.workload.final_reads()) {
             self.start_task(request, self.plan.hop);
         }
+        self.hold_horizon(true);
         self.await_all(|world| {
             let each = |obstacle: &dyn Fn(&Machine, &Process) -> Option<Breach>| {
                 world.machines.iter().find_map(|machine| obstacle(machine, machine.process.as_ref()?))
@@ -49,7 +49,9 @@ impl World {
             (world.clients.obstacle().or_else(|| world.operator.obstacle()).or_else(|| world.map_obstacle()))
                 .or_else(|| each(&|machine, process| world.node_obstacle(machine, process)))
                 .or_else(|| each(&|machine, _| world.store_obstacle(machine)))
-        })
+        })?;
+        self.hold_horizon(false);
+        Ok(())
     }
 
     pub fn check_history(&mut self) -> Checked {
@@ -136,12 +138,7 @@ impl World {
         } else if let Some(copy) = disk.store.staged().next() {
             return stuck("a staged copy is left over", format!("{id} still has {copy:?}"));
         }
-        // Skew and small jumps may have let the cluster's time run ahead.
-        let expired = WALL_ORIGIN + self.now + ms(120_000) - self.plan.settings.retention;
-        let may_expire = |cell: &Cell| {
-            self.plan.has(Fault::ShortRetention)
-                && matches!(cell, Cell::Outcome(id) if id.uuid.time() < expired)
-        };
+        let may_expire = |cell: &Cell| matches!(cell, Cell::Outcome(id) if id.uuid.time() < map.horizon());
         self.monitor.ledger.iter().filter(|(cell, _)| holds(cell) && !may_expire(cell)).find_map(
             |(cell, past)| {
                 let (version, (value, writer)) = past.last_key_value()?;

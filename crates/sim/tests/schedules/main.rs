@@ -1,6 +1,7 @@
 //! Schedules that need one rule each. `mutants.toml` names the breakage that each must catch.
 
 mod bystanders;
+mod clocks;
 mod crash_loops;
 mod damage;
 mod disks;

@@ -1,6 +1,7 @@
 //! What only a raw gRPC client can see.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use futures_util::{TryStreamExt, stream};
 use tessera_api::pb;
@@ -31,6 +32,22 @@ async fn an_oversized_request_is_invalid_and_not_expired() {
         assert_eq!(status.code(), Code::InvalidArgument, "{status}");
     }
     store.transact(request(vec![put])).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_old_id_has_expired_from_the_founding_on_and_a_fresh_one_does_in_time() {
+    let dev = Dev::start("--nodes 3 --retention 2s");
+    let mut store = StoreClient::new(tessera_client::channel(&dev.address(), None).unwrap());
+    let fresh = request(vec![Kind::Put(pb::Put { key: "key".into(), value: vec![].into() })]);
+    let mut old = fresh.clone();
+    old.id.iter_mut().for_each(|id| id.uuid = [&[1, 0][..], &id.uuid[2..]].concat().into());
+    assert_eq!(store.transact(old).await.unwrap_err().code(), Code::OutOfRange);
+    let expiry = async {
+        while !store.transact(fresh.clone()).await.is_err_and(|status| status.code() == Code::OutOfRange) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), expiry).await.expect("the horizon moves");
 }
 
 #[tokio::test]

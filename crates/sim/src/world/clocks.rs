@@ -1,0 +1,108 @@
+//! Wall clocks that jump, and what must hold of timestamps and of expiry whatever they do.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tessera_protocol::Timestamp;
+use tessera_protocol::map::{Map, Settings};
+
+use super::World;
+use crate::breach::{Breach, Checked};
+use crate::dice::Dice;
+use crate::id::MachineId;
+use crate::plan::Fault;
+use crate::time::{WALL_ORIGIN, ms, us};
+
+/// A node believes its own clock if that is two seconds from the others', and votes add a little.
+const LEAD_MAX: Duration = ms(2001);
+
+#[derive(Default)]
+pub struct Clocks {
+    /// The machines whose clocks have ever jumped.
+    wild: BTreeSet<MachineId>,
+    /// Some map had fewer than three zones, so that one of them might outvote the rest.
+    had_few_zones: bool,
+}
+
+impl Clocks {
+    pub fn watch_map(&mut self, map: &Map) {
+        self.had_few_zones |=
+            map.members().map(|member| &member.profile.zone).collect::<BTreeSet<_>>().len() < 3;
+    }
+}
+
+impl World {
+    /// Half the time a process restarts into the new time. Clocks are set right when the storm ends.
+    pub fn jump_clocks(&mut self, fault: Fault, victim: MachineId) {
+        let (first, plan) = (MachineId(1), &self.plan);
+        let jumps = |id: &MachineId| match fault {
+            Fault::ZoneClockJump => plan.zone(*id) == plan.zone(first),
+            Fault::AllClocksJump => true,
+            _ => *id == if plan.one_wild_clock { first } else { victim },
+        };
+        let victims: Vec<_> = self.machines.iter().map(|machine| machine.id).filter(jumps).collect();
+        let hours = self.rng.around(ms(if fault == Fault::ClockJump { 3 } else { 48 } * 3_600_000));
+        let sizes = [Duration::ZERO, self.rng.spread(us(100)..=ms(60_000)), hours, hours];
+        let size = self.rng.one_of(&sizes);
+        let jump = size.as_nanos() as i64 * self.rng.one_of(&[-1, 1]);
+        let restarts = self.plan.has(Fault::Crash) && self.rng.bool();
+        for id in victims {
+            self.set_clock(id, jump);
+            if restarts {
+                self.bounce(id);
+            }
+        }
+    }
+
+    pub fn set_clock(&mut self, id: MachineId, ahead_nanos: i64) {
+        note!(self, id, Fault, "clock is now off by {:+.3} s", ahead_nanos as f64 / 1e9);
+        self.machines[id].jump = ahead_nanos;
+        self.monitor.clocks.wild.insert(id);
+    }
+
+    /// With a short retention the horizon moves all the time, so the map comes to rest only while
+    /// the clocks are behind it.
+    pub fn hold_horizon(&mut self, holds: bool) {
+        let behind = if holds && self.plan.settings.retention < Settings::default().retention {
+            ms(600_000)
+        } else {
+            Duration::ZERO
+        };
+        self.machines.iter_mut().for_each(|machine| machine.jump = -(behind.as_nanos() as i64));
+    }
+
+    /// No one machine or zone moves the cluster's time ahead.
+    pub fn watch_timestamp(&self, id: MachineId, at: Timestamp) -> Checked {
+        let Clocks { wild, had_few_zones } = &self.monitor.clocks;
+        let in_one_zone = || {
+            wild.iter().all(|&one| Some(self.plan.zone(one)) == wild.first().map(|&id| self.plan.zone(id)))
+        };
+        if at > self.time_with_skew() + LEAD_MAX && (wild.len() <= 1 || !had_few_zones && in_one_zone()) {
+            return Err(Breach::new(
+                "time dragged",
+                format!("{id} writes at {at:?}, and only {wild:?} have jumped"),
+            ));
+        }
+        Ok(())
+    }
+
+    /// No id expires before its retention has really passed. Clocks that are wrong for long, compared
+    /// with the retention, may take off an eighth of that time.
+    pub fn watch_expiry(&self, id: MachineId, deed: &str, time: Timestamp) -> Checked {
+        let retention = self.plan.settings.retention;
+        let gain = if self.monitor.clocks.wild.is_empty() { Duration::ZERO } else { self.now / 8 };
+        if time > self.time_with_skew() + gain.saturating_sub(retention / 256) - retention {
+            return Err(Breach::new(
+                "false expiry",
+                format!("{id} {deed} {time:?}, with a retention of {retention:?}"),
+            ));
+        }
+        Ok(())
+    }
+
+    /// The time by the fastest clock, had none jumped.
+    fn time_with_skew(&self) -> Timestamp {
+        let skew = self.machines.iter().map(|machine| machine.skew).fold(0, Ord::max);
+        WALL_ORIGIN + self.now + Duration::from_nanos(skew as u64)
+    }
+}

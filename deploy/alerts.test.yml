@@ -278,3 +278,20 @@ tests:
         exp_alerts:
           - exp_labels: {job: tessera, instance: n2, severity: page}
             exp_annotations: {summary: "n2 does not vote until its disk is confirmed or given up"}
+
+  - name: a range that no node can take pages, though the gauge dips between its tries
+    interval: 30s
+    input_series:
+      - {series: 'tessera_ranges_stranded{job="tessera", instance="n1"}', values: 2 2 0 2 2 2 0 2 2 2}
+      - {series: 'tessera_replicas_failing{job="tessera", instance="n1"}', values: 3x30}
+    alert_rule_test:
+      - alertname: TesseraRangesStranded
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {job: tessera, severity: page}
+            exp_annotations: {summary: "2 ranges must leave a node, and no other has been able to take them"}
+      - alertname: TesseraReplicaCannotCatchUp
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {job: tessera, instance: n1, severity: ticket}
+            exp_annotations: {summary: "n1 lacks the room or the speed to catch up with 3 ranges"}

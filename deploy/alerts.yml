@@ -40,6 +40,18 @@ groups:
 
   - name: tessera-ranges
     rules:
+      - alert: TesseraRangesStranded
+        expr: max by (job) (max_over_time(tessera_ranges_stranded[1m])) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} ranges must leave a node, and no other has been able to take them"
+      - alert: TesseraReplicaCannotCatchUp
+        expr: max_over_time(tessera_replicas_failing[5m]) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} lacks the room or the speed to catch up with {{ $value }} ranges"
       - alert: TesseraRangesUnavailable
         expr: count by (job) (tessera_ranges_unavailable > 0)
         for: 1m

@@ -177,3 +177,12 @@ In clocks. Scripts are in `crates/sim/tests/schedules/clocks.rs`.
 - Four nodes of twelve, on one machine, ran 48 hours ahead for three seconds, and every write was refused from then on. They outvoted the few other peers that
   they had heard, and ids expired by timestamps, which never come down. Found by an outside check. Guarded by
   `a_zone_whose_clocks_jump_together_has_one_vote_on_the_time` and `a_jump_of_all_clocks_expires_nothing_whichever_way_it_goes`.
+Copies. Scripts are in `feeding.rs`, and the reasons in [no-brake.md](no-brake.md). All were found by outside checks.
+
+- A move that nobody needed refused most of its range's payments, and so did a copy that nobody pulled any more.
+- A mistyped `--copy-rate` stopped a node's copies for hours after it was corrected.
+- A newcomer's restart ended its move at once, because a refused connection counted as endless silence.
+- A newcomer without room kept its range waiting for ever, beside empty nodes.
+- A node that was drained for its failing disk was the source of the copies.
+- A node whose own disk kept its letters in took its source for dead, and began the copy again.
+- A replica that a split or a merge had just made ignored that turn's requests for votes, which held writes up for 325 ms.

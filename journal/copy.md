@@ -25,6 +25,8 @@ to one replica on each node, and changing shape is moving records from one table
 
 ## Slowing writers
 
+This was later removed: see [no-brake.md](no-brake.md).
+
 **Problem.** With a link of 5 MB/s and 10 MB/s offered, the move took 67 s and outlasted its load, and writers stalled for
 2.6 s at a time. Coordinators held all writes while the tail was over its limit, and each release let in seconds' worth.
 

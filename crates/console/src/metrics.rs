@@ -14,7 +14,7 @@ use tessera_node::{LATENCY_BOUNDS_US, Meters, Space, Traffic, bytes_under};
 use tessera_protocol::Timestamp;
 use tessera_protocol::disk::Headroom;
 use tessera_protocol::map::{Health, Map, Member, Standing, Step};
-use tessera_protocol::placement::outage;
+use tessera_protocol::placement::{outage, stranded};
 use tessera_protocol::report::{ClockReport, Condition, Report, Stuck};
 use tessera_server::process;
 
@@ -108,6 +108,11 @@ fn protocol(out: &mut Exposition, report: &Report, stuck: &[Stuck]) {
     out.gauge("tessera_candidate", "Whether the node has an empty disk, and waits for a place.")
         .value(u8::from(report.candidate));
 
+    out.gauge(
+        "tessera_replicas_failing",
+        "Those that have tried to catch up, and lacked the room or the speed.",
+    )
+    .value(report.ranges.iter().filter(|range| range.failure.is_some()).count());
     let copies = || report.ranges.iter().filter_map(|range| range.copy.as_ref());
     out.gauge("tessera_copy_bytes", "Bytes so far of the copies that this node is taking.")
         .value(copies().map(|copy| copy.bytes).sum::<u64>());
@@ -166,6 +171,12 @@ fn cluster(out: &mut Exposition, map: &Map, report: &Report) {
         "Whether too many nodes are quiet for it to repair or balance.",
     )
     .value(u8::from(outage(map).is_some()));
+
+    out.gauge(
+        "tessera_ranges_stranded",
+        "Ranges that must leave a node, and whose newcomers were all turned back.",
+    )
+    .value(stranded(map).len());
 
     let steps: Vec<_> = map.ranges().filter_map(|range| range.step()).collect();
     let all = [Step::Copying, Step::Joint, Step::New, Step::Splitting, Step::Merging];

@@ -11,6 +11,7 @@ mod horizon;
 mod index;
 mod member;
 mod range;
+mod setback;
 mod settings;
 
 use std::sync::Arc;
@@ -26,6 +27,7 @@ use self::member::Removal;
 pub use self::member::{Address, Candidate, Labels, Member, Profile, Standing};
 pub use self::range::{Generation, Move, Nodes, Range, Reason, Step};
 pub(crate) use self::range::{majority, replace, union};
+pub use self::setback::{Cause, Setbacks};
 pub use self::settings::{Settings, SettingsChange};
 use crate::{ClusterId, Epoch, GenerationId, Key, NodeId, RangeId, Span, Timestamp, digest};
 
@@ -261,6 +263,11 @@ impl Map {
     /// The ranges that have a move under way, by id.
     pub fn moving(&self) -> impl Iterator<Item = &Arc<Range>> {
         self.census.moving.iter().map(|id| &self.by_id[id])
+    }
+
+    /// The ranges that have had a move turned back since they last came to rest, by id.
+    pub fn set_back(&self) -> impl Iterator<Item = &Arc<Range>> {
+        self.census.set_back.iter().map(|id| &self.by_id[id])
     }
 
     /// All zero until a replica has had something to report.

@@ -23,13 +23,16 @@ mod tidy;
 mod welcome;
 mod zones;
 
+use std::cell::LazyCell;
+use std::sync::Arc;
+
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::founding::founding_layout;
 use self::ledger::Ledger;
 pub use self::outage::{Outage, outage};
 use crate::map::{Change, Health, Map, Move, Range, Reason, Refusal, Standing, Step};
-use crate::{NodeId, RangeId};
+use crate::{GenerationId, NodeId, RangeId};
 
 /// Why a range that has to move has no move yet.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -48,6 +51,10 @@ pub enum Obstacle {
     ZoneDown,
     #[error("{0} has as many moves as it may have at once; wait, or raise the limit on moves per node")]
     NoSlot(String),
+    #[error(
+        "its move to every node that could take it was turned back; mend that or add a node, and it is tried again"
+    )]
+    TurnedBack,
 }
 
 /// What the cluster must do next by itself, most urgent first, to be proposed as one epoch.
@@ -98,6 +105,31 @@ pub fn steer(map: &Map, seed: u64) -> Vec<Change> {
         ledger.consolidate();
     }
     ledger.close()
+}
+
+/// The move that takes the range off a voter that cannot catch up with it, if one can start.
+pub fn relieve(
+    map: &Map,
+    current: GenerationId,
+    node: NodeId,
+    is_down: &dyn Fn(NodeId) -> bool,
+) -> Option<Change> {
+    let (range, _) = map.generation(current).filter(|(range, _)| range.replicas().contains(&node))?;
+    let mut ledger = Ledger::open(map, is_down);
+    let is_free = outage(map).is_none() && ledger.remedy(range).is_ok_and(|remedy| remedy.is_none());
+    ledger.start(ledger.replacement(range, node, Reason::Lagging).ok().filter(|_| is_free)?);
+    ledger.close().pop()
+}
+
+/// The ranges that have to leave a node, and whose moves to every other have been turned back.
+pub fn stranded(map: &Map) -> Vec<RangeId> {
+    let ledger = LazyCell::new(|| Ledger::open(map, &|_| false));
+    let is_stranded = |range: &&Arc<Range>| {
+        let must_move = range.replicas().iter().any(|&node| !ledger[node].stays());
+        let is_retrying = range.step().is_some() && range.setbacks.ran_out();
+        must_move && (is_retrying || matches!(ledger.remedy(range), Err(Obstacle::TurnedBack)))
+    };
+    map.set_back().filter(is_stranded).map(|range| range.id).collect()
 }
 
 /// Where each of the node's ranges would go if it were drained now, in key order. `None` means that

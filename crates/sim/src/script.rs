@@ -215,6 +215,11 @@ impl Script {
         self.world.crash(MachineId(machine), true);
     }
 
+    /// Ends the process, so that its peers' connections break.
+    pub fn kill(&mut self, machine: u32) {
+        self.world.crash(MachineId(machine), false);
+    }
+
     /// Cuts the power for good.
     pub fn destroy(&mut self, machine: u32) {
         self.world.switch_off(MachineId(machine));

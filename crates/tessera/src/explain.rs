@@ -17,7 +17,7 @@ use crate::alarms::alarms;
 use crate::cluster::{Cluster, Reports};
 use crate::common::Common;
 use crate::output::{escape, roughly, some_of};
-use crate::progress::{Progress, held_up};
+use crate::progress::{Progress, catching_up, held_up};
 
 /// Say what stuck transactions and moves are waiting for, down to the node
 #[derive(clap::Args)]
@@ -69,6 +69,7 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
         members.filter_map(|member| node_trouble(&member.profile.name, reports.get(&member.id))).collect();
     let mut replicas: Vec<_> = ranges().flat_map(|range| range_trouble(map, range, &reports)).collect();
     replicas.extend(held_up(map, |node| !reports.contains_key(&node), |_| only.is_none()));
+    replicas.extend(catching_up(map, &reports));
     let moves: Vec<_> = ranges().filter_map(|range| Progress::of(map, range, Some(&reports))).collect();
     let attempts = attempts(map, stuck, &args);
 

@@ -30,6 +30,7 @@ pub struct Progress {
     to: Option<String>,
     reason: Option<String>,
     turned_back: bool,
+    /// The newcomer's.
     copy: Option<Copy>,
     waits_for: BTreeSet<String>,
     /// Holders that did not answer this command.
@@ -43,6 +44,8 @@ struct Copy {
     bytes_expected: u64,
     bytes_per_second: u64,
     seconds_left: Option<u64>,
+    tail_bytes: u64,
+    bottleneck: String,
 }
 
 impl Progress {
@@ -77,8 +80,8 @@ impl Progress {
         let Some(replica) = report.ranges.iter().find(|replica| replica.range == self.range.0) else {
             return;
         };
-        if self.to.as_ref() == Some(&holder) || self.copy.is_none() {
-            self.copy = replica.copy.as_ref().map(Copy::from).or(self.copy.take());
+        if self.to.as_ref() == Some(&holder) {
+            self.copy = replica.copy.as_ref().map(Copy::from);
         }
         if !replica.waits_for.is_empty() {
             self.waits_for.insert(replica.waits_for.clone());
@@ -103,11 +106,59 @@ impl From<&pb::CopyProgress> for Copy {
             bytes: copy.bytes,
             bytes_expected: copy.bytes_expected,
             bytes_per_second,
+            tail_bytes: copy.tail_bytes,
+            bottleneck: copy.bottleneck.clone(),
             seconds_left: bytes_left
                 .filter(|_| bytes_per_second > 0)
                 .map(|left| left.div_ceil(bytes_per_second)),
         }
     }
+}
+
+impl fmt::Display for Copy {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let [bytes, expected, rate, tail] =
+            [self.bytes, self.bytes_expected, self.bytes_per_second, self.tail_bytes].map(ByteSize);
+        let whole = if expected > bytes { format!(" of about {expected}") } else { String::new() };
+        write!(f, "{bytes}{whole} from {} at {rate}/s", self.source)?;
+        if self.tail_bytes > 0 {
+            write!(f, " beside {tail} of new writes")?;
+        }
+        if let Some(seconds) = self.seconds_left {
+            write!(f, ", {} left", roughly(Duration::from_secs(seconds)))?;
+        }
+        write!(f, ", paced by {}", self.bottleneck)
+    }
+}
+
+/// One line for each voter that takes a copy of its range, or has failed to.
+pub fn catching_up(map: &Map, reports: &Reports) -> Vec<String> {
+    let mut lines = vec![];
+    for (&node, report) in reports {
+        let is_newcomer = |id| map.range(RangeId(id)).is_some_and(|range| range.newcomer() == Some(node));
+        for replica in report.ranges.iter().filter(|replica| !is_newcomer(replica.range)) {
+            let (range, name) = (replica.range, name_of(map, node));
+            let copy = replica.copy.as_ref().map(Copy::from);
+            lines
+                .extend(copy.map(|copy| format!("range {range} is copied to its replica on {name}: {copy}")));
+            if !replica.failure.is_empty() {
+                lines.push(format!(
+                    "range {range} lives without its replica on {name}, which {}",
+                    replica.failure
+                ));
+            }
+        }
+    }
+    lines
+}
+
+/// One line for each move that was turned back, until its range has moved or changed shape.
+pub fn setbacks(map: &Map, wanted: impl Fn(RangeId) -> bool) -> Vec<String> {
+    let line = |id, (node, cause)| {
+        format!("a move of range {id} was turned back, because {} {cause}", name_of(map, node))
+    };
+    let ranges = map.set_back().filter(|range| wanted(range.id));
+    ranges.flat_map(|range| range.setbacks.iter().map(|setback| line(range.id, setback))).collect()
 }
 
 impl fmt::Display for Progress {
@@ -124,15 +175,7 @@ impl fmt::Display for Progress {
         if self.turned_back {
             write!(f, ", turning back")?;
         }
-        if let Some(copy) = &self.copy {
-            let [bytes, expected, rate] =
-                [copy.bytes, copy.bytes_expected, copy.bytes_per_second].map(ByteSize);
-            let whole = if expected > bytes { format!(" of about {expected}") } else { String::new() };
-            write!(f, ", {bytes}{whole} from {} at {rate}/s", copy.source)?;
-            if let Some(seconds) = copy.seconds_left {
-                write!(f, ", {} left", roughly(Duration::from_secs(seconds)))?;
-            }
-        }
+        self.copy.iter().try_for_each(|copy| write!(f, ", {copy}"))?;
         for (index, obstacle) in self.waits_for.iter().enumerate() {
             write!(f, "{} for {obstacle}", if index == 0 { "; waits" } else { ", and" })?;
         }
@@ -186,6 +229,7 @@ async fn describe(cluster: &Cluster, pending: Pending) -> String {
     let moves = ranges.iter().filter_map(|range| Progress::of(map, range, Some(&reports)));
     let mut lines: Vec<_> = moves.take(RANGES_SHOWN_MAX).map(|progress| progress.to_string()).collect();
     let is_down = |node| asked(node) && !reports.contains_key(&node);
+    lines.extend(setbacks(map, |range| pending.ranges.contains(&range)).into_iter().take(RANGES_SHOWN_MAX));
     lines.extend(held_up(map, is_down, |node| pending.leaving.contains(&node)));
     match pending.summary {
         Some(summary) => lines.iter().fold(summary, |text, line| format!("{text}\n  {line}")),

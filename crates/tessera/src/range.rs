@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde_json::json;
 use tessera_api::pb::change_request::Change;
 use tessera_api::{name_of, pb};
-use tessera_protocol::map::{self, Map, Range, Reason, Refusal, Step};
+use tessera_protocol::map::{self, Cause, Map, Range, Reason, Refusal, Step};
 use tessera_protocol::{Key, NodeId, RangeId};
 
 use crate::alarms;
@@ -107,10 +107,16 @@ async fn relocate(cluster: &mut Cluster, range: &Range, from: &str, to: &str, fo
     cluster.change(change, |map| under_way(map) || arrived(map)).await?;
     wait(cluster, |map| under_way(map).then(|| Pending::range(id))).await;
     if !arrived(&cluster.map) {
-        return Err(Exit::Declined.because(format!(
-            "the move of range {id} was turned back, by `tessera range cancel` or because {to} did not \
-             answer; see `tessera status`"
-        )));
+        let (map, range) = (&cluster.map, cluster.map.range_of(start));
+        let is_ours = |(node, _): &(NodeId, _)| name_of(map, *node) == to && range.setbacks.bars(*node);
+        let why = match range.setbacks.iter().find(is_ours) {
+            Some((_, cause @ Cause::TooSlow)) => {
+                format!("because {to} {cause}; look at its disk, its link and `tessera settings --copy-rate`")
+            }
+            Some((_, cause)) => format!("because {to} {cause}"),
+            None => format!("by `tessera range cancel`, or because {to} is leaving; see `tessera status`"),
+        };
+        return Err(Exit::Declined.because(format!("the move of range {id} was turned back, {why}")));
     }
     Ok(())
 }

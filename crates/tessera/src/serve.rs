@@ -290,7 +290,7 @@ impl Size {
 
                 checkpoint_bytes: 8 << 20,
                 chunk_bytes: 256 << 10,
-                tail_bytes: 4 << 20,
+                tail_bytes: 16 << 20,
                 backlog_bytes: resources.store.backlog_bytes,
                 ..limits
             };

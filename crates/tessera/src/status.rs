@@ -15,7 +15,7 @@ use crate::certificate;
 use crate::cluster::{Cluster, Reports, Strangers};
 use crate::common::Common;
 use crate::output::{count, escape};
-use crate::progress::{Progress, held_up};
+use crate::progress::{Progress, catching_up, held_up, setbacks};
 
 /// Rows of a table that are shown without `--all`.
 const ROWS_MAX: usize = 40;
@@ -51,6 +51,11 @@ struct Status {
     held_up: Vec<String>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     warnings: Vec<String>,
+    /// Copies to voters, and moves that were turned back.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    catching_up: Vec<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    turned_back: Vec<String>,
     open_generations: usize,
     autopilot: AutopilotStatus,
 }
@@ -110,6 +115,8 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
             .map(|reports| held_up(map, |node| !reports.contains_key(&node), |_| true))
             .unwrap_or_default(),
         warnings: warnings(&cluster, &strangers),
+        catching_up: reports.map(|reports| catching_up(map, reports)).unwrap_or_default(),
+        turned_back: setbacks(map, |_| true),
         open_generations: map.ranges().map(|range| range.generations().count()).sum(),
         autopilot: AutopilotStatus::of(map),
     };
@@ -260,7 +267,9 @@ impl Status {
         if !warnings.is_empty() {
             sections.push(format!("DISKS\n{}", warnings.join("\n")));
         }
-        let moves: Vec<_> = self.moves.iter().map(Progress::to_string).chain(self.held_up.clone()).collect();
+        let notes = [&self.catching_up, &self.held_up, &self.turned_back];
+        let moves: Vec<_> =
+            self.moves.iter().map(Progress::to_string).chain(notes.into_iter().flatten().cloned()).collect();
         if !moves.is_empty() {
             sections.push(format!("MOVES\n{}", moves.join("\n")));
         }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use self::majority::IsFit;
 use super::{
-    Candidate, Delta, Edit, Gauge, Health, Labels, Map, Member, Move, Range, Reason, SettingsChange,
+    Candidate, Cause, Delta, Edit, Gauge, Health, Labels, Map, Member, Move, Range, Reason, SettingsChange,
     Standing, Step, Usage,
 };
 use crate::{Epoch, GenerationId, Key, NodeId, RangeId, Timestamp};
@@ -43,6 +43,16 @@ pub enum Change {
     /// Drops the move that began in this epoch if it is still copying. Unlike `Cancel`, this cannot
     /// hit a later move by arriving late.
     Abandon(RangeId, Epoch),
+    /// The same, because of its newcomer, which the range then remembers. Only replicas propose it.
+    TurnBack(RangeId, Epoch, Cause),
+    /// Ends this round of the range's setbacks, so that every newcomer may be tried again.
+    Retry {
+        range: RangeId,
+        round: u32,
+        ran_out: bool,
+    },
+    /// This voter of the range that rests in this generation cannot catch up. The planner makes a move of it.
+    Relieve(GenerationId, NodeId),
     Split(Key),
     /// Merges a range with its right neighbour, which must be on the same nodes.
     Merge(RangeId),
@@ -168,6 +178,9 @@ impl Draft {
             }
             Change::Cancel(range) => self.cancel(range),
             Change::Abandon(range, since) => self.copying(range, since).and_then(|_| self.cancel(range)),
+            Change::TurnBack(range, since, cause) => self.turn_back(range, since, cause),
+            Change::Retry { range, round, ran_out } => self.retry(range, round, ran_out),
+            Change::Relieve(..) => Err(Refusal::Outdated),
             Change::Split(ref key) => self.split(key),
             Change::Merge(range) => self.merge(range),
             Change::Configure(ref change) => self.configure(change),

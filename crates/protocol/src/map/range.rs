@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::Setbacks;
 use crate::{Epoch, GenerationId, NodeId, RangeId, Span};
 
 /// A few nodes, in rising order.
@@ -65,6 +66,7 @@ pub struct Range {
     pub movement: Option<Move>,
     /// The last move that was retired, for operators who ask why the range is where it is.
     pub last_move: Option<Move>,
+    pub setbacks: Setbacks,
 }
 
 /// Replaces one replica by another. With only one end, it adds or removes a replica.
@@ -87,6 +89,7 @@ pub enum Reason {
     LostDisk,
     Damaged,
     NodeDown,
+    Lagging,
     NewNode,
     Zones,
     ReplicaCount,
@@ -104,6 +107,7 @@ impl Reason {
             Self::LostDisk => "the old node had lost its disk",
             Self::Damaged => "the old replica was damaged",
             Self::NodeDown => "the old node had been quiet for longer than repair-after",
+            Self::Lagging => "the old node could not catch up with the range",
             Self::NewNode => "the new node was taking on its share",
             Self::Zones => "too many of the range's replicas were in one zone",
             Self::ReplicaCount => "the range had the wrong number of replicas",
@@ -130,8 +134,8 @@ pub enum Step {
 
 impl Range {
     pub(super) fn resting(id: RangeId, generation: Generation, last_move: Option<Move>) -> Self {
-        let span = generation.span.clone();
-        Self { id, span, current: vec![generation], closing: vec![], movement: None, last_move }
+        let (span, setbacks) = (generation.span.clone(), Setbacks::default());
+        Self { id, span, current: vec![generation], closing: vec![], movement: None, last_move, setbacks }
     }
 
     /// One half of a merge, as the range that it was.

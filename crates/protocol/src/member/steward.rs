@@ -5,14 +5,19 @@
 //! writing its own, they would only defeat one another. That is no office: nothing is handed over,
 //! and it does no harm if two plan or write at once.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use super::Member;
 use crate::context::Timer;
 use crate::envelope::Contents;
-use crate::map::{Candidate, Change, Refusal, Standing, Vacancy};
+use crate::map::{Candidate, Change, Range, Refusal, Standing, Vacancy};
 use crate::message::Message;
-use crate::{Envelope, Epoch, Instant, NodeId, Timestamp, placement};
+use crate::{Envelope, Epoch, Instant, NodeId, RangeId, Timestamp, placement};
+
+/// The pause between two rounds of a range's newcomers doubles this many times.
+const DOUBLINGS_MAX: u32 = 6;
 
 #[derive(Default)]
 pub(super) struct Steward {
@@ -23,6 +28,8 @@ pub(super) struct Steward {
     lost_since: BTreeMap<NodeId, Instant>,
     /// The map's horizon, and when this node first saw it.
     horizon: Option<(Timestamp, Instant)>,
+    /// Since when each range has rested with newcomers that may not be tried.
+    barred_since: BTreeMap<RangeId, Instant>,
 }
 
 impl Member {
@@ -84,6 +91,12 @@ impl Member {
                 Change::Gauge(..) | Change::Divide(..) | Change::Health(..) | Change::Filling(..) => {
                     self.on_finding(change)
                 }
+                Change::Relieve(current, node) => {
+                    let context = &mut self.context;
+                    let relief =
+                        placement::relieve(&context.map, current, node, &|node| context.is_down(node));
+                    relief.into_iter().for_each(|change| self.amender.wish(context, None, change));
+                }
                 change => self.amender.wish(&mut self.context, None, change),
             }
         }
@@ -127,6 +140,7 @@ impl Member {
         if changes.is_empty() {
             changes = self.steer();
         }
+        changes.extend(self.retries());
         changes
             .into_iter()
             .chain(overdue)
@@ -142,5 +156,23 @@ impl Member {
         let (wall, stood) = (context.clock.believed()?, context.now() - since);
         let to = context.map.next_horizon(wall, stood, context.timing.gossip / 2)?;
         Some(Change::Expire { from, to })
+    }
+
+    /// Every try costs a copy, so the rounds of a range's newcomers lie further and further apart.
+    fn retries(&mut self) -> Vec<Change> {
+        let (map, now, known) = (&self.context.map, self.context.now(), &mut self.steward.barred_since);
+        let barred = || {
+            map.set_back().filter(|range| range.step().is_none() && range.setbacks.barred().next().is_some())
+        };
+        *known = barred().map(|range| (range.id, known.get(&range.id).copied().unwrap_or(now))).collect();
+        let pause = |round: u32| self.context.timing.newcomer * (1 << round.min(DOUBLINGS_MAX));
+        let rested = barred().filter(|range| now - known[&range.id] >= pause(range.setbacks.round()));
+        let stranded = LazyCell::new(|| placement::stranded(map));
+        let retry = |range: &Arc<Range>| Change::Retry {
+            range: range.id,
+            round: range.setbacks.round(),
+            ran_out: stranded.contains(&range.id),
+        };
+        rested.map(retry).collect()
     }
 }

@@ -106,7 +106,9 @@ impl<'a> Ledger<'a> {
         let (replicas, from, to) = (range.replicas(), Some(from), Some(to));
         let crowding = |set| self.crowding(set, self.shape(range));
         let allowed = (!range.is_system() || reason == Reason::Zones)
-            && to.is_some_and(|to| !replicas.contains(&to) && self.has_room(&self[to]))
+            && to.is_some_and(|to| {
+                !replicas.contains(&to) && !range.setbacks.bars(to) && self.has_room(&self[to])
+            })
             && replicas.iter().all(|&node| self[node].up && self[node].stays())
             && self.is_ready(range)
             && crowding(&replace(replicas, from, to)) <= crowding(replicas);

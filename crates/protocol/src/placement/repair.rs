@@ -66,6 +66,7 @@ impl<'a> Ledger<'a> {
         let (replicas, shape, from) = (range.destination(), self.shape(range), Some(node));
         let suits = |heir| {
             !replicas.contains(&heir)
+                && !range.setbacks.bars(heir)
                 && self.crowding(&replace(&replicas, from, Some(heir)), shape)
                     <= self.crowding(&replicas, shape)
         };

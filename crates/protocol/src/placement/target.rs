@@ -11,10 +11,6 @@ use super::ledger::Ledger;
 use crate::NodeId;
 use crate::map::{Range, Reason, replace};
 
-/// The best target may be down without the planner knowing, and would then be chosen for ever. So
-/// a target that could start at once is passed over one time in this many.
-const PASS_OVER: u64 = 8;
-
 impl Ledger<'_> {
     /// The node that should take the place of `from`, or be added if there is none.
     pub fn target(&self, range: &Range, from: Option<NodeId>, reason: Reason) -> Result<NodeId, Obstacle> {
@@ -30,10 +26,15 @@ impl Ledger<'_> {
         let per_zone = self.shape(range).per_zone;
         let fits = |account: &&Account| zones.iter().filter(|&&zone| zone == account.zone).count() < per_zone;
         // A replica in a crowded zone is better than none, but a drain can afford to wait.
+        let could_fit = targets.iter().any(fits);
+        targets.retain(|account| !range.setbacks.bars(account.id()));
         if targets.iter().any(fits) {
             targets.retain(fits);
         } else if !matches!(reason, Reason::LostDisk | Reason::NodeDown) && !range.is_system() {
-            return Err(Obstacle::ZoneDown);
+            return Err(if could_fit { Obstacle::TurnedBack } else { Obstacle::ZoneDown });
+        }
+        if targets.is_empty() {
+            return Err(Obstacle::TurnedBack);
         }
 
         // What a drain gives to others while a joining node is busy would only have to move again.
@@ -64,22 +65,14 @@ impl Ledger<'_> {
         &self,
         range: &Range,
         others: &[NodeId],
-        mut targets: Vec<&'t Account<'t>>,
+        targets: Vec<&'t Account<'t>>,
     ) -> Option<&'t Account<'t>> {
         let peers: Vec<_> = others.iter().filter(|_| self.slack > 0).map(|&node| self.peers(node)).collect();
-        loop {
-            let acceptable = targets.iter().map(|account| self.fullness(account)).min()? + self.slack;
-            let rank = |account: &Account| {
-                let strangers = peers.iter().filter(|peers| !peers.contains(&account.id())).count();
-                (strangers, self.fullness(account), self.lot(range.id, account.id()))
-            };
-            let close = (0..targets.len()).filter(|&index| self.fullness(targets[index]) <= acceptable);
-            let best = targets.swap_remove(close.min_by_key(|&index| rank(targets[index]))?);
-            let passed_over =
-                self.can_receive(best) && self.lot(range.id, best.id()).is_multiple_of(PASS_OVER);
-            if !passed_over || targets.is_empty() {
-                return Some(best);
-            }
-        }
+        let acceptable = targets.iter().map(|account| self.fullness(account)).min()? + self.slack;
+        let rank = |account: &&Account| {
+            let strangers = peers.iter().filter(|peers| !peers.contains(&account.id())).count();
+            (strangers, self.fullness(account), self.lot(range.id, account.id()))
+        };
+        targets.into_iter().filter(|account| self.fullness(account) <= acceptable).min_by_key(rank)
     }
 }

@@ -147,6 +147,7 @@ impl<'a> Ledger<'a> {
         let allowed = !range.is_system()
             && replicas.contains(&donor)
             && !replicas.contains(&taker.id())
+            && !range.setbacks.bars(taker.id())
             && replicas.iter().all(|&node| self[node].stays())
             && crowding(&replace(&replicas, from, to)) <= crowding(&replicas).saturating_sub(1);
         allowed.then_some(Prospect { range, from, to, reason: Reason::NewNode })
@@ -166,7 +167,8 @@ impl<'a> Ledger<'a> {
         for &range in crowded {
             let replicas = range.replicas();
             let has_it = replicas.contains(&taker.id());
-            if !has_it && self.in_zone(replicas, taker.zone) >= self.shape(range).per_zone {
+            let has_its_zone = self.in_zone(replicas, taker.zone) >= self.shape(range).per_zone;
+            if !has_it && (has_its_zone || range.setbacks.bars(taker.id())) {
                 continue;
             }
             next = Next::Wait;

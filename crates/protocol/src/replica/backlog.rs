@@ -56,11 +56,6 @@ struct AwaitedBlock {
 }
 
 impl Backlog {
-    /// The offset of the first run, from this one on, that leads beyond the floors.
-    pub fn next_needed(&self, offset: u64, reached: &Floors) -> Option<u64> {
-        self.index.iter().find(|run| run.offset >= offset && !reached.includes(&run.to)).map(|run| run.offset)
-    }
-
     /// The halves of a merge forgot on their own, so each of two replicas may need the other's blocks.
     pub fn inherit(&mut self, former: &Backlog) {
         self.index.extend(former.index.iter().cloned());
@@ -137,7 +132,6 @@ impl Replica {
         let useful = |run: &&Run| unplayed(run) < run.blocks.end && has(&run.from) && !has(&run.to);
         if let Some(run) = self.backlog.index.iter().find(useful).filter(|_| span == range.span) {
             let block = unplayed(run);
-            self.brake.follow(context, asker, run.offset);
             let read = context.begin_read(self.range.id, Reading::Block { asker, nonce, block });
             return context.output.bulk.push(BulkWork::Recall(read, block));
         }

@@ -24,10 +24,11 @@ impl Replica {
             range: self.range.id,
             condition,
             filled_half: self.filled_half,
+            failure: self.taking.failure,
             awaited: self.awaited_witnesses(context),
             records: self.records.len(),
             applied: self.applied_count,
-            copy: self.taking.progress(context.now()),
+            copy: self.taking.progress(),
             waits_for: self.range.step().map(|step| self.obstacle(context, step)),
         }
     }

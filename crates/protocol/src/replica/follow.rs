@@ -10,7 +10,7 @@ use super::Replica;
 use super::stream::Peer;
 use crate::context::{Context, Errand};
 use crate::floor::Floors;
-use crate::map::{Change, Generation, Range, Step};
+use crate::map::{Cause, Change, Generation, Move, Range, Step};
 use crate::report::Event;
 use crate::{Instant, Timestamp};
 
@@ -137,6 +137,8 @@ impl Replica {
         heir.readable_at = heir.last_edit;
         heir.behind = !heir.progress.reached.includes(&heir.progress.gone);
         heir.line_up();
+        // Requests for votes arrive in the very letters that bring the map, and would be lost on it otherwise.
+        heir.vouched = heir.is_vouched_for(context);
         heir
     }
 
@@ -148,15 +150,16 @@ impl Replica {
     }
 
     pub(super) fn advance_change(&mut self, context: &mut Context) {
-        let Some(step) = self.range.step() else { return };
         let now = context.now();
-        if now - self.change.stepped_at >= context.timing.grace {
+        if !self.range.closing.is_empty() && now - self.change.stepped_at >= context.timing.grace {
             for closing in &self.range.clone().closing {
                 self.fence(context, closing.id, Timestamp::MAX);
             }
         }
-        let Some(change) = self.next_change(context, step) else { return self.change.due_since = None };
-        let rank = if matches!(change, Change::Filled(..)) { 0 } else { context.rank(&self.holders) };
+        let Some(change) = self.next_change(context) else { return self.change.due_since = None };
+        // What every holder can see, they ask for one after another.
+        let is_common = matches!(change, Change::Settled(_) | Change::TurnBack(_, _, Cause::Silent));
+        let rank = if is_common { context.rank(&self.holders) } else { 0 };
         let due_since = *self.change.due_since.get_or_insert(now);
         let rested = self.change.proposed_at.is_none_or(|at| now - at >= context.timing.quiet * 4);
         if rested && now - due_since >= context.timing.quiet * 2 * rank {
@@ -165,29 +168,36 @@ impl Replica {
         }
     }
 
-    fn next_change(&self, context: &mut Context, step: Step) -> Option<Change> {
-        let (id, waited) = (self.range.id, context.now() - self.change.stepped_at);
-        if let Some((movement, to)) =
-            self.range.movement.as_ref().and_then(|movement| Some((movement, movement.to?)))
-        {
-            if to == context.me && step == Step::Copying {
-                // A newcomer that cannot keep up would still not get any better by waiting.
-                let overdue = context.now() - self.change.filled_at >= context.timing.newcomer;
-                let installed = self.filled && self.readable_at <= context.journal.stored();
-                return (installed && (overdue || self.has_caught_up(context)))
-                    .then_some(Change::Filled(id, movement.since));
+    fn next_change(&self, context: &mut Context) -> Option<Change> {
+        let current = self.range.current[0].id;
+        match (self.range.step(), &self.range.movement) {
+            (None, _) => {
+                let is_replaceable = self.taking.failure.is_some() && context.map.settings().autopilot.repair;
+                is_replaceable.then_some(Change::Relieve(current, context.me))
             }
-            context.suspect(to);
-            let dead =
-                context.silence(to).min(waited) >= context.timing.newcomer || !context.map.is_present(to);
-            if step == Step::Copying && dead {
-                return Some(Change::Abandon(id, movement.since));
-            }
+            (Some(Step::Copying), Some(movement)) => self.end_of_copying(context, movement),
+            _ => self.is_settled().then_some(Change::Settled(current)),
         }
-        (step != Step::Copying && self.is_settled()).then(|| Change::Settled(self.range.current[0].id))
     }
 
-    fn has_caught_up(&self, context: &Context) -> bool {
+    fn end_of_copying(&self, context: &mut Context, &Move { to, since, .. }: &Move) -> Option<Change> {
+        let (id, to, now) = (self.range.id, to?, context.now());
+        if to != context.me {
+            context.suspect(to);
+            let absence = context.absence(to).min(now - self.change.stepped_at);
+            let is_gone = absence >= context.timing.newcomer || !context.map.is_present(to);
+            return is_gone.then_some(Change::TurnBack(id, since, Cause::Silent));
+        }
+        if let Some(cause) = self.taking.failure {
+            return Some(Change::TurnBack(id, since, cause));
+        }
+        // One that keeps its place, but is always a little late, would not get any better by waiting.
+        let is_steady = self.is_current() && now - self.change.filled_at >= context.timing.newcomer;
+        (self.can_read(context) && (is_steady || self.has_caught_up(context)))
+            .then_some(Change::Filled(id, since))
+    }
+
+    pub(super) fn has_caught_up(&self, context: &Context) -> bool {
         let followed = |node| self.peers.iter().any(|peer| peer.node == node && peer.is_live());
         let fresh = |id| {
             self.records[id].applied.is_some() || self.records[id].lacks_body() || {

@@ -4,29 +4,23 @@
 //! moments. Every write applied meanwhile goes into a *tail*, which the taker lays over them. Writes
 //! are absolute, so the result is exactly the source's rows at the moment the last chunk was read,
 //! and the copy ends with the floors and records of that moment. There is no loop to converge.
+//!
+//! The taker sets the pace. The tail goes first, and the rows get what is left. Writers are never slowed,
+//! because a taker that cannot keep up with them would be of no use as a replica. Its copy is given up.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::Replica;
-use super::brake::Flow;
 use crate::attempt::{Effect, weigh};
-use crate::context::Context;
+use crate::context::{Context, Permit};
 use crate::disk::{ReadWork, Writes};
-use crate::message::{CopyRequest, History, PerMille, Piece, ToRange};
+use crate::message::{CopyRequest, History, Pace, Piece, ToRange};
+use crate::report::Event;
 use crate::{CopyId, Instant, NodeId, Opaque, Position, Span};
 
 /// Pieces that are sent and not yet staged.
 const WINDOW: usize = 8;
-/// Bytes of rows sent for each byte of tail. Slowed writers get the tail's share, and since they also
-/// add rows ahead of the pass, it must be well below the rows'.
-const ROWS_PER_TAIL: usize = 3;
-/// Writers that want most of the link get one part in this many.
-const LINK_PARTS_IN_HASTE: f64 = 16.0;
-/// However long the tail is, writers keep this much of what they are allowed. It still shrinks.
-const ALLOWED_SHARE_MIN: f64 = 0.25;
-/// A tail this many times its limit means that writers cannot be slowed, and the copy is given up.
-const TAIL_OVERRUN: usize = 4;
 
 pub(super) struct Gift {
     copy: CopyId,
@@ -37,18 +31,15 @@ pub(super) struct Gift {
     /// Writes up to here are in no tail, so the chunks must have them.
     start: Position,
     pass: Pass,
-    tail: VecDeque<Writes>,
-    tail_bytes: usize,
+    tail: Tail,
+    /// The size of the rows when the copy began, which may be far off, and the bytes read so far.
+    estimate: u64,
+    row_bytes: u64,
     /// The pieces from number `staged` on, of which the first `sent` are on their way.
     pieces: VecDeque<Piece>,
     staged: u64,
     sent: usize,
-    /// When the rate limit lets the next piece go.
-    turn: Option<Instant>,
-    /// The pieces as they are staged.
-    link: Flow,
-    /// The writers have lately wanted more than the tail's share of the link.
-    outrun: bool,
+    allowance: Allowance,
 }
 
 enum Pass {
@@ -56,55 +47,75 @@ enum Pass {
     At(Option<Opaque>),
     Reading,
     Read,
-    /// What the copy lacks will be in the node's backlog, from this offset on.
-    Ended(u64),
+    Ended,
 }
 
-impl Gift {
-    /// Moves about `bytes` of the tail into a piece.
-    fn cut_tail(&mut self, bytes: usize) {
+/// The writes that are in no piece yet.
+#[derive(Default)]
+struct Tail {
+    writes: VecDeque<Writes>,
+    bytes: usize,
+    bytes_ever: u64,
+}
+
+impl Tail {
+    fn push(&mut self, writes: Writes) {
+        let bytes = weigh(&writes.cells);
+        self.bytes += bytes;
+        self.bytes_ever += bytes as u64;
+        self.writes.push_back(writes);
+    }
+
+    /// About so many bytes of the oldest.
+    fn cut(&mut self, bytes: usize) -> Piece {
         let (mut writes, mut taken) = (Vec::new(), 0);
-        while let Some(next) = self.tail.pop_front_if(|_| taken < bytes) {
+        while let Some(next) = self.writes.pop_front_if(|_| taken < bytes) {
             taken += weigh(&next.cells);
             writes.push(next);
         }
-        self.tail_bytes -= taken;
-        self.pieces.push_back(Piece::Tail(writes));
-    }
-
-    fn has_ended(&self) -> bool {
-        matches!(self.pass, Pass::Ended(_))
-    }
-
-    /// The share of the `wanted` bytes a second that may be written.
-    ///
-    /// A write costs the link one and a half times its size: once in the tail, and half of the time
-    /// again in a chunk. So writers that want over two thirds of the link lose least if the copy
-    /// ends soon, and the others if they get all that the tail can carry.
-    pub fn share(&mut self, context: &Context, elapsed: Duration, wanted: f64) -> f64 {
-        self.link.pass(elapsed, PerMille::ALL, context.timing.straggler);
-        let cap = context.map.settings().copy_bytes_per_second as f64;
-        let (link, parts) = (self.link.rate().min(cap), (ROWS_PER_TAIL + 1) as f64);
-        let fill = self.tail_bytes as f64 / context.limits.tail_bytes as f64;
-        // A link may only be faltering, and so gets the whole tail. The rate limit is certain.
-        let doomed = fill > 0.125 && wanted * parts > cap;
-        self.outrun = fill > 1.0 || doomed || self.outrun && wanted * parts > link;
-        if !self.outrun || self.has_ended() || context.is_down(self.taker) {
-            return 1.0;
-        }
-        let allowed = link / if wanted * 1.5 > link { LINK_PARTS_IN_HASTE } else { parts };
-        allowed * (2.0 - fill).clamp(ALLOWED_SHARE_MIN, 1.0) / wanted.max(1.0)
+        self.bytes -= taken;
+        Piece::Tail(writes)
     }
 }
 
-/// A node's gifts share one rate limit, and take turns. One that got nothing would stop its range's writers.
-fn book_turn(context: &mut Context, piece: &Piece) -> Instant {
-    let (now, rate) = (context.now(), context.map.settings().copy_bytes_per_second);
-    // A little credit makes up for timers that fire late.
-    let credit = (now - context.copy_pace).min(context.timing.quiet / 4);
-    let turn = context.copy_pace.max(Instant(now.0 - credit.as_nanos() as u64));
-    context.copy_pace = turn + Duration::from_secs_f64(piece.weight() as f64 / rate as f64);
-    turn
+/// A copy's equal share of its node's rate limit, which is for rows alone. It is kept in bytes and not as a
+/// time to wait, so a new limit holds at once.
+struct Allowance {
+    bytes: f64,
+    as_of: Instant,
+    /// The last rows had to wait for it.
+    limited: bool,
+    _share: Permit,
+}
+
+impl Allowance {
+    /// How long the next rows must still wait.
+    fn wait(&mut self, context: &Context) -> Duration {
+        let limit = context.map.settings().copy_bytes_per_second;
+        let rate = limit as f64 / context.gift_permits.taken() as f64;
+        let earned = rate * (context.now() - self.as_of).as_secs_f64();
+        // A little may be saved up, to make up for timers that fire late.
+        self.bytes = (self.bytes + earned).min(rate * (context.timing.quiet / 4).as_secs_f64());
+        self.as_of = context.now();
+        Duration::from_secs_f64((-self.bytes / rate).max(0.0))
+    }
+
+    fn spend(&mut self, bytes: usize) {
+        self.bytes -= bytes as f64;
+        self.limited = self.bytes < 0.0;
+    }
+}
+
+impl Gift {
+    fn has_ended(&self) -> bool {
+        matches!(self.pass, Pass::Ended)
+    }
+
+    /// The tail piles up here, or takes so much of the taker's pace that the rows may never end.
+    fn is_outrun(&self, limit: usize) -> bool {
+        let is_endless = self.tail.bytes_ever > 2 * self.estimate.max(self.row_bytes) + 4 * limit as u64;
+        !self.has_ended() && (self.tail.bytes > limit || is_endless)
+    }
 }
 
 impl Replica {
@@ -136,26 +147,24 @@ impl Replica {
             heard_at: context.now(),
             start: self.last_edit,
             pass: Pass::At(None),
-            tail: VecDeque::new(),
-            tail_bytes: 0,
+            tail: Tail::default(),
+            estimate: 0,
+            row_bytes: 0,
             pieces: VecDeque::new(),
             staged: 0,
             sent: 0,
-            turn: None,
-            link: Flow::default(),
-            outrun: false,
+            allowance: Allowance {
+                bytes: 0.0,
+                as_of: context.now(),
+                limited: false,
+                _share: context.gift_permits.take_freely(),
+            },
         });
     }
 
     pub(super) fn extend_gifts(&mut self, writes: &Writes) {
-        if !self.feeds_others() {
-            return;
-        }
-        self.brake.count_write(writes.version.attempt.coordinator, weigh(&writes.cells));
         for gift in self.gifts.iter_mut().filter(|gift| !gift.has_ended()) {
-            let writes = writes.within(&gift.span);
-            gift.tail_bytes += weigh(&writes.cells);
-            gift.tail.push_back(writes);
+            gift.tail.push(writes.within(&gift.span));
         }
     }
 
@@ -164,19 +173,20 @@ impl Replica {
         let awaits = |gift: &&mut Gift| gift.copy == copy && matches!(gift.pass, Pass::Reading);
         let Some(gift) = self.gifts.iter_mut().find(awaits) else { return false };
         let Some((rows, cursor)) = chunk.take() else { return false };
+        gift.row_bytes += rows.len() as u64;
+        gift.allowance.spend(rows.len());
         gift.pieces.push_back(Piece::Rows(rows));
         gift.pass = if cursor.is_some() { Pass::At(cursor) } else { Pass::Read };
         true
     }
 
     pub(super) fn on_measured(&mut self, span: &Span, bytes: u64) -> bool {
-        let passing = |gift: &&mut Gift| *span == gift.span && !gift.has_ended();
-        self.gifts
-            .iter_mut()
-            .filter(passing)
-            .map(|gift| gift.pieces.push_back(Piece::Estimate(bytes)))
-            .count()
-            > 0
+        let mut is_ours = false;
+        for gift in self.gifts.iter_mut().filter(|gift| gift.span == *span && !gift.has_ended()) {
+            (gift.estimate, is_ours) = (bytes, true);
+            gift.pieces.push_back(Piece::Estimate(bytes));
+        }
+        is_ours
     }
 
     pub(super) fn on_pull(
@@ -191,35 +201,25 @@ impl Replica {
             return context.send(from, self.address(ToRange::NoCopy(copy)));
         };
         gift.heard_at = context.now();
-        while let Some(piece) = gift.pieces.pop_front_if(|_| gift.staged < staged) {
-            gift.link.add(piece.weight());
+        while gift.pieces.pop_front_if(|_| gift.staged < staged).is_some() {
             gift.staged += 1;
             gift.sent = gift.sent.saturating_sub(1);
         }
         if resend {
             gift.sent = 0;
         }
-        if let Pass::Ended(offset) = gift.pass {
-            self.brake.follow(context, from, offset);
-        }
     }
 
-    /// Reads on, and sends what the window and the rate limit allow.
+    /// Reads on, and sends what the window allows.
     pub(super) fn give(&mut self, context: &mut Context) {
         let mut gifts = std::mem::take(&mut self.gifts);
         for gift in &mut gifts {
             self.fill_window(context, gift);
-            let now = context.now();
+            let pace = Pace { copies: context.gift_permits.taken() as u32, limited: gift.allowance.limited };
             while let Some(piece) = gift.pieces.get(gift.sent).filter(|_| gift.sent < WINDOW) {
-                let turn = *gift.turn.get_or_insert_with(|| book_turn(context, piece));
-                if now < turn {
-                    self.tick_by(context, turn);
-                    break;
-                }
-                gift.turn = None;
                 let (copy, index, piece) =
                     (gift.copy, gift.staged + gift.sent as u64, Box::new(piece.clone()));
-                context.send(gift.taker, self.address(ToRange::Piece { copy, index, piece }));
+                context.send(gift.taker, self.address(ToRange::Piece { copy, index, piece, pace }));
                 gift.sent += 1;
             }
         }
@@ -227,46 +227,55 @@ impl Replica {
         self.gifts = gifts;
     }
 
-    fn fill_window(&self, context: &mut Context, gift: &mut Gift) {
+    fn fill_window(&mut self, context: &mut Context, gift: &mut Gift) {
         let chunk_bytes = context.limits.chunk_bytes;
+        let worth_a_piece = chunk_bytes.min(context.limits.tail_bytes.div_ceil(4));
+        while gift.tail.bytes >= worth_a_piece && gift.pieces.len() < WINDOW {
+            gift.pieces.push_back(gift.tail.cut(chunk_bytes));
+        }
+        let wait = gift.allowance.wait(context);
         match &mut gift.pass {
+            Pass::At(_) | Pass::Read if !wait.is_zero() => self.tick_by(context, context.now() + wait),
             Pass::At(_) if gift.start > context.journal.stored() => {
                 context.awaiting_store.push(self.range.id)
             }
-            // Rows and tail take turns, so the pass ends however fast the range is written to.
             Pass::At(cursor) if gift.pieces.len() < WINDOW => {
                 let (copy, span, cursor) = (gift.copy, gift.span.clone(), cursor.take());
                 context.output.reads.push(ReadWork::Chunk { copy, span, cursor, bytes: chunk_bytes });
                 gift.pass = Pass::Reading;
-                let share = chunk_bytes.div_ceil(ROWS_PER_TAIL).min(context.limits.tail_bytes);
-                if gift.tail_bytes >= share {
-                    gift.cut_tail(share);
-                }
             }
-            Pass::Read => {
-                while !gift.tail.is_empty() {
-                    gift.cut_tail(chunk_bytes);
-                }
-                let effects = self.effects_in_order(|_| true);
-                gift.pieces.extend(
-                    crate::bundles(effects, chunk_bytes, Effect::weight).into_iter().map(Piece::Remembered),
-                );
-                let mut progress = self.progress.clone();
-                progress.votes_above = progress.votes_above.max(self.highest);
-                gift.pieces.push_back(Piece::End(History { range: self.range.clone(), progress }));
-                gift.pass = Pass::Ended(context.spilled_bytes);
-            }
+            Pass::Read => self.end_gift(gift, chunk_bytes),
             _ => {}
         }
+    }
+
+    fn end_gift(&self, gift: &mut Gift, chunk_bytes: usize) {
+        while !gift.tail.writes.is_empty() {
+            gift.pieces.push_back(gift.tail.cut(chunk_bytes));
+        }
+        let effects = self.effects_in_order(|_| true);
+        gift.pieces
+            .extend(crate::bundles(effects, chunk_bytes, Effect::weight).into_iter().map(Piece::Remembered));
+        let mut progress = self.progress.clone();
+        progress.votes_above = progress.votes_above.max(self.highest);
+        gift.pieces.push_back(Piece::End(History { range: self.range.clone(), progress }));
+        gift.pass = Pass::Ended;
     }
 
     /// Drops gifts that are of no more use.
     pub(super) fn tend_gifts(&mut self, context: &mut Context) {
         let (now, limit) = (context.now(), context.limits.tail_bytes);
-        self.gifts.retain(|gift| {
-            now - gift.heard_at < context.timing.newcomer && gift.tail_bytes <= limit * TAIL_OVERRUN
-        });
+        let outrun: Vec<_> = self.gifts.extract_if(.., |gift| gift.is_outrun(limit)).collect();
+        for gift in outrun {
+            context.count(Event::CopyOutrun);
+            context.send(gift.taker, self.address(ToRange::Outrun(gift.copy)));
+        }
+        self.gifts.retain(|gift| now - gift.heard_at < context.timing.newcomer);
         self.gifts.iter().for_each(|gift| context.suspect(gift.taker));
+    }
+
+    pub(super) fn drop_gift(&mut self, copy: CopyId) {
+        self.gifts.retain(|gift| gift.copy != copy);
     }
 
     pub(super) fn drop_gifts_to_strangers(&mut self) {

@@ -91,6 +91,7 @@ impl Replica {
     /// Begins a new life. Its legacy is journaled before anything that this life witnesses.
     pub(super) fn end_replay(&mut self, context: &mut Context) {
         self.recollection = Some(Recollection::begin(context, self.legacy()));
+        self.vouched = false;
         self.line_up();
         self.save(context);
     }

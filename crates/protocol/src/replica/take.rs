@@ -4,14 +4,19 @@
 //! the journal. Until then the old rows stay as they were. The taker applies nothing meanwhile, and
 //! the source has applied all that it had, so the copy only adds. It goes on voting if it did, and
 //! adopts none of the source's votes, promises or accepts.
+//!
+//! A taker that has no room, or is slower than the range's writers, says so. A newcomer's move is then
+//! turned back, and a voter is replaced by the autopilot.
 
 use super::Replica;
 use super::follow::has_history;
+use super::source::Odometer;
 use crate::attempt::Effect;
 use crate::context::{Context, Permit};
 use crate::disk::{BulkWork, StoreEdit};
 use crate::journal::Fact;
-use crate::message::{CopyRequest, History, Piece, ToRange};
+use crate::map::Cause;
+use crate::message::{CopyRequest, History, Pace, Piece, ToRange};
 use crate::report::{CopyProgress, Event};
 use crate::{CopyId, Instant, NodeId, Span};
 
@@ -28,6 +33,12 @@ pub(super) struct Taking {
     refused: Option<Refused>,
     /// The bytes that the disk was short of, unless a copy has since found room.
     pub shortage: Option<u64>,
+    /// The sources that were left for being slow, with their bytes a second.
+    left: Vec<(NodeId, u64)>,
+    /// It has installed a copy, and has yet to catch up from there.
+    is_fresh: bool,
+    /// Why this node is no good as a holder, until it has caught up after all.
+    pub failure: Option<Cause>,
 }
 
 #[derive(PartialEq)]
@@ -41,14 +52,12 @@ struct IncomingCopy {
     source: NodeId,
     /// `None` if it is of the whole range.
     half: Option<Span>,
-    started_at: Instant,
+    odometer: Odometer,
     pulled_at: Instant,
     /// Pieces that have come in order, how many had at the last pull, and how many the disk is busy with.
     received: u64,
     received_before: u64,
     staging: u64,
-    bytes: u64,
-    bytes_expected: u64,
     remembered: Vec<Effect>,
     /// Set while the copy is being sealed.
     history: Option<History>,
@@ -60,14 +69,13 @@ impl Taking {
         self.copy.is_some()
     }
 
-    pub fn progress(&self, now: Instant) -> Option<CopyProgress> {
-        let IncomingCopy { source, bytes, bytes_expected, started_at, .. } = **self.copy.as_ref()?;
-        Some(CopyProgress {
-            source,
-            bytes,
-            bytes_expected: bytes_expected.max(bytes),
-            elapsed: now - started_at,
-        })
+    /// It has tried to get its rows, and is not yet known to keep up.
+    pub fn is_on_trial(&self) -> bool {
+        self.is_fresh || self.failure.is_some()
+    }
+
+    pub fn progress(&self) -> Option<CopyProgress> {
+        self.copy.as_ref().map(|copy| copy.odometer.progress(copy.source))
     }
 
     fn get(&mut self, id: CopyId) -> Option<&mut IncomingCopy> {
@@ -78,16 +86,19 @@ impl Taking {
 impl Replica {
     pub(super) fn begin_copy(&mut self, context: &mut Context) {
         let now = context.now();
-        if now < self.taking.retry_at {
+        // It has lost its place in the backlog again, without ever having caught up.
+        if self.filled && self.taking.is_fresh {
+            self.taking.failure = Some(Cause::TooSlow);
+        }
+        let is_turning_back = self.taking.failure.is_some() && self.range.newcomer() == Some(context.me);
+        if now < self.taking.retry_at || is_turning_back {
             return;
         }
         self.taking.retry_at = now + context.timing.quiet;
-        let mut sources = self.others(context);
-        sources.iter().for_each(|&node| context.suspect(node));
-        sources.retain(|node| !context.is_quiet(*node) && Some(*node) != self.range.newcomer());
-        // A near source may be unfit, so the others get their turn once one has refused.
-        if self.taking.refused.is_none() && sources.iter().any(|&node| !context.is_far(node)) {
-            sources.retain(|node| !context.is_far(*node));
+        let mut sources = self.sources(context);
+        // The best source may be unfit, so the others get their turn once one has refused.
+        if self.taking.refused.is_none() {
+            sources = self.best_sources(context, sources, &self.taking.left);
         }
         let limit =
             COPIES_MAX.max(context.map.settings().moves_per_node) + usize::from(self.range.is_system());
@@ -114,25 +125,33 @@ impl Replica {
             id,
             source,
             half,
-            started_at: now,
+            odometer: Odometer::new(now),
             pulled_at: now,
             received: 0,
             received_before: 0,
             staging: 0,
-            bytes: 0,
-            bytes_expected: 0,
             remembered: Vec::new(),
             history: None,
             _permit,
         }));
     }
 
-    pub(super) fn on_piece(&mut self, context: &mut Context, id: CopyId, index: u64, piece: Piece) {
+    pub(super) fn on_piece(
+        &mut self,
+        context: &mut Context,
+        id: CopyId,
+        index: u64,
+        piece: Piece,
+        pace: Pace,
+    ) {
         let Some(copy) = self.taking.get(id).filter(|copy| copy.received == index) else { return };
         copy.received += 1;
+        copy.odometer.pass_time(context.now(), copy.staging > 0);
+        copy.odometer.pace = pace;
+        let weight = piece.weight() as u64;
         let work = match piece {
             Piece::Estimate(bytes) => {
-                copy.bytes_expected = bytes;
+                copy.odometer.row_bytes_expected = bytes;
                 return self.pull(context, false);
             }
             Piece::Remembered(mut effects) => {
@@ -140,10 +159,13 @@ impl Replica {
                 return self.pull(context, false);
             }
             Piece::Rows(rows) => {
-                copy.bytes += rows.len() as u64;
+                copy.odometer.row_bytes += weight;
                 BulkWork::StageChunk(id, rows)
             }
-            Piece::Tail(writes) => BulkWork::StageTail(id, writes),
+            Piece::Tail(writes) => {
+                copy.odometer.tail_bytes += weight;
+                BulkWork::StageTail(id, writes)
+            }
             Piece::End(history) => return self.seal(context, history),
         };
         copy.staging += 1;
@@ -170,12 +192,16 @@ impl Replica {
     /// fill the disk, which would stop the whole node.
     pub(super) fn on_staged(&mut self, context: &mut Context, id: CopyId, room_bytes: u64) -> bool {
         let Some(copy) = self.taking.get(id) else { return false };
+        copy.odometer.pass_time(context.now(), true);
         copy.staging -= 1;
-        let size = copy.bytes_expected.max(copy.bytes);
+        let CopyProgress { bytes, bytes_expected: size, .. } = copy.odometer.progress(copy.source);
         // The system range is small enough for the reserve, and a drain cannot end without it.
-        let needed = if self.range.is_system() { 0 } else { size - copy.bytes + size / SLACK_PARTS + 1 };
-        self.taking.shortage = (needed > room_bytes).then(|| needed - room_bytes);
+        let needed = if self.range.is_system() { 0 } else { size - bytes + size / SLACK_PARTS + 1 };
+        let was_short =
+            std::mem::replace(&mut self.taking.shortage, (needed > room_bytes).then(|| needed - room_bytes));
         if self.taking.shortage.is_some() {
+            // Room may be on its way back from what was deleted, so it tries twice.
+            self.taking.failure = was_short.map(|_| Cause::NoRoom).or(self.taking.failure);
             context.count(Event::NoRoomForCopy);
             self.abandon_copy(context);
             self.taking.retry_at = context.now() + context.timing.request;
@@ -192,15 +218,28 @@ impl Replica {
         }
     }
 
-    /// Shows the source that the taker is alive, and notices when the source is not.
+    /// Shows the source that the taker is alive, and notices when the source is not, or is far too slow.
     pub(super) fn tend_copy(&mut self, context: &mut Context) {
-        let Some(copy) = self.taking.copy.as_mut() else { return };
-        context.suspect(copy.source);
+        if self.taking.is_on_trial() && self.has_caught_up(context) {
+            self.taking = Taking::default();
+        }
+        if !self.taking.is_under_way() {
+            return;
+        }
+        let has_choice = self.sources(context).len() > 1;
+        let Taking { copy: Some(copy), left, .. } = &mut self.taking else { return };
+        copy.odometer.pass_time(context.now(), copy.staging > 0);
         // The more there is to lose, the longer a silent source is waited for.
-        let invested = (context.now() - copy.started_at) / 2;
-        let silent = context.is_down(copy.source)
-            && context.silence(copy.source) >= invested.min(context.timing.newcomer);
-        if copy.history.is_none() && (silent || !self.holders.contains(&copy.source)) {
+        let patience = (copy.odometer.elapsed() / 2).min(context.timing.newcomer);
+        let is_gone = !self.holders.contains(&copy.source)
+            || context.is_down(copy.source) && context.absence(copy.source) >= patience;
+        let may_leave = has_choice && left.iter().all(|(node, _)| *node != copy.source);
+        let slow_rate = copy.odometer.slow_rate(context).filter(|_| may_leave);
+        if copy.history.is_none() && (is_gone || slow_rate.is_some()) {
+            if let Some(rate) = slow_rate {
+                context.count(Event::SlowSourceLeft);
+                left.push((copy.source, rate));
+            }
             self.abandon_copy(context);
         } else if context.now() - copy.pulled_at >= context.timing.straggler / 2 {
             copy.pulled_at = context.now();
@@ -211,6 +250,7 @@ impl Replica {
     }
 
     pub(super) fn on_no_copy(&mut self, context: &mut Context, id: CopyId) {
+        self.drop_gift(id);
         if let Some(copy) = self.taking.get(id).filter(|copy| copy.history.is_none()) {
             self.taking.refused =
                 Some(if copy.half.is_some() { Refused::Half } else { Refused::Whole(copy.source) });
@@ -218,10 +258,20 @@ impl Replica {
         }
     }
 
+    /// A voter tries again, since its range needs it meanwhile, but not before as long again has passed.
+    pub(super) fn on_outrun(&mut self, context: &mut Context, id: CopyId) {
+        if let Some(copy) = self.taking.get(id).filter(|copy| copy.history.is_none()) {
+            let retry_at = context.now() + copy.odometer.elapsed();
+            self.abandon_copy(context);
+            (self.taking.failure, self.taking.retry_at) = (Some(Cause::TooSlow), retry_at);
+        }
+    }
+
     pub(super) fn abandon_copy(&mut self, context: &mut Context) {
         if let Some(copy) = self.taking.copy.take() {
             context.count(Event::CopyAbandoned);
             context.output.bulk.push(BulkWork::Discard(copy.id));
+            context.send(copy.source, self.address(ToRange::NoCopy(copy.id)));
             self.taking.retry_at = context.now() + context.timing.quiet;
             self.retry_backlog();
         }
@@ -250,10 +300,11 @@ impl Replica {
 
     fn install(&mut self, context: &mut Context, id: CopyId, History { progress, .. }: History) {
         context.count(Event::CopyInstalled);
-        let IncomingCopy { half, remembered, bytes, .. } =
-            *std::mem::take(&mut self.taking).copy.expect("a copy is under way");
+        let fresh = Taking { is_fresh: true, ..Taking::default() };
+        let IncomingCopy { half, remembered, odometer, .. } =
+            *std::mem::replace(&mut self.taking, fresh).copy.expect("a copy is under way");
         // The staged files are kept until the next checkpoint, as if they were part of the journal.
-        context.journal.grown_bytes += bytes as usize;
+        context.journal.grown_bytes += odometer.row_bytes as usize;
         if half.is_some() {
             context.count(Event::HalfInstalled);
             remembered.iter().for_each(|effect| self.replay_effect(context, effect.clone()));

@@ -197,7 +197,7 @@ fn a_zone_that_returns_gets_its_replicas_back() {
 fn each_part_can_be_paused() {
     let mut cluster = piloted(12, 120);
     cluster.configure(Autopilot { repair: false, balance: false, ..Autopilot::ON });
-    cluster.gauge(|range, _| bytes(range.id.0 * 8));
+    cluster.gauge(|range, _| bytes(if range.replicas().contains(&NodeId(1)) { 900 } else { 300 }));
     cluster.lose([2]);
     assert!(cluster.fly().is_empty());
     cluster.configure(Autopilot { balance: false, ..Autopilot::ON });

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use fastrand::Rng;
-use tessera_protocol::map::{Candidate, Change, Map, Profile, Range, Settings, Standing, Step};
+use tessera_protocol::map::{Candidate, Cause, Change, Map, Profile, Range, Settings, Standing, Step};
 use tessera_protocol::placement::{founding_layout, plan};
 use tessera_protocol::{ClusterId, Key, NodeId};
 
@@ -111,7 +111,10 @@ impl Cluster {
     /// Takes about half of the moves a step further.
     pub fn advance_moves(&mut self) {
         let step = |range: &Range| match range.newcomer() {
-            Some(newcomer) if self.silent.contains(&newcomer) => Some(Change::Cancel(range.id)),
+            Some(newcomer) if self.silent.contains(&newcomer) => range
+                .movement
+                .as_ref()
+                .map(|movement| Change::TurnBack(range.id, movement.since, Cause::Silent)),
             _ => progress(range),
         };
         let mut changes: Vec<_> = self.map.moving().filter_map(|range| step(range)).collect();

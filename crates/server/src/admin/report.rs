@@ -3,7 +3,7 @@
 use tessera_api::{name_of, pb};
 use tessera_node::Handle;
 use tessera_protocol::map::Map;
-use tessera_protocol::report::{Condition, Obstacle, RangeReport, Report, Stuck, Wait};
+use tessera_protocol::report::{Bottleneck, Condition, Obstacle, RangeReport, Report, Stuck, Wait};
 use tessera_protocol::{NodeId, RangeId};
 
 use crate::process;
@@ -67,12 +67,19 @@ impl Names {
             condition: condition.into(),
             records: report.records as u64,
             applied: report.applied,
+            failure: report.failure.map(|cause| cause.to_string()).unwrap_or_default(),
             awaited: report.awaited.iter().map(|&node| self.node(node)).collect(),
             copy: report.copy.as_ref().map(|copy| pb::CopyProgress {
                 source: self.node(copy.source),
                 bytes: copy.bytes,
                 bytes_expected: copy.bytes_expected,
                 elapsed_ms: copy.elapsed.as_millis() as u64,
+                tail_bytes: copy.tail_bytes,
+                bottleneck: match copy.bottleneck {
+                    Bottleneck::Disk => "what payments leave of its disk".into(),
+                    Bottleneck::RateLimit => "the copy-rate setting".into(),
+                    Bottleneck::Source => format!("the disk of {}, or the link", self.node(copy.source)),
+                },
             }),
             waits_for: report.waits_for.as_ref().map(|obstacle| self.obstacle(obstacle)).unwrap_or_default(),
         }

@@ -1,7 +1,13 @@
-//! A holder that is hard to feed: its link is slow, its disk is full, or it is behind.
+//! A holder that is hard to feed: its link is slow, its disk is full, or it is behind. No writer ever pays for that.
 
-use tessera_protocol::report::{Condition, Event, Obstacle};
-use tessera_protocol::{Failure, Key, Operation, Request, RequestId, Transaction, Value};
+use std::cell::Cell;
+use std::rc::Rc;
+
+use tessera_protocol::map::{Autopilot, Cause, Change, Reason, SettingsChange};
+use tessera_protocol::placement::stranded;
+use tessera_protocol::report::{Bottleneck, Condition, Event, Obstacle};
+use tessera_protocol::{Answer, Failure, Key, Operation, Request, RequestId, Transaction, Value, Verdict};
+use tessera_sim::Trace;
 
 use super::*;
 
@@ -25,42 +31,167 @@ impl Writer {
         }
     }
 
-    /// The longest run of refusals. Any other failure, or a call that is kept waiting, is wrong.
-    fn longest_refusal(&self, cluster: &Script) -> usize {
-        let replies: Vec<_> =
-            self.calls.iter().map(|&call| cluster.reply(call).expect("no call waits")).collect();
-        assert!(replies.iter().all(|reply| matches!(reply, Ok(_) | Err(Failure::Overloaded))));
-        replies.split(|reply| reply.is_ok()).map(<[_]>::len).max().unwrap_or_default()
+    /// Writes until the condition holds, and returns how long that took.
+    #[track_caller]
+    fn write_until(&mut self, cluster: &mut Script, condition: impl Fn(&Script) -> bool) -> Duration {
+        let mut took = Duration::ZERO;
+        while !condition(cluster) {
+            assert!(took < ms(60_000), "it never came about");
+            self.write(cluster, 20);
+            took += ms(100);
+        }
+        took
+    }
+
+    /// Every write has committed, none later than the next was offered.
+    #[track_caller]
+    fn finish(self, mut cluster: Script) {
+        for call in self.calls {
+            let reply = cluster.reply(call).expect("no call waits");
+            assert!(
+                matches!(reply, Ok(Answer::Ran { outcome, .. }) if outcome.verdict == Verdict::Committed),
+                "{reply:?}"
+            );
+            assert!(cluster.await_wait(call) <= ms(5), "call {call} took {:?}", cluster.await_wait(call));
+        }
+        cluster.finish();
     }
 }
 
-/// Fills a range with 1 MB, and moves it at this rate while 200 kB are offered a second.
-fn move_under_load(copy_bytes_per_second: u64) -> (Duration, usize) {
+/// A range of 1 MB on 1, 2 and 3, which its writer offers 200 kB a second. A window of its copy holds 64 kB.
+fn loaded(adjust: impl FnOnce(&mut Plan)) -> (Script, Writer) {
     let mut plan = plan(&[&[1, 2, 3]]);
     (plan.limits.chunk_bytes, plan.limits.tail_bytes) = (8 << 10, 256 << 10);
-    plan.settings.copy_bytes_per_second = copy_bytes_per_second;
-    let (mut cluster, mut writer) = (Script::with(plan), Writer::default());
+    adjust(&mut plan);
+    let (mut cluster, mut writer) = (Script::traced(plan, Trace::default()), Writer::default());
     writer.write(&mut cluster, 1000);
+    (cluster, writer)
+}
+
+/// Leaves the machine about 130 kB a second of a copy.
+fn slow_link(cluster: &mut Script, machine: u32) {
+    cluster.delay(machine, ms(500));
+}
+
+fn is_at_rest(cluster: &Script) -> bool {
+    cluster.map().moving().next().is_none()
+}
+
+fn replicas(cluster: &Script) -> Vec<u32> {
+    cluster.map().range(RangeId(1)).unwrap().replicas().iter().map(|node| node.0).collect()
+}
+
+fn setbacks(cluster: &Script) -> Vec<(NodeId, Cause)> {
+    cluster.map().range(RangeId(1)).unwrap().setbacks.iter().collect()
+}
+
+fn move_at(copy_bytes_per_second: u64) -> (Script, Writer, Duration) {
+    let (mut cluster, mut writer) =
+        loaded(|plan| plan.settings.copy_bytes_per_second = copy_bytes_per_second);
     cluster.begin_move(OPERATOR, 1, 3, 4);
-    let mut took = Duration::ZERO;
-    while cluster.map().moving().next().is_some() && took < ms(60_000) {
-        writer.write(&mut cluster, 20);
-        took += ms(100);
+    let took = writer.write_until(&mut cluster, is_at_rest);
+    (cluster, writer, took)
+}
+
+#[test]
+fn a_move_that_is_no_faster_than_the_writers_ends_and_refuses_nothing() {
+    for rate in [200_000, 1_200_000] {
+        let (cluster, writer, took) = move_at(rate);
+        assert!(took < ms(16_000) && replicas(&cluster) == [1, 2, 4], "{took:?}");
+        writer.finish(cluster);
     }
-    let refusal = writer.longest_refusal(&cluster);
+}
+
+#[test]
+fn a_move_at_half_the_writers_rate_comes_to_rest_and_refuses_nothing() {
+    let (cluster, writer, _) = move_at(100_000);
+    writer.finish(cluster);
+}
+
+#[test]
+fn a_move_whose_rows_would_never_end_is_turned_back_and_refuses_nothing() {
+    let (cluster, writer, took) = move_at(50_000);
+    assert!(took < ms(16_000), "{took:?}");
+    assert_eq!((replicas(&cluster), setbacks(&cluster)), (vec![1, 2, 3], vec![(NodeId(4), Cause::TooSlow)]));
+    writer.finish(cluster);
+}
+
+#[test]
+fn a_move_over_a_link_that_is_slower_than_the_writers_is_turned_back_and_refuses_nothing() {
+    let (mut cluster, mut writer) = loaded(|_| {});
+    slow_link(&mut cluster, 4);
+    cluster.begin_move(OPERATOR, 1, 3, 4);
+    assert!(writer.write_until(&mut cluster, is_at_rest) < ms(12_000));
+    assert_eq!(setbacks(&cluster), [(NodeId(4), Cause::TooSlow)]);
+    cluster.delay(4, Duration::ZERO);
+    writer.finish(cluster);
+}
+
+#[test]
+fn a_new_rate_limit_holds_at_once() {
+    let (mut cluster, writer) = loaded(|plan| plan.settings.copy_bytes_per_second = 64);
+    cluster.begin_move(OPERATOR, 1, 3, 4);
+    cluster.run_for(ms(3000));
+    assert_eq!(replica(&cluster, 4).unwrap().copy.unwrap().bottleneck, Bottleneck::RateLimit);
+    let corrected = SettingsChange { copy_bytes_per_second: Some(64 << 20), ..Default::default() };
+    cluster.propose(OPERATOR, Change::Configure(corrected));
+    cluster.run_for(ms(1000));
+    assert_eq!((replicas(&cluster), cluster.count(Event::CopyAbandoned)), (vec![1, 2, 4], 0));
+    writer.finish(cluster);
+}
+
+#[test]
+fn a_newcomers_restart_does_not_end_its_move() {
+    let (mut cluster, mut writer) = loaded(|plan| plan.settings.copy_bytes_per_second = 500_000);
+    cluster.begin_move(OPERATOR, 1, 3, 4);
+    // A refused connection once counted as silence since the start of the move.
+    cluster.stall_bulk(4, ms(11_000));
+    cluster.run_for(ms(11_000));
+    cluster.kill(4);
+    writer.write(&mut cluster, 1000);
+    cluster.start(4);
+    writer.write_until(&mut cluster, is_at_rest);
+    assert_eq!(replicas(&cluster), [1, 2, 4]);
+    writer.finish(cluster);
+}
+
+#[test]
+fn a_copy_comes_from_a_source_that_stays_and_leaves_one_that_is_slow() {
+    // Only what is flushed counts towards a range's size.
+    let (mut cluster, writer) = loaded(|plan| plan.limits.checkpoint_bytes = 256 << 10);
+    let slow = Rc::new(Cell::new(None));
+    let first = slow.clone();
+    cluster.discard_messages(move |parcel, message| {
+        let Message::Range(_, ToRange::Piece { index, .. }) = message else { return false };
+        first.set(first.get().or(Some(parcel.from.0)));
+        first.get() == Some(parcel.from.0) && *index > 3
+    });
+    cluster.begin_move(OPERATOR, 1, 3, 4);
+    cluster.run_for(ms(3000));
+    assert!(slow.get() != Some(3) && is_at_rest(&cluster));
+    assert_eq!((replicas(&cluster), cluster.count(Event::SlowSourceLeft)), (vec![1, 2, 4], 1));
+    writer.finish(cluster);
+}
+
+/// Of five nodes, two could take the range.
+#[test]
+fn a_drain_tries_each_newcomer_and_then_says_that_it_is_stranded() {
+    let mut cluster = Script::traced(Plan::calm(5, &[&[1, 2, 3]]), Trace::default());
+    cluster.commit(1, &["k0"]);
+    [4, 5].into_iter().for_each(|machine| cluster.cram(machine, ms(55_000)));
+    cluster.propose(1, Change::Drain(NodeId(3)));
+    cluster.run_until(|cluster| setbacks(cluster).len() == 1);
+    assert_eq!(stranded(cluster.map()), []);
+    cluster.run_until(|cluster| setbacks(cluster).len() == 2);
+    for _ in 0..40 {
+        cluster.run_for(ms(1003));
+        assert_eq!(stranded(cluster.map()), [RangeId(1)]);
+    }
+    // Two rounds, in which each of two newcomers has tried twice.
+    assert_eq!(cluster.count(Event::NoRoomForCopy), 8);
+    cluster.run_until(|cluster| !replicas(cluster).contains(&3) && is_at_rest(cluster));
+    assert_eq!((stranded(cluster.map()), setbacks(&cluster)), (vec![], vec![]));
     cluster.finish();
-    (took, refusal)
-}
-
-#[test]
-fn writers_that_outrun_the_link_are_slowed_evenly_and_the_move_ends() {
-    let (took, refusal) = move_under_load(100_000);
-    assert!(took < ms(16_000) && (1..200).contains(&refusal), "{took:?}, {refusal} refusals in a row");
-}
-
-#[test]
-fn writers_that_fit_in_the_tail_are_not_slowed() {
-    assert_eq!(move_under_load(1_200_000).1, 0);
 }
 
 /// Four copies have three sources between them.
@@ -88,24 +219,61 @@ fn copies_from_one_source_take_turns() {
     cluster.finish();
 }
 
-#[test]
-fn a_straggler_has_the_writers_slowed_and_takes_no_copy() {
-    let mut plan = Plan { backlog_bytes: 4 << 20, ..plan(&[&[1, 2, 3]]) };
-    (plan.limits.chunk_bytes, plan.limits.backlog_bytes) = (8 << 10, 3 << 20);
-    let (mut cluster, mut writer) = (Script::with(plan), Writer::default());
+/// 3 comes back after 3.5 s, and then replays a third of what is offered.
+fn with_a_straggler(autopilot: Autopilot) -> (Script, Writer) {
+    let (mut cluster, mut writer) = loaded(|plan| {
+        (plan.backlog_bytes, plan.limits.backlog_bytes) = (4 << 20, 3 << 20);
+        plan.settings.autopilot = autopilot;
+    });
     let absence = cluster.isolate(&[3]);
     writer.write(&mut cluster, 700);
     cluster.lift(absence);
-    // It replays a block in each tenth of a second, which is a third of what is offered.
-    for _ in 0..400 {
-        let delay = cluster.hold(|parcel| parcel.from.0 == 3);
-        writer.write(&mut cluster, 20);
-        cluster.lift(delay);
+    slow_link(&mut cluster, 3);
+    writer.write_until(&mut cluster, |cluster| {
+        replica(cluster, 3).is_none_or(|report| report.failure.is_some())
+    });
+    (cluster, writer)
+}
+
+#[test]
+fn a_straggler_that_cannot_keep_up_says_so_and_refuses_nothing() {
+    let (mut cluster, mut writer) = with_a_straggler(Autopilot::OFF);
+    writer.write(&mut cluster, 4000);
+    assert_eq!(replica(&cluster, 3).unwrap().failure, Some(Cause::TooSlow));
+    cluster.delay(3, Duration::ZERO);
+    writer.write_until(&mut cluster, |cluster| {
+        replica(cluster, 3)
+            .is_some_and(|report| (report.condition, report.failure) == (Condition::Current, None))
+    });
+    writer.finish(cluster);
+}
+
+#[test]
+fn a_straggler_that_cannot_keep_up_is_replaced_by_the_autopilot() {
+    let (mut cluster, mut writer) = with_a_straggler(Autopilot { repair: true, ..Autopilot::OFF });
+    writer.write_until(&mut cluster, |cluster| !replicas(cluster).contains(&3) && is_at_rest(cluster));
+    assert_eq!(cluster.map().range(RangeId(1)).unwrap().last_move.as_ref().unwrap().reason, Reason::Lagging);
+    cluster.delay(3, Duration::ZERO);
+    writer.finish(cluster);
+}
+
+/// A replica that a split or a merge has just made once dropped the requests for votes of that same turn.
+#[test]
+fn a_split_or_a_merge_delays_no_write() {
+    for change in [Change::Split(Key::new("k0.m")), Change::Merge(RangeId(1))] {
+        // A busy node lets input gather between turns.
+        let busy = Plan { gather: ms(1), ..plan(&[&[1, 2, 3], &[1, 2, 3]]) };
+        let mut cluster = Script::traced(busy, Trace::default());
+        cluster.run_for(ms(10));
+        cluster.propose(OPERATOR, change.clone());
+        let mut calls = vec![];
+        for number in 0..4000 {
+            calls.push(cluster.append([1, 2, 3, OPERATOR][number % 4], &[&format!("k0.{number}")]));
+            cluster.run_for(Duration::from_micros(100));
+        }
+        let longest = calls.into_iter().map(|call| cluster.await_wait(call)).max();
+        assert!(longest < Some(ms(25)), "{change:?}: {longest:?}");
     }
-    assert_eq!(replica(&cluster, 3).unwrap().condition, Condition::Behind);
-    assert!(writer.longest_refusal(&cluster) > 0);
-    assert_eq!(cluster.count(Event::CopyInstalled) + cluster.count(Event::CopyAbandoned), 0);
-    cluster.finish();
 }
 
 #[test]

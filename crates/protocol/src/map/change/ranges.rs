@@ -4,7 +4,7 @@
 //! the very epoch that retires the closing one, and consecutive generations always share a set.
 
 use super::{Draft, Refusal};
-use crate::map::{Edit, Generation, Health, Move, Nodes, Range, Reason, Standing, Step, Usage};
+use crate::map::{Cause, Edit, Generation, Health, Move, Nodes, Range, Reason, Standing, Step, Usage};
 use crate::{Epoch, GenerationId, Key, RangeId, Span};
 
 impl Draft {
@@ -23,7 +23,8 @@ impl Draft {
             Reason::Bytes | Reason::Load | Reason::ReplicaSets => self.map.settings().autopilot.balance,
             _ => true,
         };
-        if !reason_holds {
+        let is_barred = movement.reason != Reason::Operator && to.is_some_and(|to| range.setbacks.bars(to));
+        if !reason_holds || is_barred {
             return Err(Refusal::Outdated);
         }
         range.movement = Some(movement);
@@ -52,6 +53,24 @@ impl Draft {
             (Some(Step::Joint), Some(movement)) if !movement.turned_back => movement.turned_back = true,
             _ => return Err(Refusal::NothingToCancel(id)),
         }
+        self.put(range);
+        Ok(())
+    }
+
+    pub(super) fn turn_back(&mut self, id: RangeId, since: Epoch, cause: Cause) -> Result<(), Refusal> {
+        let mut range = self.copying(id, since)?;
+        let newcomer = range.movement.take().and_then(|movement| movement.to).expect("a copy has a newcomer");
+        range.setbacks.add(newcomer, cause);
+        self.put(range);
+        Ok(())
+    }
+
+    pub(super) fn retry(&mut self, id: RangeId, round: u32, ran_out: bool) -> Result<(), Refusal> {
+        let mut range = self.resting(id)?;
+        if range.setbacks.round() != round || range.setbacks.is_empty() {
+            return Err(Refusal::Outdated);
+        }
+        range.setbacks.begin_round(ran_out);
         self.put(range);
         Ok(())
     }

@@ -20,6 +20,7 @@ One note for each large choice: the problem, the options that were tried, and th
 - [Watching a cluster without loading it](console.md)
 - [A copy replaces the rows in one step](copy.md)
 - [Expiry follows time that was seen to pass](expiry.md)
+- [One budget for a disk's background work](disk-budget.md)
 - [The fault harness](fault-harness.md)
 - [A node that keeps crashing must not replay more each time](crash-loops.md)
 - [Forgetting without a leader, and catching up](floors.md)

@@ -186,3 +186,7 @@ Copies. Scripts are in `feeding.rs`, and the reasons in [no-brake.md](no-brake.m
 - A node that was drained for its failing disk was the source of the copies.
 - A node whose own disk kept its letters in took its source for dead, and began the copy again.
 - A replica that a split or a merge had just made ignored that turn's requests for votes, which held writes up for 325 ms.
+- A drain on disks like a cloud volume's made transfers wait for seconds, and copies to a slow disk started again for ever. Found on separate machines.
+  Guarded by the tests of the budget's `schedule`, by `flushes_copies_compactions_and_deletions_are_each_charged`, and by the row `capped-drain`.
+- An installed copy kept its files until the next checkpoint, so on a quiet node it took its space twice once it was compacted. And `tessera_data_bytes` counted a file once
+  for each of its names. Guarded by `a_large_copy_keeps_no_files_of_its_own_until_the_next_checkpoint` and `a_file_with_two_names_counts_once`.

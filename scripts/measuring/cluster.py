@@ -12,12 +12,13 @@ import sys
 import tempfile
 import time
 import urllib.request
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from ipaddress import IPv4Address
 from pathlib import Path
 from typing import NamedTuple
 
 from . import ROOT, Failure, wait_until
+from .disks import capped_disk
 
 SHIM_SOURCE = ROOT / "crates/harness/shim/faults.c"
 # Places in the shim's file of dials.
@@ -81,6 +82,10 @@ class Node:
     def events(self, name):
         found = re.search(rf'^tessera_events_total{{\w+="{name}"}} (\d+)', self.metrics(), re.M)
         return int(found[1]) if found else 0
+
+    def gauge(self, name):
+        found = re.search(rf"^tessera_{name} (\S+)", self.metrics(), re.M)
+        return float(found[1]) if found else 0
 
     def await_recovery(self, seconds):
         """Seconds until it serves, and until all its replicas are current and stay so; None if not in time."""
@@ -175,6 +180,9 @@ class Shape(NamedTuple):
     accounts: int
     server_cores: tuple = (None,)
     load_cores: tuple = (None,)
+    zones: int = 3
+    # The size of a capped disk for each node, or 0 for one shared disk.
+    disk_bytes: int = 0
 
 
 class Cluster:
@@ -185,14 +193,25 @@ class Cluster:
         self.nodes, self.loads = [], []
         command = [*pinned(shape.server_cores), options.tessera, "dev", "--dir", self.listing.parent]
         command += [f"--nodes={shape.nodes}", f"--ranges={shape.ranges}", f"--base-port={options.base_port}"]
-        with (self.folder / "log").open("w") as log:
+        command += [f"--zones={shape.zones}"]
+        with ExitStack() as disks, (self.folder / "log").open("w") as log:
+            self.caps = [
+                disks.enter_context(
+                    capped_disk(self.listing.with_name(f"n{number}"), self.folder / f"disk{number}", shape.disk_bytes)
+                )
+                for number in range(1, shape.nodes + 1)
+                if shape.disk_bytes
+            ]
             self.dev = subprocess.Popen(command, stdout=log, stderr=log)
+            self.disks = disks.pop_all()
 
     def await_start(self):
         wait_until(lambda: self.listing.exists() or self.dev.poll() is not None, 120, "the cluster served")
         if not self.listing.exists():
             raise Failure(f"the cluster did not start: {(self.folder / 'log').read_text()}")
         self.nodes = [Node(entry) for entry in json.loads(self.listing.read_text())["nodes"]]
+        for cap, node in zip(self.caps, self.nodes):
+            cap(node.pid)
 
     def command(self, *arguments):
         addresses = ",".join(node.address for node in self.nodes)
@@ -213,6 +232,7 @@ class Cluster:
             process.kill()
         self.dev.terminate()
         self.dev.wait()
+        self.disks.close()
         shutil.rmtree(self.folder)
 
 

@@ -5,7 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
-from . import Failure, others, scenarios, wait_until
+from . import Failure, disks, others, scenarios, wait_until
 from .cluster import Node
 from .load import Load
 
@@ -223,6 +223,42 @@ family(copy, {
         "a hundredth of it moves at 5 MB/s while 10 MB/s are written to it",
         {"share": 0.01, "row_bytes": 1000, "cap": "5MB"},
     ),
+})  # fmt: skip
+
+
+def capped_drain(clusters, options, rate, zones):
+    """Fills four nodes whose disks are capped, measures them at rest, and drains one. Then reads all back."""
+    clusters.stop()
+    cluster = clusters.get(nodes=4, zones=zones, ranges=12, accounts=100_000, disk_bytes=options.copy_mb * 4 << 20)
+    cluster.ask("settings", "--balance", "paused")
+    fill(cluster, options.copy_mb)
+    demand = {"rate": rate or 1000, "statements_per_second": 100, "skew": "uniform"}
+    resting = Load(cluster, seconds=options.seconds // 3, **demand).figures()
+    for node in cluster.nodes:
+        disks.forget_cached(node.data)
+    leaver, load = cluster.nodes[-1], Load(cluster, **demand)
+    load.sleep_until(0)
+    before = [node.gauge("data_bytes") for node in cluster.nodes]
+    load.mark("drain")
+    cluster.ask("node", "drain", leaver.name)
+    load.mark("drained")
+    taken_mib = max(node.gauge("data_bytes") - bytes for node, bytes in zip(cluster.nodes, before)) / 2**20
+    seconds = load.marks[1][0] - load.marks[0][0]
+    figures = load.figures() | {"resting_p99": resting["p99"], "drain_s": round(seconds, 1)}
+    figures |= {"most_taken_mib_per_s": round(taken_mib / seconds)}
+    figures |= {"copies_abandoned": sum(node.events("copy_abandoned") for node in cluster.nodes)}
+    for gauge in ("data_bytes", "compaction_debt_bytes", "disk_budget_bytes_per_second"):
+        figures[gauge.replace("bytes", "mib")] = [round(node.gauge(gauge) / 2**20) for node in cluster.nodes]
+    began = time.monotonic()
+    cluster.ask("check")
+    figures["check_s"] = round(time.monotonic() - began, 1)
+    clusters.stop()
+    return figures
+
+
+family(capped_drain, {
+    "capped-drain": ("one of four nodes with --copy-mb is drained, on disks of 125 MiB/s (as root)", {"zones": 1}),
+    "capped-handover": ("the same, but all its ranges go to the other node of its zone", {"zones": 3}),
 })  # fmt: skip
 
 

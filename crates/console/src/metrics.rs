@@ -232,6 +232,18 @@ fn runtime(out: &mut Exposition, meters: &Meters) {
         let help = format!("The node's {} so far.", name.replace('_', " "));
         out.counter(&format!("tessera_{name}_total"), &help).value(total);
     }
+    let background = meters.background();
+    out.gauge("tessera_disk_budget_bytes_per_second", "The rate that the disk allows for background work.")
+        .value(background.budget.bytes_per_second);
+    out.counter(
+        "tessera_disk_budget_spent_bytes_total",
+        "What each kind of background work has been charged.",
+    )
+    .by("work", background.budget.spent_bytes().map(|(work, bytes)| (<&str>::from(work), bytes)));
+    out.gauge("tessera_compaction_debt_bytes", "What compaction has yet to rewrite.")
+        .value(background.compaction_debt_bytes);
+    out.gauge("tessera_disk_freeing_bytes", "What deleted files still take of the disk.")
+        .value(background.budget.bytes_to_free);
     out.counter("process_cpu_seconds_total", "User and system time.")
         .value(process::cpu_time().as_secs_f64());
     if let Some(bytes) = process::resident_bytes() {

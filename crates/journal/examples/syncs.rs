@@ -16,7 +16,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     let record = vec![7; (argument(1, 100)? * (1_000_000 / SYNCS_PER_SECOND)) as usize];
     let inline = std::env::args().any(|argument| argument == "inline");
     let directory = tempfile::tempdir()?;
-    let mut journal = Journal::open(DiskFolder::open(directory.path())?, Options::default())?.finish()?;
+    let mut journal =
+        Journal::open(DiskFolder::open(directory.path(), Default::default())?, Options::default())?
+            .finish()?;
 
     let (began, mut times) = (Instant::now(), Vec::new());
     for step in 1..=argument(2, 10)? * SYNCS_PER_SECOND {

@@ -6,6 +6,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
+use tessera_budget::{DiskBudget, Work};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Creations and removals may be lost in a crash, each by itself, until the folder is synced.
@@ -20,6 +21,11 @@ pub trait Folder: Clone {
     fn open_file(&self, name: &str) -> io::Result<Self::File>;
     fn remove(&self, name: &str) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+
+    /// A write that no append waits for.
+    fn write_in_background(&self, file: &Self::File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        file.write(offset, bytes)
+    }
 }
 
 /// Any sector of a write may be lost in a crash until the file is synced.
@@ -36,14 +42,15 @@ pub trait File {
 #[derive(Clone, Debug)]
 pub struct DiskFolder {
     path: PathBuf,
+    budget: DiskBudget,
 }
 
 impl DiskFolder {
     /// Creates the folder if it is missing.
-    pub fn open(path: impl Into<PathBuf>) -> io::Result<Self> {
+    pub fn open(path: impl Into<PathBuf>, budget: DiskBudget) -> io::Result<Self> {
         let path = std::path::absolute(path.into())?;
         create_durably(&path)?;
-        Ok(Self { path })
+        Ok(Self { path, budget })
     }
 }
 
@@ -87,11 +94,15 @@ impl Folder for DiskFolder {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path.join(name))
+        self.budget.remove_file(&self.path.join(name))
     }
 
     fn sync(&self) -> io::Result<()> {
         fs::File::open(&self.path)?.sync_all()
+    }
+
+    fn write_in_background(&self, file: &fs::File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.budget.write(Work::SpareSegment, file, offset, bytes)
     }
 }
 

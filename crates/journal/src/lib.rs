@@ -31,7 +31,6 @@ mod writer;
 pub use folder::{DiskFolder, File, Folder};
 pub use memory::{MemoryFile, MemoryFolder};
 pub use replay::Replay;
-pub use segment::SEGMENT_EXTENSION;
 pub use spares::Chore;
 pub use writer::Journal;
 

@@ -10,7 +10,7 @@ use crate::page::{self, Buffer, Header, Start};
 use crate::{Error, File, Folder};
 
 const FORMAT: &str = "v2-";
-pub const SEGMENT_EXTENSION: &str = "segment";
+const SEGMENT_EXTENSION: &str = "segment";
 
 pub struct Segment<F: Folder> {
     pub id: u64,
@@ -33,10 +33,25 @@ fn stem(name: &str) -> Option<&str> {
 impl<F: Folder> Segment<F> {
     /// Writes the whole file, so that later syncs have only data to carry.
     pub fn create(folder: &F, id: u64, bytes: u64) -> io::Result<Self> {
+        Self::create_by(folder, id, bytes, File::write)
+    }
+
+    pub fn create_in_background(folder: &F, id: u64, bytes: u64) -> io::Result<Self> {
+        Self::create_by(folder, id, bytes, |file, offset, zeros| {
+            folder.write_in_background(file, offset, zeros)
+        })
+    }
+
+    fn create_by(
+        folder: &F,
+        id: u64,
+        bytes: u64,
+        write: impl Fn(&F::File, u64, &[u8]) -> io::Result<()>,
+    ) -> io::Result<Self> {
         let pages = 0..bytes.div_ceil(F::PAGE_BYTES as u64).max(1);
         let file = folder.create(&name(id))?;
         let segment = Self { id, identity: file.identity()?, file, pages, first_group: None };
-        segment.erase_from(0)?;
+        segment.erase_by(0, write)?;
         folder.sync()?;
         Ok(segment)
     }
@@ -96,9 +111,17 @@ impl<F: Folder> Segment<F> {
 
     /// Durably fills this page and all later ones with zeros.
     pub fn erase_from(&self, first: u64) -> io::Result<()> {
+        self.erase_by(first, File::write)
+    }
+
+    fn erase_by(&self, first: u64, write: impl Fn(&F::File, u64, &[u8]) -> io::Result<()>) -> io::Result<()> {
         let mut zeros = Buffer::default();
         for stride in page::strides(first..self.pages.end) {
-            self.write(stride.start, zeros.pages(stride.end - stride.start, F::PAGE_BYTES))?;
+            write(
+                &self.file,
+                self.offset(stride.start),
+                zeros.pages(stride.end - stride.start, F::PAGE_BYTES),
+            )?;
         }
         self.sync()
     }

@@ -34,10 +34,9 @@ impl<F: Folder> Chore<F> {
     /// A failure is reported by a later [`Journal::sync`](crate::Journal::sync).
     pub fn run(self) {
         let Self { folder, create, remove, done } = self;
-        let prepared = remove
-            .into_iter()
-            .try_for_each(|segment| segment.remove(&folder))
-            .and_then(|()| create.map(|(id, bytes)| Segment::create(&folder, id, bytes)).transpose());
+        let prepared = remove.into_iter().try_for_each(|segment| segment.remove(&folder)).and_then(|()| {
+            create.map(|(id, bytes)| Segment::create_in_background(&folder, id, bytes)).transpose()
+        });
         // If the journal is gone, the next replay removes the file.
         done.send(prepared).ok();
     }
@@ -101,8 +100,7 @@ impl<F: Folder> Spares<F> {
 
     /// `room_bytes` are left in the segment being written.
     pub fn chore(&mut self, room_bytes: u64) -> Option<Chore<F>> {
-        let room_bytes = room_bytes + self.ready.iter().map(Segment::bytes).sum::<u64>();
-        let running_low = room_bytes < self.pace_bytes().min(2 * self.options.segment_bytes_max) / 2;
+        let running_low = self.with_ready(room_bytes) < self.low_bytes();
         if self.chore_under_way.is_some() || !running_low && self.surplus.is_empty() {
             return None;
         }
@@ -110,6 +108,20 @@ impl<F: Folder> Spares<F> {
         self.chore_under_way = Some(receiver);
         let create = running_low.then(|| self.plan(self.pace_bytes()));
         Some(Chore { folder: self.folder.clone(), create, remove: std::mem::take(&mut self.surplus), done })
+    }
+
+    /// Whether half of the room has gone since the chore was asked for.
+    pub fn is_chore_urgent(&self, room_bytes: u64) -> bool {
+        self.chore_under_way.is_some() && self.with_ready(room_bytes) < self.low_bytes() / 2
+    }
+
+    fn with_ready(&self, room_bytes: u64) -> u64 {
+        room_bytes + self.ready.iter().map(Segment::bytes).sum::<u64>()
+    }
+
+    /// With less room than this, another spare is made.
+    fn low_bytes(&self) -> u64 {
+        self.pace_bytes().min(2 * self.options.segment_bytes_max) / 2
     }
 
     /// About what is written between two trims.

@@ -99,7 +99,16 @@ impl<F: Folder> Journal<F> {
     /// Slow work on spare segments. Ask after each sync, and run it on another thread. If nobody
     /// asks, [`Journal::sync`] does the work itself when it must.
     pub fn chore(&mut self) -> Option<Chore<F>> {
-        self.spares.chore((self.end_page() - self.next_page) * F::PAGE_BYTES as u64)
+        self.spares.chore(self.room_bytes())
+    }
+
+    /// Whether appends will soon need the segment that a chore is making.
+    pub fn is_chore_urgent(&self) -> bool {
+        self.spares.is_chore_urgent(self.room_bytes())
+    }
+
+    fn room_bytes(&self) -> u64 {
+        (self.end_page() - self.next_page) * F::PAGE_BYTES as u64
     }
 
     /// Spare segments included.

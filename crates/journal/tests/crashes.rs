@@ -159,7 +159,7 @@ fn space_follows_the_load() {
 #[test]
 fn a_real_disk_keeps_large_records() {
     let directory = tempfile::tempdir().unwrap();
-    let folder = DiskFolder::open(directory.path().join("node/journal")).unwrap();
+    let folder = DiskFolder::open(directory.path().join("node/journal"), Default::default()).unwrap();
     let records: Records =
         (1..).map(Position).zip([5, 40 << 20, 0, 5_000].map(|bytes| vec![7; bytes])).collect();
     let (_, mut journal) = replay(&folder, Options::default()).unwrap();

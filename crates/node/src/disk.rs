@@ -2,17 +2,19 @@
 //!
 //! Work is divided by how long it may take and by who waits for it, so that nothing that a
 //! transaction needs ever stands in line behind something slow: a sync not behind the filling of a
-//! spare segment, a write not behind a flush, a load not behind a scan or a copy.
+//! spare segment, a write not behind a flush, a load not behind a scan or a copy. What no transaction
+//! waits for goes at the pace of the disk's [budget](tessera_budget).
 
 use std::mem;
 use std::thread::{self, Scope};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tessera_budget::{Urgency, Work};
 use tessera_journal::{Chore, DiskFolder, Journal};
 use tessera_protocol::disk::{BulkWork, Completion, JournalWork, ReadId, ReadWork, StoreWork};
 use tessera_protocol::{Cell, Output, Position};
-use tessera_store::{Shredder, Store};
+use tessera_store::Store;
 
 use crate::error::Fault;
 use crate::folder::Halves;
@@ -25,7 +27,8 @@ use crate::{Error, Meter, Meters, Resources};
 const STORE_BATCHES_MAX: usize = 64;
 const COPY_THREADS_MAX: usize = 2;
 /// Spills have no completion to pace them, so past this they are dropped, as the backlog may do.
-const BULK_JOBS_MAX: usize = 4096;
+const BACKLOG_JOBS_MAX: usize = 4096;
+const BACKLOG_JOBS_URGENT: usize = BACKLOG_JOBS_MAX / 8;
 /// A busy journal leaves the disk some slack. A transfer pays for that once, and for spaced turns at every hop.
 const SYNC_SPACING_MAX: Duration = Duration::from_millis(1);
 /// Until the journal is sealed, damage to its last group would pass for a torn write.
@@ -34,8 +37,6 @@ const SEAL_AFTER: Duration = Duration::from_millis(500);
 pub struct Disk {
     /// Used by one thread at a time, but not always by the same.
     pub journal: Mutex<Journal<DiskFolder>>,
-    /// Frees the segments that the journal removes.
-    pub segments: Shredder,
     pub store: Store,
     pub halves: Halves,
 }
@@ -62,7 +63,9 @@ pub struct DiskThreads<'scope, 'env> {
     long_loads: Workers<'scope, 'env, ReadWork>,
     scans: Workers<'scope, 'env, ReadWork>,
     copies: Workers<'scope, 'env, ReadWork>,
-    bulk: Workers<'scope, 'env, BulkWork>,
+    staging: Workers<'scope, 'env, BulkWork>,
+    backlog: Workers<'scope, 'env, BulkWork>,
+    backlog_urgency: Option<Urgency>,
 }
 
 impl<'scope, 'env> DiskThreads<'scope, 'env> {
@@ -73,16 +76,16 @@ impl<'scope, 'env> DiskThreads<'scope, 'env> {
         inbox: &'env Inbox,
         meters: &'env Meters,
     ) -> Self {
-        let chore = |chore: Chore<_>| {
-            disk.segments.watch();
-            chore.run();
-        };
-        let chores = Workers::pool(scope, "journal-chore", 1, chore);
+        let budget = disk.store.budget();
+        let chores = Workers::pool(scope, "journal-chore", 1, Chore::run);
+        let chore_urgency = Mutex::new(None);
         let pace = Mutex::new(Pace::new(SYNC_SPACING_MAX, resources.busy_rate, Instant::now()));
         let append = until_fault(inbox, move |jobs: Vec<JournalJob>| {
             let next = pace.lock().after_turn(Instant::now(), jobs.iter().map(JournalJob::entries).sum());
-            disk.append(jobs, inbox, meters)?;
+            let next = next.max(disk.append(jobs, inbox, meters)?);
             chores.give(disk.journal.lock().chore())?;
+            *chore_urgency.lock() =
+                disk.journal.lock().is_chore_urgent().then(|| budget.urge(Work::SpareSegment));
             thread::sleep(next.saturating_duration_since(Instant::now()));
             Ok(())
         });
@@ -94,14 +97,14 @@ impl<'scope, 'env> DiskThreads<'scope, 'env> {
         });
         let flushes = Workers::in_order(scope, "store-flush", usize::MAX, flush);
         let write = until_fault(inbox, move |work| Ok(flushes.give(disk.write(work, inbox, meters)?)?));
-        let bulk = until_fault(inbox, |work| disk.bulk(work, inbox));
+        let bulk = || until_fault(inbox, |work| disk.bulk(work, inbox));
         let read = |work| match disk.store.read(work) {
             Ok(completion) => inbox.complete([completion]),
             Err(error) => inbox.fail(Fault::of_store("reading rows", error)),
         };
         let load = move |work| {
             let start = Instant::now();
-            read(work);
+            budget.load(|| read(work));
             meters.note_if_slow("load", start.elapsed());
         };
 
@@ -116,7 +119,9 @@ impl<'scope, 'env> DiskThreads<'scope, 'env> {
             long_loads: Workers::pool(scope, "store-load-many", readers, read),
             scans: Workers::pool(scope, "store-scan", readers, read),
             copies: Workers::pool(scope, "store-copy", readers.min(COPY_THREADS_MAX), read),
-            bulk: Workers::in_order(scope, "store-bulk", 1, bulk),
+            staging: Workers::in_order(scope, "store-stage", 1, bulk()),
+            backlog: Workers::in_order(scope, "store-backlog", 1, bulk()),
+            backlog_urgency: None,
         }
     }
 
@@ -150,10 +155,18 @@ impl<'scope, 'env> DiskThreads<'scope, 'env> {
             }
         }
         self.store.give(mem::take(&mut output.store))?;
-        if !output.bulk.is_empty() && self.bulk.jobs_waiting() > BULK_JOBS_MAX {
-            output.bulk.retain(|work| !matches!(work, BulkWork::Spill(..)));
-        }
-        self.bulk.give(mem::take(&mut output.bulk))
+        output.bulk.drain(..).try_for_each(|work| match work {
+            BulkWork::Spill(..) | BulkWork::Recall(..) => self.give_to_backlog(work),
+            _ => self.staging.give([work]),
+        })
+    }
+
+    fn give_to_backlog(&mut self, work: BulkWork) -> Result<(), Error> {
+        let waiting = self.backlog.jobs_waiting();
+        self.backlog_urgency =
+            (waiting > BACKLOG_JOBS_URGENT).then(|| self.disk.store.budget().urge(Work::Backlog));
+        let is_dropped = waiting > BACKLOG_JOBS_MAX && matches!(work, BulkWork::Spill(..));
+        self.backlog.give((!is_dropped).then_some(work))
     }
 
     /// Answers what memory can, and returns what takes a search, and so a thread.
@@ -184,12 +197,13 @@ fn until_fault<Job>(
 impl Disk {
     /// Leaves as little as possible for the next start to replay.
     pub fn close(self) -> Result<(), Fault> {
+        let _urgency = self.store.budget().urge(Work::Flush);
         self.flush()?;
         self.journal.into_inner().seal().map_err(|error| Fault::of_journal("closing the journal", error))
     }
 
-    /// Group commit: whatever gathered during the last sync shares the next.
-    fn append(&self, jobs: Vec<JournalJob>, inbox: &Inbox, meters: &Meters) -> Result<(), Fault> {
+    /// Group commit: whatever gathered during the last sync shares the next. Returns the earliest start of that.
+    fn append(&self, jobs: Vec<JournalJob>, inbox: &Inbox, meters: &Meters) -> Result<Instant, Fault> {
         let fault = |error| Fault::of_journal("syncing the journal", error);
         let mut journal = self.journal.lock();
         let before = journal.last();
@@ -208,7 +222,9 @@ impl Disk {
         }
         let start = Instant::now();
         let synced = journal.sync().map_err(fault)?;
+        let mut next = start;
         if synced > before {
+            next = self.store.budget().note_sync(start);
             if before == Position(0) {
                 self.halves.note_use()?;
             }
@@ -217,7 +233,7 @@ impl Disk {
         meters.add(Meter::JournalSyncs, 1);
         meters.note_if_slow("sync", start.elapsed());
         meters.add(Meter::JournalSyncMicroseconds, start.elapsed().as_micros());
-        Ok(())
+        Ok(next)
     }
 
     /// Returns the flushes that may now begin.

@@ -4,12 +4,13 @@ use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread::{self, Scope};
 use std::time::{Duration, Instant};
 
+use tessera_budget::Work;
 use tessera_protocol::disk::Headroom;
 use tessera_store::{Space, Store};
 use tracing::{error, info};
 
 use crate::process::Process;
-use crate::{Error, Options};
+use crate::{Background, Error, Options};
 
 /// The next look comes before a disk this fast could have used up the margin.
 const BYTES_PER_SECOND_MAX: f64 = 2e9;
@@ -51,11 +52,16 @@ impl Process {
         scope: &'scope Scope<'scope, '_>,
         store: &'scope Store,
     ) -> Result<Watch, Error> {
-        let look = || {
+        let (budget, mut urgency) = (store.budget(), None);
+        let mut look = move || {
             let began = Instant::now();
+            *self.meters.background.lock() =
+                Background { budget: budget.usage(), compaction_debt_bytes: store.review_compaction() };
             // A disk that cannot be measured fails its next write too, which reports it.
             let Ok(measurement) = store.measure_headroom() else { return PAUSE_MAX };
             self.set_headroom(measurement.headroom);
+            let is_short = measurement.margin_bytes < self.options.resources.store.reserve_bytes;
+            drop(std::mem::replace(&mut urgency, is_short.then(|| budget.urge(Work::Freeing))));
             let margin = Duration::from_secs_f64(measurement.margin_bytes as f64 / BYTES_PER_SECOND_MAX);
             margin.max(began.elapsed() * REST_RATIO).clamp(PAUSE_MIN, PAUSE_MAX)
         };

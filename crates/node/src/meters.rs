@@ -1,11 +1,13 @@
-//! Running totals of what the threads around the protocol have done.
+//! Running totals of what the threads around the protocol have done, and what the disk has yet to do.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use strum::{EnumCount, EnumIter, IntoEnumIterator, IntoStaticStr};
 use tessera_access::Budget;
+use tessera_budget::Usage;
 
 /// Holds the largest frame beside the connections of a thousand peers.
 const PEER_BUDGET_BYTES: usize = 384 << 20;
@@ -33,9 +35,17 @@ pub enum Meter {
     StoreRepairs,
 }
 
+/// The disk's background work, as of a second ago at most.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Background {
+    pub budget: Usage,
+    pub compaction_debt_bytes: u64,
+}
+
 pub struct Meters {
     totals: [AtomicU64; Meter::COUNT],
     peer_budget: Budget,
+    pub(crate) background: Mutex<Background>,
 }
 
 impl Default for Meters {
@@ -43,6 +53,7 @@ impl Default for Meters {
         Self {
             totals: [const { AtomicU64::new(0) }; Meter::COUNT],
             peer_budget: Budget::new(PEER_BUDGET_BYTES),
+            background: Mutex::default(),
         }
     }
 }
@@ -66,6 +77,10 @@ impl Meters {
 
     pub fn get(&self, meter: Meter) -> u64 {
         self.totals[meter as usize].load(Ordering::Relaxed)
+    }
+
+    pub fn background(&self) -> Background {
+        *self.background.lock()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Meter, u64)> {

@@ -8,10 +8,11 @@ use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread;
 use std::time::Instant;
 
-use tessera_journal::{DiskFolder, Journal, SEGMENT_EXTENSION};
+use tessera_budget::Work;
+use tessera_journal::{DiskFolder, Journal};
 use tessera_protocol::disk::StoreBatch;
 use tessera_protocol::{Entry, Position, Replay};
-use tessera_store::{Shredder, Store};
+use tessera_store::Store;
 
 use crate::disk::Disk;
 use crate::error::Fault;
@@ -26,8 +27,7 @@ pub fn open(halves: &Halves, resources: &Resources, state: &mut Replay) -> Resul
     let store = Store::open(&halves.store, &resources.store)
         .map_err(|error| Fault::of_store("opening the store", error))?;
     let mark = store.mark();
-    let segments = Shredder::new(halves.journal.clone(), SEGMENT_EXTENSION);
-    segments.watch();
+    let _urgency = store.budget().urge(Work::Flush);
 
     let (journal, copied) = thread::scope(|scope| {
         let (decoded, batches) = mpsc::sync_channel(BATCHES_MAX);
@@ -75,7 +75,7 @@ pub fn open(halves: &Halves, resources: &Resources, state: &mut Replay) -> Resul
         halves.note_use()?;
         tracing::info!(%mark, %last, took = ?start.elapsed(), "replayed the journal");
     }
-    Ok(Disk { journal: journal.into(), segments, store, halves: halves.clone() })
+    Ok(Disk { journal: journal.into(), store, halves: halves.clone() })
 }
 
 /// Also returns whether the journal is a copy.
@@ -87,7 +87,8 @@ fn read(
     decoded: SyncSender<(Position, Vec<Entry>)>,
 ) -> Result<(Journal<DiskFolder>, bool), Fault> {
     let fault = |error| Fault::of_journal("opening the journal", error);
-    let folder = DiskFolder::open(&halves.journal).map_err(|error| fault(error.into()))?;
+    let folder =
+        DiskFolder::open(&halves.journal, store.budget().clone()).map_err(|error| fault(error.into()))?;
     let mut records = Journal::open(folder, resources.journal.clone()).map_err(fault)?;
     for (index, record) in records.by_ref().enumerate() {
         let (position, bytes) = record.map_err(fault)?;

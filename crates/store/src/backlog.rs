@@ -6,28 +6,28 @@
 use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io;
-use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tessera_budget::{DiskBudget, Work};
 use tessera_protocol::disk::BlockId;
 
-use crate::shredder::Shredder;
-use crate::{checksum, folder};
+use crate::checksum;
 
-/// The oldest blocks are dropped a file at a time, and a file holds about this share of the budget.
+/// The oldest blocks are dropped a file at a time, and a file holds about this share of the most.
 const FILES: u64 = 16;
 const EXTENSION: &str = "blocks";
-const WRITEBACK_BYTES: u64 = 1 << 20;
+/// Left alone, the kernel would write half a minute's blocks in one burst. So each such part is sent on once it is full.
+const WRITEBACK_BYTES: u64 = 256 << 10;
 
 pub struct Backlog {
     folder: PathBuf,
-    budget_bytes: u64,
+    bytes_max: u64,
     /// Oldest first.
     runs: VecDeque<Run>,
-    shredder: Shredder,
+    budget: DiskBudget,
 }
 
 /// One file of blocks with consecutive numbers.
@@ -49,12 +49,10 @@ impl Run {
 }
 
 impl Backlog {
-    pub fn open(folder: PathBuf, budget_bytes: u64) -> io::Result<Self> {
-        let shredder = Shredder::new(folder.clone(), EXTENSION);
-        shredder.watch();
-        folder::remove(&folder)?;
+    pub fn open(folder: PathBuf, bytes_max: u64, budget: DiskBudget) -> io::Result<Self> {
+        budget.remove_folder(&folder)?;
         fs::create_dir(&folder)?;
-        Ok(Self { folder, budget_bytes, runs: VecDeque::new(), shredder })
+        Ok(Self { folder, bytes_max, runs: VecDeque::new(), budget })
     }
 
     fn bytes(&self) -> u64 {
@@ -74,50 +72,39 @@ impl Backlog {
         let run = self.runs.iter().find(|run| (run.first..run.next()).contains(&id))?;
         let &[start, end] = run.offsets[(id.0 - run.first.0) as usize..].first_chunk()?;
         let mut encoded = vec![0; (end - start) as usize];
-        run.file.read_exact_at(&mut encoded, start).ok()?;
+        self.budget.read(Work::Backlog, || run.file.read_exact_at(&mut encoded, start)).ok()?;
         postcard::from_bytes(checksum::strip(&encoded)?).ok()
     }
 
     fn append(&mut self, id: BlockId, encoded: &[u8]) -> io::Result<()> {
         let bytes = encoded.len() as u64;
-        while self.bytes() + bytes > self.budget_bytes {
+        while self.bytes() + bytes > self.bytes_max {
             if !self.drop_oldest() {
                 return Ok(());
             }
         }
         let run = match self.runs.back_mut() {
-            Some(run) if run.next() == id && run.bytes() < self.budget_bytes / FILES => run,
+            Some(run) if run.next() == id && run.bytes() < self.bytes_max / FILES => run,
             _ => {
                 let file = File::create_new(self.path(id))?;
                 self.runs.push_back_mut(Run { file, first: id, offsets: vec![0] })
             }
         };
         run.file.write_all_at(encoded, run.bytes())?;
-        start_writeback(&run.file, run.bytes()..run.bytes() + bytes);
+        let [start, end] = [run.bytes(), run.bytes() + bytes].map(|offset| offset - offset % WRITEBACK_BYTES);
+        self.budget.write_back(Work::Backlog, &run.file, start..end)?;
         run.offsets.push(run.bytes() + bytes);
         Ok(())
     }
 
     fn drop_oldest(&mut self) -> bool {
         let Some(run) = self.runs.pop_front() else { return false };
-        self.shredder.watch();
-        fs::remove_file(self.path(run.first)).ok();
+        self.budget.remove_file(&self.path(run.first)).ok();
         true
     }
 
     fn path(&self, first: BlockId) -> PathBuf {
         self.folder.join(format!("{}.{EXTENSION}", first.0))
-    }
-}
-
-/// Sends the disk each piece of a file that an append has completed. Left alone, the kernel would write
-/// half a minute's blocks in one burst, and the journal's syncs would wait behind it.
-fn start_writeback(file: &File, appended: Range<u64>) {
-    let [start, end] = [appended.start, appended.end].map(|offset| offset - offset % WRITEBACK_BYTES);
-    // Linux begins to write dirty pages on this advice, does not wait, and keeps those that it is writing.
-    #[cfg(target_os = "linux")]
-    if let Some(bytes) = std::num::NonZero::new(end - start) {
-        rustix::fs::fadvise(file, start, Some(bytes), rustix::fs::Advice::DontNeed).ok();
     }
 }
 
@@ -130,7 +117,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let folder = directory.path().join("backlog");
         let block = |number: u64| vec![number as u8; 100];
-        let mut backlog = Backlog::open(folder.clone(), 10_000).unwrap();
+        let mut backlog = Backlog::open(folder.clone(), 10_000, DiskBudget::default()).unwrap();
         for number in 0..1_000 {
             backlog.spill(BlockId(number), &block(number));
             assert!(backlog.bytes() <= 10_000);
@@ -143,23 +130,27 @@ mod tests {
         oldest.file.write_all_at(&[0], 50).unwrap();
         assert_eq!(recall(oldest.first.0), None);
 
-        Backlog::open(folder.clone(), 10_000).unwrap();
+        Backlog::open(folder.clone(), 10_000, DiskBudget::default()).unwrap();
         assert_eq!(fs::read_dir(folder).unwrap().count(), 0);
     }
 
     #[test]
     fn a_dropped_file_is_freed_in_steps() {
         const FILE_BYTES: u64 = 8 << 20;
+        const SPARSE_BYTES: u64 = 1 << 40;
         let directory = tempfile::tempdir().unwrap();
-        let mut backlog = Backlog::open(directory.path().join("backlog"), FILE_BYTES).unwrap();
+        let mut backlog =
+            Backlog::open(directory.path().join("backlog"), FILE_BYTES, DiskBudget::default()).unwrap();
         let block = vec![0; FILE_BYTES as usize];
         backlog.append(BlockId(0), &block).unwrap();
         let oldest = backlog.runs[0].file.try_clone().unwrap();
+        // So long that the steps cannot all pass unseen.
+        oldest.set_len(SPARSE_BYTES).unwrap();
         backlog.append(BlockId(1), &block).unwrap();
         let mut lengths = (0..6000).map(|_| {
             std::thread::sleep(std::time::Duration::from_millis(10));
             oldest.metadata().unwrap().len()
         });
-        assert!(lengths.any(|bytes| (1..FILE_BYTES).contains(&bytes)));
+        assert!(lengths.any(|bytes| (1..SPARSE_BYTES).contains(&bytes)));
     }
 }

@@ -53,7 +53,7 @@ impl Repair<'_> {
         if self.mend_tables(&others)? {
             return Ok(true);
         }
-        Rows::open(self.store, options)?;
+        Rows::open(self.store, options, &Default::default())?;
         // It may have been the memory or a cable. No row is given up on a guess.
         Err(Error::Io(format!("all its files are sound, although it reported that {text}")))
     }

@@ -1,7 +1,9 @@
 //! Syncing and removing folders, and the room that is left on their disk.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 /// Deep enough for a disk that was set aside, and no deeper, in case of a loop.
@@ -36,26 +38,22 @@ impl Space {
     }
 }
 
-/// Files come and go during the walk, so one that cannot be read counts as empty.
+/// A file with several names counts once. Files come and go during the walk, so one that cannot be read counts as empty.
 pub fn bytes_under(folder: &Path) -> u64 {
-    fn walk(folder: &Path, depth: usize) -> u64 {
+    fn walk(folder: &Path, depth: usize, linked: &mut HashSet<(u64, u64)>) -> u64 {
         let entries = fs::read_dir(folder).into_iter().flatten().flatten();
         let sizes = entries.map(|entry| match entry.metadata() {
-            Ok(metadata) if metadata.is_dir() && depth > 0 => walk(&entry.path(), depth - 1),
-            Ok(metadata) => metadata.len(),
-            Err(_) => 0,
+            Ok(file) if file.is_dir() && depth > 0 => walk(&entry.path(), depth - 1, linked),
+            Ok(file) if file.nlink() == 1 || linked.insert((file.dev(), file.ino())) => file.len(),
+            _ => 0,
         });
         sizes.sum()
     }
-    walk(folder, DEPTH_MAX)
+    walk(folder, DEPTH_MAX, &mut HashSet::new())
 }
 
 pub fn sync(folder: &Path) -> io::Result<()> {
     File::open(folder)?.sync_all()
-}
-
-pub fn remove(folder: &Path) -> io::Result<()> {
-    if folder.try_exists()? { fs::remove_dir_all(folder) } else { Ok(()) }
 }
 
 /// Gives a file new contents, durably and all at once. Other links to it keep the old.

@@ -7,14 +7,14 @@
 //! ```text
 //! cell       how cells become keys and stored rows
 //! rows       the layers that writes sink through, and those of them that are in memory
-//! tables     the lowest layer, which is RocksDB, and what keeps its work out of the journal's way
+//! tables     the lowest layer, which is RocksDB, within the disk's budget
+//! drainer    writes full buffers out in the background
 //! read       loads, scans and sizes, across all layers
 //! copy       spans on their way between stores
 //! reclaim    gives back the space of cleared spans and deleted rows
 //! headroom   how much of the disk may still be filled
 //! backlog    blocks for peers that were away
 //! damage     mends tables with bad blocks, and keeps track of the rows that were lost
-//! shredder   frees deleted files a little at a time
 //! ```
 //!
 //! On disk:
@@ -34,6 +34,7 @@ mod cell;
 mod checksum;
 mod copy;
 mod damage;
+mod drainer;
 mod error;
 mod folder;
 mod headroom;
@@ -41,7 +42,6 @@ mod options;
 mod read;
 mod reclaim;
 mod rows;
-mod shredder;
 mod tables;
 
 use std::fs::{self, File, TryLockError};
@@ -51,6 +51,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
+use tessera_budget::{DiskBudget, Work};
 use tessera_protocol::disk::{BulkWork, Completion, Headroom, ReadId, ReadWork, StoreBatch, StoreEdit};
 use tessera_protocol::{Cell, CopyId, Position, Row, Span};
 
@@ -60,20 +61,20 @@ pub use crate::copy::chunk::for_each_row;
 use crate::copy::staging::Staging;
 use crate::damage::Losses;
 pub use crate::damage::repair;
+use crate::drainer::{Drainer, drain};
 pub use crate::error::Error;
 pub use crate::folder::{Quota, Space, bytes_under};
 pub use crate::headroom::Measurement;
 pub use crate::options::Options;
 use crate::reclaim::Reclaimer;
-use crate::rows::{Drainer, Glance, Rows};
-pub use crate::shredder::Shredder;
+use crate::rows::{Glance, Rows};
 
 pub struct Store {
     /// First, so that a drain ends before RocksDB is stopped.
     drainer: Mutex<Drainer>,
     reclaimer: Reclaimer,
     rows: Arc<Rows>,
-    staging: Staging,
+    staging: Arc<Staging>,
     backlog: Mutex<Backlog>,
     losses: Losses,
     replaying: AtomicBool,
@@ -93,21 +94,33 @@ impl Store {
             TryLockError::WouldBlock => Error::Locked(folder.display().to_string()),
             TryLockError::Error(error) => error.into(),
         })?;
-        let rows = Arc::new(Rows::open(folder, options)?);
-        let staging = Staging::open(folder.join("staged"))?;
+        let budget = DiskBudget::default();
+        let rows = Arc::new(Rows::open(folder, options, &budget)?);
+        let staging = Arc::new(Staging::open(folder.join("staged"), &budget)?);
         folder.ancestors().take(2).try_for_each(folder::sync)?;
         Ok(Self {
             drainer: Mutex::default(),
             reclaimer: Reclaimer::start(rows.clone(), options.reserve_bytes)?,
             options: options.clone(),
             headroom: Mutex::default(),
-            backlog: Backlog::open(folder.join("backlog"), options.backlog_bytes)?.into(),
+            backlog: Backlog::open(folder.join("backlog"), options.backlog_bytes, budget)?.into(),
             rows,
             staging,
             losses: Losses::open(folder)?,
             replaying: true.into(),
             _lock: lock,
         })
+    }
+
+    /// All other background work on the same disk belongs in it too.
+    pub fn budget(&self) -> &DiskBudget {
+        &self.rows.tables.budget
+    }
+
+    /// RocksDB's estimate of the bytes that compaction has yet to rewrite. Call it about once a second, because
+    /// it also notices when compaction is no longer urgent.
+    pub fn review_compaction(&self) -> u64 {
+        self.rows.tables.review_compaction()
     }
 
     /// The position of the last batch held, or 0.
@@ -130,7 +143,11 @@ impl Store {
 
     /// One thread at a time.
     pub fn write(&self, batches: &[StoreBatch]) -> Result<(), Error> {
-        self.drainer.lock().make_room(&self.rows)?;
+        self.apply(batches)?;
+        self.drainer.lock().make_room(&self.rows, &self.staging)
+    }
+
+    fn apply(&self, batches: &[StoreBatch]) -> Result<(), Error> {
         let (rows, _writing) = (&*self.rows, self.rows.begin_writing());
         let mut pending = Vec::new();
         for StoreBatch { position, edits } in batches {
@@ -144,6 +161,8 @@ impl Store {
                         self.losses.remove(span)?;
                     }
                     StoreEdit::Install(copy, span) => {
+                        // RocksDB may have to finish a flush first.
+                        let _urgency = self.budget().urge(Work::Flush);
                         rows.write(&mem::take(&mut pending));
                         self.install(*copy, span, *position)?;
                     }
@@ -172,9 +191,7 @@ impl Store {
 
     /// Returns once all earlier writes are durable. Other threads may go on writing.
     pub fn flush(&self) -> Result<(), Error> {
-        let mark = self.mark();
-        self.rows.drain()?;
-        self.staging.release(mark)
+        drain(&self.rows, &self.staging)
     }
 
     /// Takes out the cells that memory can answer at once, and never waits. The rest are for [`Store::read`].
@@ -199,14 +216,15 @@ impl Store {
                     Completion::Surveyed(read::survey(rows, spans.clone(), *halve_above)?)
                 }
                 ReadWork::Chunk { copy, span, cursor, bytes } => {
-                    let (rows, cursor) = chunk::read(rows, span, cursor.as_deref(), *bytes)?;
+                    let read = || chunk::read(rows, span, cursor.as_deref(), *bytes);
+                    let (rows, cursor) = self.budget().read(Work::Copy, read)?;
                     Completion::Chunk { copy: *copy, rows, cursor }
                 }
             })
         })
     }
 
-    /// One thread at a time.
+    /// One thread at a time for copies, and one for the backlog.
     pub fn bulk(&self, work: BulkWork) -> Result<Option<Completion>, Error> {
         let staged = |copy| self.room_for_copies().map(|room_bytes| Completion::Staged { copy, room_bytes });
         Ok(match work {

@@ -212,7 +212,6 @@ fn purge_deleted(rows: &Rows) -> Result<(), Error> {
         let spans = wanted
             .filter_map(|file| Some(file.start_key.clone()?..[file.end_key.as_deref()?, &[0]].concat()));
         for keys in spans.collect::<RangeSet<_>>() {
-            tables.shredder.watch();
             tables.db.compact_range_cf_opt(tables.family(family), Some(keys.start), Some(keys.end), &options);
         }
     }

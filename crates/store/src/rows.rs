@@ -5,7 +5,6 @@
 //! buffer dropped, so a read that looks from the top down cannot miss a row on its way.
 
 mod buffer;
-mod drainer;
 mod glance;
 mod leaves;
 mod log;
@@ -18,12 +17,12 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use rocksdb::WriteBatch;
+use tessera_budget::DiskBudget;
 use tessera_protocol::disk::Writes;
 use tessera_protocol::{Row, Span};
 
 use self::buffer::Buffer;
 pub use self::buffer::Cursor;
-pub use self::drainer::Drainer;
 pub use self::glance::Glance;
 pub use self::log::Record;
 use self::log::{Log, Spares};
@@ -63,8 +62,8 @@ pub struct Rows {
 }
 
 impl Rows {
-    pub fn open(parent: &Path, options: &Options) -> Result<Self, Error> {
-        let tables = Tables::open(parent, options)?;
+    pub fn open(parent: &Path, options: &Options, budget: &DiskBudget) -> Result<Self, Error> {
+        let tables = Tables::open(parent, options, budget)?;
         let spares = Spares::default();
         let buffer = Buffer::new(options.write_buffer_bytes, tables.mark()?, spares.clone());
         Ok(Self {
@@ -151,7 +150,6 @@ impl Rows {
     /// The tables may thus be flushed with this change and an earlier mark, and without earlier
     /// writes to the span. A replay makes the change again, so those are not missed.
     pub fn replace(&self, span: &Span, change: impl FnOnce() -> Result<(), Error>) -> Result<(), Error> {
-        self.tables.shredder.watch();
         let _pouring = self.pouring.lock();
         self.tables.expiry.lock().unset(span);
         self.recent.write().forget(span);

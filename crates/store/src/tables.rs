@@ -1,12 +1,13 @@
 //! The open RocksDB, and the few ways in which the other modules reach into it.
 //!
-//! It shares a disk with the journal, for whose syncs every transaction waits. So what it writes has a
-//! [pace], and what it deletes goes through a [`Shredder`].
+//! It shares a disk with the journal, for whose syncs every transaction waits. So it is given a [file_system] that
+//! keeps its flushes, compactions and deletions within the disk's budget.
 
 mod compaction;
 mod expiry;
+mod file_system;
 mod offered;
-mod pace;
+mod table_file;
 mod times;
 pub mod tuning;
 
@@ -19,15 +20,15 @@ use rocksdb::{
     ColumnFamily, ColumnFamilyDescriptor, DB, DBRawIterator, DEFAULT_COLUMN_FAMILY_NAME, FlushOptions,
     IngestExternalFileOptions, LiveFile, ReadOptions, WriteBatch,
 };
+use tessera_budget::{DiskBudget, Urgency, Work};
 use tessera_protocol::Position;
 
 use self::compaction::Filters;
 use self::expiry::Expiry;
 use self::offered::Offered;
-use self::pace::Pace;
+pub use self::table_file::{TableFile, TableFiles};
 pub use self::times::Times;
 use crate::cell::{Bounds, Family};
-use crate::shredder::Shredder;
 use crate::{Error, Options, Quota, Space, bytes_under, folder};
 
 const FOLDER_PREFIX: &str = "rows-";
@@ -45,9 +46,10 @@ pub struct Tables {
     pub expiry: Arc<Mutex<Expiry>>,
     /// Covers all outcomes here, but for those that a buffer also holds or that a replay brings again.
     pub times: RwLock<Times>,
-    pub shredder: Shredder,
+    pub budget: DiskBudget,
     offered: Offered,
-    pace: Arc<Pace>,
+    /// Held while compaction is so far behind that RocksDB will soon slow the drains.
+    urgency: Mutex<Option<Urgency>>,
     compaction_bytes: Mutex<u64>,
     /// Of the last level, by all compactions at once.
     merged_bytes_max: u64,
@@ -56,7 +58,7 @@ pub struct Tables {
 }
 
 impl Tables {
-    pub fn open(parent: &Path, options: &Options) -> Result<Self, Error> {
+    pub fn open(parent: &Path, options: &Options, budget: &DiskBudget) -> Result<Self, Error> {
         for entry in fs::read_dir(parent)? {
             let name = entry?.file_name();
             if name.to_string_lossy().starts_with(FOLDER_PREFIX) && name != FOLDER {
@@ -72,20 +74,21 @@ impl Tables {
             // RocksDB would begin afresh, and delete the tables.
             return Err(Error::Corrupt("its manifest is missing".into()));
         }
-        let (cache, expiry, pace) = (tuning::cache(options), Arc::default(), Arc::new(Pace::new()));
+        let (cache, expiry) = (tuning::cache(options), Arc::default());
         // Otherwise compaction waits until the headroom has been measured.
         let compacts = Space::of(parent, options.quota.as_ref())?.free_bytes > bytes_under(parent);
         let cells = Family::ALL.map(|family| {
             let mut cells = tuning::cell_family(family, options, &cache);
             cells.set_disable_auto_compactions(!compacts);
-            let expiry = (family == Family::Outcomes).then(|| Arc::clone(&expiry));
-            cells.set_compaction_filter_factory(Filters { pace: pace.clone(), expiry });
+            if family == Family::Outcomes {
+                cells.set_compaction_filter_factory(Filters(Arc::clone(&expiry)));
+            }
             ColumnFamilyDescriptor::new(family.name(), cells)
         });
         let notes =
             ColumnFamilyDescriptor::new(DEFAULT_COLUMN_FAMILY_NAME, tuning::plain_family(options, &cache));
         let families = [notes].into_iter().chain(cells);
-        let db = DB::open_cf_descriptors(&tuning::database(options), &rows, families)
+        let db = DB::open_cf_descriptors(&tuning::database(options, budget), &rows, families)
             .map_err(Error::of_opening)?;
         offered.withdraw()?;
         let times =
@@ -95,9 +98,9 @@ impl Tables {
             db,
             expiry,
             times: times.into(),
-            shredder: Shredder::new(rows, "sst"),
+            budget: budget.clone(),
             offered,
-            pace,
+            urgency: Mutex::default(),
             compaction_bytes: Mutex::default(),
             merged_bytes_max: (options.background_threads.max(2) as u64 - 1)
                 * COMPACTION_TABLES_MAX
@@ -105,7 +108,7 @@ impl Tables {
             compacts: compacts.into(),
             quota: options.quota.clone(),
         };
-        tables.set_pace();
+        tables.note_new_files();
         Ok(tables)
     }
 
@@ -131,11 +134,10 @@ impl Tables {
     }
 
     pub fn flush(&self) -> Result<(), Error> {
-        self.shredder.watch();
         let notes = self.db.cf_handle(DEFAULT_COLUMN_FAMILY_NAME).expect("every family was opened");
         let families = [&[notes][..], &Family::ALL.map(|family| self.family(family))].concat();
         self.db.flush_cfs_opt(&families, &FlushOptions::default())?;
-        self.set_pace();
+        self.note_new_files();
         Ok(())
     }
 
@@ -145,7 +147,7 @@ impl Tables {
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
         self.db.ingest_external_file_cf_opts(self.family(family), &options, paths)?;
-        self.set_pace();
+        self.note_new_files();
         Ok(())
     }
 
@@ -206,11 +208,18 @@ impl Tables {
         Ok(())
     }
 
-    /// Call it when files were added.
-    fn set_pace(&self) {
+    fn note_new_files(&self) {
         self.compaction_bytes().ok();
+        self.review_compaction();
+    }
+
+    /// Makes compaction urgent, or ends that, and returns its debt in bytes.
+    pub fn review_compaction(&self) -> u64 {
+        let debt_bytes = self.property("rocksdb.estimate-pending-compaction-bytes").sum();
         let level_zero_files = self.property("rocksdb.num-files-at-level0").max().unwrap_or_default();
-        self.pace.set(self.property("rocksdb.estimate-pending-compaction-bytes").sum(), level_zero_files);
+        let is_behind = level_zero_files >= tuning::URGENT_FILES || debt_bytes >= tuning::URGENT_DEBT_BYTES;
+        *self.urgency.lock() = is_behind.then(|| self.budget.urge(Work::Compaction));
+        debt_bytes
     }
 
     /// For each family.

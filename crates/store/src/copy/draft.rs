@@ -4,17 +4,15 @@
 //! and written as one overlay each time enough has gathered.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
-use std::sync::LazyLock;
+use std::path::PathBuf;
 
-use rocksdb::SstFileWriter;
 use serde::{Deserialize, Serialize};
 use tessera_protocol::disk::Writes;
 
 use super::chunk;
 use crate::Error;
 use crate::cell::{self, Bounds, Family};
-use crate::tables::{Times, tuning};
+use crate::tables::{TableFile, TableFiles, Times};
 
 /// Large, because adopted files may all land in level 0, where their number slows writers.
 const TABLE_BYTES_MAX: u64 = 256 << 20;
@@ -41,9 +39,9 @@ pub struct Draft {
 }
 
 impl Draft {
-    pub fn new(folder: PathBuf) -> Self {
+    pub fn new(folder: PathBuf, table_files: TableFiles) -> Self {
         Self {
-            files: Files { folder, count: 0 },
+            files: Files { folder, table_files, count: 0 },
             open_table: None,
             chunk_tables: Vec::new(),
             tail: BTreeMap::new(),
@@ -53,7 +51,7 @@ impl Draft {
     }
 
     pub fn add_chunk(&mut self, chunk: &[u8]) -> Result<(), Error> {
-        if let Some(full) = self.open_table.take_if(|open| open.file.file_size() >= TABLE_BYTES_MAX) {
+        if let Some(full) = self.open_table.take_if(|open| open.file.bytes() >= TABLE_BYTES_MAX) {
             self.chunk_tables.push(full.finish()?);
         }
         chunk::for_each_row(chunk, |(family, key, stored)| {
@@ -107,6 +105,7 @@ impl Draft {
 
 struct Files {
     folder: PathBuf,
+    table_files: TableFiles,
     count: usize,
 }
 
@@ -132,12 +131,12 @@ impl Files {
             keys: key.to_vec()..key.to_vec(),
             times: Times::default(),
         };
-        Ok(open.insert(TableWriter { file: create_table(&self.folder.join(&table.name))?, table }))
+        Ok(open.insert(TableWriter { file: self.table_files.create(&self.folder.join(&table.name))?, table }))
     }
 }
 
 struct TableWriter {
-    file: SstFileWriter<'static>,
+    file: TableFile,
     /// Until it is finished, its keys end *at* the last one added.
     table: Table,
 }
@@ -146,10 +145,7 @@ impl TableWriter {
     fn add(&mut self, key: &[u8], stored: Option<&[u8]>) -> Result<(), Error> {
         key.clone_into(&mut self.table.keys.end);
         self.table.times.note(self.table.family, key);
-        match stored {
-            Some(stored) => Ok(self.file.put(key, stored)?),
-            None => Ok(self.file.delete(key)?),
-        }
+        self.file.add(key, stored)
     }
 
     fn finish(mut self) -> Result<Table, Error> {
@@ -157,11 +153,4 @@ impl TableWriter {
         self.table.keys.end.push(0);
         Ok(self.table)
     }
-}
-
-pub fn create_table(path: &Path) -> Result<SstFileWriter<'static>, Error> {
-    static OPTIONS: LazyLock<rocksdb::Options> = LazyLock::new(tuning::staged_tables);
-    let file = SstFileWriter::create(&OPTIONS);
-    file.open(path)?;
-    Ok(file)
 }

@@ -7,36 +7,54 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Seek, SeekFrom, Write};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
+use tessera_budget::{DiskBudget, Work};
 use tessera_protocol::disk::Writes;
 use tessera_protocol::{CopyId, Position, Span};
 
-use super::draft::{self, Draft, Table};
+use super::draft::{Draft, Table};
 use crate::cell::Family;
 use crate::damage::Losses;
 use crate::rows::Rows;
-use crate::{Error, checksum, folder, reclaim};
+use crate::tables::TableFiles;
+use crate::{Error, bytes_under, checksum, folder, reclaim};
 
 /// The file that lists the tables of a sealed copy.
 const SEAL: &str = "seal";
-/// RocksDB drops what it writes here from the page cache. So much of the short keys' rows is read back,
+/// A large copy pushes its own beginning out of the page cache. So much of the short keys' rows is read back,
 /// or else the range's first loads would each wait for the disk.
 const WARM_BYTES_MAX: u64 = 64 << 20;
+const WARM_PIECE_BYTES: usize = 256 << 10;
 
 pub struct Staging {
     folder: PathBuf,
+    budget: DiskBudget,
     drafts: Mutex<BTreeMap<CopyId, Draft>>,
     /// The copies that a replay might install again.
-    installed: Mutex<BTreeMap<CopyId, Position>>,
+    installed: Mutex<BTreeMap<CopyId, Installed>>,
+    /// Held while a folder is removed, since a release and a discard may come to the same one.
+    removing: Mutex<()>,
+}
+
+struct Installed {
+    position: Position,
+    bytes: u64,
 }
 
 impl Staging {
-    pub fn open(folder: PathBuf) -> Result<Self, Error> {
+    pub fn open(folder: PathBuf, budget: &DiskBudget) -> Result<Self, Error> {
         fs::create_dir_all(&folder)?;
-        Ok(Self { folder, drafts: Mutex::default(), installed: Mutex::default() })
+        Ok(Self {
+            folder,
+            budget: budget.clone(),
+            drafts: Mutex::default(),
+            installed: Mutex::default(),
+            removing: Mutex::default(),
+        })
     }
 
     pub fn add_chunk(&self, copy: CopyId, chunk: &[u8]) -> Result<(), Error> {
@@ -70,7 +88,7 @@ impl Staging {
         let mut warm_bytes = WARM_BYTES_MAX;
         for table in tables.iter().rev() {
             let wanted_bytes = if table.family == Family::Short { warm_bytes } else { 0 };
-            let read_bytes = warm(&self.folder_of(copy).join(&table.name), wanted_bytes)?;
+            let read_bytes = warm(&self.budget, &self.folder_of(copy).join(&table.name), wanted_bytes)?;
             warm_bytes -= read_bytes.min(wanted_bytes);
         }
         // An install has to flush a memtable that overlaps it, and all writes would wait for that.
@@ -93,7 +111,7 @@ impl Staging {
     ) -> Result<(), Error> {
         let folder = self.folder_of(copy);
         let tables = self.sealed_tables(copy)?;
-        self.installed.lock().insert(copy, position);
+        self.installed.lock().insert(copy, Installed { position, bytes: bytes_under(&folder) });
 
         for family in Family::ALL {
             let bounds = family.bounds(span);
@@ -104,8 +122,8 @@ impl Staging {
                 if path.try_exists()? {
                     fs::remove_file(&path)?;
                 }
-                let mut tombstone = draft::create_table(&path)?;
-                tombstone.delete_range(&bounds.start, &bounds.end)?;
+                let mut tombstone = TableFiles::new(&self.budget, Work::Flush).create(&path)?;
+                tombstone.delete_all(&bounds)?;
                 tombstone.finish()?;
                 paths.push(path);
             }
@@ -125,17 +143,23 @@ impl Staging {
         Ok(())
     }
 
+    pub fn installed_bytes(&self) -> u64 {
+        self.installed.lock().values().map(|copy| copy.bytes).sum()
+    }
+
     /// Drops the copies that were installed up to this durable mark.
     pub fn release(&self, mark: Position) -> Result<(), Error> {
-        let passed: Vec<_> = self.installed.lock().extract_if(.., |_, position| *position <= mark).collect();
-        Ok(passed.into_iter().try_for_each(|(copy, _)| folder::remove(&self.folder_of(copy)))?)
+        let _removing = self.removing.lock();
+        let passed: Vec<_> = self.installed.lock().extract_if(.., |_, copy| copy.position <= mark).collect();
+        Ok(passed.into_iter().try_for_each(|(copy, _)| self.budget.remove_folder(&self.folder_of(copy)))?)
     }
 
     /// Spares a copy that a replay might need.
     pub fn discard(&self, copy: CopyId) -> Result<(), Error> {
         self.drafts.lock().remove(&copy);
+        let _removing = self.removing.lock();
         if !self.installed.lock().contains_key(&copy) {
-            folder::remove(&self.folder_of(copy))?;
+            self.budget.remove_folder(&self.folder_of(copy))?;
         }
         Ok(())
     }
@@ -151,7 +175,7 @@ impl Staging {
 
     fn begin(&self, copy: CopyId) -> Result<Draft, Error> {
         fs::create_dir(self.folder_of(copy))?;
-        Ok(Draft::new(self.folder_of(copy)))
+        Ok(Draft::new(self.folder_of(copy), TableFiles::new(&self.budget, Work::Copy)))
     }
 
     fn sealed_tables(&self, copy: CopyId) -> Result<Vec<Table>, Error> {
@@ -166,11 +190,14 @@ impl Staging {
 }
 
 /// Brings the end of a table into the page cache: at least its index and filter, for which an install waits.
-fn warm(table: &Path, wanted_bytes: u64) -> io::Result<u64> {
-    let mut file = File::open(table)?;
+fn warm(budget: &DiskBudget, table: &Path, wanted_bytes: u64) -> io::Result<u64> {
+    let (file, mut piece) = (File::open(table)?, vec![0; WARM_PIECE_BYTES]);
     let bytes = file.metadata()?.len();
-    file.seek(SeekFrom::Start(bytes - wanted_bytes.clamp(bytes / 32, bytes)))?;
-    io::copy(&mut file, &mut io::sink())
+    let warm_bytes = wanted_bytes.clamp(bytes / 32, bytes);
+    for offset in (bytes - warm_bytes..bytes).step_by(WARM_PIECE_BYTES) {
+        budget.read(Work::Copy, || file.read_at(&mut piece, offset))?;
+    }
+    Ok(warm_bytes)
 }
 
 fn unreadable(copy: CopyId, error: io::Error) -> Error {

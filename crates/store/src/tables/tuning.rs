@@ -1,14 +1,17 @@
 //! How RocksDB is set up. `journal/store-tuning.md` has the measurements behind each choice.
 
 use rocksdb::{BlockBasedOptions, Cache, ChecksumType, DBCompressionType, LogLevel};
+use tessera_budget::{DiskBudget, Work};
 
+use super::file_system;
 use crate::Options;
 use crate::cell::Family;
 
-/// A sync of the journal waits for whatever else the disk has been given since the last.
-/// So flushes and compactions get a twentieth of this, and more only while they keep using it up.
-/// A compaction would use up any amount, and has a [pace](super::pace) of its own besides.
-const BACKGROUND_BYTES_PER_SECOND_MAX: i64 = 20 * (128 << 20);
+/// Compaction is urgent from this many files in level 0, or this much debt. RocksDB slows the drains from a third more.
+pub const URGENT_FILES: u64 = 96;
+pub const URGENT_DEBT_BYTES: u64 = 48 << 30;
+/// A compaction reads this much at a time, which is one piece for the budget.
+const COMPACTION_READ_BYTES: usize = 256 << 10;
 
 /// A file in which so many rows in a run are nearly all deleted is compacted, since scans step over each.
 const DELETED_RUN: usize = 16 << 10;
@@ -17,7 +20,7 @@ pub fn cache(options: &Options) -> Cache {
     Cache::new_hyper_clock_cache(options.block_cache_bytes(), 0)
 }
 
-pub fn database(options: &Options) -> rocksdb::Options {
+pub fn database(options: &Options, budget: &DiskBudget) -> rocksdb::Options {
     // What is reserved for a file and not used is freed as the file is closed, which holds up syncs.
     // A table that was mended has fewer rows than it says.
     let named = "allow_fallocate=false;compaction_verify_record_count=false";
@@ -30,9 +33,8 @@ pub fn database(options: &Options) -> rocksdb::Options {
     database.set_max_background_jobs(options.background_threads.max(2) as i32);
     database.set_max_file_opening_threads(options.background_threads.max(1) as i32);
     database.set_avoid_unnecessary_blocking_io(true);
-    // A trickle of writeback, where one burst at the end of each file would hold up journal syncs.
-    database.set_bytes_per_sync(1 << 20);
-    database.set_auto_tuned_ratelimiter(BACKGROUND_BYTES_PER_SECOND_MAX, 5_000, 10);
+    database.set_env(&file_system::within(budget, Work::Flush));
+    database.set_compaction_readahead_size(COMPACTION_READ_BYTES);
     database.set_log_level(LogLevel::Warn);
     database.set_keep_log_file_num(2);
     database.set_max_log_file_size(4 << 20);
@@ -53,7 +55,8 @@ pub fn plain_family(options: &Options, cache: &Cache) -> rocksdb::Options {
     family.set_arena_block_size(64 << 10);
     family.set_max_write_buffer_number(4);
     // Installed copies may put many files in level 0 at once, which do not overlap and cost little.
-    family.set_level_zero_slowdown_writes_trigger(128);
+    family.set_level_zero_slowdown_writes_trigger((URGENT_FILES / 3 * 4) as i32);
+    family.set_soft_pending_compaction_bytes_limit((URGENT_DEBT_BYTES / 3 * 4) as usize);
     family.set_level_zero_stop_writes_trigger(256);
     family
 }
@@ -75,8 +78,10 @@ pub fn cell_family(family: Family, options: &Options, cache: &Cache) -> rocksdb:
     cells
 }
 
-pub fn staged_tables() -> rocksdb::Options {
+/// For table files that are written outside RocksDB, and then adopted.
+pub fn staged_tables(budget: &DiskBudget, work: Work) -> rocksdb::Options {
     let mut staged = rocksdb::Options::default();
+    staged.set_env(&file_system::within(budget, work));
     staged.set_block_based_table_factory(&tables());
     staged.set_compression_type(DBCompressionType::None);
     staged

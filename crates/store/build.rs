@@ -1,0 +1,19 @@
+//! Compiles `file_system.cc` against the headers of the RocksDB that `librocksdb-sys` builds, with its settings.
+
+use std::env;
+use std::path::Path;
+
+const SOURCE: &str = "src/tables/file_system.cc";
+
+fn main() {
+    let package = env::var("DEP_ROCKSDB_CARGO_MANIFEST_DIR").expect("librocksdb-sys says where it is");
+    cc::Build::new()
+        .cpp(true)
+        .std("c++20")
+        .define("NDEBUG", None)
+        .flag("-isystem")
+        .flag(Path::new(&package).join("rocksdb/include"))
+        .file(SOURCE)
+        .compile("tessera_file_system");
+    println!("cargo::rerun-if-changed={SOURCE}");
+}

@@ -1,0 +1,57 @@
+//! Drains a full buffer on a thread that lasts only as long as that takes.
+
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+
+use tessera_budget::{Urgency, Work};
+
+use crate::Error;
+use crate::copy::staging::Staging;
+use crate::rows::Rows;
+
+/// Scans step over each deleted row until it has been drained and compacted, and a buffer has room for millions.
+const DELETIONS_MAX: usize = 1 << 17;
+
+#[derive(Default)]
+pub struct Drainer {
+    thread: Option<JoinHandle<Result<(), Error>>>,
+    /// Held while the next buffer is full too.
+    urgency: Option<Urgency>,
+}
+
+impl Drainer {
+    /// Waits only if the disk has fallen so far behind that the buffer is twice its size.
+    pub fn make_room(&mut self, rows: &Arc<Rows>, staging: &Arc<Staging>) -> Result<(), Error> {
+        let bytes = rows.newest().bytes();
+        let is_behind = bytes >= rows.buffer_bytes && rows.buffers().len() > 1;
+        self.urgency = is_behind.then(|| rows.tables.budget.urge(Work::Flush));
+        if let Some(thread) =
+            self.thread.take_if(|thread| bytes >= 2 * rows.buffer_bytes || thread.is_finished())
+        {
+            let _urgency = rows.tables.budget.urge(Work::Flush);
+            thread.join().expect("a panic ends the process")?;
+        }
+        // An installed copy keeps its files until a drain, so once it is compacted it takes its space twice.
+        let is_full = rows.newest().bytes() + staging.installed_bytes() as usize >= rows.buffer_bytes
+            || rows.newest().deletions() >= DELETIONS_MAX;
+        if self.thread.is_none() && is_full {
+            let (rows, staging) = (rows.clone(), staging.clone());
+            let thread = thread::Builder::new().name("store-drain".into());
+            self.thread = Some(thread.spawn(move || drain(&rows, &staging))?);
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Drainer {
+    fn drop(&mut self) {
+        self.thread.take().map(JoinHandle::join);
+    }
+}
+
+/// Makes all earlier writes durable, and drops the copies that no replay can need any more.
+pub fn drain(rows: &Rows, staging: &Staging) -> Result<(), Error> {
+    let mark = rows.newest().mark();
+    rows.drain()?;
+    staging.release(mark)
+}

@@ -23,7 +23,8 @@ const ROWS_MAX: usize = 40;
 /// Show the nodes, the ranges and the moves under way
 ///
 /// The map is that of the node asked. With --json no other node is asked, unless --probe is given,
-/// so the answer is quick whatever state they are in.
+/// so the answer is quick whatever state they are in. A node is `behind` while one of its replicas
+/// has yet to catch up.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  tessera status\n  tessera status --json --probe")]
 pub struct Args {

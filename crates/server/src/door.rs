@@ -23,6 +23,8 @@ use tracing::warn;
 use crate::Caller;
 
 pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
+/// A socket that is evicted in its handshake is closed by the thread for those, which must not fall behind.
+const ACCEPTS_AHEAD_MAX: u64 = 64;
 /// Anyone who reaches the port can fail a handshake, and must not fill the disk with its log.
 const WARNINGS_APART: Duration = Duration::from_secs(1);
 
@@ -49,6 +51,7 @@ impl Door {
         converse: impl FnOnce(Socket, Caller) -> F + Clone + Send + 'static,
     ) {
         widen_backlog(&listener);
+        let mut accepted = 0_u64;
         let (connections, next_warning) = (TaskTracker::new(), Arc::new(Mutex::new(Instant::now())));
         while let Some((stream, from)) = self.stop.run_until_cancelled(Listener::accept(&mut listener)).await
         {
@@ -62,6 +65,10 @@ impl Door {
             }));
             // Lets the evicted close their sockets, and those who are in be served, before the next is let in.
             tokio::task::yield_now().await;
+            accepted += 1;
+            if accepted.is_multiple_of(ACCEPTS_AHEAD_MAX) {
+                _ = self.handshakes.spawn(async {}).await;
+            }
         }
         drop(listener);
         connections.close();

@@ -12,7 +12,7 @@ use self::attacks::{Attack, Target, allow_many_files};
 
 #[derive(Parser)]
 struct Args {
-    /// Without one, it only writes the large values that the scans and gets need
+    /// Without one, it only writes the large values that the scans need
     attack: Option<Attack>,
     /// The folder of the dev cluster
     #[arg(long, default_value = "tessera-dev")]

@@ -48,7 +48,7 @@ pub enum Attack {
     UnreadCalls,
     /// The same stream on each of 200 connections
     UnreadConnections,
-    /// A stream that reads small answers, then asks for 4,000 values of 1 MiB and reads no more
+    /// 8 streams that read small answers, then send those 1,000 scans and read no more
     BaitAndSwitch,
     /// 20 streams, each with a batch of two million empty requests
     EmptyRequests,
@@ -88,7 +88,7 @@ impl Target {
         Client::connect_with([self.address("addr")], options).await.unwrap()
     }
 
-    /// Writes the values that the scans and gets find.
+    /// Writes the values that the scans find.
     pub async fn fill(&self) {
         let client = self.client().await;
         for index in 0..5 {
@@ -120,7 +120,7 @@ impl Target {
                 many(1, |_| self.calls("Transact", 1000, framed(scan().encode_to_vec()), true)).await
             }
             Attack::UnreadConnections => many(200, |_| self.calls("TransactStream", 1, scans(), false)).await,
-            Attack::BaitAndSwitch => many(1, |_| self.bait_and_switch()).await,
+            Attack::BaitAndSwitch => many(8, |_| self.bait_and_switch()).await,
             Attack::EmptyRequests => {
                 let batch = framed([10, 0].repeat(MESSAGE_BYTES / 2));
                 many(20, |_| self.calls("TransactStream", 1, batch.clone(), false)).await
@@ -194,15 +194,15 @@ impl Target {
     }
 
     async fn bait_and_switch(&self) -> Option<impl Any + use<>> {
-        let get = |key: &'static str| request(Kind::Get(pb::Get { key: key.into() }));
+        let get = request(Kind::Get(pb::Get { key: "a/absent".into() }));
         let (response, mut stream) =
             self.connect().await?.send_request(head("TransactStream"), false).ok()?;
         let mut answers = response.await.ok()?.into_body();
         for _ in 0..200 {
-            stream.send_data(framed(batch(get("a/absent"), 1)), false).ok()?;
+            stream.send_data(framed(batch(get.clone(), 1)), false).ok()?;
             answers.data().await?.ok()?;
         }
-        stream.send_data(framed(batch(get("a/big0"), 4000)), false).ok()?;
+        stream.send_data(framed(batch(scan(), 1000)), false).ok()?;
         Some((answers, stream))
     }
 }

@@ -60,6 +60,7 @@ One note for each large choice: the problem, the options that were tried, and th
 - [A thousand processes under `tessera dev`](thousand-processes.md)
 - [Turns: how far apart, how large, and whose input first](turns.md)
 - [Waking a thousand processes](waking-a-thousand.md)
+- [What a caller can cost](what-callers-cost.md)
 - [One rule for giving up a disk](giving-up-a-disk.md)
 - [Old disks: recognise the copy, and halt when it is too late](old-disks.md)
 - [Copies that never slow a writer](no-brake.md)

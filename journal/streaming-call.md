@@ -19,12 +19,10 @@ reading. Here both follow from HTTP/2's own flow control: nothing is read unless
 The bound of 8,192 unanswered requests is above the 4,096 that a node admits, so that overload is
 refused with RESOURCE_EXHAUSTED and does not wait unseen in a socket.
 
-The bound counts requests, not the bytes of their answers: a client that asks for thousands of 4 MiB
-scans and never reads can make a node hold them all.
+That bound counts requests, not the bytes of their answers. [Those are paced apart](what-callers-cost.md).
 
-**Oversized messages.** tonic answers them with OUT_OF_RANGE, which in our contract means an expired id.
-Raising its limit only moves the edge and makes the node buffer more, so a layer rewrites that one
-status to INVALID_ARGUMENT. It goes by tonic's wording, and `tests/commands/wire.rs` notices if that changes.
+**Oversized messages.** tonic answers them with OUT_OF_RANGE, which in our contract means an expired id. A layer
+once rewrote that status by its wording. The server now cuts messages out of the stream itself, and says INVALID_ARGUMENT.
 
 **Few bytes, much memory.** An empty request or operation is two bytes on the wire, and about a hundred when decoded. One call of 4 MiB
 raised a node's peak memory by this much:

@@ -74,7 +74,7 @@ pub async fn converse(socket: Socket, caller: Caller, services: Services) {
     let handshake = services.stop.run_until_cancelled(timeout(HANDSHAKE_TIME_MAX, handshake));
     let Some(Ok(Ok(mut connection))) = handshake.await else { return };
 
-    let pacer = Pacer::start(&services.node, &services.room, &caller);
+    let pacer = Pacer::start(&services.node, &services.room, &services.turns, &caller);
     let store = Store { node: services.node.clone(), caller, pacer };
     let (mut vanished, mut stop) = (pin!(vanish(connection.ping_pong())), pin!(services.stop.cancelled()));
     let (mut is_closing, mut tables) = (false, store.caller.account().charge(0));

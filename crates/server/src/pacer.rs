@@ -33,6 +33,7 @@ use crate::window::{Portion, Unread, WINDOW_BYTES, Window};
 
 /// An answer that cannot be larger needs no pacing.
 pub const SMALL_ANSWER_BYTES: usize = 2 << 10;
+const LARGE_ANSWER_BYTES: usize = 256 << 10;
 const ROOM_BYTES: usize = 4 * WINDOW_BYTES;
 /// The least that is expected of a get and of a scan, which bounds how far a guess can be wrong.
 const GET_BYTES_MIN: usize = 16 << 10;
@@ -91,6 +92,7 @@ struct Running {
 struct Task {
     caller: Caller,
     room: Room,
+    turns: Queues,
     map: watch::Receiver<Option<Map>>,
     state: Mutex<State>,
 }
@@ -116,10 +118,11 @@ impl Room {
 }
 
 impl Pacer {
-    pub fn start(node: &Handle, room: &Room, caller: &Caller) -> Self {
+    pub fn start(node: &Handle, room: &Room, turns: &Queues, caller: &Caller) -> Self {
         let ((jobs, queue), (submitter, replies)) = (mpsc::unbounded_channel(), node.stream());
         let state = Mutex::new(State { running: DenseSlotMap::new(), recent_bytes: ANSWER_BYTES_MAX });
-        let task = Task { caller: caller.clone(), room: room.clone(), map: node.map(), state };
+        let task =
+            Task { caller: caller.clone(), room: room.clone(), turns: turns.clone(), map: node.map(), state };
         tokio::spawn(async move {
             tokio::join!(biased; task.start_all(queue, submitter), task.finish_all(replies))
         });
@@ -189,7 +192,7 @@ impl Task {
             tokio::select! {
                 biased;
                 replies = replies.recv() => match replies {
-                    Some(replies) => replies.into_iter().for_each(|(key, reply)| self.finish(key, reply)),
+                    Some(replies) => self.deliver(replies).await,
                     None => return,
                 },
                 () = next_sweep => {
@@ -202,7 +205,18 @@ impl Task {
         }
     }
 
-    fn finish(&self, key: Tag, mut reply: Reply) {
+    /// Encoding a large answer keeps the thread for milliseconds, so each waits for a turn of its caller's.
+    async fn deliver(&self, replies: Vec<(Tag, Reply)>) {
+        let finished: Vec<_> = replies.into_iter().map(|(key, reply)| self.finish(key, reply)).collect();
+        for (answers, answer) in finished {
+            if bytes_of(&answer.reply) >= LARGE_ANSWER_BYTES && !answers.is_closed() {
+                self.turns.next_turn(&self.caller).await;
+            }
+            _ = answers.send(answer);
+        }
+    }
+
+    fn finish(&self, key: Tag, mut reply: Reply) -> (Answers, Answer) {
         let (mut state, bytes) = (self.state.lock(), bytes_of(&reply));
         if reply.is_ok() {
             state.recent_bytes = bytes.max(state.recent_bytes - state.recent_bytes / MEMORY);
@@ -214,9 +228,8 @@ impl Task {
         if !had_place && !writes && bytes > SMALL_ANSWER_BYTES && self.caller.window().is_full() {
             reply = Err(Failure::Overloaded);
         }
-        if !answers.is_closed() {
-            _ = answers.send(Answer { tag, _unread: Some(self.caller.unread(bytes_of(&reply))), reply });
-        }
+        let _unread = (!answers.is_closed()).then(|| self.caller.unread(bytes_of(&reply)));
+        (answers, Answer { tag, reply, _unread })
     }
 }
 

@@ -1,0 +1,75 @@
+# What a caller can cost
+
+**The problem.** An outside check took a node to 3.4 GB with unfinished HTTP headers, to 3.9 GB with unfinished gRPC
+messages, and to 2.6 GB with one unread stream, and locked clients out with silent connections. Every bound that we had
+was for one call or one connection, and an attacker can open more of those.
+
+## Options
+
+Only the last was built, so the others have reasons and no figures.
+
+1. **A limit and a timeout for each attack.** The product of the limits is what counts, and limits small enough for that
+   hurt one busy honest client. A timeout is beaten by sending a byte now and then.
+2. **One budget, reserved before reading, for which callers wait.** Whoever has a reservation can keep it for ever, so
+   waiting needs timeouts again. And HTTP/2 lets a client send a whole window without asking.
+3. **A share that shrinks as the budget fills**, as switches share their buffers. That relies on queues that drain. Callers
+   who never read each take half of what is left, and a few dozen of them leave nothing.
+4. **Charge everything, and evict whoever holds most** (`crates/access/src/budget.rs`). Nobody waits, so there is no timer.
+   The same rule bounds open files, since a connection has a price in bytes, and serves all three ports.
+
+Eviction alone would cut off an honest client that asks for a thousand large scans and reads them. So answers are also
+*paced* (`crates/server/src/pacer.rs`). Waiting is safe there, because a place in the node's room is given up when the answer
+is made, and not when it is read. Reserving the largest possible answer would have allowed 64 gets at once on a node, so a
+place is as large as the connection's recent answers, with a floor that bounds a wrong guess. Payments have small answers
+by their form, and pass the pacer by.
+
+**gRPC now stands on `h2` directly.** Under tonic and hyper, bytes that a call has not asked for lie uncounted in the
+transport, and a stream keeps buffers the size of its largest message for as long as it lives. We found that by reading
+them, and *idle streams* below confirms it. `Admin` and reflection still run as generated services behind the same framing.
+The server no longer acts on a `grpc-timeout` header; a client that gives up resets its call.
+
+**Time on the thread is shared in turns.** A connection that has read 64 KiB, or has a large answer to encode, queues behind its
+caller's others, and each caller gets one such turn in a round of the event loop. Handshakes and HTTP have a thread of their own.
+
+## Figures
+
+Three nodes with their data in memory, and 5,000 transfers a second for 10 s, with the attack on one node from the first second:
+
+```sh
+tessera dev --nodes 3 &
+cargo run --release -p tessera --example attack                   # writes the large values
+tessera bench transfer --rate 5000 --skew uniform --accounts 10000 &
+cargo run --release -p tessera --example attack unread-stream
+```
+
+**The machine was overloaded by other work**, with a load of 35 to 200 on 32 cores, so the usual p99 was 10 ms and more and could
+vary tenfold by itself. The cluster ran at a raised priority. The memory figures are sound; the times, from one run each, only show that nothing is far off.
+
+| attack | growth before, MiB | growth now, plain and TLS | p99 in ms, usual → attacked, plain | the same with TLS |
+|---|--:|--:|--:|--:|
+| 6,000 unfinished headers | 1,697 | 113, 206 | 14 → 13 | 17 → 16 |
+| 6,000 silent connections, gRPC | 160, and 6,040 files | 163, 200 | 10 → 14 | 14 → 14 |
+| the same, HTTP | | 114, 189 | 25 → 17 | 17 → 19 |
+| the same, peers | | 34, 184 | 12 → 24 | **21 → 64** |
+| 12 unfinished frames of 200 MiB, peers | 2,921 | 298 | **15 → 266** | needs a node's certificate |
+| 900 unfinished messages | 4,071 | 505, 524 | 37 → 31 | 252 → 40 |
+| 400 idle streams, after one batch of 4 MiB | 1,754 | 449, 424 | 17 → 23 | 40 → 28 |
+| 20 batches of empty requests | 172 | 113, 123 | 25 → 15 | 17 → 18 |
+| one unread stream of 1,000 scans | 2,516 | 43, 45 | 14 → 31, and again 27 → 26 | 14 → 17 |
+| the same as 1,000 calls | 4,109 | 55, 46 | 18 → 16 | 67 → 18 |
+| the same stream on 200 connections | not dared | 477, 507 | 14 → 14 | 18 → 13 |
+| small reads, then unread scans, on 8 streams | | 337, 258 | 23 → 12 | 16 → 17 |
+
+"Before" is without TLS and without the transfers. In a closed loop the thread for clients took 11.7 to 13.6 µs for a transfer before, and 12.2 to 13.3 now. A single
+get passes the pacer, and went from 2.4–2.9 µs to 3.4–3.8.
+
+## What went wrong, and what is left
+
+- A peer's buffer was first charged for its length. It doubled as it grew, the allocator kept the old copies, and the frames took
+  the node to 1.2 GB. A frame is now charged and given its room at once.
+- With a listening backlog of 128, the kernel dropped connections in a burst, and 6,000 took 10 to 17 s to get in. An honest one
+  would have waited as well. With the system's largest backlog they take about a second.
+- Large answers first took no turns. With TLS, 200 unread connections then raised the p99 by 1.7, 7 and 4 times in three runs. With turns it was by 4.7
+  (at a load of 200), 0.6 and 0.7.
+- **The port for peers is served by the core thread**, so a flood there is bounded in memory and files, but slows transfers while it arrives. Making
+  new connections read their first frame in small turns did not help (20 → 244 ms), and was taken out again. Accepting more slowly would lock real peers out.

@@ -16,8 +16,11 @@
 #include <unistd.h>
 
 // In the order of `Dial` in src/shim.rs.
-enum { ADDRESS, CLOCK_S, DISK_DELAY_US, DISK_STALLED, DISK_FULL, SYNCS_FAIL, JOURNAL_SYNCS_FAILED, DIALS };
-enum { FILES_MAX = 1 << 16 };
+enum {
+    ADDRESS, CLOCK_S, DISK_DELAY_US, DISK_STALLED, DISK_FULL, SYNCS_FAIL, JOURNAL_SYNCS_FAILED,
+    JOURNAL_WRITES_LEFT, STORE_WRITES_LEFT, STORE_SYNCS_LEFT, CALLS_FAILED, DIALS
+};
+enum { FILES_MAX = 1 << 16, PAGE_BYTES = 4096 };
 
 static _Atomic long long untouched[DIALS], *dials = untouched;
 // By descriptor: a write was thrown away, and the next sync must say so.
@@ -71,14 +74,31 @@ static int full(int file) {
     return dials[DISK_FULL] && on_disk(file) && (errno = ENOSPC);
 }
 
+// Counts a call down, and says whether it is the one that fails.
+static int is_last(int countdown) {
+    long long left = dials[countdown];
+    while (left > 0 && !atomic_compare_exchange_weak(&dials[countdown], &left, left - 1)) {}
+    return left == 1 && ++dials[CALLS_FAILED];
+}
+
+// Such a write leaves a part of its bytes behind, in whole pages if the journal needs that.
+static int is_torn(int file, size_t *length) {
+    if (!(dials[JOURNAL_WRITES_LEFT] || dials[STORE_WRITES_LEFT]) || !on_disk(file)) return 0;
+    if (!is_last(in_journal(file) ? JOURNAL_WRITES_LEFT : STORE_WRITES_LEFT)) return 0;
+    *length = in_journal(file) ? *length / 2 / PAGE_BYTES * PAGE_BYTES : *length / 2;
+    return 1;
+}
+
 ssize_t write(int file, const void *bytes, size_t length) {
     await_disk(file);
+    if (is_torn(file, &length)) return REAL(write)(file, bytes, length), errno = EIO, -1;
     return full(file) ? -1 : REAL(write)(file, bytes, length);
 }
 
 ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t offset) {
     await_disk(file);
     if (dials[SYNCS_FAIL] && in_journal(file)) return lost[file] = 1, length;
+    if (is_torn(file, &length)) return REAL(pwrite64)(file, bytes, length, offset), errno = EIO, -1;
     return full(file) ? -1 : REAL(pwrite64)(file, bytes, length, offset);
 }
 
@@ -88,6 +108,7 @@ ssize_t pwrite(int file, const void *bytes, size_t length, off_t offset) {
 
 static int sync_fails(int file) {
     await_disk(file);
+    if (dials[STORE_SYNCS_LEFT] && !in_journal(file) && is_last(STORE_SYNCS_LEFT)) return errno = EIO;
     if (!(file < FILES_MAX && atomic_exchange(&lost[file], 0)) && !dials[SYNCS_FAIL]) return 0;
     dials[JOURNAL_SYNCS_FAILED] += in_journal(file);
     return errno = EIO;

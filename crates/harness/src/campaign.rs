@@ -10,7 +10,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use tessera_check::{Keys, Mix};
-use tokio::time::{Instant, sleep_until};
+use tessera_protocol::map::Map;
+use tokio::time::{Instant, sleep};
 
 use crate::archive::{self, Archive};
 use crate::clients::{Clients, Load};
@@ -55,14 +56,16 @@ impl Campaign<'_> {
         let splits: Vec<_> = self.regions().iter().flat_map(splits).collect();
         fleet.found(fleet.machines.len(), 1, &splits).await?;
         let nemesis = Nemesis::new(fleet, faults, Rng::with_seed(!self.seed));
-        self.run(Some(nemesis), Deck::new(faults.iter().copied().filter(|fault| fault.is_damage()))).await
+        self.run(Some(nemesis), faults).await
     }
 
     pub async fn without_faults(&self) -> Result<()> {
-        self.run(None, Deck::new([])).await
+        self.run(None, &[]).await
     }
 
-    async fn run(&self, mut nemesis: Option<Nemesis<'_>>, mut damages: Deck<Fault>) -> Result<()> {
+    async fn run(&self, mut nemesis: Option<Nemesis<'_>>, faults: &[Fault]) -> Result<()> {
+        let deck = |kind: fn(Fault) -> bool| Deck::new(faults.iter().copied().filter(|&fault| kind(fault)));
+        let (mut mix_ups, mut damages) = (deck(Fault::is_mix_up), deck(Fault::is_damage));
         let Self { options, cluster, .. } = self;
         cluster.map_where(|_| true, PATIENCE).await.context("no node has a map")?;
         let ballast = Archive::ballast(cluster).await?;
@@ -78,11 +81,11 @@ impl Campaign<'_> {
                 say!("the autopilot is on");
                 fleet.configure(AUTOPILOT).await?;
             }
-            let (before, damage) = (cluster.map(), damages.deal(&mut rng));
+            let (before, mix_up, damage) = (cluster.map(), mix_ups.deal(&mut rng), damages.deal(&mut rng));
             let storm = async {
                 tokio::select! {
                     never = operate(cluster, keys, options.changes, rng.fork()) => never,
-                    end = self.storm(&clients, nemesis.as_mut(), damage) => end,
+                    end = self.storm(&clients, nemesis.as_mut(), mix_up, damage, &before) => end,
                 }
             };
             clients.work_during(storm).await?;
@@ -119,18 +122,23 @@ impl Campaign<'_> {
         &self,
         clients: &Arc<Clients>,
         nemesis: Option<&mut Nemesis<'_>>,
+        mix_up: Option<Fault>,
         mut damage: Option<Fault>,
+        before: &Map,
     ) -> Result<()> {
-        let (began, length) = (Instant::now(), self.options.round);
+        let length = self.options.round;
         let Some(nemesis) = nemesis else {
-            sleep_until(began + length).await;
+            sleep(length).await;
             return Ok(());
         };
-        let damage_after = length.mul_f64(nemesis.rng.f64());
+        if let Some(fault) = mix_up {
+            nemesis.mix_up(clients, fault).await?;
+        }
+        let (began, damage_after) = (Instant::now(), length.mul_f64(nemesis.rng.f64()));
         while began.elapsed() < length {
             nemesis.episode(clients).await?;
             if let Some(fault) = damage.take_if(|_| began.elapsed() >= damage_after) {
-                nemesis.damage(clients, fault).await?;
+                nemesis.damage(clients, fault, before).await?;
             }
         }
         nemesis.end_storm();

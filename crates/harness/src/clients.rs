@@ -239,6 +239,7 @@ fn describe(call: &Call) -> &'static str {
         Ok(Answer::Recorded(_) | Answer::NotSeen) => "told an outcome",
         Err(Failure::IdReused) => "id reused",
         Err(Failure::Stale) => "stale",
+        Err(Failure::DiskFull(_)) => "refused for a full disk",
         Err(_) if call.refused() => "refused",
         Err(_) => "unknown",
     }

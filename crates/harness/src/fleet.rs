@@ -11,7 +11,7 @@ use tessera_protocol::{Key, NodeId};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, PATIENCE, eventually};
-use crate::machine::{Machine, bytes_in};
+use crate::machine::{Machine, QUOTA_BYTES, bytes_in};
 use crate::network::{Network, address_of};
 use crate::shim::Dial;
 
@@ -33,10 +33,19 @@ pub struct Options {
     base_port: u16,
 }
 
+impl Options {
+    /// So that a sparse file can fill a node's disk.
+    pub fn with_quota(self) -> Self {
+        Self { serve: format!("--disk-quota {QUOTA_BYTES} {}", self.serve), ..self }
+    }
+}
+
 pub struct Fleet {
     pub machines: Vec<Machine>,
     pub network: Network,
     pub addresses: Vec<String>,
+    /// What a node keeps free of its disk.
+    pub reserve_bytes: u64,
     tessera: PathBuf,
 }
 
@@ -89,7 +98,14 @@ impl Fleet {
             machine.shim.set(Dial::Address, address_of(index).to_bits().into());
             machines.push(machine);
         }
-        Ok(Self { machines, network, addresses: (0..size).map(|index| address(index, 0)).collect(), tessera })
+        let reserve_bytes = if options.serve.contains("--small") { 256 << 20 } else { 3 << 30 };
+        Ok(Self {
+            machines,
+            network,
+            reserve_bytes,
+            addresses: (0..size).map(|index| address(index, 0)).collect(),
+            tessera,
+        })
     }
 
     /// Starts the first few machines, and makes a cluster of them that leaves its ranges where they are.

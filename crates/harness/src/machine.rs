@@ -10,9 +10,13 @@ use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 
+use crate::cluster::eventually;
 use crate::shim::{Dial, Shim};
 
 const DISK_FAILED: i32 = 74;
+pub const WRONG_FOLDER: i32 = 65;
+/// Large enough to shrink none of a node's budgets. The real disk need not have it.
+pub const QUOTA_BYTES: u64 = 48 << 30;
 
 pub struct Machine {
     pub name: String,
@@ -25,7 +29,8 @@ pub struct Machine {
 struct Process {
     child: Child,
     asked_to_stop: bool,
-    disk_failed: bool,
+    /// The exit code that it has been given a reason for.
+    excuse: Option<i32>,
 }
 
 impl Machine {
@@ -45,11 +50,44 @@ impl Machine {
 
     /// Does nothing if it is running.
     pub fn start(&self, disk_failed: bool) -> Result<()> {
+        self.spawn(disk_failed.then_some(DISK_FAILED))
+    }
+
+    pub fn start_to_fail(&self, code: i32) -> Result<()> {
+        self.spawn(Some(code))
+    }
+
+    /// Returns once the node has made the missing folder its own, which it could not on a full disk.
+    pub async fn start_empty(&self) -> Result<()> {
+        self.start(false)?;
+        eventually("a node claims its folder", async || {
+            Ok(fs::metadata(self.data().join("current")).map(drop)?)
+        })
+        .await
+    }
+
+    pub fn replace_data(&self, folder: &Path) -> Result<()> {
+        fs::remove_dir_all(self.data())?;
+        Ok(fs::rename(folder, self.data())?)
+    }
+
+    /// Takes up the node's quota but for these bytes, as another program might.
+    pub fn cram(&self, free_bytes: u64) -> Result<()> {
+        self.uncram();
+        let junk_bytes = QUOTA_BYTES.saturating_sub(bytes_in(&self.data()) + free_bytes);
+        Ok(File::create(self.data().join("junk"))?.set_len(junk_bytes)?)
+    }
+
+    pub fn uncram(&self) {
+        _ = fs::remove_file(self.data().join("junk"));
+    }
+
+    fn spawn(&self, excuse: Option<i32>) -> Result<()> {
         let mut process = self.process.lock();
         if process.is_none() {
             self.shim.set(Dial::JournalSyncsFailed, 0);
             let child = self.command.lock().spawn().context("cannot start a node; see --tessera")?;
-            *process = Some(Process { child, asked_to_stop: false, disk_failed });
+            *process = Some(Process { child, asked_to_stop: false, excuse });
         }
         Ok(())
     }
@@ -83,7 +121,7 @@ impl Machine {
 
     /// Lets the running process end because of its disk.
     pub fn excuse(&self) {
-        self.process.lock().iter_mut().for_each(|process| process.disk_failed = true);
+        self.process.lock().iter_mut().for_each(|process| process.excuse = Some(DISK_FAILED));
     }
 
     pub fn is_stopping(&self) -> bool {
@@ -100,8 +138,8 @@ impl Machine {
         let Some(process) = &mut *slot else { return Ok(()) };
         let Some(status) = process.child.try_wait()? else { return Ok(()) };
         let stopped = status.success() || status.signal() == Some(Signal::TERM.as_raw());
-        let excused =
-            (process.asked_to_stop && stopped) || (process.disk_failed && status.code() == Some(DISK_FAILED));
+        let excused = (process.asked_to_stop && stopped)
+            || (process.excuse.is_some() && status.code() == process.excuse);
         *slot = None;
         if !excused {
             let log = fs::read_to_string(self.folder.join("log"))?;

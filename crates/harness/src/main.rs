@@ -18,6 +18,7 @@ mod cluster;
 mod damage;
 mod deck;
 mod fleet;
+mod folders;
 mod keys;
 mod machine;
 mod nemesis;
@@ -109,7 +110,7 @@ async fn run(Args { command, seed, dir }: Args) -> Result<()> {
         Command::Run { campaign, fleet, nodes, faults, except } => {
             let mut faults = if faults.is_empty() { Fault::iter().collect() } else { faults };
             faults.retain(|fault| !except.contains(fault));
-            let fleet = Fleet::new(&fleet, folder, nodes.into()).await?;
+            let fleet = Fleet::new(&fleet.with_quota(), folder, nodes.into()).await?;
             let cluster = &Arc::new(Cluster::new(&fleet.addresses)?);
             let campaign = Campaign { options: &campaign, cluster, folder, seed };
             supervise(cluster, Some(&fleet), folder, campaign.with_faults(&fleet, &faults)).await?;

@@ -16,7 +16,6 @@ use crate::clients::Clients;
 use crate::cluster::eventually;
 use crate::deck::Deck;
 use crate::fleet::Fleet;
-use crate::machine::Machine;
 use crate::network::Flaw;
 use crate::shim::Dial;
 use crate::trial::Trial;
@@ -45,13 +44,31 @@ pub enum Fault {
     ClockJumpAcrossRestart,
     SlowDisk,
     StalledDisk,
+    /// Room for reads and deletes, but not for new rows.
+    NearlyFullDisk,
     FullDisk,
     AllDisksFull,
+    /// Every sync fails.
     FailingSync,
+    /// One write is cut short, and fails.
+    FailedJournalWrite,
+    FailedStoreWrite,
+    /// One sync of a table, a manifest or a folder fails.
+    FailedStoreSync,
+    /// A pause, after which the blocks that were kept for the node are damaged.
+    BacklogFlip,
     OutcomeFlood,
     ResendFlood,
+    /// A start on an empty folder while a majority needs the node's own, which it then gets back.
+    EmptyFolder,
+    /// A start on another node's folder.
+    ForeignFolder,
     EmptyDisk,
+    /// An empty disk, and the node's own again once the cluster has given that up.
+    DisownedDisk,
     OldDisk,
+    /// An old disk, while the only peer that it can reach has not seen what it lost.
+    OldDiskWithoutWitness,
     JournalFlip,
     JournalTailFlip,
     DataFlip,
@@ -61,7 +78,12 @@ impl Fault {
     /// Whether it leaves a disk that must be replaced.
     pub fn is_damage(self) -> bool {
         use Fault::*;
-        matches!(self, EmptyDisk | OldDisk | JournalFlip | JournalTailFlip | DataFlip)
+        matches!(self, EmptyDisk | DisownedDisk | OldDisk | OldDiskWithoutWitness)
+            || matches!(self, JournalFlip | JournalTailFlip | DataFlip)
+    }
+
+    pub fn is_mix_up(self) -> bool {
+        matches!(self, Self::EmptyFolder | Self::ForeignFolder)
     }
 }
 
@@ -82,7 +104,10 @@ pub struct Nemesis<'a> {
     down: BTreeSet<usize>,
     /// Machines that progress must not depend on.
     unsound: BTreeSet<usize>,
+    /// Machines whose process may end.
     failing_disks: BTreeSet<usize>,
+    full_disks: BTreeSet<usize>,
+    flips_backlogs: bool,
     /// The one machine whose clock may be wrong in this round.
     wild_clock: usize,
     /// The one machine whose disk was damaged in this round, and how.
@@ -95,11 +120,15 @@ impl<'a> Nemesis<'a> {
         Self {
             fleet,
             rng,
-            faults: Deck::new(faults.iter().copied().filter(|fault| !fault.is_damage())),
+            faults: Deck::new(
+                faults.iter().copied().filter(|fault| !fault.is_damage() && !fault.is_mix_up()),
+            ),
             steps: Deck::new(steps.iter().chain(&steps[..3]).copied().map(Some).chain([None; 3])),
             down: BTreeSet::new(),
             unsound: BTreeSet::new(),
             failing_disks: BTreeSet::new(),
+            full_disks: BTreeSet::new(),
+            flips_backlogs: false,
             wild_clock: 0,
             damaged: None,
         }
@@ -120,6 +149,10 @@ impl<'a> Nemesis<'a> {
         say!("  trial, counting on {}", self.names(&sound));
         Trial { fleet: self.fleet, clients, sound, alive }.run().await?;
 
+        if std::mem::take(&mut self.flips_backlogs) {
+            self.flip_in_backlogs(&clients.cluster).await;
+        }
+
         let mut cures: Vec<_> = Cure::iter().collect();
         self.rng.shuffle(&mut cures);
         for cure in cures {
@@ -127,7 +160,12 @@ impl<'a> Nemesis<'a> {
             self.linger(150).await;
         }
         self.replace_failed_processes().await?;
-        (self.down, self.unsound) = Default::default();
+        for shim in self.fleet.machines.iter().map(|machine| &machine.shim) {
+            (0..shim.get(Dial::CallsFailed))
+                .for_each(|_| clients.cluster.tally.add("harm done", "calls failed"));
+            shim.set(Dial::CallsFailed, 0);
+        }
+        (self.down, self.unsound, self.full_disks) = Default::default();
         say!("  cured");
         self.linger(600).await;
         Ok(())
@@ -139,7 +177,7 @@ impl<'a> Nemesis<'a> {
         self.wild_clock = self.rng.usize(..self.fleet.machines.len());
     }
 
-    async fn linger(&mut self, millis_max: u64) {
+    pub async fn linger(&mut self, millis_max: u64) {
         sleep(Duration::from_millis(self.rng.u64(..millis_max))).await;
     }
 
@@ -235,13 +273,27 @@ impl<'a> Nemesis<'a> {
                 machine.shim.set(Dial::DiskStalled, 1);
                 self.down.insert(target);
             }
-            Fault::FullDisk => self.fail_disks(&[target], Dial::DiskFull),
-            Fault::AllDisksFull => self.fail_disks(&fleet.all(), Dial::DiskFull),
-            Fault::FailingSync => self.fail_disks(&[target], Dial::SyncsFail),
+            Fault::NearlyFullDisk => {
+                machine.cram(fleet.reserve_bytes / 8 * 7)?;
+                self.unsound.insert(target);
+            }
+            Fault::FullDisk => self.fill_disks(&[target])?,
+            Fault::AllDisksFull => self.fill_disks(&fleet.all())?,
+            Fault::FailingSync => {
+                self.fail_disk(target, Dial::SyncsFail, 1);
+                self.down.insert(target);
+            }
+            Fault::FailedJournalWrite => self.fail_disk(target, Dial::JournalWritesLeft, 50),
+            Fault::FailedStoreWrite => self.fail_disk(target, Dial::StoreWritesLeft, 8),
+            Fault::FailedStoreSync => self.fail_disk(target, Dial::StoreSyncsLeft, 8),
+            Fault::BacklogFlip => {
+                self.pause(&[target]);
+                self.flips_backlogs = true;
+            }
             Fault::OutcomeFlood | Fault::ResendFlood => {
                 tokio::spawn(clients.clone().flood(fault == Fault::ResendFlood, Duration::from_millis(700)));
             }
-            _ => unreachable!("damage is not in the deck"),
+            _ => unreachable!("damage and mix-ups are not in the deck"),
         }
         Ok(())
     }
@@ -269,13 +321,35 @@ impl<'a> Nemesis<'a> {
         self.down.extend(machines);
     }
 
-    fn fail_disks(&mut self, machines: &[usize], how: Dial) {
+    /// Sets the dial to anything from 1 to `most`.
+    fn fail_disk(&mut self, target: usize, dial: Dial, most: i64) {
+        let machine = &self.fleet.machines[target];
+        machine.excuse();
+        machine.shim.set(dial, self.rng.i64(1..=most));
+        self.failing_disks.insert(target);
+        self.unsound.insert(target);
+    }
+
+    /// That is no reason to end. Half the nodes can see that they have no room, and the rest find out by writing.
+    fn fill_disks(&mut self, machines: &[usize]) -> Result<()> {
         for machine in machines.iter().map(|&index| &self.fleet.machines[index]) {
-            machine.excuse();
-            machine.shim.set(how, 1);
+            machine.shim.set(Dial::DiskFull, 1);
+            if self.rng.bool() {
+                machine.cram(0)?;
+            }
         }
-        self.failing_disks.extend(machines);
+        self.full_disks.extend(machines);
         self.down.extend(machines);
+        Ok(())
+    }
+
+    /// A machine that shares a range with this one, if any does.
+    pub fn partner_of(&mut self, map: &Map, target: usize) -> usize {
+        let held = self.fleet.member_on(map, target).into_iter().flat_map(|node| map.held_by(node));
+        let data = held.filter(|range| !range.is_system());
+        let partners =
+            data.flat_map(|range| self.fleet.machines_of(map, range)).filter(|&index| index != target);
+        self.rng.choice(partners.collect::<Vec<_>>()).unwrap_or((target + 1) % self.fleet.machines.len())
     }
 
     fn degrade(&self, few: &[usize], many: &[usize], flaw: Flaw) {
@@ -294,8 +368,11 @@ impl<'a> Nemesis<'a> {
             Cure::Network => self.fleet.network.heal(),
             Cure::Pauses => machines.iter().for_each(|machine| machine.signal(Signal::CONT)),
             Cure::Disks => {
-                for dial in [Dial::DiskDelayMicros, Dial::DiskStalled, Dial::DiskFull, Dial::SyncsFail] {
-                    machines.iter().for_each(|machine| machine.shim.set(dial, 0));
+                let states = [Dial::DiskDelayMicros, Dial::DiskStalled, Dial::DiskFull, Dial::SyncsFail];
+                let countdowns = [Dial::JournalWritesLeft, Dial::StoreWritesLeft, Dial::StoreSyncsLeft];
+                for machine in machines {
+                    states.iter().chain(&countdowns).for_each(|&dial| machine.shim.set(dial, 0));
+                    machine.uncram();
                 }
             }
             Cure::Deaths => (0..machines.len()).try_for_each(|index| self.start(index))?,
@@ -303,14 +380,17 @@ impl<'a> Nemesis<'a> {
         Ok(())
     }
 
-    /// A process whose journal failed to sync must end, even though the disk works again.
+    /// A process whose journal failed to sync must end, even though the disk works again. If its disk
+    /// was full too, it may instead have begun again from the journal.
     async fn replace_failed_processes(&mut self) -> Result<()> {
-        let must_end = |machine: &&Machine| {
-            machine.is_stopping() || (machine.is_running() && machine.shim.get(Dial::JournalSyncsFailed) > 0)
+        let must_end = |&index: &usize| {
+            let machine = &self.fleet.machines[index];
+            let failed = machine.shim.get(Dial::JournalSyncsFailed) > 0 && !self.full_disks.contains(&index);
+            machine.is_stopping() || (machine.is_running() && failed)
         };
         eventually("nodes end that were told to, or whose sync failed", async || {
-            let left: Vec<_> = self.fleet.machines.iter().filter(must_end).map(|one| &one.name).collect();
-            ensure!(left.is_empty(), "{left:?} did not");
+            let left: Vec<_> = self.fleet.all().into_iter().filter(must_end).collect();
+            ensure!(left.is_empty(), "{} did not", self.names(&left));
             Ok(())
         })
         .await?;

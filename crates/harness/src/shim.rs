@@ -23,6 +23,12 @@ pub enum Dial {
     SyncsFail,
     /// Counted by the shim.
     JournalSyncsFailed,
+    /// These three count calls down, and the one that reaches zero fails. All but the journal counts as the store.
+    JournalWritesLeft,
+    StoreWritesLeft,
+    StoreSyncsLeft,
+    /// How many of those have failed.
+    CallsFailed,
 }
 
 pub struct Shim {

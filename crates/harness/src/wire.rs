@@ -106,6 +106,9 @@ fn failure(status: Status) -> Failure {
         Code::OutOfRange => Failure::IdExpired,
         Code::FailedPrecondition => Failure::Stale,
         Code::Aborted => Failure::Aborted,
+        Code::ResourceExhausted if status.message().contains("nearly full") => {
+            Failure::DiskFull("a node".into())
+        }
         Code::ResourceExhausted => Failure::Overloaded,
         _ => Failure::Unknown,
     }

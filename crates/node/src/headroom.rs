@@ -61,7 +61,10 @@ impl Process {
             let Ok(measurement) = store.measure_headroom() else { return PAUSE_MAX };
             self.set_headroom(measurement.headroom);
             let is_short = measurement.margin_bytes < self.options.resources.store.reserve_bytes;
-            drop(std::mem::replace(&mut urgency, is_short.then(|| budget.urge(Work::Freeing))));
+            drop(std::mem::replace(
+                &mut urgency,
+                is_short.then(|| [Work::Freeing, Work::Compaction].map(|work| budget.urge(work))),
+            ));
             let margin = Duration::from_secs_f64(measurement.margin_bytes as f64 / BYTES_PER_SECOND_MAX);
             margin.max(began.elapsed() * REST_RATIO).clamp(PAUSE_MIN, PAUSE_MAX)
         };

@@ -79,6 +79,8 @@ pub struct Campaign {
 #[derive(Default)]
 pub struct Findings {
     pub runs: u64,
+    /// Of the fingerprints of all runs, in whatever order they ended.
+    pub digest: u64,
     steps: u64,
     simulated: Duration,
     busy: Duration,
@@ -180,6 +182,7 @@ impl Campaign {
 impl Findings {
     fn add(&mut self, seed: u64, run: Run, busy: Duration) {
         self.runs += 1;
+        self.digest ^= xxhash_rust::xxh3::xxh3_64_with_seed(&run.fingerprint.to_le_bytes(), seed);
         self.steps += run.steps;
         self.simulated += run.simulated;
         self.busy += busy;

@@ -30,6 +30,18 @@ enum Command {
     Trace(TraceOptions),
     /// Runs every schedule of a small story that has at most so many mishaps.
     Explore(ExploreOptions),
+    /// Prints one digest of every letter and journal record of many seeds. A change that keeps it has
+    /// not changed what any of them does.
+    Digest(DigestOptions),
+}
+
+#[derive(Args)]
+struct DigestOptions {
+    #[arg(long, value_name = "A..B", default_value = "0..1000", value_parser = parse_seeds)]
+    seeds: Range<u64>,
+    /// By default one for each core.
+    #[arg(long)]
+    threads: Option<usize>,
 }
 
 #[derive(Args)]
@@ -112,6 +124,7 @@ fn main() -> ExitCode {
         Command::Run(options) => campaign(options),
         Command::Trace(options) => trace(options),
         Command::Explore(options) => explore(options),
+        Command::Digest(options) => digest(options),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -131,6 +144,19 @@ fn campaign(RunOptions { seeds, threads, stop_after, faults }: RunOptions) -> bo
     say(&findings.to_string());
     let restricted = faults.only.is_some() || !faults.without.is_empty();
     findings.failed() == 0 && (restricted || findings.unreached().is_empty())
+}
+
+fn digest(DigestOptions { seeds, threads }: DigestOptions) -> bool {
+    let mut campaign = Campaign::new(seeds);
+    campaign.threads = threads.unwrap_or(campaign.threads);
+    let findings = campaign.run(|_| {});
+    say(&format!(
+        "{:016x} from {} seeds, of which {} failed",
+        findings.digest,
+        findings.runs,
+        findings.failed()
+    ));
+    findings.failed() == 0
 }
 
 fn explore(ExploreOptions { stories, mishaps }: ExploreOptions) -> bool {

@@ -31,6 +31,13 @@ fn tracing_does_not_change_a_run() {
 }
 
 #[test]
+fn a_digest_depends_on_the_seeds_and_not_on_the_threads() {
+    let digest = |seeds, threads| Campaign { threads, ..Campaign::new(seeds) }.run(|_| {}).digest;
+    assert_eq!(digest(0..6, 1), digest(0..6, 3));
+    assert_ne!(digest(0..6, 3), digest(1..7, 3));
+}
+
+#[test]
 fn votes_are_found_in_the_journal() {
     assert!(run(Plan::draw(0), Trace::default()).tally.contains_key(&("watched", "votes")));
 }

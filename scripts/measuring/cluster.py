@@ -210,6 +210,8 @@ class Cluster:
         if not self.listing.exists():
             raise Failure(f"the cluster did not start: {(self.folder / 'log').read_text()}")
         self.nodes = [Node(entry) for entry in json.loads(self.listing.read_text())["nodes"]]
+
+    def cap_disks(self):
         for cap, node in zip(self.caps, self.nodes):
             cap(node.pid)
 

@@ -227,11 +227,12 @@ family(copy, {
 
 
 def capped_drain(clusters, options, rate, zones):
-    """Fills four nodes whose disks are capped, measures them at rest, and drains one. Then reads all back."""
+    """Fills four nodes, caps their disks, measures them at rest, and drains one."""
     clusters.stop()
     cluster = clusters.get(nodes=4, zones=zones, ranges=12, accounts=100_000, disk_bytes=options.copy_mb * 4 << 20)
     cluster.ask("settings", "--balance", "paused")
     fill(cluster, options.copy_mb)
+    cluster.cap_disks()
     demand = {"rate": rate or 1000, "statements_per_second": 100, "skew": "uniform"}
     resting = Load(cluster, seconds=options.seconds // 3, **demand).figures()
     for node in cluster.nodes:
@@ -249,9 +250,6 @@ def capped_drain(clusters, options, rate, zones):
     figures |= {"copies_abandoned": sum(node.events("copy_abandoned") for node in cluster.nodes)}
     for gauge in ("data_bytes", "compaction_debt_bytes", "disk_budget_bytes_per_second"):
         figures[gauge.replace("bytes", "mib")] = [round(node.gauge(gauge) / 2**20) for node in cluster.nodes]
-    began = time.monotonic()
-    cluster.ask("check")
-    figures["check_s"] = round(time.monotonic() - began, 1)
     clusters.stop()
     return figures
 

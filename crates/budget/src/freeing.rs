@@ -2,7 +2,8 @@
 //!
 //! A compaction deletes hundreds of megabytes at once, and a disk that is told of freed blocks syncs no journal
 //! until it has dealt with them. A file keeps its blocks for as long as it is open. So a large file is opened
-//! before it loses its last name, and a thread truncates it, about as fast as the budget lets others write.
+//! before it loses its last name, and a thread truncates it. A step frees more than any piece writes, and has
+//! an equal turn, so freeing keeps up whatever the rate.
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
@@ -10,15 +11,16 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use crate::{DiskBudget, Work, seconds};
+use crate::{DiskBudget, Work};
 
-/// A smaller file is freed at once.
-const FILE_BYTES_MIN: u64 = 1 << 20;
-/// A step costs one piece and frees this many, so it keeps up with as many writers taking turns.
-const STEP_PIECES: u64 = 8;
-/// A step frees at least one part in this many of what waits, so that urgent work cannot outrun it either.
+/// The least that a step frees. A file no larger than this is freed at once.
+const STEP_BYTES: u64 = 2 << 20;
+const STEP_COST_BYTES: u64 = 128 << 10;
+/// However fast a disk writes, it may be slow to discard.
+const STEP_EVERY: Duration = Duration::from_millis(10);
+/// A step frees at least one part in this many of what waits, so that neither urgent work nor a fast disk can outrun it.
 const STEP_PARTS: u64 = 512;
 
 #[derive(Debug, Default)]
@@ -38,7 +40,7 @@ impl DiskBudget {
         if let Ok(file) = file
             && let Ok(metadata) = file.metadata()
             && metadata.nlink() == 0
-            && metadata.len() > FILE_BYTES_MIN
+            && metadata.len() > STEP_BYTES
         {
             self.free_later(file, metadata.len());
         }
@@ -87,27 +89,18 @@ impl DiskBudget {
 
     /// Returns how many of the file's bytes it has freed.
     fn free_some(&self, file: &File, bytes: u64) -> u64 {
-        let (start, piece_bytes) = (Instant::now(), self.0.state.lock().schedule.piece_bytes());
-        let paid_bytes = bytes.min(STEP_PIECES * piece_bytes);
-        let freed_bytes = bytes.min(paid_bytes.max(self.bytes_to_free() / STEP_PARTS));
+        let next_step = Instant::now() + STEP_EVERY;
+        let freed_bytes = bytes.min(STEP_BYTES.max(self.bytes_to_free() / STEP_PARTS));
         // If this fails, the blocks go when the file is closed.
-        self.in_pieces(Work::Freeing, 0..paid_bytes.div_ceil(STEP_PIECES), |_| {
-            file.set_len(bytes - freed_bytes)
-        })
-        .ok();
+        self.piece(Work::Freeing, STEP_COST_BYTES, || file.set_len(bytes - freed_bytes)).ok();
         self.0.deleted.lock().bytes -= freed_bytes;
-        self.wait_until(
-            Work::Freeing,
-            start + seconds(paid_bytes as f64 / self.usage().bytes_per_second as f64),
-        );
+        self.wait_until(Work::Freeing, next_step);
         freed_bytes
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     fn wait_for(condition: impl Fn() -> bool) {

@@ -1,6 +1,6 @@
 //! One budget for all that a node asks of its disk and that no transaction waits for.
 //!
-//! 1. Such work goes to the disk in small pieces, each of which is waited for. Its threads take equal turns.
+//! 1. Such work goes to the disk in small pieces, and never runs more than one piece ahead of it. Its threads take equal turns.
 //! 2. The pieces have one rate. It rises while it is used up, and falls when a piece and something that a
 //!    transaction waits for are late together. Nobody has to say how fast the disk is.
 //! 3. While the rate is used up, the journal syncs no more often than small pieces would go at that rate.
@@ -24,7 +24,7 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
 use strum::{EnumCount, EnumIter, IntoEnumIterator, IntoStaticStr};
@@ -108,7 +108,7 @@ impl Drop for Urgency {
 
 /// For background work. These calls sleep until it is their turn.
 impl DiskBudget {
-    /// Returns once the disk has taken the bytes. They are not durable until the file is synced.
+    /// For files that are written from start to end. The bytes are not durable until the file is synced.
     pub fn write(&self, work: Work, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.in_pieces(work, offset..offset + bytes.len() as u64, |piece| {
             let within = (piece.start - offset) as usize..(piece.end - offset) as usize;
@@ -152,14 +152,19 @@ impl DiskBudget {
     ) -> io::Result<()> {
         while !rest.is_empty() {
             let end = rest.end.min(rest.start + self.0.state.lock().schedule.piece_bytes());
-            self.take_turn(work, end - rest.start);
-            let start = Instant::now();
-            write(rest.start..end)?;
-            let time = start..Instant::now();
-            self.0.state.lock().schedule.note_piece(time);
+            self.piece(work, end - rest.start, || write(rest.start..end))?;
             rest.start = end;
         }
         Ok(())
+    }
+
+    fn piece<T>(&self, work: Work, bytes: u64, run: impl FnOnce() -> T) -> T {
+        self.take_turn(work, bytes);
+        let start = Instant::now();
+        let result = run();
+        let time = start..Instant::now();
+        self.0.state.lock().schedule.note_piece(time);
+        result
     }
 
     fn take_turn(&self, work: Work, bytes: u64) {
@@ -204,8 +209,4 @@ fn observe<T>(read: impl FnOnce() -> T) -> (T, Option<(u64, Range<Instant>)>) {
     let result = read();
     let bytes = system::bytes_read_by_thread() - before;
     (result, (bytes > 0).then(|| (bytes, start..Instant::now())))
-}
-
-fn seconds(seconds: f64) -> Duration {
-    Duration::from_secs_f64(seconds)
 }

@@ -13,8 +13,6 @@ mod tests;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use crate::seconds;
-
 const MIB: f64 = (1 << 20) as f64;
 const RATE_FIRST: f64 = 64.0 * MIB;
 const RATE_MIN: f64 = 4.0 * MIB;
@@ -174,4 +172,8 @@ impl Schedule {
 
 fn fall(lateness: f64) -> f64 {
     (FALL * lateness).clamp(0.0, FALL_MAX)
+}
+
+fn seconds(seconds: f64) -> Duration {
+    Duration::from_secs_f64(seconds)
 }

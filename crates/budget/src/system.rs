@@ -5,21 +5,31 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 
-/// Waits until the disk has taken these bytes. A sync would also commit the file system's own journal, which
-/// takes several requests more. An error that is returned here is not returned by the next sync.
+/// Sends these bytes to the disk, and waits until it has taken all that come before them. So one piece is on its
+/// way while the next is made, and the disk's latency does not limit the rate.
+///
+/// A sync would also commit the file system's own journal, which takes several requests more. An error that is
+/// returned here is not returned by the next sync.
 #[cfg(target_os = "linux")]
 pub fn write_back(file: &File, bytes: Range<u64>) -> io::Result<()> {
     use std::os::fd::AsRawFd;
 
-    let (offset, length) = (bytes.start as _, (bytes.end - bytes.start) as _);
-    let wait =
-        libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
-    // SAFETY: the call is given no memory, and the file is open.
-    if unsafe { libc::sync_file_range(file.as_raw_fd(), offset, length, wait) } == 0 {
-        return Ok(());
+    use libc::{SYNC_FILE_RANGE_WAIT_AFTER, SYNC_FILE_RANGE_WAIT_BEFORE, SYNC_FILE_RANGE_WRITE};
+
+    const PAGE_BYTES: u64 = 4096;
+    let sync = |bytes: Range<u64>, flags| {
+        let (offset, length) = (bytes.start as _, (bytes.end - bytes.start) as _);
+        // SAFETY: the call is given no memory, and the file is open.
+        let failed =
+            length > 0 && unsafe { libc::sync_file_range(file.as_raw_fd(), offset, length, flags) } < 0;
+        if failed { Err(io::Error::last_os_error()) } else { Ok(()) }
+    };
+    let earlier = 0..bytes.start - bytes.start % PAGE_BYTES;
+    let wait = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+    match sync(bytes, SYNC_FILE_RANGE_WRITE).and_then(|()| sync(earlier, wait)) {
+        Err(error) if error.kind() == io::ErrorKind::Unsupported => file.sync_data(),
+        result => result,
     }
-    let error = io::Error::last_os_error();
-    if error.kind() == io::ErrorKind::Unsupported { file.sync_data() } else { Err(error) }
 }
 
 /// What this thread has ever read from disks, and not from the page cache.

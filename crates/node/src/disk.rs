@@ -84,8 +84,9 @@ impl<'scope, 'env> DiskThreads<'scope, 'env> {
             let next = pace.lock().after_turn(Instant::now(), jobs.iter().map(JournalJob::entries).sum());
             let next = next.max(disk.append(jobs, inbox, meters)?);
             chores.give(disk.journal.lock().chore())?;
-            *chore_urgency.lock() =
-                disk.journal.lock().is_chore_urgent().then(|| budget.urge(Work::SpareSegment));
+            // A checkpoint's flush gives room too, and unlike a new segment it is not an extra write.
+            let urge = || [Work::SpareSegment, Work::Flush].map(|work| budget.urge(work));
+            *chore_urgency.lock() = disk.journal.lock().is_chore_urgent().then(urge);
             thread::sleep(next.saturating_duration_since(Instant::now()));
             Ok(())
         });

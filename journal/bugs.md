@@ -190,3 +190,9 @@ Copies. Scripts are in `feeding.rs`, and the reasons in [no-brake.md](no-brake.m
   Guarded by the tests of the budget's `schedule`, by `flushes_copies_compactions_and_deletions_are_each_charged`, and by the row `capped-drain`.
 - An installed copy kept its files until the next checkpoint, so on a quiet node it took its space twice once it was compacted. And `tessera_data_bytes` counted a file once
   for each of its names. Guarded by `a_large_copy_keeps_no_files_of_its_own_until_the_next_checkpoint` and `a_file_with_two_names_counts_once`.
+
+Where two changes met. Found by reading.
+
+- A replica that waited for an absent witness answered probes, but ignored requests for blocks and copies. With five replicas, another that needed
+  rows waited for it for ever, beside holders that had them. Guarded by `a_copy_is_not_awaited_from_a_replica_that_waits_for_a_witness` and
+  `a_backlog_is_not_awaited_from_a_replica_that_waits_for_a_witness`.

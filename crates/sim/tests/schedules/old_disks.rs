@@ -120,3 +120,47 @@ fn a_deaf_replica_is_not_waited_for_long() {
     assert!(cluster.report(2).serving);
     cluster.finish();
 }
+
+/// Of five replicas, 5 is dead, and 1 waits for it because its folder is a copy.
+fn beside_a_replica_that_waits(prepare: fn(&mut Script)) -> Script {
+    let mut cluster = cluster(&[&[1, 2, 3, 4, 5]]);
+    cluster.commit(2, &["k0"]);
+    prepare(&mut cluster);
+    [1, 5].into_iter().for_each(|machine| cluster.crash(machine));
+    cluster.back_up(1);
+    cluster.restore_files(1);
+    cluster.start(1);
+    cluster
+}
+
+#[test]
+fn a_copy_is_not_awaited_from_a_replica_that_waits_for_a_witness() {
+    let mut cluster = beside_a_replica_that_waits(|_| {});
+    let others = cluster.discard_messages(|parcel, message| parcel.to.0 != 1 && asks_for_help(message));
+    cluster.lose_rows(4, 1);
+    cluster.start(4);
+    cluster.run_until(|cluster| condition(cluster, 4) == Condition::Damaged);
+    // Only 1 answers, so that is where 4 turns.
+    let apart = cluster.cut(&[4], &[2, 3]);
+    cluster.run_for(ms(5000));
+    [others, apart].into_iter().for_each(|rule| cluster.lift(rule));
+    cluster.run_until(|cluster| condition(cluster, 4) == Condition::Current);
+    cluster.start(5);
+    cluster.finish();
+}
+
+/// The restarts of 2 and 3 take their backlogs, so 4 needs a copy.
+#[test]
+fn a_backlog_is_not_awaited_from_a_replica_that_waits_for_a_witness() {
+    let mut cluster = beside_a_replica_that_waits(|cluster| {
+        cluster.crash(4);
+        cluster.commit(2, &["k0"]);
+        cluster.run_for(FORGETTING);
+        restart(cluster, &[2, 3]);
+    });
+    cluster.start(4);
+    cluster.run_until(|cluster| condition(cluster, 4) == Condition::Current);
+    assert_eq!(cluster.read(4, "k0"), "1,2,");
+    cluster.start(5);
+    cluster.finish();
+}

@@ -13,6 +13,7 @@ import sys
 from pathlib import Path
 
 import autopilot
+import fivefold
 import growth
 import plots
 
@@ -32,6 +33,9 @@ def arguments():
     size.add_argument("--stress-rate", type=int, action="append", help=stress)
     commands.add_parser("epochs", help="memory over 10,000 epochs of moves")
     commands.add_parser("autopilot", help="30 nodes grow to 60, rest, and lose one")
+    ledger = commands.add_parser("fivefold", help="what the autopilot copies while the data grows fivefold")
+    for flag, default in {"nodes": 12, "ranges": 12, "range-size": "4MiB", "range-load": 10_000, "skew": "zipf"}.items():
+        ledger.add_argument(f"--{flag}", type=type(default), default=default)
     commands.add_parser("plots", help="draw the figures")
     return parser.parse_args()
 
@@ -42,11 +46,11 @@ def main():
         return plots.draw_all(options.out)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    measure = {"size": growth.size, "epochs": growth.epochs, "autopilot": autopilot.story}[options.command]
+    stories = {"size": growth.size, "epochs": growth.epochs, "autopilot": autopilot.story, "fivefold": fivefold.story}
     name = f"size-{options.nodes}-{options.ranges}" if options.command == "size" else options.command
     options.out.mkdir(parents=True, exist_ok=True)
     figures = {"cores": len(os.sched_getaffinity(0)), "load_average_before": round(os.getloadavg()[0])}
-    for part, result in measure(options):
+    for part, result in stories[options.command](options):
         figures[part] = result
         if part != "timeline":
             print(part, json.dumps(result), flush=True)

@@ -3,6 +3,7 @@
 import os
 import signal
 import time
+from collections import Counter
 from pathlib import Path
 
 from cluster import Cluster, scrape, total
@@ -18,15 +19,18 @@ class Observer:
 
     def __init__(self, cluster):
         self.cluster, self.began = cluster, time.monotonic()
-        self.moves, self.counted, self.timeline = {}, 0, []
+        self.moves, self.counted, self.timeline = [], 0, []
         self.status, self.shape, self.changed_at = None, None, self.began
 
     def look(self):
         time.sleep(0.25)
         status = self.status = self.cluster.run("status")
-        sizes = {entry["id"]: entry["bytes"] for entry in status["ranges"]}
+        ranges = {entry["id"]: entry for entry in status["ranges"]}
         for move in status["autopilot"]["past_moves"]:
-            self.moves.setdefault((move["range"], move["epoch"]), (move["reason"], sizes[move["range"]]))
+            # Both halves of a split range remember its last move.
+            move |= ranges[move["range"]]
+            if not any(self.is_same(move, known) for known in self.moves):
+                self.moves.append(move)
         shape = [entry["replicas"] for entry in status["ranges"]]
         if shape != self.shape or status["moves"]:
             self.shape, self.changed_at = shape, time.monotonic()
@@ -37,6 +41,14 @@ class Observer:
             self.timeline.append({"second": second, **point})
         return status
 
+    @staticmethod
+    def is_same(move, known):
+        return all(move[field] == known[field] for field in ("epoch", "from", "to")) and overlap(move, known)
+
+    def goes_back(self, move):
+        """Whether it takes keys to a node that they have left before."""
+        return any(old["epoch"] < move["epoch"] and old["from"] == move["to"] and overlap(old, move) for old in self.moves)
+
     def await_rest(self):
         """Returns how long it took until the last change."""
         began = self.changed_at = time.monotonic()
@@ -46,17 +58,23 @@ class Observer:
 
     def take_stock(self):
         """What has been moved since the last call, and how even the nodes are."""
-        moves = list(self.moves.values())[self.counted :]
+        moves = self.moves[self.counted :]
         self.counted = len(self.moves)
         nodes = [node for node in self.status["nodes"] if node.get("flag") != "down"]
         return {
-            "moves": {reason: sum(why == reason for why, _ in moves) for reason, _ in moves},
-            "moved_bytes": sum(size for _, size in moves),
+            "moves": Counter(move["reason"] for move in moves),
+            "moved_back": sum(map(self.goes_back, moves)),
+            "moved_bytes": sum(move["bytes"] for move in moves),
             "held_bytes": sum(node["bytes"] for node in nodes),
             "of_the_mean": extremes([node["bytes"] for node in nodes]),
             "ranges": len(self.status["ranges"]) - 1,
             "replica_sets": self.status["autopilot"]["replica_sets"],
         }
+
+
+def overlap(one, other):
+    key = lambda text: text.encode().decode("unicode_escape")
+    return key(one["start"]) < key(other["end"]) and key(other["start"]) < key(one["end"])
 
 
 def extremes(figures):

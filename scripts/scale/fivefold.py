@@ -3,19 +3,22 @@
 from autopilot import Observer, copies
 from cluster import Cluster
 
-LOAD = "--accounts 10000 --rate 500 --row-bytes 2000 --warmup 0"
-FILL_SECONDS = 25
+RATE, SECONDS = 500, 125
+LOAD = f"--accounts 10000 --row-bytes 1000 --warmup 0 --rate {RATE} --seconds {SECONDS}"
 
 
 def story(options):
     with Cluster(options, options.nodes, options.ranges, "--autopilot") as cluster:
         cluster.run(f"settings --range-size {options.range_size} --range-load {options.range_load}")
-        observer = Observer(cluster)
-        for part, seconds in ("filled", FILL_SECONDS), ("grown", 4 * FILL_SECONDS):
-            installed, load = copies(cluster), cluster.bench(f"{LOAD} --skew {options.skew} --seconds {seconds}")
-            while cluster.processes[-1].poll() is None:
-                observer.look()
-            observer.await_rest()
-            yield part, {**observer.take_stock(), "copies_installed": copies(cluster) - installed, "bench": load()}
-        yield "timeline", observer.timeline
+        observer, load = Observer(cluster), cluster.bench(f"{LOAD} --skew {options.skew}")
+        while cluster.committed() < RATE * SECONDS / 5 and cluster.processes[-1].poll() is None:
+            observer.look()
+        installed = copies(cluster)
+        yield "filled", {**observer.take_stock(), "copies_installed": installed}
+
+        while cluster.processes[-1].poll() is None:
+            observer.look()
+        observer.await_rest()
+        yield "grown", {**observer.take_stock(), "copies_installed": copies(cluster) - installed}
+        yield "load", load()
         yield "moves", observer.moves

@@ -103,7 +103,7 @@ pub enum ReadWork {
     Chunk { copy: CopyId, span: Span, cursor: Option<Opaque>, bytes: usize },
     /// Estimate the bytes that the span takes. Ends in [`Completion::Measured`].
     Measure(Span),
-    /// The same for several spans, with a middle for each that takes more than `halve_above` bytes.
+    /// The same for several spans, with cuts for each that takes more than `halve_above` bytes.
     /// Ends in [`Completion::Surveyed`].
     Survey { spans: Vec<Span>, halve_above: u64 },
 }
@@ -146,8 +146,16 @@ pub enum Headroom {
 pub struct Size {
     pub span: Span,
     pub bytes: u64,
-    /// A key with rows on both sides, and about half of the bytes.
-    pub middle: Option<Key>,
+    /// Keys at which it could be split, the shorter first. One has about half of the bytes below it, if any key has.
+    pub cuts: Vec<Cut>,
+}
+
+/// A key, with estimates of a span's bytes on either side.
+#[derive(Debug)]
+pub struct Cut {
+    pub key: Key,
+    pub below: u64,
+    pub above: u64,
 }
 
 /// Reads value cells until it has `rows_max` rows, or the budget is spent.

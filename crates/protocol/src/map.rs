@@ -19,7 +19,7 @@ use std::sync::Arc;
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
-pub use self::autopilot::{Autopilot, Gauge, Health, Usage};
+pub use self::autopilot::{Autopilot, Gauge, Health, Indivisible, Usage};
 use self::census::Census;
 pub use self::change::{Change, Refusal, Vacancy};
 use self::flat::Flat;

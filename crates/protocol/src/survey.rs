@@ -4,16 +4,22 @@
 //! is added to a transaction's path. It speaks up only when the map has become wrong, or the range
 //! should be split.
 
+mod cut;
+
 use std::collections::BTreeMap;
+use std::time::Duration;
 
+use self::cut::Sample;
 use crate::context::Context;
-use crate::disk::{Headroom, ReadWork, Survey};
-use crate::map::{Change, Gauge, Health, Map, Range, Usage};
-use crate::replica::Replicas;
-use crate::{Instant, Key, NodeId, RangeId, Span};
+use crate::disk::{Headroom, ReadWork, Size, Survey};
+use crate::map::{Change, Gauge, Health, Indivisible, Map, Range, Usage};
+use crate::replica::{Replica, Replicas};
+use crate::{AttemptId, Instant, Key, NodeId, RangeId, Span};
 
-/// Surveys are this many gossip periods apart.
+/// Surveys are this many gossip periods apart, or only one while a range's gauge is a guess.
 pub(crate) const PERIODS: u32 = 4;
+/// A load that is known counts for as much as a new rate that was taken over this many gossip periods.
+const SMOOTHING_PERIODS: u32 = 12;
 /// A node is filling up when less than the first share of its disk is free, until the second is.
 const FREE_PERCENT: (u8, u8) = (10, 15);
 const EXTENTS_SAMPLED: usize = 128;
@@ -29,8 +35,10 @@ struct Reading {
     span: Span,
     applied: u64,
     at: Instant,
-    usage: Usage,
+    gauge: Gauge,
     small_and_cold_since: Option<Instant>,
+    /// Kept only while the range is over a limit, with the newest attempt that there was at the time.
+    sample: (Sample, AttemptId),
 }
 
 impl Surveyor {
@@ -39,22 +47,28 @@ impl Surveyor {
         let (map, now) = (context.map.clone(), context.now());
         let autopilot = map.settings().autopilot;
         let wanted = autopilot.is_on() || map.member(context.me).is_some_and(|me| me.filling);
-        if !wanted || self.awaits_store || now < self.due_at {
+        let mine = || map.held_by(context.me).filter(|range| surveyor(&map, range) == Some(context.me));
+        let is_new = |range: &Range| map.gauge(range.id).guessed && range.step().is_none();
+        if !wanted || self.awaits_store || (now < self.due_at && !mine().any(|range| is_new(range))) {
             return;
         }
         let (mut former, mut spans, mut idle) = (std::mem::take(&mut self.readings), vec![], vec![]);
-        for range in map.held_by(context.me).filter(|range| surveyor(&map, range) == Some(context.me)) {
+        for range in mine() {
             let Some(applied) = replicas.get(range.id).applied_so_far() else { continue };
             let last =
                 former.remove(&range.id).filter(|last| last.span == range.span && last.applied <= applied);
-            let used = last.as_ref().is_none_or(|last| last.applied < applied);
+            let used = last.as_ref().is_none_or(|last| last.applied < applied || last.gauge.guessed);
             if used { &mut spans } else { &mut idle }.push(range.span.clone());
             let reading = match last {
-                Some(last) => last.advanced(applied, now),
-                None => {
-                    let (span, usage) = (range.span.clone(), map.gauge(range.id).usage);
-                    Reading { span, applied, at: now, usage, small_and_cold_since: None }
-                }
+                Some(last) => last.advanced(applied, now, context.timing.gossip * SMOOTHING_PERIODS),
+                None => Reading {
+                    span: range.span.clone(),
+                    applied,
+                    at: now,
+                    gauge: map.gauge(range.id),
+                    small_and_cold_since: None,
+                    sample: Default::default(),
+                },
             };
             self.readings.insert(range.id, reading);
         }
@@ -82,35 +96,56 @@ impl Surveyor {
             };
             let Some(range) = map.range(id).filter(unchanged) else { continue };
             let size = survey.sizes.iter().find(|size| size.span == reading.span);
-            reading.usage.bytes = size.map_or(reading.usage.bytes, |size| size.bytes);
-            let (known, usage) = (map.gauge(id), reading.usage);
+            reading.gauge.usage.bytes = size.map_or(reading.gauge.usage.bytes, |size| size.bytes);
+            let (known, small_and_cold) = (map.gauge(id), autopilot.is_small_and_cold(reading.gauge.usage));
             reading.small_and_cold_since =
-                autopilot.is_small_and_cold(usage).then(|| reading.small_and_cold_since.unwrap_or(now));
+                small_and_cold.then(|| reading.small_and_cold_since.unwrap_or(now));
             let long_enough = |since| known.dormant || now - since >= autopilot.merge_after;
-            let gauge = Gauge {
-                usage,
-                dormant: autopilot.merge && reading.small_and_cold_since.is_some_and(long_enough),
-            };
-            changes
-                .extend(autopilot.is_news(known, gauge).then_some(Change::Gauge(range.current[0].id, gauge)));
+            reading.gauge.dormant = autopilot.merge && reading.small_and_cold_since.is_some_and(long_enough);
+            let cut = reading.choose_cut(replicas.get(id), size, autopilot.range_max);
 
-            let hot = || usage.load > autopilot.range_max.load;
-            let by_load = || busiest_cut(replicas.get(id).recent_extents().take(EXTENTS_SAMPLED).collect());
-            if autopilot.split {
-                let cut = size.and_then(|size| size.middle.clone()).or_else(|| hot().then(by_load)?);
-                changes.extend(cut.map(|key| Change::Divide(range.current[0].id, key)));
-            }
+            let (current, gauge) = (range.current[0].id, reading.gauge);
+            changes.extend(autopilot.is_news(known, gauge).then_some(Change::Gauge(current, gauge)));
+            changes.extend(cut.filter(|_| autopilot.split).map(|key| Change::Divide(current, key)));
         }
         changes
     }
 }
 
 impl Reading {
-    /// The load is smoothed, so that a burst of a few seconds neither splits nor moves anything.
-    fn advanced(self, applied: u64, now: Instant) -> Self {
-        let rate = (applied - self.applied) * 1_000_000 / (now - self.at).as_micros().max(1) as u64;
-        let usage = Usage { load: (3 * self.usage.load + rate) / 4, ..self.usage };
-        Self { applied, at: now, usage, ..self }
+    /// The load is smoothed, so that a burst of a few seconds neither splits nor moves anything. A guess
+    /// is replaced outright, since the half of a split that holds only old rows has no load at all.
+    fn advanced(mut self, applied: u64, now: Instant, smoothing: Duration) -> Self {
+        let past_micros = if self.gauge.guessed { 0 } else { smoothing.as_micros() as u64 };
+        let millionths = self.gauge.usage.load * past_micros + (applied - self.applied) * 1_000_000;
+        self.gauge.usage.load = millionths / (past_micros + (now - self.at).as_micros() as u64).max(1);
+        self.gauge.guessed = false;
+        Self { applied, at: now, ..self }
+    }
+
+    /// Where to split the range, if it is over a limit. Notes in the gauge when no cut would help.
+    fn choose_cut(&mut self, replica: &Replica, size: Option<&Size>, max: Usage) -> Option<Key> {
+        let Gauge { usage, guessed, indivisible, .. } = self.gauge;
+        let (large, hot) = (usage.bytes > max.bytes, usage.load > max.load && !guessed);
+        let (earlier, newest) = std::mem::take(&mut self.sample);
+        if large || hot {
+            let extents = replica.extents_after(newest).take(EXTENTS_SAMPLED).collect();
+            self.sample = (Sample(extents), replica.newest_attempt());
+        }
+        let later = &self.sample.0;
+        let (measured, sampled) =
+            (large && size.is_some(), hot && !earlier.0.is_empty() && !later.0.is_empty());
+        let cut = size.and_then(|size| cut::by_bytes(&size.cuts, later));
+        let cut = cut.or_else(|| sampled.then(|| cut::by_load(&earlier, later))?);
+        // A verdict stands until there is new evidence.
+        self.gauge.indivisible = match cut {
+            None if large && (measured || indivisible == Some(Indivisible::Bytes)) => {
+                Some(Indivisible::Bytes)
+            }
+            None if hot && (sampled || indivisible == Some(Indivisible::Load)) => Some(Indivisible::Load),
+            _ => None,
+        };
+        cut
     }
 }
 
@@ -120,42 +155,4 @@ fn surveyor(map: &Map, range: &Range) -> Option<NodeId> {
     let in_turn = replicas.iter().cycle().skip(range.id.0 as usize % replicas.len()).take(replicas.len());
     let is_up = |node| map.is_present(node) && map.member(node).is_some_and(|one| one.health == Health::Up);
     in_turn.copied().find(|&node| is_up(node)).filter(|_| !range.is_system())
-}
-
-/// The key that leaves the most attempts wholly on its quieter side, if that is an eighth or more.
-/// So a hot key is not parted from the rows that are written with it. Each candidate is the shortest
-/// key between two attempts' first keys.
-fn busiest_cut(mut extents: Vec<(Key, Key)>) -> Option<Key> {
-    extents.sort_unstable();
-    let distinct = extents.windows(2).filter(|pair| pair[0].0 < pair[1].0);
-    let cuts = distinct.map(|pair| {
-        let (low, high) = (&pair[0].0, &pair[1].0);
-        Key::new(&high[..=low.iter().zip(high.iter()).take_while(|(a, b)| a == b).count()])
-    });
-    let quieter_side = |cut: &Key| {
-        let left = extents.iter().filter(|(_, last)| last < cut).count();
-        left.min(extents.iter().filter(|(first, _)| first >= cut).count())
-    };
-    cuts.max_by_key(quieter_side).filter(|cut| quieter_side(cut) * 8 >= extents.len())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn cut(extents: &[(&str, &str)]) -> Option<Key> {
-        busiest_cut(extents.iter().map(|(first, last)| (Key::new(first), Key::new(last))).collect())
-    }
-
-    #[test]
-    fn a_cut_is_short_and_falls_between_accounts() {
-        let accounts =
-            [("a/100", "a/100/x"), ("a/150", "a/150/y"), ("a/270", "a/270/z"), ("a/290", "a/290/w")];
-        assert_eq!(cut(&accounts), Some(Key::new("a/2")));
-    }
-
-    #[test]
-    fn a_hot_account_is_not_cut_from_its_ledger() {
-        assert_eq!(cut(&[("a/7", "a/7/x"), ("a/7", "a/7/y"), ("a/7", "a/7/z"), ("a/1", "a/7/w")]), None);
-    }
 }

@@ -7,7 +7,8 @@ use std::ops::Bound;
 use fastrand::Rng;
 use serde::Serialize;
 use tessera_protocol::disk::{
-    BulkWork, Completion, Page, ReadWork, ScanBudget, ScanRead, Size, StoreBatch, StoreEdit, Survey, Writes,
+    BulkWork, Completion, Cut, Page, ReadWork, ScanBudget, ScanRead, Size, StoreBatch, StoreEdit, Survey,
+    Writes,
 };
 use tessera_protocol::{Cell, CopyId, Key, Opaque, Position, READ_BYTES_MAX, Row, Span, Timestamp, Version};
 
@@ -266,9 +267,14 @@ impl Store {
     fn size(&self, span: Span, halve_above: u64) -> Size {
         let rows = self.rows.iter().filter(|(cell, _)| span.contains(cell.key()));
         let bytes = rows.clone().map(weight).sum::<usize>() as u64;
-        let keys: Vec<_> = rows.filter(|(cell, _)| matches!(cell, Cell::Value(_))).collect();
-        let middle = (bytes > halve_above && keys.len() > 1).then(|| keys[keys.len() / 2].0.key().clone());
-        Size { span, bytes, middle }
+        let keys: Vec<_> = rows.clone().filter(|(cell, _)| matches!(cell, Cell::Value(_))).collect();
+        let cut = |quarters: usize| {
+            let key = keys[keys.len() * quarters / 4].0.key().clone();
+            let below = rows.clone().filter(|(cell, _)| *cell.key() < key).map(weight).sum::<usize>() as u64;
+            Cut { key, below, above: bytes - below }
+        };
+        let cuts = if bytes > halve_above && keys.len() > 1 { (1..4).map(cut).collect() } else { vec![] };
+        Size { span, bytes, cuts }
     }
 
     fn page(&self, scan: &ScanRead, unstored: &BTreeMap<Key, Option<Row>>, budget: &mut ScanBudget) -> Page {

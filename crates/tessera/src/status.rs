@@ -6,7 +6,7 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use serde::Serialize;
 use tessera_api::{is_moving, name_of, pb};
-use tessera_protocol::map::{Health, Map, Member, Profile, Range, Standing};
+use tessera_protocol::map::{Health, Indivisible, Map, Member, Profile, Range, Standing};
 use tessera_protocol::{Epoch, NodeId, RangeId};
 
 use self::autopilot::AutopilotStatus;
@@ -95,6 +95,9 @@ struct RangeStatus {
     moving: bool,
     bytes: u64,
     load: u64,
+    /// The limit that it exceeds, although no split would help.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    indivisible: Option<Indivisible>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     system: bool,
 }
@@ -143,6 +146,7 @@ fn warnings(cluster: &Cluster, strangers: &Strangers) -> Vec<String> {
             ));
         }
     }
+    warnings.extend(autopilot::indivisible_ranges(&cluster.map));
     if cluster.map.rezoned().is_some() {
         warnings.push(
             "a node has changed its zone, and some ranges may still have too many replicas in one".into(),
@@ -222,6 +226,7 @@ impl RangeStatus {
             moving: is_moving(map, range),
             bytes: map.gauge(range.id).usage.bytes,
             load: map.gauge(range.id).usage.load,
+            indivisible: map.gauge(range.id).indivisible,
             system: range.is_system(),
         }
     }

@@ -52,7 +52,7 @@ impl Autopilot {
     /// Whether a reading is far enough from the map's to be worth an epoch.
     pub(crate) fn is_news(&self, known: Gauge, read: Gauge) -> bool {
         let (old, new, max) = (known.usage, read.usage, self.range_max);
-        known.dormant != read.dormant
+        Gauge { usage: new, ..known } != read
             || old.bytes.abs_diff(new.bytes) > (old.bytes / 16).max(max.bytes / 1024)
             || old.load.abs_diff(new.load) > (old.load.max(new.load) / 4).max(max.load / 100)
     }
@@ -86,6 +86,19 @@ pub struct Gauge {
     pub usage: Usage,
     /// It has been small and cold for [`Autopilot::merge_after`].
     pub dormant: bool,
+    /// It was just split or merged, and its load is yet to be measured.
+    pub guessed: bool,
+    pub indivisible: Option<Indivisible>,
+}
+
+/// The limit that a range exceeds, although no split would help.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Indivisible {
+    /// Nearly all of them lie at one key.
+    Bytes,
+    /// It falls on keys that are used together, or on keys that only grow.
+    Load,
 }
 
 /// A guess, which steers moves and never decides an answer.

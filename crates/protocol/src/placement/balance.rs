@@ -72,13 +72,14 @@ impl<'a> Ledger<'a> {
         donor: NodeId,
         taker: NodeId,
         measure: Measure,
-    ) -> Option<((bool, usize, bool, f64), Prospect<'a>)> {
+    ) -> Option<((bool, usize, bool, f64, f64), Prospect<'a>)> {
         let (from, to, gauge) = (&self[donor], &self[taker], self.map.gauge(range.id));
         let weight = measure.of(gauge.usage);
         let gap = measure.surplus(from) - measure.surplus(to);
         // A dormant range is left to merges, which would only bring it back.
         let spoken_for = gauge.dormant && self.map.settings().autopilot.merge && self.has_ranges_to_spare();
-        if weight == 0.0 || gap <= weight * MARGIN || (spoken_for && !to.is_joining()) {
+        let suits = !spoken_for && !gauge.guessed && self.weighs_most_in(measure, gauge.usage, from);
+        if weight == 0.0 || gap <= weight * MARGIN || !(suits || to.is_joining()) {
             return None;
         }
         let reason = match measure {
@@ -92,7 +93,9 @@ impl<'a> Ledger<'a> {
             return None;
         }
         let overshoots = measure.surplus(from).min(-measure.surplus(to)) < weight / 2.0;
-        Some(((overshoots, self.strangers(&prospect), adds_set, change), prospect))
+        // Any move into the band ends the strain, but one that stops at its edge is soon followed by another.
+        let change_in_squares = weight * (weight - gap);
+        Some(((overshoots, self.strangers(&prospect), adds_set, change, change_in_squares), prospect))
     }
 
     /// A move that nothing forces, if every node concerned is well and has a slot, and zones allow it.
@@ -130,9 +133,24 @@ impl<'a> Ledger<'a> {
     }
 
     fn strain_in(&self, measure: Measure, account: &Account, usage: Usage) -> f64 {
-        let fair = measure.of(account.fair);
-        let scale = fair.max(measure.floor(self.map.settings().autopilot.range_max));
-        let outside = ((measure.of(usage) - fair).abs() / scale - measure.band(account)).max(0.0);
-        outside * outside
+        let deviation = (measure.of(usage) - measure.of(account.fair)) / self.scale(measure, account);
+        let excess = match measure {
+            Measure::Bytes => deviation.abs(),
+            // An idle node harms nobody, and beside one hot key all the others are idle.
+            Measure::Load => deviation,
+        };
+        let g: f64 = std::env::var("GRAIN").unwrap().parse().unwrap();
+        let grain = if matches!(measure, Measure::Bytes) && !account.is_joining() { g * self.map.settings().autopilot.range_max.bytes as f64 / self.scale(measure, account) } else { 0.0 };
+        (excess - measure.band(account).max(grain)).max(0.0).powi(2)
+    }
+
+    /// Whether the range is a larger part of the node's share in this measure than in the other.
+    fn weighs_most_in(&self, measure: Measure, usage: Usage, account: &Account) -> bool {
+        let part = |measure: Measure| measure.of(usage) / self.scale(measure, account);
+        Measure::ALL.into_iter().all(|other| part(measure) >= part(other))
+    }
+
+    fn scale(&self, measure: Measure, account: &Account) -> f64 {
+        measure.of(account.fair).max(measure.floor(self.map.settings().autopilot.range_max))
     }
 }

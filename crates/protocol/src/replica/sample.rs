@@ -1,7 +1,7 @@
 //! What a replica can say of its range's traffic, from the records that it keeps anyway.
 
 use super::Replica;
-use crate::Key;
+use crate::{AttemptId, Key};
 
 impl Replica {
     /// `None` while it is catching up, when the count says nothing about its clients.
@@ -9,9 +9,13 @@ impl Replica {
         self.is_current().then_some(self.applied_count)
     }
 
-    /// The lowest and the highest key of each attempt that is not yet forgotten.
-    pub(crate) fn recent_extents(&self) -> impl Iterator<Item = (Key, Key)> {
-        self.records.values().filter_map(|record| {
+    pub(crate) fn newest_attempt(&self) -> AttemptId {
+        self.records.keys().map(|id| id.attempt).max().unwrap_or_default()
+    }
+
+    /// The lowest and the highest key of each later attempt that is not yet forgotten.
+    pub(crate) fn extents_after(&self, after: AttemptId) -> impl Iterator<Item = (Key, Key)> {
+        self.records.iter().filter(move |(id, _)| id.attempt > after).filter_map(|(_, record)| {
             let keys: Vec<_> = match (&record.share, &record.applied) {
                 (Some(share), _) => {
                     let used = share.operations.iter().filter_map(|(_, operation)| operation.key());

@@ -17,7 +17,7 @@ fn piloted(nodes: u32, ranges: usize) -> Cluster {
 }
 
 fn bytes(megabytes: u64) -> Gauge {
-    Gauge { usage: Usage { bytes: megabytes * MEGABYTE, load: 0 }, dormant: false }
+    Gauge { usage: Usage { bytes: megabytes * MEGABYTE, load: 0 }, ..Gauge::default() }
 }
 
 fn data(map: &Map) -> impl Iterator<Item = &Range> {
@@ -131,7 +131,7 @@ fn hot_ranges_are_spread_and_bytes_stay_even() {
     let hot: Vec<RangeId> = cluster.map.held_by(NodeId(1)).map(|range| range.id).collect();
     cluster.gauge(|range, _| {
         let load = if hot.contains(&range.id) { 1000 } else { 10 };
-        Gauge { usage: Usage { bytes: 500 * MEGABYTE, load }, dormant: false }
+        Gauge { usage: Usage { bytes: 500 * MEGABYTE, load }, ..Gauge::default() }
     });
     assert!(cluster.fly().contains_key("load"));
     assert!(cluster.unevenness(|usage| usage.load) <= 0.25);

@@ -1,6 +1,6 @@
 //! Sizes of spans, and keys that halve them.
 
-use tessera_protocol::disk::{Size, Survey};
+use tessera_protocol::disk::{Cut, Size, Survey};
 use tessera_protocol::{Key, Span};
 
 use super::Walk;
@@ -10,61 +10,80 @@ use crate::rows::Rows;
 
 /// Estimates are coarse and include overwritten rows, so a span is counted row by row up to this size.
 const COUNTED_BYTES_MAX: u64 = 64 << 10;
-/// How many times the search for a middle narrows down before it takes the best so far.
+/// How many times the search for a middle narrows down at most.
 const DEPTH_MAX: usize = 32;
 
 pub fn survey(rows: &Rows, spans: Vec<Span>, halve_above: u64) -> Result<Survey, Error> {
     let size = |span| {
         let bytes = measure(rows, &span)?;
-        let middle = if bytes > halve_above { middle(rows, &span)? } else { None };
-        Ok(Size { span, bytes, middle })
+        let cuts = if bytes > halve_above { cuts(rows, &span)? } else { vec![] };
+        Ok(Size { span, bytes, cuts })
     };
     let sizes = spans.into_iter().map(size).collect::<Result<_, Error>>()?;
     Ok(Survey { sizes, free_percent: rows.tables.space()?.free_percent() })
 }
 
-/// The shortest key that has two to three fifths of the span's bytes below it. Being short, it keeps
-/// together rows that share a long prefix, such as an account and its ledger.
+/// The keys that are met on the way to the span's middle, and to that of its values alone. The second
+/// matters where one key has so many outcomes that the first lies among them.
+fn cuts(rows: &Rows, span: &Span) -> Result<Vec<Cut>, Error> {
+    let mut keys = approach_middle(rows, span, &Family::ALL)?;
+    keys.extend(approach_middle(rows, span, &Family::VALUES)?);
+    keys.sort_by(|one, other| (one.len(), one).cmp(&(other.len(), other)));
+    keys.dedup();
+    let total = below(rows, span, &Family::ALL, &span.end);
+    let cut = |key: Key| {
+        let below = below(rows, span, &Family::ALL, &key);
+        Cut { key, below, above: total.saturating_sub(below) }
+    };
+    Ok(keys.into_iter().map(cut).collect())
+}
+
+/// Ever longer keys on both sides of the middle, until one has two to three fifths of the bytes below it.
+/// A short key keeps together rows that share a long prefix, such as an account and its ledger.
 ///
 /// Each round tries the cuts at the first byte in which the keys of a part differ, and goes on with
 /// the part between two cuts that holds the true middle. Only estimates are compared.
-fn middle(rows: &Rows, span: &Span) -> Result<Option<Key>, Error> {
-    let below = |end: &[u8]| -> u64 {
-        let lower = Span { start: span.start.clone(), end: Key::new(end) };
-        Family::ALL.into_iter().map(|family| estimate(rows, family, &family.bounds(&lower))).sum()
-    };
-    let total = below(&span.end);
-    let error = |cut: &[u8]| (below(cut) * 2).abs_diff(total);
-    let (mut part, mut best) = (Family::Short.bounds(span), None::<Vec<u8>>);
+fn approach_middle(rows: &Rows, span: &Span, families: &[Family]) -> Result<Vec<Key>, Error> {
+    let total = below(rows, span, families, &span.end);
+    let is_near = |cut: &Key| (below(rows, span, families, cut) * 2).abs_diff(total) * 5 <= total;
+    let (mut part, mut met) = (span.clone(), vec![]);
     for _ in 0..DEPTH_MAX {
-        let cuts = cuts(rows, part.clone())?;
-        let index = cuts.partition_point(|cut| below(cut) * 2 < total);
+        let cuts = shortest_cuts(rows, &part, families)?;
+        let index = cuts.partition_point(|cut| below(rows, span, families, cut) * 2 < total);
         let (before, after) = (cuts[..index].last(), cuts.get(index));
-        best = best.iter().chain(before).chain(after).min_by_key(|cut| error(cut)).cloned();
-        if cuts.is_empty() || best.as_ref().is_some_and(|best| error(best) * 5 <= total) {
+        met.extend(before.into_iter().chain(after).cloned());
+        if cuts.is_empty() || before.into_iter().chain(after).any(is_near) {
             break;
         }
-        part = before.cloned().unwrap_or(part.start)..after.cloned().unwrap_or(part.end);
+        part = Span { start: before.cloned().unwrap_or(part.start), end: after.cloned().unwrap_or(part.end) };
     }
-    Ok(best.filter(|_| total > 0).map(Key::new))
+    Ok(met)
 }
 
-/// The shortest keys that have rows of the part on both sides, in order.
-fn cuts(rows: &Rows, part: Bounds) -> Result<Vec<Vec<u8>>, Error> {
-    let (mut first, mut last) = (None, None);
-    for (end, reverse) in [(&mut first, false), (&mut last, true)] {
-        let walk = Walk { families: &Family::VALUES, keys: part.clone(), reverse, fill_cache: true };
-        walk.run(rows, |key, _| {
-            *end = Some(key.to_vec());
-            Ok(false)
-        })?;
+fn below(rows: &Rows, span: &Span, families: &[Family], key: &Key) -> u64 {
+    let lower = Span { start: span.start.clone(), end: key.clone() };
+    families.iter().map(|&family| estimate(rows, family, &family.bounds(&lower))).sum()
+}
+
+/// The shortest keys that have cells of the part on both sides, in order.
+fn shortest_cuts(rows: &Rows, part: &Span, families: &[Family]) -> Result<Vec<Key>, Error> {
+    let mut ends = vec![];
+    for &family in families {
+        for reverse in [false, true] {
+            let walk = Walk { families: &[family], keys: family.bounds(part), reverse, fill_cache: true };
+            walk.run(rows, |key, _| {
+                ends.push(family.span_over(key, key).start);
+                Ok(false)
+            })?;
+        }
     }
-    let Some((first, last)) = first.zip(last).filter(|(first, last)| first < last) else {
+    let Some((first, last)) = ends.iter().min().zip(ends.iter().max()).filter(|(first, last)| first < last)
+    else {
         return Ok(vec![]);
     };
-    let shared = first.iter().zip(&last).take_while(|(a, b)| a == b).count();
+    let shared = first.iter().zip(last.iter()).take_while(|(a, b)| a == b).count();
     let lowest = first.get(shared).map_or(0, |byte| byte + 1);
-    Ok((lowest..=last[shared]).map(|byte| [&last[..shared], &[byte]].concat()).collect())
+    Ok((lowest..=last[shared]).map(|byte| Key::new([&last[..shared], &[byte]].concat())).collect())
 }
 
 pub fn measure(rows: &Rows, span: &Span) -> Result<u64, Error> {

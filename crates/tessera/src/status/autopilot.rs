@@ -3,11 +3,14 @@
 use std::cmp::Reverse;
 use std::fmt;
 
+use bytesize::ByteSize;
 use serde::Serialize;
 use tessera_api::name_of;
-use tessera_protocol::map::{Map, Range};
+use tessera_protocol::map::{Indivisible, Map, Range};
 use tessera_protocol::placement::outage;
 use tessera_protocol::{Epoch, RangeId};
+
+use crate::output::escape;
 
 /// Past moves that are shown without `--all`.
 const MOVES_SHOWN: usize = 5;
@@ -62,6 +65,29 @@ impl AutopilotStatus {
         let rows: String = shown.map(row).collect();
         (!rows.is_empty()).then(|| format!("EPOCH\tRANGE\tMOVED FROM\tTO\tBECAUSE{rows}"))
     }
+}
+
+/// A warning for each range that is over a limit, and that no split would help.
+pub fn indivisible_ranges(map: &Map) -> impl Iterator<Item = String> {
+    map.ranges().filter_map(|range| {
+        let gauge = map.gauge(range.id);
+        let trouble = match gauge.indivisible? {
+            Indivisible::Bytes => format!(
+                "most of its {} lie at one key, as the outcomes of a busy home key do. \
+                 Give each request a home key of its own",
+                ByteSize(gauge.usage.bytes)
+            ),
+            Indivisible::Load => format!(
+                "its {} transactions a second share a key, or use keys that only grow. \
+                 Begin such keys with something that varies",
+                gauge.usage.load
+            ),
+        };
+        let (id, start) = (range.id, escape(&range.span.start));
+        Some(format!(
+            "range {id}, from \"{start}\", cannot be split: {trouble}; see \"Choosing keys\" in the guide"
+        ))
+    })
 }
 
 impl PastMove {

@@ -18,6 +18,7 @@ import growth
 import plots
 
 ROOT = Path(__file__).resolve().parents[2]
+FIVEFOLD = {"nodes": 9, "ranges": 1, "range-size": "8MiB", "range-load": 200, "skew": "merchant"}
 
 
 def arguments():
@@ -34,7 +35,7 @@ def arguments():
     commands.add_parser("epochs", help="memory over 10,000 epochs of moves")
     commands.add_parser("autopilot", help="30 nodes grow to 60, rest, and lose one")
     ledger = commands.add_parser("fivefold", help="what the autopilot copies while the data grows fivefold")
-    for flag, default in {"nodes": 12, "ranges": 12, "range-size": "4MiB", "range-load": 10_000, "skew": "zipf"}.items():
+    for flag, default in FIVEFOLD.items():
         ledger.add_argument(f"--{flag}", type=type(default), default=default)
     commands.add_parser("plots", help="draw the figures")
     return parser.parse_args()

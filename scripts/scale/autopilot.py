@@ -10,7 +10,8 @@ from cluster import Cluster, scrape, total
 
 ACCOUNTS = "--accounts 100000"
 REPAIR_AFTER_SECONDS = 10
-REST_SECONDS = 15
+# Longer than the autopilot watches an imbalance before it acts.
+REST_SECONDS = 40
 LOAD_SECONDS = 150
 
 

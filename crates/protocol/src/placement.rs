@@ -28,6 +28,7 @@ use std::sync::Arc;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+pub use self::balance::Strain;
 pub use self::founding::founding_layout;
 use self::ledger::Ledger;
 pub use self::outage::{Outage, outage};
@@ -88,8 +89,8 @@ pub fn plan(map: &Map, is_down: &dyn Fn(NodeId) -> bool) -> Vec<Change> {
 }
 
 /// What the autopilot would like to do, for when [`plan`] has nothing. It looks at a sample of the
-/// nodes and replica sets, and at another for each `seed`.
-pub fn steer(map: &Map, seed: u64) -> Vec<Change> {
+/// nodes and replica sets, and at another for each `seed`. It evens out only those [`strains`] that have lasted.
+pub fn steer(map: &Map, seed: u64, has_lasted: &dyn Fn(Strain) -> bool) -> Vec<Change> {
     let autopilot = map.settings().autopilot;
     let mut ledger = Ledger::open(map, &|_| false).with_seed(seed);
     let welcoming = ledger.accounts.iter().any(|account| account.is_joining() && account.takes_ranges());
@@ -101,7 +102,7 @@ pub fn steer(map: &Map, seed: u64) -> Vec<Change> {
     }
     if autopilot.balance && !ledger.has_changes() {
         ledger.spread();
-        ledger.balance();
+        ledger.balance(has_lasted);
         ledger.consolidate();
     }
     ledger.close()
@@ -130,6 +131,11 @@ pub fn stranded(map: &Map) -> Vec<RangeId> {
         must_move && (is_retrying || matches!(ledger.remedy(range), Err(Obstacle::TurnedBack)))
     };
     map.set_back().filter(is_stranded).map(|range| range.id).collect()
+}
+
+/// The nodes that have too many or too few bytes, or too much load.
+pub fn strains(map: &Map) -> Vec<Strain> {
+    Ledger::open(map, &|_| false).strains()
 }
 
 /// Where each of the node's ranges would go if it were drained now, in key order. `None` means that

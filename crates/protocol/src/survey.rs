@@ -16,7 +16,7 @@ use crate::map::{Change, Gauge, Health, Indivisible, Map, Range, Usage};
 use crate::replica::{Replica, Replicas};
 use crate::{AttemptId, Instant, Key, NodeId, RangeId, Span};
 
-/// Surveys are this many gossip periods apart, or only one while a range's gauge is a guess.
+/// Surveys are this many gossip periods apart, unless a range has just been split or merged.
 pub(crate) const PERIODS: u32 = 4;
 /// A load that is known counts for as much as a new rate that was taken over this many gossip periods.
 const SMOOTHING_PERIODS: u32 = 12;
@@ -48,7 +48,10 @@ impl Surveyor {
         let autopilot = map.settings().autopilot;
         let wanted = autopilot.is_on() || map.member(context.me).is_some_and(|me| me.filling);
         let mine = || map.held_by(context.me).filter(|range| surveyor(&map, range) == Some(context.me));
-        let is_new = |range: &Range| map.gauge(range.id).guessed && range.step().is_none();
+        let is_new = |range: &Range| {
+            let unread = self.readings.get(&range.id).is_none_or(|reading| reading.span != range.span);
+            unread && range.step().is_none() && map.gauge(range.id).guessed
+        };
         if !wanted || self.awaits_store || (now < self.due_at && !mine().any(|range| is_new(range))) {
             return;
         }
@@ -57,10 +60,10 @@ impl Surveyor {
             let Some(applied) = replicas.get(range.id).applied_so_far() else { continue };
             let last =
                 former.remove(&range.id).filter(|last| last.span == range.span && last.applied <= applied);
-            let used = last.as_ref().is_none_or(|last| last.applied < applied || last.gauge.guessed);
+            let used = last.as_ref().is_none_or(|last| last.applied < applied);
             if used { &mut spans } else { &mut idle }.push(range.span.clone());
             let reading = match last {
-                Some(last) => last.advanced(applied, now, context.timing.gossip * SMOOTHING_PERIODS),
+                Some(last) => last.advanced(applied, now, context.timing.gossip),
                 None => Reading {
                     span: range.span.clone(),
                     applied,
@@ -115,8 +118,12 @@ impl Surveyor {
 impl Reading {
     /// The load is smoothed, so that a burst of a few seconds neither splits nor moves anything. A guess
     /// is replaced outright, since the half of a split that holds only old rows has no load at all.
-    fn advanced(mut self, applied: u64, now: Instant, smoothing: Duration) -> Self {
-        let past_micros = if self.gauge.guessed { 0 } else { smoothing.as_micros() as u64 };
+    fn advanced(mut self, applied: u64, now: Instant, period: Duration) -> Self {
+        if now - self.at < period * PERIODS {
+            return self;
+        }
+        let past_micros =
+            if self.gauge.guessed { 0 } else { (period * SMOOTHING_PERIODS).as_micros() as u64 };
         let millionths = self.gauge.usage.load * past_micros + (applied - self.applied) * 1_000_000;
         self.gauge.usage.load = millionths / (past_micros + (now - self.at).as_micros() as u64).max(1);
         self.gauge.guessed = false;

@@ -58,8 +58,9 @@ fn outcomes_are_cut_apart_although_no_row_lies_between_them() {
 }
 
 #[test]
-fn the_rows_beside_one_keys_outcomes_can_be_halved() {
+fn the_rows_beside_one_keys_outcomes_are_halved_and_not_cut_from_it() {
     let rows = (0..4000).map(|row| Cell::Value(Key::new(format!("acct/7/{row:04}"))));
     let size = survey_cells(rows.chain((0..8000).map(|number| outcome("acct/7".into(), number))), 0);
     assert!(size.cuts.iter().any(|cut| cut.key == Key::new("acct/7/2")), "{size:?}");
+    assert!(size.cuts.iter().all(|cut| cut.key > Key::new("acct/7/0000")), "{size:?}");
 }

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use super::Member;
 use crate::disk::Survey;
 use crate::map::{Change, Health, Labels, Nodes};
+use crate::placement::Strain;
 use crate::survey::Surveyor;
 use crate::{Epoch, Instant, NodeId, placement};
 
@@ -19,6 +20,10 @@ const FINDINGS_MAX: usize = 512;
 const SILENT_PERIODS: u32 = 3;
 /// A plan looks at a sample. After this many have found nothing, the next waits for a new epoch.
 const FRUITLESS_MAX: u32 = 8;
+/// A strain is worth a copy once it has lasted this many gossip periods. Gauges are written at different
+/// times, so while the load or the data changes they show strains that are not there. Twice the time over
+/// which a load is smoothed lets those pass.
+const LASTING_PERIODS: u32 = 32;
 
 #[derive(Default)]
 pub(super) struct Pilot {
@@ -35,13 +40,16 @@ pub(super) struct Pilot {
     /// Timed here and not in the map, where a wrong clock could hasten a repair.
     quiet_since: BTreeMap<NodeId, Instant>,
     steer_at: Instant,
-    fruitless: (Epoch, u32),
+    strained_since: BTreeMap<Strain, Instant>,
+    /// How many plans have found nothing in this epoch, and with this many lasting strains.
+    fruitless: ((Epoch, usize), u32),
 }
 
 impl Pilot {
     /// A node that does not follow every epoch cannot tell for how long another has been quiet.
     pub fn stand_down(&mut self) {
         self.quiet_since.clear();
+        self.strained_since.clear();
     }
 }
 
@@ -127,13 +135,21 @@ impl Member {
     pub(super) fn steer(&mut self) -> Vec<Change> {
         let (pilot, context) = (&mut self.pilot, &mut self.context);
         let (epoch, now, autopilot) = (context.map.epoch(), context.now(), context.map.settings().autopilot);
-        let fruitless = if pilot.fruitless.0 == epoch { pilot.fruitless.1 } else { 0 };
-        if !(autopilot.balance || autopilot.merge) || now < pilot.steer_at || fruitless >= FRUITLESS_MAX {
+        if !(autopilot.balance || autopilot.merge) || now < pilot.steer_at {
             return vec![];
         }
-        let changes = placement::steer(&context.map, context.random.u64(..));
         pilot.steer_at = now + context.timing.gossip;
-        pilot.fruitless = (epoch, fruitless + u32::from(changes.is_empty()));
+        let dated = |strain| (strain, pilot.strained_since.get(&strain).copied().unwrap_or(now));
+        pilot.strained_since = placement::strains(&context.map).into_iter().map(dated).collect();
+        let is_old = |since: &Instant| now - *since >= context.timing.gossip * LASTING_PERIODS;
+        let situation = (epoch, pilot.strained_since.values().filter(|since| is_old(since)).count());
+        let fruitless = if pilot.fruitless.0 == situation { pilot.fruitless.1 } else { 0 };
+        if fruitless >= FRUITLESS_MAX {
+            return vec![];
+        }
+        let has_lasted = |strain| pilot.strained_since.get(&strain).is_some_and(is_old);
+        let changes = placement::steer(&context.map, context.random.u64(..), &has_lasted);
+        pilot.fruitless = (situation, fruitless + u32::from(changes.is_empty()));
         changes
     }
 }

@@ -5,6 +5,11 @@
 //! strains, so while the figures stand still no placement can come round again. It moves only from
 //! above a share to below one, so it seldom moves twice; and only across a gap well over its own
 //! weight, so the figures must change by more than noise to send it back.
+//!
+//! The figures of a ledger never stand still, so two more things hold. A range moves only for the measure
+//! in which it weighs most: a busy one for load, and a cold one for bytes. Then neither measure undoes the
+//! other's moves, and no large range is copied for a little load. And a strain is evened out only once it
+//! has lasted, unless it is too large to be an error of the gauges.
 
 use std::cmp::Reverse;
 
@@ -20,13 +25,23 @@ const PARTNERS: usize = 4;
 /// The gap between two nodes must be this many times what moves.
 const MARGIN: f64 = 1.5;
 
+/// A node that is outside its band in one measure.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Strain(NodeId, Measure);
+
 impl<'a> Ledger<'a> {
-    pub fn balance(&mut self) {
+    pub fn strains(&self) -> Vec<Strain> {
+        let accounts = self.accounts.iter().filter(|account| account.up && account.stays());
+        let all = accounts.flat_map(|account| Measure::ALL.map(|measure| Strain(account.id(), measure)));
+        all.filter(|&Strain(node, measure)| self.strain_in(measure, &self[node], self[node].usage) > 0.0)
+            .collect()
+    }
+
+    pub fn balance(&mut self, has_lasted: &dyn Fn(Strain) -> bool) {
         for measure in Measure::ALL {
-            let strained = |account: &&Account| {
-                account.up && account.stays() && self.strain_in(measure, account, account.usage) > 0.0
-            };
-            let mut nodes: Vec<_> = self.accounts.iter().filter(strained).map(Account::id).collect();
+            let is_real = |strain: &Strain| has_lasted(*strain) || self.is_gross(*strain);
+            let strains = self.strains().into_iter().filter(|strain| strain.1 == measure).filter(is_real);
+            let mut nodes: Vec<_> = strains.map(|Strain(node, _)| node).collect();
             nodes.sort_by_cached_key(|&node| self.lot(RangeId(0), node));
             for node in nodes.into_iter().take(NODES_PER_PLAN) {
                 if let Some(prospect) = self.trade(&self[node], measure) {
@@ -34,6 +49,11 @@ impl<'a> Ledger<'a> {
                 }
             }
         }
+    }
+
+    /// The node holds nothing, or twice its share. Waiting would only leave more to copy.
+    fn is_gross(&self, Strain(node, measure): Strain) -> bool {
+        measure == Measure::Bytes && measure.surplus(&self[node]).abs() >= self.scale(measure, &self[node])
     }
 
     /// The best move that takes the node towards its share.
@@ -139,9 +159,7 @@ impl<'a> Ledger<'a> {
             // An idle node harms nobody, and beside one hot key all the others are idle.
             Measure::Load => deviation,
         };
-        let g: f64 = std::env::var("GRAIN").unwrap().parse().unwrap();
-        let grain = if matches!(measure, Measure::Bytes) && !account.is_joining() { g * self.map.settings().autopilot.range_max.bytes as f64 / self.scale(measure, account) } else { 0.0 };
-        (excess - measure.band(account).max(grain)).max(0.0).powi(2)
+        (excess - measure.band(account)).max(0.0).powi(2)
     }
 
     /// Whether the range is a larger part of the node's share in this measure than in the other.

@@ -64,7 +64,7 @@ impl Cluster {
         let (mut copied, mut rested) = (BTreeMap::new(), 0);
         for _ in 0..20_000 {
             let changes = Some(self.plan()).filter(|plan| !plan.is_empty());
-            let changes = changes.unwrap_or_else(|| steer(&self.map, self.rng.u64(..)));
+            let changes = changes.unwrap_or_else(|| steer(&self.map, self.rng.u64(..), &|_| true));
             for change in &changes {
                 if let Change::Move { range, reason, .. } = change {
                     *copied.entry(reason.to_string()).or_default() += self.map.gauge(*range).usage.bytes;
@@ -136,6 +136,44 @@ fn hot_ranges_are_spread_and_bytes_stay_even() {
     assert!(cluster.fly().contains_key("load"));
     assert!(cluster.unevenness(|usage| usage.load) <= 0.25);
     assert!(cluster.unevenness(|usage| usage.bytes) <= 0.1);
+}
+
+/// A cluster in which each range of node 1 has these megabytes and this load, and the others 500 and 500.
+fn with_one_node_at(megabytes: u64, load: u64) -> Cluster {
+    let mut cluster = piloted(12, 240);
+    cluster.gauge(|range, _| {
+        let (megabytes, load) =
+            if range.replicas().contains(&NodeId(1)) { (megabytes, load) } else { (500, 500) };
+        Gauge { usage: Usage { bytes: megabytes * MEGABYTE, load }, ..Gauge::default() }
+    });
+    cluster
+}
+
+#[test]
+fn a_strain_is_evened_out_only_once_it_has_lasted_unless_it_is_gross() {
+    for cluster in [with_one_node_at(700, 500), with_one_node_at(500, 5000)] {
+        assert_eq!(steer(&cluster.map, 1, &|_| false), []);
+        assert_ne!(steer(&cluster.map, 1, &|_| true), []);
+    }
+    assert_ne!(steer(&with_one_node_at(5000, 500).map, 1, &|_| false), []);
+}
+
+#[test]
+fn a_range_whose_gauge_is_a_guess_stays_where_it_is() {
+    let mut cluster = with_one_node_at(500, 5000);
+    cluster.gauge(|_, gauge| Gauge { guessed: true, ..gauge });
+    assert_eq!(steer(&cluster.map, 1, &|_| true), []);
+}
+
+#[test]
+fn old_rows_are_not_copied_for_the_little_load_that_they_have() {
+    let mut cluster = piloted(12, 240);
+    let hot = cluster.map.held_by(NodeId(1)).next().unwrap().id;
+    cluster.gauge(|range, _| {
+        let load = if range.id == hot { 9000 } else { 5 };
+        Gauge { usage: Usage { bytes: 500 * MEGABYTE, load }, ..Gauge::default() }
+    });
+    assert_eq!(cluster.fly().get("load"), None);
 }
 
 #[test]

@@ -48,7 +48,7 @@ fn approach_middle(rows: &Rows, span: &Span, families: &[Family]) -> Result<Vec<
     let is_near = |cut: &Key| (below(rows, span, families, cut) * 2).abs_diff(total) * 5 <= total;
     let (mut part, mut met) = (span.clone(), vec![]);
     for _ in 0..DEPTH_MAX {
-        let cuts = shortest_cuts(rows, &part, families)?;
+        let cuts = shortest_cuts(rows, part.clone(), families)?;
         let index = cuts.partition_point(|cut| below(rows, span, families, cut) * 2 < total);
         let (before, after) = (cuts[..index].last(), cuts.get(index));
         met.extend(before.into_iter().chain(after).cloned());
@@ -65,25 +65,33 @@ fn below(rows: &Rows, span: &Span, families: &[Family], key: &Key) -> u64 {
     families.iter().map(|&family| estimate(rows, family, &family.bounds(&lower))).sum()
 }
 
-/// The shortest keys that have cells of the part on both sides, in order.
-fn shortest_cuts(rows: &Rows, part: &Span, families: &[Family]) -> Result<Vec<Key>, Error> {
+/// The shortest keys that have cells of the part on both sides, in order. None falls between a key and the
+/// first of those that extend it, which is where a balance meets its newest ledger row.
+fn shortest_cuts(rows: &Rows, mut part: Span, families: &[Family]) -> Result<Vec<Key>, Error> {
+    while let Some((first, last)) = ends(rows, &part, families)?.filter(|(first, last)| first < last) {
+        let shared = first.iter().zip(last.iter()).take_while(|(a, b)| a == b).count();
+        if let Some(&lowest) = first.get(shared) {
+            let cut = |byte| Key::new([&last[..shared], &[byte]].concat());
+            return Ok((lowest + 1..=last[shared]).map(cut).collect());
+        }
+        part.start = Key::new([&first[..], &[0]].concat());
+    }
+    Ok(vec![])
+}
+
+/// The lowest and the highest key that has a cell.
+fn ends(rows: &Rows, span: &Span, families: &[Family]) -> Result<Option<(Key, Key)>, Error> {
     let mut ends = vec![];
     for &family in families {
         for reverse in [false, true] {
-            let walk = Walk { families: &[family], keys: family.bounds(part), reverse, fill_cache: true };
+            let walk = Walk { families: &[family], keys: family.bounds(span), reverse, fill_cache: true };
             walk.run(rows, |key, _| {
                 ends.push(family.span_over(key, key).start);
                 Ok(false)
             })?;
         }
     }
-    let Some((first, last)) = ends.iter().min().zip(ends.iter().max()).filter(|(first, last)| first < last)
-    else {
-        return Ok(vec![]);
-    };
-    let shared = first.iter().zip(last.iter()).take_while(|(a, b)| a == b).count();
-    let lowest = first.get(shared).map_or(0, |byte| byte + 1);
-    Ok((lowest..=last[shared]).map(|byte| Key::new([&last[..shared], &[byte]].concat())).collect())
+    Ok(ends.iter().min().cloned().zip(ends.into_iter().max()))
 }
 
 pub fn measure(rows: &Rows, span: &Span) -> Result<u64, Error> {

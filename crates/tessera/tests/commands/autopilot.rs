@@ -42,3 +42,49 @@ fn a_busy_range_is_split_and_merged_again_when_it_has_cooled() {
         .succeeds();
     eventually("the ranges are merged", || (dev.ranges().len() == 2).then_some(()));
 }
+
+/// Writes until the only range is found to be beyond help, and returns the text of `status`.
+fn write_until_indivisible(setting: &str, limit: &str, key: impl Fn(u32) -> String) -> String {
+    let dev = Dev::start("--nodes 3 --ranges 1 -- --gossip 100ms");
+    dev.run(&format!("settings --split on {setting}")).succeeds();
+    let mut numbers = 0..;
+    eventually("the range is named", || {
+        for number in numbers.by_ref().take(10) {
+            dev.run(&format!("put {} row", key(number))).succeeds();
+        }
+        let status = dev.run("status").succeeds();
+        let ranges = dev.ranges();
+        assert_eq!(ranges.len(), 2, "{ranges:?}");
+        (ranges[0]["indivisible"] == limit && status.contains("cannot be split")).then_some(status)
+    })
+}
+
+#[test]
+fn keys_that_only_grow_are_named_and_not_split_for_their_load() {
+    let status = write_until_indivisible("--range-load 1", "load", |number| format!("journal/{number:08}"));
+    assert!(status.contains("keys that only grow"), "{status}");
+}
+
+#[test]
+fn a_home_key_whose_outcomes_outgrow_a_range_is_named() {
+    let status = write_until_indivisible("--range-size 1KiB", "bytes", |_| "counter".into());
+    assert!(status.contains("a home key of its own"), "{status}");
+}
+
+#[test]
+fn a_busy_payers_ledger_and_outcomes_are_split_off_behind_its_newest_rows() {
+    let dev = Dev::start("--nodes 3 --ranges 1 -- --gossip 100ms");
+    dev.run("settings --split on --range-size 128KiB").succeeds();
+    let text = |value: &serde_json::Value| value.as_str().unwrap().to_owned();
+    let payer = eventually("a ledger is split", || {
+        dev.run("bench transfer --accounts 100 --skew payer --row-bytes 0 --rate 1500 --seconds 2")
+            .succeeds();
+        dev.ranges().iter().find_map(|range| Some(text(&range["start"]).rsplit_once("/f")?.0.to_owned()))
+    });
+    let is_small = |range: &serde_json::Value| range["bytes"].as_u64() <= Some(128 << 10);
+    let ranges =
+        eventually("all ranges are small", || Some(dev.ranges()).filter(|all| all.iter().all(is_small)));
+    let newest = text(&dev.json(&format!("scan --prefix {payer}/ --limit 1"))["entries"][0]["key"]);
+    let mut starts = ranges.iter().map(|range| text(&range["start"]));
+    assert_eq!(starts.find(|start| payer < *start && *start <= newest), None);
+}

@@ -21,4 +21,3 @@ def story(options):
         observer.await_rest()
         yield "grown", {**observer.take_stock(), "copies_installed": copies(cluster) - installed}
         yield "load", load()
-        yield "moves", observer.moves

@@ -25,6 +25,10 @@ const PARTNERS: usize = 4;
 /// The gap between two nodes must be this many times what moves.
 const MARGIN: f64 = 1.5;
 
+/// Whether a move overshoots a share, how many strangers it brings together, whether it adds a replica set, and
+/// what it does to the strain and to the squared distances from the shares. Lower is better.
+type Rank = (bool, usize, bool, f64, f64);
+
 /// A node that is outside its band in one measure.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Strain(NodeId, Measure);
@@ -85,14 +89,14 @@ impl<'a> Ledger<'a> {
         crate::map::union(chosen.map(|other| other.id())).into_vec()
     }
 
-    /// The move if it is worth making, with a rank that is lower for a better one.
+    /// The move if it is worth making.
     fn bargain(
         &self,
         range: &'a Range,
         donor: NodeId,
         taker: NodeId,
         measure: Measure,
-    ) -> Option<((bool, usize, bool, f64, f64), Prospect<'a>)> {
+    ) -> Option<(Rank, Prospect<'a>)> {
         let (from, to, gauge) = (&self[donor], &self[taker], self.map.gauge(range.id));
         let weight = measure.of(gauge.usage);
         let gap = measure.surplus(from) - measure.surplus(to);

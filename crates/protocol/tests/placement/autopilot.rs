@@ -263,6 +263,8 @@ fn dormant_ranges_are_merged_down_to_a_few_for_each_node() {
         cluster.fly();
     }
     assert!((30..=36).contains(&data(&cluster.map).count()));
+    let mut merged_away = (1..=200).map(RangeId).filter(|&id| cluster.map.range(id).is_none());
+    assert!(merged_away.all(|id| cluster.map.gauge(id) == Gauge::default()));
     cluster.check_zones();
     cluster.check_whole();
 }

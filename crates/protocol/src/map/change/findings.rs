@@ -18,7 +18,13 @@ impl Draft {
 
     /// For a range of a new shape, until it has been surveyed.
     pub(super) fn guess_usage(&mut self, id: RangeId, usage: Usage) {
-        let gauge = Gauge { usage, guessed: self.map.settings().autopilot.is_on(), ..Gauge::default() };
+        self.put_gauge(
+            id,
+            Gauge { usage, guessed: self.map.settings().autopilot.is_on(), ..Gauge::default() },
+        );
+    }
+
+    pub(super) fn put_gauge(&mut self, id: RangeId, gauge: Gauge) {
         if self.map.gauge(id) != gauge {
             self.edit(Edit::PutGauge(id, gauge));
         }

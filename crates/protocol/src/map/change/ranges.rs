@@ -4,7 +4,7 @@
 //! the very epoch that retires the closing one, and consecutive generations always share a set.
 
 use super::{Draft, Refusal};
-use crate::map::{Cause, Edit, Generation, Health, Move, Nodes, Range, Reason, Standing, Step, Usage};
+use crate::map::{Cause, Edit, Gauge, Generation, Health, Move, Nodes, Range, Reason, Standing, Step, Usage};
 use crate::{Epoch, GenerationId, Key, RangeId, Span};
 
 impl Draft {
@@ -142,7 +142,7 @@ impl Draft {
             return Err(Refusal::Apart(id));
         }
         self.guess_usage(id, self.map.gauge(id).usage + self.map.gauge(right.id).usage);
-        self.guess_usage(right.id, Usage::default());
+        self.put_gauge(right.id, Gauge::default());
         self.edit(Edit::RemoveRange(right.id));
         range.span.end = right.span.end;
         range.current.extend(right.current);

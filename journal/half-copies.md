@@ -13,7 +13,7 @@ counting floors keeps two replicas from each forgetting what the other lacks. Ac
 - *Join the two replicas' rows by version.* Deletes leave no version.
 - *Keep the merged generation from running until both halves are whole.* An old attempt can be ordered after a new one, so this
   deadlocks.
-- **Copy one half** (`replica/halves.rs`). It changes nothing for ranges that are not in this state.
+- **Copy one half** (`replica/catch_up/halves.rs`). It changes nothing for ranges that are not in this state.
 
 The hard part is an attempt of the merged generation that only one of the two has applied, since it may write to both halves.
 Such an attempt is still remembered, so each side's surplus is laid over the other's rows.

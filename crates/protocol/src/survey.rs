@@ -136,8 +136,8 @@ impl Reading {
         let (large, hot) = (usage.bytes > max.bytes, usage.load > max.load && !guessed);
         let (earlier, newest) = std::mem::take(&mut self.sample);
         if large || hot {
-            let extents = replica.extents_after(newest).take(EXTENTS_SAMPLED).collect();
-            self.sample = (Sample(extents), replica.newest_attempt());
+            let extents = replica.records().extents_after(newest).take(EXTENTS_SAMPLED).collect();
+            self.sample = (Sample(extents), replica.records().newest_attempt());
         }
         let later = &self.sample.0;
         let (measured, sampled) =

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use super::Replica;
-use super::stream::Peer;
 use crate::attempt::ShareId;
 use crate::context::{Context, Reading};
 use crate::disk::{Completion, ReadId, StoreEdit};
@@ -17,35 +16,36 @@ use crate::{CallId, Cell, GenerationId, HashMap, Key, NodeId, Position, RangeId,
 pub(crate) struct Replicas {
     by_range: HashMap<RangeId, Box<Replica>>,
     by_generation: HashMap<GenerationId, RangeId>,
-    stirred: Vec<RangeId>,
+    /// Those that have had input this turn.
+    dirty: Vec<RangeId>,
 }
 
 impl Replicas {
     /// The replica, which will get to work before the turn ends.
-    fn stir(&mut self, range: RangeId) -> Option<&mut Replica> {
+    fn mark_dirty(&mut self, range: RangeId) -> Option<&mut Replica> {
         let replica = self.by_range.get_mut(&range)?;
-        if !std::mem::replace(&mut replica.stirred, true) {
-            self.stirred.push(range);
+        if !std::mem::replace(&mut replica.is_dirty, true) {
+            self.dirty.push(range);
         }
         Some(replica)
     }
 
-    fn stir_each(&mut self, mut wanted: impl FnMut(&mut Replica) -> bool) {
+    fn mark_dirty_if(&mut self, mut wanted: impl FnMut(&mut Replica) -> bool) {
         for (&range, replica) in &mut self.by_range {
-            if wanted(replica) && !std::mem::replace(&mut replica.stirred, true) {
-                self.stirred.push(range);
+            if wanted(replica) && !std::mem::replace(&mut replica.is_dirty, true) {
+                self.dirty.push(range);
             }
         }
     }
 
-    pub fn stir_all(&mut self, ranges: Vec<RangeId>) {
+    pub fn mark_all_dirty(&mut self, ranges: Vec<RangeId>) {
         for range in ranges {
-            self.stir(range);
+            self.mark_dirty(range);
         }
     }
 
     fn holding(&mut self, generation: GenerationId) -> Option<&mut Replica> {
-        self.stir(*self.by_generation.get(&generation)?)
+        self.mark_dirty(*self.by_generation.get(&generation)?)
     }
 
     /// The range must be one that the node holds.
@@ -53,12 +53,12 @@ impl Replicas {
         &self.by_range[&range]
     }
 
-    pub fn are_stirred(&self) -> bool {
-        !self.stirred.is_empty()
+    pub fn are_dirty(&self) -> bool {
+        !self.dirty.is_empty()
     }
 
     pub fn work(&mut self, context: &mut Context) {
-        for range in self.stirred.drain(..) {
+        for range in self.dirty.drain(..) {
             if let Some(replica) = self.by_range.get_mut(&range) {
                 replica.work(context);
             }
@@ -92,38 +92,37 @@ impl Replicas {
     }
 
     pub fn on_timer(&mut self, context: &mut Context, range: RangeId) {
-        let due = |replica: &Replica| replica.tick_at.is_some_and(|at| at <= context.now());
-        if self.by_range.get(&range).is_some_and(|replica| due(replica)) {
-            self.stir(range).expect("just found").tick(context);
+        if self.by_range.get_mut(&range).is_some_and(|replica| replica.ticker.fire(context.now())) {
+            self.mark_dirty(range).expect("just found").tick(context);
         }
     }
 
     /// Some of what the peer said was lost.
     pub fn on_gap(&mut self, context: &mut Context, node: NodeId) {
         context.disturbed_at = context.now();
-        self.stir_each(|replica| replica.break_stream(context, node));
+        self.mark_dirty_if(|replica| replica.streams.break_off(context, node));
     }
 
     pub fn on_disconnected(&mut self, context: &mut Context, node: NodeId) {
-        self.by_range.values_mut().for_each(|replica| replica.nudge_orphans(context, node));
+        self.by_range.values_mut().for_each(|replica| replica.chase_orphans(context, node));
     }
 
     /// What the node has said may since have been lost.
     pub fn on_restart(&mut self, context: &mut Context, node: NodeId) {
-        self.stir_each(|replica| {
+        self.mark_dirty_if(|replica| {
             replica.discount(node);
-            replica.break_stream(context, node)
+            replica.streams.break_off(context, node)
         });
     }
 
     /// The peer was down, and so an idle replica has no timer to ask for its stream by.
     pub fn on_return(&mut self, node: NodeId) {
-        self.stir_each(|replica| replica.peers.iter().any(|peer| peer.node == node && !peer.is_followed()));
+        self.mark_dirty_if(|replica| replica.streams.lag_behind(node));
     }
 
     /// A peer has this boot on its disk.
     pub fn on_met(&mut self) {
-        self.stir_each(|replica| !replica.vouched);
+        self.mark_dirty_if(|replica| !replica.standing.is_vouched());
     }
 
     /// Takes the completion of any work that a replica asked for.
@@ -139,27 +138,27 @@ impl Replicas {
             Completion::Scanned(read, pages) => {
                 if let (_, Reading::Scan(scanning)) = context.end_read(read) {
                     scanning.finish(context, read, pages);
-                    self.stir_all(std::mem::take(&mut context.awaiting_store));
+                    self.mark_all_dirty(std::mem::take(&mut context.awaiting_store));
                 }
             }
             Completion::Recalled(read, block) => {
                 if let (range, Reading::Block { asker, nonce, block: id }) = context.end_read(read)
-                    && let Some(replica) = self.stir(range)
+                    && let Some(replica) = self.mark_dirty(range)
                 {
-                    replica.on_recalled(context, asker, nonce, id, block);
+                    replica.catch_up.backlog.on_recalled(context, &replica.group, asker, nonce, id, block);
                 }
             }
             Completion::Chunk { copy, rows, cursor } => {
                 let mut chunk = Some((rows, cursor));
-                self.stir_each(|replica| replica.on_chunk(copy, &mut chunk));
+                self.mark_dirty_if(|replica| replica.catch_up.outgoing.on_chunk(copy, &mut chunk));
             }
             Completion::Measured { span, bytes } => {
-                self.stir_each(|replica| replica.on_measured(&span, bytes))
+                self.mark_dirty_if(|replica| replica.catch_up.outgoing.on_measured(&span, bytes))
             }
-            Completion::Staged { copy, room_bytes } => {
-                self.stir_each(|replica| replica.on_staged(context, copy, room_bytes))
-            }
-            Completion::Sealed(copy) => self.stir_each(|replica| replica.on_sealed(context, copy)),
+            Completion::Staged { copy, room_bytes } => self.mark_dirty_if(|replica| {
+                replica.catch_up.on_staged(context, &replica.group, copy, room_bytes)
+            }),
+            Completion::Sealed(copy) => self.mark_dirty_if(|replica| replica.on_sealed(context, copy)),
             Completion::Synced(_)
             | Completion::Stored(_)
             | Completion::Flushed(_)
@@ -171,9 +170,9 @@ impl Replicas {
 
     fn on_loaded(&mut self, context: &mut Context, read: ReadId, loaded: Option<Option<Row>>) {
         if let (range, Reading::Load(slot)) = context.end_read(read)
-            && let Some(replica) = self.stir(range)
+            && let Some(replica) = self.mark_dirty(range)
         {
-            replica.on_loaded(read, slot, loaded);
+            replica.executor.on_loaded(read, slot, loaded);
         }
     }
 
@@ -182,7 +181,8 @@ impl Replicas {
         let range = context.map.range_of(cell.key()).id;
         let fit = self.by_range.get(&range).is_some_and(|replica| replica.is_current());
         if fit {
-            self.stir(range).expect("just found").begin_read(context, call, cell);
+            let Replica { executor, group, .. } = self.mark_dirty(range).expect("just found");
+            executor.begin_read(context, group, call, cell);
         }
         fit
     }
@@ -194,17 +194,9 @@ impl Replicas {
 
     /// Whether the key's replica here is busy catching up, while its peers can serve clients without it.
     pub fn defers_to_peers(&self, context: &Context, key: &Key) -> bool {
-        self.by_range.get(&context.map.range_of(key).id).is_some_and(|replica| {
-            let is_fit = |peer: &Peer| {
-                peer.node != context.me
-                    && !context.is_quiet(peer.node)
-                    && peer.reports.latest.reached.includes(&replica.progress.gone)
-            };
-            (replica.behind || !replica.filled)
-                && replica.range.current[0].has_voter(context.me)
-                && replica.others_suffice(context)
-                && replica.peers.iter().any(is_fit)
-        })
+        self.by_range
+            .get(&context.map.range_of(key).id)
+            .is_some_and(|replica| replica.defers_to_peers(context))
     }
 
     /// Brings the set in line with the context's map, which the journal already has.
@@ -212,38 +204,38 @@ impl Replicas {
     pub fn follow_map(&mut self, context: &mut Context, leap: bool) {
         let (map, me) = (context.map.clone(), context.me);
         let keeps_shape = |replica: &Replica| {
-            let now = map.range(replica.range.id);
+            let now = map.range(replica.group.range.id);
             now.is_some_and(|now| {
-                Arc::ptr_eq(now, &replica.range)
-                    || now.span == replica.range.span && now.holders().contains(&me)
+                Arc::ptr_eq(now, &replica.group.range)
+                    || now.span == replica.group.range.span && now.holders().contains(&me)
             })
         };
         let mut former: Vec<_> =
             self.by_range.extract_if(|_, replica| !keeps_shape(replica)).map(|(_, old)| old).collect();
         for old in &former {
-            self.unindex(&old.range);
+            self.unindex(&old.group.range);
         }
         for range in map.held_by(me) {
             match self.by_range.get_mut(&range.id) {
-                Some(replica) if replica.range == *range => continue,
+                Some(replica) if replica.group.range == *range => continue,
                 Some(replica) => {
-                    let before = replica.range.clone();
+                    let before = replica.group.range.clone();
                     replica.follow(context, range.clone(), leap);
                     self.unindex(&before);
                 }
                 None => drop(
                     self.by_range
-                        .insert(range.id, Box::new(Replica::inherit(context, range.clone(), &mut former))),
+                        .insert(range.id, Box::new(Replica::succeed(context, range.clone(), &mut former))),
                 ),
             }
             self.by_generation.extend(range.generations().map(|generation| (generation.id, range.id)));
-            self.stir(range.id);
+            self.mark_dirty(range.id);
         }
-        for mut old in former {
+        for old in former {
             for range in
-                map.ranges_over(&old.range.span).filter(|range| !self.by_range.contains_key(&range.id))
+                map.ranges_over(&old.group.range.span).filter(|range| !self.by_range.contains_key(&range.id))
             {
-                context.journal.edit(StoreEdit::Clear(range.span.intersect(&old.range.span)));
+                context.journal.edit(StoreEdit::Clear(range.span.intersect(&old.group.range.span)));
             }
             old.close(context);
         }
@@ -271,7 +263,7 @@ impl Replicas {
     pub fn restore(&mut self, context: &mut Context, position: Position, fact: Fact) {
         let replica = match &fact {
             Fact::Range(range, _) | Fact::Witnessed(range, _) | Fact::Installed(range, ..) => {
-                self.stir(*range)
+                self.mark_dirty(*range)
             }
             Fact::Voted(share, _) => self.holding(share.id.generation),
             Fact::Promised(id, _) | Fact::Accepted(id, ..) | Fact::Decided(id, ..) => {
@@ -286,7 +278,9 @@ impl Replicas {
     }
 
     pub fn lose_rows(&mut self, context: &Context, lost: &[Span]) {
-        self.by_range.values_mut().for_each(|replica| replica.lose_rows(context, lost));
+        self.by_range
+            .values_mut()
+            .for_each(|replica| replica.catch_up.lose_rows(context, &replica.group, lost));
     }
 
     pub fn end_replay(&mut self, context: &mut Context) {
@@ -295,8 +289,8 @@ impl Replicas {
 
     /// A halted range does not count, since the node goes on serving its others.
     pub fn all_vouched(&self) -> bool {
-        let is_done = |replica: &Replica| replica.is_halted() && replica.recollection.is_none();
-        self.by_range.values().all(|replica| replica.vouched || is_done(replica))
+        let is_done = |replica: &Replica| replica.standing.is_halted() && replica.recollection.is_none();
+        self.by_range.values().all(|replica| replica.standing.is_vouched() || is_done(replica))
     }
 
     /// This boot of the node, and those after it, ran on a disk that was rolled back.
@@ -305,27 +299,32 @@ impl Replicas {
     }
 
     pub fn alone_know_of_a_halt(&self, context: &Context) -> bool {
-        self.by_range.values().any(|replica| replica.alone_knows_of_halt(context))
+        self.by_range.values().any(|replica| replica.standing.alone_knows_of_halt(context, &replica.floors))
     }
 
     pub fn spread_halts(&self, context: &mut Context) {
-        let halted = self.by_range.values().filter(|replica| replica.is_halted());
+        let halted = self.by_range.values().filter(|replica| replica.standing.is_halted());
         halted.for_each(|replica| replica.spread_halt(context));
     }
 
     pub fn resume(&mut self, context: &mut Context, range: RangeId) {
-        self.stir(range).into_iter().for_each(|replica| replica.resume(context));
+        self.mark_dirty(range).into_iter().for_each(|replica| replica.resume(context));
     }
 
     /// The spans of the replicas that their ranges could not go on with.
     pub fn unfit_spans(&self) -> Vec<Span> {
-        let unfit = self.by_range.values().filter(|replica| !(replica.vouched && replica.filled));
-        unfit.map(|replica| replica.range.span.clone()).collect()
+        let unfit = self
+            .by_range
+            .values()
+            .filter(|replica| !(replica.standing.is_vouched() && replica.catch_up.is_filled()));
+        unfit.map(|replica| replica.group.range.span.clone()).collect()
     }
 
     /// Whether the node votes in a range whose rows it does not have.
     pub fn lack_rows(&self, me: NodeId) -> bool {
-        self.by_range.values().any(|replica| !replica.filled && replica.range.replicas().contains(&me))
+        self.by_range
+            .values()
+            .any(|replica| !replica.catch_up.is_filled() && replica.group.range.replicas().contains(&me))
     }
 
     pub fn reports(&self, context: &Context) -> Vec<RangeReport> {

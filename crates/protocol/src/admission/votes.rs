@@ -1,0 +1,30 @@
+//! A replica gives no vote, and keeps no body, while its node's memory or disk is too far behind.
+
+use crate::GenerationId;
+use crate::context::Context;
+use crate::replica::Replica;
+
+/// A replica always has room for this many, so that a full node starves none of its ranges.
+const BODIES_RESERVED: usize = 4;
+
+/// The system range always has room, since the moves that would end the trouble depend on it.
+pub(crate) fn has_room_for_attempt(context: &Context, replica: &Replica, generation: GenerationId) -> bool {
+    let full = context.record_bytes > context.limits.record_bytes
+        || context.disk_is_swamped()
+        || spares_its_disk(context, replica, generation);
+    !(full && replica.records().bodies() >= BODIES_RESERVED) || replica.range().is_system()
+}
+
+/// It is a voter, but needs the disk to catch up more than the range needs its votes.
+fn spares_its_disk(context: &Context, replica: &Replica, generation: GenerationId) -> bool {
+    context.disk_is_busy()
+        && replica.range().generation(generation).is_some_and(|open| open.has_voter(context.me))
+        && (!replica.is_current() || is_outpaced(context, replica))
+        && replica.others_suffice(context)
+}
+
+/// While one sync has dragged on here, a quorum has reported higher floors.
+fn is_outpaced(context: &Context, replica: &Replica) -> bool {
+    context.journal.syncing_since().is_some_and(|since| context.now() - since >= context.timing.fence)
+        && replica.quorum_is_ahead(context)
+}

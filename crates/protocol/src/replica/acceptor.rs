@@ -1,0 +1,163 @@
+//! The replica as an acceptor (R1 to R4): what it has voted for, promised, accepted and fenced.
+//!
+//! All ordering rests on one promise: having *witnessed* a timestamp for an attempt, a replica votes
+//! above it for every conflicting attempt that it has yet to vote on.
+
+mod replay;
+mod voter;
+
+use std::collections::BTreeMap;
+
+pub(super) use self::voter::{Fitness, Voter};
+use super::group::Group;
+use super::records::Records;
+use crate::attempt::{Ballot, Decision, ShareId, Vote};
+use crate::context::Context;
+use crate::floor::Fence;
+use crate::map::Range;
+use crate::marks::{Legacy, Marks};
+use crate::message::Notice;
+use crate::{GenerationId, Span, Timestamp};
+
+/// What binds the replica beyond single attempts. What it has witnessed for single cells is in their slots.
+#[derive(Default)]
+pub(super) struct Acceptor {
+    fences: BTreeMap<GenerationId, Fence>,
+    /// It votes above this, whatever the keys.
+    votes_above: Timestamp,
+    /// The highest timestamp witnessed, and the highest of a scan.
+    highest_witnessed: Timestamp,
+    scanned: Timestamp,
+}
+
+/// What binds it for one attempt.
+#[derive(Default)]
+pub(super) struct Votes {
+    vote: Option<Vote>,
+    promised: Ballot,
+    accepted: Option<(Ballot, Decision)>,
+    /// The highest timestamp that it has witnessed for the attempt.
+    witnessed: Timestamp,
+}
+
+impl Votes {
+    pub fn vote(&self) -> Option<Vote> {
+        self.vote
+    }
+
+    pub fn promised(&self) -> Ballot {
+        self.promised
+    }
+
+    pub fn accepted(&self) -> Option<(Ballot, Decision)> {
+        self.accepted
+    }
+
+    pub fn witnessed(&self) -> Timestamp {
+        self.witnessed
+    }
+}
+
+/// Timestamps.
+impl Acceptor {
+    pub fn votes_above(&self) -> Timestamp {
+        self.votes_above
+    }
+
+    pub fn highest_witnessed(&self) -> Timestamp {
+        self.highest_witnessed
+    }
+
+    /// The highest timestamp that the replica has witnessed, or only heard of.
+    pub fn highest_known(&self, records: &Records) -> Timestamp {
+        self.highest_witnessed.max(records.highest())
+    }
+
+    /// Witnesses a timestamp for every key of the range. That is also what becomes of one that was
+    /// witnessed for some cells, once nothing says any longer which (H4).
+    pub fn vote_above(&mut self, at: Timestamp) {
+        self.votes_above = self.votes_above.max(at);
+        self.raise_highest(at);
+    }
+
+    fn raise_highest(&mut self, at: Timestamp) {
+        self.highest_witnessed = self.highest_witnessed.max(at);
+    }
+
+    /// What it has witnessed, cell by cell.
+    pub fn legacy(&self, records: &Records, span: &Span) -> Legacy {
+        let unvoted = records.iter().map(|(_, record)| &record.votes).filter(|votes| votes.vote.is_none());
+        let mut marks = Marks::new(unvoted.map(|votes| votes.witnessed).fold(self.votes_above, Ord::max));
+        for (_, record) in records.iter() {
+            record.share().into_iter().for_each(|share| marks.witness(share, record.votes.witnessed));
+        }
+        Legacy::new(span.clone(), marks)
+    }
+
+    /// Notices that stand for all that it has sent so far.
+    pub fn summary(&self, records: &Records) -> Vec<Notice> {
+        let all = || records.iter().map(|(id, record)| (id, &record.votes));
+        // The order in which they were witnessed is not kept, so every vote goes first.
+        let votes = all().filter(|(_, votes)| votes.vote.is_some());
+        let votes = votes.map(|(id, _)| Notice::Witnessed { id, at: Timestamp(0), voted: true });
+        let witnessed = all().filter(|(_, votes)| votes.witnessed > Timestamp(0));
+        let witnessed =
+            witnessed.map(|(id, votes)| Notice::Witnessed { id, at: votes.witnessed, voted: false });
+        let fences = self.fences.iter().map(|(&generation, &fence)| Notice::Fenced { generation, fence });
+        votes.chain(witnessed).chain(fences).collect()
+    }
+}
+
+/// Fences.
+impl Acceptor {
+    pub fn fences(&self) -> &BTreeMap<GenerationId, Fence> {
+        &self.fences
+    }
+
+    pub fn fence(&self, generation: GenerationId) -> Fence {
+        self.fences.get(&generation).copied().unwrap_or_default()
+    }
+
+    /// Returns the fence if it rose. It takes the map's horizon along, which is no lower than that of any
+    /// fence that the replica has been told of.
+    pub fn raise_fence(
+        &mut self,
+        context: &Context,
+        group: &Group,
+        generation: GenerationId,
+        bound: Timestamp,
+    ) -> Option<Fence> {
+        let former = self.fence(generation);
+        let fence = former.join(Fence { bound, horizon: context.map.horizon() });
+        if !group.is_open(generation) || fence == former {
+            return None;
+        }
+        self.fences.insert(generation, fence);
+        if bound < Timestamp::MAX {
+            // Later generations are not bound by this fence, but order nothing below it either.
+            self.vote_above(Timestamp(bound.0 - 1));
+        }
+        Some(fence)
+    }
+
+    /// Neither a fence nor a promise forbids it, as far as can be told without the body.
+    pub fn may_vote(&self, records: &Records, id: ShareId) -> bool {
+        let fenced = id.attempt.time < self.fence(id.generation).bound;
+        let promised = records.get(id).is_some_and(|record| record.votes.promised > Ballot::default());
+        !fenced && !promised
+    }
+}
+
+/// Changes of the map.
+impl Acceptor {
+    pub fn retire(&mut self, generation: GenerationId) {
+        self.fences.remove(&generation);
+    }
+
+    pub fn inherit(&mut self, former: &Acceptor, range: &Range) {
+        self.fences.extend(former.fences.iter().filter(|(id, _)| range.generation(**id).is_some()));
+        self.votes_above = self.votes_above.max(former.votes_above);
+        self.scanned = self.scanned.max(former.scanned);
+        self.raise_highest(former.highest_witnessed);
+    }
+}

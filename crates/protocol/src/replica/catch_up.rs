@@ -1,0 +1,108 @@
+//! Getting what a replica has missed, and helping the others to.
+//!
+//! - `rows` says whether it has its range's rows at all;
+//! - `blocks` replays what the others forgot while it was away, which they keep in their `backlog`;
+//! - `incoming` fills it by a copy when that is not enough, from the best `source`;
+//! - `outgoing` is the other end of a copy;
+//! - `halves` copies half of a range that is being merged.
+
+mod backlog;
+mod blocks;
+mod halves;
+mod incoming;
+mod outgoing;
+mod rows;
+mod source;
+
+pub(super) use self::{backlog::Backlog, incoming::SealedCopy, outgoing::OutgoingCopies};
+use self::{blocks::Replay, incoming::Incoming, rows::Rows};
+use super::floors::FloorTracker;
+use super::group::Group;
+use super::records::Records;
+use super::streams::Streams;
+use crate::context::Context;
+use crate::message::ToRange;
+use crate::{Instant, NodeId};
+
+pub(super) struct CatchUp {
+    rows: Rows,
+    /// When its last copy was installed, or else when the replica began.
+    filled_at: Instant,
+    replay: Replay,
+    incoming: Incoming,
+    /// These two serve the other holders.
+    pub backlog: Backlog,
+    pub outgoing: OutgoingCopies,
+}
+
+/// What a replica's rows amount to: all that is below its floors, and the effects that it remembers.
+#[derive(Clone, Copy)]
+pub(super) struct Holdings<'a> {
+    pub group: &'a Group,
+    pub floors: &'a FloorTracker,
+    pub records: &'a Records,
+}
+
+impl CatchUp {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            rows: Rows::default(),
+            filled_at: now,
+            replay: Replay::default(),
+            incoming: Incoming::default(),
+            backlog: Backlog::default(),
+            outgoing: OutgoingCopies::default(),
+        }
+    }
+
+    pub fn filled_at(&self) -> Instant {
+        self.filled_at
+    }
+
+    /// Asks for the next block, or for a copy if nobody has it.
+    pub fn work(&mut self, context: &mut Context, ours: Holdings, streams: &Streams) {
+        let lags = ours.floors.is_behind() || streams.are_out_of_reach(ours.floors);
+        if self.is_copying() || (self.is_filled() && !lags) {
+            self.replay.stop();
+        } else if !self.is_filled() || self.replay.ask(context, ours).is_err() {
+            self.begin_copy(context, ours);
+        }
+    }
+
+    /// Whether a replica that is current also keeps up with the others.
+    pub fn keeps_up(
+        &self,
+        context: &Context,
+        Holdings { group, floors, records }: Holdings,
+        streams: &Streams,
+    ) -> bool {
+        let fresh = |id| {
+            let record = &records[id];
+            record.applied().is_some()
+                || record.lacks_body()
+                || record.work().is_some_and(|work| context.now() - work.since < context.timing.quiet)
+        };
+        // Attempts may be slow everywhere. Then it is enough to keep pace with the others' floors.
+        let keeps_pace = context.now() - self.filled_at >= context.timing.fence
+            && floors.quorum_reports(group, |report| floors.reached().includes(&report.reached));
+        group.quorum(|node| streams.is_live(node)) && (keeps_pace || records.unfinished().all(fresh))
+    }
+
+    /// For a replica that halts.
+    pub fn stop_copies(&mut self, context: &mut Context, group: &Group) {
+        self.outgoing = OutgoingCopies::default();
+        self.abandon_copy(context, group);
+    }
+}
+
+/// For a replica that is recollecting. It may wait for a witness for ever, and answers probes meanwhile, so whoever
+/// lacks rows must be told to turn elsewhere.
+pub(super) fn refuse_help(context: &mut Context, group: &Group, asker: NodeId, message: &ToRange) {
+    let refusal = match message {
+        ToRange::WantBlock(request) => ToRange::Block(request.nonce, None),
+        ToRange::WantCopy(request) => ToRange::NoCopy(request.copy),
+        ToRange::Pull { copy, .. } => ToRange::NoCopy(*copy),
+        _ => return,
+    };
+    context.send(asker, group.address(refusal));
+}

@@ -1,0 +1,158 @@
+//! Catching up at the cost of what was missed.
+//!
+//! When a replica forgets attempts that some holder has not reached, it writes their effects to
+//! the node's backlog, as *blocks* in timestamp order. The straggler replays those. While
+//! all holders keep up, nothing is written. The backlog is a convenience that a restart or its byte
+//! budget may take away: the straggler then takes a copy.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use super::Holdings;
+use crate::NodeId;
+use crate::attempt::Effect;
+use crate::context::{Context, Reading};
+use crate::disk::{BlockId, BulkWork};
+use crate::floor::Floors;
+use crate::message::{Block, BlockCursor, BlockRequest, ToRange};
+use crate::replica::group::Group;
+use crate::report::Event;
+
+/// What a block counts for beside its effects, so that the index is bounded along with the backlog.
+const BLOCK_BYTES_MIN: usize = 4 << 10;
+
+#[derive(Default)]
+pub(in crate::replica) struct Backlog {
+    /// Oldest first.
+    index: VecDeque<Run>,
+    /// A run up to the floors that are reached, made on request, and its nonce. Two survivors may
+    /// depend on it, so it is not left to the backlog.
+    remembered: Option<(u64, Vec<Block>)>,
+}
+
+/// Blocks that together lead from some floors to others.
+#[derive(Clone)]
+struct Run {
+    blocks: Range<BlockId>,
+    from: Floors,
+    to: Floors,
+    /// The bytes that the node had spilled before it.
+    offset: u64,
+}
+
+impl Backlog {
+    /// The halves of a merge forgot on their own, so each of two replicas may need the other's blocks.
+    pub(super) fn inherit(&mut self, former: &Backlog) {
+        self.index.extend(former.index.iter().cloned());
+        self.index.make_contiguous().sort_by_key(|run| run.blocks.start);
+    }
+
+    /// Keeps what forgetting up to these floors would drop, if any holder still needs it.
+    pub fn spill_for_stragglers(&mut self, context: &mut Context, ours: Holdings, forgotten: &Floors) {
+        self.remembered = None;
+        if ours.floors.stragglers(context, forgotten).all(|node| node == context.me) {
+            self.index.clear();
+        } else {
+            self.spill(context, ours, forgotten);
+        }
+    }
+
+    fn spill(&mut self, context: &mut Context, ours: Holdings, to: &Floors) {
+        let (from, first, offset) = (ours.floors.forgotten(), context.next_block, context.spilled_bytes);
+        for block in blocks(context, ours, to) {
+            context.spilled_bytes +=
+                block.effects.iter().map(Effect::weight).sum::<usize>().max(BLOCK_BYTES_MIN) as u64;
+            context.count(Event::BlockSpilled);
+            context.output.bulk.push(BulkWork::Spill(context.next_block, block));
+            context.next_block.0 += 1;
+        }
+        let kept_from = context.spilled_bytes.saturating_sub(context.limits.backlog_bytes);
+        while self.index.pop_front_if(|run| run.offset < kept_from).is_some() {}
+        self.index.push_back(Run {
+            blocks: first..context.next_block,
+            from: from.clone(),
+            to: to.clone(),
+            offset,
+        });
+    }
+
+    pub fn on_want_block(
+        &mut self,
+        context: &mut Context,
+        ours: Holdings,
+        asker: NodeId,
+        BlockRequest { nonce, span, reached, after }: BlockRequest,
+    ) {
+        let range = &ours.group.range;
+        let has = |floors: &Floors| reached.includes_within(floors, range);
+        let unplayed = |run: &Run| match after {
+            Some(BlockCursor::Spilled(boot, last)) if boot == context.boot => {
+                BlockId(last.0 + 1).max(run.blocks.start)
+            }
+            _ => run.blocks.start,
+        };
+        let useful = |run: &&Run| unplayed(run) < run.blocks.end && has(&run.from) && !has(&run.to);
+        if let Some(run) = self.index.iter().find(useful).filter(|_| span == range.span) {
+            let block = unplayed(run);
+            let read = context.begin_read(range.id, Reading::Block { asker, nonce, block });
+            return context.output.bulk.push(BulkWork::Recall(read, block));
+        }
+        // A replica that has since died may have forgotten what this one has only reached.
+        let can_help = span == range.span && has(ours.floors.forgotten()) && !has(ours.floors.reached());
+        let found = can_help.then(|| Box::new(self.remembered_block(context, ours, after)));
+        context.send(asker, ours.group.address(ToRange::Block(nonce, found)));
+    }
+
+    fn remembered_block(
+        &mut self,
+        context: &mut Context,
+        ours: Holdings,
+        after: Option<BlockCursor>,
+    ) -> (BlockCursor, Block) {
+        let reached = ours.floors.reached();
+        let next = match (after, &self.remembered) {
+            (Some(BlockCursor::Remembered(run, last)), Some((nonce, blocks)))
+                if run == *nonce && last + 1 < blocks.len() =>
+            {
+                last + 1
+            }
+            (_, Some((_, blocks))) if blocks.last().is_some_and(|last| last.to == *reached) => 0,
+            _ => {
+                self.remembered = Some((context.random.u64(..), blocks(context, ours, reached)));
+                0
+            }
+        };
+        let (run, blocks) = self.remembered.as_ref().expect("just made sure");
+        (BlockCursor::Remembered(*run, next), blocks[next].clone())
+    }
+
+    pub fn on_recalled(
+        &mut self,
+        context: &mut Context,
+        group: &Group,
+        asker: NodeId,
+        nonce: u64,
+        id: BlockId,
+        block: Option<Block>,
+    ) {
+        let cursor = BlockCursor::Spilled(context.boot, id);
+        if block.is_none() {
+            // The store drops its oldest blocks first, and a run without its start is of no use.
+            self.index.retain(|run| run.blocks.start > id);
+        }
+        let found = block.map(|block| Box::new((cursor, block)));
+        context.send(asker, group.address(ToRange::Block(nonce, found)));
+    }
+}
+
+/// The blocks that lead from what is forgotten to floors that are reached.
+fn blocks(context: &Context, ours: Holdings, to: &Floors) -> Vec<Block> {
+    let (from, effects) = (ours.floors.forgotten(), ours.records.effects_in_order(|id| to.covers(id)));
+    let bundles = crate::bundles(effects, context.limits.chunk_bytes, Effect::weight);
+    let block = |(left, effects)| Block {
+        from: from.clone(),
+        to: if left == 0 { to } else { from }.clone(),
+        effects,
+    };
+    (0..bundles.len()).rev().zip(bundles).map(block).collect()
+}

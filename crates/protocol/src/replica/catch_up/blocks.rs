@@ -1,0 +1,107 @@
+//! Asking the others for the blocks of their backlogs, one after another.
+
+use super::{CatchUp, Holdings};
+use crate::context::{Context, Permit};
+use crate::map::Nodes;
+use crate::message::{Block, BlockCursor, BlockRequest, ToRange};
+use crate::report::Event;
+use crate::{Instant, NodeId};
+
+/// Blocks that one node has asked for at once.
+const BLOCK_REQUESTS_MAX: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Replay {
+    request: Option<AwaitedBlock>,
+    /// The last block replayed.
+    cursor: Option<(NodeId, BlockCursor)>,
+    /// Those who do not have the next block.
+    exhausted: Nodes,
+}
+
+struct AwaitedBlock {
+    nonce: u64,
+    source: NodeId,
+    sent_at: Instant,
+    _permit: Permit,
+}
+
+/// The replica is behind, and nobody has the next block.
+pub(super) struct NeedsCopy;
+
+impl Replay {
+    /// Asks for the next block, unless it has to wait.
+    pub fn ask(
+        &mut self,
+        context: &mut Context,
+        Holdings { group, floors, .. }: Holdings,
+    ) -> Result<(), NeedsCopy> {
+        let now = context.now();
+        let awaited = |request: &AwaitedBlock| {
+            !context.is_quiet(request.source) && now - request.sent_at < context.timing.straggler
+        };
+        if self.request.as_ref().is_some_and(awaited) || context.disk_is_busy() {
+            return Ok(());
+        }
+        let previous = self.request.take().map(|request| request.source);
+        let mut sources = group.others(context);
+        sources.iter().for_each(|&node| context.suspect(node));
+        sources.retain(|node| !self.exhausted.contains(node) && !context.is_down(*node));
+        // Short of being behind, it can also get there by fetching bodies.
+        if sources.is_empty() && floors.is_behind() {
+            return Err(NeedsCopy);
+        }
+        sources.retain(|node| !context.is_quiet(*node));
+        context.random.shuffle(&mut sources);
+        let cursor = self.cursor.filter(|(source, _)| sources.contains(source) && previous != Some(*source));
+        let source = cursor.map(|(source, _)| source).or(sources.first().copied());
+        if let (Some(source), Some(_permit)) = (source, context.block_permits.take(BLOCK_REQUESTS_MAX)) {
+            let (nonce, span, reached) =
+                (context.random.u64(..), group.range.span.clone(), floors.reached().clone());
+            let after = self.cursor.filter(|(last, _)| *last == source).map(|(_, cursor)| cursor);
+            let request = BlockRequest { nonce, span, reached, after };
+            context.send(source, group.address(ToRange::WantBlock(Box::new(request))));
+            self.request = Some(AwaitedBlock { nonce, source, sent_at: now, _permit });
+        }
+        Ok(())
+    }
+
+    pub fn stop(&mut self) {
+        self.request = None;
+        self.exhausted.clear();
+    }
+}
+
+impl CatchUp {
+    /// The backlogs are worth another try.
+    pub fn retry_backlogs(&mut self) {
+        self.replay.exhausted.clear();
+    }
+
+    /// Returns the block if it is to be replayed.
+    pub fn on_block(
+        &mut self,
+        context: &mut Context,
+        Holdings { group, floors, .. }: Holdings,
+        nonce: u64,
+        found: Option<(BlockCursor, Block)>,
+    ) -> Option<Block> {
+        let AwaitedBlock { source, .. } = self.replay.request.take_if(|request| request.nonce == nonce)?;
+        let Some((cursor, mut block)) = found else {
+            self.replay.exhausted.push(source);
+            return None;
+        };
+        block.from.confine(&group.range);
+        block.to.confine(&group.range);
+        if !self.is_filled() || self.is_copying() || !floors.reached().includes(&block.from) {
+            return None;
+        }
+        context.count(Event::BlockReplayed);
+        if context.block_permits.taken() >= BLOCK_REQUESTS_MAX / 2 {
+            context.catching_up_until = context.now() + context.timing.fence;
+        }
+        self.replay.cursor = Some((source, cursor));
+        self.retry_backlogs();
+        Some(block)
+    }
+}

@@ -1,0 +1,60 @@
+//! Copying half of a range that is being merged.
+//!
+//! Until a merge its halves forgot on their own. So one replica may have forgotten attempts of the left
+//! half that another lacks, and that one attempts of the right. Neither can give the other a whole copy,
+//! which must only add (H6). But one can take just the half in which it is behind.
+//!
+//! Attempts of the merged generation may span both halves. On each key a replica has applied a prefix
+//! of one order, and whatever only one of the two has applied, it still remembers. So the taker lays
+//! its own surplus over the half that it takes, and applies the source's to the half that it keeps.
+
+use std::collections::BTreeSet;
+
+use super::{CatchUp, Holdings};
+use crate::Span;
+use crate::attempt::Effect;
+use crate::disk::Writes;
+use crate::floor::Floors;
+use crate::map::Generation;
+use crate::message::Progress;
+use crate::replica::records::Records;
+
+impl CatchUp {
+    /// A half that would leave this replica with more than it has.
+    pub(super) fn half_to_take(&self, ours: Holdings, source: &Progress) -> Option<Span> {
+        let helps = |half: &&Generation| {
+            !self.is_filled() || !ours.floors.reached().of(half.id).includes(source.reached.of(half.id))
+        };
+        let mut halves = ours.group.halves().iter().filter(helps);
+        halves.find(|half| self.is_complemented(ours, &half.span, source)).map(|half| half.span.clone())
+    }
+
+    /// Whether each of the two has all that the other has forgotten, where its rows are the ones to last.
+    pub(super) fn is_complemented(
+        &self,
+        Holdings { group, floors, .. }: Holdings,
+        half: &Span,
+        source: &Progress,
+    ) -> bool {
+        let has = |reached: &Floors, forgotten: &Floors, id| reached.of(id).includes(forgotten.of(id));
+        let mut kept = group.halves().iter().filter(|known| known.span != *half);
+        matches!((kept.next(), kept.next()), (Some(kept), None) if self.rows.holds_half(group, &kept.span))
+            && group.range.generations().all(|open| {
+                (!open.span.overlaps(half) || has(&source.reached, floors.forgotten(), open.id))
+                    && (open.span == *half || has(floors.reached(), &source.forgotten, open.id))
+            })
+    }
+}
+
+/// The writes to the half that the source has yet to apply, oldest first.
+pub(super) fn surplus(
+    records: &Records,
+    half: &Span,
+    source: &Progress,
+    remembered: &[Effect],
+) -> Vec<Writes> {
+    let theirs: BTreeSet<_> = remembered.iter().map(|effect| effect.id).collect();
+    let ours = records.effects_in_order(|_| true).into_iter();
+    let surplus = ours.filter(|effect| !theirs.contains(&effect.id) && !source.reached.covers(effect.id));
+    surplus.map(|effect| effect.writes().within(half)).collect()
+}

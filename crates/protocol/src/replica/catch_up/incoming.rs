@@ -1,0 +1,349 @@
+//! The taker's end of a copy (R11).
+//!
+//! Pieces are staged beside the store, and replace the range's rows in one step, by one entry in
+//! the journal. Until then the old rows stay as they were. The taker applies nothing meanwhile, and
+//! the source has applied all that it had, so the copy only adds. It goes on voting if it did, and
+//! adopts none of the source's votes, promises or accepts.
+//!
+//! A taker that has no room, or is slower than the range's writers, says so. A newcomer's move is then
+//! turned back, and a voter is replaced by the autopilot.
+
+use super::backlog::Backlog;
+use super::blocks::Replay;
+use super::outgoing::OutgoingCopies;
+use super::rows::has_history;
+use super::source::{self, Odometer};
+use super::{CatchUp, Holdings, halves};
+use crate::attempt::Effect;
+use crate::context::{Context, Permit};
+use crate::disk::BulkWork;
+use crate::map::Cause;
+use crate::message::{CopyRequest, History, Pace, Piece, Progress, ToRange};
+use crate::replica::group::Group;
+use crate::report::{CopyProgress, Event};
+use crate::{CopyId, Instant, NodeId, Span};
+
+/// Copies that one node takes at once.
+const COPIES_MAX: usize = 4;
+/// A copy needs one part in this many beyond its size, for the tail and for compacting it.
+const SLACK_PARTS: u64 = 4;
+
+#[derive(Default)]
+pub(super) struct Incoming {
+    copy: Option<Box<IncomingCopy>>,
+    retry_at: Instant,
+    /// The last request, if it was refused.
+    refused: Option<Refused>,
+    /// The bytes that the disk was short of, unless a copy has since found room.
+    shortage: Option<u64>,
+    /// The sources that were left for being slow, with their bytes a second.
+    left: Vec<(NodeId, u64)>,
+    /// It has installed a copy, and has yet to catch up from there.
+    is_fresh: bool,
+    /// Why this node is no good as a holder, until it has caught up after all.
+    failure: Option<Cause>,
+}
+
+#[derive(PartialEq)]
+enum Refused {
+    Whole(NodeId),
+    Half,
+}
+
+struct IncomingCopy {
+    id: CopyId,
+    source: NodeId,
+    /// `None` if it is of the whole range.
+    half: Option<Span>,
+    odometer: Odometer,
+    pulled_at: Instant,
+    /// Pieces that have come in order, how many had at the last pull, and how many the disk is busy with.
+    received: u64,
+    received_before: u64,
+    staging: u64,
+    remembered: Vec<Effect>,
+    /// Set while the copy is being sealed.
+    history: Option<History>,
+    _permit: Permit,
+}
+
+/// A copy that is on the disk, and is now to be installed.
+pub(in crate::replica) struct SealedCopy {
+    pub id: CopyId,
+    /// `None` if it is of the whole range.
+    pub half: Option<Span>,
+    /// The source's floors, and the effects above them that are in the rows.
+    pub progress: Progress,
+    pub remembered: Vec<Effect>,
+}
+
+impl Incoming {
+    fn get(&mut self, id: CopyId) -> Option<&mut IncomingCopy> {
+        self.copy.as_deref_mut().filter(|copy| copy.id == id)
+    }
+}
+
+/// How it stands.
+impl CatchUp {
+    pub fn is_copying(&self) -> bool {
+        self.incoming.copy.is_some()
+    }
+
+    pub fn is_receiving(&self, id: CopyId) -> bool {
+        self.incoming.copy.as_ref().is_some_and(|copy| copy.id == id)
+    }
+
+    /// It has tried to get its rows, and is not yet known to keep up.
+    pub fn is_on_trial(&self) -> bool {
+        self.incoming.is_fresh || self.incoming.failure.is_some()
+    }
+
+    pub fn pass_trial(&mut self) {
+        self.incoming = Incoming::default();
+    }
+
+    pub fn failure(&self) -> Option<Cause> {
+        self.incoming.failure
+    }
+
+    pub fn shortage(&self) -> Option<u64> {
+        self.incoming.shortage
+    }
+
+    pub fn copy_progress(&self) -> Option<CopyProgress> {
+        self.incoming.copy.as_ref().map(|copy| copy.odometer.progress(copy.source))
+    }
+}
+
+/// A copy, from its request to its end.
+impl CatchUp {
+    pub(super) fn begin_copy(&mut self, context: &mut Context, ours: Holdings) {
+        let (now, Holdings { group, floors, records }) = (context.now(), ours);
+        // It has lost its place in the backlog again, without ever having caught up.
+        if self.is_filled() && self.incoming.is_fresh {
+            self.incoming.failure = Some(Cause::TooSlow);
+        }
+        let is_turning_back = self.incoming.failure.is_some() && group.range.newcomer() == Some(context.me);
+        if now < self.incoming.retry_at || is_turning_back {
+            return;
+        }
+        self.incoming.retry_at = now + context.timing.quiet;
+        let mut sources = source::sources(context, group);
+        // The best source may be unfit, so the others get their turn once one has refused.
+        if self.incoming.refused.is_none() {
+            sources = source::best_sources(context, group, sources, &self.incoming.left);
+        }
+        let limit =
+            COPIES_MAX.max(context.map.settings().moves_per_node) + usize::from(group.range.is_system());
+        let (Some(source), Some(_permit)) =
+            (context.random.choice(sources), context.copy_permits.take(limit))
+        else {
+            return self.retry_backlogs();
+        };
+        let id = CopyId(context.random.u64(..));
+        let applied =
+            records.iter().filter(|(_, record)| record.applied().is_some()).map(|(id, _)| id).collect();
+        // A whole copy is better, so a half is asked for only from a source that has just refused one.
+        let refused = self.incoming.refused.take() == Some(Refused::Whole(source));
+        let half =
+            floors.report_of(source).filter(|_| refused).and_then(|report| self.half_to_take(ours, report));
+        let request = CopyRequest {
+            copy: id,
+            span: half.as_ref().unwrap_or(&group.range.span).clone(),
+            reached: floors.reached().clone(),
+            applied,
+        };
+        context.send(source, group.address(ToRange::WantCopy(Box::new(request))));
+        self.incoming.copy = Some(Box::new(IncomingCopy {
+            id,
+            source,
+            half,
+            odometer: Odometer::new(now),
+            pulled_at: now,
+            received: 0,
+            received_before: 0,
+            staging: 0,
+            remembered: Vec::new(),
+            history: None,
+            _permit,
+        }));
+    }
+
+    pub fn on_piece(
+        &mut self,
+        context: &mut Context,
+        ours: Holdings,
+        id: CopyId,
+        index: u64,
+        piece: Piece,
+        pace: Pace,
+    ) {
+        let group = ours.group;
+        let Some(copy) = self.incoming.get(id).filter(|copy| copy.received == index) else { return };
+        copy.received += 1;
+        copy.odometer.pass_time(context.now(), copy.staging > 0);
+        copy.odometer.pace = pace;
+        let weight = piece.weight() as u64;
+        let work = match piece {
+            Piece::Estimate(bytes) => {
+                copy.odometer.row_bytes_expected = bytes;
+                return self.pull(context, group, false);
+            }
+            Piece::Remembered(mut effects) => {
+                copy.remembered.append(&mut effects);
+                return self.pull(context, group, false);
+            }
+            Piece::Rows(rows) => {
+                copy.odometer.row_bytes += weight;
+                BulkWork::StageChunk(id, rows)
+            }
+            Piece::Tail(writes) => {
+                copy.odometer.tail_bytes += weight;
+                BulkWork::StageTail(id, writes)
+            }
+            Piece::End(history) => return self.seal(context, ours, history),
+        };
+        copy.staging += 1;
+        context.output.bulk.push(work);
+    }
+
+    fn seal(&mut self, context: &mut Context, ours: Holdings, history: History) {
+        let Holdings { group, records, .. } = ours;
+        let IncomingCopy { id, half, remembered, .. } =
+            self.incoming.copy.as_deref().expect("a copy is under way");
+        let mut work = vec![BulkWork::Seal(*id)];
+        if let Some(half) = half {
+            if history.range != group.range || !self.is_complemented(ours, half, &history.progress) {
+                return self.abandon_copy(context, group);
+            }
+            work.insert(
+                0,
+                BulkWork::StageTail(*id, halves::surplus(records, half, &history.progress, remembered)),
+            );
+        }
+        let copy = self.incoming.copy.as_mut().expect("a copy is under way");
+        copy.history = Some(history);
+        copy.staging += work.len() as u64;
+        context.output.bulk.append(&mut work);
+    }
+
+    /// Returns whether the copy is this replica's. One that will not fit is given up before it can
+    /// fill the disk, which would stop the whole node.
+    pub fn on_staged(&mut self, context: &mut Context, group: &Group, id: CopyId, room_bytes: u64) -> bool {
+        let Some(copy) = self.incoming.get(id) else { return false };
+        copy.odometer.pass_time(context.now(), true);
+        copy.staging -= 1;
+        let CopyProgress { bytes, bytes_expected: size, .. } = copy.odometer.progress(copy.source);
+        // The system range is small enough for the reserve, and a drain cannot end without it.
+        let needed = if group.range.is_system() { 0 } else { size - bytes + size / SLACK_PARTS + 1 };
+        let was_short = std::mem::replace(
+            &mut self.incoming.shortage,
+            (needed > room_bytes).then(|| needed - room_bytes),
+        );
+        if self.incoming.shortage.is_some() {
+            // Room may be on its way back from what was deleted, so it tries twice.
+            self.incoming.failure = was_short.map(|_| Cause::NoRoom).or(self.incoming.failure);
+            context.count(Event::NoRoomForCopy);
+            self.abandon_copy(context, group);
+            self.incoming.retry_at = context.now() + context.timing.request;
+        } else {
+            self.pull(context, group, false);
+        }
+        true
+    }
+
+    fn pull(&self, context: &mut Context, group: &Group, resend: bool) {
+        if let Some(copy) = &self.incoming.copy {
+            let staged = copy.received.saturating_sub(copy.staging);
+            context.send(copy.source, group.address(ToRange::Pull { copy: copy.id, staged, resend }));
+        }
+    }
+
+    /// Shows the source that the taker is alive, and notices when the source is not, or is far too slow.
+    pub fn tend_copy(&mut self, context: &mut Context, group: &Group) {
+        if !self.is_copying() {
+            return;
+        }
+        let has_choice = source::sources(context, group).len() > 1;
+        let Incoming { copy: Some(copy), left, .. } = &mut self.incoming else { return };
+        copy.odometer.pass_time(context.now(), copy.staging > 0);
+        // The more there is to lose, the longer a silent source is waited for.
+        let patience = (copy.odometer.elapsed() / 2).min(context.timing.newcomer);
+        let is_gone = !group.holders.contains(&copy.source)
+            || context.is_down(copy.source) && context.absence(copy.source) >= patience;
+        let may_leave = has_choice && left.iter().all(|(node, _)| *node != copy.source);
+        let slow_rate = copy.odometer.slow_rate(context).filter(|_| may_leave);
+        if copy.history.is_none() && (is_gone || slow_rate.is_some()) {
+            if let Some(rate) = slow_rate {
+                context.count(Event::SlowSourceLeft);
+                left.push((copy.source, rate));
+            }
+            self.abandon_copy(context, group);
+        } else if context.now() - copy.pulled_at >= context.timing.straggler / 2 {
+            copy.pulled_at = context.now();
+            let idle = std::mem::replace(&mut copy.received_before, copy.received) == copy.received
+                && copy.staging == 0;
+            self.pull(context, group, idle);
+        }
+    }
+
+    pub fn on_no_copy(&mut self, context: &mut Context, group: &Group, id: CopyId) {
+        self.outgoing.cancel(id);
+        if let Some(copy) = self.incoming.get(id).filter(|copy| copy.history.is_none()) {
+            self.incoming.refused =
+                Some(if copy.half.is_some() { Refused::Half } else { Refused::Whole(copy.source) });
+            self.abandon_copy(context, group);
+        }
+    }
+
+    /// A voter tries again, since its range needs it meanwhile, but not before as long again has passed.
+    pub fn on_outrun(&mut self, context: &mut Context, group: &Group, id: CopyId) {
+        if let Some(copy) = self.incoming.get(id).filter(|copy| copy.history.is_none()) {
+            let retry_at = context.now() + copy.odometer.elapsed();
+            self.abandon_copy(context, group);
+            (self.incoming.failure, self.incoming.retry_at) = (Some(Cause::TooSlow), retry_at);
+        }
+    }
+
+    pub fn abandon_copy(&mut self, context: &mut Context, group: &Group) {
+        if let Some(copy) = self.incoming.copy.take() {
+            context.count(Event::CopyAbandoned);
+            context.output.bulk.push(BulkWork::Discard(copy.id));
+            context.send(copy.source, group.address(ToRange::NoCopy(copy.id)));
+            self.incoming.retry_at = context.now() + context.timing.quiet;
+            self.retry_backlogs();
+        }
+    }
+
+    /// Returns the copy if it is to be installed. Until [`Self::on_installed`], the replica has its old rows.
+    pub fn on_sealed(&mut self, context: &mut Context, group: &Group, id: CopyId) -> Option<SealedCopy> {
+        let copy = self.incoming.get(id)?;
+        let History { range, progress } = copy.history.take().expect("a copy is sealed after its end");
+        copy.staging -= 1;
+        // A generation may have retired since the source was in it.
+        let fits = if copy.half.is_some() {
+            range == group.range
+        } else {
+            has_history(&group.range, range.generations(), &progress.reached)
+        };
+        self.pull(context, group, false);
+        if !fits {
+            self.abandon_copy(context, group);
+            return None;
+        }
+        let fresh = Incoming { is_fresh: true, ..Incoming::default() };
+        let IncomingCopy { half, remembered, odometer, .. } =
+            *std::mem::replace(&mut self.incoming, fresh).copy?;
+        // The staged files are kept until the next checkpoint, as if they were part of the journal.
+        context.journal.grown_bytes += odometer.row_bytes as usize;
+        Some(SealedCopy { id, half, progress, remembered })
+    }
+
+    /// What it had for others was made from the old rows.
+    pub fn on_installed(&mut self, context: &mut Context) {
+        (self.replay, self.backlog, self.outgoing) =
+            (Replay::default(), Backlog::default(), OutgoingCopies::default());
+        self.rows.fill(context);
+        self.filled_at = context.now();
+    }
+}

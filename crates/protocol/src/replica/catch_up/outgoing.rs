@@ -1,0 +1,316 @@
+//! The source's end of a copy.
+//!
+//! One pass reads the rows in chunks while the range stays live, so the chunks are a blur of many
+//! moments. Every write applied meanwhile goes into a *tail*, which the taker lays over them. Writes
+//! are absolute, so the result is exactly the source's rows at the moment the last chunk was read,
+//! and the copy ends with the floors and records of that moment. There is no loop to converge.
+//!
+//! The taker sets the pace. The tail goes first, and the rows get what is left. Writers are never slowed,
+//! because a taker that cannot keep up with them would be of no use as a replica. Its copy is given up.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::{CatchUp, Holdings};
+use crate::attempt::{Effect, ShareId, weigh};
+use crate::context::{Context, Permit};
+use crate::disk::{ReadWork, Writes};
+use crate::message::{CopyRequest, History, Pace, Piece, Progress, ToRange};
+use crate::replica::group::Group;
+use crate::replica::ticker::Ticker;
+use crate::report::Event;
+use crate::{CopyId, Instant, NodeId, Opaque, Position, Span};
+
+/// Pieces that are sent and not yet staged.
+const WINDOW: usize = 8;
+
+#[derive(Default)]
+pub(in crate::replica) struct OutgoingCopies(Vec<OutgoingCopy>);
+
+struct OutgoingCopy {
+    id: CopyId,
+    taker: NodeId,
+    /// The range's, or one of its halves.
+    span: Span,
+    heard_at: Instant,
+    /// Writes up to here are in no tail, so the chunks must have them.
+    start: Position,
+    pass: Pass,
+    tail: Tail,
+    /// The size of the rows when the copy began, which may be far off, and the bytes read so far.
+    estimate: u64,
+    row_bytes: u64,
+    /// The pieces from number `staged` on, of which the first `sent` are on their way.
+    pieces: VecDeque<Piece>,
+    staged: u64,
+    sent: usize,
+    allowance: Allowance,
+}
+
+enum Pass {
+    /// The next chunk is to be read from this cursor.
+    At(Option<Opaque>),
+    Reading,
+    Read,
+    Ended,
+}
+
+/// The writes that are in no piece yet.
+#[derive(Default)]
+struct Tail {
+    writes: VecDeque<Writes>,
+    bytes: usize,
+    bytes_ever: u64,
+}
+
+impl Tail {
+    fn push(&mut self, writes: Writes) {
+        let bytes = weigh(&writes.cells);
+        self.bytes += bytes;
+        self.bytes_ever += bytes as u64;
+        self.writes.push_back(writes);
+    }
+
+    /// About so many bytes of the oldest.
+    fn cut(&mut self, bytes: usize) -> Piece {
+        let (mut writes, mut taken) = (Vec::new(), 0);
+        while let Some(next) = self.writes.pop_front_if(|_| taken < bytes) {
+            taken += weigh(&next.cells);
+            writes.push(next);
+        }
+        self.bytes -= taken;
+        Piece::Tail(writes)
+    }
+}
+
+/// A copy's equal share of its node's rate limit, which is for rows alone. It is kept in bytes and not as a
+/// time to wait, so a new limit holds at once.
+struct Allowance {
+    bytes: f64,
+    as_of: Instant,
+    /// The last rows had to wait for it.
+    limited: bool,
+    _share: Permit,
+}
+
+impl Allowance {
+    /// How long the next rows must still wait.
+    fn wait(&mut self, context: &Context) -> Duration {
+        let limit = context.map.settings().copy_bytes_per_second;
+        let rate = limit as f64 / context.gift_permits.taken() as f64;
+        let earned = rate * (context.now() - self.as_of).as_secs_f64();
+        // A little may be saved up, to make up for timers that fire late.
+        self.bytes = (self.bytes + earned).min(rate * (context.timing.quiet / 4).as_secs_f64());
+        self.as_of = context.now();
+        Duration::from_secs_f64((-self.bytes / rate).max(0.0))
+    }
+
+    fn spend(&mut self, bytes: usize) {
+        self.bytes -= bytes as f64;
+        self.limited = self.bytes < 0.0;
+    }
+}
+
+impl OutgoingCopy {
+    fn has_ended(&self) -> bool {
+        matches!(self.pass, Pass::Ended)
+    }
+
+    /// The tail piles up here, or takes so much of the taker's pace that the rows may never end.
+    fn is_outrun(&self, limit: usize) -> bool {
+        let is_endless = self.tail.bytes_ever > 2 * self.estimate.max(self.row_bytes) + 4 * limit as u64;
+        !self.has_ended() && (self.tail.bytes > limit || is_endless)
+    }
+
+    fn fill_window(
+        &mut self,
+        context: &mut Context,
+        ours: Holdings,
+        ticker: &mut Ticker,
+        progress: impl Fn() -> Progress,
+    ) {
+        let (range, chunk_bytes) = (ours.group.range.id, context.limits.chunk_bytes);
+        let worth_a_piece = chunk_bytes.min(context.limits.tail_bytes.div_ceil(4));
+        while self.tail.bytes >= worth_a_piece && self.pieces.len() < WINDOW {
+            self.pieces.push_back(self.tail.cut(chunk_bytes));
+        }
+        let wait = self.allowance.wait(context);
+        match &mut self.pass {
+            Pass::At(_) | Pass::Read if !wait.is_zero() => {
+                ticker.tick_by(context, range, context.now() + wait)
+            }
+            Pass::At(_) if self.start > context.journal.stored() => context.awaiting_store.push(range),
+            Pass::At(cursor) if self.pieces.len() < WINDOW => {
+                let (copy, span, cursor) = (self.id, self.span.clone(), cursor.take());
+                context.output.reads.push(ReadWork::Chunk { copy, span, cursor, bytes: chunk_bytes });
+                self.pass = Pass::Reading;
+            }
+            Pass::Read => self.end(ours, progress(), chunk_bytes),
+            _ => {}
+        }
+    }
+
+    fn end(&mut self, ours: Holdings, progress: Progress, chunk_bytes: usize) {
+        while !self.tail.writes.is_empty() {
+            self.pieces.push_back(self.tail.cut(chunk_bytes));
+        }
+        let effects = ours.records.effects_in_order(|_| true);
+        self.pieces
+            .extend(crate::bundles(effects, chunk_bytes, Effect::weight).into_iter().map(Piece::Remembered));
+        self.pieces.push_back(Piece::End(History { range: ours.group.range.clone(), progress }));
+        self.pass = Pass::Ended;
+    }
+
+    fn send(&mut self, context: &mut Context, group: &Group) {
+        let pace = Pace { copies: context.gift_permits.taken() as u32, limited: self.allowance.limited };
+        while let Some(piece) = self.pieces.get(self.sent).filter(|_| self.sent < WINDOW) {
+            let (copy, index, piece) = (self.id, self.staged + self.sent as u64, Box::new(piece.clone()));
+            context.send(self.taker, group.address(ToRange::Piece { copy, index, piece, pace }));
+            self.sent += 1;
+        }
+    }
+}
+
+impl CatchUp {
+    /// `last_edit` is the last batch of the journal that changed the rows.
+    pub fn on_want_copy(
+        &mut self,
+        context: &mut Context,
+        Holdings { group, floors, records }: Holdings,
+        taker: NodeId,
+        mut request: CopyRequest,
+        is_current: bool,
+        last_edit: Position,
+    ) {
+        let (id, copies) = (request.copy, &mut self.outgoing.0);
+        if copies.iter().any(|copy| copy.id == id) {
+            return;
+        }
+        request.reached.confine(&group.range);
+        let has = |&id: &ShareId| {
+            !group.is_open(id.generation)
+                || floors.reached().covers(id)
+                || records.get(id).is_some_and(|record| record.applied().is_some())
+        };
+        // H6: a copy only adds.
+        let adds = floors.reached().includes(&request.reached) && request.applied.iter().all(has);
+        let whole = is_current && adds && request.span == group.range.span;
+        // Whether a half adds is for the taker to see.
+        let half = self.rows.holds_half(group, &request.span);
+        if !(whole || half) {
+            return context.send(taker, group.address(ToRange::NoCopy(id)));
+        }
+        context.output.reads.push(ReadWork::Measure(request.span.clone()));
+        copies.retain(|copy| copy.taker != taker);
+        copies.push(OutgoingCopy {
+            id,
+            taker,
+            span: request.span,
+            heard_at: context.now(),
+            start: last_edit,
+            pass: Pass::At(None),
+            tail: Tail::default(),
+            estimate: 0,
+            row_bytes: 0,
+            pieces: VecDeque::new(),
+            staged: 0,
+            sent: 0,
+            allowance: Allowance {
+                bytes: 0.0,
+                as_of: context.now(),
+                limited: false,
+                _share: context.gift_permits.take_freely(),
+            },
+        });
+    }
+}
+
+impl OutgoingCopies {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn extend_tails(&mut self, writes: &Writes) {
+        for copy in self.0.iter_mut().filter(|copy| !copy.has_ended()) {
+            copy.tail.push(writes.within(&copy.span));
+        }
+    }
+
+    /// Takes the chunk, and returns true, if it is for one of these.
+    pub fn on_chunk(&mut self, id: CopyId, chunk: &mut Option<(Opaque, Option<Opaque>)>) -> bool {
+        let awaits = |copy: &&mut OutgoingCopy| copy.id == id && matches!(copy.pass, Pass::Reading);
+        let Some(copy) = self.0.iter_mut().find(awaits) else { return false };
+        let Some((rows, cursor)) = chunk.take() else { return false };
+        copy.row_bytes += rows.len() as u64;
+        copy.allowance.spend(rows.len());
+        copy.pieces.push_back(Piece::Rows(rows));
+        copy.pass = if cursor.is_some() { Pass::At(cursor) } else { Pass::Read };
+        true
+    }
+
+    pub fn on_measured(&mut self, span: &Span, bytes: u64) -> bool {
+        let mut is_ours = false;
+        for copy in self.0.iter_mut().filter(|copy| copy.span == *span && !copy.has_ended()) {
+            (copy.estimate, is_ours) = (bytes, true);
+            copy.pieces.push_back(Piece::Estimate(bytes));
+        }
+        is_ours
+    }
+
+    pub fn on_pull(
+        &mut self,
+        context: &mut Context,
+        group: &Group,
+        from: NodeId,
+        id: CopyId,
+        staged: u64,
+        resend: bool,
+    ) {
+        let Some(copy) = self.0.iter_mut().find(|copy| copy.id == id) else {
+            return context.send(from, group.address(ToRange::NoCopy(id)));
+        };
+        copy.heard_at = context.now();
+        while copy.pieces.pop_front_if(|_| copy.staged < staged).is_some() {
+            copy.staged += 1;
+            copy.sent = copy.sent.saturating_sub(1);
+        }
+        if resend {
+            copy.sent = 0;
+        }
+    }
+
+    /// Reads on, and sends what the window allows. `progress` gives what a copy that ends now amounts to.
+    pub fn work(
+        &mut self,
+        context: &mut Context,
+        ours: Holdings,
+        ticker: &mut Ticker,
+        progress: impl Fn() -> Progress,
+    ) {
+        for copy in &mut self.0 {
+            copy.fill_window(context, ours, ticker, &progress);
+            copy.send(context, ours.group);
+        }
+        self.0.retain(|copy| !(copy.has_ended() && copy.pieces.is_empty()));
+    }
+
+    /// Drops those that are of no more use.
+    pub fn tend(&mut self, context: &mut Context, group: &Group) {
+        let (now, limit) = (context.now(), context.limits.tail_bytes);
+        for copy in self.0.extract_if(.., |copy| copy.is_outrun(limit)) {
+            context.count(Event::CopyOutrun);
+            context.send(copy.taker, group.address(ToRange::Outrun(copy.id)));
+        }
+        self.0.retain(|copy| now - copy.heard_at < context.timing.newcomer);
+        self.0.iter().for_each(|copy| context.suspect(copy.taker));
+    }
+
+    pub(super) fn cancel(&mut self, id: CopyId) {
+        self.0.retain(|copy| copy.id != id);
+    }
+
+    /// Keeps those whose taker and span pass the test.
+    pub(super) fn retain(&mut self, test: impl Fn(NodeId, &Span) -> bool) {
+        self.0.retain(|copy| test(copy.taker, &copy.span));
+    }
+}

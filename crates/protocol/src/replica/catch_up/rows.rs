@@ -1,0 +1,124 @@
+//! Whether a replica is *filled*: it holds the rows, and the effects of every retired generation (R11).
+//!
+//! One that has missed a generation is not, and nor is one whose rows the store has lost. All that it has
+//! promised is in the journal, so it votes as before, and gets its rows back by a copy. It keeps its floors and the
+//! effects that it remembers: they tell a source what the copy must include, and may be what the source lacks.
+
+use super::{CatchUp, Holdings};
+use crate::context::Context;
+use crate::floor::Floors;
+use crate::map::{Generation, Range};
+use crate::replica::group::Group;
+use crate::report::Event;
+use crate::{GenerationId, Span};
+
+#[derive(Default)]
+pub(super) struct Rows {
+    filled: bool,
+    /// Short of that, it may hold those of one half of a merge.
+    filled_half: Option<GenerationId>,
+    /// It is unfilled because the store lost rows. Only operators are told.
+    damaged: bool,
+}
+
+impl Rows {
+    pub fn holds_half(&self, group: &Group, span: &Span) -> bool {
+        group
+            .halves()
+            .iter()
+            .any(|half| half.span == *span && (self.filled || self.filled_half == Some(half.id)))
+    }
+
+    pub fn fill(&mut self, context: &mut Context) {
+        self.filled = true;
+        if std::mem::take(&mut self.damaged) {
+            context.count(Event::LostRowsReplaced);
+        }
+    }
+}
+
+impl CatchUp {
+    pub fn is_filled(&self) -> bool {
+        self.rows.filled
+    }
+
+    pub fn filled_half(&self) -> Option<GenerationId> {
+        self.rows.filled_half
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.rows.damaged
+    }
+
+    pub fn restore(&mut self, filled: bool, filled_half: Option<GenerationId>) {
+        (self.rows.filled, self.rows.filled_half) = (filled, filled_half);
+    }
+
+    /// Call it at the end of a replay, before anything is read.
+    pub fn lose_rows(&mut self, context: &Context, group: &Group, lost: &[Span]) {
+        let (rows, is_lost) = (&mut self.rows, |span: &Span| lost.iter().any(|lost| lost.overlaps(span)));
+        if is_lost(&group.range.span) {
+            let is_intact = |half: &&Generation| rows.holds_half(group, &half.span) && !is_lost(&half.span);
+            rows.filled_half = group.halves().iter().find(is_intact).map(|half| half.id);
+            rows.damaged = rows.filled || group.range.newcomer() != Some(context.me);
+            rows.filled = false;
+        }
+    }
+
+    /// The range has changed, but not its span. `former` is what the replica held until now.
+    pub fn follow(&mut self, context: &mut Context, former: Holdings, group: &Group) {
+        let rows = &mut self.rows;
+        if rows.filled
+            && !has_history(&group.range, former.group.range.generations(), former.floors.reached())
+        {
+            context.count(Event::MissedGeneration);
+            rows.filled = false;
+        }
+        self.outgoing.retain(|taker, span| {
+            (rows.filled || rows.holds_half(group, span)) && group.holders.contains(&taker)
+        });
+    }
+
+    /// Takes over the rows of the replicas that had the range's keys until now.
+    pub fn inherit(&mut self, context: &Context, group: &Group, former: &[(&CatchUp, Holdings)]) {
+        let (rows, range) = (&mut self.rows, &group.range);
+        rows.filled = if former.is_empty() {
+            // Only a founder starts with nothing to miss.
+            let oldest = if range.closing.is_empty() { &range.current } else { &range.closing };
+            oldest.iter().all(|generation| generation.parents.is_empty() && generation.has_voter(context.me))
+        } else {
+            fill(former, range)
+        };
+        rows.filled_half =
+            group.halves().iter().find(|half| fill(former, &range.half(half))).map(|half| half.id);
+        for (old, _) in former {
+            rows.damaged |= old.rows.damaged;
+            self.backlog.inherit(&old.backlog);
+        }
+    }
+}
+
+/// Whether rows that were kept through the `known` generations, up to these floors, have the effects
+/// of every generation that the range has retired.
+pub(super) fn has_history<'a>(
+    range: &Range,
+    known: impl Iterator<Item = &'a Generation> + Clone,
+    reached: &Floors,
+) -> bool {
+    let is_known = |id| known.clone().any(|generation| generation.id == id);
+    let oldest = if range.closing.is_empty() { &range.current } else { &range.closing };
+    let follows_on = |open: &Generation| {
+        is_known(open.id) || !open.parents.is_empty() && open.parents.iter().all(|&parent| is_known(parent))
+    };
+    let retired = |old: &&Generation| old.span.overlaps(&range.span) && range.generation(old.id).is_none();
+    oldest.iter().all(follows_on) && known.clone().filter(retired).all(|old| reached.of(old.id).is_complete())
+}
+
+/// Whether these replicas, between them, leave a replica of the range filled.
+fn fill(former: &[(&CatchUp, Holdings)], range: &Range) -> bool {
+    let former = || former.iter().filter(|(_, held)| held.group.range.span.overlaps(&range.span));
+    let mut reached = Floors::default();
+    former().for_each(|(_, held)| reached.join(held.floors.reached()));
+    former().all(|(old, _)| old.rows.filled)
+        && has_history(range, former().flat_map(|(_, held)| held.group.range.generations()), &reached)
+}

@@ -1,0 +1,114 @@
+//! Taking a range's move, split or merge the next step.
+//!
+//! A move has no driver. The newcomer says when it is filled, every holder fences a closing
+//! generation, and any holder that sees it settled says so. Each is a change to the map that can be
+//! made only once, so it does not matter who is first, or who dies.
+
+use super::catch_up::{CatchUp, Holdings};
+use super::group::Group;
+use crate::Instant;
+use crate::attempt::ShareId;
+use crate::context::{Context, Errand};
+use crate::floor::Floors;
+use crate::map::{Cause, Change, Move, Nodes, Step};
+use crate::report::Obstacle;
+
+/// This replica's part in the range's present step.
+pub(super) struct Stepper {
+    /// When it learned of the step.
+    stepped_at: Instant,
+    /// Since when the next step has been due.
+    due_since: Option<Instant>,
+    proposed_at: Option<Instant>,
+}
+
+impl Stepper {
+    pub fn new(now: Instant) -> Self {
+        Self { stepped_at: now, due_since: None, proposed_at: None }
+    }
+
+    /// The new map has had time to spread, so the closing generations are to be fenced whole.
+    pub fn is_grace_over(&self, context: &Context, group: &Group) -> bool {
+        !group.range.closing.is_empty() && context.now() - self.stepped_at >= context.timing.grace
+    }
+
+    /// `is_ready` says whether this replica, if it is the newcomer, could begin to vote.
+    pub fn next_change(
+        &self,
+        context: &mut Context,
+        Holdings { group, floors, .. }: Holdings,
+        catch_up: &CatchUp,
+        is_ready: impl FnOnce(&Context) -> bool,
+    ) -> Option<Change> {
+        let (range, current) = (&group.range, group.range.current[0].id);
+        match (range.step(), &range.movement) {
+            (None, _) => {
+                let is_replaceable = catch_up.failure().is_some() && context.map.settings().autopilot.repair;
+                is_replaceable.then_some(Change::Relieve(current, context.me))
+            }
+            (Some(Step::Copying), &Some(Move { to, since, .. })) => match (to?, catch_up.failure()) {
+                (to, _) if to != context.me => {
+                    context.suspect(to);
+                    let absence = context.absence(to).min(context.now() - self.stepped_at);
+                    let is_gone = absence >= context.timing.newcomer || !context.map.is_present(to);
+                    is_gone.then_some(Change::TurnBack(range.id, since, Cause::Silent))
+                }
+                (_, Some(cause)) => Some(Change::TurnBack(range.id, since, cause)),
+                (_, None) => is_ready(context).then_some(Change::Filled(range.id, since)),
+            },
+            _ => {
+                // R10: a quorum of the generation that stays has forgotten the closing ones whole. So each of
+                // their attempts is invalid, or applied there and in all its other ranges (H1, H2).
+                let is_settled =
+                    floors.quorum_reports(group, |report| closing_is_in(group, &report.forgotten));
+                is_settled.then_some(Change::Settled(current))
+            }
+        }
+    }
+
+    /// Asks for the change that is due, if any is, when it is this replica's turn.
+    pub fn propose(&mut self, context: &mut Context, group: &Group, change: Option<Change>) {
+        let Some(change) = change else { return self.due_since = None };
+        // What every holder can see, they ask for one after another.
+        let is_common = matches!(change, Change::Settled(_) | Change::TurnBack(_, _, Cause::Silent));
+        let (now, rank) = (context.now(), if is_common { context.rank(&group.holders) } else { 0 });
+        let due_since = *self.due_since.get_or_insert(now);
+        let rested = self.proposed_at.is_none_or(|at| now - at >= context.timing.quiet * 4);
+        if rested && now - due_since >= context.timing.quiet * 2 * rank {
+            self.proposed_at = Some(now);
+            context.errands.push(Errand::Amend(change));
+        }
+    }
+
+    /// What the step waits for, to tell operators. `shortage` is the room that this replica lacks for its copy.
+    pub fn obstacle(
+        &self,
+        context: &Context,
+        Holdings { group, floors, records }: Holdings,
+        shortage: Option<u64>,
+    ) -> Option<Obstacle> {
+        let (range, step) = (&group.range, group.range.step()?);
+        let silent = |nodes: Nodes| nodes.into_iter().filter(|&node| context.is_quiet(node)).collect();
+        let closing = |id: &ShareId| range.closing.iter().any(|closing| closing.id == id.generation);
+        Some(if self.due_since.is_some() {
+            Obstacle::Map
+        } else if let Some(short) =
+            range.generations().find(|open| !open.quorum(|node| !context.is_quiet(node)))
+        {
+            Obstacle::Quorum(short.id, silent(short.voters()))
+        } else if let Some(newcomer) = range.newcomer().filter(|_| step == Step::Copying) {
+            shortage.map_or(Obstacle::Copy(newcomer), |bytes| Obstacle::Room(context.me, bytes))
+        } else if let Some(id) =
+            records.unfinished().filter(closing).find(|&id| records[id].route().is_some())
+        {
+            Obstacle::Attempt(id.attempt)
+        } else {
+            let short = floors.reports().filter(|(_, report)| !closing_is_in(group, &report.reached));
+            Obstacle::Replicas(short.map(|(node, _)| node).collect())
+        })
+    }
+}
+
+fn closing_is_in(group: &Group, floors: &Floors) -> bool {
+    group.range.closing.iter().all(|closing| floors.of(closing.id).is_complete())
+}

@@ -1,0 +1,218 @@
+//! Chasing what an attempt has waited for too long.
+//!
+//! In a healthy cluster every message is sent once and nothing here ever runs. All of it is safe at
+//! any time, so the only question is how soon: at once when a peer has gone quiet, and slowly when
+//! it is merely busy, since asking again would make it busier.
+
+mod answer;
+mod stuck;
+
+use std::ops::Bound;
+use std::time::Duration;
+
+pub(super) use self::answer::answer;
+pub(super) use self::stuck::stuck;
+use super::acceptor::Acceptor;
+use super::executor::Executor;
+use super::group::Group;
+use super::records::{Record, Records, Work};
+use crate::attempt::{Ballot, ShareId};
+use crate::context::{Context, Errand};
+use crate::message::{Message, ToShare};
+use crate::{GenerationId, Instant, NodeId, Timestamp};
+
+/// In one tick of one replica.
+const RETRIES_MAX: usize = 1024;
+const LOOKS_MAX: usize = 4096;
+/// A queue that is longer is worth taking an attempt from a slow proposer for.
+const HELD_UP_MIN: usize = 8;
+
+#[derive(Default)]
+pub(super) struct Chaser {
+    /// Where the next tick goes on looking for attempts that are due.
+    resume_at: Option<ShareId>,
+    /// At the last tick, the replica had yet to apply something that another had.
+    lagging: bool,
+}
+
+/// What the chaser goes by, beside the records. It changes none of it.
+#[derive(Clone, Copy)]
+pub(super) struct Evidence<'a> {
+    pub group: &'a Group,
+    pub acceptor: &'a Acceptor,
+    pub executor: &'a Executor,
+    /// The replica was told nothing of what began before this.
+    pub filled_at: Instant,
+}
+
+impl Chaser {
+    pub fn is_lagging(&self) -> bool {
+        self.lagging
+    }
+
+    /// The replica must be current.
+    pub fn chase(&mut self, context: &mut Context, records: &mut Records, evidence: Evidence) {
+        let now = context.now();
+        self.lagging = false;
+        for id in self.due(records, now) {
+            let pause = self.chase_one(context, evidence, id, &records[id]);
+            if let Some(work) = records.work_mut(id) {
+                work.retry_at = now + pause.min(context.timing.straggler * 4).max(context.timing.quiet / 4);
+            }
+            records.finish_if_secure(context, id);
+        }
+    }
+
+    fn due(&mut self, records: &Records, now: Instant) -> Vec<ShareId> {
+        let from = self.resume_at.map_or(Bound::Unbounded, Bound::Included);
+        let mut ids = records.unfinished_in((from, Bound::Unbounded));
+        let is_due = |&id: &ShareId| {
+            let record = &records[id];
+            record.route().is_some() && record.work().is_some_and(|work| work.retry_at <= now)
+        };
+        let due = ids.by_ref().take(LOOKS_MAX).filter(is_due).take(RETRIES_MAX).collect();
+        self.resume_at = ids.next();
+        due
+    }
+
+    /// Returns how long to leave the attempt alone.
+    fn chase_one(
+        &mut self,
+        context: &mut Context,
+        evidence: Evidence,
+        id: ShareId,
+        record: &Record,
+    ) -> Duration {
+        let (Some(route), Some(work)) = (record.route(), record.work()) else { return Duration::ZERO };
+        let (group, age) = (evidence.group, context.now() - work.since);
+        let (proposer, lost) = proposer(context, id, record);
+        let lost =
+            lost || record.decision.is_none() && evidence.is_held_up_by(context, proposer.node, id, work);
+        // Where no letter was lost and nobody died, what is awaited is on its way.
+        // A newcomer, though, was told nothing of what came before it.
+        let inherited = work.since <= evidence.filled_at;
+        let disturbed = inherited || context.is_disturbed_since(work.since);
+        let overdue = lost || disturbed || age >= context.timing.straggler / 2;
+        let mut asked = Vec::new();
+        match record.committed_at() {
+            Some(_) if record.applied().is_some() => {
+                asked.extend(
+                    work.siblings
+                        .insecure(context, id, route)
+                        .filter(|_| inherited || age >= context.timing.fence),
+                );
+            }
+            None if proposer.round > 0 && proposer.node == context.me && !lost
+                || may_recover(context, group, work, proposer, lost) =>
+            {
+                if !group
+                    .holders
+                    .iter()
+                    .all(|&node| context.is_quiet(node) || may_retry(context, group, node))
+                {
+                    return Duration::ZERO;
+                }
+                let share = record.share().expect("an unapplied attempt has its route from its body");
+                context.errands.push(Errand::Recover(share.clone(), record.votes.promised()));
+                return (age / 2).min(context.timing.straggler).max(context.timing.quiet);
+            }
+            None => asked.push(id.generation),
+            Some(at) if lacks_certificate(group, id, at, work) => asked.push(id.generation),
+            // An earlier attempt that it waits for is chased in its own right. But lost parts are
+            // asked for now, or a long queue would move up by one attempt a round trip.
+            Some(_) => {
+                self.lagging |= work.ruling.is_some();
+                if work.ruling.is_some() || !(work.execution.part().is_some() || disturbed && route.len() > 1)
+                {
+                    return age;
+                }
+                // The hub owes the ruling, even once it has given its part.
+                let missing =
+                    |other: &GenerationId| route.hub() == Some(*other) || !work.siblings.has_part(*other);
+                asked.extend(route.partners(id.generation).filter(missing).chain([id.generation]));
+            }
+        }
+        for generation in asked {
+            let holders = context.map.generation(generation).map(|(range, _)| range.holders());
+            for node in holders.into_iter().flatten() {
+                context.suspect(node);
+                if !overdue || context.is_quiet(node) || (node, generation) == (context.me, id.generation) {
+                    continue;
+                }
+                if !may_retry(context, group, node) {
+                    return Duration::ZERO;
+                }
+                let there = id.sibling(generation);
+                if let Some(decision) = record.decision {
+                    context.send(node, Message::Share(there, ToShare::Decide(decision)));
+                }
+                context.send(node, Message::Share(there, ToShare::Ask { asker: id.generation, body: false }));
+            }
+        }
+        if overdue && record.decision.is_some() { age } else { (age / 4).min(context.timing.straggler) }
+    }
+}
+
+/// The coordinator has probably died, so its attempts need not wait to be found overdue.
+/// Returns whether it has any here.
+pub(super) fn hasten_orphans(records: &mut Records, coordinator: NodeId, now: Instant) -> bool {
+    let mut found = false;
+    records.for_each_work(|id, work| {
+        if id.attempt.coordinator == coordinator {
+            (work.retry_at, found) = (now, true);
+        }
+    });
+    found
+}
+
+impl Evidence<'_> {
+    /// Whether a proposer that is alive, but far slower to answer than a quorum, holds up a queue or a move.
+    /// Where all are slow, or nobody waits, taking over would only add to the load.
+    fn is_held_up_by(&self, context: &Context, proposer: NodeId, id: ShareId, work: &Work) -> bool {
+        let delay = context.delay(proposer);
+        let holds_up_a_move = || self.acceptor.fence(id.generation).bound == Timestamp::MAX;
+        let holds_up_a_queue =
+            || self.executor.outlook(&work.execution).cells().any(|(slot, _)| slot.queue.len() > HELD_UP_MIN);
+        delay >= context.timing.quiet / 2
+            && (holds_up_a_move() || holds_up_a_queue())
+            && self.group.quorum(|node| context.delay(node) * 4 < delay)
+    }
+}
+
+/// Whether a committed attempt is still waiting to hear that a quorum has witnessed its timestamp.
+fn lacks_certificate(group: &Group, id: ShareId, at: Timestamp, work: &Work) -> bool {
+    !work.execution.is_ready() && !work.witnesses.certify(group.generation(id.generation), at)
+}
+
+/// The system range is never kept waiting, since moves that would end the trouble depend on it.
+fn may_retry(context: &mut Context, group: &Group, node: NodeId) -> bool {
+    group.range.is_system() || context.may_nudge(node)
+}
+
+/// Whether the attempt's proposer has had its time, and it is this replica's turn.
+fn may_recover(
+    context: &mut Context,
+    group: &Group,
+    work: &Work,
+    Ballot { round, node, .. }: Ballot,
+    lost: bool,
+) -> bool {
+    let patience = if lost {
+        context.timing.quiet * round
+    } else {
+        context.timing.straggler * (1 + round) + context.round_trip(node) * 4
+    };
+    let waited = (context.now() - work.ballot_since).checked_sub(patience.min(context.timing.request));
+    // A node that cannot hear would only keep outbidding those that can.
+    waited.is_some_and(|waited| waited >= context.timing.quiet * context.rank(&group.holders))
+        && group.quorum(|node| !context.is_quiet(node) && !context.has_piled_up(node))
+}
+
+/// Who was last working on the attempt, and whether that node seems lost.
+fn proposer(context: &mut Context, id: ShareId, record: &Record) -> (Ballot, bool) {
+    let coordinator = Ballot { node: id.attempt.coordinator, boot: id.attempt.boot, ..Ballot::default() };
+    let promised = record.votes.promised();
+    let ballot = if promised.round == 0 { coordinator } else { promised };
+    context.suspect(ballot.node);
+    (ballot, context.is_quiet(ballot.node) || context.has_restarted(ballot.node, ballot.boot))
+}

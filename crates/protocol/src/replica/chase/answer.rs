@@ -1,0 +1,41 @@
+//! Answering a replica that chases an attempt.
+
+use crate::attempt::ShareId;
+use crate::context::Context;
+use crate::link::Haste;
+use crate::message::{Message, ToShare};
+use crate::replica::records::Record;
+use crate::{GenerationId, NodeId};
+
+/// Says again whatever is known here of the attempt, to the holder of its share in generation `asker`.
+pub(in crate::replica) fn answer(
+    context: &mut Context,
+    from: NodeId,
+    id: ShareId,
+    record: &Record,
+    asker: GenerationId,
+    body: bool,
+) {
+    let to = |message| Message::Share(id.sibling(asker), message);
+    if let Some(share) = record.share().filter(|_| body) {
+        context.send(from, to(ToShare::Body(share.clone())));
+    }
+    if let Some(decision) = record.decision {
+        context.send(from, to(ToShare::Decide(decision)));
+    }
+    if let Some(applied) = record.applied() {
+        let (at, ruling) = (applied.at, applied.ruling);
+        context.send_when_synced(
+            Haste::Now,
+            from,
+            to(ToShare::Applied { generation: id.generation, at, ruling }),
+        );
+        if record.work().is_none() && applied.route.hub() == Some(id.generation) && asker != id.generation {
+            context.send(from, to(ToShare::Secure(id.generation)));
+        }
+    } else if let Some(part) = record.work().and_then(|work| work.execution.part())
+        && asker != id.generation
+    {
+        context.send(from, to(ToShare::Part(id.generation, part.clone())));
+    }
+}

@@ -1,0 +1,152 @@
+//! Running committed attempts, on every replica, in the order of their timestamps.
+//!
+//! - `slots` has the cells that are in use, and `queue` the attempts that wait for each;
+//! - `lineup` puts attempts into those queues and takes them out;
+//! - `run` takes an attempt from the front of its queues to the journal;
+//! - `results` sends the coordinator what it found, and has the store read its scans;
+//! - `reads` answers reads of one cell without consensus.
+//!
+//! This part alone knows how slots are stored and found.
+
+mod lineup;
+mod queue;
+mod reads;
+mod results;
+mod run;
+mod slots;
+
+use self::slots::{Footprint, Slots};
+pub(crate) use self::{lineup::Outlook, queue::Queue, results::Scanning};
+use super::group::Group;
+use super::records::{Record, Records};
+use crate::admission::Latecomers;
+use crate::attempt::{Part, ShareId};
+use crate::context::Context;
+use crate::disk::{ReadId, StoreEdit};
+use crate::evaluate::{Evaluation, Findings};
+use crate::journal::Fact;
+use crate::{CopyId, Position, RangeId, Row, SlotId, Span, Timestamp, Version};
+
+#[derive(Default)]
+pub(super) struct Executor {
+    slots: Slots,
+    scans: lineup::Scans,
+    latecomers: Latecomers,
+    /// The attempts that may be able to go further.
+    runnable: Vec<ShareId>,
+    scans_awaiting_store: Vec<ShareId>,
+    reads: Vec<reads::Read>,
+    /// The last batch of the journal that changed this range's rows.
+    last_edit: Position,
+    /// The store must have come this far before the slots and the store together are whole.
+    readable_at: Position,
+}
+
+/// How far one attempt has come.
+#[derive(Default)]
+pub(super) struct Execution {
+    /// Where it stands in the queues of its footprint, while it does.
+    place: Option<Version>,
+    footprint: Footprint,
+    stage: Stage,
+    /// The coordinator has its results from another replica.
+    answered: bool,
+}
+
+#[derive(Default)]
+#[expect(clippy::large_enum_variant, reason = "every attempt comes to be evaluated")]
+enum Stage {
+    #[default]
+    Waiting,
+    /// Everything ordered before it is applied. It waits for its rows.
+    Ready,
+    /// With the findings that wait for the ruling.
+    Evaluated(Evaluation, Option<Box<Findings>>),
+}
+
+impl Execution {
+    pub fn is_queued(&self) -> bool {
+        self.place.is_some()
+    }
+
+    /// It is certified, and everything that is ordered before it is applied.
+    pub fn is_ready(&self) -> bool {
+        !matches!(self.stage, Stage::Waiting)
+    }
+
+    /// `None` until it is evaluated.
+    pub fn part(&self) -> Option<&Part> {
+        if let Stage::Evaluated(evaluation, _) = &self.stage { Some(&evaluation.part) } else { None }
+    }
+
+    pub fn writes(&self) -> bool {
+        self.footprint.touches.iter().any(|touch| touch.writes)
+    }
+}
+
+/// What the acceptor has witnessed for each cell, which is kept in the cell's slot.
+impl Executor {
+    pub fn witness(&mut self, execution: &Execution, at: Timestamp) {
+        execution.footprint.touches.iter().for_each(|touch| self.slots.witness(touch, at));
+    }
+
+    /// The highest timestamp witnessed for anything that may conflict with the attempt on one of its cells.
+    pub fn conflicting(&self, execution: &Execution) -> Timestamp {
+        execution
+            .footprint
+            .touches
+            .iter()
+            .map(|touch| self.slots.conflicting(touch))
+            .max()
+            .unwrap_or_default()
+    }
+}
+
+/// The rows.
+impl Executor {
+    pub fn last_edit(&self) -> Position {
+        self.last_edit
+    }
+
+    pub fn is_readable(&self, context: &Context) -> bool {
+        self.readable_at <= context.journal.stored()
+    }
+
+    /// Has the attempt's rows read while it is being decided.
+    pub fn prefetch(&mut self, context: &mut Context, group: &Group, record: &Record) {
+        if let Some(work) = record.work().filter(|_| self.is_readable(context)) {
+            self.slots.load_share(context, group.range.id, &work.execution.footprint, false);
+        }
+    }
+
+    pub fn on_loaded(&mut self, read: ReadId, slot: SlotId, loaded: Option<Option<Row>>) {
+        if let Some(awaited) = self.slots.on_loaded(read, slot, loaded) {
+            self.runnable.extend(awaited.queue.front());
+        }
+    }
+
+    /// Lets go of the slots that were kept only for writes which the store now has.
+    pub fn release_stored(&mut self, context: &Context) {
+        self.slots.on_stored(context.journal.stored());
+    }
+
+    /// Replaces the rows of the span by a sealed copy. Whatever is unapplied must then [`restart`](Self::restart).
+    pub fn install(&mut self, context: &mut Context, range: RangeId, copy: CopyId, span: Span) {
+        self.last_edit = context.write(Fact::Installed(range, copy, span.clone()));
+        self.readable_at = self.last_edit;
+        context.journal.edit(StoreEdit::Install(copy, span));
+    }
+
+    /// Starts every attempt afresh, because the rows were replaced.
+    pub fn restart(&mut self, records: &mut Records) {
+        self.slots.void();
+        records.for_each_work(|_, work| work.execution.stage = Stage::Waiting);
+        self.runnable = records.unfinished().collect();
+    }
+
+    /// A successor has none of the former slots, so it reads only once the store has all their writes.
+    pub fn inherit(&mut self, former: &Executor) {
+        self.last_edit = self.last_edit.max(former.last_edit);
+        self.readable_at = self.last_edit;
+    }
+}

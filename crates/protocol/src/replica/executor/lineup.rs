@@ -1,0 +1,153 @@
+//! Lining attempts up in the queues of their cells, and finding what holds one up.
+//!
+//! Scans stand in no queue, and are compared with all of them.
+
+use std::sync::Arc;
+
+use super::queue::Waiter;
+use super::slots::{Footprint, Slot, Slots, Touch};
+use super::{Execution, Executor};
+use crate::attempt::{Effect, Share, ShareId};
+use crate::context::Context;
+use crate::key::Spans;
+use crate::replica::records::{Record, Records};
+use crate::{Key, Timing, Version};
+
+/// The attempts with scans that have yet to be applied.
+pub(super) type Scans = Vec<(Waiter, Spans)>;
+
+impl Executor {
+    /// Takes in the body of an attempt that has a record, and lines it up for its cells.
+    pub fn learn_body(&mut self, context: &mut Context, records: &mut Records, share: Arc<Share>) {
+        let id = share.id;
+        if records.keep_body(context, share) {
+            self.enqueue(id, &mut records[id]);
+        }
+    }
+
+    /// Lines up afresh whatever is unapplied, after a replay or a change of shape.
+    pub fn line_up(&mut self, records: &mut Records) {
+        (self.slots, self.scans) = Default::default();
+        for id in records.unfinished().collect::<Vec<_>>() {
+            self.enqueue(id, &mut records[id]);
+        }
+        self.restart(records);
+    }
+
+    fn enqueue(&mut self, id: ShareId, record: &mut Record) {
+        if let Some((share, work)) = record.pending_mut() {
+            work.execution.footprint = self.slots.pin_share(share);
+            work.execution.place = None;
+            self.requeue(id, record);
+        }
+    }
+
+    /// Puts an attempt that is lined up where its decision, or the lack of one, says.
+    pub fn requeue(&mut self, id: ShareId, record: &mut Record) {
+        let place = Version { at: record.committed_at().unwrap_or(id.attempt.time), attempt: id.attempt };
+        self.runnable.extend(record.decision.map(|_| id));
+        let Some((_, work)) = record.pending_mut() else { return };
+        let execution = &mut work.execution;
+        if execution.place == Some(place) {
+            return;
+        }
+        self.leave_queues(id, execution);
+        execution.place = Some(place);
+        let waiter = |writes| Waiter { place, generation: id.generation, writes };
+        for touch in &execution.footprint.touches {
+            self.slots[touch.slot].queue.insert(waiter(touch.writes));
+        }
+        if !execution.footprint.spans.is_empty() {
+            self.scans.push((waiter(false), execution.footprint.spans.clone()));
+        }
+    }
+
+    /// Finishes an attempt that will never be applied here.
+    pub fn discard(&mut self, records: &mut Records, id: ShareId) {
+        self.dequeue(id, &mut records[id]);
+        records.finish(id);
+    }
+
+    /// Notes that the attempt's writes are in the rows, or on their way there.
+    pub fn mark_applied(&mut self, context: &mut Context, records: &mut Records, effect: Effect) {
+        self.dequeue(effect.id, &mut records[effect.id]);
+        records.mark_applied(context, effect);
+    }
+
+    /// Takes an attempt out of its queues for good.
+    fn dequeue(&mut self, id: ShareId, record: &mut Record) {
+        self.latecomers.remove(id);
+        if let Some(work) = record.work_mut() {
+            self.leave_queues(id, &mut work.execution);
+            work.execution.footprint.touches.drain(..).for_each(|touch| self.slots.unpin(touch.slot));
+        }
+    }
+
+    fn leave_queues(&mut self, id: ShareId, execution: &mut Execution) {
+        let Some(place) = execution.place.take() else { return };
+        let Footprint { touches, spans, .. } = &execution.footprint;
+        for touch in touches {
+            self.slots[touch.slot].queue.remove(place, &mut self.runnable);
+        }
+        if self.scans.is_empty() {
+            return;
+        }
+        self.scans.retain(|(waiter, _)| waiter.id() != id);
+        let writes_in = |span| touches.iter().any(|touch| touch.writes && self.slots[touch.slot].is_in(span));
+        let freed = self.scans.iter().filter(|(waiter, span)| waiter.place > place && writes_in(span));
+        self.runnable.extend(freed.map(|(waiter, _)| waiter.id()));
+        let firsts = self.slots.within(spans).filter_map(|slot| slot.queue.first());
+        self.runnable.extend(firsts.filter(|first| first.writes && first.place > place).map(Waiter::id));
+    }
+
+    /// Lets an attempt that is lined up have a vote, or names the key at which it would wait too long.
+    pub fn admit(&mut self, id: ShareId, execution: &Execution, timing: &Timing) -> Result<(), Key> {
+        let outlook = Outlook { slots: &self.slots, scans: &self.scans, footprint: &execution.footprint };
+        self.latecomers.admit(id, outlook, timing)
+    }
+
+    pub fn outlook<'a>(&'a self, execution: &'a Execution) -> Outlook<'a> {
+        Outlook { slots: &self.slots, scans: &self.scans, footprint: &execution.footprint }
+    }
+
+    /// An attempt that conflicts with this one and stands ahead of it.
+    pub fn blocker(&self, execution: &Execution) -> Option<ShareId> {
+        let (place, outlook) = (execution.place?, self.outlook(execution));
+        let on_cell = |(slot, writes): (&Slot, bool)| {
+            slot.queue.ahead(place, writes).or_else(|| writes.then(|| outlook.scan_ahead(slot, place))?)
+        };
+        (outlook.cells().find_map(on_cell))
+            .or_else(|| outlook.scanned_cells().find_map(|slot| slot.queue.ahead(place, false)))
+    }
+}
+
+/// A look at whatever one attempt may have to wait for.
+#[derive(Clone, Copy)]
+pub(crate) struct Outlook<'a> {
+    slots: &'a Slots,
+    scans: &'a Scans,
+    footprint: &'a Footprint,
+}
+
+impl<'a> Outlook<'a> {
+    /// Each with whether the attempt writes it.
+    pub fn cells(self) -> impl Iterator<Item = (&'a Slot, bool)> {
+        self.footprint.touches.iter().map(|&Touch { slot, writes, .. }| (&self.slots[slot], writes))
+    }
+
+    /// Those within its scans that have a queue.
+    pub fn scanned_cells(self) -> impl Iterator<Item = &'a Slot> {
+        self.slots.within(&self.footprint.spans)
+    }
+
+    /// How many attempts with scans are lined up in the whole range.
+    pub fn scans(self) -> usize {
+        self.scans.len()
+    }
+
+    /// A scan that a writer of the cell would wait for at this place.
+    pub fn scan_ahead(self, slot: &Slot, place: Version) -> Option<ShareId> {
+        let mut scans = self.scans.iter().filter(|(waiter, _)| waiter.place < place);
+        scans.find(|(_, span)| slot.is_in(span)).map(|(waiter, _)| waiter.id())
+    }
+}

@@ -1,0 +1,90 @@
+//! Sending the coordinator what a share found.
+//!
+//! Small results leave with the part. Scans and large values wait for the ruling, so a transaction
+//! that fails, as one that asks for too much does, reads no span and sends no rows. No part or write
+//! depends on what a scan finds, so the attempt is applied while the store is still reading.
+
+use super::Executor;
+use super::slots::Slots;
+use crate::attempt::{Part, Share, ShareId};
+use crate::context::{Context, Reading};
+use crate::disk::{Page, ReadId, ReadWork, ScanBudget};
+use crate::evaluate::{Findings, Results};
+use crate::key::Spans;
+use crate::map::Range;
+use crate::message::Message;
+use crate::replica::records::Records;
+use crate::{ANSWER_BYTES_MAX, OperationResult, RangeId, SCANNED_ENTRIES_MAX};
+
+/// Any one range may have to fill the whole answer. Beyond this many, they divide as many answers.
+const FULL_PAGES_MAX: usize = 16;
+
+/// Whether the coordinator counts on this replica for the share's results.
+pub(super) fn are_awaited(context: &Context, range: &Range, share: &Share) -> bool {
+    let votes = || range.generation(share.id.generation).is_some_and(|ours| ours.has_voter(context.me));
+    share.id.attempt.coordinator == context.me || !share.local && votes()
+}
+
+/// Whether as much from every range would still fit one answer.
+pub(super) fn are_small(share: &Share, part: &Part, findings: &Findings) -> bool {
+    findings.scans.is_empty() && part.answer_bytes() * share.route.len() <= ANSWER_BYTES_MAX
+}
+
+pub(super) fn send(context: &mut Context, id: ShareId, part: Part, results: Results) {
+    context.send(id.attempt.coordinator, Message::Evaluated(id, part, results));
+}
+
+/// Sends the findings, or has the store complete them. `None` if the store is not ready for that.
+pub(super) fn complete(
+    context: &mut Context,
+    (range, slots, spans): (RangeId, &Slots, &Spans),
+    share: &Share,
+    part: &Part,
+    findings: &mut Findings,
+) -> Option<()> {
+    let Some((_, first)) = findings.scans.first_mut() else {
+        send(context, share.id, part.clone(), std::mem::take(&mut findings.results));
+        return Some(());
+    };
+    let unstored = context.snapshots.has_room().then(|| slots.unstored(context, spans))??;
+    first.unstored.splice(..0, unstored);
+    let Findings { results, scans } = std::mem::take(findings);
+    let (operations, scans) = scans.into_iter().unzip();
+    let scanning = Scanning { id: share.id, part: part.clone(), results, operations };
+    let read = context.begin_read(range, Reading::Scan(Box::new(scanning)));
+    let bytes = ANSWER_BYTES_MAX * FULL_PAGES_MAX / share.route.len().max(FULL_PAGES_MAX);
+    context.snapshots.open(share.id, read);
+    context.output.reads.push(ReadWork::Scan(read, scans, ScanBudget { rows: SCANNED_ENTRIES_MAX, bytes }));
+    Some(())
+}
+
+impl Executor {
+    /// A client is paced by the fastest replica, so its scans would pile up on one that is much slower.
+    pub fn on_scanned_elsewhere(context: &mut Context, records: &mut Records, id: ShareId) {
+        if let Some(scan) = context.snapshots.scan_of(id) {
+            context.snapshots.close(scan);
+            context.output.reads.push(ReadWork::Withdraw(scan));
+        } else if let Some(work) = records.work_mut(id) {
+            work.execution.answered = true;
+        }
+    }
+}
+
+/// Results that lack only their pages. They need nothing more of the replica, which may be gone by then.
+pub(crate) struct Scanning {
+    id: ShareId,
+    part: Part,
+    results: Results,
+    operations: Vec<u16>,
+}
+
+impl Scanning {
+    pub fn finish(mut self, context: &mut Context, read: ReadId, pages: Vec<Page>) {
+        if context.snapshots.close(read).is_none() {
+            return;
+        }
+        let result = |Page { rows, next }| OperationResult { entries: rows, more: next.is_some() };
+        self.results.extend(self.operations.into_iter().zip(pages.into_iter().map(result)));
+        send(context, self.id, self.part, self.results);
+    }
+}

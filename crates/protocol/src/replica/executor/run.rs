@@ -1,0 +1,244 @@
+//! Taking an attempt from the front of its queues to the journal.
+//!
+//! An attempt is *ready* when it is certified and first in all its queues. The replica then
+//! evaluates its share and sends the part to the other ranges. It applies once it has theirs, and
+//! not before, even if it could guess them: an attempt that is released on one key while it still
+//! waits on another would let a chain of transactions run against real time (R6).
+
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+
+use super::slots::{Footprint, Slots};
+use super::{Executor, Stage, results};
+use crate::attempt::{Effect, Route, Ruling, Share, ShareId};
+use crate::context::{Context, Errand};
+use crate::disk::StoreEdit;
+use crate::evaluate::{self, Evaluation, Findings, Inputs};
+use crate::journal::Fact;
+use crate::link::Haste;
+use crate::message::{Message, ToShare};
+use crate::replica::catch_up::OutgoingCopies;
+use crate::replica::group::Group;
+use crate::replica::records::{Record, Records, Work, sibling_holders};
+use crate::report::Event;
+use crate::{Cell, Row, SlotId, Timestamp, Verdict, amend};
+
+/// The slots of an effect's cells.
+type Written = SmallVec<[SlotId; 6]>;
+
+impl Executor {
+    /// The attempt may be able to go further.
+    pub fn wake(&mut self, id: ShareId) {
+        self.runnable.push(id);
+    }
+
+    /// Takes every attempt as far as it can go, if the replica is current.
+    pub fn execute(
+        &mut self,
+        context: &mut Context,
+        group: &Group,
+        records: &mut Records,
+        copies: &mut OutgoingCopies,
+        is_current: bool,
+    ) {
+        if is_current && self.is_readable(context) {
+            self.runnable.append(&mut self.scans_awaiting_store);
+            while let Some(id) = self.runnable.pop() {
+                let Some(record) = records.get_mut(id) else { continue };
+                let Some((effect, slots)) = self.run(context, group, id, record) else { continue };
+                let (route, at, ruling) = (effect.route.clone(), effect.at, effect.ruling);
+                self.apply(context, group, records, copies, effect, &slots);
+                report_applied(context, group, id, &route, at, ruling);
+            }
+        } else if self.runnable.len() > 2 * records.unfinished().len() {
+            self.runnable = records.unfinished().collect();
+        }
+        if !self.scans_awaiting_store.is_empty() || !self.is_readable(context) {
+            context.journal.hurry();
+            context.awaiting_store.push(group.range.id);
+        }
+    }
+
+    /// Returns what to apply, if the attempt gets that far.
+    fn run(
+        &mut self,
+        context: &mut Context,
+        group: &Group,
+        id: ShareId,
+        record: &mut Record,
+    ) -> Option<(Effect, Written)> {
+        let at = record.committed_at()?;
+        let (share, work) = record.pending_mut().filter(|(_, work)| work.execution.is_queued())?;
+        // Once ready, always ready: whatever turns up ahead of it now will be ordered after it.
+        if !work.execution.is_ready() {
+            if !work.witnesses.certify(group.generation(id.generation), at)
+                || self.blocker(&work.execution).is_some()
+            {
+                return None;
+            }
+            work.execution.stage = Stage::Ready;
+        }
+        self.evaluate(context, group, share, work)?;
+        self.conclude(context, group, share, work)
+    }
+
+    /// Has the rows of a ready attempt read, and once they are all there, evaluates it.
+    fn evaluate(
+        &mut self,
+        context: &mut Context,
+        group: &Group,
+        share: &Share,
+        work: &mut Work,
+    ) -> Option<()> {
+        let (id, execution) = (share.id, &mut work.execution);
+        let Stage::Ready = execution.stage else { return Some(()) };
+        if !self.slots.load_share(context, group.range.id, &execution.footprint, true) {
+            return None;
+        }
+        let votes = group.range.generation(id.generation)?.has_voter(context.me);
+        let mut findings = results::are_awaited(context, &group.range, share).then(Findings::default);
+        let inputs = Pinned(&self.slots, &execution.footprint);
+        let evaluation = Evaluation::new(share, execution.place?, &inputs, findings.as_mut());
+        if let Some(small) = findings.take_if(|found| results::are_small(share, &evaluation.part, found)) {
+            results::send(context, id, evaluation.part.clone(), small.results);
+        }
+        if share.route.len() > 1 && votes && share.route.hub() != Some(id.generation) {
+            for (node, sibling) in sibling_holders(context, id, &share.route) {
+                let part = ToShare::Part(id.generation, evaluation.part.clone());
+                context.send(node, Message::Share(sibling, part));
+            }
+        }
+        execution.stage = Stage::Evaluated(evaluation, findings.map(Box::new));
+        Some(())
+    }
+
+    /// The effect of an evaluated attempt, once every range has had its say.
+    fn conclude(
+        &mut self,
+        context: &mut Context,
+        group: &Group,
+        share: &Share,
+        work: &mut Work,
+    ) -> Option<(Effect, Written)> {
+        let (id, execution) = (share.id, &mut work.execution);
+        let Stage::Evaluated(evaluation, findings) = &mut execution.stage else { return None };
+        let parts = || work.siblings.parts().chain([&evaluation.part]);
+        let ruling = work
+            .ruling
+            .or_else(|| (parts().count() == share.route.len()).then(|| evaluate::rule(parts())))?;
+        let (at, Footprint { touches, uses, spans }) = (execution.place?.at, &execution.footprint);
+        if let (Some(findings), false) = (findings, execution.answered) {
+            let replica = (group.range.id, &self.slots, spans);
+            if ruling != Ok(Verdict::Committed) {
+                results::send(context, id, evaluation.part.clone(), vec![]);
+            } else if results::complete(context, replica, share, &evaluation.part, findings).is_none() {
+                self.scans_awaiting_store.push(id);
+                return None;
+            }
+        }
+
+        let mut updates = std::mem::take(evaluation).into_updates(share, uses, ruling);
+        for touch in touches.iter().filter(|touch| touch.writes) {
+            self.slots[touch.slot].queue.served.add(at, &context.timing);
+        }
+        self.latecomers.count_served(id, at, &context.timing);
+        let slots: Written = updates.iter().map(|(touch, _)| touches[usize::from(*touch)].slot).collect();
+        let cells = slots
+            .iter()
+            .zip(&mut updates[..])
+            .map(|(&slot, (_, value))| (self.slots[slot].cell.clone(), value.take()));
+        Some((Effect { id, route: share.route.clone(), at, ruling, cells: cells.collect() }, slots))
+    }
+
+    /// Applies what another replica has worked out. The attempt must have a record, and be unapplied.
+    pub fn apply_effect(
+        &mut self,
+        context: &mut Context,
+        group: &Group,
+        records: &mut Records,
+        copies: &mut OutgoingCopies,
+        effect: Effect,
+    ) {
+        let slots: Written = effect.cells.iter().map(|(cell, _)| self.slots.pin(cell.clone())).collect();
+        self.apply(context, group, records, copies, effect, &slots);
+        slots.into_iter().for_each(|slot| self.slots.unpin(slot));
+    }
+
+    fn apply(
+        &mut self,
+        context: &mut Context,
+        group: &Group,
+        records: &mut Records,
+        copies: &mut OutgoingCopies,
+        effect: Effect,
+        slots: &[SlotId],
+    ) {
+        context.count(Event::Applied);
+        if group.range.is_system() {
+            context
+                .errands
+                .extend(amend::delta_in(&effect.cells).map(|delta| Errand::Adopt(Arc::new(delta))));
+        }
+        let (id, writes) = (effect.id, effect.writes());
+        let position = context.write(Fact::Applied(effect.clone()));
+        for (&slot, (_, value)) in slots.iter().zip(&*writes.cells) {
+            self.slots.write(
+                slot,
+                value.clone().map(|value| Row { value, version: writes.version }),
+                position,
+            );
+        }
+        self.mark_applied(context, records, effect);
+        records[id].note_journaled(position);
+        if !slots.is_empty() {
+            copies.extend_tails(&writes);
+            self.last_edit = position;
+            context.journal.edit(StoreEdit::Write(writes));
+        }
+    }
+}
+
+/// Tells the attempt's other ranges, once the effect is synced.
+fn report_applied(
+    context: &mut Context,
+    group: &Group,
+    id: ShareId,
+    route: &Route,
+    at: Timestamp,
+    ruling: Ruling,
+) {
+    if route.len() > 1 && group.generation(id.generation).has_voter(context.me) {
+        // The hub's word is what the other ranges go by.
+        let is_hub = route.hub() == Some(id.generation);
+        for (node, sibling) in sibling_holders(context, id, route) {
+            let applied = Message::Share(sibling, ToShare::Applied { generation: id.generation, at, ruling });
+            if is_hub {
+                context.promise(node, applied)
+            } else {
+                context.send_when_synced(Haste::Soon, node, applied)
+            }
+        }
+    }
+}
+
+/// A share's cells as they stand.
+struct Pinned<'a>(&'a Slots, &'a Footprint);
+
+impl Inputs for Pinned<'_> {
+    fn count(&self) -> usize {
+        self.1.touches.len()
+    }
+
+    fn cell(&self, index: u16) -> &Cell {
+        &self.0[self.1.touches[usize::from(index)].slot].cell
+    }
+
+    fn row(&self, index: u16) -> Option<&Row> {
+        self.0[self.1.touches[usize::from(index)].slot].row().expect("what is read is loaded")
+    }
+
+    fn uses(&self) -> &[u16] {
+        &self.1.uses
+    }
+}

@@ -1,0 +1,167 @@
+//! What the holders have said of their floors, and what may be forgotten on their word.
+
+use std::collections::VecDeque;
+
+use super::FloorTracker;
+use crate::context::Context;
+use crate::floor::Floors;
+use crate::map::Range;
+use crate::message::Progress;
+use crate::replica::group::Group;
+use crate::{Instant, NodeId};
+
+pub(super) struct Reports {
+    /// One for each holder, this replica too.
+    holders: Vec<Report>,
+    may_forget: bool,
+    /// Floors that a quorum has reached, and since when they have waited for the rest.
+    ripening: VecDeque<(Instant, Floors)>,
+}
+
+struct Report {
+    node: NodeId,
+    latest: Progress,
+    /// The latest that this replica has reached as well. Only these count towards a quorum, and
+    /// that keeps two replicas from each forgetting something that the other lacks: their quorums
+    /// share a member, and whoever counted its later report has all that the other forgot.
+    matched: Floors,
+    /// The next to be matched. It is not replaced meanwhile, or a slow replica would never get there.
+    awaited: Option<Floors>,
+}
+
+impl Report {
+    fn new(node: NodeId) -> Self {
+        Self { node, latest: Progress::default(), matched: Floors::default(), awaited: None }
+    }
+
+    fn confine(&mut self, range: &Range) {
+        let Progress { reached, forgotten, .. } = &mut self.latest;
+        [reached, forgotten, &mut self.matched]
+            .into_iter()
+            .chain(&mut self.awaited)
+            .for_each(|floors| floors.confine(range));
+    }
+
+    fn match_with(&mut self, reached: &Floors) {
+        if reached.includes(&self.latest.reached) {
+            (self.matched, self.awaited) = (self.latest.reached.clone(), None);
+        } else if let Some(awaited) = self.awaited.take_if(|awaited| reached.includes(awaited)) {
+            (self.matched, self.awaited) = (awaited, Some(self.latest.reached.clone()));
+        }
+    }
+}
+
+impl Reports {
+    pub fn new(group: &Group) -> Self {
+        let holders = group.holders.iter().map(|&node| Report::new(node)).collect();
+        Self { holders, may_forget: false, ripening: VecDeque::new() }
+    }
+
+    fn of_mut(&mut self, node: NodeId) -> Option<&mut Report> {
+        self.holders.iter_mut().find(|report| report.node == node)
+    }
+
+    pub fn follow(&mut self, group: &Group) {
+        let mut former = Self::new(group);
+        std::mem::swap(&mut former.holders, &mut self.holders);
+        for report in &mut self.holders {
+            former.of_mut(report.node).into_iter().for_each(|known| std::mem::swap(known, report));
+            report.confine(&group.range);
+        }
+        self.may_forget = true;
+    }
+
+    pub fn wait_for_stragglers(&self) -> bool {
+        !self.ripening.is_empty()
+    }
+
+    pub fn look_at_the_time(&mut self, context: &Context, group: &Group) {
+        self.may_forget |= self.are_ripe(context, group);
+    }
+
+    /// Whether the stragglers have had their time. A range at rest lets more gather, since a few
+    /// large blocks are quicker to replay than many small ones.
+    fn are_ripe(&self, context: &Context, group: &Group) -> bool {
+        let patience = context.timing.straggler * if group.range.closing.is_empty() { 2 } else { 1 };
+        self.ripening.front().is_some_and(|(since, _)| context.now() - *since >= patience)
+    }
+}
+
+impl FloorTracker {
+    /// The latest of each holder.
+    pub fn reports(&self) -> impl Iterator<Item = (NodeId, &Progress)> {
+        self.reports.holders.iter().map(|report| (report.node, &report.latest))
+    }
+
+    pub fn report_of(&self, node: NodeId) -> Option<&Progress> {
+        self.reports().find_map(|(holder, report)| (holder == node).then_some(report))
+    }
+
+    /// Whether the holders whose reports pass the test are a quorum.
+    pub fn quorum_reports(&self, group: &Group, test: impl Fn(&Progress) -> bool) -> bool {
+        group.quorum(|node| self.report_of(node).is_some_and(&test))
+    }
+
+    /// The holders that are not known to have reached these floors.
+    pub fn stragglers(&self, context: &Context, floors: &Floors) -> impl Iterator<Item = NodeId> {
+        let short = self.reports().filter(|(_, report)| !report.reached.includes(floors));
+        short.map(|(node, _)| node).filter(|&node| context.map.is_present(node))
+    }
+
+    /// Returns what is gone there, if that is news and leaves this replica behind.
+    pub fn on_report(&mut self, group: &Group, from: NodeId, progress: &Progress) -> Option<Floors> {
+        let report = self.reports.of_mut(from)?;
+        report.latest = progress.clone();
+        report.confine(&group.range);
+        report.awaited.get_or_insert_with(|| report.latest.reached.clone());
+        self.reports.may_forget = true;
+
+        let mut gone = progress.gone.clone();
+        gone.confine(&group.range);
+        (!self.reached.includes(&gone) && !self.gone.includes(&gone)).then_some(gone)
+    }
+
+    /// Takes back the node's word that it has reached anything.
+    pub fn discount(&mut self, node: NodeId) {
+        self.reports.of_mut(node).into_iter().for_each(|report| *report = Report::new(node));
+    }
+
+    /// The replica's own floors have risen, so it may now match more reports.
+    pub fn on_raised(&mut self) {
+        self.reports.may_forget = true;
+    }
+
+    /// The floors to forget now, if there are any. A quorum has reached them, and so has this replica.
+    pub fn forgettable(&mut self, context: &Context, group: &Group) -> Option<Floors> {
+        if !std::mem::take(&mut self.reports.may_forget) {
+            return None;
+        }
+        self.reports.holders.iter_mut().for_each(|report| report.match_with(&self.reached));
+        let (now, holders, mut target) = (context.now(), &self.reports.holders, self.forgotten.clone());
+        // A quorum's reports may each lack something that another has, and go on doing so.
+        let heard = holders.iter().filter(|report| !context.is_down(report.node));
+        let ahead = heard.map(|report| &report.matched).filter(|floors| !target.includes(floors));
+        let shared = ahead.cloned().reduce(|one, other| one.meet(&other));
+        for floors in holders.iter().map(|report| &report.matched).chain(&shared) {
+            let has =
+                |node| holders.iter().any(|report| report.node == node && report.matched.includes(floors));
+            if target.includes(floors) || !group.quorum(has) {
+                continue;
+            }
+            if self.stragglers(context, floors).next().is_none() {
+                target.join(floors);
+            } else if !self.reports.ripening.iter().any(|(_, waiting)| waiting.includes(floors)) {
+                self.reports.ripening.push_back((now, floors.clone()));
+            }
+        }
+        let ripe = self.reports.are_ripe(context, group);
+        for (since, floors) in &mut self.reports.ripening {
+            floors.confine(&group.range);
+            if ripe && now - *since >= context.timing.straggler {
+                target.join(floors);
+            }
+        }
+        self.reports.ripening.retain(|(_, floors)| !target.includes(floors));
+        (!self.forgotten.includes(&target)).then_some(target)
+    }
+}

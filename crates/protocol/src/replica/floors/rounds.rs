@@ -1,0 +1,88 @@
+//! When a replica raises a fence of its own, and where.
+
+use std::time::Duration;
+
+use super::FloorTracker;
+use crate::context::Context;
+use crate::replica::group::Group;
+use crate::replica::records::Records;
+use crate::replica::streams::Streams;
+use crate::{Instant, Timestamp};
+
+/// A range that remembers fewer attempts is in no hurry to forget them.
+const RECORDS_FEW: usize = 32;
+
+#[derive(Default)]
+pub(super) struct Rounds {
+    next_at: Instant,
+    /// Where the next round puts the fence: above every id that the last one saw.
+    next_bound: Timestamp,
+    /// A peer has raised a fence since the last round, so this replica need not.
+    fence_rose: bool,
+}
+
+impl FloorTracker {
+    /// `None` if there is nothing left to forget.
+    pub fn next_round_at(
+        &self,
+        context: &Context,
+        group: &Group,
+        records: &Records,
+        streams: &Streams,
+    ) -> Option<Instant> {
+        let has_work = !records.is_empty() || self.reached != self.forgotten || group.range.step().is_some();
+        has_work.then(|| {
+            let is_at_leisure = self.is_at_leisure(context, group, records, streams);
+            let leisure = if is_at_leisure { context.timing.leisure } else { Duration::ZERO };
+            (self.rounds.next_at + leisure).max(context.now())
+        })
+    }
+
+    fn is_at_leisure(&self, context: &Context, group: &Group, records: &Records, streams: &Streams) -> bool {
+        records.len() < RECORDS_FEW
+            && context.record_bytes < context.limits.record_bytes / 16
+            && group.range.step().is_none()
+            && !self.reports.wait_for_stragglers()
+            && streams.are_followed()
+    }
+
+    /// Returns whether it is time for a round.
+    pub fn begin_round(
+        &mut self,
+        context: &mut Context,
+        group: &Group,
+        records: &Records,
+        streams: &Streams,
+    ) -> bool {
+        let now = context.now();
+        self.reports.look_at_the_time(context, group);
+        if self.next_round_at(context, group, records, streams).is_none_or(|at| now < at) {
+            return false;
+        }
+        // Every report lists every exception, so the more there are, the fewer rounds.
+        let exceptions: usize = self.reached.iter().map(|(_, floor)| floor.except.len()).sum();
+        let pause = context.timing.fence * (1 + exceptions / 128).min(16) as u32;
+        // Ranges that became busy together must not all have their rounds in the same turn.
+        self.rounds.next_at = now + context.jitter(pause * 4 / 3);
+        true
+    }
+
+    /// The bound to fence in this round, if no other holder has seen to that.
+    pub fn next_fence(&mut self, highest: Timestamp) -> Option<Timestamp> {
+        let bound = std::mem::replace(&mut self.rounds.next_bound, highest.next());
+        (!self.rounds.fence_rose).then_some(bound)
+    }
+
+    pub fn on_fence_raised(&mut self) {
+        self.rounds.fence_rose = true;
+    }
+
+    pub fn end_round(&mut self, context: &mut Context, group: &Group, records: &Records, streams: &Streams) {
+        // A report or a notice that was lost shows only when its sender writes again, as all do after a fence.
+        if !(std::mem::take(&mut self.rounds.fence_rose)
+            && self.is_at_leisure(context, group, records, streams))
+        {
+            group.suspect_all(context);
+        }
+    }
+}

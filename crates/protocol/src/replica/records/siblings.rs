@@ -1,0 +1,106 @@
+//! What a replica knows of an attempt's shares in other generations.
+
+use smallvec::SmallVec;
+
+use crate::attempt::{Part, Route, ShareId};
+use crate::context::Context;
+use crate::map::Nodes;
+use crate::{GenerationId, NodeId};
+
+/// In the order of their generations.
+#[derive(Default)]
+pub(in crate::replica) struct Siblings(SmallVec<[Sibling; 1]>);
+
+struct Sibling {
+    generation: GenerationId,
+    part: Option<Part>,
+    applied_by: Nodes,
+    /// It is gone there, so a quorum applied it.
+    over: bool,
+    /// It is the hub, and vouches for all the others.
+    secure: bool,
+}
+
+impl Siblings {
+    pub fn has_part(&self, generation: GenerationId) -> bool {
+        self.get(generation).is_some_and(|sibling| sibling.part.is_some())
+    }
+
+    pub fn parts(&self) -> impl Iterator<Item = &Part> + Clone {
+        self.0.iter().filter_map(|sibling| sibling.part.as_ref())
+    }
+
+    /// Returns whether it is new.
+    pub fn add_part(&mut self, generation: GenerationId, part: Part) -> bool {
+        self.entry(generation).part.replace(part).is_none()
+    }
+
+    pub fn note_applied(&mut self, generation: GenerationId, node: NodeId) {
+        let applied_by = &mut self.entry(generation).applied_by;
+        if !applied_by.contains(&node) {
+            applied_by.push(node);
+        }
+    }
+
+    pub fn note_over(&mut self, generation: GenerationId) {
+        self.entry(generation).over = true;
+    }
+
+    pub fn note_secure(&mut self, hub: GenerationId) {
+        self.entry(hub).secure = true;
+    }
+
+    pub(super) fn discount(&mut self, node: NodeId) {
+        self.0.iter_mut().for_each(|sibling| sibling.applied_by.retain(|other| *other != node));
+    }
+
+    /// The other generations on the route that are not known to have applied the attempt on a quorum.
+    pub fn insecure(
+        &self,
+        context: &Context,
+        id: ShareId,
+        route: &Route,
+    ) -> impl Iterator<Item = GenerationId> {
+        route.partners(id.generation).filter(|&other| {
+            context.map.generation(other).is_some_and(|(_, generation)| {
+                !self.get(other).is_some_and(|known| {
+                    let applied = generation.quorum(|node| known.applied_by.contains(&node));
+                    known.over || applied && (known.secure || route.hub() != Some(other))
+                })
+            })
+        })
+    }
+
+    fn find(&self, generation: GenerationId) -> Result<usize, usize> {
+        self.0.binary_search_by_key(&generation, |sibling| sibling.generation)
+    }
+
+    fn get(&self, generation: GenerationId) -> Option<&Sibling> {
+        self.find(generation).ok().map(|index| &self.0[index])
+    }
+
+    fn entry(&mut self, generation: GenerationId) -> &mut Sibling {
+        let index = self.find(generation).unwrap_or_else(|index| {
+            let sibling =
+                Sibling { generation, part: None, applied_by: Nodes::new(), over: false, secure: false };
+            self.0.insert(index, sibling);
+            index
+        });
+        &mut self.0[index]
+    }
+}
+
+/// Who holds the shares that this one deals with.
+pub(in crate::replica) fn sibling_holders(
+    context: &Context,
+    id: ShareId,
+    route: &Route,
+) -> SmallVec<[(NodeId, ShareId); 4]> {
+    let mut holders = SmallVec::new();
+    for other in route.partners(id.generation) {
+        if let Some((range, _)) = context.map.generation(other) {
+            range.holders().iter().for_each(|&node| holders.push((node, id.sibling(other))));
+        }
+    }
+    holders
+}

@@ -1,0 +1,385 @@
+//! Catching up before voting (R14).
+//!
+//! A disk that lost its last few syncs looks like one that never made them, and peers that restarted
+//! at the same moment cannot tell either. But whatever a quorum did with this replica in it, another
+//! member has on its disk. So before it does anything else, a replica asks the other holders what they
+//! have voted for, promised, accepted and fenced, and does likewise, as if those requests had reached
+//! it late. That is allowed of any replica, and leaves it bound by all that it may have lost.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::attempt::{Decision, Ruling, Share, ShareId, Vote};
+use crate::context::Context;
+use crate::floor::Fence;
+use crate::map::{Nodes, Range, majority};
+use crate::marks::Legacy;
+use crate::message::{Memory, Message, Progress, Stance, ToRange, ToShare};
+use crate::replica::acceptor::{Acceptor, Voter};
+use crate::replica::floors::FloorTracker;
+use crate::replica::group::Group;
+use crate::replica::records::Records;
+use crate::report::Event;
+use crate::{GenerationId, Instant, NodeId, Span, Timestamp};
+
+/// Bodies that are asked for at once.
+const FETCHES_MAX: usize = 2048;
+/// The bodies that come with an answer.
+const ENCLOSED_BYTES_MAX: usize = 1 << 20;
+
+pub(in crate::replica) struct Recollection {
+    /// It outlasts restarts, splits and merges, and nothing that is heard meanwhile goes into it.
+    legacy: Legacy,
+    nonce: u64,
+    since: Instant,
+    /// How long it has gone on asking since a majority answered. Time in which it stood still does not count.
+    waited: Duration,
+    looked_at: Instant,
+    ask_at: Instant,
+    /// It is time to ask again, in this turn.
+    may_ask: bool,
+    /// The last body that was asked for. The next are asked for as soon as it has come.
+    fetched_to: Option<ShareId>,
+    heard: Heard,
+}
+
+/// The peers' answers, taken together.
+#[derive(Default)]
+struct Heard {
+    from: Nodes,
+    /// These and the rest include what was said to the replicas that this one succeeds.
+    answers: Vec<Answer>,
+    stances: BTreeMap<ShareId, Vec<(NodeId, Stance)>>,
+    bodies: BTreeMap<ShareId, Arc<Share>>,
+    fences: Vec<(NodeId, GenerationId, Fence)>,
+}
+
+struct Answer {
+    node: NodeId,
+    span: Span,
+    /// The peer was recollecting too, and so may have lost any vote that these allow.
+    legacy: Option<Legacy>,
+}
+
+impl Recollection {
+    pub fn begin(context: &mut Context, legacy: Legacy) -> Box<Self> {
+        let (nonce, now) = (context.random.u64(..), context.now());
+        Box::new(Self {
+            legacy,
+            nonce,
+            since: now,
+            waited: Duration::ZERO,
+            ask_at: now,
+            may_ask: false,
+            looked_at: now,
+            fetched_to: None,
+            heard: Heard::default(),
+        })
+    }
+
+    pub fn legacy(&self) -> &Legacy {
+        &self.legacy
+    }
+
+    fn pass_time(&mut self, context: &Context, has_majority: bool) {
+        let (now, timing) = (context.now(), &context.timing);
+        if has_majority && context.may_write_letters() {
+            // Ticks are closer together than this, unless the node stands still.
+            self.waited += (now - self.looked_at).min(timing.quiet);
+        }
+        self.looked_at = now;
+        self.may_ask = self.ask_at <= now;
+        if self.may_ask {
+            self.ask_at = now + ((now - self.since) / 2).min(timing.straggler / 8).max(timing.quiet / 2);
+        }
+    }
+
+    /// A holder that it has only just learned of gets as long to answer as the others did.
+    pub fn renew_patience(&mut self) {
+        self.waited = Duration::ZERO;
+    }
+
+    /// A successor asks everyone again, but a witness that has answered may not live to do it twice.
+    pub fn inherit(&mut self, legacy: &Legacy, former: Option<&Self>, range: &Range) {
+        self.legacy.inherit(legacy, &range.span);
+        let Some(Self { heard: earlier, .. }) = former else { return };
+        let (heard, is_open) = (&mut self.heard, |generation| range.generation(generation).is_some());
+        for Answer { node, span, legacy } in
+            earlier.answers.iter().filter(|one| one.span.overlaps(&range.span))
+        {
+            heard.answers.push(Answer {
+                node: *node,
+                span: span.intersect(&range.span),
+                legacy: legacy.clone(),
+            });
+        }
+        for (&id, stances) in earlier.stances.iter().filter(|(id, _)| is_open(id.generation)) {
+            heard.stances.entry(id).or_default().extend(stances);
+        }
+        heard.bodies.extend(earlier.bodies.clone());
+        heard.fences.extend(earlier.fences.iter().filter(|(_, generation, _)| is_open(*generation)));
+    }
+}
+
+/// All that binds a replica, as far as it concerns the asker. Even one that is itself recollecting gives it,
+/// or all that restart would wait for ever.
+pub(in crate::replica) fn memory(
+    group: &Group,
+    records: &Records,
+    acceptor: &Acceptor,
+    progress: Progress,
+    recollection: Option<&Recollection>,
+    asker: NodeId,
+) -> Memory {
+    let records = || records.iter().filter(|(id, _)| group.generation(id.generation).has_voter(asker));
+    // What is committed has a voter in every majority. The rest may be known to this replica alone,
+    // and must not be left waiting for it.
+    let undecided =
+        records().filter(|(_, record)| record.votes.vote().is_some() && record.decision.is_none());
+    let mut room = ENCLOSED_BYTES_MAX;
+    let fits = |share: &Arc<Share>| room.checked_sub(share.weight()).map(|left| room = left).is_some();
+    Memory {
+        progress,
+        fences: acceptor.fences().clone(),
+        witnessed: acceptor.highest_witnessed(),
+        legacy: recollection.map(|recollection| recollection.legacy.clone()),
+        stances: records().map(|(id, record)| (id, record.stance())).collect(),
+        bodies: undecided.filter_map(|(_, record)| record.share().cloned()).filter(fits).collect(),
+    }
+}
+
+/// Asking and hearing.
+impl Recollection {
+    /// If the answer was awaited, returns what the replica takes from it at once: the highest timestamp that the
+    /// peer has witnessed, and its floors.
+    pub fn on_answer(
+        &mut self,
+        group: &Group,
+        node: NodeId,
+        nonce: u64,
+        memory: Memory,
+    ) -> Option<(Timestamp, Progress)> {
+        let heard = &mut self.heard;
+        if nonce != self.nonce || heard.from.contains(&node) {
+            return None;
+        }
+        heard.from.push(node);
+        heard.answers.push(Answer { node, span: group.range.span.clone(), legacy: memory.legacy });
+        heard.fences.extend(memory.fences.into_iter().map(|(generation, fence)| (node, generation, fence)));
+        heard.bodies.extend(memory.bodies.into_iter().map(|share| (share.id, share)));
+        for (id, stance) in memory.stances {
+            heard.stances.entry(id).or_default().push((node, stance));
+        }
+        Some((memory.witnessed, memory.progress))
+    }
+
+    /// Returns whether it has heard enough, and asks the silent holders again if not.
+    pub fn gather_answers(&mut self, context: &mut Context, group: &Group) -> bool {
+        let has_majority = self.has_heard_a_majority(context, group);
+        self.pass_time(context, has_majority);
+        let has_heard_enough = self.has_heard_enough(context, group, has_majority);
+        if !has_heard_enough && self.may_ask {
+            for node in group.others(context).into_iter().filter(|node| !self.heard.from.contains(node)) {
+                context.send(node, group.address(ToRange::Recollect(self.nonce)));
+            }
+        }
+        has_heard_enough
+    }
+
+    /// It waits for ever for a majority of each of its sets, and for every holder that is up. The rest get a while,
+    /// unless there is reason to be strict.
+    fn has_heard_enough(&self, context: &Context, group: &Group, has_majority: bool) -> bool {
+        let Heard { from, answers, .. } = &self.heard;
+        let has_answered = |node| node == context.me || from.contains(&node);
+        // Had a newcomer counted in any quorum, one of these would have told it of the joint step.
+        // A peer that is recollecting too may have lost that step.
+        let is_sure = |node| {
+            from.contains(&node)
+                && answers.iter().all(|answer| answer.node != node || answer.legacy.is_none())
+        };
+        if group.range.generations().all(|open| !open.has_voter(context.me) && open.quorum(is_sure)) {
+            return true;
+        }
+        let is_excused = |node| {
+            let is_gone = self.waited >= context.timing.straggler && context.is_down(node)
+                || !context.map.is_present(node);
+            is_gone && context.trust.excuses_the_absent(context.map.settings())
+        };
+        has_majority && group.holders.iter().all(|&node| has_answered(node) || is_excused(node))
+    }
+
+    /// The holders that it would have stopped waiting for by now, if it were not strict.
+    pub fn awaited_witnesses(&self, context: &Context, group: &Group) -> Vec<NodeId> {
+        let strict = !context.trust.excuses_the_absent(context.map.settings());
+        let is_absent = |node: &NodeId| strict && !self.heard.from.contains(node) && context.is_down(*node);
+        group.others(context).into_iter().filter(is_absent).collect()
+    }
+
+    fn has_heard_a_majority(&self, context: &Context, group: &Group) -> bool {
+        let has_answered = |node| node == context.me || self.heard.from.contains(&node);
+        let sets = || group.range.generations().flat_map(|generation| &generation.sets);
+        // A newcomer may have lost the step that made it a voter.
+        let is_newcomer = !sets().any(|set| set.contains(&context.me));
+        sets().filter(|set| is_newcomer || set.contains(&context.me)).all(|set| majority(set, has_answered))
+    }
+
+    /// Leaves out the attempts that are over, and returns those that need only their decision from here.
+    pub fn sift(&mut self, group: &Group, floors: &FloorTracker) -> Vec<(ShareId, Decision, Option<Ruling>)> {
+        let mut carried = Vec::new();
+        self.heard.stances.retain(|&id, stances| {
+            if !group.is_open(id.generation) || floors.closed(id).is_some() {
+                return false;
+            }
+            let Some(decision) = carried_without_us(group, id, stances) else { return true };
+            carried.push((id, decision, ruling_in(stances)));
+            false
+        });
+        carried
+    }
+
+    /// Returns whether it has the body of every attempt that it owes a vote, and asks for some if not.
+    ///
+    /// A voter that has gone down since its answer is waited for, as long as it has a disk: it may
+    /// have the only copy of a write that was acknowledged.
+    pub fn gather_bodies(
+        &mut self,
+        context: &mut Context,
+        group: &Group,
+        records: &Records,
+        acceptor: &Acceptor,
+    ) -> bool {
+        let is_kept = |(node, stance): &(NodeId, Stance)| {
+            stance.vote.is_some() && group.holders.contains(node) && context.map.is_present(*node)
+        };
+        let owed = (self.heard.stances.iter()).filter(|(id, stances)| {
+            owes_vote(records, acceptor, **id, stances) && stances.iter().any(is_kept)
+        });
+        let missing: Vec<_> = owed
+            .map(|(&id, _)| id)
+            .filter(|&id| self.body(records, id).is_none())
+            .take(FETCHES_MAX)
+            .collect();
+        let Some(&first) = missing.first() else { return true };
+        if self.may_ask || self.fetched_to < Some(first) {
+            self.fetched_to = missing.last().copied();
+            missing.iter().for_each(|id| ask_for_body(context, group, *id, &self.heard.stances[id]));
+        }
+        false
+    }
+
+    fn body(&self, records: &Records, id: ShareId) -> Option<Arc<Share>> {
+        records.get(id).and_then(|record| record.share()).or(self.heard.bodies.get(&id)).cloned()
+    }
+}
+
+/// Adopting what was heard.
+impl Recollection {
+    /// Whether a voter goes on without some holder's answer.
+    pub fn goes_without_a_holder(&self, context: &Context, group: &Group) -> bool {
+        let votes = group.range.generations().any(|open| open.has_voter(context.me));
+        votes && group.others(context).iter().any(|node| !self.heard.from.contains(node))
+    }
+
+    /// Each attempt that a peer has a record of, with its decision and its ruling if any peer has those.
+    pub fn attempts(&self) -> impl Iterator<Item = (ShareId, Option<Decision>, Option<Ruling>)> {
+        self.heard.stances.iter().map(|(&id, stances)| (id, decision_in(stances), ruling_in(stances)))
+    }
+
+    pub fn fences(&self) -> impl Iterator<Item = (GenerationId, Fence)> {
+        self.heard.fences.iter().map(|&(_, generation, fence)| (generation, fence))
+    }
+
+    /// Votes, accepts and promises as the peers did. The vote goes first, since a promise forbids it.
+    pub fn adopt_votes(&self, context: &mut Context, mut voter: Voter, id: ShareId) {
+        let stances = &self.heard.stances[&id];
+        if let Some(share) = self.body(voter.records, id)
+            && owes_vote(voter.records, voter.acceptor, id, stances)
+            && !voter.acceptor.fence(id.generation).shuts_out(&share)
+        {
+            context.count(Event::VoteRecollected);
+            let vote = self.belated_vote(voter.group, voter.acceptor, &share);
+            voter.cast_belated(context, share, vote);
+        }
+        let stances = || stances.iter().map(|(_, stance)| stance);
+        let accepted = stances().filter_map(|stance| stance.accepted).max_by_key(|(ballot, _)| *ballot);
+        if let Some((ballot, decision)) = accepted {
+            voter.take_ballot(context, id, ballot, Some(decision));
+        }
+        if let Some(ballot) = stances().map(|stance| stance.promised).filter(|ballot| ballot.round > 0).max()
+        {
+            voter.take_ballot(context, id, ballot, None);
+        }
+    }
+
+    /// The lost vote may have completed the fast path, and recovery must find the same again (R4). So it is for
+    /// the id if this replica, and every voter that has answered, has voted for that or may have.
+    fn belated_vote(&self, group: &Group, acceptor: &Acceptor, share: &Share) -> Vote {
+        let (Self { legacy, heard, .. }, id) = (self, share.id);
+        let (generation, time, stances) =
+            (group.generation(id.generation), id.attempt.time, &heard.stances[&id]);
+        let allows_id = |legacy: &Legacy| legacy.allows_id(share, &generation.span);
+        let may_agree = |answer: &Answer| match vote_of(stances, answer.node) {
+            Some(vote) => vote == Vote::For(time),
+            None => answer.legacy.as_ref().is_some_and(allows_id),
+        };
+        let counts =
+            |answer: &&Answer| generation.has_voter(answer.node) && answer.span.overlaps(&generation.span);
+        let shuts_out = |&(node, fenced, fence): &(NodeId, GenerationId, Fence)| {
+            fenced == id.generation
+                && fence.shuts_out(share)
+                && generation.has_voter(node)
+                && vote_of(stances, node).is_none()
+        };
+        if heard.fences.iter().any(shuts_out) {
+            // A fence of its own may be lost too, and with that one have shown a holder that the attempt is invalid.
+            Vote::Abstention
+        } else if allows_id(legacy) && heard.answers.iter().filter(counts).all(may_agree) {
+            Vote::For(time)
+        } else {
+            Vote::For(time.max(acceptor.highest_witnessed().next()))
+        }
+    }
+}
+
+fn vote_of(stances: &[(NodeId, Stance)], node: NodeId) -> Option<Vote> {
+    stances.iter().filter(|(other, _)| *other == node).find_map(|(_, stance)| stance.vote)
+}
+
+fn decision_in(stances: &[(NodeId, Stance)]) -> Option<Decision> {
+    stances.iter().find_map(|(_, stance)| stance.decision)
+}
+
+fn ruling_in(stances: &[(NodeId, Stance)]) -> Option<Ruling> {
+    stances.iter().find_map(|(_, stance)| stance.ruling)
+}
+
+/// The decision, if the others have a quorum that has both voted for the attempt and applied it, so
+/// that it needs no vote from here. Applying alone would not do: only votes put an attempt into streams.
+fn carried_without_us(group: &Group, id: ShareId, stances: &[(NodeId, Stance)]) -> Option<Decision> {
+    let has_all = |node| {
+        stances.iter().any(|(other, stance)| *other == node && stance.vote.is_some() && stance.applied)
+    };
+    decision_in(stances).filter(|_| group.generation(id.generation).quorum(has_all))
+}
+
+/// Whether a vote for the attempt may have been lost. A disk loses only its latest writes, so
+/// none was if it still has the fence, the promise or the decision that forbids one.
+fn owes_vote(records: &Records, acceptor: &Acceptor, id: ShareId, stances: &[(NodeId, Stance)]) -> bool {
+    let ours = records.get(id).map(|record| record.stance()).unwrap_or_default();
+    stances.iter().any(|(_, stance)| stance.vote.is_some())
+        && !stances.iter().any(|(_, stance)| stance.decision == Some(Decision::Invalid))
+        && ours.vote.is_none()
+        && ours.decision.is_none()
+        && acceptor.may_vote(records, id)
+}
+
+/// Asks a voter that is up, or else whoever is.
+fn ask_for_body(context: &mut Context, group: &Group, id: ShareId, stances: &[(NodeId, Stance)]) {
+    let mut sources = group.others(context);
+    sources.retain(|node| !context.is_down(*node));
+    let voter = sources.iter().copied().find(|&node| vote_of(stances, node).is_some());
+    for node in sources.into_iter().filter(|&node| voter.is_none_or(|voter| voter == node)) {
+        context.send(node, Message::Share(id, ToShare::Ask { asker: id.generation, body: true }));
+    }
+}

@@ -1,0 +1,101 @@
+//! How a replica stands, for its own node and for operators. Nothing here changes anything.
+
+use super::Replica;
+use super::chase::{self, Evidence};
+use super::records::Records;
+use crate::context::Context;
+use crate::map::Range;
+use crate::report::{Condition, RangeReport, Stuck};
+
+impl Replica {
+    pub fn range(&self) -> &Range {
+        &self.group.range
+    }
+
+    pub fn records(&self) -> &Records {
+        &self.records
+    }
+
+    /// It may execute.
+    pub fn is_current(&self) -> bool {
+        self.standing.is_vouched()
+            && self.catch_up.is_filled()
+            && !self.floors.is_behind()
+            && !self.catch_up.is_copying()
+    }
+
+    pub(super) fn has_caught_up(&self, context: &Context) -> bool {
+        self.is_current() && self.catch_up.keeps_up(context, self.holdings(), &self.streams)
+    }
+
+    /// Whether this replica will have an attempt's results as soon as any other. One that has only
+    /// just become a voter may still be asking for what was sent before it was a holder.
+    pub(super) fn is_prompt(&self, context: &Context) -> bool {
+        self.is_current()
+            && !self.chaser.is_lagging()
+            && !context.disk_is_swamped()
+            && self.group.range.replicas().contains(&context.me)
+            && self.group.quorum(|node| self.streams.is_live(node))
+    }
+
+    /// The other voters that answer are a quorum.
+    pub fn others_suffice(&self, context: &Context) -> bool {
+        self.group.others_suffice(context)
+    }
+
+    /// A quorum has reported floors that this replica has not.
+    pub fn quorum_is_ahead(&self, context: &Context) -> bool {
+        let ours = self.floors.report_of(context.me);
+        self.floors.quorum_reports(&self.group, |theirs| {
+            ours.is_some_and(|ours| !ours.reached.includes(&theirs.reached))
+        })
+    }
+
+    /// It is busy catching up, while its peers can serve clients without it.
+    pub(super) fn defers_to_peers(&self, context: &Context) -> bool {
+        let mut others =
+            self.floors.reports().filter(|&(node, _)| node != context.me && !context.is_quiet(node));
+        (self.floors.is_behind() || !self.catch_up.is_filled())
+            && self.group.range.current[0].has_voter(context.me)
+            && self.others_suffice(context)
+            && others.any(|(_, report)| report.reached.includes(self.floors.gone()))
+    }
+
+    /// `None` while it is catching up, when the count says nothing about its clients.
+    pub fn applied_so_far(&self) -> Option<u64> {
+        self.is_current().then_some(self.records.applied_count())
+    }
+
+    pub(super) fn report(&self, context: &Context) -> RangeReport {
+        let Self { group, records, catch_up, recollection, standing, stepper, .. } = self;
+        let condition = match self {
+            _ if standing.is_halted() => Condition::Halted,
+            _ if !standing.is_vouched() => Condition::Unvouched,
+            _ if catch_up.is_damaged() => Condition::Damaged,
+            _ if !catch_up.is_filled() => Condition::Unfilled,
+            _ if !self.is_current() => Condition::Behind,
+            _ => Condition::Current,
+        };
+        RangeReport {
+            range: group.range.id,
+            condition,
+            filled_half: catch_up.filled_half(),
+            failure: catch_up.failure(),
+            awaited: recollection.as_ref().map_or(vec![], |ours| ours.awaited_witnesses(context, group)),
+            records: records.len(),
+            applied: records.applied_count(),
+            copy: catch_up.copy_progress(),
+            waits_for: stepper.obstacle(
+                context,
+                self.holdings(),
+                catch_up.shortage().filter(|_| !self.is_current()),
+            ),
+        }
+    }
+
+    pub(super) fn stuck(&self, context: &Context) -> impl Iterator<Item = Stuck> {
+        let Self { group, records, acceptor, executor, catch_up, .. } = self;
+        let evidence = Evidence { group, acceptor, executor, filled_at: catch_up.filled_at() };
+        chase::stuck(context, records, evidence, self.is_current())
+    }
+}

@@ -1,0 +1,7 @@
+//! The steps that span several parts of a replica. They keep no state, and reach the parts only by their surfaces.
+
+mod forget;
+mod halt;
+mod learn;
+mod reshape;
+mod start;

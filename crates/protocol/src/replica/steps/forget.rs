@@ -1,0 +1,152 @@
+//! Carrying out what `floors` decides: fences go to the acceptor and the journal, and floors drop records.
+
+use std::sync::Arc;
+
+use crate::attempt::{Decision, ShareId};
+use crate::context::{Context, Errand};
+use crate::disk::StoreEdit;
+use crate::floor::Floors;
+use crate::link::Haste;
+use crate::message::{Notice, Progress, ToRange};
+use crate::replica::Replica;
+use crate::replica::catch_up::Holdings;
+use crate::replica::records::Record;
+use crate::report::Event;
+use crate::{GenerationId, NodeId, Timestamp};
+
+impl Replica {
+    pub(in crate::replica) fn round(&mut self, context: &mut Context) {
+        if !self.floors.begin_round(context, &self.group, &self.records, &self.streams) {
+            return;
+        }
+        self.reach(context, true);
+        if let Some(bound) = self.floors.next_fence(self.acceptor.highest_known(&self.records)) {
+            for generation in self.group.range.clone().generations().map(|generation| generation.id) {
+                if self.records.has_any(generation, self.acceptor.fence(generation).bound..bound) {
+                    self.fence(context, generation, bound);
+                }
+            }
+        }
+        self.floors.end_round(context, &self.group, &self.records, &self.streams);
+    }
+
+    /// Any holder may raise a fence, so that records which only it has are forgotten too.
+    pub(in crate::replica) fn fence(
+        &mut self,
+        context: &mut Context,
+        generation: GenerationId,
+        bound: Timestamp,
+    ) {
+        if let Some(fence) = self.acceptor.raise_fence(context, &self.group, generation, bound) {
+            self.floors.on_fence_raised();
+            self.save(context);
+            self.group.announce(context, generation, Notice::Fenced { generation, fence }, |_| Haste::Soon);
+        }
+    }
+
+    pub(in crate::replica) fn raise_floors(&mut self, context: &mut Context) {
+        if self.floors.may_rise() {
+            self.reach(context, false);
+        }
+        // Without its rows, a replica could pass on what it forgets only while its backlog lasts.
+        if self.catch_up.is_filled()
+            && let Some(floors) = self.floors.forgettable(context, &self.group)
+        {
+            self.forget(context, &floors);
+        }
+    }
+
+    fn reach(&mut self, context: &mut Context, impatient: bool) {
+        if self.is_current()
+            && self.floors.reach(context, &self.group, &self.records, &self.streams, impatient)
+        {
+            self.on_floors_raised(context);
+        }
+    }
+
+    pub(in crate::replica) fn on_progress(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        progress: &Progress,
+    ) {
+        self.hear_of_halt(context, from, progress.halt);
+        self.acceptor.vote_above(progress.votes_above);
+        if let Some(gone) = self.floors.on_report(&self.group, from, progress) {
+            self.fall_behind(context, &gone);
+        }
+    }
+
+    fn fall_behind(&mut self, context: &mut Context, gone: &Floors) {
+        if self.catch_up.is_filled() && !self.floors.is_behind() {
+            context.count(Event::FellBehind);
+            context.disturbed_at = context.now();
+            self.catch_up.retry_backlogs();
+            let ours = self.records.unfinished().filter(|id| id.attempt.coordinator == context.me);
+            context.errands.extend(ours.map(Errand::Unevaluated));
+        }
+        self.floors.raise_gone(gone);
+        self.sweep(context);
+        self.save(context);
+    }
+
+    /// Forgets floors that are reached here and by a quorum.
+    pub(super) fn forget(&mut self, context: &mut Context, target: &Floors) {
+        context.count(Event::Forgotten);
+        let Self { group, records, floors, catch_up, .. } = self;
+        let mut forgotten = floors.forgotten().clone();
+        forgotten.join(target);
+        catch_up.backlog.spill_for_stragglers(context, Holdings { group, floors, records }, &forgotten);
+        floors.raise_forgotten(forgotten);
+        self.on_floors_raised(context);
+    }
+
+    pub(super) fn on_floors_raised(&mut self, context: &mut Context) {
+        self.floors.on_raised();
+        self.sweep(context);
+        self.save(context);
+        self.group.holders.iter().for_each(|&node| self.report_to(context, node));
+    }
+
+    pub(super) fn report_to(&self, context: &mut Context, node: NodeId) {
+        let report = self.group.address(ToRange::Progress(Arc::new(self.progress())));
+        context.send_when_synced(Haste::Soon, node, report);
+    }
+
+    /// Drops the records that the floors now speak for. That something is applied must be remembered
+    /// until it is forgotten here, or a replay of the backlog could apply it again. So must that it is invalid,
+    /// since a peer that has lost its accept can recollect it from nothing else (R14).
+    pub(super) fn sweep(&mut self, context: &mut Context) {
+        let Progress { reached, forgotten, gone, .. } = self.progress();
+        self.drop_records(context, |id, record| {
+            forgotten.covers(id) || gone.covers(id) && record.applied().is_none()
+        });
+        let left_out = |&id: &ShareId| reached.covers(id) && self.records[id].applied().is_none();
+        for id in self.records.unfinished().filter(left_out).collect::<Vec<_>>() {
+            self.decide(context, id, Decision::Invalid);
+        }
+        self.floors.check_if_behind();
+    }
+
+    /// What was witnessed for them counts for every cell from now on (H4).
+    pub(super) fn drop_records(&mut self, context: &mut Context, test: impl Fn(ShareId, &Record) -> bool) {
+        let Self { records, acceptor, executor, .. } = self;
+        for id in records.unfinished().filter(|&id| test(id, &records[id])).collect::<Vec<_>>() {
+            executor.discard(records, id);
+        }
+        let witnessed = records.drop_where(context, test);
+        acceptor.vote_above(witnessed);
+    }
+
+    /// Lets the store drop the outcomes that no attempt will ever be evaluated against here (R8).
+    /// An attempt that can commit with an id from before a quorum's horizon had a vote from that quorum
+    /// ahead of the fence, so it is known here. A generation that is not known yet gets no such attempt.
+    pub(in crate::replica) fn expire_outcomes(&self, context: &mut Context) {
+        let range = &self.group.range;
+        let fenced =
+            range.generations().map(|open| self.streams.fenced_by_quorum(open, |fence| fence.horizon));
+        let Some(horizon) = fenced.min().flatten().filter(|_| self.is_current()) else { return };
+        let before = self.records.claims().fold(horizon, Ord::min);
+        context.journal.edit(StoreEdit::Expire(range.span.clone(), before));
+    }
+}

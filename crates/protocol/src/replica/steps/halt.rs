@@ -1,0 +1,55 @@
+//! Stopping every part of a replica whose range is in doubt, and telling the other holders (R14).
+
+use crate::NodeId;
+use crate::attempt::ShareId;
+use crate::context::Context;
+use crate::message::Halt;
+use crate::replica::Replica;
+use crate::report::Event;
+
+impl Replica {
+    pub(in crate::replica) fn halt_if_spoilt_since(&mut self, context: &mut Context, boot: u64) {
+        if let Some(halt) = self.standing.halt_if_spoilt_since(context, boot) {
+            self.change_halt(context, halt);
+        }
+    }
+
+    /// Another replica has a different decision. An operator who had the range resume has accepted that of
+    /// every attempt from before.
+    pub(super) fn on_contradiction(&mut self, context: &mut Context, id: ShareId) {
+        context.count(Event::Contradiction);
+        self.change_halt(context, self.standing.halt_at(id.attempt.time));
+    }
+
+    pub(in crate::replica) fn resume(&mut self, context: &mut Context) {
+        if let Some(lifted) = self.standing.resumption(context) {
+            self.change_halt(context, lifted);
+        }
+    }
+
+    pub(super) fn hear_of_halt(&mut self, context: &mut Context, from: NodeId, theirs: Halt) {
+        self.change_halt(context, theirs);
+        if theirs.is_on() && !self.standing.is_halted() {
+            self.report_to(context, from);
+        }
+    }
+
+    fn change_halt(&mut self, context: &mut Context, news: Halt) {
+        let was_halted = self.standing.is_halted();
+        if !self.standing.join_halt(news) {
+            return;
+        }
+        if self.standing.is_halted() && !was_halted {
+            context.count(Event::RangeHalted);
+            self.standing.unvouch();
+            self.streams.break_all();
+            self.catch_up.stop_copies(context, &self.group);
+        }
+        self.save(context);
+        self.spread_halt(context);
+    }
+
+    pub(in crate::replica) fn spread_halt(&self, context: &mut Context) {
+        self.group.others(context).into_iter().for_each(|node| self.report_to(context, node));
+    }
+}

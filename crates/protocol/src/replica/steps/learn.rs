@@ -1,0 +1,148 @@
+//! Learning from other replicas what has become of attempts: one at a time, in blocks, or by a copy.
+
+use std::sync::Arc;
+
+use crate::attempt::{Decision, Effect, Part, Ruling, Share, ShareId};
+use crate::context::Context;
+use crate::journal::Fact;
+use crate::message::{Block, Message, ToShare};
+use crate::replica::catch_up::SealedCopy;
+use crate::replica::floors::Closed;
+use crate::replica::records::Contradiction;
+use crate::replica::{Replica, chase};
+use crate::report::Event;
+use crate::{CopyId, GenerationId, NodeId, Timestamp};
+
+impl Replica {
+    pub(in crate::replica) fn decide(&mut self, context: &mut Context, id: ShareId, decision: Decision) {
+        if let Err(Contradiction) = self.voter().decide(context, id, decision) {
+            self.on_contradiction(context, id);
+        }
+    }
+
+    pub(in crate::replica) fn on_body(&mut self, context: &mut Context, share: Arc<Share>) {
+        if self.records.get_or_open(context, &self.floors, share.id).is_ok_and(|record| record.lacks_body()) {
+            context.count(Event::BodyFetched);
+            self.executor.learn_body(context, &mut self.records, share);
+        }
+    }
+
+    pub(in crate::replica) fn on_part(
+        &mut self,
+        context: &mut Context,
+        id: ShareId,
+        generation: GenerationId,
+        part: Part,
+    ) {
+        if let Ok(record) = self.records.get_or_open(context, &self.floors, id)
+            && record.applied().is_none()
+            && record.work_mut().is_some_and(|work| work.siblings.add_part(generation, part))
+        {
+            self.executor.wake(id);
+        }
+    }
+
+    pub(in crate::replica) fn on_applied(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        id: ShareId,
+        generation: GenerationId,
+        at: Timestamp,
+        ruling: Ruling,
+    ) {
+        let Ok(record) = self.records.get_or_open(context, &self.floors, id) else { return };
+        let is_applied = record.applied().is_some();
+        let Some(work) = record.work_mut() else { return };
+        if generation != id.generation {
+            work.siblings.note_applied(generation, from);
+        }
+        if is_applied {
+            self.records.finish_if_secure(context, id);
+        } else {
+            work.ruling = Some(ruling);
+            self.decide(context, id, Decision::Commit(at));
+            self.executor.wake(id);
+        }
+    }
+
+    pub(in crate::replica) fn on_ask(
+        &self,
+        context: &mut Context,
+        from: NodeId,
+        id: ShareId,
+        asker: GenerationId,
+        body: bool,
+    ) {
+        if let Some(record) = self.records.get(id) {
+            return chase::answer(context, from, id, record, asker, body);
+        }
+        let to = |message| Message::Share(id.sibling(asker), message);
+        match self.floors.closed(id) {
+            Some(Closed::Gone) if asker == id.generation => self.report_to(context, from),
+            Some(Closed::Gone) => context.send(from, to(ToShare::Over(id.generation))),
+            Some(Closed::Invalid) => context.send(from, to(ToShare::Decide(Decision::Invalid))),
+            None => {}
+        }
+    }
+
+    pub(in crate::replica) fn replay_block(&mut self, context: &mut Context, block: Block) {
+        block.effects.into_iter().for_each(|effect| self.replay_effect(context, effect));
+        if self.floors.raise_reached(&block.to) {
+            if self.floors.gone().includes(&block.to) {
+                self.forget(context, &block.to);
+            } else {
+                self.on_floors_raised(context);
+            }
+        }
+    }
+
+    /// Returns whether the copy is this replica's.
+    pub(in crate::replica) fn on_sealed(&mut self, context: &mut Context, id: CopyId) -> bool {
+        let is_ours = self.catch_up.is_receiving(id);
+        if let Some(copy) = self.catch_up.on_sealed(context, &self.group, id) {
+            self.install(context, copy);
+        }
+        is_ours
+    }
+
+    fn install(&mut self, context: &mut Context, SealedCopy { id, half, progress, remembered }: SealedCopy) {
+        context.count(Event::CopyInstalled);
+        if half.is_some() {
+            context.count(Event::HalfInstalled);
+            remembered.iter().for_each(|effect| self.replay_effect(context, effect.clone()));
+        }
+        let span = half.unwrap_or_else(|| self.group.range.span.clone());
+        self.catch_up.on_installed(context);
+        self.executor.install(context, self.group.range.id, id, span);
+        for effect in remembered {
+            if self.reopen(context, &effect) {
+                self.records[effect.id].note_journaled(context.write(Fact::Remembered(effect.clone())));
+                self.executor.mark_applied(context, &mut self.records, effect);
+            }
+        }
+        self.acceptor.vote_above(progress.votes_above);
+        self.standing.join_halt(progress.halt);
+        self.floors.join(&self.group, &progress);
+        self.on_floors_raised(context);
+        self.executor.restart(&mut self.records);
+    }
+
+    /// Applies what another replica has, unless this one has too.
+    fn replay_effect(&mut self, context: &mut Context, effect: Effect) {
+        if self.reopen(context, &effect) {
+            let Self { group, records, acceptor, executor, catch_up, .. } = self;
+            acceptor.vote_above(effect.at);
+            executor.apply_effect(context, group, records, &mut catch_up.outgoing, effect);
+        }
+    }
+
+    /// Returns whether the effect has a record here, and is yet to be applied.
+    fn reopen(&mut self, context: &mut Context, effect: &Effect) -> bool {
+        self.group.is_open(effect.id.generation)
+            && self.records.reopen(context, &self.floors, effect).unwrap_or_else(|Contradiction| {
+                self.on_contradiction(context, effect.id);
+                false
+            })
+    }
+}

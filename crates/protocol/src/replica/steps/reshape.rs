@@ -1,0 +1,100 @@
+//! Following a range from map to map.
+
+use std::sync::Arc;
+
+use crate::Timestamp;
+use crate::context::Context;
+use crate::map::Range;
+use crate::replica::Replica;
+use crate::replica::catch_up::Holdings;
+use crate::replica::change::Stepper;
+use crate::replica::group::Group;
+use crate::replica::streams::Streams;
+use crate::report::Event;
+
+impl Replica {
+    /// The range has changed, but not its span.
+    pub(in crate::replica) fn follow(&mut self, context: &mut Context, range: Arc<Range>, leap: bool) {
+        let former = std::mem::replace(&mut self.group, Group::new(range.clone()));
+        let held = Holdings { group: &former, floors: &self.floors, records: &self.records };
+        self.catch_up.follow(context, held, &self.group);
+        for retired in former.range.generations().filter(|old| range.generation(old.id).is_none()) {
+            context.count(Event::GenerationRetired);
+            self.drop_records(context, |id, _| id.generation == retired.id);
+            self.acceptor.retire(retired.id);
+        }
+        if range.movement.as_ref().is_some_and(|movement| movement.turned_back) {
+            context.count(Event::MoveTurnedBack);
+        }
+        if self.group.holders.iter().any(|node| !former.holders.contains(node)) {
+            self.recollection.iter_mut().for_each(|recollection| recollection.renew_patience());
+        }
+        self.stepper = Stepper::new(context.now());
+        self.floors.follow(&self.group);
+        if self.standing.is_vouched() {
+            self.check_vouchers(context);
+        }
+        // In the epochs that were skipped this node may have been no holder, and got no notices.
+        if self.standing.is_vouched() && !leap {
+            self.streams.follow(&self.group);
+        } else {
+            self.streams = Streams::new(&self.group);
+            self.group.holders.iter().for_each(|&node| self.floors.discount(node));
+        }
+    }
+
+    /// A replica of a range that is new here, or has a new span. It takes over what the `former`
+    /// replicas had of its keys.
+    pub(in crate::replica) fn succeed(
+        context: &mut Context,
+        range: Arc<Range>,
+        former: &mut [Box<Replica>],
+    ) -> Self {
+        let mut successor = Replica::new(context, range.clone());
+        let mut former: Vec<_> =
+            former.iter_mut().filter(|old| old.group.range.span.overlaps(&range.span)).collect();
+        let rows: Vec<_> = former.iter().map(|old| (&old.catch_up, old.holdings())).collect();
+        successor.catch_up.inherit(context, &successor.group, &rows);
+        if !former.is_empty() && former.iter().all(|old| old.recollection.is_none()) {
+            successor.recollection = None;
+        }
+        for old in &mut former {
+            if let Some(recollection) = &mut successor.recollection {
+                recollection.inherit(&old.legacy(), old.recollection.as_deref(), &range);
+            }
+            successor.floors.join(&successor.group, &old.progress());
+            successor.standing.inherit(&old.standing);
+            successor.acceptor.inherit(&old.acceptor, &range);
+            successor.executor.inherit(&old.executor);
+            successor.records.inherit(&mut old.records, &range);
+        }
+        successor.floors.check_if_behind();
+        successor.line_up();
+        // Requests for votes arrive in the very letters that bring the map, and would be lost on it otherwise.
+        successor.check_vouchers(context);
+        successor
+    }
+
+    /// Lets go of whatever no successor has taken.
+    pub(in crate::replica) fn close(mut self, context: &mut Context) {
+        self.catch_up.abandon_copy(context, &self.group);
+        self.records.close(context);
+    }
+
+    pub(in crate::replica) fn advance_change(&mut self, context: &mut Context) {
+        if self.stepper.is_grace_over(context, &self.group) {
+            for closing in &self.group.range.clone().closing {
+                self.fence(context, closing.id, Timestamp::MAX);
+            }
+        }
+        let is_ready = |context: &Context| self.is_ready_to_vote(context);
+        let change = self.stepper.next_change(context, self.holdings(), &self.catch_up, is_ready);
+        self.stepper.propose(context, &self.group, change);
+    }
+
+    fn is_ready_to_vote(&self, context: &Context) -> bool {
+        // One that keeps its place, but is always a little late, would not get any better by waiting.
+        let is_steady = context.now() - self.catch_up.filled_at() >= context.timing.newcomer;
+        self.is_current() && self.executor.is_readable(context) && (is_steady || self.has_caught_up(context))
+    }
+}

@@ -1,0 +1,147 @@
+//! Saving a replica in the journal, reading it back, and taking on what its peers remember (R14).
+
+use crate::attempt::{Decision, ShareId};
+use crate::context::Context;
+use crate::disk::StoreEdit;
+use crate::journal::{Durable, Fact};
+use crate::marks::Legacy;
+use crate::message::{Memory, ToRange};
+use crate::replica::Replica;
+use crate::replica::restart::{self, Recollection};
+use crate::{NodeId, Position};
+
+/// The journal.
+impl Replica {
+    pub(in crate::replica) fn durable(&self) -> Durable {
+        Durable {
+            filled: self.catch_up.is_filled(),
+            filled_half: self.catch_up.filled_half(),
+            fences: self.acceptor.fences().clone(),
+            progress: self.progress(),
+            legacy: self.recollection.as_ref().map(|recollection| recollection.legacy().clone()),
+            went_without: self.standing.went_without(),
+        }
+    }
+
+    pub(super) fn save(&self, context: &mut Context) {
+        context.write(Fact::Range(self.group.range.id, Box::new(self.durable())));
+    }
+
+    /// Journals again the records that a trim to this position would damage. All else that was witnessed
+    /// before it is saved as one timestamp.
+    pub(in crate::replica) fn rewrite(&mut self, context: &mut Context, position: Position) {
+        self.acceptor.vote_above(self.records.rewrite(context, position));
+        self.save(context);
+    }
+
+    pub(in crate::replica) fn restore(&mut self, context: &mut Context, position: Position, fact: Fact) {
+        match fact {
+            Fact::Range(_, durable) => {
+                let Durable { filled, filled_half, fences, progress, legacy, went_without } = *durable;
+                self.catch_up.restore(filled, filled_half);
+                self.standing.restore(went_without, progress.halt);
+                self.acceptor.restore(fences, progress.votes_above);
+                self.floors.restore(progress);
+                self.recollection = legacy.map(|legacy| Recollection::begin(context, legacy));
+                self.sweep(context);
+            }
+            Fact::Installed(_, copy, span) => context.journal.edit(StoreEdit::Install(copy, span)),
+            Fact::Witnessed(_, at) => self.acceptor.vote_above(at),
+            fact => self.voter().replay(context, position, fact),
+        }
+    }
+
+    /// Begins a new life. Its legacy is journaled before anything that this life witnesses.
+    pub(in crate::replica) fn end_replay(&mut self, context: &mut Context) {
+        self.recollection = Some(Recollection::begin(context, self.legacy()));
+        self.standing.unvouch();
+        self.line_up();
+        self.save(context);
+    }
+
+    /// What it had witnessed when it was last able to vote.
+    pub(super) fn legacy(&self) -> Legacy {
+        match &self.recollection {
+            Some(recollection) => recollection.legacy().clone(),
+            None => self.acceptor.legacy(&self.records, &self.group.range.span),
+        }
+    }
+
+    /// The slots are made afresh, so what was witnessed for their cells counts for all.
+    pub(super) fn line_up(&mut self) {
+        self.acceptor.vote_above(self.acceptor.highest_witnessed());
+        self.executor.line_up(&mut self.records);
+    }
+}
+
+/// The peers.
+impl Replica {
+    pub(in crate::replica) fn on_recollect(&self, context: &mut Context, asker: NodeId, nonce: u64) {
+        let Self { group, records, acceptor, recollection, .. } = self;
+        let memory =
+            restart::memory(group, records, acceptor, self.progress(), recollection.as_deref(), asker);
+        context.promise(asker, group.address(ToRange::Recollected(nonce, Box::new(memory))));
+    }
+
+    pub(in crate::replica) fn on_recollected(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        nonce: u64,
+        memory: Memory,
+    ) {
+        if let Some(recollection) = &mut self.recollection
+            && let Some((witnessed, progress)) = recollection.on_answer(&self.group, from, nonce, memory)
+        {
+            self.acceptor.vote_above(witnessed);
+            self.on_progress(context, from, &progress);
+        }
+    }
+
+    /// Asks for what is missing, and adopts what it has heard once nothing is.
+    pub(in crate::replica) fn recollect(&mut self, context: &mut Context) {
+        let Some(mut recollection) = self.recollection.take() else { return };
+        if recollection.gather_answers(context, &self.group) {
+            // Or else this replica would tell a recoverer in another range that it never voted (R4).
+            for (id, decision, ruling) in recollection.sift(&self.group, &self.floors) {
+                self.learn_carried(context, id, decision);
+                self.records.keep_decision(context, id, ruling);
+            }
+            if recollection.gather_bodies(context, &self.group, &self.records, &self.acceptor) {
+                return self.adopt(context, &recollection);
+            }
+        }
+        self.recollection = Some(recollection);
+    }
+
+    fn learn_carried(&mut self, context: &mut Context, id: ShareId, decision: Decision) {
+        let record = self.records.open(context, id);
+        if record.lacks_body() {
+            // There may be very many, and nobody needs them witnessed.
+            record.decision = Some(decision);
+        } else {
+            self.decide(context, id, decision);
+        }
+    }
+
+    /// Votes go first, since fences forbid them.
+    fn adopt(&mut self, context: &mut Context, recollection: &Recollection) {
+        if recollection.goes_without_a_holder(context, &self.group) {
+            self.standing.go_without_a_holder(context);
+        }
+        for (id, decision, ruling) in recollection.attempts() {
+            recollection.adopt_votes(context, self.voter(), id);
+            decision.into_iter().for_each(|decision| self.decide(context, id, decision));
+            self.records.keep_decision(context, id, ruling);
+        }
+        recollection.fences().for_each(|(generation, fence)| self.fence(context, generation, fence.bound));
+        self.save(context);
+    }
+
+    pub(in crate::replica) fn check_vouchers(&mut self, context: &Context) {
+        match self.recollection {
+            None => self.standing.check_vouchers(context, &self.group),
+            Some(_) => self.standing.unvouch(),
+        }
+    }
+}

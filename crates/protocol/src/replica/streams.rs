@@ -1,0 +1,188 @@
+//! How a replica comes to know all that might be ordered before an attempt (R5).
+//!
+//! Accord sends a list of dependencies with every attempt, which on a hot key grows with the square
+//! of the attempts in flight. Here each voter instead streams a short notice of everything it
+//! witnesses to the other holders, in the order of its journal, and they keep the bodies.
+//!
+//! Suppose a quorum has witnessed T's timestamp, and X conflicts and commits before it. X's timestamp
+//! is no lower than a quorum's votes, so some replica both voted below T's timestamp and witnessed
+//! it, and it can only have done so in that order. Its notice of X is therefore ahead of its notice
+//! of T. So whoever has followed a quorum's streams up to T has a record of X: T is *certified*.
+//!
+//! A stream that misses a letter is broken, and begins again with a summary of the sender's records
+//! and floors.
+
+mod listener;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use smallvec::SmallVec;
+
+pub(super) use self::listener::Listener;
+use super::floors::FloorTracker;
+use super::group::Group;
+use crate::context::Context;
+use crate::floor::Fence;
+use crate::map::Generation;
+use crate::message::Notice;
+use crate::report::Event;
+use crate::{GenerationId, Instant, NodeId, Timestamp};
+
+/// One for each holder. A replica hears itself as it hears the others, once its word is synced.
+pub(super) struct Streams(Vec<Stream>);
+
+struct Stream {
+    node: NodeId,
+    state: State,
+    /// Notices that wait behind a vote for an attempt whose body is missing.
+    notices: VecDeque<Notice>,
+    /// The holder's fences, as far as its stream has been followed.
+    fences: BTreeMap<GenerationId, Fence>,
+}
+
+enum State {
+    Broken,
+    Requested { nonce: u64, since: Instant, again_at: Instant },
+    Live,
+}
+
+/// The timestamps that voters are known to have durably witnessed for one attempt.
+#[derive(Default)]
+pub(super) struct Witnesses(SmallVec<[(NodeId, Timestamp); 4]>);
+
+impl Witnesses {
+    /// Whether the replica has a record of everything that may be ordered before this timestamp.
+    pub fn certify(&self, generation: &Generation, at: Timestamp) -> bool {
+        let has_witnessed =
+            |node| self.0.iter().any(|&(witness, witnessed)| witness == node && witnessed >= at);
+        generation.quorum(has_witnessed)
+    }
+
+    pub fn discount(&mut self, node: NodeId) {
+        self.0.retain(|(witness, _)| *witness != node);
+    }
+
+    fn add(&mut self, node: NodeId, at: Timestamp) {
+        match self.0.iter_mut().find(|(witness, _)| *witness == node) {
+            Some((_, witnessed)) => *witnessed = at.max(*witnessed),
+            None => self.0.push((node, at)),
+        }
+    }
+}
+
+impl Stream {
+    fn new(node: NodeId) -> Self {
+        Self { node, state: State::Broken, notices: VecDeque::new(), fences: BTreeMap::new() }
+    }
+
+    fn is_live(&self) -> bool {
+        matches!(self.state, State::Live)
+    }
+
+    fn is_followed(&self) -> bool {
+        self.is_live() && self.notices.is_empty()
+    }
+
+    fn break_off(&mut self) {
+        self.state = State::Broken;
+        self.notices = VecDeque::new();
+    }
+}
+
+impl Streams {
+    pub fn new(group: &Group) -> Self {
+        Self(group.holders.iter().map(|&node| Stream::new(node)).collect())
+    }
+
+    fn of(&self, node: NodeId) -> Option<&Stream> {
+        self.0.iter().find(|stream| stream.node == node)
+    }
+
+    fn of_mut(&mut self, node: NodeId) -> Option<&mut Stream> {
+        self.0.iter_mut().find(|stream| stream.node == node)
+    }
+
+    pub fn is_live(&self, node: NodeId) -> bool {
+        self.of(node).is_some_and(Stream::is_live)
+    }
+
+    /// Everything that the holder has said is known here.
+    pub fn is_followed(&self, node: NodeId) -> bool {
+        self.of(node).is_some_and(Stream::is_followed)
+    }
+
+    /// The node is a holder, and may have said more than is known here.
+    pub fn lag_behind(&self, node: NodeId) -> bool {
+        self.of(node).is_some_and(|stream| !stream.is_followed())
+    }
+
+    pub fn are_followed(&self) -> bool {
+        self.0.iter().all(Stream::is_followed)
+    }
+
+    /// There is something to do about some stream, even if the range is idle.
+    pub fn are_unsettled(&self, context: &Context) -> bool {
+        self.0.iter().any(|stream| !stream.is_followed() && !context.is_down(stream.node))
+    }
+
+    /// Some stream waits for an attempt that its holder has finished, along with who knows how many more.
+    pub fn are_out_of_reach(&self, floors: &FloorTracker) -> bool {
+        self.0.iter().any(|stream| match stream.notices.front() {
+            Some(&Notice::Witnessed { id, .. }) => {
+                floors.report_of(stream.node).is_some_and(|report| report.reached.covers(id))
+            }
+            _ => false,
+        })
+    }
+
+    /// The highest mark of one kind that the fences of a quorum have, as far as their streams are followed.
+    pub fn fenced_by_quorum(
+        &self,
+        generation: &Generation,
+        mark: fn(&Fence) -> Timestamp,
+    ) -> Option<Timestamp> {
+        let fence_of = |node| {
+            self.of(node).and_then(|stream| stream.fences.get(&generation.id)).map(mark).unwrap_or_default()
+        };
+        let fenced = self.0.iter().map(|stream| fence_of(stream.node));
+        fenced.filter(|&bound| generation.quorum(|node| fence_of(node) >= bound)).max()
+    }
+
+    /// Whether a summary with this nonce is the one that was last asked of the holder.
+    pub fn awaits(&self, node: NodeId, nonce: u64) -> bool {
+        let state = self.of(node).map(|stream| &stream.state);
+        matches!(state, Some(State::Requested { nonce: asked, .. }) if *asked == nonce)
+    }
+
+    pub fn go_live(&mut self, node: NodeId) {
+        self.of_mut(node).into_iter().for_each(|stream| stream.state = State::Live);
+    }
+
+    /// Returns whether the node is a holder.
+    pub fn break_off(&mut self, context: &mut Context, node: NodeId) -> bool {
+        let Some(stream) = self.of_mut(node) else { return false };
+        if stream.is_live() {
+            context.count(Event::StreamBroken);
+        }
+        stream.break_off();
+        true
+    }
+
+    pub fn break_all(&mut self) {
+        self.0.iter_mut().for_each(Stream::break_off);
+    }
+
+    /// Takes back the node's word that it has fenced anything.
+    pub fn discount(&mut self, node: NodeId) {
+        self.of_mut(node).into_iter().for_each(|stream| stream.fences.clear());
+    }
+
+    /// Keeps the streams of those who are still holders.
+    pub fn follow(&mut self, group: &Group) {
+        let mut former = std::mem::replace(self, Self::new(group));
+        for stream in &mut self.0 {
+            former.of_mut(stream.node).into_iter().for_each(|known| std::mem::swap(known, stream));
+            stream.fences.retain(|&generation, _| group.is_open(generation));
+        }
+    }
+}

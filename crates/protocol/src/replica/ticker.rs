@@ -1,0 +1,24 @@
+//! A replica's one timer.
+
+use crate::context::{Context, Timer};
+use crate::{Instant, RangeId};
+
+#[derive(Default)]
+pub(super) struct Ticker {
+    due_at: Option<Instant>,
+}
+
+impl Ticker {
+    /// Has the replica tick at this time, or sooner.
+    pub fn tick_by(&mut self, context: &mut Context, range: RangeId, at: Instant) {
+        if self.due_at.is_none_or(|due| at < due) {
+            self.due_at = Some(at);
+            context.wake(at, Timer::Replica(range));
+        }
+    }
+
+    /// Returns whether a tick is due. The node may still hold timers that an earlier tick has overtaken.
+    pub fn fire(&mut self, now: Instant) -> bool {
+        self.due_at.take_if(|at| *at <= now).is_some()
+    }
+}

@@ -196,3 +196,5 @@ Where two changes met. Found by reading.
 - A replica that waited for an absent witness answered probes, but ignored requests for blocks and copies. With five replicas, another that needed
   rows waited for it for ever, beside holders that had them. Guarded by `a_copy_is_not_awaited_from_a_replica_that_waits_for_a_witness` and
   `a_backlog_is_not_awaited_from_a_replica_that_waits_for_a_witness`.
+- A replica with a slow disk said too late that it was nearly full, since it did not count what it had queued. Found and guarded by
+  `growth_stops_before_one_disk_is_full_and_deletes_let_it_resume`.

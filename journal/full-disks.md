@@ -38,6 +38,10 @@ Writes wait for compactions when room is short, so those are then urgent work fo
 The journal took up to 100 MiB of that small disk, since it is trimmed two seconds late. All budgets that take room (write buffer, checkpoints, backlog, attempts in
 flight) therefore shrink with a disk of under 24 GiB.
 
+**Measuring the disk is not enough.** A replica with a slow disk is outvoted and queues what it must write. With a quota of 48 MiB on a busy disk, its journal grew by 14 MiB after it had
+stopped reading letters, and it ran out of room in five runs of six. The node now also counts what it has journaled since the last measurement, and small disks got larger
+journal segments. It then ran out in none of twelve, though the machine was about half as busy by then.
+
 **No ballast file.** It would have to hold a journal's and a flush's worth, hundreds of megabytes for each node, and whatever filled the disk would take that too.
 A node that finds no room instead keeps its process and its ports, says so, and reads its disk again when there is some.
 

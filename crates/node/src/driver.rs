@@ -134,7 +134,7 @@ impl<'scope, 'env> Driver<'scope, 'env> {
         }
         let node = &mut self.node;
         node.set_time(self.clock.now());
-        node.set_headroom(*self.process.inbox.headroom.lock());
+        node.set_headroom(self.process.inbox.gauge.lock().headroom_after(node.journaled_bytes()));
         if input.lags {
             node.note_lag();
         }

@@ -103,7 +103,7 @@ impl Handle {
 
     /// Of the node's disk. It is known even while the node is not running.
     pub fn headroom(&self) -> Headroom {
-        *self.inbox.headroom.lock()
+        self.inbox.gauge.lock().headroom
     }
 
     /// Empty, and so not serving, while the node is not running.

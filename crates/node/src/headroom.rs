@@ -14,6 +14,8 @@ use crate::{Background, Error, Options};
 
 /// The next look comes before a disk this fast could have used up the margin.
 const BYTES_PER_SECOND_MAX: f64 = 2e9;
+/// A write takes room in the journal, in the store, and again to be compacted.
+const COPIES: u64 = 3;
 const PAUSE_MIN: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
 /// The watch rests at least this many times as long as a look took.
@@ -37,9 +39,28 @@ impl Options {
         fit_size(&mut limits.checkpoint_bytes, 96);
         fit_size(&mut resources.store.write_buffer_bytes, 128);
         fit(&mut resources.store.table_bytes, 768);
-        fit(&mut resources.journal.segment_bytes_max, 768);
+        fit(&mut resources.journal.segment_bytes_max, 128);
         let journal = &mut resources.journal;
         journal.segment_bytes_max = journal.segment_bytes_max.max(journal.segment_bytes_min);
+    }
+}
+
+/// What the last look found, and what the node has journaled since. The disk shows that only later, and much
+/// later if it is slow, so growth must stop by this count.
+#[derive(Default)]
+pub struct Gauge {
+    pub headroom: Headroom,
+    /// Of the bytes that the node has journaled, those that have reached the store.
+    written_bytes: u64,
+    /// When it has journaled this many, the margin is used up.
+    limit_bytes: u64,
+}
+
+impl Gauge {
+    /// Takes [`Node::journaled_bytes`](tessera_protocol::Node::journaled_bytes).
+    pub fn headroom_after(&mut self, (total_bytes, pending_bytes): (u64, u64)) -> Headroom {
+        self.written_bytes = total_bytes - pending_bytes;
+        if total_bytes > self.limit_bytes { self.headroom.min(Headroom::Low) } else { self.headroom }
     }
 }
 
@@ -52,13 +73,16 @@ impl Process {
         scope: &'scope Scope<'scope, '_>,
         store: &'scope Store,
     ) -> Result<Watch, Error> {
+        self.inbox.gauge.lock().written_bytes = 0;
         let (budget, mut urgency) = (store.budget(), None);
         let mut look = move || {
             let began = Instant::now();
             *self.meters.background.lock() =
                 Background { budget: budget.usage(), compaction_debt_bytes: store.review_compaction() };
+            let written_bytes = self.inbox.gauge.lock().written_bytes;
             // A disk that cannot be measured fails its next write too, which reports it.
             let Ok(measurement) = store.measure_headroom() else { return PAUSE_MAX };
+            self.inbox.gauge.lock().limit_bytes = written_bytes + measurement.margin_bytes / COPIES;
             self.set_headroom(measurement.headroom);
             let is_short = measurement.margin_bytes < self.options.resources.store.reserve_bytes;
             drop(std::mem::replace(
@@ -94,7 +118,7 @@ impl Process {
 
     fn set_headroom(&self, headroom: Headroom) {
         let advice = "delete rows, free or grow the disk, or drain the node";
-        let former = std::mem::replace(&mut *self.inbox.headroom.lock(), headroom);
+        let former = std::mem::replace(&mut self.inbox.gauge.lock().headroom, headroom);
         match headroom {
             _ if former == headroom => {}
             Headroom::Ample => info!("the disk has room again"),
@@ -108,5 +132,17 @@ impl Process {
                 error!("the disk is full, so this node does nothing until there is room; free or grow it")
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_has_yet_to_reach_the_disk_counts_against_the_margin() {
+        let mut gauge = Gauge { limit_bytes: 100, ..Gauge::default() };
+        assert_eq!(gauge.headroom_after((100, 90)), Headroom::Ample);
+        assert_eq!((gauge.headroom_after((101, 91)), gauge.written_bytes), (Headroom::Low, 10));
     }
 }

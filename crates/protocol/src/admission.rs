@@ -1,5 +1,6 @@
 //! What is refused when there is too much.
 
+mod disk;
 mod queues;
 mod votes;
 

@@ -135,7 +135,7 @@ impl Amender {
         }
         let until = context.now() + context.timing.straggler;
         self.checking.push((wish, until));
-        context.wake(until, Timer::Amend);
+        context.agenda.wake(until, Timer::Amend);
     }
 
     pub fn on_fitness(&mut self, context: &Context, node: NodeId, unfit: Vec<Span>) {
@@ -152,7 +152,7 @@ impl Amender {
         let (nonce, deadline) = (context.random.u64(..), context.now() + context.timing.request);
         self.referred.push(Referral { nonce, ticket, deadline });
         context.send(writer, Message::Refer(nonce, Box::new(change)));
-        context.wake(deadline, Timer::Amend);
+        context.agenda.wake(deadline, Timer::Amend);
     }
 
     pub fn on_ruled(&mut self, context: &mut Context, nonce: u64, result: Result<Epoch, Refusal>) {
@@ -231,12 +231,12 @@ impl Amender {
             let delta = delta?;
             let took = (context.now() - at).min(context.timing.quiet * 4);
             self.yield_until = context.now() + took.max(REST_PER_MEMBER * context.map.member_count() as u32);
-            context.wake(self.yield_until, Timer::Amend);
+            context.agenda.wake(self.yield_until, Timer::Amend);
             return Some(delta);
         }
         let pause = if reply.is_ok() { context.timing.quiet / 4 } else { context.timing.quiet * 4 };
         self.resume_at = context.now() + context.jitter(pause);
-        context.wake(self.resume_at, Timer::Amend);
+        context.agenda.wake(self.resume_at, Timer::Amend);
         None
     }
 

@@ -111,7 +111,7 @@ impl Node {
     /// The bytes that it has journaled since its start, and how many of them are still on their way to the disk.
     pub fn journaled_bytes(&self) -> (u64, u64) {
         let journal = self.member().map(|member| &member.context.journal);
-        journal.map_or((0, 0), |journal| (journal.total_bytes, journal.pending_bytes as u64))
+        journal.map_or((0, 0), |journal| (journal.total_bytes(), journal.pending_bytes() as u64))
     }
 
     pub fn receive(&mut self, envelope: Envelope) {

@@ -9,7 +9,7 @@ const BODIES_RESERVED: usize = 4;
 
 /// The system range always has room, since the moves that would end the trouble depend on it.
 pub(crate) fn has_room_for_attempt(context: &Context, replica: &Replica, generation: GenerationId) -> bool {
-    let full = context.record_bytes > context.limits.record_bytes
+    let full = context.memory.bytes() > context.limits.record_bytes
         || context.disk_is_swamped()
         || spares_its_disk(context, replica, generation);
     !(full && replica.records().bodies() >= BODIES_RESERVED) || replica.range().is_system()

@@ -12,7 +12,7 @@ use crate::{NodeId, Operation};
 
 /// A voter whose disk is too full for the share. It is asked again, so that the refusals end by themselves.
 pub(super) fn full_voter(context: &mut Context, range: &Range, share: &Share) -> Option<NodeId> {
-    let headroom = |node| match context.links.get(&node) {
+    let headroom = |node| match context.links.get(node) {
         _ if node == context.me => context.headroom,
         link => link.map_or(Headroom::Ample, |link| link.headroom),
     };

@@ -106,7 +106,7 @@ impl Member {
         let (pilot, context) = (&mut self.pilot, &mut self.context);
         let (now, patience) = (context.now(), context.timing.straggler.max(context.timing.quiet) * 2);
         pilot.suspects.retain(|&node, &mut since| {
-            let unheard = context.links.get(&node).is_some_and(|link| link.heard_at < since);
+            let unheard = context.links.liveness(node).is_some_and(|peer| peer.heard_at() < since);
             let waits = now - since < patience;
             if unheard && waits {
                 context.suspect(node);

@@ -11,10 +11,9 @@ use super::Member;
 use crate::context::{Context, Timer};
 use crate::disk::{JournalWork, StoreBatch, StoreWork};
 use crate::journal::{Checkpoint, Entry, Fact};
-use crate::link::Link;
 use crate::map::Map;
 use crate::report::Event;
-use crate::{Config, Exit, Instant, NodeId, Now, Output, Position, Span};
+use crate::{Config, Exit, Instant, NodeId, Now, Position, Span};
 
 pub(super) struct Pending {
     position: Position,
@@ -58,10 +57,10 @@ impl Member {
 
     pub fn replay(&mut self, position: Position, entries: impl Iterator<Item = Entry>) -> StoreBatch {
         for Entry(fact) in entries {
-            self.context.journal.grown_bytes += fact.weight();
+            self.context.journal.grow(fact.weight());
             self.restore(position, fact);
         }
-        self.context.litter = Default::default();
+        self.context.memory.free_all();
         self.context.journal.replayed(position)
     }
 
@@ -72,12 +71,7 @@ impl Member {
             Fact::Booted(boot) => context.chain.push(boot),
             Fact::Copied(copied) => context.trust.copied = copied,
             Fact::Sighted(node, sighting) => {
-                let address = context.map.member(node).map(|member| member.profile.peer_address.clone());
-                let link = context
-                    .links
-                    .entry(node)
-                    .or_insert_with(|| Link { address: address.unwrap_or_default(), ..Link::default() });
-                link.sighting = Some((sighting, position));
+                context.links.restore(node, &context.map).session.sighting = Some((sighting, position));
                 self.boots.restarts.meet(node, sighting.number);
             }
             Fact::Restarted(node, number) => _ = self.boots.restarts.meet(node, number),
@@ -100,14 +94,13 @@ impl Member {
         let context = &mut self.context;
         context.clock.set(now);
         self.replicas.end_replay(context);
-        context.counters = Default::default();
-        context.output = Output::default();
+        context.end_replay();
         let start = context.journal.synced().next();
         let boot = context.chain.successor(context.boot, start);
         context.chain.push(boot);
         context.write(Fact::Booted(boot));
         context.journal.hurry();
-        context.wake(now.monotonic, Timer::Gossip);
+        context.agenda.wake(now.monotonic, Timer::Gossip);
 
         let known = &context.map.member(context.me).expect("a member is in its map").profile;
         let ours = &config.profile;
@@ -120,7 +113,8 @@ impl Member {
 
     fn write_checkpoint(&mut self) -> Position {
         let context = &mut self.context;
-        let sightings = context.links.iter().filter_map(|(&node, link)| Some((node, link.sighting?.0)));
+        let sightings =
+            context.links.iter().filter_map(|(node, link)| Some((node, link.session.sighting?.0)));
         let checkpoint = Checkpoint {
             me: context.me,
             chain: context.chain.clone(),
@@ -131,7 +125,7 @@ impl Member {
             ranges: self.replicas.durable(),
         };
         // The replicas of a range grow alike, and must not all flush their stores at once.
-        context.journal.grown_bytes = context.random.usize(..=context.limits.checkpoint_bytes / 4);
+        context.journal.restart_growth(context.random.usize(..=context.limits.checkpoint_bytes / 4));
         context.write(Fact::Checkpoint(Box::new(checkpoint)))
     }
 
@@ -146,8 +140,8 @@ impl Member {
 
     pub(super) fn begin_checkpoint_if_due(&mut self) {
         // A checkpoint may write every record again, which must not bring on the next.
-        let due = self.context.limits.checkpoint_bytes.max(2 * self.context.record_bytes);
-        if self.checkpoint.is_none() && self.context.journal.grown_bytes >= due {
+        let due = self.context.limits.checkpoint_bytes.max(2 * self.context.memory.bytes());
+        if self.checkpoint.is_none() && self.context.journal.grown_bytes() >= due {
             let position = self.write_checkpoint();
             self.replicas.expire_outcomes(&mut self.context);
             self.checkpoint = Some(Pending { position, since: self.context.now(), stage: Stage::Syncing });

@@ -67,11 +67,7 @@ impl Member {
             return;
         }
         if delta.as_ref().is_none_or(|delta| delta.touches_members()) {
-            context.links.retain(|&node, link| {
-                link.address =
-                    map.member(node).map_or(&link.address, |member| &member.profile.peer_address).clone();
-                map.is_present(node) || node > map.last_node()
-            });
+            context.links.follow(&map);
             self.tree = Tree::new(&map, context.me);
             context.clock.regroup(&map, context.me);
         }
@@ -91,7 +87,7 @@ impl Member {
         let first = concerned.chain(writers).chain(self.tree.roots.clone()).filter(|_| writes_epochs);
         for node in union(first.chain(self.tree.children.clone())) {
             if node != context.me
-                && context.links.get(&node).is_none_or(|link| link.epoch < context.map.epoch())
+                && context.links.get(node).is_none_or(|link| link.session.epoch < context.map.epoch())
             {
                 context.write_to(node);
             }
@@ -109,11 +105,12 @@ impl Member {
     /// What the next letter to the peer says of the map.
     pub(super) fn news_for(&mut self, node: NodeId) -> News {
         let map = &self.context.map;
-        let Some(link) = self.context.links.get_mut(&node).filter(|link| link.epoch < map.epoch()) else {
+        let session = self.context.links.get_mut(node).map(|link| &mut link.session);
+        let Some(session) = session.filter(|session| session.epoch < map.epoch()) else {
             return News::None;
         };
-        let missing = (map.epoch().0 - std::mem::replace(&mut link.epoch, map.epoch()).0) as usize;
-        let count = match std::mem::take(&mut link.wants_news) {
+        let missing = (map.epoch().0 - std::mem::replace(&mut session.epoch, map.epoch()).0) as usize;
+        let count = match std::mem::take(&mut session.wants_news) {
             true if missing > self.recent.len() => return News::Map(Box::new(map.clone())),
             false if missing > UNASKED_MAX => 1,
             _ => missing,
@@ -126,7 +123,7 @@ impl Member {
     pub(super) fn gossip(&mut self) {
         let (peers, context) = (self.gossip_peers(), &mut self.context);
         let longest_unprobed =
-            peers.iter().min_by_key(|node| context.links.get(node).and_then(|link| link.probed_at));
+            peers.iter().min_by_key(|&&node| context.links.liveness(node).and_then(|peer| peer.probed_at()));
         let lonely = !context.clock.is_checked();
         if lonely {
             peers.iter().for_each(|&node| context.probe(node));
@@ -135,7 +132,7 @@ impl Member {
         }
         context.clock.dissenters().into_iter().for_each(|node| context.probe(node));
         let pause = context.jitter(if lonely { context.timing.quiet * 4 } else { context.timing.gossip });
-        context.wake(context.now() + pause, Timer::Gossip);
+        context.agenda.wake(context.now() + pause, Timer::Gossip);
     }
 
     pub(super) fn gossip_peers(&self) -> Nodes {

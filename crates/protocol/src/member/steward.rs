@@ -107,7 +107,7 @@ impl Member {
         if self.steward.plan_at.is_none() && context.map.system_range().replicas().contains(&context.me) {
             let at = context.now() + context.timing.quiet / 2;
             self.steward.plan_at = Some(at);
-            context.wake(at, Timer::Plan);
+            context.agenda.wake(at, Timer::Plan);
         }
     }
 
@@ -134,7 +134,8 @@ impl Member {
         let mut changes = placement::plan(&map, &is_down);
 
         // Silence lasts until a probe is answered, so the next plan knows more than this one.
-        let silent: Vec<_> = context.links.keys().copied().filter(|&node| context.is_quiet(node)).collect();
+        let silent: Vec<_> =
+            context.links.iter().map(|(node, _)| node).filter(|&node| context.is_quiet(node)).collect();
         let newcomers = map.moving().filter_map(|range| range.newcomer());
         silent.into_iter().chain(newcomers).for_each(|node| context.suspect(node));
         if changes.is_empty() {

@@ -8,7 +8,7 @@ use super::catch_up::{CatchUp, Holdings};
 use super::group::Group;
 use crate::Instant;
 use crate::attempt::ShareId;
-use crate::context::{Context, Errand};
+use crate::context::{Context, Task};
 use crate::floor::Floors;
 use crate::map::{Cause, Change, Move, Nodes, Step};
 use crate::report::Obstacle;
@@ -76,7 +76,7 @@ impl Stepper {
         let rested = self.proposed_at.is_none_or(|at| now - at >= context.timing.quiet * 4);
         if rested && now - due_since >= context.timing.quiet * 2 * rank {
             self.proposed_at = Some(now);
-            context.errands.push(Errand::Amend(change));
+            context.agenda.add(Task::Amend(change));
         }
     }
 

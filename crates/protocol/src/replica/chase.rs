@@ -17,7 +17,7 @@ use super::executor::Executor;
 use super::group::Group;
 use super::records::{Record, Records, Work};
 use crate::attempt::{Ballot, ShareId};
-use crate::context::{Context, Errand};
+use crate::context::{Context, Task};
 use crate::message::{Message, ToShare};
 use crate::{GenerationId, Instant, NodeId, Timestamp};
 
@@ -113,7 +113,7 @@ impl Chaser {
                     return Duration::ZERO;
                 }
                 let share = record.share().expect("an unapplied attempt has its route from its body");
-                context.errands.push(Errand::Recover(share.clone(), record.votes.promised()));
+                context.agenda.add(Task::Recover(share.clone(), record.votes.promised()));
                 return (age / 2).min(context.timing.straggler).max(context.timing.quiet);
             }
             None => asked.push(id.generation),
@@ -186,7 +186,7 @@ fn lacks_certificate(group: &Group, id: ShareId, at: Timestamp, work: &Work) -> 
 
 /// The system range is never kept waiting, since moves that would end the trouble depend on it.
 fn may_retry(context: &mut Context, group: &Group, node: NodeId) -> bool {
-    group.range.is_system() || context.may_nudge(node)
+    group.range.is_system() || context.may_retry(node)
 }
 
 /// Whether the attempt's proposer has had its time, and it is this replica's turn.

@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::context::Context;
-use crate::link::Haste;
+use crate::context::{Context, Haste};
 use crate::map::{Generation, Nodes, Range, Step};
 use crate::message::{Message, Notice, ToRange};
 use crate::{GenerationId, NodeId};

@@ -14,7 +14,7 @@ pub(super) use self::record::{Record, Work};
 pub(super) use self::siblings::{Siblings, sibling_holders};
 use super::floors::{Closed, FloorTracker};
 use crate::attempt::{Decision, Effect, Ruling, Share, ShareId};
-use crate::context::{Context, Errand};
+use crate::context::{Context, Task};
 use crate::journal::Fact;
 use crate::map::Range;
 use crate::message::{Message, ToShare};
@@ -148,7 +148,7 @@ impl Records {
         }
         let unapplied = !floors.reached().covers(id) && self.open(context, id).applied.is_none();
         if unapplied && id.attempt.coordinator == context.me {
-            context.errands.push(Errand::Unevaluated(id));
+            context.agenda.add(Task::Unevaluated(id));
         }
         Ok(unapplied)
     }
@@ -234,8 +234,8 @@ impl Records {
         for (_, record) in self.table.extract_if(|id, record| test(*id, record)) {
             witnessed = witnessed.max(record.votes.witnessed());
             self.bodies -= usize::from(record.share.is_some());
-            context.record_bytes -= record.bytes;
-            context.litter.add(record);
+            context.memory.refund(record.bytes);
+            context.memory.drop_later(record);
         }
         if self.table.capacity() > 8 * self.table.len().max(16) {
             self.table.shrink_to(2 * self.table.len());
@@ -288,8 +288,8 @@ impl Records {
     /// For a replica that ends.
     pub fn close(self, context: &mut Context) {
         for record in self.table.into_values() {
-            context.record_bytes -= record.bytes;
-            context.litter.add(record);
+            context.memory.refund(record.bytes);
+            context.memory.drop_later(record);
         }
     }
 }

@@ -99,7 +99,7 @@ impl Replicas {
 
     /// Some of what the peer said was lost.
     pub fn on_gap(&mut self, context: &mut Context, node: NodeId) {
-        context.disturbed_at = context.now();
+        context.note_disturbance();
         self.mark_dirty_if(|replica| replica.streams.break_off(context, node));
     }
 
@@ -136,13 +136,13 @@ impl Replicas {
                 left_out.into_iter().for_each(|read| self.on_loaded(context, read, None));
             }
             Completion::Scanned(read, pages) => {
-                if let (_, Reading::Scan(scanning)) = context.end_read(read) {
+                if let (_, Reading::Scan(scanning)) = context.reads.end(read) {
                     scanning.finish(context, read, pages);
-                    self.mark_all_dirty(std::mem::take(&mut context.awaiting_store));
+                    self.mark_all_dirty(context.agenda.take_awaiting_store());
                 }
             }
             Completion::Recalled(read, block) => {
-                if let (range, Reading::Block { asker, nonce, block: id }) = context.end_read(read)
+                if let (range, Reading::Block { asker, nonce, block: id }) = context.reads.end(read)
                     && let Some(replica) = self.mark_dirty(range)
                 {
                     replica.catch_up.backlog.on_recalled(context, &replica.group, asker, nonce, id, block);
@@ -169,7 +169,7 @@ impl Replicas {
     }
 
     fn on_loaded(&mut self, context: &mut Context, read: ReadId, loaded: Option<Option<Row>>) {
-        if let (range, Reading::Load(slot)) = context.end_read(read)
+        if let (range, Reading::Load(slot)) = context.reads.end(read)
             && let Some(replica) = self.mark_dirty(range)
         {
             replica.executor.on_loaded(read, slot, loaded);

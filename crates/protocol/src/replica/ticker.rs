@@ -13,7 +13,7 @@ impl Ticker {
     pub fn tick_by(&mut self, context: &mut Context, range: RangeId, at: Instant) {
         if self.due_at.is_none_or(|due| at < due) {
             self.due_at = Some(at);
-            context.wake(at, Timer::Replica(range));
+            context.agenda.wake(at, Timer::Replica(range));
         }
     }
 

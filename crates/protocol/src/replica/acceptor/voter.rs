@@ -4,9 +4,8 @@ use std::sync::Arc;
 
 use super::Acceptor;
 use crate::attempt::{Ballot, Decision, Share, ShareId, Vote};
-use crate::context::Context;
+use crate::context::{Context, Haste};
 use crate::journal::Fact;
-use crate::link::Haste;
 use crate::message::{Message, Notice, ToProposer};
 use crate::replica::executor::Executor;
 use crate::replica::floors::{Closed, FloorTracker};

@@ -58,18 +58,17 @@ impl Backlog {
     }
 
     fn spill(&mut self, context: &mut Context, ours: Holdings, to: &Floors) {
-        let (from, first, offset) = (ours.floors.forgotten(), context.next_block, context.spilled_bytes);
+        let (from, first, offset) =
+            (ours.floors.forgotten(), context.quotas.next_block(), context.quotas.spilled_bytes());
         for block in blocks(context, ours, to) {
-            context.spilled_bytes +=
-                block.effects.iter().map(Effect::weight).sum::<usize>().max(BLOCK_BYTES_MIN) as u64;
+            let bytes = block.effects.iter().map(Effect::weight).sum::<usize>().max(BLOCK_BYTES_MIN);
             context.count(Event::BlockSpilled);
-            context.output.bulk.push(BulkWork::Spill(context.next_block, block));
-            context.next_block.0 += 1;
+            context.output.bulk.push(BulkWork::Spill(context.quotas.spill(bytes), block));
         }
-        let kept_from = context.spilled_bytes.saturating_sub(context.limits.backlog_bytes);
+        let kept_from = context.quotas.spilled_bytes().saturating_sub(context.limits.backlog_bytes);
         while self.index.pop_front_if(|run| run.offset < kept_from).is_some() {}
         self.index.push_back(Run {
-            blocks: first..context.next_block,
+            blocks: first..context.quotas.next_block(),
             from: from.clone(),
             to: to.clone(),
             offset,
@@ -94,7 +93,7 @@ impl Backlog {
         let useful = |run: &&Run| unplayed(run) < run.blocks.end && has(&run.from) && !has(&run.to);
         if let Some(run) = self.index.iter().find(useful).filter(|_| span == range.span) {
             let block = unplayed(run);
-            let read = context.begin_read(range.id, Reading::Block { asker, nonce, block });
+            let read = context.reads.begin(range.id, Reading::Block { asker, nonce, block });
             return context.output.bulk.push(BulkWork::Recall(read, block));
         }
         // A replica that has since died may have forgotten what this one has only reached.

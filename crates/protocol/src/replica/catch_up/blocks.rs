@@ -7,9 +7,6 @@ use crate::message::{Block, BlockCursor, BlockRequest, ToRange};
 use crate::report::Event;
 use crate::{Instant, NodeId};
 
-/// Blocks that one node has asked for at once.
-const BLOCK_REQUESTS_MAX: usize = 16;
-
 #[derive(Default)]
 pub(super) struct Replay {
     request: Option<AwaitedBlock>,
@@ -55,7 +52,7 @@ impl Replay {
         context.random.shuffle(&mut sources);
         let cursor = self.cursor.filter(|(source, _)| sources.contains(source) && previous != Some(*source));
         let source = cursor.map(|(source, _)| source).or(sources.first().copied());
-        if let (Some(source), Some(_permit)) = (source, context.block_permits.take(BLOCK_REQUESTS_MAX)) {
+        if let (Some(source), Some(_permit)) = (source, context.quotas.permit_block_request()) {
             let (nonce, span, reached) =
                 (context.random.u64(..), group.range.span.clone(), floors.reached().clone());
             let after = self.cursor.filter(|(last, _)| *last == source).map(|(_, cursor)| cursor);
@@ -97,9 +94,7 @@ impl CatchUp {
             return None;
         }
         context.count(Event::BlockReplayed);
-        if context.block_permits.taken() >= BLOCK_REQUESTS_MAX / 2 {
-            context.catching_up_until = context.now() + context.timing.fence;
-        }
+        context.quotas.on_block(context.now() + context.timing.fence);
         self.replay.cursor = Some((source, cursor));
         self.retry_backlogs();
         Some(block)

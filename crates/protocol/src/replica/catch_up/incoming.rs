@@ -136,7 +136,7 @@ impl CatchUp {
         let limit =
             COPIES_MAX.max(context.map.settings().moves_per_node) + usize::from(group.range.is_system());
         let (Some(source), Some(_permit)) =
-            (context.random.choice(sources), context.copy_permits.take(limit))
+            (context.random.choice(sources), context.quotas.permit_incoming_copy(limit))
         else {
             return self.retry_backlogs();
         };
@@ -335,7 +335,7 @@ impl CatchUp {
         let IncomingCopy { half, remembered, odometer, .. } =
             *std::mem::replace(&mut self.incoming, fresh).copy?;
         // The staged files are kept until the next checkpoint, as if they were part of the journal.
-        context.journal.grown_bytes += odometer.row_bytes as usize;
+        context.journal.grow(odometer.row_bytes as usize);
         Some(SealedCopy { id, half, progress, remembered })
     }
 

@@ -97,7 +97,7 @@ impl Allowance {
     /// How long the next rows must still wait.
     fn wait(&mut self, context: &Context) -> Duration {
         let limit = context.map.settings().copy_bytes_per_second;
-        let rate = limit as f64 / context.gift_permits.taken() as f64;
+        let rate = limit as f64 / context.quotas.outgoing_copies() as f64;
         let earned = rate * (context.now() - self.as_of).as_secs_f64();
         // A little may be saved up, to make up for timers that fire late.
         self.bytes = (self.bytes + earned).min(rate * (context.timing.quiet / 4).as_secs_f64());
@@ -139,7 +139,7 @@ impl OutgoingCopy {
             Pass::At(_) | Pass::Read if !wait.is_zero() => {
                 ticker.tick_by(context, range, context.now() + wait)
             }
-            Pass::At(_) if self.start > context.journal.stored() => context.awaiting_store.push(range),
+            Pass::At(_) if self.start > context.journal.stored() => context.agenda.await_store(range),
             Pass::At(cursor) if self.pieces.len() < WINDOW => {
                 let (copy, span, cursor) = (self.id, self.span.clone(), cursor.take());
                 context.output.reads.push(ReadWork::Chunk { copy, span, cursor, bytes: chunk_bytes });
@@ -162,7 +162,7 @@ impl OutgoingCopy {
     }
 
     fn send(&mut self, context: &mut Context, group: &Group) {
-        let pace = Pace { copies: context.gift_permits.taken() as u32, limited: self.allowance.limited };
+        let pace = Pace { copies: context.quotas.outgoing_copies() as u32, limited: self.allowance.limited };
         while let Some(piece) = self.pieces.get(self.sent).filter(|_| self.sent < WINDOW) {
             let (copy, index, piece) = (self.id, self.staged + self.sent as u64, Box::new(piece.clone()));
             context.send(self.taker, group.address(ToRange::Piece { copy, index, piece, pace }));
@@ -219,7 +219,7 @@ impl CatchUp {
                 bytes: 0.0,
                 as_of: context.now(),
                 limited: false,
-                _share: context.gift_permits.take_freely(),
+                _share: context.quotas.permit_outgoing_copy(),
             },
         });
     }

@@ -1,8 +1,7 @@
 //! Answering a replica that chases an attempt.
 
 use crate::attempt::ShareId;
-use crate::context::Context;
-use crate::link::Haste;
+use crate::context::{Context, Haste};
 use crate::message::{Message, ToShare};
 use crate::replica::records::Record;
 use crate::{GenerationId, NodeId};

@@ -9,7 +9,7 @@
 //! any of the quorum knew of a newer one, it would be the newest here too.
 
 use super::Executor;
-use crate::context::{Context, Errand};
+use crate::context::{Context, Task};
 use crate::replica::group::Group;
 use crate::replica::streams::Streams;
 use crate::{CallId, Cell, Instant, SlotId, Timestamp};
@@ -30,14 +30,14 @@ impl Executor {
 
     /// The replica must be current.
     pub fn begin_read(&mut self, context: &mut Context, group: &Group, call: CallId, cell: Cell) {
-        if self.reads.last().is_none_or(|last| last.turn != context.turn) {
+        if self.reads.last().is_none_or(|last| last.turn != context.turn()) {
             group.holders.iter().for_each(|&node| context.probe(node));
         }
         let slot = self.slots.pin(cell);
         if self.is_readable(context) {
             self.slots.load(context, group.range.id, slot, false);
         }
-        self.reads.push(Read { call, slot, since: context.now(), turn: context.turn, at: None });
+        self.reads.push(Read { call, slot, since: context.now(), turn: context.turn(), at: None });
     }
 
     /// The replica must be current, and know of no timestamp above `highest`.
@@ -59,12 +59,12 @@ impl Executor {
             }
             slots.load(context, group.range.id, read.slot, false);
             let Some(row) = slots[read.slot].row() else { return true };
-            context.errands.push(Errand::Read(read.call, row.cloned()));
+            context.agenda.add(Task::Read(read.call, row.cloned()));
             slots.unpin(read.slot);
             false
         });
         if reads.iter().any(|read| read.at.is_none()) {
-            context.awaiting_echo.push(group.range.id);
+            context.agenda.await_echo(group.range.id);
         }
     }
 
@@ -79,6 +79,6 @@ impl Executor {
 fn has_echoes(context: &Context, group: &Group, streams: &Streams, turn: u64) -> bool {
     group.quorum(|node| {
         streams.is_followed(node)
-            && (node == context.me || context.links.get(&node).is_some_and(|link| link.echoed >= turn))
+            && (node == context.me || context.links.liveness(node).is_some_and(|peer| peer.has_echoed(turn)))
     })
 }

@@ -51,7 +51,7 @@ pub(super) fn complete(
     let Findings { results, scans } = std::mem::take(findings);
     let (operations, scans) = scans.into_iter().unzip();
     let scanning = Scanning { id: share.id, part: part.clone(), results, operations };
-    let read = context.begin_read(range, Reading::Scan(Box::new(scanning)));
+    let read = context.reads.begin(range, Reading::Scan(Box::new(scanning)));
     let bytes = ANSWER_BYTES_MAX * FULL_PAGES_MAX / share.route.len().max(FULL_PAGES_MAX);
     context.snapshots.open(share.id, read);
     context.output.reads.push(ReadWork::Scan(read, scans, ScanBudget { rows: SCANNED_ENTRIES_MAX, bytes }));

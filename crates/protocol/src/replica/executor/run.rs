@@ -12,11 +12,10 @@ use smallvec::SmallVec;
 use super::slots::{Footprint, Slots};
 use super::{Executor, Stage, results};
 use crate::attempt::{Effect, Route, Ruling, Share, ShareId};
-use crate::context::{Context, Errand};
+use crate::context::{Context, Haste, Task};
 use crate::disk::StoreEdit;
 use crate::evaluate::{self, Evaluation, Findings, Inputs};
 use crate::journal::Fact;
-use crate::link::Haste;
 use crate::message::{Message, ToShare};
 use crate::replica::catch_up::OutgoingCopies;
 use crate::replica::group::Group;
@@ -56,7 +55,7 @@ impl Executor {
         }
         if !self.scans_awaiting_store.is_empty() || !self.is_readable(context) {
             context.journal.hurry();
-            context.awaiting_store.push(group.range.id);
+            context.agenda.await_store(group.range.id);
         }
     }
 
@@ -176,9 +175,9 @@ impl Executor {
     ) {
         context.count(Event::Applied);
         if group.range.is_system() {
-            context
-                .errands
-                .extend(amend::delta_in(&effect.cells).map(|delta| Errand::Adopt(Arc::new(delta))));
+            amend::delta_in(&effect.cells)
+                .into_iter()
+                .for_each(|delta| context.agenda.add(Task::Adopt(Arc::new(delta))));
         }
         let (id, writes) = (effect.id, effect.writes());
         let position = context.write(Fact::Applied(effect.clone()));

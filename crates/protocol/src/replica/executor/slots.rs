@@ -79,6 +79,26 @@ impl Slot {
         if let Content::Known(row) = &self.content { Some(row.as_ref()) } else { None }
     }
 
+    /// Returns the read to ask the disk for, unless the content is known or on its way.
+    fn begin_load(
+        &mut self,
+        context: &mut Context,
+        range: RangeId,
+        id: SlotId,
+        awaited: bool,
+    ) -> Option<ReadId> {
+        match &mut self.content {
+            Content::Known(_) => {}
+            Content::Loading(_, already) => *already |= awaited,
+            Content::Unknown => {
+                let read = context.reads.begin(range, Reading::Load(id));
+                self.content = Content::Loading(read, awaited);
+                return Some(read);
+            }
+        }
+        None
+    }
+
     pub fn is_in(&self, spans: &Spans) -> bool {
         matches!(&self.cell, Cell::Value(key) if spans.contains(key))
     }
@@ -153,16 +173,10 @@ impl Slots {
     /// front of its queue runs when it comes.
     pub fn load(&mut self, context: &mut Context, range: RangeId, id: SlotId, awaited: bool) -> bool {
         let slot = &mut self.slots[id];
-        match &mut slot.content {
-            Content::Known(_) => return true,
-            Content::Loading(_, already) => *already |= awaited,
-            Content::Unknown => {
-                let read = context.begin_read(range, Reading::Load(id));
-                context.loads.push((read, slot.cell.clone()));
-                slot.content = Content::Loading(read, awaited);
-            }
+        if let Some(read) = slot.begin_load(context, range, id, awaited) {
+            context.reads.load(read, slot.cell.clone());
         }
-        false
+        slot.row().is_some()
     }
 
     /// Likewise for what a share reads. Its evaluation stops at the value that takes it over
@@ -181,10 +195,13 @@ impl Slots {
             if is_few || matches!(self.slots[id].cell, Cell::Outcome(_)) {
                 known &= self.load(context, range, id, awaited);
             } else if bytes <= READ_BYTES_MAX {
-                let asked = context.loads.len();
-                known &= self.load(context, range, id, awaited && known);
-                many.extend(context.loads.drain(asked..));
-                bytes += self.slots[id].row().flatten().map_or(0, |row| row.value.len());
+                let slot = &mut self.slots[id];
+                many.extend(
+                    slot.begin_load(context, range, id, awaited && known)
+                        .map(|read| (read, slot.cell.clone())),
+                );
+                known &= slot.row().is_some();
+                bytes += slot.row().flatten().map_or(0, |row| row.value.len());
             }
         }
         context.output.reads.extend((!many.is_empty()).then_some(ReadWork::LoadFirst(many)));

@@ -40,7 +40,7 @@ impl FloorTracker {
 
     fn is_at_leisure(&self, context: &Context, group: &Group, records: &Records, streams: &Streams) -> bool {
         records.len() < RECORDS_FEW
-            && context.record_bytes < context.limits.record_bytes / 16
+            && context.memory.bytes() < context.limits.record_bytes / 16
             && group.range.step().is_none()
             && !self.reports.wait_for_stragglers()
             && streams.are_followed()

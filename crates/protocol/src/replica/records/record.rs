@@ -133,11 +133,11 @@ impl Record {
 
     pub(super) fn grow(&mut self, context: &mut Context, bytes: usize) {
         self.bytes += bytes;
-        context.record_bytes += bytes;
+        context.memory.charge(bytes);
     }
 
     /// It no longer counts against the node's memory.
     pub fn waive_bytes(&mut self, context: &mut Context) {
-        context.record_bytes -= std::mem::take(&mut self.bytes);
+        context.memory.refund(std::mem::take(&mut self.bytes));
     }
 }

@@ -30,8 +30,9 @@ impl Standing {
     /// It is vouched for if a majority of each of its sets has this boot on its disk, and the range is not in doubt.
     /// It must have ended its recollection.
     pub fn check_vouchers(&mut self, context: &Context, group: &Group) {
-        let vouches =
-            |node| node == context.me || context.links.get(&node).is_some_and(|link| link.has_met_us);
+        let vouches = |node| {
+            node == context.me || context.links.get(node).is_some_and(|link| link.session.has_met_us())
+        };
         let mut sets = group.range.generations().flat_map(|generation| &generation.sets);
         self.vouched =
             !self.is_halted() && sets.all(|set| !set.contains(&context.me) || majority(set, vouches));

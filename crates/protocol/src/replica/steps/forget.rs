@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use crate::attempt::{Decision, ShareId};
-use crate::context::{Context, Errand};
+use crate::context::{Context, Haste, Task};
 use crate::disk::StoreEdit;
 use crate::floor::Floors;
-use crate::link::Haste;
 use crate::message::{Notice, Progress, ToRange};
 use crate::replica::Replica;
 use crate::replica::catch_up::Holdings;
@@ -80,10 +79,10 @@ impl Replica {
     fn fall_behind(&mut self, context: &mut Context, gone: &Floors) {
         if self.catch_up.is_filled() && !self.floors.is_behind() {
             context.count(Event::FellBehind);
-            context.disturbed_at = context.now();
+            context.note_disturbance();
             self.catch_up.retry_backlogs();
             let ours = self.records.unfinished().filter(|id| id.attempt.coordinator == context.me);
-            context.errands.extend(ours.map(Errand::Unevaluated));
+            ours.for_each(|id| context.agenda.add(Task::Unevaluated(id)));
         }
         self.floors.raise_gone(gone);
         self.sweep(context);

@@ -103,7 +103,7 @@ impl Listener<'_> {
         }
         for stream in &streams.0 {
             let sparing = others_suffice && stream.notices.len() > FETCHES_FEW;
-            if sparing && now < context.fetch_pace {
+            if sparing && !context.quotas.may_fetch_bodies(now) {
                 continue;
             }
             for notice in stream.notices.iter().take(if sparing { FETCHES_FEW } else { FETCHES_MAX }) {
@@ -119,7 +119,7 @@ impl Listener<'_> {
                         work.retry_at =
                             now + (now - work.since).min(context.timing.straggler).max(context.timing.quiet);
                         if sparing {
-                            context.fetch_pace = now + context.timing.quiet / 8;
+                            context.quotas.pause_fetches(now + context.timing.quiet / 8);
                         }
                         let ask = ToShare::Ask { asker: id.generation, body: true };
                         context.send(stream.node, Message::Share(id, ask));

@@ -1,0 +1,29 @@
+//! How far behind the node's own disk is, from the mildest degree to the worst.
+
+use crate::context::Context;
+use crate::disk::Headroom;
+
+impl Context {
+    /// The disk is keeping up, so this node's replicas can be relied on for results.
+    pub fn disk_is_prompt(&self) -> bool {
+        self.journal.syncing_since().is_none_or(|since| self.now() - since < self.timing.quiet / 2)
+    }
+
+    /// Whatever the node took on now would pile up, and flood its peers when the disk came back,
+    /// or would not fit. It had better seem dead, and catch up later.
+    pub fn disk_has_stalled(&self) -> bool {
+        let patience = self.timing.straggler.max(self.timing.quiet * 16);
+        self.journal.syncing_since().is_some_and(|since| self.now() - since >= patience)
+            || self.journal.pending_bytes() > 2 * self.limits.unstored_bytes.max(4 << 20)
+            || self.headroom == Headroom::Exhausted
+    }
+
+    /// Catching up goes no faster than this allows, or a slow disk would be given enough to stall.
+    pub fn disk_is_busy(&self) -> bool {
+        self.journal.pending_bytes() > self.limits.unstored_bytes / 16
+    }
+
+    pub fn disk_is_swamped(&self) -> bool {
+        self.journal.pending_bytes() > self.limits.unstored_bytes
+    }
+}

@@ -1,0 +1,90 @@
+//! What is to be done later: at a time, before this turn ends, or when the store or a peer has come further.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::sync::Arc;
+
+use crate::attempt::{Ballot, Share, ShareId};
+use crate::map::{Change, Delta};
+use crate::{CallId, Instant, RangeId, Row};
+
+#[derive(Default)]
+pub(crate) struct Agenda {
+    timers: BinaryHeap<Reverse<(Instant, Timer)>>,
+    tasks: Vec<Task>,
+    awaiting_store: Vec<RangeId>,
+    awaiting_echo: Vec<RangeId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Timer {
+    Call(CallId),
+    Replica(RangeId),
+    Amend,
+    Compare,
+    Plan,
+    News,
+    Gossip,
+}
+
+/// What one part needs of another part of its own node.
+pub(crate) enum Task {
+    /// Get the attempt decided, above this ballot.
+    Recover(Arc<Share>, Ballot),
+    Amend(Change),
+    /// The system range has applied this.
+    Adopt(Arc<Delta>),
+    /// An attempt of this coordinator will come as an effect, so its replica here has no results for it.
+    Unevaluated(ShareId),
+    /// A read without consensus has its answer.
+    Read(CallId, Option<Row>),
+}
+
+impl Agenda {
+    /// A timer cannot be taken back, so whoever set it must know when it is stale.
+    pub fn wake(&mut self, at: Instant, timer: Timer) {
+        self.timers.push(Reverse((at, timer)));
+    }
+
+    pub fn next_timer_at(&self) -> Option<Instant> {
+        self.timers.peek().map(|Reverse((at, _))| *at)
+    }
+
+    pub fn take_due_timers(&mut self, now: Instant) -> Vec<Timer> {
+        let mut due = Vec::new();
+        while self.next_timer_at().is_some_and(|at| at <= now) {
+            due.extend(self.timers.pop().map(|Reverse((_, timer))| timer));
+        }
+        due
+    }
+
+    pub fn add(&mut self, task: Task) {
+        self.tasks.push(task);
+    }
+
+    pub fn take_tasks(&mut self) -> Vec<Task> {
+        std::mem::take(&mut self.tasks)
+    }
+
+    /// Has the replica work again when the store has come further.
+    pub fn await_store(&mut self, range: RangeId) {
+        self.awaiting_store.push(range);
+    }
+
+    pub fn is_store_awaited(&self) -> bool {
+        !self.awaiting_store.is_empty()
+    }
+
+    pub fn take_awaiting_store(&mut self) -> Vec<RangeId> {
+        std::mem::take(&mut self.awaiting_store)
+    }
+
+    /// Has the replica work again when any peer echoes a probe.
+    pub fn await_echo(&mut self, range: RangeId) {
+        self.awaiting_echo.push(range);
+    }
+
+    pub fn take_awaiting_echo(&mut self) -> Vec<RangeId> {
+        std::mem::take(&mut self.awaiting_echo)
+    }
+}

@@ -1,0 +1,202 @@
+//! What a member keeps for each peer, and the messages that have yet to leave.
+
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+
+use super::liveness::Liveness;
+use crate::disk::Headroom;
+use crate::map::{Address, Map, Nodes};
+use crate::member::Session;
+use crate::message::Message;
+use crate::{HashMap, Instant, NodeId};
+
+/// Whether a client is waiting for a message.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Haste {
+    Now,
+    Soon,
+}
+
+#[derive(Default)]
+pub(crate) struct Links {
+    by_node: HashMap<NodeId, Link>,
+    /// Those that have a letter due.
+    due: Vec<NodeId>,
+    /// Those whose messages can wait: until when, and how many letters each had sent by then.
+    lazy: VecDeque<(Instant, NodeId, u64)>,
+    /// Messages from this node to itself.
+    loopback: VecDeque<Message>,
+}
+
+#[derive(Default)]
+pub(crate) struct Link {
+    address: Address,
+    outbox: Vec<Message>,
+    /// A letter leaves at the end of this turn.
+    due: bool,
+    sent: u64,
+    pub liveness: Liveness,
+    pub session: Session,
+    /// As of its last letter.
+    pub headroom: Headroom,
+}
+
+impl Link {
+    pub fn address(&self) -> &Address {
+        &self.address
+    }
+
+    /// Keeps this node's side of the correspondence, and forgets what the peer's last boot said.
+    pub fn begin_session(&mut self, session: Session) {
+        let Self { address, outbox, due, sent, liveness, .. } = std::mem::take(self);
+        *self = Self {
+            address,
+            outbox,
+            due,
+            sent,
+            liveness: liveness.for_new_boot(),
+            session,
+            ..Self::default()
+        };
+    }
+
+    /// All that leaves this turn, ending with the probe if there is one.
+    pub fn empty_outbox(&mut self, probe: Option<Message>) -> Vec<Message> {
+        self.due = false;
+        self.outbox.extend(probe);
+        let room = Vec::with_capacity(self.outbox.len());
+        std::mem::replace(&mut self.outbox, room)
+    }
+
+    pub fn number_letter(&mut self) -> u64 {
+        self.sent += 1;
+        self.sent
+    }
+}
+
+/// The peers.
+impl Links {
+    pub fn get(&self, node: NodeId) -> Option<&Link> {
+        self.by_node.get(&node)
+    }
+
+    pub fn get_mut(&mut self, node: NodeId) -> Option<&mut Link> {
+        self.by_node.get_mut(&node)
+    }
+
+    pub fn liveness(&self, node: NodeId) -> Option<&Liveness> {
+        self.get(node).map(|link| &link.liveness)
+    }
+
+    pub fn liveness_mut(&mut self, node: NodeId) -> Option<&mut Liveness> {
+        self.get_mut(node).map(|link| &mut link.liveness)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (NodeId, &Link)> {
+        self.by_node.iter().map(|(&node, link)| (node, link))
+    }
+
+    pub(super) fn each_liveness(&mut self) -> impl Iterator<Item = &mut Liveness> {
+        self.by_node.values_mut().map(|link| &mut link.liveness)
+    }
+
+    /// The link to a node that has written from this address, whether or not the map has it yet.
+    pub fn meet(&mut self, node: NodeId, address: &Address) -> &mut Link {
+        let link = self.by_node.entry(node).or_default();
+        link.address = address.clone();
+        link
+    }
+
+    /// The link to a node that the journal speaks of.
+    pub fn restore(&mut self, node: NodeId, map: &Map) -> &mut Link {
+        let address =
+            || map.member(node).map(|member| member.profile.peer_address.clone()).unwrap_or_default();
+        self.by_node.entry(node).or_insert_with(|| Link { address: address(), ..Link::default() })
+    }
+
+    /// Takes the map's addresses, and drops those who have left it.
+    pub fn follow(&mut self, map: &Map) {
+        self.by_node.retain(|&node, link| {
+            link.address =
+                map.member(node).map_or(&link.address, |member| &member.profile.peer_address).clone();
+            map.is_present(node) || node > map.last_node()
+        });
+    }
+
+    /// Returns the peers at the address that were thought to be connected.
+    pub fn disconnect(&mut self, address: &Address) -> Nodes {
+        let there = self.by_node.iter_mut().filter(|(_, link)| link.address == *address);
+        there.filter_map(|(&node, link)| link.liveness.disconnect().then_some(node)).collect()
+    }
+}
+
+/// The messages. None is kept for a node that is no longer a member.
+impl Links {
+    /// Has a letter leave for the peer this turn.
+    pub(super) fn write_to(&mut self, map: &Map, node: NodeId) -> Option<&mut Link> {
+        let link = open(&mut self.by_node, map, node)?;
+        if !std::mem::replace(&mut link.due, true) {
+            self.due.push(node);
+        }
+        Some(link)
+    }
+
+    pub(super) fn send(&mut self, map: &Map, to: NodeId, message: Message) {
+        if let Some(link) = self.write_to(map, to) {
+            link.outbox.push(message);
+        }
+    }
+
+    /// The message rides on the next letter, which leaves by the deadline.
+    pub(super) fn send_by(&mut self, map: &Map, deadline: Instant, to: NodeId, message: Message) {
+        let Some(link) = open(&mut self.by_node, map, to) else { return };
+        if link.outbox.is_empty() {
+            self.lazy.push_back((deadline, to, link.sent));
+        }
+        link.outbox.push(message);
+    }
+
+    pub fn next_deadline(&self) -> Option<Instant> {
+        self.lazy.front().map(|(deadline, ..)| *deadline)
+    }
+
+    /// Has letters leave for the messages that have waited long enough.
+    pub fn hurry_overdue(&mut self, map: &Map, now: Instant) {
+        while let Some(&(deadline, node, sent)) = self.lazy.front() {
+            let waits = self.get(node).is_some_and(|link| link.sent == sent && !link.due);
+            if waits && now < deadline {
+                return;
+            } else if waits {
+                self.write_to(map, node);
+            }
+            self.lazy.pop_front();
+        }
+    }
+
+    /// The peers that get a letter this turn.
+    pub fn take_due(&mut self) -> Vec<NodeId> {
+        std::mem::take(&mut self.due)
+    }
+
+    pub(super) fn loop_back(&mut self, message: Message) {
+        self.loopback.push_back(message);
+    }
+
+    pub fn has_loopback(&self) -> bool {
+        !self.loopback.is_empty()
+    }
+
+    pub fn next_loopback(&mut self) -> Option<Message> {
+        self.loopback.pop_front()
+    }
+}
+
+fn open<'a>(links: &'a mut HashMap<NodeId, Link>, map: &Map, node: NodeId) -> Option<&'a mut Link> {
+    Some(match links.entry(node) {
+        Entry::Occupied(entry) => entry.into_mut(),
+        Entry::Vacant(entry) => {
+            let address = map.member(node).filter(|_| map.is_present(node))?.profile.peer_address.clone();
+            entry.insert(Link { address, ..Link::default() })
+        }
+    })
+}

@@ -1,0 +1,51 @@
+//! The memory that the records of all a node's replicas take.
+//!
+//! A busy range forgets thousands of records at once, and freeing them in that turn would hold up every
+//! other. So their drops are deferred, and each turn does a few.
+
+const FREED_MIN: usize = 8;
+const FREED_ONE_IN: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct RecordMemory {
+    bytes: usize,
+    deferred_drops: Vec<Box<dyn Send>>,
+    /// Some were deferred since the last call of `free_if_stale`.
+    fresh: bool,
+}
+
+impl RecordMemory {
+    /// What counts against `Limits::record_bytes`.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn charge(&mut self, bytes: usize) {
+        self.bytes += bytes;
+    }
+
+    pub fn refund(&mut self, bytes: usize) {
+        self.bytes -= bytes;
+    }
+
+    pub fn drop_later(&mut self, record: Box<dyn Send>) {
+        self.deferred_drops.push(record);
+        self.fresh = true;
+    }
+
+    pub fn free_some(&mut self) {
+        let count = self.deferred_drops.len();
+        self.deferred_drops.truncate(count.saturating_sub(FREED_MIN + count / FREED_ONE_IN));
+    }
+
+    pub fn free_all(&mut self) {
+        (self.deferred_drops, self.fresh) = (Vec::new(), false);
+    }
+
+    /// A node that has fallen idle has too few turns to do it by degrees.
+    pub fn free_if_stale(&mut self) {
+        if !std::mem::take(&mut self.fresh) {
+            self.free_all();
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Which peers are worth waiting for, by their [`Liveness`] and the map.
+//!
+//! All of it is guesswork, and none of it decides an answer.
+
+use std::time::Duration;
+
+use super::Context;
+use super::liveness::Liveness;
+use crate::{BootId, Instant, NodeId, Now};
+
+impl Context {
+    pub fn set_time(&mut self, now: Now) {
+        let asleep =
+            now.monotonic - self.agenda.next_timer_at().map_or(now.monotonic, |at| at.max(self.now()));
+        // While this node stood still, or its disk kept its letters in, its peers had no chance to be heard.
+        let unheard = if self.disk_has_stalled() { now.monotonic - self.now() } else { asleep };
+        if asleep >= self.timing.quiet / 4 || self.disk_has_stalled() {
+            self.links.each_liveness().for_each(|peer| peer.excuse(unheard));
+        }
+        if asleep >= self.timing.quiet * 2 {
+            self.note_pile();
+        }
+        self.clock.set(now);
+    }
+
+    /// Any peer's letters may be waiting unread.
+    pub fn note_pile(&mut self) {
+        self.links.each_liveness().for_each(|peer| peer.note_pile(self.turn));
+    }
+
+    /// Has this turn's letter to the peer carry a probe.
+    pub fn probe(&mut self, node: NodeId) {
+        if let Some(link) = (node != self.me).then(|| self.write_to(node)).flatten() {
+            link.liveness.want_probe();
+        }
+    }
+
+    /// Probes a peer that something is waiting for, unless it has just been probed.
+    pub fn suspect(&mut self, node: NodeId) {
+        if self.links.liveness(node).is_none_or(|peer| peer.is_worth_probing(self.now(), &self.timing)) {
+            self.probe(node);
+        }
+    }
+
+    /// For how long the peer has owed an echo and said nothing.
+    pub fn silence(&self, node: NodeId) -> Duration {
+        match self.links.liveness(node) {
+            Some(peer) => peer.silence(self.now(), &self.timing),
+            None if self.map.is_present(node) => Duration::ZERO,
+            None => Duration::MAX,
+        }
+    }
+
+    /// The same, but a broken connection counts only from when the peer was last heard. It may be restarting.
+    pub fn absence(&self, node: NodeId) -> Duration {
+        self.links
+            .liveness(node)
+            .map_or_else(|| self.silence(node), |peer| peer.absence(self.now(), &self.timing))
+    }
+
+    /// Not worth waiting for. A peer that is far away, or busy, is allowed what it took last time.
+    pub fn is_quiet(&self, node: NodeId) -> bool {
+        let usual = self.round_trip(node) * 2;
+        self.silence(node) >= usual.min(self.timing.straggler).max(self.timing.quiet / 2)
+    }
+
+    /// Not worth starting an attempt that needs it.
+    pub fn is_absent(&self, node: NodeId) -> bool {
+        self.silence(node) >= (self.timing.quiet * 5).min(self.timing.straggler) && self.is_quiet(node)
+    }
+
+    /// Whatever the peer says next comes behind all that it said while this node was away.
+    pub fn has_piled_up(&self, node: NodeId) -> bool {
+        self.links.liveness(node).is_some_and(Liveness::has_piled_up)
+    }
+
+    /// Not worth counting on.
+    pub fn is_down(&self, node: NodeId) -> bool {
+        self.silence(node) >= self.timing.straggler.max(self.timing.quiet)
+    }
+
+    /// Whether the peer may be asked about one more attempt that is late.
+    pub fn may_retry(&mut self, node: NodeId) -> bool {
+        let now = self.now();
+        self.links.liveness_mut(node).is_none_or(|peer| peer.may_retry(now, &self.timing))
+    }
+
+    /// The time that the peer's last echo took.
+    pub fn round_trip(&self, node: NodeId) -> Duration {
+        self.links.liveness(node).map_or(Duration::ZERO, Liveness::round_trip)
+    }
+
+    pub fn is_far(&self, node: NodeId) -> bool {
+        self.round_trip(node) >= self.timing.quiet
+    }
+
+    /// Its round trip, or longer if the next has already taken longer.
+    pub fn delay(&self, node: NodeId) -> Duration {
+        self.links.liveness(node).map_or(Duration::ZERO, |peer| peer.delay(self.now()))
+    }
+
+    /// This node has missed a letter, or one of its replicas has fallen behind.
+    pub fn note_disturbance(&mut self) {
+        self.disturbed_at = self.now();
+    }
+
+    /// Whether a message about something that began at this time may have gone missing.
+    pub fn is_disturbed_since(&self, time: Instant) -> bool {
+        time <= self.disturbed_at + self.timing.quiet
+    }
+
+    /// Whether the node has been started again since this boot.
+    pub fn has_restarted(&self, node: NodeId, boot: BootId) -> bool {
+        let sighting = || self.links.get(node)?.session.boot();
+        (if node == self.me { Some(self.boot) } else { sighting() }).is_some_and(|latest| latest != boot)
+    }
+
+    /// How many of the nodes come before this one and are not quiet. Staggers what any may do.
+    pub fn rank(&mut self, nodes: &[NodeId]) -> u32 {
+        let me = self.me;
+        let before = nodes.iter().take_while(|&&node| node != me);
+        before.clone().for_each(|&node| self.suspect(node));
+        before.filter(|&&node| !self.is_quiet(node)).count() as u32
+    }
+}

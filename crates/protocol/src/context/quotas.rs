@@ -1,0 +1,98 @@
+//! How much catching up all of a node's replicas may do at once, for themselves and for others.
+
+use std::sync::Arc;
+
+use crate::Instant;
+use crate::disk::BlockId;
+
+/// Blocks that one node has asked for at once.
+const BLOCK_REQUESTS_MAX: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct Quotas {
+    block_requests: Permits,
+    incoming_copies: Permits,
+    outgoing_copies: Permits,
+    /// When any replica that lacks many bodies may next ask for some.
+    fetch_at: Instant,
+    replaying_until: Instant,
+    next_block: BlockId,
+    spilled_bytes: u64,
+}
+
+/// Counts the replicas that are doing something.
+#[derive(Default)]
+struct Permits(Arc<()>);
+
+/// It is given back by dropping it.
+pub(crate) struct Permit(#[expect(dead_code, reason = "it counts by existing")] Arc<()>);
+
+impl Permits {
+    fn taken(&self) -> usize {
+        Arc::strong_count(&self.0) - 1
+    }
+
+    fn take(&self, limit: usize) -> Option<Permit> {
+        (self.taken() < limit).then(|| Permit(self.0.clone()))
+    }
+}
+
+/// Getting.
+impl Quotas {
+    pub fn may_fetch_bodies(&self, now: Instant) -> bool {
+        now >= self.fetch_at
+    }
+
+    pub fn pause_fetches(&mut self, until: Instant) {
+        self.fetch_at = until;
+    }
+
+    pub fn permit_block_request(&self) -> Option<Permit> {
+        self.block_requests.take(BLOCK_REQUESTS_MAX)
+    }
+
+    /// A block has come. If many more are awaited, the node counts as replaying until then.
+    pub fn on_block(&mut self, until: Instant) {
+        if self.block_requests.taken() >= BLOCK_REQUESTS_MAX / 2 {
+            self.replaying_until = until;
+        }
+    }
+
+    /// Many replicas are replaying blocks, so other nodes will answer clients sooner.
+    pub fn is_replaying(&self, now: Instant) -> bool {
+        now < self.replaying_until
+    }
+
+    pub fn permit_incoming_copy(&self, limit: usize) -> Option<Permit> {
+        self.incoming_copies.take(limit)
+    }
+}
+
+/// Giving.
+impl Quotas {
+    /// There is no limit on their number, since they share one on their rate.
+    pub fn permit_outgoing_copy(&self) -> Permit {
+        Permit(self.outgoing_copies.0.clone())
+    }
+
+    pub fn outgoing_copies(&self) -> usize {
+        self.outgoing_copies.taken()
+    }
+
+    /// The id of the next block of the node's backlog.
+    pub fn next_block(&self) -> BlockId {
+        self.next_block
+    }
+
+    /// The bytes that have gone into the backlog since the node started.
+    pub fn spilled_bytes(&self) -> u64 {
+        self.spilled_bytes
+    }
+
+    /// Returns the id of a block that is added to the backlog.
+    pub fn spill(&mut self, bytes: usize) -> BlockId {
+        self.spilled_bytes += bytes as u64;
+        let after = BlockId(self.next_block.0 + 1);
+        std::mem::replace(&mut self.next_block, after)
+    }
+}

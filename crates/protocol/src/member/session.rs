@@ -1,0 +1,41 @@
+//! What a member has heard from one boot of a peer, and what it has told it.
+
+use std::collections::VecDeque;
+
+use crate::boot::Sighting;
+use crate::envelope::Letter;
+use crate::{BootId, Epoch, Position};
+
+/// It lies in the peer's link, but only the member's own modules can change it.
+#[derive(Default)]
+pub(crate) struct Session {
+    /// The last letter that was read.
+    pub(super) received: Option<u64>,
+    /// Letters that wait for a newer map, and their weight.
+    pub(super) parked: VecDeque<Box<Letter>>,
+    pub(super) parked_bytes: usize,
+
+    /// The latest that the peer has shown of its life, and the batch that journaled that boot.
+    pub(super) sighting: Option<(Sighting, Position)>,
+    pub(super) has_met_us: bool,
+    /// The editions of the two lists of restarts: the peer's that is known here, and ours that it has.
+    pub(super) restarts_heard: u64,
+    pub(super) restarts_told: u64,
+
+    /// The newest epoch that the peer has, or has been sent.
+    pub(super) epoch: Epoch,
+    /// It has asked for all epochs after that one.
+    pub(super) wants_news: bool,
+    pub(super) ask_for_news: bool,
+}
+
+impl Session {
+    pub fn boot(&self) -> Option<BootId> {
+        self.sighting.map(|(sighting, _)| sighting.boot)
+    }
+
+    /// The peer has this node's boot on its disk.
+    pub fn has_met_us(&self) -> bool {
+        self.has_met_us
+    }
+}

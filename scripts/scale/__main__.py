@@ -18,7 +18,7 @@ import growth
 import plots
 
 ROOT = Path(__file__).resolve().parents[2]
-FIVEFOLD = {"nodes": 9, "ranges": 1, "range-size": "8MiB", "range-load": 200, "skew": "merchant"}
+FIVEFOLD = {"nodes": 12, "ranges": 12, "range-size": "8MiB", "range-load": 100, "skew": "zipf"}
 
 
 def arguments():

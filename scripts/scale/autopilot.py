@@ -12,7 +12,7 @@ ACCOUNTS = "--accounts 100000"
 REPAIR_AFTER_SECONDS = 10
 # Longer than the autopilot watches an imbalance before it acts.
 REST_SECONDS = 40
-LOAD_SECONDS = 220
+LOAD_SECONDS = 150
 
 
 class Observer:

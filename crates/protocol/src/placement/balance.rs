@@ -43,7 +43,7 @@ impl<'a> Ledger<'a> {
 
     pub fn balance(&mut self, has_lasted: &dyn Fn(Strain) -> bool) {
         for measure in Measure::ALL {
-            let is_real = |strain: &Strain| has_lasted(*strain) || self.is_gross(*strain);
+            let is_real = |strain: &Strain| has_lasted(*strain) || self.is_gross(&self[strain.0]);
             let strains = self.strains().into_iter().filter(|strain| strain.1 == measure).filter(is_real);
             let mut nodes: Vec<_> = strains.map(|Strain(node, _)| node).collect();
             nodes.sort_by_cached_key(|&node| self.lot(RangeId(0), node));
@@ -55,9 +55,9 @@ impl<'a> Ledger<'a> {
         }
     }
 
-    /// The node holds nothing, or twice its share. Waiting would only leave more to copy.
-    fn is_gross(&self, Strain(node, measure): Strain) -> bool {
-        measure == Measure::Bytes && measure.surplus(&self[node]).abs() >= self.scale(measure, &self[node])
+    /// The node holds nothing, or twice its share of bytes. Waiting would only leave more to copy.
+    fn is_gross(&self, account: &Account) -> bool {
+        Measure::Bytes.surplus(account).abs() >= self.scale(Measure::Bytes, account)
     }
 
     /// The best move that takes the node towards its share.

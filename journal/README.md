@@ -6,6 +6,7 @@ One note for each large choice: the problem, the options that were tried, and th
 - [What we took from Accord, and what we left](accord.md)
 - [An exact audit that remembers no transfer](audit.md)
 - [The autopilot: local eyes, one ledger](autopilot.md)
+- [Splits and balancing that suit a ledger](ledgers.md)
 - [The store's writes and the journal's syncs](background-writes.md)
 - [A bad block costs only its own rows](bad-blocks.md)
 - [Showing that the tests can fail](breaking-the-rules.md)

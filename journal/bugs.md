@@ -198,3 +198,9 @@ Where two changes met. Found by reading.
   `a_backlog_is_not_awaited_from_a_replica_that_waits_for_a_witness`.
 - A replica with a slow disk said too late that it was nearly full, since it did not count what it had queued. Found and guarded by
   `growth_stops_before_one_disk_is_full_and_deletes_let_it_resume`.
+- A busy account was split from its newest ledger rows, and its outcomes made a range that could not be split. Found by running the benchmark with small ranges.
+  Guarded by `a_busy_payers_ledger_and_outcomes_are_split_off_behind_its_newest_rows` and `a_home_key_whose_outcomes_outgrow_a_range_is_named`.
+- Keys that only grow were split for their load again and again. Guarded by `keys_that_only_grow_are_named_and_not_split_for_their_load`.
+- A range that held only outcomes could not be split, since cuts were sought between values. Found by reading. Guarded by `outcomes_are_cut_apart_although_no_row_lies_between_them`.
+- While a ledger grew, moves for load and moves for bytes undid each other. Guarded by `old_rows_are_not_copied_for_the_little_load_that_they_have` and
+  `a_strain_is_evened_out_only_once_it_has_lasted_unless_it_is_gross`, and measured by `scripts/scale fivefold`.

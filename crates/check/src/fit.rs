@@ -34,7 +34,9 @@ pub fn fit<'a>(
     run.transaction.guards.iter().for_each(|guard| spending.use_key(&guard.key, stored(&guard.key)));
     if run.verdict == Some(Verdict::OperationFailed(0)) && spending.may_be_over() {
         return Ok(());
-    } else if spending.is_over() {
+    } else if spending.is_over()
+        || (run.verdict == Some(Verdict::OperationFailed(0)) && run.transaction.operations.is_empty())
+    {
         return Err(Misfit::Guard(0));
     }
     for (index, guard) in run.transaction.guards.iter().enumerate() {

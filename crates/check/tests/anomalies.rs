@@ -223,3 +223,15 @@ fn a_transaction_fails_where_it_reads_too_much_and_only_there() {
         assert_eq!(check(&history).is_ok(), is_sound, "with {guarded_fields} guards");
     }
 }
+
+#[test]
+fn guards_alone_fail_as_an_operation_only_by_reading_too_much() {
+    let guards = vec![Guard { key: Key::new("x"), test: Test::Exists(true) }];
+    let test = Request::Transact(Transaction { guards, ..Default::default() });
+    let history = history([
+        (0, 1, write(1, "append x 1,"), ran("")),
+        (2, 3, test, failed(Verdict::OperationFailed(0))),
+        (4, 5, read("get x"), ran("x=1,")),
+    ]);
+    assert!(check(&history).is_err());
+}

@@ -206,8 +206,7 @@ impl Findings {
 
     /// The paths of the protocol that no seed took, though it might have within the promises.
     pub fn unreached(&self) -> Vec<Event> {
-        let expected =
-            Event::iter().filter(|event| ![Event::RangeHalted, Event::Contradiction].contains(event));
+        let expected = Event::iter().filter(|&event| event != Event::Contradiction);
         expected.filter(|&event| !self.tally.contains_key(&("event", event.into()))).collect()
     }
 }

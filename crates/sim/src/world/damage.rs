@@ -133,10 +133,14 @@ impl World {
     }
 
     /// The operator knows that no fault went beyond what R14 promises, and so overrules whoever waits for that.
+    /// Once faults have stopped, a wait for a witness that still exists must end by itself.
     fn answer_alarms(&mut self) {
+        let exists = |node| self.machines.iter().any(|machine| machine.wanted && machine.node == Some(node));
+        let is_given_up =
+            |&node: &NodeId| self.plan.settings.strict_restarts && (self.is_stormy() || !exists(node));
         let ruling = |replica: &RangeReport| match replica.condition {
             Condition::Halted => Some(Overrule::Resume(replica.range)),
-            _ => (!replica.awaited.is_empty()).then_some(Overrule::TrustDisk),
+            _ => replica.awaited.iter().any(is_given_up).then_some(Overrule::TrustDisk),
         };
         let alarms = self.running().flat_map(|(id, process)| {
             process.report.ranges.iter().filter_map(ruling).map(move |ruling| (id, ruling))

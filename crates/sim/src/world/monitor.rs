@@ -5,7 +5,7 @@ use std::collections::btree_map::Entry;
 
 use tessera_protocol::disk::{ReadWork, Writes};
 use tessera_protocol::map::{Map, Range, Step};
-use tessera_protocol::report::{Condition, Report};
+use tessera_protocol::report::{Condition, Event, Report};
 use tessera_protocol::{AttemptId, Cell, Epoch, Key, Span, Timestamp, Value, Version};
 
 use super::World;
@@ -25,6 +25,8 @@ pub struct Monitor {
     /// Every write that any replica has made, and who made it first.
     pub ledger: BTreeMap<Cell, BTreeMap<Version, (Option<Value>, MachineId)>>,
     decisions: BTreeMap<AttemptId, Timestamp>,
+    /// An old disk has halted a range, and its peers may now follow.
+    has_halted: bool,
     pub polls: Polls,
     pub clocks: Clocks,
 }
@@ -148,6 +150,26 @@ impl World {
             spans.iter().filter(|span| !span.is_empty()).try_for_each(|span| check(span, read))?;
         }
         Ok(())
+    }
+
+    /// The operator lifts every halt, so one that no old disk has raised would otherwise go unseen.
+    pub fn watch_alarms(&mut self, id: MachineId) -> Checked {
+        let counters = &self.process(id).report.counters;
+        let [contradicted, halted] =
+            [Event::Contradiction, Event::RangeHalted].map(|it| counters.get(it) > 0);
+        // In a seed, an old disk misses a witness only after a relapse. A script may do as it likes.
+        let may_halt = self.machines[id].disk.suspect && (self.relapsed || self.plan.jobs == 0);
+        self.monitor.has_halted |= halted && may_halt;
+        if contradicted {
+            Err(Breach::new("decided twice", format!("{id} has heard two decisions for one attempt")))
+        } else if halted && !self.monitor.has_halted {
+            Err(Breach::new(
+                "needless halt",
+                format!("{id} halts a range, though no old disk has missed a witness"),
+            ))
+        } else {
+            Ok(())
+        }
     }
 
     pub fn watch_writes(&mut self, id: MachineId, Writes { version, cells }: &Writes) -> Checked {

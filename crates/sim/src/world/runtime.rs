@@ -6,7 +6,7 @@ use std::time::Duration;
 use tessera_check::Show;
 use tessera_protocol::disk::Completion;
 use tessera_protocol::map::Profile;
-use tessera_protocol::report::{Event, Report};
+use tessera_protocol::report::Report;
 use tessera_protocol::{Config, Exit, Output, Replay, Ticket};
 
 use super::nemesis::Cue;
@@ -142,12 +142,7 @@ impl World {
             return Err(Breach::new("spin", format!("{id} keeps asking for a turn that is already due")));
         }
         let former_report = self.watch_report(id);
-        if self.process(id).report.counters.get(Event::Contradiction) > 0 {
-            return Err(Breach::new(
-                "decided twice",
-                format!("{id} has heard two decisions for one attempt"),
-            ));
-        }
+        self.watch_alarms(id)?;
         self.watch_reads(id, &output.reads, &former_maps, &former_report)?;
         self.carry_out(id, output)?;
         self.spring_ambush(id);

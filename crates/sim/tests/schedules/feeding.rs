@@ -103,8 +103,10 @@ fn a_move_that_is_no_faster_than_the_writers_ends_and_refuses_nothing() {
 }
 
 #[test]
-fn a_move_at_half_the_writers_rate_comes_to_rest_and_refuses_nothing() {
-    let (cluster, writer, _) = move_at(100_000);
+fn a_move_at_half_the_writers_rate_is_turned_back_and_refuses_nothing() {
+    let (cluster, writer, took) = move_at(100_000);
+    assert!(took < ms(40_000), "{took:?}");
+    assert_eq!((replicas(&cluster), setbacks(&cluster)), (vec![1, 2, 3], vec![(NodeId(4), Cause::TooSlow)]));
     writer.finish(cluster);
 }
 
@@ -238,7 +240,9 @@ fn with_a_straggler(autopilot: Autopilot) -> (Script, Writer) {
 #[test]
 fn a_straggler_that_cannot_keep_up_says_so_and_refuses_nothing() {
     let (mut cluster, mut writer) = with_a_straggler(Autopilot::OFF);
-    writer.write(&mut cluster, 4000);
+    writer.write(&mut cluster, 8000);
+    // It rests for as long as each copy took.
+    assert!(cluster.count(Event::CopyAbandoned) <= 8, "{} copies", cluster.count(Event::CopyAbandoned));
     assert_eq!(replica(&cluster, 3).unwrap().failure, Some(Cause::TooSlow));
     cluster.delay(3, Duration::ZERO);
     writer.write_until(&mut cluster, |cluster| {

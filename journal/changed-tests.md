@@ -1,0 +1,31 @@
+# Tests that changed with the system: are they as strict?
+
+**Problem.** The work on mishaps and on copies changed, replaced or removed tests that stood at `59b58d1`. A fault test may be replaced only by one as
+strict, so someone who wrote none of it compared each with its former self.
+
+## Weaker, and made strict again
+
+| what | where it was weaker | now |
+|---|---|---|
+| The simulator's operator lifts every halt | A range that halted for no reason would have passed, where any lasting stop used to fail. | The first halt must come from an old disk, and in a seed only after a relapse. The mutant is `R14-halt-needless`. |
+| It overrules every strict wait | A wait that never ends beside a living witness would have passed, and so would strictness that nobody asked for. | It overrules only under `strict_restarts`, and after the faults only if the witness is gone for good. |
+| `unreached` excused `RangeHalted` | Seeds do reach it: 1,316 times in 4,000. | Only `Contradiction` is excused, which fails a seed. |
+| The move at half the writers' rate | It had to end in 16 s. Then it had 60 s, and any ending would do. | It must be turned back as too slow within 40 s. It takes 35. That it no longer succeeds is the price of [never slowing a writer](no-brake.md). |
+| The straggler | It could take no copy, and then any number. Its mutant had no successor. | At most 8 copies in 40 s, where it takes 7. There are two mutants, for its verdict and for its rest between copies. |
+| The checker | A transaction of guards alone could be OPERATION_FAILED, however little it read. | Only if it may have read too much. |
+
+With these, 8,000 seeds pass.
+
+## As strict, or stricter
+
+- **The brake's other tests.** Refusals were allowed, and now every write must commit within 5 ms. `bug-endless-copy` succeeds `bug-unhurried-copy`.
+- **"Decided twice"** is checked after every turn, before the turn's output leaves. Only the replay of a journal has lost the assertion, and it repeats what a turn has shown.
+- **Expiry.** Whole seeds used to be excused from three checks. Now every refusal and every dropped row is held against the true time. Clocks are set back only for the last wait,
+  which needs a map at rest. Scripts drop expired rows at once, which is the harsher case, and seeds still try both.
+- **Placement.** `each_part_can_be_paused` has other gauges, and still shows that the moves which a pause withheld are made afterwards. A silent newcomer is turned back as the protocol does it, and
+  `changes.rs` still cancels.
+- **A damaged store** must now keep its node's identity and have every range whole. The harness's `data-flip` may no longer cost a disk, and used to look in a folder that held no rows.
+- **`frozen-node`, `old-map` and `pace.rs`** are stricter; see [replaced-limits.md](replaced-limits.md).
+- **The store's scans** are compared as whole pages, several to a read. What `bug-scan` broke is gone; its script remains, and the mutant breaks what took its place.
+  The tests of the store's pace and of freeing went with their code, and those of `budget` cover the same cases.
+- **The commands' tests** of access and outcomes check the same denials, and exit codes too. **The `segments` decoder** skips a new field, so that its corpus still makes valid pages.

@@ -204,3 +204,12 @@ Where two changes met. Found by reading.
 - A range that held only outcomes could not be split, since cuts were sought between values. Found by reading. Guarded by `outcomes_are_cut_apart_although_no_row_lies_between_them`.
 - While a ledger grew, moves for load and moves for bytes undid each other. Guarded by `old_rows_are_not_copied_for_the_little_load_that_they_have` and
   `a_strain_is_evened_out_only_once_it_has_lasted_unless_it_is_gross`, and measured by `scripts/scale fivefold`.
+In the ports and the clients. All were found by a review, of which [changed-tests.md](changed-tests.md) tells.
+
+- A Java client whose deadlines passed lost its connection, because it sends some messages after cancelling their calls and `h2` allows 1,024 of those by default.
+  The goodbye was ENHANCE_YOUR_CALM, which gRPC maps to RESOURCE_EXHAUSTED, even for open payments. Guarded by
+  `a_client_that_sends_messages_of_cancelled_calls_keeps_its_connection`, and the memory that the limit bounded by the attack `Resets`.
+- Frames could have 1 GiB and the budget for peers held 384 MiB, so a larger frame was evicted each time it was sent. Guarded by
+  `a_peer_may_send_the_largest_frame_and_a_stranger_may_not`.
+- With a mistyped address among its seeds and the replicas down, the Rust client's `outcome` said that nothing was applied. Guarded by
+  `no_error_says_that_a_saved_id_was_not_applied`.

@@ -97,7 +97,9 @@ impl Cluster {
             let routing = self.routing();
             let replicas = &routing.ranges[routing.range_of(&id.home_key)].replicas;
             let replicas = replicas.iter().map(|&node| routing.nodes[node].address.clone());
-            let addresses: Vec<_> = replicas.chain(self.seeds.iter().cloned()).collect();
+            // A malformed address is a rejection, which would say that the transaction applied nothing.
+            let is_valid = |address: &Arc<str>| self.channel(address).is_ok();
+            let addresses: Vec<_> = replicas.chain(self.seeds.iter().cloned()).filter(is_valid).collect();
             match self.race(&addresses, deadline, ask).await {
                 Err(Error::NotApplied(_)) if Instant::now() + pause < deadline => sleep(pause).await,
                 answer => return answer.map(|response| response.outcome),

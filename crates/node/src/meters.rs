@@ -9,8 +9,8 @@ use strum::{EnumCount, EnumIter, IntoEnumIterator, IntoStaticStr};
 use tessera_access::Budget;
 use tessera_budget::Usage;
 
-/// Holds the largest frame beside the connections of a thousand peers.
-const PEER_BUDGET_BYTES: usize = 384 << 20;
+/// Holds the largest charge for a frame beside the connections of a thousand peers.
+pub(crate) const PEER_BUDGET_BYTES: usize = 384 << 20;
 const SLOW: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount, EnumIter, IntoStaticStr)]

@@ -43,7 +43,8 @@ const CALLS_PER_CONNECTION_MAX: u32 = 4096;
 /// What a call costs beside its headers and messages, and what a header costs beside its text.
 const CALL_BYTES: usize = 8 << 10;
 const HEADER_BYTES: usize = 128;
-/// The transport's tables never shrink, so this is charged for the most calls that were ever open at once.
+/// The transport's tables never shrink, so this is charged for the most streams that it ever held at once.
+/// Those include the ones that it has reset by itself, which never become calls.
 const TABLE_BYTES: usize = 1 << 10;
 /// Of a message to any service but `Store`, unless it is a whole map.
 const QUESTION_BYTES_MAX: usize = 64 << 10;
@@ -70,6 +71,9 @@ pub async fn converse(socket: Socket, caller: Caller, services: Services) {
         .max_concurrent_streams(CALLS_PER_CONNECTION_MAX)
         // Clients that hedge or have short deadlines cancel many calls, and must keep their connection.
         .max_pending_accept_reset_streams(CALLS_PER_CONNECTION_MAX as usize)
+        // Java's client may send a call's message after cancelling it, which counts as an error. A limit on those
+        // ends the connection in a way that clients report as RESOURCE_EXHAUSTED, even for calls that have run.
+        .max_local_error_reset_streams(None)
         .handshake(socket);
     let handshake = services.stop.run_until_cancelled(timeout(HANDSHAKE_TIME_MAX, handshake));
     let Some(Ok(Ok(mut connection))) = handshake.await else { return };
@@ -79,17 +83,21 @@ pub async fn converse(socket: Socket, caller: Caller, services: Services) {
     let (mut vanished, mut stop) = (pin!(vanish(connection.ping_pong())), pin!(services.stop.cancelled()));
     let (mut is_closing, mut tables) = (false, store.caller.account().charge(0));
     loop {
+        let next_call = poll_fn(|context| {
+            let call = connection.poll_accept(context);
+            tables.set(tables.bytes().max(connection.num_wired_streams() * TABLE_BYTES));
+            call
+        });
         tokio::select! {
             biased;
             () = &mut stop, if !is_closing => {
                 is_closing = true;
                 connection.graceful_shutdown();
             }
-            call = connection.accept() => {
+            call = next_call => {
                 let Some(Ok((request, respond))) = call else { return };
                 store.caller.has_spoken();
                 let charge = store.caller.account().charge(bytes_of(&request));
-                tables.set(tables.bytes().max(unflushed.calls() * TABLE_BYTES));
                 let (store, services, unflushed) = (store.clone(), services.clone(), unflushed.clone());
                 tokio::spawn(async move {
                     serve(request, respond, store, services).await;

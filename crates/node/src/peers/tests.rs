@@ -3,7 +3,7 @@ use std::net::TcpStream;
 use std::sync::mpsc;
 
 use tessera_access::Holder;
-use tokio::io::{AsyncReadExt, duplex};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
 use tokio::time::{Instant, advance, timeout};
 
 use super::frames::Frames;
@@ -236,6 +236,21 @@ async fn receipts_keep_a_connection_until_it_is_idle() {
     let (sent, received) = tokio::join!(sending, shared.meters.peer_budget().clone().run(receiving));
     let received = received.unwrap();
     assert!(matches!((sent, received), (Ok(()), Break::Closed)));
+}
+
+/// Whether the connection is still open after these frames, and the start of one of the largest size.
+async fn outlasts_the_largest_claim(frames: &[u8]) -> bool {
+    let (shared, (mut near, far)) = (shared(0), duplex(1000));
+    let claim = (wire::PAYLOAD_BYTES_MAX as u32).to_le_bytes();
+    near.write_all(&[&greeting(wire::VERSION), frames, &claim].concat()).await.unwrap();
+    let receiving = async |account| incoming::receive(far, None, Holder::Strangers, &account, &shared).await;
+    timeout(PATIENCE, shared.meters.peer_budget().clone().run(receiving)).await.is_err()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_may_send_the_largest_frame_and_a_stranger_may_not() {
+    assert!(outlasts_the_largest_claim(&frame(&"hello")).await);
+    assert!(!outlasts_the_largest_claim(&[]).await);
 }
 
 #[tokio::test(start_paused = true)]

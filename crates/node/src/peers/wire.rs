@@ -20,7 +20,7 @@ pub const VERSION: u32 = 4;
 const HEADER_BYTES: usize = 12;
 /// Rows travel in letters of at most some 11 MiB. A summary of what a replica remembers cannot be cut, and
 /// is smaller than the memory or the journal that it describes, so this is as much as either may hold.
-const PAYLOAD_BYTES_MAX: usize = 1 << 30;
+pub const PAYLOAD_BYTES_MAX: usize = 1 << 30;
 
 /// What a connection runs over.
 pub trait Stream: AsyncRead + AsyncWrite + Unpin {}

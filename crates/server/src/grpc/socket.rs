@@ -16,7 +16,6 @@ use tessera_access::Charge;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::CALL_BYTES;
 use crate::Caller;
 use crate::door::Socket;
 use crate::queues::Queues;
@@ -48,11 +47,6 @@ impl Watched {
 }
 
 impl Unflushed {
-    /// About how many calls the transport holds. Each that is under way has a clone of this.
-    pub fn calls(&self) -> usize {
-        Arc::strong_count(&self.0) + self.0.lock().bytes() / CALL_BYTES
-    }
-
     pub fn keep(&self, charge: Charge) {
         let mut kept = self.0.lock();
         let bytes = kept.bytes() + charge.bytes();

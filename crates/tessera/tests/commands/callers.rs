@@ -8,10 +8,12 @@ use tessera_api::limits::RESPONSE_BATCH_BYTES_MAX;
 use tessera_api::pb;
 use tessera_api::pb::store_client::StoreClient;
 use tessera_api::pb::tagged_response::Result::Response;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::sync::Mutex;
 
 use crate::attacks::Attack::{self, *};
-use crate::attacks::{Target, allow_many_files, scan};
+use crate::attacks::{Target, allow_many_files, raw, scan};
 use crate::harness::Dev;
 
 const GROWTH_MIB_MAX: usize = 950;
@@ -69,7 +71,7 @@ async fn strangers_cost_a_node_with_tls_little_and_keep_nobody_out() {
 
 #[tokio::test]
 async fn what_callers_send_is_bounded() {
-    withstands("", &[Messages, IdleStreams, EmptyRequests].map(|it| (it, ""))).await;
+    withstands("", &[Messages, IdleStreams, EmptyRequests, Resets].map(|it| (it, ""))).await;
     withstands("--tls", &[(Messages, "metrics"), (Messages, "mallory")]).await;
 }
 
@@ -97,4 +99,34 @@ async fn a_client_that_reads_gets_far_more_answers_than_the_node_could_hold() {
         answered += batch.responses.iter().filter(|it| matches!(it.result, Some(Response(_)))).count() as u64;
     }
     assert_eq!(answered, SCANS);
+}
+
+/// Java's client does this when deadlines pass. Were it sent away, its open payments could read as refused.
+#[tokio::test]
+async fn a_client_that_sends_messages_of_cancelled_calls_keeps_its_connection() {
+    const RESET: u8 = 3;
+    const PING: u8 = 6;
+    const GO_AWAY: u8 = 7;
+    const CANCEL: u32 = 8;
+    let dev = Dev::start("--nodes 3");
+    let mut stream = TcpStream::connect(dev.address()).await.unwrap();
+    let cancelled = (1..4000).step_by(2).flat_map(|call| {
+        [
+            raw::call(call),
+            raw::frame(RESET, 0, call, &CANCEL.to_be_bytes()),
+            raw::frame(raw::DATA, 1, call, &[0; 5]),
+        ]
+    });
+    let frames = [raw::preface()].into_iter().chain(cancelled).chain([raw::frame(PING, 0, 0, &[0; 8])]);
+    stream.write_all(&Vec::from_iter(frames.flatten())).await.unwrap();
+    loop {
+        let mut head = [0; 9];
+        stream.read_exact(&mut head).await.expect("the connection lasts");
+        let [a, b, c, kind, ..] = head;
+        stream.read_exact(&mut vec![0; u32::from_be_bytes([0, a, b, c]) as usize]).await.unwrap();
+        assert_ne!(kind, GO_AWAY);
+        if kind == PING {
+            return;
+        }
+    }
 }

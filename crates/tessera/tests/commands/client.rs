@@ -130,7 +130,7 @@ async fn no_error_says_that_a_saved_id_was_not_applied() {
 
     let options = Options { timeout: Duration::from_secs(1), ..Options::default() };
     let client = loop {
-        if let Ok(client) = Client::connect_with([dev.address()], options.clone()).await {
+        if let Ok(client) = Client::connect_with([&dev.address(), " mistyped:1"], options.clone()).await {
             break client;
         }
     };

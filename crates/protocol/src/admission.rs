@@ -1,8 +1,32 @@
-//! What is refused when there is too much.
+//! The overload policy: what is refused, where, and on what evidence.
+//!
+//! An attempt that has had a vote holds up its keys until it is seen through. So an overloaded cluster stays useful
+//! only if the excess is refused before that, and as early as the overload can be seen. A request meets these checks, in order:
+//!
+//! | who | module | refuses when |
+//! |---|---|---|
+//! | its node | `disk` | the node's disk has stalled, or it is busy catching up |
+//! | the coordinator | `requests` | more are in flight than it has lately answered, or a key is jammed |
+//! | | `stalls` | room is short, and others have stalled on the request's ranges or keys |
+//! | the same, for each attempt | `attempts` | a range has no quorum that answers, or the quorum's letters have piled up |
+//! | | `headroom` | a voter's disk has no room for what the attempt writes |
+//! | each replica | `votes` | its node's memory is full, or its disk is behind |
+//! | | `queues` | the attempt would wait too long behind others |
+//!
+//! None of it carries safety, since a slow network could do as much. Its times are in `timing/admission.rs`, and
+//! its sizes in [`Limits`](crate::Limits). Before all this, a request waits in the node's inbox while
+//! [`Admission::room`] is zero.
 
+mod attempts;
 mod disk;
+mod headroom;
 mod queues;
+mod requests;
+mod stalls;
 mod votes;
 
+pub(crate) use self::attempts::{Hold, check_attempt};
 pub(crate) use self::queues::{Latecomers, Served};
+pub(crate) use self::requests::{Admission, Pass};
+pub(crate) use self::stalls::has_stalled;
 pub(crate) use self::votes::has_room_for_attempt;

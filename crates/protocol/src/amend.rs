@@ -133,7 +133,7 @@ impl Amender {
             context.send(node, Message::AskFitness);
             context.suspect(node);
         }
-        let until = context.now() + context.timing.straggler;
+        let until = context.now() + context.timing.fitness_patience();
         self.checking.push((wish, until));
         context.agenda.wake(until, Timer::Amend);
     }
@@ -229,12 +229,16 @@ impl Amender {
         }
         if committed {
             let delta = delta?;
-            let took = (context.now() - at).min(context.timing.quiet * 4);
+            let took = context.timing.amendment_rest(context.now() - at);
             self.yield_until = context.now() + took.max(REST_PER_MEMBER * context.map.member_count() as u32);
             context.agenda.wake(self.yield_until, Timer::Amend);
             return Some(delta);
         }
-        let pause = if reply.is_ok() { context.timing.quiet / 4 } else { context.timing.quiet * 4 };
+        let pause = if reply.is_ok() {
+            context.timing.amendment_conflict_pause()
+        } else {
+            context.timing.amendment_failure_pause()
+        };
         self.resume_at = context.now() + context.jitter(pause);
         context.agenda.wake(self.resume_at, Timer::Amend);
         None

@@ -88,7 +88,7 @@ impl Applicant {
     pub fn poll(&mut self) -> Output {
         let (now, timing) = (self.now.monotonic, &self.config.timing);
         if self.apply_at <= now {
-            self.apply_at = now + ((now - self.started_at) / 8).min(timing.gossip).max(timing.quiet * 2);
+            self.apply_at = now + timing.application_pause(now - self.started_at);
             let seed = self.random.choice(&self.config.seeds).cloned();
             let candidate = || Box::new(self.candidate.clone());
             let apply = || Envelope(Contents::Apply(candidate(), self.vacancy));

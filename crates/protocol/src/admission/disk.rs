@@ -1,4 +1,4 @@
-//! How far behind the node's own disk is, from the mildest degree to the worst.
+//! How far behind the node's own disk is, from the mildest degree to the worst, and what each degree stops.
 
 use crate::context::Context;
 use crate::disk::Headroom;
@@ -6,16 +6,7 @@ use crate::disk::Headroom;
 impl Context {
     /// The disk is keeping up, so this node's replicas can be relied on for results.
     pub fn disk_is_prompt(&self) -> bool {
-        self.journal.syncing_since().is_none_or(|since| self.now() - since < self.timing.quiet / 2)
-    }
-
-    /// Whatever the node took on now would pile up, and flood its peers when the disk came back,
-    /// or would not fit. It had better seem dead, and catch up later.
-    pub fn disk_has_stalled(&self) -> bool {
-        let patience = self.timing.straggler.max(self.timing.quiet * 16);
-        self.journal.syncing_since().is_some_and(|since| self.now() - since >= patience)
-            || self.journal.pending_bytes() > 2 * self.limits.unstored_bytes.max(4 << 20)
-            || self.headroom == Headroom::Exhausted
+        self.journal.syncing_since().is_none_or(|since| self.now() - since < self.timing.prompt_sync())
     }
 
     /// Catching up goes no faster than this allows, or a slow disk would be given enough to stall.
@@ -23,7 +14,21 @@ impl Context {
         self.journal.pending_bytes() > self.limits.unstored_bytes / 16
     }
 
+    /// Its replicas give no more votes.
     pub fn disk_is_swamped(&self) -> bool {
         self.journal.pending_bytes() > self.limits.unstored_bytes
+    }
+
+    /// Whatever the node took on now would pile up, and flood its peers when the disk came back,
+    /// or would not fit. It had better seem dead, and catch up later.
+    pub fn disk_has_stalled(&self) -> bool {
+        self.journal.syncing_since().is_some_and(|since| self.now() - since >= self.timing.stalled_sync())
+            || self.journal.pending_bytes() > 2 * self.limits.unstored_bytes.max(4 << 20)
+            || self.headroom == Headroom::Exhausted
+    }
+
+    /// Otherwise another node would answer a client sooner.
+    pub fn is_fit_to_coordinate(&self) -> bool {
+        !self.quotas.is_replaying(self.now()) && !self.disk_has_stalled()
     }
 }

@@ -23,14 +23,14 @@ pub(crate) struct Served {
 
 impl Served {
     pub fn add(&mut self, at: Timestamp, timing: &Timing) {
-        if at > self.halved_at + timing.straggler / 2 {
+        if at > self.halved_at + timing.served_half_life() {
             (self.count, self.halved_at) = (self.count / 2, at);
         }
         self.count += 1;
     }
 
     pub(super) fn lately(&self, time: Timestamp, timing: &Timing) -> usize {
-        if time > self.halved_at + timing.straggler { 0 } else { self.count }
+        if time > self.halved_at + timing.served_memory() { 0 } else { self.count }
     }
 }
 
@@ -39,7 +39,7 @@ fn is_jammed(queue: &Queue, time: Timestamp, writes: bool, timing: &Timing) -> b
     let waits_for = |age| queue.ahead(Version { at: time - age, ..Version::default() }, writes).is_some();
     // Readers wait side by side. Refusing them too would starve any that reads many busy keys.
     let long = writes && queue.writers() > WRITERS_MIN + queue.served.count;
-    queue.len() > 1 && waits_for(if long { timing.quiet * 2 } else { timing.straggler * 2 })
+    queue.len() > 1 && waits_for(if long { timing.long_queue_wait() } else { timing.queue_wait() })
 }
 
 /// The writers that were given a vote behind something old. Each may be one more link of a chain
@@ -65,7 +65,7 @@ impl Latecomers {
         if crowded && let Some(slot) = outlook.scanned_cells().find(|slot| hopeless(&slot.queue)) {
             return Err(slot.cell.key().clone());
         }
-        let old = Version { at: time - timing.quiet * 4, ..Version::default() };
+        let old = Version { at: time - timing.chain_age(), ..Version::default() };
         // Among many scans, a burst would make a long chain before any of it was old.
         let old_scan = if crowded { Version { at: time, ..old } } else { old };
         let late = outlook.cells().filter(|(_, writes)| *writes).find(|(slot, _)| {

@@ -25,6 +25,6 @@ fn spares_its_disk(context: &Context, replica: &Replica, generation: GenerationI
 
 /// While one sync has dragged on here, a quorum has reported higher floors.
 fn is_outpaced(context: &Context, replica: &Replica) -> bool {
-    context.journal.syncing_since().is_some_and(|since| context.now() - since >= context.timing.fence)
+    context.journal.syncing_since().is_some_and(|since| context.now() - since >= context.timing.slow_sync())
         && replica.quorum_is_ahead(context)
 }

@@ -14,10 +14,10 @@ impl Context {
             now.monotonic - self.agenda.next_timer_at().map_or(now.monotonic, |at| at.max(self.now()));
         // While this node stood still, or its disk kept its letters in, its peers had no chance to be heard.
         let unheard = if self.disk_has_stalled() { now.monotonic - self.now() } else { asleep };
-        if asleep >= self.timing.quiet / 4 || self.disk_has_stalled() {
+        if asleep >= self.timing.noticeable_pause() || self.disk_has_stalled() {
             self.links.each_liveness().for_each(|peer| peer.excuse(unheard));
         }
-        if asleep >= self.timing.quiet * 2 {
+        if asleep >= self.timing.long_pause() {
             self.note_pile();
         }
         self.clock.set(now);
@@ -58,15 +58,14 @@ impl Context {
             .map_or_else(|| self.silence(node), |peer| peer.absence(self.now(), &self.timing))
     }
 
-    /// Not worth waiting for. A peer that is far away, or busy, is allowed what it took last time.
+    /// Not worth waiting for.
     pub fn is_quiet(&self, node: NodeId) -> bool {
-        let usual = self.round_trip(node) * 2;
-        self.silence(node) >= usual.min(self.timing.straggler).max(self.timing.quiet / 2)
+        self.silence(node) >= self.timing.quiet_after(self.round_trip(node))
     }
 
     /// Not worth starting an attempt that needs it.
     pub fn is_absent(&self, node: NodeId) -> bool {
-        self.silence(node) >= (self.timing.quiet * 5).min(self.timing.straggler) && self.is_quiet(node)
+        self.silence(node) >= self.timing.absent_after() && self.is_quiet(node)
     }
 
     /// Whatever the peer says next comes behind all that it said while this node was away.
@@ -76,7 +75,7 @@ impl Context {
 
     /// Not worth counting on.
     pub fn is_down(&self, node: NodeId) -> bool {
-        self.silence(node) >= self.timing.straggler.max(self.timing.quiet)
+        self.silence(node) >= self.timing.down_after()
     }
 
     /// Whether the peer may be asked about one more attempt that is late.
@@ -91,7 +90,7 @@ impl Context {
     }
 
     pub fn is_far(&self, node: NodeId) -> bool {
-        self.round_trip(node) >= self.timing.quiet
+        self.round_trip(node) >= self.timing.far_round_trip()
     }
 
     /// Its round trip, or longer if the next has already taken longer.
@@ -106,7 +105,7 @@ impl Context {
 
     /// Whether a message about something that began at this time may have gone missing.
     pub fn is_disturbed_since(&self, time: Instant) -> bool {
-        time <= self.disturbed_at + self.timing.quiet
+        time <= self.disturbed_at + self.timing.disturbance()
     }
 
     /// Whether the node has been started again since this boot.

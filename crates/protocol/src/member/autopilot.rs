@@ -104,7 +104,7 @@ impl Member {
     /// One broken link must not condemn a node, so it is quiet only if it does not answer here either.
     fn judge_suspects(&mut self) {
         let (pilot, context) = (&mut self.pilot, &mut self.context);
-        let (now, patience) = (context.now(), context.timing.straggler.max(context.timing.quiet) * 2);
+        let (now, patience) = (context.now(), context.timing.suspect_patience());
         pilot.suspects.retain(|&node, &mut since| {
             let unheard = context.links.liveness(node).is_some_and(|peer| peer.heard_at() < since);
             let waits = now - since < patience;

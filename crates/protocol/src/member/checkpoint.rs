@@ -167,7 +167,7 @@ impl Member {
                     .extend([StoreWork::Write(context.journal.hand_over()), StoreWork::Flush(synced)]);
                 pending.stage = Stage::Flushing;
             }
-            Stage::Lingering if context.now() - pending.since >= timing.fence * 4 + timing.straggler => {
+            Stage::Lingering if context.now() - pending.since >= timing.checkpoint_linger() => {
                 self.replicas.rewrite(context, pending.position);
                 pending.stage = Stage::Superseding(context.journal.tip());
             }

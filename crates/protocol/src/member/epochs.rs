@@ -131,7 +131,8 @@ impl Member {
             context.probe(node);
         }
         context.clock.dissenters().into_iter().for_each(|node| context.probe(node));
-        let pause = context.jitter(if lonely { context.timing.quiet * 4 } else { context.timing.gossip });
+        let pause =
+            context.jitter(if lonely { context.timing.greeting_pause() } else { context.timing.gossip });
         context.agenda.wake(context.now() + pause, Timer::Gossip);
     }
 

@@ -60,7 +60,7 @@ impl Member {
             *petitioning = (context.map.epoch(), context.now());
         }
         let turns =
-            (context.now() - petitioning.1).as_nanos() / (context.timing.request / 2).as_nanos().max(1);
+            (context.now() - petitioning.1).as_nanos() / context.timing.petition_turn().as_nanos().max(1);
         let mut writers = context.map.system_range().replicas().clone();
         let first = turns as usize % writers.len();
         writers.rotate_left(first);
@@ -105,7 +105,7 @@ impl Member {
     pub(super) fn plan_soon(&mut self) {
         let context = &mut self.context;
         if self.steward.plan_at.is_none() && context.map.system_range().replicas().contains(&context.me) {
-            let at = context.now() + context.timing.quiet / 2;
+            let at = context.now() + context.timing.plan_delay();
             self.steward.plan_at = Some(at);
             context.agenda.wake(at, Timer::Plan);
         }
@@ -128,7 +128,7 @@ impl Member {
         let since = |id| self.steward.lost_since.get(&id).copied().unwrap_or(now);
         self.steward.lost_since = lost.map(|member| (member.id, since(member.id))).collect();
         let is_down = |node| match self.steward.lost_since.get(&node) {
-            Some(&since) => now - since >= context.timing.newcomer,
+            Some(&since) => now - since >= context.timing.lost_member_patience(),
             None => context.is_down(node),
         };
         let mut changes = placement::plan(&map, &is_down);
@@ -166,7 +166,8 @@ impl Member {
             map.set_back().filter(|range| range.step().is_none() && range.setbacks.barred().next().is_some())
         };
         *known = barred().map(|range| (range.id, known.get(&range.id).copied().unwrap_or(now))).collect();
-        let pause = |round: u32| self.context.timing.newcomer * (1 << round.min(DOUBLINGS_MAX));
+        let pause =
+            |round: u32| self.context.timing.barred_newcomer_pause() * (1 << round.min(DOUBLINGS_MAX));
         let rested = barred().filter(|range| now - known[&range.id] >= pause(range.setbacks.round()));
         let stranded = LazyCell::new(|| placement::stranded(map));
         let retry = |range: &Arc<Range>| Change::Retry {

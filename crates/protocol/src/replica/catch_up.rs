@@ -80,10 +80,10 @@ impl CatchUp {
             let record = &records[id];
             record.applied().is_some()
                 || record.lacks_body()
-                || record.work().is_some_and(|work| context.now() - work.since < context.timing.quiet)
+                || record.work().is_some_and(|work| context.now() - work.since < context.timing.fresh_age())
         };
         // Attempts may be slow everywhere. Then it is enough to keep pace with the others' floors.
-        let keeps_pace = context.now() - self.filled_at >= context.timing.fence
+        let keeps_pace = context.now() - self.filled_at >= context.timing.pace_trial()
             && floors.quorum_reports(group, |report| floors.reached().includes(&report.reached));
         group.quorum(|node| streams.is_live(node)) && (keeps_pace || records.unfinished().all(fresh))
     }

@@ -73,8 +73,8 @@ impl Stepper {
         let is_common = matches!(change, Change::Settled(_) | Change::TurnBack(_, _, Cause::Silent));
         let (now, rank) = (context.now(), if is_common { context.rank(&group.holders) } else { 0 });
         let due_since = *self.due_since.get_or_insert(now);
-        let rested = self.proposed_at.is_none_or(|at| now - at >= context.timing.quiet * 4);
-        if rested && now - due_since >= context.timing.quiet * 2 * rank {
+        let rested = self.proposed_at.is_none_or(|at| now - at >= context.timing.step_pause());
+        if rested && now - due_since >= context.timing.step_stagger() * rank {
             self.proposed_at = Some(now);
             context.agenda.add(Task::Amend(change));
         }

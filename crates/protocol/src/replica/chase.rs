@@ -57,7 +57,7 @@ impl Chaser {
         for id in self.due(records, now) {
             let pause = self.chase_one(context, evidence, id, &records[id]);
             if let Some(work) = records.work_mut(id) {
-                work.retry_at = now + pause.min(context.timing.straggler * 4).max(context.timing.quiet / 4);
+                work.retry_at = now + context.timing.chase_pause(pause);
             }
             records.finish_if_secure(context, id);
         }
@@ -92,14 +92,14 @@ impl Chaser {
         // A newcomer, though, was told nothing of what came before it.
         let inherited = work.since <= evidence.filled_at;
         let disturbed = inherited || context.is_disturbed_since(work.since);
-        let overdue = lost || disturbed || age >= context.timing.straggler / 2;
+        let overdue = lost || disturbed || age >= context.timing.overdue_age();
         let mut asked = Vec::new();
         match record.committed_at() {
             Some(_) if record.applied().is_some() => {
                 asked.extend(
                     work.siblings
                         .insecure(context, id, route)
-                        .filter(|_| inherited || age >= context.timing.fence),
+                        .filter(|_| inherited || age >= context.timing.insecure_age()),
                 );
             }
             None if proposer.round > 0 && proposer.node == context.me && !lost
@@ -114,7 +114,7 @@ impl Chaser {
                 }
                 let share = record.share().expect("an unapplied attempt has its route from its body");
                 context.agenda.add(Task::Recover(share.clone(), record.votes.promised()));
-                return (age / 2).min(context.timing.straggler).max(context.timing.quiet);
+                return context.timing.recovery_pause(age);
             }
             None => asked.push(id.generation),
             Some(at) if lacks_certificate(group, id, at, work) => asked.push(id.generation),
@@ -149,7 +149,7 @@ impl Chaser {
                 context.send(node, Message::Share(there, ToShare::Ask { asker: id.generation, body: false }));
             }
         }
-        if overdue && record.decision.is_some() { age } else { (age / 4).min(context.timing.straggler) }
+        if overdue && record.decision.is_some() { age } else { context.timing.watch_pause(age) }
     }
 }
 
@@ -173,7 +173,7 @@ impl Evidence<'_> {
         let holds_up_a_move = || self.acceptor.fence(id.generation).bound == Timestamp::MAX;
         let holds_up_a_queue =
             || self.executor.outlook(&work.execution).cells().any(|(slot, _)| slot.queue.len() > HELD_UP_MIN);
-        delay >= context.timing.quiet / 2
+        delay >= context.timing.slow_proposer()
             && (holds_up_a_move() || holds_up_a_queue())
             && self.group.quorum(|node| context.delay(node) * 4 < delay)
     }
@@ -198,13 +198,13 @@ fn may_recover(
     lost: bool,
 ) -> bool {
     let patience = if lost {
-        context.timing.quiet * round
+        context.timing.lost_proposer_patience(round)
     } else {
-        context.timing.straggler * (1 + round) + context.round_trip(node) * 4
+        context.timing.proposer_patience(round, context.round_trip(node))
     };
-    let waited = (context.now() - work.ballot_since).checked_sub(patience.min(context.timing.request));
+    let waited = (context.now() - work.ballot_since).checked_sub(patience);
     // A node that cannot hear would only keep outbidding those that can.
-    waited.is_some_and(|waited| waited >= context.timing.quiet * context.rank(&group.holders))
+    waited.is_some_and(|waited| waited >= context.timing.recovery_stagger() * context.rank(&group.holders))
         && group.quorum(|node| !context.is_quiet(node) && !context.has_piled_up(node))
 }
 

@@ -120,7 +120,7 @@ impl FloorTracker {
                 let stuck = |&id: &ShareId| {
                     records[id]
                         .work()
-                        .is_some_and(|work| context.now() - work.since >= context.timing.straggler)
+                        .is_some_and(|work| context.now() - work.since >= context.timing.exception_age())
                 };
                 let mut except: Vec<_> = std::iter::from_fn(|| open.next_if(stuck))
                     .take(EXCEPTIONS_MAX)

@@ -35,7 +35,7 @@ impl Replay {
     ) -> Result<(), NeedsCopy> {
         let now = context.now();
         let awaited = |request: &AwaitedBlock| {
-            !context.is_quiet(request.source) && now - request.sent_at < context.timing.straggler
+            !context.is_quiet(request.source) && now - request.sent_at < context.timing.block_patience()
         };
         if self.request.as_ref().is_some_and(awaited) || context.disk_is_busy() {
             return Ok(());
@@ -94,7 +94,7 @@ impl CatchUp {
             return None;
         }
         context.count(Event::BlockReplayed);
-        context.quotas.on_block(context.now() + context.timing.fence);
+        context.quotas.on_block(context.now() + context.timing.replay_memory());
         self.replay.cursor = Some((source, cursor));
         self.retry_backlogs();
         Some(block)

@@ -127,7 +127,7 @@ impl CatchUp {
         if now < self.incoming.retry_at || is_turning_back {
             return;
         }
-        self.incoming.retry_at = now + context.timing.quiet;
+        self.incoming.retry_at = now + context.timing.copy_retry_pause();
         let mut sources = source::sources(context, group);
         // The best source may be unfit, so the others get their turn once one has refused.
         if self.incoming.refused.is_none() {
@@ -245,7 +245,7 @@ impl CatchUp {
             self.incoming.failure = was_short.map(|_| Cause::NoRoom).or(self.incoming.failure);
             context.count(Event::NoRoomForCopy);
             self.abandon_copy(context, group);
-            self.incoming.retry_at = context.now() + context.timing.request;
+            self.incoming.retry_at = context.now() + context.timing.no_room_pause();
         } else {
             self.pull(context, group, false);
         }
@@ -267,8 +267,7 @@ impl CatchUp {
         let has_choice = source::sources(context, group).len() > 1;
         let Incoming { copy: Some(copy), left, .. } = &mut self.incoming else { return };
         copy.odometer.pass_time(context.now(), copy.staging > 0);
-        // The more there is to lose, the longer a silent source is waited for.
-        let patience = (copy.odometer.elapsed() / 2).min(context.timing.newcomer);
+        let patience = context.timing.source_patience(copy.odometer.elapsed());
         let is_gone = !group.holders.contains(&copy.source)
             || context.is_down(copy.source) && context.absence(copy.source) >= patience;
         let may_leave = has_choice && left.iter().all(|(node, _)| *node != copy.source);
@@ -279,7 +278,7 @@ impl CatchUp {
                 left.push((copy.source, rate));
             }
             self.abandon_copy(context, group);
-        } else if context.now() - copy.pulled_at >= context.timing.straggler / 2 {
+        } else if context.now() - copy.pulled_at >= context.timing.pull_period() {
             copy.pulled_at = context.now();
             let idle = std::mem::replace(&mut copy.received_before, copy.received) == copy.received
                 && copy.staging == 0;
@@ -310,7 +309,7 @@ impl CatchUp {
             context.count(Event::CopyAbandoned);
             context.output.bulk.push(BulkWork::Discard(copy.id));
             context.send(copy.source, group.address(ToRange::NoCopy(copy.id)));
-            self.incoming.retry_at = context.now() + context.timing.quiet;
+            self.incoming.retry_at = context.now() + context.timing.copy_retry_pause();
             self.retry_backlogs();
         }
     }

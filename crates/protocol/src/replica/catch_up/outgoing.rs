@@ -99,8 +99,7 @@ impl Allowance {
         let limit = context.map.settings().copy_bytes_per_second;
         let rate = limit as f64 / context.quotas.outgoing_copies() as f64;
         let earned = rate * (context.now() - self.as_of).as_secs_f64();
-        // A little may be saved up, to make up for timers that fire late.
-        self.bytes = (self.bytes + earned).min(rate * (context.timing.quiet / 4).as_secs_f64());
+        self.bytes = (self.bytes + earned).min(rate * context.timing.copy_burst().as_secs_f64());
         self.as_of = context.now();
         Duration::from_secs_f64((-self.bytes / rate).max(0.0))
     }
@@ -301,7 +300,7 @@ impl OutgoingCopies {
             context.count(Event::CopyOutrun);
             context.send(copy.taker, group.address(ToRange::Outrun(copy.id)));
         }
-        self.0.retain(|copy| now - copy.heard_at < context.timing.newcomer);
+        self.0.retain(|copy| now - copy.heard_at < context.timing.taker_patience());
         self.0.iter().for_each(|copy| context.suspect(copy.taker));
     }
 

@@ -61,7 +61,7 @@ impl Odometer {
 
     /// The bytes a second that the source has given, if that is slow and most is still to come.
     pub fn slow_rate(&self, context: &Context) -> Option<u64> {
-        let judged = self.elapsed() >= context.timing.straggler * 2
+        let judged = self.elapsed() >= context.timing.source_trial()
             && self.bottleneck() == Bottleneck::Source
             && self.row_bytes < self.row_bytes_expected / 2;
         let rate = judged

@@ -19,7 +19,7 @@ pub(in crate::replica) fn stuck(
     records.unfinished().filter_map(move |id| {
         let record = &records[id];
         let (route, work) = (record.route()?, record.work()?);
-        let age = Some(context.now() - work.since).filter(|age| *age >= context.timing.quiet * 2)?;
+        let age = Some(context.now() - work.since).filter(|age| *age >= context.timing.reported_age())?;
         let voters =
             route.iter().filter_map(|&id| context.map.generation(id)).flat_map(|(_, open)| open.voters());
         let silent: Vec<NodeId> = union(voters).into_iter().filter(|&node| context.is_quiet(node)).collect();

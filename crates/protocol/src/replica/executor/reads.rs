@@ -71,7 +71,7 @@ impl Executor {
     /// By now the coordinator has turned to consensus.
     pub fn expire_reads(&mut self, context: &Context) {
         let expired =
-            self.reads.extract_if(.., |read| context.now() - read.since >= context.timing.quiet * 2);
+            self.reads.extract_if(.., |read| context.now() - read.since >= context.timing.read_patience());
         expired.for_each(|read| self.slots.unpin(read.slot));
     }
 }

@@ -46,12 +46,8 @@ pub(in crate::replica) struct Work {
 impl Record {
     pub(super) fn begin(context: &mut Context) -> Box<Self> {
         let now = context.now();
-        let work = Work {
-            since: now,
-            ballot_since: now,
-            retry_at: now + context.timing.quiet / 2,
-            ..Work::default()
-        };
+        let work =
+            Work { since: now, ballot_since: now, retry_at: now + context.timing.tick(), ..Work::default() };
         let mut record = Box::new(Record { work: Some(Box::new(work)), ..Record::default() });
         record.grow(context, size_of::<Record>() + size_of::<Share>());
         record

@@ -85,13 +85,12 @@ impl Recollection {
     fn pass_time(&mut self, context: &Context, has_majority: bool) {
         let (now, timing) = (context.now(), &context.timing);
         if has_majority && context.may_write_letters() {
-            // Ticks are closer together than this, unless the node stands still.
-            self.waited += (now - self.looked_at).min(timing.quiet);
+            self.waited += (now - self.looked_at).min(timing.longest_tick());
         }
         self.looked_at = now;
         self.may_ask = self.ask_at <= now;
         if self.may_ask {
-            self.ask_at = now + ((now - self.since) / 2).min(timing.straggler / 8).max(timing.quiet / 2);
+            self.ask_at = now + timing.recollect_pause(now - self.since);
         }
     }
 
@@ -202,7 +201,7 @@ impl Recollection {
             return true;
         }
         let is_excused = |node| {
-            let is_gone = self.waited >= context.timing.straggler && context.is_down(node)
+            let is_gone = self.waited >= context.timing.witness_patience() && context.is_down(node)
                 || !context.map.is_present(node);
             is_gone && context.trust.excuses_the_absent(context.map.settings())
         };

@@ -79,12 +79,12 @@ impl Listener<'_> {
                 State::Requested { nonce, since, again_at } if again_at <= now => (nonce, since),
                 _ => continue,
             };
-            let mut pause = context.timing.quiet;
+            let mut pause = context.timing.subscribe_recheck();
             context.suspect(stream.node);
             if !context.is_quiet(stream.node) {
                 let span = group.range.span.clone();
                 context.send(stream.node, group.address(ToRange::Subscribe { span, nonce }));
-                pause = (now - since).min(context.timing.straggler).max(pause * 2);
+                pause = context.timing.subscribe_pause(now - since);
             }
             stream.state = State::Requested { nonce, since, again_at: now + pause };
         }
@@ -116,10 +116,9 @@ impl Listener<'_> {
                 {
                     context.suspect(stream.node);
                     if !context.is_quiet(stream.node) {
-                        work.retry_at =
-                            now + (now - work.since).min(context.timing.straggler).max(context.timing.quiet);
+                        work.retry_at = now + context.timing.fetch_pause(now - work.since);
                         if sparing {
-                            context.quotas.pause_fetches(now + context.timing.quiet / 8);
+                            context.quotas.pause_fetches(now + context.timing.sparing_fetch_pause());
                         }
                         let ask = ToShare::Ask { asker: id.generation, body: true };
                         context.send(stream.node, Message::Share(id, ask));

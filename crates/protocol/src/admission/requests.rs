@@ -1,8 +1,7 @@
-//! Refusing work before it costs anything.
+//! Refusing requests before they cost anything.
 //!
-//! A request that is let in must be seen through, so an overloaded cluster stays useful only if the
-//! excess is turned away here. How much is let in follows how much has lately come out. Calls that
-//! have stalled will not come out soon, and count only against the requests that would join them.
+//! How much is let in follows how much has lately come out. Calls that have stalled will not come out soon,
+//! and count only against the requests that would join them.
 
 use std::ops::{AddAssign, SubAssign};
 
@@ -14,11 +13,11 @@ use crate::{HashMap, Instant, Key, Operation, Request};
 const ROOM_MIN_DIVISOR: usize = 8;
 
 #[derive(Default)]
-pub(super) struct Door {
+pub(crate) struct Admission {
     inside: Load,
     /// Those inside that have not stalled.
     moving: Load,
-    /// Requests answered in this period of `Timing::fence`, and in the one before.
+    /// Requests answered in this period of `Timing::throughput_period`, and in the one before.
     answered: [usize; 2],
     period_start: Instant,
     /// Keys whose replicas have no room for more writers, and until when that is believed.
@@ -32,8 +31,8 @@ struct Load {
     bytes: usize,
 }
 
-/// What a call holds from the door until it leaves.
-pub(super) struct Pass {
+/// What a call holds from its admission until it leaves.
+pub(crate) struct Pass {
     load: Load,
     standing: Standing,
 }
@@ -41,7 +40,7 @@ pub(super) struct Pass {
 enum Standing {
     Moving,
     /// Let in to find out whether calls still stall at the place.
-    Scouting(Box<Place>),
+    OnTrial(Box<Place>),
     Stalled(Box<[Place]>),
 }
 
@@ -51,7 +50,7 @@ impl Pass {
     }
 }
 
-impl Door {
+impl Admission {
     /// Says whether the request may go on. Either way it must `leave`.
     pub fn admit(&mut self, context: &Context, bytes: usize, request: &Request) -> (Pass, bool) {
         let mut pass = Pass { load: Load { calls: 1, bytes }, standing: Standing::Moving };
@@ -59,7 +58,7 @@ impl Door {
         if admitted && self.is_crowded(context) {
             match self.stalls.admit(context, request) {
                 Ok(None) => {}
-                Ok(Some(place)) => pass.standing = Standing::Scouting(Box::new(place)),
+                Ok(Some(place)) => pass.standing = Standing::OnTrial(Box::new(place)),
                 Err(_) => admitted = false,
             }
         }
@@ -114,7 +113,7 @@ impl Door {
 
     pub fn leave(&mut self, context: &Context, pass: Pass, request: &Request, answered: bool) {
         let now = context.now();
-        if now - self.period_start >= context.timing.fence {
+        if now - self.period_start >= context.timing.throughput_period() {
             (self.answered, self.period_start) = ([0, self.answered[0]], now);
             self.jammed.retain(|_, until| now < *until);
         }
@@ -122,7 +121,7 @@ impl Door {
         self.inside -= pass.load;
         match pass.standing {
             Standing::Stalled(places) => return self.stalls.remove(&places),
-            Standing::Scouting(place) => self.stalls.scout_returned(&place),
+            Standing::OnTrial(place) => self.stalls.end_trial(&place),
             Standing::Moving => {}
         }
         self.moving -= pass.load;
@@ -132,7 +131,7 @@ impl Door {
     }
 
     pub fn jam(&mut self, context: &Context, key: Key) {
-        self.jammed.insert(key, context.now() + context.timing.quiet);
+        self.jammed.insert(key, context.now() + context.timing.jam_memory());
     }
 }
 

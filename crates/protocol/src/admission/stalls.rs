@@ -2,12 +2,28 @@
 //!
 //! A coordinator cannot see which of a call's ranges or keys holds it up, so all are *suspect*. A call
 //! that gets through promptly clears its own for a while. To find that out, each suspect is sent one
-//! request at a time, its *scout*.
+//! request at a time, as a *trial*.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use crate::context::Context;
+use crate::map::Range;
 use crate::{HashMap, Instant, Key, Operation, RangeId, Request};
+
+/// A call that is moving ends within this many round trips.
+const ROUND_TRIPS_MAX: u32 = 8;
+
+/// Whether a call has waited for longer than slow peers in its ranges would explain.
+pub(crate) fn has_stalled<'a>(
+    context: &Context,
+    mut ranges: impl Iterator<Item = &'a Range>,
+    waited: Duration,
+) -> bool {
+    let explains_nothing =
+        |node| context.is_absent(node) || context.round_trip(node) * ROUND_TRIPS_MAX < waited;
+    waited >= context.timing.stall_age() && ranges.all(|range| range.current[0].quorum(explains_nothing))
+}
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) enum Place {
@@ -22,15 +38,15 @@ pub(super) struct Stalls(HashMap<Place, Stall>);
 struct Stall {
     calls: usize,
     cleared_until: Instant,
-    /// When its scout is given up for lost.
-    scouted_until: Instant,
+    /// When its trial request is given up for lost.
+    trial_until: Instant,
 }
 
 /// The request would most likely stall too.
 pub(super) struct Shut;
 
 impl Stalls {
-    /// Returns the place for which the request is the scout, if it is one.
+    /// Returns the place for which the request is the trial, if it is one.
     pub fn admit(&mut self, context: &Context, request: &Request) -> Result<Option<Place>, Shut> {
         let (now, mut likeliest) = (context.now(), None::<(Place, _)>);
         for place in places(context, request) {
@@ -43,16 +59,18 @@ impl Stalls {
             }
             // A key that stalls in a suspect range would tell nothing about the range.
             let mixed = likeliest.as_ref().is_some_and(|(other, _)| other.is_key() != place.is_key());
-            if mixed || now < stall.scouted_until {
+            if mixed || now < stall.trial_until {
                 return Err(Shut);
             }
-            let likelihood = (stall.calls, Reverse(stall.scouted_until));
+            let likelihood = (stall.calls, Reverse(stall.trial_until));
             if likeliest.as_ref().is_none_or(|(_, highest)| likelihood > *highest) {
                 likeliest = Some((place, likelihood));
             }
         }
         let Some((place, _)) = likeliest else { return Ok(None) };
-        self.0.entry(place.clone()).and_modify(|stall| stall.scouted_until = now + context.timing.straggler);
+        self.0
+            .entry(place.clone())
+            .and_modify(|stall| stall.trial_until = now + context.timing.trial_patience());
         Ok(Some(place))
     }
 
@@ -75,15 +93,15 @@ impl Stalls {
         }
     }
 
-    pub fn scout_returned(&mut self, place: &Place) {
-        self.0.get_mut(place).into_iter().for_each(|stall| stall.scouted_until = Instant::default());
+    pub fn end_trial(&mut self, place: &Place) {
+        self.0.get_mut(place).into_iter().for_each(|stall| stall.trial_until = Instant::default());
     }
 
     pub fn got_through(&mut self, context: &Context, request: &Request) {
         if self.0.is_empty() {
             return;
         }
-        let until = context.now() + context.timing.fence;
+        let until = context.now() + context.timing.clearance();
         for place in places(context, request) {
             self.0.get_mut(&place).into_iter().for_each(|stall| stall.cleared_until = until);
         }

@@ -1,0 +1,87 @@
+//! The times of the overload policy, which the `admission` module tells.
+
+use std::time::Duration;
+
+use super::Timing;
+
+impl Timing {
+    /// A coordinator counts its answers over this time, and admits half as many requests at once.
+    pub(crate) fn throughput_period(&self) -> Duration {
+        self.fence
+    }
+
+    /// The longest that a request waits for a quorum's letters to be read, before it is refused.
+    pub(crate) fn admission_wait(&self) -> Duration {
+        self.fence
+    }
+
+    /// How soon it looks again meanwhile.
+    pub(crate) fn admission_pause(&self, waited: Duration) -> Duration {
+        (waited / 2).max(self.last_vote)
+    }
+
+    /// A call that is this old, unless slow peers explain it, no longer takes room from calls to other places.
+    pub(crate) fn stall_age(&self) -> Duration {
+        self.fence
+    }
+
+    /// For how long a call that got through shows that its ranges and keys are not the ones that stall.
+    pub(crate) fn clearance(&self) -> Duration {
+        self.fence
+    }
+
+    /// When a trial request is given up for lost, and another is let in.
+    pub(crate) fn trial_patience(&self) -> Duration {
+        self.straggler
+    }
+
+    /// For how long a coordinator believes a replica that has called a key jammed.
+    pub(crate) fn jam_memory(&self) -> Duration {
+        self.quiet
+    }
+
+    /// A queue's count of the writers that it has served is halved this often.
+    pub(crate) fn served_half_life(&self) -> Duration {
+        self.straggler / 2
+    }
+
+    /// The count says nothing once the queue has served none for this long.
+    pub(crate) fn served_memory(&self) -> Duration {
+        self.straggler
+    }
+
+    /// A queue with more writers than it has lately served takes no more once its front is this old.
+    pub(crate) fn long_queue_wait(&self) -> Duration {
+        self.quiet * 2
+    }
+
+    /// No queue takes any more once its front is this old.
+    pub(crate) fn queue_wait(&self) -> Duration {
+        self.straggler * 2
+    }
+
+    /// A writer that lines up behind something this old may be one more link of a chain through many cells.
+    pub(crate) fn chain_age(&self) -> Duration {
+        self.quiet * 4
+    }
+
+    /// While a sync takes longer, a coordinator does not rely on its own replicas for results.
+    pub(crate) fn prompt_sync(&self) -> Duration {
+        self.quiet / 2
+    }
+
+    /// After this, a replica that a quorum has outpaced stops voting.
+    pub(crate) fn slow_sync(&self) -> Duration {
+        self.fence
+    }
+
+    /// After this, the node reads and writes no letters.
+    pub(crate) fn stalled_sync(&self) -> Duration {
+        self.straggler.max(self.quiet * 16)
+    }
+
+    /// For how long a node sends clients elsewhere after it was seen to be replaying many blocks.
+    pub(crate) fn replay_memory(&self) -> Duration {
+        self.fence
+    }
+}

@@ -1,0 +1,109 @@
+//! How long an attempt is left alone, by its coordinator and then by its replicas.
+//!
+//! What is late is asked for less and less often, since asking makes a slow peer slower.
+
+use std::time::Duration;
+
+use super::Timing;
+
+impl Timing {
+    /// How long a read of one cell may take before it goes through consensus instead.
+    pub(crate) fn read_patience(&self) -> Duration {
+        self.quiet * 2
+    }
+
+    /// How long a quorum waits for the last vote. The slow path would take about as long again as the quorum did.
+    pub(crate) fn last_vote_wait(&self, quorum_took: Duration) -> Duration {
+        quorum_took.min(self.quiet / 4).max(self.last_vote)
+    }
+
+    /// When a coordinator first looks at an attempt that has no answer, and goes on with the votes that it has.
+    pub(crate) fn vote_patience(&self) -> Duration {
+        self.quiet * 2
+    }
+
+    /// When it looks again.
+    pub(crate) fn vote_pause(&self, age: Duration) -> Duration {
+        age.min(self.straggler / 2).max(self.vote_patience())
+    }
+
+    /// When it sends the attempt again, although no letter is known to be lost.
+    pub(crate) fn resend_age(&self) -> Duration {
+        self.fence
+    }
+
+    /// When it gives up on results whose senders are all down, or have lost letters.
+    pub(crate) fn results_patience(&self) -> Duration {
+        self.straggler.max(self.quiet * 8)
+    }
+
+    /// When it tries again a scan that it had widened, and that was refused.
+    pub(crate) fn widened_scan_pause(&self, waited: Duration) -> Duration {
+        waited.max(self.quiet)
+    }
+
+    /// When a comparison of replicas ends with the pages that it has, well before its caller gives up.
+    pub(crate) fn comparison_patience(&self) -> Duration {
+        self.request / 2
+    }
+
+    /// How often a replica that waits for anything looks at it, and so how old an attempt is at the first look.
+    pub(crate) fn tick(&self) -> Duration {
+        self.quiet / 2
+    }
+
+    /// When a replica asks for what an attempt lacks, although no letter was lost and nobody died.
+    pub(crate) fn overdue_age(&self) -> Duration {
+        self.straggler / 2
+    }
+
+    /// When it asks whether other ranges have applied an attempt. Only the floors wait for that.
+    pub(crate) fn insecure_age(&self) -> Duration {
+        self.fence
+    }
+
+    /// The bounds on the pause between two looks at one attempt.
+    pub(crate) fn chase_pause(&self, wanted: Duration) -> Duration {
+        wanted.min(self.straggler * 4).max(self.quiet / 4)
+    }
+
+    /// The pause while an attempt is undecided or not yet overdue, in which its proposer's death must be noticed.
+    pub(crate) fn watch_pause(&self, age: Duration) -> Duration {
+        (age / 4).min(self.straggler)
+    }
+
+    /// The pause after it has had the attempt recovered.
+    pub(crate) fn recovery_pause(&self, age: Duration) -> Duration {
+        (age / 2).min(self.straggler).max(self.quiet)
+    }
+
+    /// A proposer that takes this long to answer may lose an attempt that holds up others.
+    pub(crate) fn slow_proposer(&self) -> Duration {
+        self.quiet / 2
+    }
+
+    /// How long a ballot is left alone if its proposer seems lost. It grows with the rounds, so that duels end.
+    pub(crate) fn lost_proposer_patience(&self, round: u32) -> Duration {
+        (self.quiet * round).min(self.request)
+    }
+
+    /// The same if its proposer answers.
+    pub(crate) fn proposer_patience(&self, round: u32, round_trip: Duration) -> Duration {
+        (self.straggler * (1 + round) + round_trip * 4).min(self.request)
+    }
+
+    /// How much longer each holder waits than the one before it, so that only one recovers.
+    pub(crate) fn recovery_stagger(&self) -> Duration {
+        self.quiet
+    }
+
+    /// How long a node keeps a recovery that no replica asks for any more.
+    pub(crate) fn recovery_memory(&self) -> Duration {
+        self.request
+    }
+
+    /// An attempt that is this old is listed for operators as stuck.
+    pub(crate) fn reported_age(&self) -> Duration {
+        self.quiet * 2
+    }
+}

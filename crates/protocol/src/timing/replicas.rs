@@ -1,0 +1,112 @@
+//! The times of a replica's streams and floors, and of its catching up.
+
+use std::time::Duration;
+
+use super::Timing;
+
+impl Timing {
+    /// When a holder is asked again for its stream. A summary can be large, and may be on its way.
+    pub(crate) fn subscribe_pause(&self, waited: Duration) -> Duration {
+        waited.min(self.straggler).max(self.quiet * 2)
+    }
+
+    /// When a holder that was too quiet to be asked is looked at again.
+    pub(crate) fn subscribe_recheck(&self) -> Duration {
+        self.quiet
+    }
+
+    /// When a missing body is asked for again.
+    pub(crate) fn fetch_pause(&self, age: Duration) -> Duration {
+        age.min(self.straggler).max(self.quiet)
+    }
+
+    /// The pause of a whole node between fetches, while it lacks so many bodies that blocks would be cheaper.
+    pub(crate) fn sparing_fetch_pause(&self) -> Duration {
+        self.quiet / 8
+    }
+
+    /// An attempt that is unfinished for this long no longer holds a floor down.
+    pub(crate) fn exception_age(&self) -> Duration {
+        self.straggler
+    }
+
+    /// How long records get to be forgotten after a checkpoint, before those that are left are written again.
+    pub(crate) fn checkpoint_linger(&self) -> Duration {
+        self.fence * 4 + self.straggler
+    }
+
+    /// When a fact that can be had again from any peer gets a sync of its own.
+    pub(crate) fn idle_sync(&self) -> Duration {
+        self.request
+    }
+
+    /// When a request for a block is given up, and another holder is asked.
+    pub(crate) fn block_patience(&self) -> Duration {
+        self.straggler
+    }
+
+    /// The pause before another copy is asked for.
+    pub(crate) fn copy_retry_pause(&self) -> Duration {
+        self.quiet
+    }
+
+    /// The same if there was no room for it. What was deleted takes a while to come back.
+    pub(crate) fn no_room_pause(&self) -> Duration {
+        self.request
+    }
+
+    /// How often the taker of a copy shows that it is alive, and asks again for a piece that was lost.
+    pub(crate) fn pull_period(&self) -> Duration {
+        self.straggler / 2
+    }
+
+    /// The more of a copy there is to lose, the longer its silent source is waited for.
+    pub(crate) fn source_patience(&self, elapsed: Duration) -> Duration {
+        (elapsed / 2).min(self.newcomer)
+    }
+
+    /// For how long a copy runs before its source may be judged slow.
+    pub(crate) fn source_trial(&self) -> Duration {
+        self.straggler * 2
+    }
+
+    /// When a source drops a copy whose taker is silent. By then a move would be turned back.
+    pub(crate) fn taker_patience(&self) -> Duration {
+        self.newcomer
+    }
+
+    /// A copy may save up this much of its rate, to make up for timers that fire late.
+    pub(crate) fn copy_burst(&self) -> Duration {
+        self.quiet / 4
+    }
+
+    /// A replica that has no unapplied attempt older than this has caught up.
+    pub(crate) fn fresh_age(&self) -> Duration {
+        self.quiet
+    }
+
+    /// For how long after a copy the others' floors say nothing of its pace. They rise only once in this time.
+    pub(crate) fn pace_trial(&self) -> Duration {
+        self.fence
+    }
+
+    /// A newcomer that is current this long after its copy gets its vote, even if it is always a little late.
+    pub(crate) fn newcomer_trial(&self) -> Duration {
+        self.newcomer
+    }
+
+    /// When a replica that has started asks its peers again. It can do nothing else, so this stays short.
+    pub(crate) fn recollect_pause(&self, waited: Duration) -> Duration {
+        (waited / 2).min(self.straggler / 8).max(self.quiet / 2)
+    }
+
+    /// How long it waits for a holder that is down, once a majority has answered.
+    pub(crate) fn witness_patience(&self) -> Duration {
+        self.straggler
+    }
+
+    /// Ticks are closer together than this, unless the node stands still.
+    pub(crate) fn longest_tick(&self) -> Duration {
+        self.quiet
+    }
+}

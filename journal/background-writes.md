@@ -1,5 +1,7 @@
 # The store's writes and the journal's syncs
 
+**Superseded** by [one budget for a disk's background work](disk-budget.md). RocksDB's rate limiter is no longer used.
+
 **Problem.** At 30,000 transfers/s on six nodes, the p99 of single tenths of a second jumped from 12 ms to between 30 and
 90. We took it for a cost of moves. Logging every slow step (`--log info,tessera_node::slow=debug`) showed something else:
 all six journals took 10 to 30 ms for the same sync, whenever stores were flushing. And they flushed together, because

@@ -1,5 +1,7 @@
 # Compaction goes as fast as it must
 
+**Superseded** by [one budget for a disk's background work](disk-budget.md). A pace that is set by the debt takes all of a slow disk.
+
 **Problem.** One fill of a range with 30 MB/s of 20 kB rows stalled for 3.3 s, and nobody knew why. We filled one range on three
 nodes in the same way, timed each step of the store and the journal, and laid the times beside `/sys/block/*/stat`:
 

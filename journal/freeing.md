@@ -1,5 +1,7 @@
 # Freeing is what stalls: files and memory
 
+Deleted files are now freed within [the disk's budget](disk-budget.md), which is told of each and watches no folder.
+
 **Problem.** On six nodes with 40 million accounts and a move a second, tenths of a second with a p99 of 15 ms alternated
 with others of 100 to 480. We timed every step of the store and the journal, and laid those times beside the waits and
 `/sys/block/*/stat`, 100 ms at a time. `perf record -e block:block_bio_queue` named the threads that sent discards.

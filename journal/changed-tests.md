@@ -25,6 +25,7 @@ With these, 8,000 seeds pass.
 - **Placement.** `each_part_can_be_paused` has other gauges, and still shows that the moves which a pause withheld are made afterwards. A silent newcomer is turned back as the protocol does it, and
   `changes.rs` still cancels.
 - **A damaged store** must now keep its node's identity and have every range whole. The harness's `data-flip` may no longer cost a disk, and used to look in a folder that held no rows.
+- **A failed sync** must still end the process, unless the same disk was also full, when the node waits for room and starts again from its journal. A full disk alone no longer excuses an exit.
 - **`frozen-node`, `old-map` and `pace.rs`** are stricter; see [replaced-limits.md](replaced-limits.md).
 - **The store's scans** are compared as whole pages, several to a read. What `bug-scan` broke is gone; its script remains, and the mutant breaks what took its place.
   The tests of the store's pace and of freeing went with their code, and those of `budget` cover the same cases.

@@ -213,3 +213,5 @@ In the ports and the clients. All were found by a review, of which [changed-test
   `a_peer_may_send_the_largest_frame_and_a_stranger_may_not`.
 - With a mistyped address among its seeds and the replicas down, the Rust client's `outcome` said that nothing was applied. Guarded by
   `no_error_says_that_a_saved_id_was_not_applied`.
+- On a busy machine a test of the data folder found its folder locked, once in 153 runs. Another test in the same process ran `cp`, and a child holds
+  its parent's locks until it has started. The node itself starts no process.

@@ -160,6 +160,18 @@ fn overwrite_files(folder: &Path) {
     }
 }
 
+/// Not by `cp`: until a child has started, it holds the locks and ports of all the other tests' nodes.
+fn copy_folder(from: &Path, to: &Path) {
+    fs::create_dir(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        if entry.path().is_dir() {
+            copy_folder(&entry.path(), &to.join(entry.file_name()));
+        } else {
+            fs::copy(entry.path(), to.join(entry.file_name())).unwrap();
+        }
+    }
+}
+
 #[test]
 fn a_folder_of_other_files_is_refused_and_untouched() {
     let folder = TempDir::new().unwrap();
@@ -236,7 +248,7 @@ async fn a_rolled_back_disk_is_set_aside_while_the_node_runs() {
     let mut cluster = Cluster::found().await;
     let folder = cluster.stop_one().await;
     let old = folder.with_extension("old");
-    assert!(std::process::Command::new("cp").arg("-r").args([&folder, &old]).status().unwrap().success());
+    copy_folder(&folder, &old);
     let node = cluster.start_one();
     eventually(async || node.report().await.serving.then_some(())).await;
     cluster.stop_one().await;

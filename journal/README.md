@@ -33,6 +33,7 @@ One note for each large choice: the problem, the options that were tried, and th
 - [One checker for lists, registers, accounts, scans and outcomes](history-checker.md)
 - [The journal is a row of self-describing pages](journal-format.md)
 - [What one request may cost](large-requests.md)
+- [Statements must not take payments down](statements.md)
 - [A quiet range is in no hurry to forget](leisure.md)
 - [Loads that memory can answer stay on the core thread](loads-at-a-glance.md)
 - [A letter is read only under its sender's map](map-before-letters.md)

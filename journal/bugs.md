@@ -215,3 +215,6 @@ In the ports and the clients. All were found by a review, of which [changed-test
   `no_error_says_that_a_saved_id_was_not_applied`.
 - On a busy machine a test of the data folder found its folder locked, once in 153 runs. Another test in the same process ran `cp`, and a child holds
   its parent's locks until it has started. The node itself starts no process.
+- Statements that overloaded the disks were all let in, and transfers were given up. Found on separate machines. Guarded by `statements_that_would_wait_…`,
+  `a_burst_of_statements_leaves_room_for_writers` and `refused_reads_leave_resends_for_the_writes_of_their_range`.
+- One slow scan kept all of a node's writes from its store, until the node withheld its votes. Found by review. Guarded by `a_slow_scan_does_not_keep_writes_from_the_store`.

@@ -34,6 +34,7 @@ place to go on from. So a scan must be allowed to be slow, and must then hold up
 RocksDB has snapshots, but our write buffer in front of it has none. The store already trails the journal, though, and the slots hold what it
 lacks. A replica therefore holds later edits back from the store until the scan has ended, and applies the attempt at once. The price is
 that the whole node's store waits for its slowest scan. At most 64 may be open, and further ones wait in their queues as all used to.
+That price proved too high, and scans [now have snapshots](statements.md).
 
 The scans of one request share 20,000 entries and 4 MiB, walk no stretch of the store twice, and are compared with writers as one sorted
 set of spans. The store drains after 131,072 deletions, and compacts a file that holds a long run of them.

@@ -6,6 +6,8 @@
 //! 3. While the rate is used up, the journal syncs no more often than small pieces would go at that rate.
 //!    Otherwise its own syncs could take all of a disk's requests, and leave no rate to be found.
 //! 4. Work that transactions are about to wait for is *urgent*: it is counted, but not held back.
+//! 5. Scans have a rate of their own, which is found in the same way. Their reads are small, so they use up a
+//!    disk's requests at a fraction of its bytes, and would hold all other work to that fraction.
 //!
 //! ```text
 //! schedule   the rate and the turns, as a state machine that is told the time
@@ -32,7 +34,7 @@ use strum::{EnumCount, EnumIter, IntoEnumIterator, IntoStaticStr};
 use crate::freeing::Deleted;
 use crate::schedule::Schedule;
 
-/// The kinds of background work. They differ only in that each can be made urgent by itself.
+/// The kinds of background work. Each can be made urgent by itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount, EnumIter, IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 pub enum Work {
@@ -42,6 +44,7 @@ pub enum Work {
     Backlog,
     SpareSegment,
     Freeing,
+    Scan,
 }
 
 /// What a budget allows and has done, for a node's metrics.
@@ -74,6 +77,7 @@ struct Shared {
 #[derive(Debug)]
 struct State {
     schedule: Schedule,
+    scan_schedule: Schedule,
     /// For each kind of work, how many [`Urgency`] values exist.
     urgencies: [usize; Work::COUNT],
     spent_bytes: [u64; Work::COUNT],
@@ -83,6 +87,7 @@ impl Default for State {
     fn default() -> Self {
         Self {
             schedule: Schedule::new(Instant::now()),
+            scan_schedule: Schedule::new(Instant::now()),
             urgencies: [0; Work::COUNT],
             spent_bytes: [0; Work::COUNT],
         }
@@ -90,6 +95,10 @@ impl Default for State {
 }
 
 impl State {
+    fn schedule_of(&mut self, work: Work) -> &mut Schedule {
+        if work == Work::Scan { &mut self.scan_schedule } else { &mut self.schedule }
+    }
+
     fn is_urgent(&self, work: Work) -> bool {
         self.urgencies[work as usize] > 0
     }
@@ -126,7 +135,7 @@ impl DiskBudget {
     pub fn read<T>(&self, work: Work, read: impl FnOnce() -> T) -> T {
         let (result, at_disk) = observe(read);
         if let Some((bytes, time)) = at_disk {
-            self.0.state.lock().schedule.note_piece(time);
+            self.0.state.lock().schedule_of(work).note_piece(time);
             self.take_turn(work, bytes);
         }
         result
@@ -171,7 +180,7 @@ impl DiskBudget {
         let mut state = self.0.state.lock();
         state.spent_bytes[work as usize] += bytes;
         let is_urgent = state.is_urgent(work);
-        let turn = state.schedule.book(Instant::now(), bytes, is_urgent);
+        let turn = state.schedule_of(work).book(Instant::now(), bytes, is_urgent);
         drop(state);
         self.wait_until(work, turn);
     }
@@ -188,8 +197,9 @@ impl DiskBudget {
     /// Takes note of a sync of the journal that has just ended, and returns the earliest start of the next.
     pub fn note_sync(&self, start: Instant) -> Instant {
         let now = Instant::now();
-        let schedule = &mut self.0.state.lock().schedule;
+        let State { schedule, scan_schedule, .. } = &mut *self.0.state.lock();
         schedule.note_sync(start..now);
+        scan_schedule.note_sync(start..now);
         start + schedule.sync_spacing(now)
     }
 
@@ -197,7 +207,9 @@ impl DiskBudget {
     pub fn load<T>(&self, load: impl FnOnce() -> T) -> T {
         let (result, at_disk) = observe(load);
         if let Some((_, time)) = at_disk {
-            self.0.state.lock().schedule.note_load(time);
+            let mut state = self.0.state.lock();
+            state.schedule.note_load(time.clone());
+            state.scan_schedule.note_load(time);
         }
         result
     }

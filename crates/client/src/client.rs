@@ -86,7 +86,7 @@ impl Client {
         let deadline = transaction.deadline.unwrap_or_else(|| Instant::now() + self.options().timeout);
         let resumed = transaction.resumed;
         let Sealed { id, home, body } = transaction.seal()?;
-        match self.send(home, body, deadline).await {
+        match self.send(home, body, id.is_some(), deadline).await {
             Ok((outcome, response)) => Ok(Receipt::new(id, outcome, response)),
             Err(Undecided { in_doubt, cause }) => {
                 Err(Undecided { in_doubt: in_doubt || resumed, cause }.into_error(id))
@@ -98,10 +98,11 @@ impl Client {
         &self,
         home: Bytes,
         body: Bytes,
+        has_id: bool,
         deadline: Instant,
     ) -> Result<(Outcome, pb::TransactResponse), Undecided> {
         let (reply, answer) = oneshot::channel();
-        self.0.requests.try_send(Request { home, body, deadline, reply }).map_err(|refused| {
+        self.0.requests.try_send(Request { home, body, has_id, deadline, reply }).map_err(|refused| {
             let full = matches!(refused, mpsc::error::TrySendError::Full(_));
             Undecided { in_doubt: false, cause: if full { Cause::Busy } else { Cause::Stopped } }
         })?;

@@ -12,9 +12,9 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tessera_budget::{Urgency, Work};
 use tessera_journal::{Chore, DiskFolder, Journal};
-use tessera_protocol::disk::{BulkWork, Completion, JournalWork, ReadId, ReadWork, StoreWork};
+use tessera_protocol::disk::{BulkWork, Completion, JournalWork, ReadId, ReadWork, StoreBatch, StoreWork};
 use tessera_protocol::{Cell, Output, Position};
-use tessera_store::Store;
+use tessera_store::{Scans, Store};
 
 use crate::error::Fault;
 use crate::folder::Halves;
@@ -61,7 +61,6 @@ pub struct DiskThreads<'scope, 'env> {
     store: Workers<'scope, 'env, StoreWork>,
     loads: Workers<'scope, 'env, ReadWork>,
     long_loads: Workers<'scope, 'env, ReadWork>,
-    scans: Workers<'scope, 'env, ReadWork>,
     copies: Workers<'scope, 'env, ReadWork>,
     staging: Workers<'scope, 'env, BulkWork>,
     backlog: Workers<'scope, 'env, BulkWork>,
@@ -97,19 +96,41 @@ impl<'scope, 'env> DiskThreads<'scope, 'env> {
             Ok(())
         });
         let flushes = Workers::in_order(scope, "store-flush", usize::MAX, flush);
-        let write = until_fault(inbox, move |work| Ok(flushes.give(disk.write(work, inbox, meters)?)?));
-        let bulk = || until_fault(inbox, |work| disk.bulk(work, inbox));
-        let read = |work| match disk.store.read(work) {
+        let report = |read| match read {
             Ok(completion) => inbox.complete([completion]),
             Err(error) => inbox.fail(Fault::of_store("reading rows", error)),
         };
+        let readers = resources.reader_threads;
+        // The answer leaves first, and only the thread's next scan waits for the budget.
+        let scan = move |scans: Scans| budget.read(Work::Scan, || report(scans.run()));
+        let scans = Workers::pool(scope, "store-scan", readers, scan);
+        let write = until_fault(inbox, move |work: Vec<StoreWork>| {
+            let mut batches = Vec::new();
+            for work in work {
+                if !matches!(work, StoreWork::Write(_)) {
+                    disk.write(mem::take(&mut batches), inbox, meters)?;
+                }
+                match work {
+                    StoreWork::Write(batch) => batches.push(batch),
+                    StoreWork::Flush(position) => flushes.give([position])?,
+                    StoreWork::Scan(id, reads, limit) => {
+                        scans.give([disk.store.begin_scans(id, reads, limit)])?
+                    }
+                    StoreWork::Withdraw(id) => inbox.complete(
+                        scans.withdraw(|scans| scans.id == id).map(|_| Completion::Scanned(id, vec![])),
+                    ),
+                }
+            }
+            disk.write(batches, inbox, meters)
+        });
+        let bulk = || until_fault(inbox, |work| disk.bulk(work, inbox));
+        let read = move |work| report(disk.store.read(work));
         let load = move |work| {
             let start = Instant::now();
             budget.load(|| read(work));
             meters.note_if_slow("load", start.elapsed());
         };
 
-        let readers = resources.reader_threads;
         Self {
             disk,
             inbox,
@@ -118,7 +139,6 @@ impl<'scope, 'env> DiskThreads<'scope, 'env> {
             store: Workers::in_order(scope, "store-write", STORE_BATCHES_MAX, write),
             loads: Workers::pool(scope, "store-load", readers, load),
             long_loads: Workers::pool(scope, "store-load-many", readers, read),
-            scans: Workers::pool(scope, "store-scan", readers, read),
             copies: Workers::pool(scope, "store-copy", readers.min(COPY_THREADS_MAX), read),
             staging: Workers::in_order(scope, "store-stage", 1, bulk()),
             backlog: Workers::in_order(scope, "store-backlog", 1, bulk()),
@@ -139,16 +159,6 @@ impl<'scope, 'env> DiskThreads<'scope, 'env> {
                 ReadWork::Load(cells) => self.loads.give(self.glance(cells).map(ReadWork::Load))?,
                 ReadWork::LoadFirst(cells) => {
                     self.long_loads.give(self.glance(cells).map(ReadWork::LoadFirst))?
-                }
-                ReadWork::Scan(..) => self.scans.give([work])?,
-                ReadWork::Withdraw(read) => {
-                    if self
-                        .scans
-                        .withdraw(|job| matches!(job, ReadWork::Scan(other, ..) if *other == read))
-                        .is_some()
-                    {
-                        self.inbox.complete([Completion::Scanned(read, vec![])]);
-                    }
                 }
                 ReadWork::Chunk { .. } | ReadWork::Measure(_) | ReadWork::Survey { .. } => {
                     self.copies.give([work])?
@@ -237,15 +247,7 @@ impl Disk {
         Ok(next)
     }
 
-    /// Returns the flushes that may now begin.
-    fn write(&self, work: Vec<StoreWork>, inbox: &Inbox, meters: &Meters) -> Result<Vec<Position>, Fault> {
-        let (mut batches, mut flushes) = (Vec::new(), Vec::new());
-        for work in work {
-            match work {
-                StoreWork::Write(batch) => batches.push(batch),
-                StoreWork::Flush(position) => flushes.push(position),
-            }
-        }
+    fn write(&self, batches: Vec<StoreBatch>, inbox: &Inbox, meters: &Meters) -> Result<(), Fault> {
         if !batches.is_empty() {
             let start = Instant::now();
             self.store.write(&batches).map_err(|error| Fault::of_store("writing rows", error))?;
@@ -253,7 +255,7 @@ impl Disk {
             meters.note_if_slow("store write", start.elapsed());
             meters.add(Meter::StoreWriteMicroseconds, start.elapsed().as_micros());
         }
-        Ok(flushes)
+        Ok(())
     }
 
     fn flush(&self) -> Result<(), Fault> {

@@ -114,6 +114,7 @@ fn main() {
             let store = output.store.into_iter().map(|work| match work {
                 StoreWork::Write(batch) => Completion::Stored(batch.position),
                 StoreWork::Flush(position) => Completion::Flushed(position),
+                StoreWork::Scan(..) | StoreWork::Withdraw(_) => unreachable!("transfers do not scan"),
             });
             let loads = output.reads.into_iter().filter_map(|work| {
                 let ReadWork::Load(cells) = work else { return None };

@@ -6,10 +6,11 @@
 //! | who | module | refuses when |
 //! |---|---|---|
 //! | its node | `disk` | the node's disk has stalled, or it is busy catching up |
-//! | the coordinator | `requests` | more are in flight than it has lately answered, or a key is jammed |
+//! | the coordinator | `requests` | more are in flight than it has lately answered, read-only scans have half of that room, or a key is jammed |
 //! | | `stalls` | room is short, and others have stalled on the request's ranges or keys |
 //! | the same, for each attempt | `attempts` | a range has no quorum that answers, or the quorum's letters have piled up |
 //! | | `headroom` | a voter's disk has no room for what the attempt writes |
+//! | | `scans` | the first attempt scans, and too many scans are late at every node that would read for it |
 //! | each replica | `votes` | its node's memory is full, or its disk is behind |
 //! | | `queues` | the attempt would wait too long behind others |
 //!
@@ -22,11 +23,13 @@ mod disk;
 mod headroom;
 mod queues;
 mod requests;
+mod scans;
 mod stalls;
 mod votes;
 
 pub(crate) use self::attempts::{Hold, check_attempt};
 pub(crate) use self::queues::{Latecomers, Served};
 pub(crate) use self::requests::{Admission, Pass};
+pub(crate) use self::scans::{OpenScans, ScanQueue, scans_would_wait};
 pub(crate) use self::stalls::has_stalled;
 pub(crate) use self::votes::has_room_for_attempt;

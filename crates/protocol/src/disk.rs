@@ -32,7 +32,7 @@ impl JournalWork {
     }
 }
 
-/// Work that changes the store, done in order.
+/// Work that changes the store, or has a place among its changes. It is begun in order.
 #[derive(Debug)]
 pub enum StoreWork {
     /// Ends in [`Completion::Stored`] once reads see it.
@@ -40,6 +40,13 @@ pub enum StoreWork {
     /// Make all earlier writes durable, without holding up later ones. Ends in
     /// [`Completion::Flushed`] with this position.
     Flush(Position),
+    /// Runs the scans in order and within one budget, on a snapshot that has all earlier writes and holds up
+    /// no later one. Ends in [`Completion::Scanned`], with a page for each. It may end with none if a later
+    /// edit clears or replaces rows that lie in or between their spans.
+    Scan(ReadId, Vec<ScanRead>, ScanBudget),
+    /// Nobody needs the pages of this [`StoreWork::Scan`], so it may end with none.
+    /// This has no completion of its own.
+    Withdraw(ReadId),
 }
 
 /// The effects of the journal up to `position`, all of it already synced.
@@ -93,11 +100,6 @@ pub enum ReadWork {
     /// Loads the cells in order, and may stop once their values exceed [`READ_BYTES_MAX`](crate::READ_BYTES_MAX).
     /// Ends in [`Completion::LoadedFirst`].
     LoadFirst(Vec<(ReadId, Cell)>),
-    /// Runs the scans in order, all within one budget. Ends in [`Completion::Scanned`], with a page for each.
-    Scan(ReadId, Vec<ScanRead>, ScanBudget),
-    /// Nobody needs the pages of this [`ReadWork::Scan`]. If it has not begun, it may end without any.
-    /// This has no completion of its own.
-    Withdraw(ReadId),
     /// The next cells of the span, outcomes included, about `bytes` of them and at least one.
     /// `cursor` is that of the previous chunk. Ends in [`Completion::Chunk`].
     Chunk { copy: CopyId, span: Span, cursor: Option<Opaque>, bytes: usize },

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use fastrand::Rng;
 use tessera_journal::{Error, Journal, MemoryFolder, Options};
 use tessera_protocol::Position;
-use tessera_protocol::disk::{BulkWork, JournalWork, ReadWork, StoreWork};
+use tessera_protocol::disk::{BulkWork, JournalWork, ReadId, ReadWork, StoreWork};
 
 use crate::backlog::Backlog;
 use crate::pledges::Pledges;
@@ -130,6 +130,7 @@ pub enum Job {
     Write,
     Flush,
     Read(ReadWork),
+    Scan(ReadId),
     Bulk,
 }
 
@@ -138,7 +139,7 @@ impl Job {
         match self {
             Self::Sync => Lane::Journal,
             Self::Write | Self::Flush => Lane::Store,
-            Self::Read(_) => Lane::Reads,
+            Self::Read(_) | Self::Scan(_) => Lane::Reads,
             Self::Bulk => Lane::Bulk,
         }
     }

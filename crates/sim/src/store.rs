@@ -7,8 +7,8 @@ use std::ops::Bound;
 use fastrand::Rng;
 use serde::Serialize;
 use tessera_protocol::disk::{
-    BulkWork, Completion, Cut, Page, ReadWork, ScanBudget, ScanRead, Size, StoreBatch, StoreEdit, Survey,
-    Writes,
+    BulkWork, Completion, Cut, Page, ReadId, ReadWork, ScanBudget, ScanRead, Size, StoreBatch, StoreEdit,
+    Survey, Writes,
 };
 use tessera_protocol::{Cell, CopyId, Key, Opaque, Position, READ_BYTES_MAX, Row, Span, Timestamp, Version};
 
@@ -83,6 +83,8 @@ pub struct Store {
     written: BTreeMap<Key, Version>,
     /// Spans whose rows are wrong until they are replaced.
     lost: Vec<Span>,
+    /// The spans of the scans under way, and what they will find.
+    scanning: BTreeMap<ReadId, (Vec<Span>, Vec<Page>)>,
     /// What a replay must arrive at.
     before_crash: Option<(Position, Rows)>,
 }
@@ -174,6 +176,7 @@ impl Store {
                 [before.intersect(lost), after.intersect(lost)]
             };
             self.lost = self.lost.iter().flat_map(rest).filter(|rest| !rest.is_empty()).collect();
+            self.scanning.retain(|_, (spans, _)| !spans.iter().any(|other| other.overlaps(span)));
         }
         let batch = self.unflushed.back_mut().expect("edits belong to a batch");
         let first = batch.pieces.len();
@@ -220,6 +223,7 @@ impl Store {
         self.rows = self.durable.clone();
         self.staged.retain(|_, staged| staged.sealed);
         self.written.clear();
+        self.scanning.clear();
     }
 
     pub fn read(&self, work: ReadWork) -> Completion {
@@ -240,19 +244,10 @@ impl Store {
                 }
                 Completion::LoadedFirst(loaded, left_out)
             }
-            ReadWork::Scan(read, scans, mut budget) => {
-                let mut unstored = BTreeMap::new();
-                let page = |scan: &ScanRead| {
-                    unstored.extend(scan.unstored.iter().cloned());
-                    self.page(scan, &unstored, &mut budget)
-                };
-                Completion::Scanned(read, scans.iter().map(page).collect())
-            }
             ReadWork::Chunk { copy, span, cursor, bytes } => {
                 let (rows, cursor) = self.chunk(&span, cursor, bytes);
                 Completion::Chunk { copy, rows, cursor }
             }
-            ReadWork::Withdraw(_) => unreachable!("this is for whoever queues the reads"),
             ReadWork::Measure(span) => {
                 let rows = self.durable.iter().filter(|(cell, _)| span.contains(cell.key()));
                 Completion::Measured { bytes: rows.map(weight).sum::<usize>() as u64, span }
@@ -262,6 +257,24 @@ impl Store {
                 Completion::Surveyed(Survey { sizes, free_percent: 100 })
             }
         }
+    }
+
+    pub fn begin_scans(&mut self, read: ReadId, scans: &[ScanRead], mut budget: ScanBudget) {
+        let mut unstored = BTreeMap::new();
+        let page = |scan: &ScanRead| {
+            unstored.extend(scan.unstored.iter().cloned());
+            self.page(scan, &unstored, &mut budget)
+        };
+        let pages = scans.iter().map(page).collect();
+        self.scanning.insert(read, (scans.iter().map(|scan| scan.span.clone()).collect(), pages));
+    }
+
+    pub fn end_scans(&mut self, read: ReadId) -> Completion {
+        Completion::Scanned(read, self.scanning.remove(&read).map(|(_, pages)| pages).unwrap_or_default())
+    }
+
+    pub fn withdraw(&mut self, read: ReadId) {
+        self.scanning.remove(&read);
     }
 
     fn size(&self, span: Span, halve_above: u64) -> Size {

@@ -139,7 +139,7 @@ fn scan(store: &Store, accounts: u64, running: &AtomicBool) -> Result<Vec<Durati
         let span = Span { start, end };
         let scan = ScanRead { span, reverse: true, rows_max: 20, unstored: vec![] };
         let began = Instant::now();
-        store.read(ReadWork::Scan(ReadId(0), vec![scan], ScanBudget { rows: 20, bytes: 1 << 20 }))?;
+        store.begin_scans(ReadId(0), vec![scan], ScanBudget { rows: 20, bytes: 1 << 20 }).run()?;
         times.push(began.elapsed());
         thread::sleep(SCAN_EVERY);
     }

@@ -52,7 +52,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use tessera_budget::{DiskBudget, Work};
-use tessera_protocol::disk::{BulkWork, Completion, Headroom, ReadId, ReadWork, StoreBatch, StoreEdit};
+use tessera_protocol::disk::{
+    BulkWork, Completion, Headroom, ReadId, ReadWork, ScanBudget, ScanRead, StoreBatch, StoreEdit,
+};
 use tessera_protocol::{Cell, CopyId, Position, Row, Span};
 
 use crate::backlog::Backlog;
@@ -66,6 +68,7 @@ pub use crate::error::Error;
 pub use crate::folder::{Quota, Space, bytes_under};
 pub use crate::headroom::Measurement;
 pub use crate::options::Options;
+pub use crate::read::Scans;
 use crate::reclaim::Reclaimer;
 use crate::rows::{Glance, Rows};
 
@@ -199,16 +202,17 @@ impl Store {
         Glance::at(&self.rows).map_or_else(Vec::new, |glance| glance.load(cells))
     }
 
+    /// Takes the snapshot for a [`StoreWork::Scan`](tessera_protocol::disk::StoreWork::Scan), and reads nothing yet.
+    pub fn begin_scans(&self, id: ReadId, scans: Vec<ScanRead>, budget: ScanBudget) -> Scans<'_> {
+        Scans::new(&self.rows, id, scans, budget)
+    }
+
     pub fn read(&self, work: ReadWork) -> Result<Completion, Error> {
         let rows = &*self.rows;
         rows.steadily(|| {
             Ok(match &work {
                 ReadWork::Load(cells) => Completion::Loaded(read::load(rows, cells)?),
                 ReadWork::LoadFirst(cells) => read::load_first(rows, cells)?,
-                ReadWork::Scan(id, scans, budget) => {
-                    Completion::Scanned(*id, read::scan(rows, scans, *budget)?)
-                }
-                ReadWork::Withdraw(_) => unreachable!("this is for whoever queues the reads"),
                 ReadWork::Measure(span) => {
                     Completion::Measured { bytes: read::measure(rows, span)?, span: span.clone() }
                 }

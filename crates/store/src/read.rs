@@ -6,6 +6,6 @@ mod size;
 mod walk;
 
 pub use self::load::{load, load_first};
-pub use self::scan::scan;
+pub use self::scan::Scans;
 pub use self::size::{measure, survey};
 pub use self::walk::Walk;

@@ -9,6 +9,7 @@ mod glance;
 mod leaves;
 mod log;
 mod recent;
+mod snapshot;
 mod warm;
 
 use std::path::Path;
@@ -27,6 +28,8 @@ pub use self::glance::Glance;
 pub use self::log::Record;
 use self::log::{Log, Spares};
 use self::recent::Recent;
+use self::snapshot::OpenSnapshots;
+pub use self::snapshot::Snapshot;
 use self::warm::warm;
 use crate::cell::{Bounds, Family};
 use crate::tables::{Tables, Times};
@@ -52,6 +55,7 @@ pub struct Rows {
     pouring: Mutex<()>,
     /// How often a span was taken out of the buffers. Held while one is.
     removals: Mutex<u64>,
+    snapshots: OpenSnapshots,
     buffers: RwLock<Buffers>,
     recent: RwLock<Recent>,
     pub tables: Tables,
@@ -74,6 +78,7 @@ impl Rows {
             recent: Recent::new(options.recent_bytes()).into(),
             tables,
             removals: Mutex::default(),
+            snapshots: OpenSnapshots::default(),
             buffer_bytes: options.write_buffer_bytes,
             has_buffered_deletes: AtomicBool::default(),
             spares,
@@ -127,7 +132,9 @@ impl Rows {
 
     /// Leaves the log empty.
     fn write_log(&self, family: Family, log: &mut Log) {
-        self.newest().write(family, log);
+        let buffer = self.newest();
+        self.snapshots.save_overwritten(&buffer, family, log);
+        buffer.write(family, log);
         if family == Family::Short {
             self.write_recent(log);
         }
@@ -153,6 +160,7 @@ impl Rows {
         let _pouring = self.pouring.lock();
         self.tables.expiry.lock().unset(span);
         self.recent.write().forget(span);
+        self.snapshots.void(&Family::Short.bounds(span));
         change()?;
         let mut removals = self.removals.lock();
         *removals += 1;

@@ -94,7 +94,7 @@ impl Node {
     }
 
     fn scan_within(&self, scans: Vec<ScanRead>, budget: ScanBudget) -> Vec<Page> {
-        match self.store.read(ReadWork::Scan(ReadId(0), scans, budget)).unwrap() {
+        match self.store.begin_scans(ReadId(0), scans, budget).run().unwrap() {
             Completion::Scanned(_, pages) => pages,
             other => panic!("{other:?}"),
         }
@@ -287,7 +287,8 @@ fn reads_never_go_back_while_buffers_drain_and_spans_are_cleared() {
         {
             let all =
                 ScanRead { span: Span::data(), reverse: round % 2 == 0, rows_max: 200, unstored: vec![] };
-            let scanned = node.scan(vec![all]).remove(0).rows.into_iter().map(|(_, row)| row).collect();
+            let Some(page) = node.scan(vec![all]).pop() else { continue };
+            let scanned = page.rows.into_iter().map(|(_, row)| row).collect();
             let loaded: Vec<_> = node.load(&cells).unwrap().into_iter().flatten().collect();
             for rows in [scanned, loaded] {
                 assert!(round == 0 || rows.len() >= 100);

@@ -15,6 +15,8 @@ use crate::{Cause, Error, Outcome, RequestId};
 pub(crate) struct Request {
     pub home: Bytes,
     pub body: Bytes,
+    /// Without an id, it only reads.
+    pub has_id: bool,
     pub deadline: Instant,
     pub reply: oneshot::Sender<Result<(Outcome, pb::TransactResponse), Undecided>>,
 }

@@ -62,18 +62,20 @@ impl Dispatcher {
         calls[spared..].iter().map(|&(_, id)| id).collect()
     }
 
-    /// As many of the calls as the budget allows to be sent again. Their ranges take turns.
+    /// As many of the calls as the budget allows to be sent again. Their ranges take turns, and so do the reads
+    /// and the writes of each, since a node may refuse scans for long while it takes payments.
     pub(super) fn affordable(&self, kind: Resend, due: Vec<CallId>) -> Vec<CallId> {
         let budget = self.pace.left(kind);
         if due.len() <= budget || budget == 0 {
             return due.into_iter().take(budget).collect();
         }
-        let mut turns = vec![0; self.links.routing.ranges.len()];
-        let (ranges, first) = (turns.len(), fastrand::usize(..turns.len()));
+        let mut turns = vec![0; 2 * self.links.routing.ranges.len()];
+        let (groups, first) = (turns.len(), fastrand::usize(..turns.len()));
         let in_turn = due.into_iter().filter_map(|id| {
-            let range = self.calls[id].range % ranges;
-            turns[range] += 1;
-            (turns[range] <= budget).then_some((turns[range], (range + first) % ranges, id))
+            let call = &self.calls[id];
+            let group = (2 * call.range + usize::from(call.request.has_id)) % groups;
+            turns[group] += 1;
+            (turns[group] <= budget).then_some((turns[group], (group + first) % groups, id))
         });
         let mut calls: Vec<_> = in_turn.collect();
         calls.select_nth_unstable(budget - 1);

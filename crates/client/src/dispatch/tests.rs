@@ -41,6 +41,8 @@ struct World {
     nodes: Vec<Node>,
     /// Beside those of [`World::run`], and waited for by their callers.
     doomed_per_ms: usize,
+    /// Then they are for the same range as the others.
+    doomed_are_reads: bool,
     doomed: Vec<Answer>,
     open: Vec<(u32, Answer)>,
     /// With the milliseconds that each took.
@@ -65,6 +67,7 @@ impl World {
             ms: 0,
             nodes,
             doomed_per_ms: 0,
+            doomed_are_reads: false,
             doomed: vec![],
             open: vec![],
             ended: vec![],
@@ -80,7 +83,15 @@ impl World {
             let mut submit = |key: &'static str| {
                 let (reply, answer) = oneshot::channel();
                 let deadline = now + Duration::from_millis(TIMEOUT_MS.into());
-                self.dispatcher.submit(Request { home: key.into(), body: key.into(), deadline, reply });
+                let has_id = key != TROUBLED || !self.doomed_are_reads;
+                let home = if has_id { key } else { "key" };
+                self.dispatcher.submit(Request {
+                    home: home.into(),
+                    body: key.into(),
+                    has_id,
+                    deadline,
+                    reply,
+                });
                 answer
             };
             self.doomed.extend((0..self.doomed_per_ms).map(|_| submit(TROUBLED)));
@@ -214,8 +225,17 @@ fn a_range_that_refuses_takes_neither_the_places_nor_the_nodes_of_another() {
 
 #[test]
 fn a_range_that_refuses_leaves_resends_for_another() {
+    doomed_calls_leave_resends_for_others(false);
+}
+
+#[test]
+fn refused_reads_leave_resends_for_the_writes_of_their_range() {
+    doomed_calls_leave_resends_for_others(true);
+}
+
+fn doomed_calls_leave_resends_for_others(are_reads: bool) {
     let mut world = World::new([Conduct::FailsOneRange(Code::ResourceExhausted); 3]);
-    world.doomed_per_ms = 10;
+    (world.doomed_per_ms, world.doomed_are_reads) = (10, are_reads);
     world.run(1000, 1);
     world.nodes.iter_mut().for_each(|node| node.conduct = Conduct::Fails(Code::ResourceExhausted));
     world.run(20, 1);

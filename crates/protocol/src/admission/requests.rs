@@ -29,6 +29,8 @@ pub(crate) struct Admission {
 struct Load {
     calls: usize,
     bytes: usize,
+    /// The calls that scan and do not write.
+    scans: usize,
 }
 
 /// What a call holds from its admission until it leaves.
@@ -53,8 +55,13 @@ impl Pass {
 impl Admission {
     /// Says whether the request may go on. Either way it must `leave`.
     pub fn admit(&mut self, context: &Context, bytes: usize, request: &Request) -> (Pass, bool) {
-        let mut pass = Pass { load: Load { calls: 1, bytes }, standing: Standing::Moving };
-        let mut admitted = self.has_room(context) && !self.is_jammed(context, request);
+        let is_scan = |operation: &Operation| matches!(operation, Operation::Scan(_));
+        let only_scans = request.operations().iter().any(is_scan) && !request.writes();
+        let mut pass =
+            Pass { load: Load { calls: 1, bytes, scans: only_scans.into() }, standing: Standing::Moving };
+        // A burst of scans is inside before any disk's queue shows it, and must leave room for writers.
+        let crowds_out = only_scans && self.moving.scans * 2 >= self.earned(context);
+        let mut admitted = self.has_room(context) && !crowds_out && !self.is_jammed(context, request);
         if admitted && self.is_crowded(context) {
             match self.stalls.admit(context, request) {
                 Ok(None) => {}
@@ -138,11 +145,13 @@ impl Admission {
 impl AddAssign for Load {
     fn add_assign(&mut self, other: Self) {
         (self.calls, self.bytes) = (self.calls + other.calls, self.bytes + other.bytes);
+        self.scans += other.scans;
     }
 }
 
 impl SubAssign for Load {
     fn sub_assign(&mut self, other: Self) {
         (self.calls, self.bytes) = (self.calls - other.calls, self.bytes - other.bytes);
+        self.scans -= other.scans;
     }
 }

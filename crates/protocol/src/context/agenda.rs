@@ -34,7 +34,7 @@ pub(crate) enum Task {
     Amend(Change),
     /// The system range has applied this.
     Adopt(Arc<Delta>),
-    /// An attempt of this coordinator will come as an effect, so its replica here has no results for it.
+    /// The replica here will have no results for the attempt, which comes as an effect or has lost its snapshot.
     Unevaluated(ShareId),
     /// A read without consensus has its answer.
     Read(CallId, Option<Row>),

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 
 use super::liveness::Liveness;
+use crate::admission::ScanQueue;
 use crate::disk::Headroom;
 use crate::map::{Address, Map, Nodes};
 use crate::member::Session;
@@ -39,6 +40,7 @@ pub(crate) struct Link {
     pub session: Session,
     /// As of its last letter.
     pub headroom: Headroom,
+    pub scan_queue: ScanQueue,
 }
 
 impl Link {

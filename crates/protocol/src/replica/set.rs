@@ -137,8 +137,7 @@ impl Replicas {
             }
             Completion::Scanned(read, pages) => {
                 if let (_, Reading::Scan(scanning)) = context.reads.end(read) {
-                    scanning.finish(context, read, pages);
-                    self.mark_all_dirty(context.agenda.take_awaiting_store());
+                    scanning.finish(context, pages);
                 }
             }
             Completion::Recalled(read, block) => {

@@ -84,4 +84,9 @@ impl Timing {
     pub(crate) fn replay_memory(&self) -> Duration {
         self.fence
     }
+
+    /// A scan that has been at the store for this long is waiting for the disk.
+    pub(crate) fn scan_lateness(&self) -> Duration {
+        self.quiet / 4
+    }
 }

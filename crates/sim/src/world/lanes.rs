@@ -81,7 +81,7 @@ impl World {
         let usual = match job {
             Job::Sync => self.plan.sync,
             Job::Flush => self.plan.sync * 8,
-            Job::Write | Job::Read(_) | Job::Bulk => self.plan.access / 2,
+            Job::Write | Job::Read(_) | Job::Scan(_) | Job::Bulk => self.plan.access / 2,
         };
         let delay = self.disk_time(id, usual);
         self.after(delay, Happening::Disk(id, self.machines[id].life, job));
@@ -127,6 +127,7 @@ impl World {
             }
             StoreWork::Write(batch) => self.watch_edits(id, batch.position, &batch.edits)?,
             StoreWork::Flush(position) => note!(self, id, Store, "flush p{position}"),
+            StoreWork::Scan(..) | StoreWork::Withdraw(_) => note!(self, id, Store, "{work:?}"),
         }
         let drive = &mut self.process(id).drive;
         drive.for_store.push_back(work);
@@ -138,18 +139,6 @@ impl World {
 
     pub fn queue_read(&mut self, id: MachineId, work: ReadWork) {
         note!(self, id, Store, "{work:?}");
-        if let ReadWork::Withdraw(_) = work {
-            return;
-        }
-        if let ReadWork::Scan(..) = work {
-            // Long enough for later writes to reach the store first, were they not held back.
-            let is_long = self.is_stormy() && self.rng.percent(10);
-            let usual = if is_long { self.plan.timing.lazy_store * 2 } else { Duration::ZERO };
-            let delay = self.machines[id].scan_time.max(usual);
-            if !delay.is_zero() {
-                return self.after(delay, Happening::Disk(id, self.machines[id].life, Job::Read(work)));
-            }
-        }
         if self.rng.percent(25) { self.read(id, work) } else { self.begin(id, Job::Read(work)) }
     }
 
@@ -181,6 +170,11 @@ impl World {
                 let (position, batches) = flush.expect("each flush has one job");
                 self.machines[id].disk.store.flush(batches);
                 self.give(id, Input::Done(Completion::Flushed(position)));
+                Ok(())
+            }
+            Job::Scan(read) => {
+                let completion = self.machines[id].disk.store.end_scans(read);
+                self.give(id, Input::Done(completion));
                 Ok(())
             }
             Job::Read(work) => {
@@ -231,6 +225,15 @@ impl World {
                     self.process(id).drive.flushes.push_back((position, batches));
                     self.begin(id, Job::Flush);
                 }
+                StoreWork::Scan(read, scans, budget) => {
+                    self.machines[id].disk.store.begin_scans(read, &scans, budget);
+                    // Some last until later writes have reached the store.
+                    let is_long = self.is_stormy() && self.rng.percent(10);
+                    let usual = if is_long { self.plan.timing.lazy_store * 2 } else { self.plan.access / 2 };
+                    let delay = self.disk_time(id, usual).max(self.machines[id].scan_time);
+                    self.after(delay, Happening::Disk(id, self.machines[id].life, Job::Scan(read)));
+                }
+                StoreWork::Withdraw(read) => self.machines[id].disk.store.withdraw(read),
             }
         }
         let drive = &mut self.process(id).drive;

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use tessera_protocol::disk::{ReadWork, Writes};
+use tessera_protocol::disk::{ReadWork, StoreWork, Writes};
 use tessera_protocol::map::{Map, Range, Step};
 use tessera_protocol::report::{Condition, Event, Report};
-use tessera_protocol::{AttemptId, Cell, Epoch, Key, Span, Timestamp, Value, Version};
+use tessera_protocol::{AttemptId, Cell, Epoch, Key, Output, Span, Timestamp, Value, Version};
 
 use super::World;
 use super::clocks::Clocks;
@@ -107,15 +107,9 @@ impl World {
     }
 
     /// A read is rightful if it was so at any point of the turn that asked for it.
-    pub fn watch_reads(
-        &mut self,
-        id: MachineId,
-        reads: &[ReadWork],
-        maps: &[Map],
-        former: &Report,
-    ) -> Checked {
+    pub fn watch_reads(&mut self, id: MachineId, output: &Output, maps: &[Map], former: &Report) -> Checked {
         let process = &*self.process(id);
-        let check = |span: &Span, read: &ReadWork| {
+        let check = |span: &Span, read: Option<&ReadWork>| {
             let holds = |range: &Range| process.report.id.is_some_and(|node| range.holders().contains(&node));
             let unfilled = |range: &Range| {
                 let unfilled = |report| {
@@ -125,7 +119,9 @@ impl World {
                 unfilled(&process.report) == Some(true) && unfilled(former) != Some(false)
             };
             let gives_half = |range: &Range| {
-                [&process.report, former].iter().any(|one| copies_filled_half(one, range, read))
+                [&process.report, former]
+                    .iter()
+                    .any(|one| read.is_some_and(|read| copies_filled_half(one, range, read)))
             };
             let mut maps =
                 maps.iter().chain(&process.map).filter(|map| map.ranges_over(span).all(|r| holds(r)));
@@ -138,16 +134,19 @@ impl World {
             };
             Err(Breach::new(kind, format!("{id} asks for {span:?} in {read:?}")))
         };
-        for read in reads {
+        for work in &output.store {
+            let StoreWork::Scan(_, scans, _) = work else { continue };
+            scans.iter().filter(|scan| !scan.span.is_empty()).try_for_each(|scan| check(&scan.span, None))?;
+        }
+        for read in &output.reads {
             let spans = match read {
                 ReadWork::Load(cells) | ReadWork::LoadFirst(cells) => {
                     cells.iter().map(|(_, cell)| only(cell.key())).collect()
                 }
-                ReadWork::Scan(_, scans, _) => scans.iter().map(|scan| scan.span.clone()).collect(),
                 ReadWork::Chunk { span, .. } => vec![span.clone()],
-                ReadWork::Withdraw(_) | ReadWork::Measure(_) | ReadWork::Survey { .. } => vec![],
+                ReadWork::Measure(_) | ReadWork::Survey { .. } => vec![],
             };
-            spans.iter().filter(|span| !span.is_empty()).try_for_each(|span| check(span, read))?;
+            spans.iter().filter(|span| !span.is_empty()).try_for_each(|span| check(span, Some(read)))?;
         }
         Ok(())
     }

@@ -143,7 +143,7 @@ impl World {
         }
         let former_report = self.watch_report(id);
         self.watch_alarms(id)?;
-        self.watch_reads(id, &output.reads, &former_maps, &former_report)?;
+        self.watch_reads(id, &output, &former_maps, &former_report)?;
         self.carry_out(id, output)?;
         self.spring_ambush(id);
         Ok(())

@@ -23,6 +23,7 @@ mod premises;
 mod recollection;
 mod regressions;
 mod rules;
+mod statements;
 mod vouching;
 mod witnesses;
 

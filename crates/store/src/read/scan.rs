@@ -6,28 +6,46 @@
 use std::collections::BTreeMap;
 
 use rangemap::RangeSet;
-use tessera_protocol::disk::{Page, ScanBudget, ScanRead};
+use tessera_protocol::disk::{Completion, Page, ReadId, ScanBudget, ScanRead};
 use tessera_protocol::{Key, Row};
 
 use super::Walk;
 use crate::Error;
 use crate::cell::Family;
-use crate::rows::Rows;
+use crate::rows::{Rows, Snapshot};
 
-pub fn scan(rows: &Rows, scans: &[ScanRead], budget: ScanBudget) -> Result<Vec<Page>, Error> {
-    let mut scanner = Scanner { rows, budget, known: BTreeMap::new(), walked: RangeSet::new() };
-    let mut pages: Vec<Page> = Vec::with_capacity(scans.len());
-    for scan in scans {
-        let found = pages.last().into_iter().flat_map(|page| &page.rows);
-        scanner.known.extend(found.map(|(key, row)| (key.clone(), Some(row.clone()))));
-        scanner.known.extend(scan.unstored.iter().cloned());
-        pages.push(if scan.span.is_empty() { Page::default() } else { scanner.page(scan)? });
+/// Scans that have their snapshot, and may run at any later time.
+pub struct Scans<'a> {
+    pub id: ReadId,
+    scans: Vec<ScanRead>,
+    scanner: Scanner<'a>,
+}
+
+impl<'a> Scans<'a> {
+    pub(crate) fn new(rows: &'a Rows, id: ReadId, scans: Vec<ScanRead>, budget: ScanBudget) -> Self {
+        let start = scans.iter().map(|scan| &scan.span.start[..]).min().unwrap_or_default();
+        let end = scans.iter().map(|scan| &scan.span.end[..]).max().unwrap_or_default();
+        let snapshot = Snapshot::take(rows, start.to_vec()..end.to_vec());
+        let scanner = Scanner { rows, snapshot, budget, known: BTreeMap::new(), walked: RangeSet::new() };
+        Self { id, scans, scanner }
     }
-    Ok(pages)
+
+    pub fn run(self) -> Result<Completion, Error> {
+        let Self { id, scans, mut scanner } = self;
+        let mut pages: Vec<Page> = Vec::with_capacity(scans.len());
+        for scan in scans {
+            let found = pages.last().into_iter().flat_map(|page| &page.rows);
+            scanner.known.extend(found.map(|(key, row)| (key.clone(), Some(row.clone()))));
+            scanner.known.extend(scan.unstored.iter().cloned());
+            pages.push(if scan.span.is_empty() { Page::default() } else { scanner.page(&scan)? });
+        }
+        Ok(Completion::Scanned(id, if scanner.snapshot.is_void() { vec![] } else { pages }))
+    }
 }
 
 struct Scanner<'a> {
     rows: &'a Rows,
+    snapshot: Snapshot<'a>,
     budget: ScanBudget,
     /// The unstored rows, and those that earlier scans found. They win over the store's.
     known: BTreeMap<Key, Option<Row>>,
@@ -52,7 +70,7 @@ impl Scanner<'_> {
             let keys = gap.start.to_vec()..gap.end.to_vec();
             let walk =
                 Walk { families: &Family::VALUES, keys, reverse, fill_cache: !filler.budget.is_spent() };
-            walk.run(self.rows, |key, stored| {
+            walk.run_at(self.rows, Some(&self.snapshot), |key, stored| {
                 let is_due = |other: &[u8]| if reverse { other >= key } else { other <= key };
                 let mut replaced = false;
                 while let Some((other, row)) = known.next_if(|(other, _)| is_due(other)) {

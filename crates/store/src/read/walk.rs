@@ -4,7 +4,7 @@ use rocksdb::{DBRawIterator, ReadOptions};
 
 use crate::Error;
 use crate::cell::{Bounds, Family};
-use crate::rows::{Cursor, Record, Rows};
+use crate::rows::{Cursor, Record, Rows, Snapshot};
 
 pub struct Walk<'a> {
     /// Their keys must compare with each other, and no key may be in two.
@@ -19,13 +19,30 @@ impl Walk<'_> {
     pub fn run(
         self,
         rows: &Rows,
+        visit: impl FnMut(&[u8], &[u8]) -> Result<bool, Error>,
+    ) -> Result<(), Error> {
+        self.run_at(rows, None, visit)
+    }
+
+    /// The same for the rows of a snapshot, if there is one.
+    pub fn run_at(
+        self,
+        rows: &Rows,
+        snapshot: Option<&Snapshot>,
         mut visit: impl FnMut(&[u8], &[u8]) -> Result<bool, Error>,
     ) -> Result<(), Error> {
-        let (buffers, mut sources) = (rows.buffers(), Vec::new());
+        let buffers = snapshot.map_or_else(|| rows.buffers(), |snapshot| snapshot.buffers.clone());
+        let mut sources = Vec::new();
         for &family in self.families {
-            let cursors = buffers.iter().map(|buffer| buffer.cursor(family, self.keys.clone(), self.reverse));
+            let mut undo = snapshot.map(|snapshot| &*snapshot.undo);
+            let cursors = buffers
+                .iter()
+                .map(|buffer| buffer.cursor(family, self.keys.clone(), self.reverse, undo.take()));
             sources.extend(cursors.map(Source::Buffer));
             let mut options = ReadOptions::default();
+            if let Some(snapshot) = snapshot {
+                options.set_snapshot(&snapshot.tables);
+            }
             options.fill_cache(self.fill_cache);
             let mut iterator = rows.tables.iterator(family, self.keys.clone(), options);
             if self.reverse {

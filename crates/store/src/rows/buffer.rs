@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::leaves::Leaves;
 use super::log::{Log, Record, Spares};
+use super::snapshot::Undo;
 use crate::cell::{Bounds, Family};
 
 /// Bytes of rows for each word of the filter, which is about twelve bits for a row of a transfer.
@@ -100,9 +101,22 @@ impl Buffer {
         self.families.read()[family as usize].read_leaf(unread, reverse)
     }
 
-    pub fn cursor(&self, family: Family, keys: Bounds, reverse: bool) -> Cursor<'_> {
-        let mut cursor =
-            Cursor { buffer: self, family, reverse, unread: keys, leaf: Log::default(), offsets: Vec::new() };
+    pub fn cursor<'a>(
+        &'a self,
+        family: Family,
+        keys: Bounds,
+        reverse: bool,
+        undo: Option<&'a Undo>,
+    ) -> Cursor<'a> {
+        let mut cursor = Cursor {
+            buffer: self,
+            undo,
+            family,
+            reverse,
+            unread: keys,
+            leaf: Log::default(),
+            offsets: Vec::new(),
+        };
         cursor.advance();
         cursor
     }
@@ -123,6 +137,7 @@ impl Drop for Buffer {
 /// Reads in key order. It sorts a copy of one leaf at a time, and holds no lock in between.
 pub struct Cursor<'a> {
     buffer: &'a Buffer,
+    undo: Option<&'a Undo>,
     family: Family,
     reverse: bool,
     unread: Bounds,
@@ -140,6 +155,9 @@ impl Cursor<'_> {
         self.offsets.pop();
         while self.offsets.is_empty() && !self.unread.is_empty() {
             self.leaf = self.buffer.read_leaf(self.family, &mut self.unread, self.reverse);
+            if let Some(undo) = self.undo {
+                self.leaf = undo.restore(std::mem::take(&mut self.leaf));
+            }
             self.offsets = self.leaf.sorted();
             if !self.reverse {
                 self.offsets.reverse();

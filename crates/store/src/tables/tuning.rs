@@ -47,7 +47,10 @@ pub fn database(options: &Options, budget: &DiskBudget) -> rocksdb::Options {
 pub fn plain_family(options: &Options, cache: &Cache) -> rocksdb::Options {
     let mut tables = tables();
     tables.set_block_cache(cache);
-    let mut family = rocksdb::Options::default();
+    // Otherwise the end of a scan's snapshot has RocksDB rewrite every table that reached the last level
+    // without a compaction, as those of an installed copy do.
+    let named = format!("bottommost_file_compaction_delay={}", u32::MAX);
+    let mut family = rocksdb::Options::default().get_options_from_string(named).expect("RocksDB knows this");
     family.set_block_based_table_factory(&tables);
     family.set_compression_type(DBCompressionType::None);
     // A drain ends in a flush, and no memtable should fill before that.

@@ -7,8 +7,8 @@
 use super::Executor;
 use super::slots::Slots;
 use crate::attempt::{Part, Share, ShareId};
-use crate::context::{Context, Reading};
-use crate::disk::{Page, ReadId, ReadWork, ScanBudget};
+use crate::context::{Context, Reading, Task};
+use crate::disk::{Page, ScanBudget, StoreWork};
 use crate::evaluate::{Findings, Results};
 use crate::key::Spans;
 use crate::map::Range;
@@ -46,24 +46,22 @@ pub(super) fn complete(
         send(context, share.id, part.clone(), std::mem::take(&mut findings.results));
         return Some(());
     };
-    let unstored = context.snapshots.has_room().then(|| slots.unstored(context, spans))??;
-    first.unstored.splice(..0, unstored);
+    first.unstored.splice(..0, slots.unstored(context, spans)?);
     let Findings { results, scans } = std::mem::take(findings);
     let (operations, scans) = scans.into_iter().unzip();
     let scanning = Scanning { id: share.id, part: part.clone(), results, operations };
     let read = context.reads.begin(range, Reading::Scan(Box::new(scanning)));
     let bytes = ANSWER_BYTES_MAX * FULL_PAGES_MAX / share.route.len().max(FULL_PAGES_MAX);
-    context.snapshots.open(share.id, read);
-    context.output.reads.push(ReadWork::Scan(read, scans, ScanBudget { rows: SCANNED_ENTRIES_MAX, bytes }));
+    context.scans.open(share.id, read, context.now());
+    context.output.store.push(StoreWork::Scan(read, scans, ScanBudget { rows: SCANNED_ENTRIES_MAX, bytes }));
     Some(())
 }
 
 impl Executor {
     /// A client is paced by the fastest replica, so its scans would pile up on one that is much slower.
     pub fn on_scanned_elsewhere(context: &mut Context, records: &mut Records, id: ShareId) {
-        if let Some(scan) = context.snapshots.scan_of(id) {
-            context.snapshots.close(scan);
-            context.output.reads.push(ReadWork::Withdraw(scan));
+        if let Some(scan) = context.scans.close(id) {
+            context.output.store.push(StoreWork::Withdraw(scan));
         } else if let Some(work) = records.work_mut(id) {
             work.execution.answered = true;
         }
@@ -79,9 +77,11 @@ pub(crate) struct Scanning {
 }
 
 impl Scanning {
-    pub fn finish(mut self, context: &mut Context, read: ReadId, pages: Vec<Page>) {
-        if context.snapshots.close(read).is_none() {
+    pub fn finish(mut self, context: &mut Context, pages: Vec<Page>) {
+        if context.scans.close(self.id).is_none() {
             return;
+        } else if pages.is_empty() {
+            return context.agenda.add(Task::Unevaluated(self.id));
         }
         let result = |Page { rows, next }| OperationResult { entries: rows, more: next.is_some() };
         self.results.extend(self.operations.into_iter().zip(pages.into_iter().map(result)));

@@ -1,0 +1,78 @@
+//! Refusing scans that would only wait for a disk.
+//!
+//! A scan reaches the disk after it has been voted for and ordered, when its cost to everyone else has been
+//! paid. So every letter says how long its sender's queue of scans is, and the coordinator goes by that.
+
+use serde::{Deserialize, Serialize};
+
+use crate::attempt::{Share, ShareId};
+use crate::context::Context;
+use crate::disk::ReadId;
+use crate::map::Range;
+use crate::{Instant, Timing};
+
+/// The queue is long once so many scans are late, which is still enough to keep the store's threads busy.
+/// Scans that memory answers are not late, however many come at once.
+const LATE_LONG: usize = 16;
+const LATE_FULL: usize = 256;
+
+/// How many scans wait for a node's disk, by what that means for new ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum ScanQueue {
+    #[default]
+    Short,
+    /// Only a transaction that writes may add to it.
+    Long,
+    Full,
+}
+
+/// The scans that the store is reading or has yet to read, oldest first.
+#[derive(Default)]
+pub(crate) struct OpenScans(Vec<(ShareId, ReadId, Instant)>);
+
+impl OpenScans {
+    fn queue(&self, now: Instant, timing: &Timing) -> ScanQueue {
+        match self.0.partition_point(|(.., since)| now - *since >= timing.scan_lateness()) {
+            ..LATE_LONG => ScanQueue::Short,
+            LATE_LONG..LATE_FULL => ScanQueue::Long,
+            _ => ScanQueue::Full,
+        }
+    }
+
+    pub fn open(&mut self, share: ShareId, read: ReadId, now: Instant) {
+        self.0.push((share, read, now));
+    }
+
+    /// Returns the share's read, unless it has none open.
+    pub fn close(&mut self, share: ShareId) -> Option<ReadId> {
+        let index = self.0.iter().position(|(other, ..)| *other == share)?;
+        Some(self.0.remove(index).1)
+    }
+}
+
+impl Context {
+    pub fn scan_queue(&self) -> ScanQueue {
+        self.scans.queue(self.now(), &self.timing)
+    }
+}
+
+/// Whether every node that would read the share's scans has too many waiting. Those nodes are asked again,
+/// so that the refusals end by themselves.
+pub(crate) fn scans_would_wait(context: &mut Context, range: &Range, share: &Share, writes: bool) -> bool {
+    let too_long = if writes { ScanQueue::Full } else { ScanQueue::Long };
+    if share.scans().next().is_none() {
+        return false;
+    } else if share.local {
+        return context.scan_queue() >= too_long;
+    }
+    let queue = |node| match context.links.get(node) {
+        _ if node == context.me => context.scan_queue(),
+        link => link.map_or(ScanQueue::Short, |link| link.scan_queue),
+    };
+    let voters = range.current[0].voters();
+    let would_wait = voters.iter().all(|&node| queue(node) >= too_long || context.is_absent(node));
+    if would_wait {
+        voters.into_iter().for_each(|node| context.suspect(node));
+    }
+    would_wait
+}

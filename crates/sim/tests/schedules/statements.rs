@@ -1,0 +1,91 @@
+//! Scans that ask too much of the disks are refused, and cost the writers nothing.
+
+use tessera_protocol::report::Event;
+use tessera_protocol::{
+    Answer, Failure, Key, Limits, Operation, Request, RequestId, Scan, Span, Transaction, Value,
+};
+use tessera_sim::Trace;
+
+use super::*;
+
+const REPLICAS: [u32; 3] = [1, 2, 3];
+/// It holds no range.
+const OUTSIDER: u32 = 4;
+
+fn scan() -> Operation {
+    Operation::Scan(Scan { span: Span::data(), limit: 10, reverse: false })
+}
+
+fn statement() -> Request {
+    Request::Transact(Transaction { operations: vec![scan()], ..Transaction::default() })
+}
+
+fn with_slow_scans(limits: Limits) -> Script {
+    let mut cluster = Script::traced(Plan { limits, ..Plan::calm(4, &[&REPLICAS]) }, Trace::default());
+    cluster.commit(OUTSIDER, &["k0"]);
+    cluster.run_for(ms(100));
+    REPLICAS.into_iter().for_each(|machine| cluster.slow_scans(machine, ms(2000)));
+    cluster
+}
+
+#[test]
+fn a_slow_scan_does_not_keep_writes_from_the_store() {
+    let mut cluster = with_slow_scans(Limits { unstored_bytes: 64 << 10, ..Limits::default() });
+    let slow = cluster.submit(OUTSIDER, statement());
+    for _ in 0..200 {
+        cluster.commit(OUTSIDER, &["k0"]);
+    }
+    assert!(cluster.reply(slow).is_none());
+    assert!(cluster.await_reply(slow).is_ok());
+    cluster.finish();
+}
+
+#[test]
+fn statements_that_would_wait_for_the_disks_are_refused_unvoted() {
+    for coordinator in [1, OUTSIDER] {
+        let mut cluster = with_slow_scans(Limits::default());
+        for _ in 0..30 {
+            cluster.submit(coordinator, statement());
+            cluster.run_for(ms(10));
+        }
+        let applied = replica(&cluster, 1).unwrap().applied;
+        let refused = cluster.submit(coordinator, statement());
+        assert_eq!(cluster.await_reply(refused), Err(Failure::Overloaded));
+        cluster.run_for(ms(50));
+        assert_eq!(replica(&cluster, 1).unwrap().applied, applied);
+
+        let id = Some(RequestId { home: Key::new("k0"), uuid: cluster.fresh_uuid() });
+        let operations = vec![scan(), Operation::Append(Key::new("k0"), Value::new("more,"))];
+        let payment =
+            cluster.submit(coordinator, Request::Transact(Transaction { id, guards: vec![], operations }));
+        assert!(cluster.await_reply(payment).is_ok());
+
+        let later = cluster.submit(coordinator, statement());
+        assert!(cluster.await_reply(later).is_ok());
+        cluster.finish();
+    }
+}
+
+#[test]
+fn a_burst_of_statements_leaves_room_for_writers() {
+    let mut cluster = with_slow_scans(Limits::default());
+    for _ in 0..1000 {
+        cluster.submit(1, statement());
+    }
+    let write = cluster.append(1, &["k0"]);
+    assert!(cluster.await_wait(write) < ms(20));
+    cluster.finish();
+}
+
+#[test]
+fn a_scan_whose_rows_are_cleared_under_it_is_run_again() {
+    let mut cluster = with_slow_scans(Limits::default());
+    [2, 3].into_iter().for_each(|machine| cluster.slow_scans(machine, ms(0)));
+    let slow = cluster.submit(1, statement());
+    cluster.run_for(ms(20));
+    cluster.begin_move(2, 1, 1, OUTSIDER);
+    let Ok(Answer::Ran { results, .. }) = cluster.await_reply(slow) else { panic!("it did not run") };
+    assert_eq!(results[0].entries.len(), 1);
+    assert_eq!(cluster.count(Event::Retried), 1);
+    cluster.finish();
+}

@@ -1,0 +1,77 @@
+//! A scan sees the rows as they were when it was begun, whatever the store does before it ends.
+
+use std::collections::BTreeMap;
+
+use fastrand::Rng;
+use tessera_protocol::disk::{Completion, ReadId, ScanBudget, ScanRead, StoreBatch, StoreEdit, Writes};
+use tessera_protocol::{Cell, Key, Position, Span, Value, Version};
+use tessera_store::{Options, Scans, Store};
+
+/// Short and long keys alternate, since they are kept apart.
+fn key(number: u8) -> Key {
+    Key::new(vec![number; if number.is_multiple_of(2) { 1 } else { 60 }])
+}
+
+fn span(start: u8, end: u8) -> Span {
+    Span { start: key(start), end: key(end) }
+}
+
+fn edit(store: &Store, edit: StoreEdit) {
+    store.write(&[StoreBatch { position: Position(store.mark().0 + 1), edits: vec![edit] }]).unwrap();
+}
+
+fn write(store: &Store, key: Key, value: Option<Value>) {
+    let cells = [(Cell::Value(key), value)].into();
+    edit(store, StoreEdit::Write(Writes { version: Version::default(), cells }));
+}
+
+fn begin(store: &Store, span: Span, reverse: bool) -> Scans<'_> {
+    let scan = ScanRead { span, reverse, rows_max: usize::MAX, unstored: vec![] };
+    store.begin_scans(ReadId(0), vec![scan], ScanBudget { rows: usize::MAX, bytes: usize::MAX })
+}
+
+fn finish(scans: Scans) -> Option<BTreeMap<Key, Value>> {
+    let Completion::Scanned(_, mut pages) = scans.run().unwrap() else { unreachable!() };
+    Some(pages.pop()?.rows.into_iter().map(|(key, row)| (key, row.value)).collect())
+}
+
+#[test]
+fn a_scan_sees_no_later_write_or_delete_even_after_drains() {
+    let (folder, mut random) = (tempfile::tempdir().unwrap(), Rng::with_seed(1));
+    let store = Store::open(folder.path(), &Options::small()).unwrap();
+    let (mut model, mut open) = (BTreeMap::new(), Vec::new());
+    for _ in 0..20_000 {
+        let key = key(random.u8(..100));
+        let value = (random.u8(..4) > 0).then(|| Value::new(vec![random.u8(..); random.usize(..2000)]));
+        write(&store, key.clone(), value.clone());
+        match value {
+            Some(value) => model.insert(key, value),
+            None => model.remove(&key),
+        };
+        match random.u32(..500) {
+            0 => store.flush().unwrap(),
+            1..10 => {
+                let (span, mut expected) = (span(random.u8(..50), random.u8(50..100)), model.clone());
+                expected.retain(|key, _| span.contains(key));
+                open.push((begin(&store, span, random.bool()), expected));
+            }
+            10..20 if !open.is_empty() => {
+                let (scans, expected) = open.swap_remove(random.usize(..open.len()));
+                assert!(finish(scans) == Some(expected));
+            }
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn a_clear_ends_only_the_scans_of_its_span() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(folder.path(), &Options::small()).unwrap();
+    (0..20).for_each(|number| write(&store, key(number), Some(Value::new("1"))));
+    store.flush().unwrap();
+    let (beside, across) = (begin(&store, span(0, 10), false), begin(&store, span(5, 15), false));
+    edit(&store, StoreEdit::Clear(span(10, 20)));
+    assert_eq!(finish(beside).unwrap().len(), 10);
+    assert_eq!(finish(across), None);
+}

@@ -13,6 +13,7 @@ strict, so someone who wrote none of it compared each with its former self.
 | The move at half the writers' rate | It had to end in 16 s. Then it had 60 s, and any ending would do. | It must be turned back as too slow within 40 s. It takes 35. That it no longer succeeds is the price of [never slowing a writer](no-brake.md). |
 | The straggler | It could take no copy, and then any number. Its mutant had no successor. | At most 8 copies in 40 s, where it takes 7. There are two mutants, for its verdict and for its rest between copies. |
 | The checker | A transaction of guards alone could be OPERATION_FAILED, however little it read. | Only if it may have read too much. |
+| The store's reads beside clears | A scan that a clear had voided skipped the round's checks, of loads too. | Such a round scans the half that is never cleared, which must answer. |
 
 With these, 8,000 seeds pass.
 

@@ -285,9 +285,12 @@ fn reads_never_go_back_while_buffers_drain_and_spans_are_cleared() {
         while let round = stored.load(Ordering::SeqCst)
             && round < rounds
         {
-            let all =
-                ScanRead { span: Span::data(), reverse: round % 2 == 0, rows_max: 200, unstored: vec![] };
-            let Some(page) = node.scan(vec![all]).pop() else { continue };
+            let scan = |span| {
+                node.scan(vec![ScanRead { span, reverse: round % 2 == 0, rows_max: 200, unstored: vec![] }])
+                    .pop()
+            };
+            let kept = Span { start: numbered(0), end: numbered(100) };
+            let page = scan(Span::data()).or_else(|| scan(kept)).expect("only a cleared span voids a scan");
             let scanned = page.rows.into_iter().map(|(_, row)| row).collect();
             let loaded: Vec<_> = node.load(&cells).unwrap().into_iter().flatten().collect();
             for rows in [scanned, loaded] {

@@ -1,0 +1,173 @@
+//! The loop that moves virtual time from one event to the next, and carries out what each turn asks for.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use fastrand::Rng;
+use tessera_protocol::map::{self, Map};
+use tessera_protocol::{ClusterId, Envelope, Instant, placement, report};
+
+use crate::accounts::Accounts;
+use crate::agenda::Agenda;
+use crate::clients::Clients;
+use crate::fault::Fault;
+use crate::layout::{Layout, MachineId, REPLICAS};
+use crate::machine::{Input, Machine};
+use crate::network::Network;
+use crate::settings::Settings;
+use crate::workload::{Task, Workload};
+use crate::{START, messages};
+
+enum Event {
+    Call(Task),
+    Arrival(MachineId, Input),
+    Turn(MachineId),
+}
+
+/// What one machine did in the measured part of the load.
+#[derive(Clone, Default)]
+pub struct Usage {
+    pub letters: u64,
+    pub letters_between_sets: u64,
+    pub letters_between_zones: u64,
+    pub messages: u64,
+    pub turns: u64,
+    pub syncs: u64,
+    pub busy: Duration,
+}
+
+pub struct Cluster {
+    pub machines: Vec<Machine>,
+    pub usage: Vec<Usage>,
+    pub layout: Layout,
+    pub clients: Clients,
+    workload: Workload,
+    network: Network,
+    fault: Fault,
+    agenda: Agenda<Event>,
+    measured: Range<Instant>,
+    /// Founding the cluster and settling it for the audit take no processor time.
+    charged: Range<Instant>,
+}
+
+impl Cluster {
+    pub fn found(settings: &Settings) -> Self {
+        let mut random = Rng::with_seed(settings.seed);
+        let ids = (0..settings.cluster.nodes.into()).map(MachineId);
+        let mut machines: Vec<_> = ids.clone().map(|id| Machine::new(id, settings, &mut random)).collect();
+        let map = founding_map(&machines, settings.cluster.ranges);
+        for machine in &mut machines {
+            assert!(machine.node.found(map.clone()), "the map names every machine");
+        }
+        let layout = Layout::new(&map, settings.cluster.ranges);
+        let mut cluster = Self {
+            usage: vec![Usage::default(); machines.len()],
+            machines,
+            clients: Clients::default(),
+            workload: Workload::new(settings, random.fork()),
+            network: Network::new(settings.cluster, random.fork()),
+            fault: Fault::new(settings, &layout),
+            layout,
+            agenda: Agenda::new(),
+            measured: settings.measured(),
+            charged: START..settings.end(),
+        };
+        ids.for_each(|id| cluster.want_turn(id, Instant(0)));
+        cluster.plan_call();
+        cluster
+    }
+
+    pub fn run_until(&mut self, limit: Instant) {
+        while let Some((now, event)) = self.agenda.next_before(limit) {
+            match event {
+                Event::Call(task) => {
+                    let (coordinator, ticket, request) =
+                        self.clients.call(now, task, &self.layout, &self.fault);
+                    self.arrive(now, coordinator, Input::Request(ticket, request));
+                    self.plan_call();
+                }
+                Event::Arrival(id, input) => self.arrive(now, id, input),
+                Event::Turn(id) if self.machines[id.0].next_turn == Some(now) => self.turn(now, id),
+                Event::Turn(_) => {}
+            }
+        }
+    }
+
+    pub fn reports(&self) -> impl Iterator<Item = report::Report> {
+        self.machines.iter().map(|machine| machine.node.report())
+    }
+
+    fn plan_call(&mut self) {
+        if let Some((due, task)) = self.workload.next() {
+            self.agenda.add(due, Event::Call(task));
+        }
+    }
+
+    fn arrive(&mut self, now: Instant, id: MachineId, input: Input) {
+        if matches!(input, Input::Completion(_)) || !self.fault.is_cut_off(id, now) {
+            self.machines[id.0].inbox.push(input);
+            self.want_turn(id, now);
+        }
+    }
+
+    fn want_turn(&mut self, id: MachineId, at: Instant) {
+        let machine = &mut self.machines[id.0];
+        let at = self.fault.next_running(id, machine.next_free(at));
+        if machine.next_turn.is_none_or(|next| at < next) {
+            machine.next_turn = Some(at);
+            self.agenda.add(at, Event::Turn(id));
+        }
+    }
+
+    /// Nothing that a turn asks for begins before the turn has been paid for.
+    fn turn(&mut self, now: Instant, id: MachineId) {
+        let machine = &mut self.machines[id.0];
+        let (mut output, cost) = machine.turn(now);
+        let factor = if self.charged.contains(&now) { self.fault.cost_factor(id, now) } else { 0.0 };
+        let done = now + cost.mul_f64(factor);
+        (machine.next_turn, machine.busy_until) = (None, done);
+
+        let syncs_before = machine.disk.syncs;
+        machine.disk.work(done, &mut output, |at, completion| {
+            self.agenda.add(at, Event::Arrival(id, Input::Completion(completion)));
+        });
+        if self.measured.contains(&now) {
+            let usage = &mut self.usage[id.0];
+            usage.turns += 1;
+            usage.syncs += machine.disk.syncs - syncs_before;
+            usage.busy += done.min(self.measured.end) - now;
+        }
+        let wake_at = machine.node.wake_at().max(now.next());
+        self.want_turn(id, wake_at);
+        for (ticket, reply) in &output.replies {
+            self.clients.hear(done, *ticket, reply);
+        }
+        for (address, letter) in output.envelopes {
+            self.send(done, id, MachineId::at(&address), letter);
+        }
+    }
+
+    fn send(&mut self, now: Instant, from: MachineId, to: MachineId, letter: Envelope) {
+        if self.measured.contains(&now) && !messages::is_greeting(&letter) {
+            let usage = &mut self.usage[from.0];
+            usage.letters += 1;
+            usage.letters_between_sets += u64::from(!self.layout.share_a_range(from, to));
+            usage.letters_between_zones += u64::from(from.zone() != to.zone());
+            usage.messages += u64::from(messages::count(&letter));
+        }
+        if self.fault.refuses(to, now) {
+            self.agenda.add(now + 2 * self.network.delay(from, to), Event::Arrival(from, Input::Refused(to)));
+        } else {
+            self.agenda.add(self.network.carry(now, from, to), Event::Arrival(to, Input::Letter(letter)));
+        }
+    }
+}
+
+fn founding_map(machines: &[Machine], ranges: u16) -> Map {
+    let accounts = Accounts::new(ranges);
+    let first_key = |range| accounts.balance_key(accounts.in_range(range, 0));
+    let boundaries: Vec<_> = (1..ranges.into()).map(first_key).collect();
+    let founders: Vec<_> = machines.iter().filter_map(|machine| machine.node.candidate()).collect();
+    let layout = placement::founding_layout(&founders, &boundaries, REPLICAS);
+    Map::found(ClusterId(1), map::Settings::default(), founders, layout)
+}

@@ -1,0 +1,73 @@
+//! Which machine is where, and which ranges it holds. Nothing moves during a run.
+
+use std::collections::HashSet;
+
+use tessera_protocol::map::{Address, Map, Profile};
+
+use crate::accounts::{Account, Accounts};
+
+pub const ZONES: usize = 3;
+pub const REPLICAS: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct MachineId(pub usize);
+
+impl MachineId {
+    pub fn at(address: &Address) -> Self {
+        Self(address.parse().expect("every address is a machine's number"))
+    }
+
+    pub fn address(self) -> Address {
+        self.0.to_string().into()
+    }
+
+    pub fn zone(self) -> usize {
+        self.0 % ZONES
+    }
+
+    pub fn profile(self) -> Profile {
+        Profile {
+            name: self.0.to_string(),
+            zone: self.zone().to_string(),
+            peer_address: self.address(),
+            client_address: "".into(),
+            http_address: "".into(),
+        }
+    }
+}
+
+pub struct Layout {
+    pub accounts: Accounts,
+    replicas: Vec<Vec<MachineId>>,
+    neighbours: HashSet<(MachineId, MachineId)>,
+}
+
+impl Layout {
+    pub fn new(map: &Map, ranges: u16) -> Self {
+        let accounts = Accounts::new(ranges);
+        let replicas_of = |range| {
+            let key = accounts.balance_key(accounts.in_range(range, 0));
+            let machine = |&node| MachineId::at(&map.member(node).expect("a member").profile.peer_address);
+            let mut replicas: Vec<_> = map.range_of(&key).replicas().iter().map(machine).collect();
+            replicas.sort_by_key(|machine| (machine.zone() + ZONES - range % ZONES) % ZONES);
+            replicas
+        };
+        let replicas: Vec<_> = (0..ranges.into()).map(replicas_of).collect();
+        let pairs =
+            replicas.iter().flat_map(|set| set.iter().flat_map(|&a| set.iter().map(move |&b| (a, b))));
+        Self { accounts, neighbours: pairs.collect(), replicas }
+    }
+
+    /// In the order in which clients prefer them, which spreads the coordinators over the zones.
+    pub fn replicas(&self, range: usize) -> &[MachineId] {
+        &self.replicas[range]
+    }
+
+    pub fn holders(&self, account: Account) -> &[MachineId] {
+        self.replicas(self.accounts.range(account))
+    }
+
+    pub fn share_a_range(&self, one: MachineId, other: MachineId) -> bool {
+        self.neighbours.contains(&(one, other))
+    }
+}

@@ -1,0 +1,13 @@
+//! All that the rig knows of what nodes say to each other.
+
+use tessera_protocol::Envelope;
+use tessera_protocol::message::Message;
+
+pub fn count(letter: &Envelope) -> u32 {
+    letter.messages().len() as u32
+}
+
+/// Two nodes greet each other once in their lives, so a short run must not charge that to its calls.
+pub fn is_greeting(letter: &Envelope) -> bool {
+    letter.messages().iter().all(|message| matches!(message, Message::Welcome))
+}

@@ -1,0 +1,181 @@
+//! The figures of a run. A call that failed or was not answered counts as an endless wait.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use serde::Serialize;
+use tessera_protocol::report::Event;
+
+use crate::START;
+use crate::clients::Call;
+use crate::cluster::{Cluster, Usage};
+use crate::settings::Settings;
+use crate::workload::Kind;
+
+#[derive(Debug, PartialEq, Serialize)]
+pub struct Report {
+    pub totals: Vec<Waits>,
+    pub timeline: Vec<Period>,
+    pub per_call: Costs,
+    /// The most of any one node.
+    pub letters_per_second_max: f64,
+    pub busy_percent_max: f64,
+    pub records_max: usize,
+    /// Of the attempts of the whole run.
+    pub fast_path_percent: f64,
+    pub audit_failure: Option<String>,
+}
+
+#[derive(Debug, PartialEq, Serialize)]
+pub struct Period {
+    pub start_ms: f64,
+    pub waits: Vec<Waits>,
+}
+
+#[derive(Debug, PartialEq, Serialize)]
+pub struct Waits {
+    pub kind: Kind,
+    /// Whether these are the calls that need a machine which the fault strikes, or the others.
+    pub struck: bool,
+    pub calls: usize,
+    pub p50_ms: f64,
+    pub p90_ms: f64,
+    pub p99_ms: f64,
+    pub max_ms: f64,
+    /// Those that failed included.
+    pub late_percent: f64,
+    pub failed_percent: f64,
+}
+
+#[derive(Debug, PartialEq, Serialize)]
+pub struct Costs {
+    pub letters: f64,
+    /// Between nodes that hold no range in common.
+    pub letters_between_sets: f64,
+    pub letters_between_zones: f64,
+    pub messages: f64,
+    pub turns: f64,
+    pub syncs: f64,
+}
+
+impl Report {
+    pub(crate) fn new(settings: &Settings, cluster: &Cluster, records_max: usize) -> Self {
+        let (calls, measured) = (&cluster.clients.calls, settings.measured());
+        let measured_calls = &calls[calls.partition_point(|call| call.sent < measured.start)..];
+        let seconds = (measured.end - measured.start).as_secs_f64();
+        let per_call = |count: fn(&Usage) -> u64| {
+            cluster.usage.iter().map(count).sum::<u64>() as f64 / measured_calls.len() as f64
+        };
+        let max_per_second =
+            |amount: fn(&Usage) -> f64| cluster.usage.iter().map(amount).fold(0.0, f64::max) / seconds;
+        let total = |event| cluster.reports().map(|report| report.counters.get(event)).sum::<u64>() as f64;
+        let (fast, slow) = (total(Event::FastPath), total(Event::SlowPath));
+        Self {
+            totals: waits(measured_calls, settings.late),
+            timeline: settings
+                .timeline
+                .map(|period| timeline(calls, period, settings.late))
+                .unwrap_or_default(),
+            per_call: Costs {
+                letters: per_call(|usage| usage.letters),
+                letters_between_sets: per_call(|usage| usage.letters_between_sets),
+                letters_between_zones: per_call(|usage| usage.letters_between_zones),
+                messages: per_call(|usage| usage.messages),
+                turns: per_call(|usage| usage.turns),
+                syncs: per_call(|usage| usage.syncs),
+            },
+            letters_per_second_max: max_per_second(|usage| usage.letters as f64),
+            busy_percent_max: 100.0 * max_per_second(|usage| usage.busy.as_secs_f64()),
+            records_max,
+            fast_path_percent: 100.0 * fast / (fast + slow),
+            audit_failure: None,
+        }
+    }
+}
+
+fn millis(duration: Duration) -> f64 {
+    duration.as_nanos() as f64 / 1e6
+}
+
+fn timeline(calls: &[Call], period: Duration, late: Duration) -> Vec<Period> {
+    let number = |call: &Call| (call.sent - START).as_nanos() / period.as_nanos();
+    let periods = calls.chunk_by(|one, other| number(one) == number(other));
+    periods
+        .map(|calls| Period {
+            start_ms: number(&calls[0]) as f64 * millis(period),
+            waits: waits(calls, late),
+        })
+        .collect()
+}
+
+fn waits(calls: &[Call], late: Duration) -> Vec<Waits> {
+    let mut groups: BTreeMap<_, Vec<f64>> = BTreeMap::new();
+    for call in calls {
+        groups
+            .entry((call.is_struck, call.task.kind()))
+            .or_default()
+            .push(call.wait.map_or(f64::INFINITY, millis));
+    }
+    let summarise = |((struck, kind), mut waits): (_, Vec<f64>)| {
+        waits.sort_by(f64::total_cmp);
+        let calls = waits.len();
+        let [p50_ms, p90_ms, p99_ms, max_ms] =
+            [50, 90, 99, 100].map(|percent| waits[(calls - 1) * percent / 100]);
+        let above =
+            |limit| 100.0 * (calls - waits.partition_point(|&wait| wait <= limit)) as f64 / calls as f64;
+        let (late_percent, failed_percent) = (above(millis(late)), above(f64::MAX));
+        Waits { kind, struck, calls, p50_ms, p90_ms, p99_ms, max_ms, late_percent, failed_percent }
+    };
+    groups.into_iter().map(summarise).collect()
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:>8}{:21}", "from ms", "")?;
+        for heading in ["calls", "p50 ms", "p90 ms", "p99 ms", "max ms", "late %", "failed %"] {
+            write!(f, "{heading:>10}")?;
+        }
+        writeln!(f)?;
+        for Period { start_ms, waits } in &self.timeline {
+            waits.iter().try_for_each(|waits| writeln!(f, "{start_ms:8}  {waits}"))?;
+        }
+        self.totals.iter().try_for_each(|waits| writeln!(f, "{:>8}  {waits}", "total"))?;
+        writeln!(f, "\nfor each call: {}", self.per_call)?;
+        writeln!(
+            f,
+            "the most on one node: {:.0} letters a second, {:.0}% busy, {} records",
+            self.letters_per_second_max, self.busy_percent_max, self.records_max
+        )?;
+        writeln!(f, "fast path: {:.1}%", self.fast_path_percent)?;
+        match &self.audit_failure {
+            None => write!(f, "audit: clean"),
+            Some(failure) => write!(f, "audit: FAILED: {failure}"),
+        }
+    }
+}
+
+impl fmt::Display for Waits {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let name = format!("{:?}{}", self.kind, if self.struck { ", struck" } else { "" });
+        write!(f, "{:19}{:10}", name.to_lowercase(), self.calls)?;
+        let figures =
+            [self.p50_ms, self.p90_ms, self.p99_ms, self.max_ms, self.late_percent, self.failed_percent];
+        figures.iter().try_for_each(|figure| write!(f, "{figure:10.2}"))
+    }
+}
+
+impl fmt::Display for Costs {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self {
+            letters,
+            letters_between_sets: sets,
+            letters_between_zones: zones,
+            messages,
+            turns,
+            syncs,
+        } = self;
+        write!(f, "{letters:.1} letters ({sets:.1} between sets, {zones:.1} between zones), ")?;
+        write!(f, "{messages:.1} messages, {turns:.1} turns, {syncs:.1} syncs")
+    }
+}

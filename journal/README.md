@@ -50,6 +50,7 @@ One note for each large choice: the problem, the options that were tried, and th
 - [A change is refused only by the newest map](refusals.md)
 - [A node that comes back must not slow the others](returning.md)
 - [One-core machines: packets cost more than transfers](separate-machines.md)
+- [A rig for 600 nodes in virtual time](rig.md)
 - [Setting a disk aside](setting-a-disk-aside.md)
 - [Short turns, fewer letters, and who serves the sockets](short-turns.md)
 - [What the simulator does to messages, and how we know that it can find bugs](simulator.md)

@@ -68,3 +68,4 @@ One note for each large choice: the problem, the options that were tried, and th
 - [Old disks: recognise the copy, and halt when it is too late](old-disks.md)
 - [Copies that never slow a writer](no-brake.md)
 - [Tests that changed with the system: are they as strict?](changed-tests.md)
+- [A replica made of parts](parts.md)

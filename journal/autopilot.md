@@ -19,7 +19,7 @@ that keeps growing; see [ledgers.md](ledgers.md).
 
 **Filling a new node** by the number of ranges, then correcting for bytes, would copy some data twice, so a joining
 node is filled by bytes once there are any. From 30 to 60 nodes, with ranges of 300 to 1,000 MiB
-(`cargo test --release -p tessera-protocol --test placement doubling -- --nocapture`):
+(`cargo test --release -p tessera-map --test placement doubling -- --nocapture`):
 
 | ranges | copied, of the least | furthest node from the mean | replica sets |
 |--:|--:|--:|--:|

@@ -11,7 +11,7 @@ paper: with zones of 334, 333 and 333 nodes and 1,000 sets, one node is in four 
 
 **Later** they do conflict. Loads within a *slack* of the best count as equal, and among such nodes those win
 that already share ranges with the other replicas. Measured with 1,000 nodes in three zones and 30,000 ranges
-(90 a node), by `cargo bench -p tessera-protocol --bench placement`. Each cell is the difference between the
+(90 a node), by `cargo bench -p tessera-map --bench placement`. Each cell is the difference between the
 fullest and the emptiest node, and the most peers of any node:
 
 | slack | drain 1 | drain 99 | join 1 | join 99 |

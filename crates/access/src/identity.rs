@@ -13,7 +13,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_e
 use rcgen::{
     CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, KeyUsagePurpose, SanType,
 };
-use tessera_protocol::Key;
+use tessera_model::Key;
 use x509_parser::prelude::{AttributeTypeAndValue, GeneralName};
 
 const PREFIX_URI: &str = "tessera:prefix:";

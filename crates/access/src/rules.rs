@@ -1,6 +1,6 @@
 //! What each role may do.
 
-use tessera_protocol::{Key, Operation, Request, Span};
+use tessera_model::{Key, Operation, Request, Span};
 
 use crate::{Identity, Role};
 

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tessera_protocol::map::{Map, Profile, Range, Refusal, SettingsChange};
-use tessera_protocol::{Epoch, NodeId, Span};
+use tessera_map::{Map, Profile, Range, Refusal, SettingsChange};
+use tessera_model::{Epoch, NodeId, Span};
 use tonic::{Code, Status};
 
 use crate::{Invalid, pb};

@@ -1,6 +1,6 @@
 //! How a call says which cluster it means, since an address can pass from one cluster to another.
 
-use tessera_protocol::ClusterId;
+use tessera_model::ClusterId;
 use tonic::metadata::{AsciiMetadataValue, MetadataMap};
 use tonic::service::Interceptor;
 use tonic::{Request, Status};

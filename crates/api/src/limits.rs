@@ -1,6 +1,6 @@
 //! The limits that the contract sets.
 
-pub use tessera_protocol::{ANSWER_BYTES_MAX, READ_BYTES_MAX, SCANNED_ENTRIES_MAX, VALUE_BYTES_MAX};
+pub use tessera_model::{ANSWER_BYTES_MAX, READ_BYTES_MAX, SCANNED_ENTRIES_MAX, VALUE_BYTES_MAX};
 
 pub const KEY_BYTES_MAX: usize = 4096;
 /// Of one encoded [`TransactRequest`](crate::pb::TransactRequest).

@@ -1,7 +1,7 @@
 //! Replies on their way out. A failure's code tells the client whether anything can have happened.
 
 use bytes::{Bytes, BytesMut};
-use tessera_protocol::{Answer, Failure, OperationResult, Outcome, Reply, Verdict, Version};
+use tessera_model::{Answer, Failure, OperationResult, Outcome, Reply, Verdict, Version};
 use tonic::{Code, Status};
 
 use crate::pb;

@@ -1,9 +1,7 @@
 //! Requests on their way in: checked against the contract, and copied once into the protocol's types.
 
 use prost::Message;
-use tessera_protocol::{
-    Guard, Key, Operation, Request, RequestId, Scan, Span, Test, Transaction, Uuid, Value,
-};
+use tessera_model::{Guard, Key, Operation, Request, RequestId, Scan, Span, Test, Transaction, Uuid, Value};
 
 use crate::limits::{KEY_BYTES_MAX, REQUEST_BYTES_MAX, SCAN_ENTRIES_MAX, STEPS_MAX, VALUE_BYTES_MAX};
 use crate::pb;

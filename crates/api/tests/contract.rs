@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tessera_api::pb::operation::Kind;
 use tessera_api::{pb, transact_response};
-use tessera_protocol::{
+use tessera_model::{
     Answer, Epoch, Failure, Key, Operation, Outcome, RangeId, Request, Transaction, Verdict,
 };
 use tonic::Code;

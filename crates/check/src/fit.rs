@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use tessera_protocol::{Operation, Verdict};
+use tessera_model::{Operation, Verdict};
 
 use crate::group::{Group, Groups, list_of};
 use crate::model::{Content, Spending, Versions, apply, sighting};

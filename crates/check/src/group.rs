@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use tessera_protocol::{Operation, Verdict};
+use tessera_model::{Operation, Verdict};
 
 use crate::model::{self, Content};
 use crate::outcome::{Moment, Run};

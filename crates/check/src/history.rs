@@ -4,7 +4,7 @@ use std::time::Duration;
 use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
-use tessera_protocol::{
+use tessera_model::{
     Answer, Failure, Guard, Operation, OperationResult, Outcome, RangeId, Reply, Request, RequestId,
     Transaction,
 };

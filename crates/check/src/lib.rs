@@ -26,7 +26,7 @@ pub use history::{Call, History};
 pub use show::Show;
 pub use workload::{Keys, Mix, Shape, Workload};
 
-use tessera_protocol::Verdict;
+use tessera_model::Verdict;
 
 /// What a sound history held.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::ops::{Bound, RangeBounds};
 
 use foldhash::HashMap;
-use tessera_protocol::{
+use tessera_model::{
     ANSWER_BYTES_MAX, Guard, Operation, OperationResult, READ_BYTES_MAX, Scan, Test, VALUE_BYTES_MAX, Version,
 };
 

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use foldhash::HashMap;
-use tessera_protocol::{
+use tessera_model::{
     Answer, Failure, Guard, Operation, OperationResult, Outcome, Request, RequestId, Scan, Transaction,
     Verdict,
 };
@@ -325,6 +325,6 @@ fn suits(operation: &Operation, result: &OperationResult, all: &[OperationResult
 fn nearly_full(results: &[OperationResult]) -> bool {
     let entries = results.iter().flat_map(|result| &result.entries);
     let bytes: usize = entries.clone().map(|(key, row)| key.len() + row.value.len() + 64).sum();
-    bytes + 2 * tessera_protocol::VALUE_BYTES_MAX > tessera_protocol::ANSWER_BYTES_MAX
-        || entries.count() >= tessera_protocol::SCANNED_ENTRIES_MAX
+    bytes + 2 * tessera_model::VALUE_BYTES_MAX > tessera_model::ANSWER_BYTES_MAX
+        || entries.count() >= tessera_model::SCANNED_ENTRIES_MAX
 }

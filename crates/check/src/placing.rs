@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use tessera_protocol::Verdict;
+use tessera_model::Verdict;
 
 use crate::fit::{Misfit, fit};
 use crate::graph::{Graph, Reason};

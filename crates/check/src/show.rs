@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use tessera_protocol::{
+use tessera_model::{
     Answer, Guard, Operation, OperationResult, Reply, Request, RequestId, Scan, Test, Transaction,
 };
 

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use fastrand::Rng;
 use strum::{EnumCount, EnumIter, IntoEnumIterator};
-use tessera_protocol::{
+use tessera_model::{
     Answer, Failure, Guard, Key, Operation, Reply, Request, RequestId, Row, Scan, Span, Test, Timestamp,
     Transaction, Uuid, Value, Verdict,
 };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tessera_check::{Call, History, Kind, check};
-use tessera_protocol::*;
+use tessera_model::*;
 
 fn id(number: u8) -> RequestId {
     RequestId { home: Key::new("x"), uuid: Uuid([number; 16]) }

@@ -15,8 +15,8 @@ use std::path::PathBuf;
 use axum::Router;
 use axum::routing::get;
 use tessera_access::{Budget, Privilege, Tls};
+use tessera_map::Profile;
 use tessera_node::Handle;
-use tessera_protocol::map::Profile;
 use tessera_server::restrict;
 
 use self::watch::Watch;

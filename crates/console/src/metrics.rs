@@ -10,11 +10,11 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use strum::IntoEnumIterator;
 use tessera_api::name_of;
+use tessera_map::placement::{outage, stranded};
+use tessera_map::{Health, Map, Member, Standing, Step};
+use tessera_model::Timestamp;
 use tessera_node::{LATENCY_BOUNDS_US, Meters, Space, Traffic, bytes_under};
-use tessera_protocol::Timestamp;
 use tessera_protocol::disk::Headroom;
-use tessera_protocol::map::{Health, Map, Member, Standing, Step};
-use tessera_protocol::placement::{outage, stranded};
 use tessera_protocol::report::{ClockReport, Condition, Report, Stuck};
 use tessera_server::process;
 

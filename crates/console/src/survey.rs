@@ -15,8 +15,8 @@ use std::time::{Duration, Instant, SystemTime};
 
 use serde::Serialize;
 use tessera_api::pb;
-use tessera_protocol::NodeId;
-use tessera_protocol::map::Map;
+use tessera_map::Map;
+use tessera_model::NodeId;
 
 use self::activity::Activity;
 use self::nodes::NodeView;

@@ -18,7 +18,7 @@ use rustix::process::{Resource, getrlimit};
 use tessera_api::pb;
 use tessera_api::pb::admin_client::AdminClient;
 use tessera_client::ClusterChannel;
-use tessera_protocol::map::{Address, Map};
+use tessera_map::{Address, Map};
 use tokio::sync::watch;
 use tokio::time::timeout;
 

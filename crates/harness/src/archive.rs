@@ -4,7 +4,7 @@
 use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tessera_check::Show;
-use tessera_protocol::{
+use tessera_model::{
     Answer, Key, Operation, Outcome, Request, RequestId, Row, Scan, Span, Transaction, Value,
 };
 

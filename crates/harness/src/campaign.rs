@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use tessera_check::{Keys, Mix};
-use tessera_protocol::map::Map;
+use tessera_map::Map;
 use tokio::time::{Instant, sleep};
 
 use crate::archive::{self, Archive};

@@ -15,7 +15,7 @@ use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tessera_check::{Call, History, Keys, Mix, Workload};
-use tessera_protocol::{
+use tessera_model::{
     Answer, Failure, Operation, Outcome, Request, RequestId, Timestamp, Transaction, Verdict,
 };
 use tokio::sync::Semaphore;

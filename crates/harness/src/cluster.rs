@@ -9,8 +9,8 @@ use futures_util::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use tessera_api::pb::change_request::Change;
 use tessera_api::{decode_map, is_moving, pb};
-use tessera_protocol::map::{Map, Range, Standing, Step};
-use tessera_protocol::{Answer, Epoch, Failure, Request};
+use tessera_map::{Map, Range, Standing, Step};
+use tessera_model::{Answer, Epoch, Failure, Request};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 

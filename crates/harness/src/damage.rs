@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use rustix::process::Signal;
-use tessera_protocol::map::Map;
+use tessera_map::Map;
 use tokio::time::sleep;
 
 use crate::clients::Clients;

@@ -6,8 +6,8 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tessera_protocol::map::{Map, Range};
-use tessera_protocol::{Key, NodeId};
+use tessera_map::{Map, Range};
+use tessera_model::{Key, NodeId};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, PATIENCE, eventually};

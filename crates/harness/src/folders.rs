@@ -6,7 +6,7 @@ use std::fs;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tessera_protocol::map::Range;
+use tessera_map::Range;
 use tokio::time::sleep;
 
 use crate::clients::Clients;

@@ -1,8 +1,8 @@
 //! The keys and ids that the harness uses.
 
 use tessera_check::Keys;
-use tessera_protocol::map::Range;
-use tessera_protocol::{Key, RequestId, Uuid};
+use tessera_map::Range;
+use tessera_model::{Key, RequestId, Uuid};
 
 const RANGES_PER_REGION: usize = 4;
 

@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use fastrand::Rng;
 use rustix::process::Signal;
 use strum::{EnumIter, IntoEnumIterator, IntoStaticStr};
-use tessera_protocol::map::{Map, Range, Step};
+use tessera_map::{Map, Range, Step};
 use tokio::time::sleep;
 
 use crate::clients::Clients;

@@ -10,7 +10,7 @@ use tessera_api::limits::RESPONSE_BATCH_BYTES_MAX;
 use tessera_api::pb::admin_client::AdminClient;
 use tessera_api::pb::store_client::StoreClient;
 use tessera_api::pb::{self, change_request::Change, tagged_response};
-use tessera_protocol::{Failure, Reply, Request};
+use tessera_model::{Failure, Reply, Request};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
 use tonic::transport::Channel;

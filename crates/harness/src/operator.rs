@@ -7,8 +7,8 @@ use fastrand::Rng;
 use tessera_api::name_of;
 use tessera_api::pb::{self, change_request::Change};
 use tessera_check::Keys;
-use tessera_protocol::NodeId;
-use tessera_protocol::map::{Map, Range, Standing};
+use tessera_map::{Map, Range, Standing};
+use tessera_model::NodeId;
 use tokio::time::interval;
 
 use crate::cluster::Cluster;

@@ -10,8 +10,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use tessera_api::pb::change_request::Change;
-use tessera_protocol::map::{Map, Range};
-use tessera_protocol::{Answer, Key, Operation, Reply, Request, Scan, Span, Transaction};
+use tessera_map::{Map, Range};
+use tessera_model::{Answer, Key, Operation, Reply, Request, Scan, Span, Transaction};
 use tokio::time::timeout;
 
 use crate::clients::Clients;

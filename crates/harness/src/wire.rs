@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tessera_api::pb;
-use tessera_protocol::{
+use tessera_model::{
     Answer, AttemptId, BootId, Epoch, Failure, Guard, Key, NodeId, Operation, OperationResult, Outcome,
     Reply, RequestId, Row, Test, Timestamp, Transaction, Value, Verdict, Version,
 };

@@ -7,7 +7,7 @@
 //!
 //! ```
 //! use tessera_journal::{Journal, MemoryFolder, Options};
-//! use tessera_protocol::Position;
+//! use tessera_model::Position;
 //!
 //! let folder = MemoryFolder::new(7);
 //! let mut journal = Journal::open(folder.clone(), Options::tiny())?.finish()?;

@@ -13,7 +13,7 @@
 
 use std::ops::Range;
 
-use tessera_protocol::Position;
+use tessera_model::Position;
 use xxhash_rust::xxh3::xxh3_64;
 
 const WORD_BYTES: usize = size_of::<u64>();

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use tessera_protocol::Position;
+use tessera_model::Position;
 
 use crate::page::{self, Buffer, Header, Start};
 use crate::segment::{Segment, index_of, note_group};

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use fastrand::Rng;
 use tessera_journal::{DiskFolder, Error, File, Folder, Journal, MemoryFolder, Options};
-use tessera_protocol::Position;
+use tessera_model::Position;
 
 type Records = Vec<(Position, Vec<u8>)>;
 

@@ -12,7 +12,8 @@ use crate::graft::{self, Sources};
 
 /// Those of the simulator's test programs that answer within seconds. Seeds are run apart.
 const SUITES: [&str; 3] = ["scenarios", "schedules", "exhaustive"];
-const PROTOCOL: &str = "crates/protocol/src";
+/// What the mutants edit.
+const RULES: [&str; 3] = ["crates/model/src", "crates/map/src", "crates/protocol/src"];
 /// Seconds after which a mutant is taken to loop for ever.
 const PATIENCE: &str = "600";
 
@@ -30,14 +31,17 @@ pub struct Catch {
 
 impl Scratch {
     pub fn build(root: &Path, mutants: &[Mutant]) -> Result<Self> {
-        let (scratch, protocol) = (root.join("target/mutants"), Path::new(PROTOCOL));
+        let scratch = root.join("target/mutants");
         let mut files = Sources::new();
         for path in ["Cargo.toml", "Cargo.lock", "crates"] {
             read_tree(root, Path::new(path), &mut files)?;
         }
-        let mut sources: Sources = files.extract_if(.., |path, _| path.starts_with(protocol)).collect();
+        let mut sources: Sources =
+            files.extract_if(.., |path, _| RULES.iter().any(|rules| path.starts_with(rules))).collect();
         let misfits = graft::graft(&mut sources, mutants);
-        sources.entry(protocol.join("lib.rs")).or_default().push_str(&graft::switch());
+        for rules in RULES {
+            sources.entry(Path::new(rules).join("lib.rs")).or_default().push_str(&graft::switch());
+        }
         files.extend(sources);
 
         // Files that are unchanged are left alone, so that the next build is incremental.
@@ -141,7 +145,7 @@ mod tests {
     fn every_mutant_fits_the_code_and_names_tests_that_exist() -> Result<()> {
         let (root, mutants) = (crate::root(), crate::read_mutants()?);
         let (mut protocol, mut tests) = (Sources::new(), Sources::new());
-        read_tree(&root, Path::new(PROTOCOL), &mut protocol)?;
+        RULES.iter().try_for_each(|rules| read_tree(&root, Path::new(rules), &mut protocol))?;
         read_tree(&root, Path::new("crates/sim/tests"), &mut tests)?;
         let misfits = graft::graft(&mut protocol, &mutants);
         assert!(misfits.is_empty(), "mend these in mutants.toml: {misfits:#?}");

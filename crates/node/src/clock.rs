@@ -2,7 +2,7 @@
 
 use std::time::{self, Duration, SystemTime};
 
-use tessera_protocol::{Instant, Now, Timestamp};
+use tessera_model::{Instant, Now, Timestamp};
 
 #[derive(Clone, Copy)]
 pub struct Clock {

@@ -12,8 +12,9 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tessera_budget::{Urgency, Work};
 use tessera_journal::{Chore, DiskFolder, Journal};
+use tessera_model::{Cell, Position};
+use tessera_protocol::Output;
 use tessera_protocol::disk::{BulkWork, Completion, JournalWork, ReadId, ReadWork, StoreBatch, StoreWork};
-use tessera_protocol::{Cell, Output, Position};
 use tessera_store::{Scans, Store};
 
 use crate::error::Fault;

@@ -6,8 +6,9 @@ use std::thread::{self, Scope};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use tessera_protocol::map::Refusal;
-use tessera_protocol::{Comparison, Epoch, Failure, Node, Output, Ticket};
+use tessera_map::Refusal;
+use tessera_model::{Epoch, Failure, Ticket};
+use tessera_protocol::{Comparison, Node, Output};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::task::yield_now;
 use tokio::time::sleep_until;

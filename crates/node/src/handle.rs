@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use tessera_map::{Candidate, Change, Map, Refusal};
+use tessera_model::{Epoch, Failure, Reply, Request, Span};
 use tessera_protocol::disk::Headroom;
-use tessera_protocol::map::{Candidate, Change, Map, Refusal};
 use tessera_protocol::report::{Report, Stuck};
-use tessera_protocol::{Comparison, Epoch, Failure, Node, Overrule, Reply, Request, Span};
+use tessera_protocol::{Comparison, Node, Overrule};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use crate::inbox::{Command, Inbox};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tessera_protocol::map::{Map, Member, Standing};
+use tessera_map::{Map, Member, Standing};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 use tracing::{debug, info, warn};

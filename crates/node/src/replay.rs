@@ -10,8 +10,9 @@ use std::time::Instant;
 
 use tessera_budget::Work;
 use tessera_journal::{DiskFolder, Journal};
+use tessera_model::Position;
 use tessera_protocol::disk::StoreBatch;
-use tessera_protocol::{Entry, Position, Replay};
+use tessera_protocol::{Entry, Replay};
 use tessera_store::Store;
 
 use crate::disk::Disk;

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use foldhash::HashMap;
-use tessera_protocol::{Failure, Node, Operation, Reply, Request, Test, Ticket};
+use tessera_model::{Failure, Operation, Reply, Request, Test, Ticket};
+use tessera_protocol::Node;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{Tag, Traffic};

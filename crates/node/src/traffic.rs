@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use strum::{EnumCount, EnumIter, IntoEnumIterator, IntoStaticStr};
-use tessera_protocol::{Answer, Failure, Reply, Verdict};
+use tessera_model::{Answer, Failure, Reply, Verdict};
 
 /// The upper bounds of the latency buckets: ten to a decade, from 100 microseconds to 10 seconds.
 /// One more bucket takes all that is slower.

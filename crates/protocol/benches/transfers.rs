@@ -5,12 +5,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tessera_protocol::disk::{Completion, JournalWork, ReadWork, StoreWork};
-use tessera_protocol::map::{Candidate, Map, Profile, Settings};
-use tessera_protocol::{
-    Cell, ClusterId, Config, Envelope, Guard, Instant, Key, Node, Now, Operation, Replay, Request, RequestId,
-    Row, Test, Ticket, Timestamp, Transaction, Uuid, Value, Version, placement,
+use tessera_map::placement;
+use tessera_map::{Candidate, Map, Profile, Settings};
+use tessera_model::{
+    Cell, ClusterId, Guard, Instant, Key, Now, Operation, Request, RequestId, Row, Test, Ticket, Timestamp,
+    Transaction, Uuid, Value, Version,
 };
+use tessera_protocol::disk::{Completion, JournalWork, ReadWork, StoreWork};
+use tessera_protocol::{Config, Envelope, Node, Replay};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -11,14 +11,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::attempt::Cells;
-use crate::context::{Context, Timer};
-use crate::map::{Change, Delta, Range, Refusal};
-use crate::message::Message;
-use crate::{
+use tessera_map::{Change, Delta, Range, Refusal};
+use tessera_model::{
     Answer, Epoch, Guard, Instant, Key, NodeId, Operation, Reply, Request, Span, Test, Ticket, Transaction,
     Value, Verdict,
 };
+
+use crate::attempt::Cells;
+use crate::context::{Context, Timer};
+use crate::message::Message;
 
 /// Holds the number of epochs after the first.
 const COUNT_KEY: &[u8] = b"\xffcount";

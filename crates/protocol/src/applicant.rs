@@ -3,10 +3,12 @@
 
 use std::sync::Arc;
 
+use tessera_map::{Address, Candidate, Map, Vacancy};
+use tessera_model::{Instant, Now};
+
 use crate::envelope::Contents;
-use crate::map::{Address, Candidate, Map, Vacancy};
 use crate::member::Member;
-use crate::{Config, Envelope, Exit, Instant, Now, Output};
+use crate::{Config, Envelope, Exit, Output};
 
 /// Founders to whom each passes the first map. One that gets none applies, and is given it then.
 const INVITES_MAX: usize = 8;
@@ -66,7 +68,7 @@ impl Applicant {
 
     pub fn found(&mut self, map: Map) -> Option<Box<Member>> {
         let mut member = self.join(map.clone())?;
-        let is_other = |other: &&Arc<crate::map::Member>| other.token != self.candidate.token;
+        let is_other = |other: &&Arc<tessera_map::Member>| other.token != self.candidate.token;
         let onward = map.members().skip_while(is_other).skip(1).chain(map.members().take_while(is_other));
         let others = onward.take(INVITES_MAX);
         let invite = |address: &Address| (address.clone(), Envelope(Contents::Invite(Box::new(map.clone()))));

@@ -7,9 +7,8 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-
-use crate::map::Settings;
-use crate::{BootId, NodeId, Position};
+use tessera_map::Settings;
+use tessera_model::{BootId, NodeId, Position};
 
 /// A peer whose memory is older than this many boots has nothing to check it against.
 const BOOTS_MAX: usize = 32;

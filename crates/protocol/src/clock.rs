@@ -8,17 +8,14 @@
 //! Each failure domain therefore has one vote on the time, however many nodes it has. A node that has
 //! heard from no other domain believes no clock, and goes by the timestamps that it has observed.
 
-mod domains;
-
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use smallvec::SmallVec;
+use tessera_map::domains::{Domain, Unit, median};
+use tessera_map::{Map, Nodes};
+use tessera_model::{Instant, NodeId, Now, Timestamp};
 
-use self::domains::{Domain, Unit};
-use crate::map::{Map, Nodes};
 use crate::report::ClockReport;
-use crate::{Instant, NodeId, Now, Timestamp};
 
 /// A clock this near the median is believed. Samples are late by their time on the way.
 const TOLERANCE: Duration = Duration::from_secs(2);
@@ -175,20 +172,4 @@ impl Clock {
     fn at(&self, offset: Offset) -> Timestamp {
         Timestamp((offset + Offset::from(self.now.monotonic.0)).clamp(0, i64::MAX.into()) as u64)
     }
-}
-
-/// The time by the clocks of all the members, which come in the order of their ids.
-pub(crate) fn agreed_time(map: &Map, clocks: impl IntoIterator<Item = Timestamp>) -> Timestamp {
-    let (unit, mut domains) = (Unit::of(map), BTreeMap::<_, Vec<_>>::new());
-    for (member, clock) in map.members().zip(clocks) {
-        domains.entry(unit.domain(&member.profile)).or_default().push(clock);
-    }
-    median(domains.into_values().map(median))
-}
-
-/// Of two, the lower: a slow clock is set right by refusals, but a fast one drags all along.
-fn median<T: Ord + Copy>(values: impl IntoIterator<Item = T>) -> T {
-    let mut values: SmallVec<[T; DOMAINS_MAX]> = values.into_iter().collect();
-    values.sort_unstable();
-    values[(values.len() - 1) / 2]
 }

@@ -1,7 +1,9 @@
 //! What the voters of a range hold on one page of its keys, and which of them are in the wrong.
 
-use crate::map::{Generation, Nodes};
-use crate::{HashMap, Key, NodeId, OperationResult, Row, Span};
+use tessera_map::{Generation, Nodes};
+use tessera_model::{Key, NodeId, OperationResult, Row, Span};
+
+use crate::HashMap;
 
 /// The voters' keys, values and versions, all at one point of the order.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,7 +65,7 @@ fn first_difference(ours: &[(Key, Row)], theirs: &[(Key, Row)]) -> Option<Key> {
 mod tests {
     use super::Finding::*;
     use super::*;
-    use crate::{GenerationId, Value, Version};
+    use tessera_model::{GenerationId, Value, Version};
 
     /// A page is its keys, in capitals where the value is wrong, and `+` if there are more. `?` is no answer.
     fn compare(pages: [&str; 3]) -> (Vec<Finding>, Key) {

@@ -9,8 +9,9 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tessera_model::{Cell, CopyId, Key, Opaque, Position, Row, Span, Timestamp, Value, Version};
 
-use crate::{Block, Cell, CopyId, Entry, Key, Opaque, Position, Row, Span, Timestamp, Value, Version};
+use crate::{Block, Entry};
 
 /// Work for the journal, done in order.
 #[derive(Debug)]
@@ -97,7 +98,7 @@ pub struct ReadId(pub u64);
 pub enum ReadWork {
     /// Ends in [`Completion::Loaded`].
     Load(Vec<(ReadId, Cell)>),
-    /// Loads the cells in order, and may stop once their values exceed [`READ_BYTES_MAX`](crate::READ_BYTES_MAX).
+    /// Loads the cells in order, and may stop once their values exceed [`READ_BYTES_MAX`](tessera_model::READ_BYTES_MAX).
     /// Ends in [`Completion::LoadedFirst`].
     LoadFirst(Vec<(ReadId, Cell)>),
     /// The next cells of the span, outcomes included, about `bytes` of them and at least one.

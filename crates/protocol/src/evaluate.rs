@@ -7,14 +7,14 @@ mod workspace;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use tessera_model::{
+    ANSWER_BYTES_MAX, Cell, Key, Operation, OperationResult, Outcome, READ_BYTES_MAX, Row, Test, Value,
+    Verdict, Version,
+};
 
 use self::workspace::Workspace;
 use crate::attempt::{Bar, Claim, Cost, Intent, Part, Ruling, Share};
 use crate::disk::ScanRead;
-use crate::{
-    ANSWER_BYTES_MAX, Cell, Key, Operation, OperationResult, Outcome, READ_BYTES_MAX, Row, Test, Value,
-    Verdict, Version,
-};
 
 /// The bytes of an answer that entries may take. The rest frames the outcome and 1,000 results.
 pub(crate) const ENTRIES_BYTES_MAX: usize = ANSWER_BYTES_MAX - 10_000;

@@ -4,10 +4,10 @@
 //! next (H3). Floors form a lattice: they only ever rise, by [`Floors::join`].
 
 use serde::{Deserialize, Serialize};
+use tessera_map::Range;
+use tessera_model::{AttemptId, GenerationId, Timestamp};
 
 use crate::attempt::{Share, ShareId};
-use crate::map::Range;
-use crate::{AttemptId, GenerationId, Timestamp};
 
 /// A replica's promise to cast no more votes in one generation, for two kinds of attempt.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -15,9 +15,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tessera_model::{Cell, OVERHEAD_BYTES, Span, Timestamp};
 
 use crate::attempt::Share;
-use crate::{Cell, OVERHEAD_BYTES, Span, Timestamp};
 
 /// The marks of each part of a range, which may have been a range of its own at the time.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -1,14 +1,14 @@
 //! The surface of the state machine: inputs go in through methods, and [`Node::poll`] says what to do.
 
+use tessera_map::{Address, Candidate, Change, Map, Refusal};
+use tessera_model::{Failure, Instant, Now, Position, RangeId, Request, Span, Ticket};
+
 use crate::applicant::Applicant;
 use crate::disk::{Completion, Headroom, StoreBatch};
 use crate::journal::Fact;
-use crate::map::{Address, Candidate, Change, Map, Refusal};
 use crate::member::Member;
 use crate::report::{Report, Stuck};
-use crate::{
-    Config, Entry, Envelope, Failure, Instant, Now, Output, Position, RangeId, Request, Span, Ticket,
-};
+use crate::{Config, Entry, Envelope, Output};
 
 /// Rebuilds a node from its journal. An empty journal makes a candidate.
 pub struct Replay {

@@ -1,8 +1,10 @@
 //! What a turn of the state machine leaves for the threads around it to do.
 
+use tessera_map::{Address, Refusal};
+use tessera_model::{Epoch, Reply, Ticket};
+
 use crate::disk::{BulkWork, JournalWork, ReadWork, StoreWork};
-use crate::map::{Address, Refusal};
-use crate::{Comparison, Envelope, Epoch, Reply, Ticket};
+use crate::{Comparison, Envelope};
 
 /// What a turn asks for. Whatever had to be durable first already is, so the parts can be carried
 /// out in any order.

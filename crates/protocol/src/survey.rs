@@ -9,12 +9,13 @@ mod cut;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tessera_map::{Change, Gauge, Health, Indivisible, Map, Range, Usage};
+use tessera_model::{AttemptId, Instant, Key, NodeId, RangeId, Span};
+
 use self::cut::Sample;
 use crate::context::Context;
 use crate::disk::{Headroom, ReadWork, Size, Survey};
-use crate::map::{Change, Gauge, Health, Indivisible, Map, Range, Usage};
 use crate::replica::{Replica, Replicas};
-use crate::{AttemptId, Instant, Key, NodeId, RangeId, Span};
 
 /// Surveys are this many gossip periods apart, unless a range has just been split or merged.
 pub(crate) const PERIODS: u32 = 4;

@@ -1,7 +1,7 @@
 //! Forty million accounts, none of which is stored until it is written.
 
 use fastrand::Rng;
-use tessera_protocol::{Key, Span, Uuid};
+use tessera_model::{Key, Span, Uuid};
 
 use crate::settings::Skew;
 

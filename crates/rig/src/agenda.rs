@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tessera_protocol::Instant;
+use tessera_model::Instant;
 
 pub struct Agenda<T> {
     events: BTreeMap<(Instant, u64), T>,

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use tessera_protocol::{Cell, Key, Row};
+use tessera_model::{Cell, Key, Row};
 
 use crate::accounts::Account;
 use crate::clients::Ending;
@@ -68,7 +68,7 @@ mod tests {
     use std::time::Duration;
 
     use clap::Parser;
-    use tessera_protocol::Value;
+    use tessera_model::Value;
     use tessera_protocol::disk::Writes;
 
     use super::*;

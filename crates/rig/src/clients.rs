@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessera_protocol::{Answer, Failure, Instant, Reply, Request, Ticket, Verdict};
+use tessera_model::{Answer, Failure, Instant, Reply, Request, Ticket, Verdict};
 
 use crate::fault::Fault;
 use crate::layout::{Layout, MachineId, REPLICAS};

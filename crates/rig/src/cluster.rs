@@ -4,8 +4,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use fastrand::Rng;
-use tessera_protocol::map::{self, Map};
-use tessera_protocol::{ClusterId, Envelope, Instant, placement, report};
+use tessera_map::placement;
+use tessera_map::{self as map, Map};
+use tessera_model::{ClusterId, Instant};
+use tessera_protocol::{Envelope, report};
 
 use crate::accounts::Accounts;
 use crate::agenda::Agenda;

@@ -3,8 +3,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use tessera_model::Instant;
 use tessera_protocol::disk::{BulkWork, Completion, JournalWork, ReadWork, StoreEdit, StoreWork};
-use tessera_protocol::{Block, Instant, Output};
+use tessera_protocol::{Block, Output};
 
 use crate::store::Store;
 

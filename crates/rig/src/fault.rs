@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tessera_protocol::Instant;
+use tessera_model::Instant;
 
 use crate::START;
 use crate::layout::{Layout, MachineId, REPLICAS};

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use tessera_protocol::map::{Address, Map, Profile};
+use tessera_map::{Address, Map, Profile};
 
 use crate::accounts::{Account, Accounts};
 

@@ -23,7 +23,7 @@ mod workload;
 
 use std::time::Duration;
 
-use tessera_protocol::Instant;
+use tessera_model::Instant;
 
 use crate::cluster::Cluster;
 pub use crate::report::Report;

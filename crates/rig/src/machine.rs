@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use fastrand::Rng;
+use tessera_model::{Instant, Now, Request, Ticket, Timestamp};
 use tessera_protocol::disk::Completion;
-use tessera_protocol::{Config, Envelope, Instant, Node, Now, Output, Replay, Request, Ticket, Timestamp};
+use tessera_protocol::{Config, Envelope, Node, Output, Replay};
 
 use crate::accounts::Accounts;
 use crate::disk::Disk;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use tessera_protocol::Instant;
+use tessera_model::Instant;
 
 use crate::layout::MachineId;
 use crate::settings::ClusterSettings;

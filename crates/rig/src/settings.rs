@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use clap::{Args, Parser, ValueEnum, value_parser};
-use tessera_protocol::Instant;
+use tessera_model::Instant;
 
 use crate::START;
 use crate::accounts::ACCOUNTS;

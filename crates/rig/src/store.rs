@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use tessera_model::{Cell, Key, Row, Version};
 use tessera_protocol::disk::{Page, ScanBudget, ScanRead, Writes};
-use tessera_protocol::{Cell, Key, Row, Version};
 
 use crate::accounts::Accounts;
 

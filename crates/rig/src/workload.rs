@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use serde::Serialize;
-use tessera_protocol::{Guard, Instant, Operation, Request, RequestId, Scan, Test, Transaction, Uuid};
+use tessera_model::{Guard, Instant, Operation, Request, RequestId, Scan, Test, Transaction, Uuid};
 
 use crate::START;
 use crate::accounts::{Account, Accounts};

@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use tessera_access::Privilege;
 use tessera_api::{Invalid, MeantCluster, decode_first_map, encode_map, pb, status_of_refusal};
+use tessera_map::{Map, Profile};
+use tessera_model::RangeId;
 use tessera_node::{Handle, NotRunning};
-use tessera_protocol::map::{Map, Profile};
-use tessera_protocol::{Overrule, RangeId};
+use tessera_protocol::Overrule;
 use tokio_util::sync::CancellationToken;
 use tonic::{Request, Response, Status};
 

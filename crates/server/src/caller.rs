@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use tessera_access::{Account, Denied, Holder, Identity, Privilege, Role};
+use tessera_model::Request;
 use tessera_node::Handle;
-use tessera_protocol::Request;
 use tonic::{Code, Status};
 use tracing::{info, warn};
 

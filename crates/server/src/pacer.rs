@@ -21,9 +21,9 @@ use slotmap::{DefaultKey, DenseSlotMap, Key as _, KeyData};
 use tessera_access::Charge;
 use tessera_api::MeantCluster;
 use tessera_api::limits::{ANSWER_BYTES_MAX, KEY_BYTES_MAX, VALUE_BYTES_MAX};
+use tessera_map::Map;
+use tessera_model::{Failure, Key, Operation, OperationResult, Reply, Request, Row};
 use tessera_node::{Handle, Replies, Submitter, Tag, request_bytes};
-use tessera_protocol::map::Map;
-use tessera_protocol::{Failure, Key, Operation, OperationResult, Reply, Request, Row};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep};
 
@@ -254,7 +254,7 @@ fn answer_bounds(request: &Request) -> (usize, usize) {
 }
 
 fn bytes_of(reply: &Reply) -> usize {
-    let Ok(tessera_protocol::Answer::Ran { results, .. }) = reply else { return 0 };
+    let Ok(tessera_model::Answer::Ran { results, .. }) = reply else { return 0 };
     let entries = results.iter().flat_map(|result| &result.entries);
     results.len() * RESULT_BYTES
         + entries.map(|(key, row)| ENTRY_BYTES + key.len() + row.value.len()).sum::<usize>()

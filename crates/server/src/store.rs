@@ -2,9 +2,9 @@
 
 use tessera_api::decode::{Counted, Decode};
 use tessera_api::{MeantCluster, outcome_response, pb, transact_response};
+use tessera_map::Map;
+use tessera_model::{Failure, Reply, Request};
 use tessera_node::Handle;
-use tessera_protocol::map::Map;
-use tessera_protocol::{Failure, Reply, Request};
 use tokio::sync::mpsc;
 use tonic::Status;
 use tonic::codegen::http::request;

@@ -14,9 +14,9 @@ use tessera_access::Charge;
 use tessera_api::decode::{Batch, Decode, Tagged};
 use tessera_api::limits::{ANSWER_BYTES_MAX, RESPONSE_BATCH_BYTES_MAX};
 use tessera_api::{MeantCluster, pb, transact_response};
+use tessera_map::Map;
+use tessera_model::Reply;
 use tessera_node::{Replies, Submitter, Tag};
-use tessera_protocol::Reply;
-use tessera_protocol::map::Map;
 use tokio::sync::{mpsc, watch};
 use tonic::Status;
 

@@ -4,8 +4,9 @@ use std::sync::LazyLock;
 
 use regex::{Captures, Regex};
 use tessera_check::Show;
-use tessera_protocol::map::{Generation, Map, Range, Standing};
-use tessera_protocol::{Envelope, Value};
+use tessera_map::{Generation, Map, Range, Standing};
+use tessera_model::Value;
+use tessera_protocol::Envelope;
 
 use crate::id::MachineId;
 use crate::time::WALL_ORIGIN;

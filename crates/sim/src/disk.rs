@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use fastrand::Rng;
 use tessera_journal::{Error, Journal, MemoryFolder, Options};
-use tessera_protocol::Position;
+use tessera_model::Position;
 use tessera_protocol::disk::{BulkWork, JournalWork, ReadId, ReadWork, StoreWork};
 
 use crate::backlog::Backlog;

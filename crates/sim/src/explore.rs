@@ -14,8 +14,8 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use tessera_model::{Operation, Request, Transaction};
 use tessera_protocol::message::Message;
-use tessera_protocol::{Operation, Request, Transaction};
 
 use crate::breach::{Breach, Checked};
 use crate::campaign::catching;

@@ -4,10 +4,11 @@ use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use fastrand::Rng;
+use tessera_map::{Address, Change, Map};
+use tessera_model::{Instant, NodeId, Now, RangeId, Request, Span, Ticket, Timestamp};
 use tessera_protocol::disk::{Completion, Headroom};
-use tessera_protocol::map::{Address, Change, Map};
 use tessera_protocol::report::{Condition, Report};
-use tessera_protocol::{Instant, Node, NodeId, Now, Overrule, RangeId, Request, Span, Ticket, Timestamp};
+use tessera_protocol::{Node, Overrule};
 
 use crate::dice::Dice;
 use crate::disk::{Disk, Drive, Lane};

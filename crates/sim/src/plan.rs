@@ -9,8 +9,9 @@ use std::time::Duration;
 use fastrand::Rng;
 use strum::IntoEnumIterator;
 use tessera_check::{Keys, Mix};
-use tessera_protocol::map::{Autopilot, Nodes, Settings, Usage};
-use tessera_protocol::{Key, Limits, NodeId, Span, Timing};
+use tessera_map::{Autopilot, Nodes, Settings, Usage};
+use tessera_model::{Key, NodeId, Span};
+use tessera_protocol::{Limits, Timing};
 
 use crate::dice::Dice;
 use crate::id::MachineId;

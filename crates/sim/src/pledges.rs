@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tessera_model::{GenerationId, Position, Timestamp};
 use tessera_protocol::message::{ShareId, Vote};
-use tessera_protocol::{GenerationId, Position, Timestamp};
 
 #[derive(Clone, Default)]
 pub struct Pledges {

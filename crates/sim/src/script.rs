@@ -5,14 +5,14 @@
 
 use std::time::Duration;
 
+use tessera_map::{Change, Map, Reason};
+use tessera_model::{
+    Answer, Key, NodeId, Operation, RangeId, Reply, Request, RequestId, Transaction, Uuid, Value, Verdict,
+};
 use tessera_protocol::disk::Headroom;
-use tessera_protocol::map::{Change, Map, Reason};
 use tessera_protocol::message::Message;
 use tessera_protocol::report::{Event, Report};
-use tessera_protocol::{
-    Answer, Key, Node, NodeId, Operation, Overrule, RangeId, Reply, Request, RequestId, Transaction, Uuid,
-    Value, Verdict,
-};
+use tessera_protocol::{Node, Overrule};
 
 use crate::breach::Checked;
 use crate::disk::Lane;

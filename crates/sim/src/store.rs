@@ -6,11 +6,11 @@ use std::ops::Bound;
 
 use fastrand::Rng;
 use serde::Serialize;
+use tessera_model::{Cell, CopyId, Key, Opaque, Position, READ_BYTES_MAX, Row, Span, Timestamp, Version};
 use tessera_protocol::disk::{
     BulkWork, Completion, Cut, Page, ReadId, ReadWork, ScanBudget, ScanRead, Size, StoreBatch, StoreEdit,
     Survey, Writes,
 };
-use tessera_protocol::{Cell, CopyId, Key, Opaque, Position, READ_BYTES_MAX, Row, Span, Timestamp, Version};
 
 use crate::breach::{Breach, Checked};
 use crate::dice::Dice;
@@ -362,7 +362,7 @@ fn weight((cell, row): (&Cell, &Row)) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use tessera_protocol::Value;
+    use tessera_model::Value;
 
     use super::*;
 

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use tessera_protocol::map::{Change, Reason, Step};
-use tessera_protocol::{NodeId, RangeId, Timing};
+use tessera_map::{Change, Reason, Step};
+use tessera_model::{NodeId, RangeId};
+use tessera_protocol::Timing;
 
 use crate::plan::Plan;
 use crate::script::Script;

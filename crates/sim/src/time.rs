@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessera_protocol::Timestamp;
+use tessera_model::Timestamp;
 
 /// What a true wall clock reads when a run begins.
 pub const WALL_ORIGIN: Timestamp = Timestamp(1_000_000_000_000_000);

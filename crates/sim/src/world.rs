@@ -31,8 +31,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
-use tessera_protocol::map::{Change, Map};
-use tessera_protocol::{ClusterId, NodeId, Position};
+use tessera_map::{Change, Map};
+use tessera_model::{ClusterId, NodeId, Position};
 
 use self::clients::{Clients, TaskId};
 use self::damage::Injury;

@@ -6,8 +6,8 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use fastrand::Rng;
-use tessera_protocol::map::{Change, Reason, SettingsChange};
-use tessera_protocol::{Answer, Key, NodeId, Operation, RangeId, Request, Scan, Span, Transaction};
+use tessera_map::{Change, Reason, SettingsChange};
+use tessera_model::{Answer, Key, NodeId, Operation, RangeId, Request, Scan, Span, Transaction};
 use tessera_sim::{Plan, Script, Trace};
 
 const NODES: u32 = 7;

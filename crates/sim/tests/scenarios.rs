@@ -1,8 +1,8 @@
 //! Stories of a dozen lines. Each ends by letting the cluster settle, and checking its history.
 
+use tessera_model::{Answer, NodeId, RangeId};
 use tessera_protocol::message::{Message, ToProposer};
 use tessera_protocol::report::Event;
-use tessera_protocol::{Answer, NodeId, RangeId};
 use tessera_sim::Script;
 
 #[test]

@@ -11,10 +11,10 @@ use std::time::{Duration, Instant};
 
 use fastrand::Rng;
 use rustix::time::{ClockId, clock_gettime};
+use tessera_model::{Cell, CopyId, Key, Position, RequestId, Span, Timestamp, Uuid, Value, Version};
 use tessera_protocol::disk::{
     BulkWork, Completion, ReadId, ReadWork, ScanBudget, ScanRead, StoreBatch, StoreEdit, Writes,
 };
-use tessera_protocol::{Cell, CopyId, Key, Position, RequestId, Span, Timestamp, Uuid, Value, Version};
 use tessera_store::{Options, Store};
 
 #[global_allocator]

@@ -17,7 +17,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tessera_protocol::{AttemptId, BootId, Cell, Key, NodeId, Row, Span, Timestamp, Uuid, Value, Version};
+use tessera_model::{AttemptId, BootId, Cell, Key, NodeId, Row, Span, Timestamp, Uuid, Value, Version};
 
 use crate::Error;
 

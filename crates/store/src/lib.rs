@@ -52,10 +52,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use tessera_budget::{DiskBudget, Work};
+use tessera_model::{Cell, CopyId, Position, Row, Span};
 use tessera_protocol::disk::{
     BulkWork, Completion, Headroom, ReadId, ReadWork, ScanBudget, ScanRead, StoreBatch, StoreEdit,
 };
-use tessera_protocol::{Cell, CopyId, Position, Row, Span};
 
 use crate::backlog::Backlog;
 use crate::copy::chunk;

@@ -21,7 +21,7 @@ use std::time::{Duration, Instant};
 use rangemap::RangeSet;
 use rocksdb::{BottommostLevelCompaction, CompactOptions, ReadOptions, WriteBatch};
 use serde::{Deserialize, Serialize};
-use tessera_protocol::{Position, Span};
+use tessera_model::{Position, Span};
 
 use crate::cell::{Bounds, Family};
 use crate::rows::Rows;

@@ -19,8 +19,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use rocksdb::WriteBatch;
 use tessera_budget::DiskBudget;
+use tessera_model::{Row, Span};
 use tessera_protocol::disk::Writes;
-use tessera_protocol::{Row, Span};
 
 use self::buffer::Buffer;
 pub use self::buffer::Cursor;

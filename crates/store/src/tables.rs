@@ -21,7 +21,7 @@ use rocksdb::{
     IngestExternalFileOptions, LiveFile, ReadOptions, WriteBatch,
 };
 use tessera_budget::{DiskBudget, Urgency, Work};
-use tessera_protocol::Position;
+use tessera_model::Position;
 
 use self::compaction::Filters;
 use self::expiry::Expiry;

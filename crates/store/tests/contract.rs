@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use tempfile::TempDir;
+use tessera_model::*;
 use tessera_protocol::disk::{
     BulkWork, Completion, Page, ReadId, ReadWork, ScanBudget, ScanRead, StoreBatch, StoreEdit, Writes,
 };
-use tessera_protocol::*;
 use tessera_store::{Error, Options, Store};
 
 type Model = BTreeMap<Cell, Row>;

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use tempfile::TempDir;
+use tessera_model::*;
 use tessera_protocol::disk::{BulkWork, Completion, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
-use tessera_protocol::*;
 use tessera_store::{Error, Options, Store, repair};
 
 const ROWS: u32 = 600;

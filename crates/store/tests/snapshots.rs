@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
+use tessera_model::{Cell, Key, Position, Span, Value, Version};
 use tessera_protocol::disk::{Completion, ReadId, ScanBudget, ScanRead, StoreBatch, StoreEdit, Writes};
-use tessera_protocol::{Cell, Key, Position, Span, Value, Version};
 use tessera_store::{Options, Scans, Store};
 
 /// Short and long keys alternate, since they are kept apart.

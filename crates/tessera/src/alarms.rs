@@ -5,8 +5,8 @@ use serde_json::json;
 use tessera_api::pb::change_request::Change;
 use tessera_api::pb::overrule_request::Ruling;
 use tessera_api::{name_of, pb};
-use tessera_protocol::map::{self, Map};
-use tessera_protocol::{NodeId, RangeId};
+use tessera_map::{self as map, Map};
+use tessera_model::{NodeId, RangeId};
 
 use crate::cluster::{Cluster, Reports};
 use crate::common::Common;

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use serde_json::json;
 use tessera_access::{Authority, Identity, Role};
-use tessera_protocol::Key;
+use tessera_model::Key;
 
 use crate::common::Common;
 use crate::output::{escape, unescape};

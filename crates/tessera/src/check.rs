@@ -9,8 +9,8 @@ use serde_json::json;
 use tessera_api::pb::Finding;
 use tessera_api::pb::change_request::Change;
 use tessera_api::{is_moving, name_of};
-use tessera_protocol::map::{Map, Range};
-use tessera_protocol::{NodeId, RangeId};
+use tessera_map::{Map, Range};
+use tessera_model::{NodeId, RangeId};
 
 use self::walk::{Checked, walk};
 use crate::cluster::Cluster;

@@ -14,8 +14,8 @@ use tessera_api::pb::admin_client::AdminClient;
 use tessera_api::pb::change_request::Change;
 use tessera_api::{decode_map, pb};
 use tessera_client::ClusterChannel;
-use tessera_protocol::map::{Map, Member, Range, Refusal, Standing};
-use tessera_protocol::{ClusterId, Epoch, NodeId, RangeId};
+use tessera_map::{Map, Member, Range, Refusal, Standing};
+use tessera_model::{ClusterId, Epoch, NodeId, RangeId};
 use tokio::time::{sleep, timeout};
 use tonic::{Code, Response, Status};
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tessera_access::Role;
-use tessera_protocol::map::{Autopilot, Settings};
+use tessera_map::{Autopilot, Settings};
 
 use self::fleet::Fleet;
 pub use self::folder::Folder;

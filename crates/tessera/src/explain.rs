@@ -10,8 +10,8 @@ use anyhow::Result;
 use serde::Serialize;
 use serde_json::json;
 use tessera_api::{name_of, pb};
-use tessera_protocol::map::{Map, Range};
-use tessera_protocol::{NodeId, RangeId};
+use tessera_map::{Map, Range};
+use tessera_model::{NodeId, RangeId};
 
 use crate::alarms::alarms;
 use crate::cluster::{Cluster, Reports};

@@ -10,9 +10,9 @@ use anyhow::Result;
 use bytes::Bytes;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use tessera_api::{checked_key, encode_map, pb};
-use tessera_protocol::map::{Candidate, Map, Settings};
-use tessera_protocol::placement::founding_layout;
-use tessera_protocol::{ClusterId, Key};
+use tessera_map::placement::founding_layout;
+use tessera_map::{Candidate, Map, Settings};
+use tessera_model::{ClusterId, Key};
 use tonic::Code;
 
 use crate::cluster::{Admin, PATIENCE, ask, ask_each};

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use serde_json::json;
 use tessera_access::Privilege;
-use tessera_protocol::map::{Autopilot, Settings};
+use tessera_map::{Autopilot, Settings};
 
 use crate::certificate;
 use crate::common::Common;

@@ -9,9 +9,9 @@ use anyhow::Result;
 use serde_json::json;
 use tessera_api::name_of;
 use tessera_api::pb::change_request::Change;
-use tessera_protocol::map::{Map, Range, Standing};
-use tessera_protocol::placement::drain_plan;
-use tessera_protocol::{NodeId, RangeId};
+use tessera_map::placement::drain_plan;
+use tessera_map::{Map, Range, Standing};
+use tessera_model::{NodeId, RangeId};
 
 use crate::alarms;
 use crate::cluster::Cluster;

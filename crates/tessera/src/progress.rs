@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 use bytesize::ByteSize;
 use serde::Serialize;
 use tessera_api::{is_moving, name_of, pb};
-use tessera_protocol::map::{Health, Map, Range, Standing, Step};
-use tessera_protocol::placement::drain_obstacles;
-use tessera_protocol::{NodeId, RangeId};
+use tessera_map::placement::drain_obstacles;
+use tessera_map::{Health, Map, Range, Standing, Step};
+use tessera_model::{NodeId, RangeId};
 
 use crate::cluster::{Cluster, Reports};
 use crate::output::{note, roughly, some_of};

@@ -10,8 +10,8 @@ use bytes::Bytes;
 use serde_json::json;
 use tessera_api::pb::change_request::Change;
 use tessera_api::{name_of, pb};
-use tessera_protocol::map::{self, Cause, Map, Range, Reason, Refusal, Step};
-use tessera_protocol::{Key, NodeId, RangeId};
+use tessera_map::{self as map, Cause, Map, Range, Reason, Refusal, Step};
+use tessera_model::{Key, NodeId, RangeId};
 
 use crate::alarms;
 use crate::cluster::Cluster;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use tessera_api::pb;
 use tessera_api::pb::identify_response::Place;
-use tessera_protocol::Timestamp;
+use tessera_model::Timestamp;
 
 use crate::cluster::{PATIENCE, ask_each};
 use crate::output::{note, some_of};

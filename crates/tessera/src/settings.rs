@@ -8,7 +8,7 @@ use humantime::format_duration;
 use serde_json::json;
 use tessera_api::pb;
 use tessera_api::pb::change_request::Change;
-use tessera_protocol::map::{Autopilot, Map, SettingsChange};
+use tessera_map::{Autopilot, Map, SettingsChange};
 
 use crate::cluster::Cluster;
 use crate::common::Common;

@@ -6,8 +6,8 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use serde::Serialize;
 use tessera_api::{is_moving, name_of, pb};
-use tessera_protocol::map::{Health, Indivisible, Map, Member, Profile, Range, Standing};
-use tessera_protocol::{Epoch, NodeId, RangeId};
+use tessera_map::{Health, Indivisible, Map, Member, Profile, Range, Standing};
+use tessera_model::{Epoch, NodeId, RangeId};
 
 use self::autopilot::AutopilotStatus;
 use crate::alarms::alarms;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use tessera_check::{Call, History, Workload};
-use tessera_protocol::*;
+use tessera_model::*;
 
 /// Each strikes one transaction in twenty.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumIter)]

@@ -1,7 +1,7 @@
 //! Each member, as the map and its own report show it.
 
 use serde::Serialize;
-use tessera_protocol::map::{Member, Standing};
+use tessera_map::{Member, Standing};
 
 use super::{Round, rounded};
 

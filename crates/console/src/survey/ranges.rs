@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use serde::Serialize;
 use tessera_api::{name_of, pb};
-use tessera_protocol::NodeId;
-use tessera_protocol::map::Range;
+use tessera_map::Range;
+use tessera_model::NodeId;
 
 use super::{Round, rounded};
 

@@ -1,7 +1,7 @@
 use serde_json::{Value, json};
-use tessera_protocol::map::{Candidate, Profile, Settings};
-use tessera_protocol::placement::founding_layout;
-use tessera_protocol::{ClusterId, Key};
+use tessera_map::placement::founding_layout;
+use tessera_map::{Candidate, Profile, Settings};
+use tessera_model::{ClusterId, Key};
 
 use super::*;
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use serde::Serialize;
-use tessera_protocol::NodeId;
+use tessera_model::NodeId;
 
 use super::activity::{Activity, Latencies};
 use super::nodes::{NodeView, State};

@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use fastrand::Rng;
 use rustix::process::Signal;
-use tessera_protocol::Epoch;
-use tessera_protocol::map::{Map, Range};
+use tessera_map::{Map, Range};
+use tessera_model::Epoch;
 use tokio::time::{Instant, sleep};
 
 use super::Stage;

@@ -10,8 +10,8 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use rustix::process::Signal;
 use tessera_client::{Client, Options, Transaction};
-use tessera_protocol::map::Range;
-use tessera_protocol::{Failure, Key, Request};
+use tessera_map::Range;
+use tessera_model::{Failure, Key, Request};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 

@@ -8,8 +8,8 @@ use futures_util::future::join_all;
 use rustix::process::Signal;
 use tessera_api::pb::{self, change_request::Change};
 use tessera_check::Show;
-use tessera_protocol::map::{Map, Range, Step};
-use tessera_protocol::{Answer, Failure, Key, Operation, RangeId, Reply, Request, Transaction, Verdict};
+use tessera_map::{Map, Range, Step};
+use tessera_model::{Answer, Failure, Key, Operation, RangeId, Reply, Request, Transaction, Verdict};
 use tokio::time::{Instant, sleep};
 
 use super::Stage;

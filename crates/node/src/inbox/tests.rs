@@ -1,4 +1,4 @@
-use tessera_protocol::{Position, Request, Transaction};
+use tessera_model::{Position, Request, Transaction};
 use tokio::sync::mpsc;
 
 use super::*;

@@ -5,7 +5,7 @@
 //! that are already open.
 
 use tessera_access::{Holder, Identity, Role, Secured};
-use tessera_protocol::map::Map;
+use tessera_map::Map;
 
 use super::Recipient;
 

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use tessera_map::Range;
+use tessera_model::{Failure, NodeId};
+
 use super::headroom;
 use crate::attempt::Share;
 use crate::context::Context;
-use crate::map::Range;
 use crate::report::Event;
-use crate::{Failure, NodeId};
 
 /// Why an attempt does not begin.
 pub(crate) enum Hold {

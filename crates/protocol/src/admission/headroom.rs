@@ -4,11 +4,12 @@
 //! whatever commits. So every letter says how much headroom its sender has, and a coordinator begins no
 //! attempt that any voter lacks the room for. A voter that is down has no say.
 
+use tessera_map::Range;
+use tessera_model::{NodeId, Operation};
+
 use crate::attempt::Share;
 use crate::context::Context;
 use crate::disk::Headroom;
-use crate::map::Range;
-use crate::{NodeId, Operation};
 
 /// A voter whose disk is too full for the share. It is asked again, so that the refusals end by themselves.
 pub(super) fn full_voter(context: &mut Context, range: &Range, share: &Share) -> Option<NodeId> {

@@ -5,9 +5,11 @@
 
 use std::collections::BTreeSet;
 
+use tessera_model::{Key, Timestamp, Version};
+
+use crate::Timing;
 use crate::attempt::ShareId;
 use crate::replica::{Outlook, Queue};
-use crate::{Key, Timestamp, Timing, Version};
 
 /// However slowly a queue moves, it has room for this many writers.
 const WRITERS_MIN: usize = 8;

@@ -5,9 +5,11 @@
 
 use std::ops::{AddAssign, SubAssign};
 
+use tessera_model::{Instant, Key, Operation, Request};
+
 use super::stalls::{Place, Stalls};
+use crate::HashMap;
 use crate::context::Context;
-use crate::{HashMap, Instant, Key, Operation, Request};
 
 /// There is room for this share of the limit on requests however slowly they are answered.
 const ROOM_MIN_DIVISOR: usize = 8;

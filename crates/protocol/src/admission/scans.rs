@@ -4,12 +4,13 @@
 //! paid. So every letter says how long its sender's queue of scans is, and the coordinator goes by that.
 
 use serde::{Deserialize, Serialize};
+use tessera_map::Range;
+use tessera_model::Instant;
 
+use crate::Timing;
 use crate::attempt::{Share, ShareId};
 use crate::context::Context;
 use crate::disk::ReadId;
-use crate::map::Range;
-use crate::{Instant, Timing};
 
 /// The queue is long once so many scans are late, which is still enough to keep the store's threads busy.
 /// Scans that memory answers are not late, however many come at once.

@@ -7,9 +7,11 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use tessera_map::Range;
+use tessera_model::{Instant, Key, Operation, RangeId, Request};
+
+use crate::HashMap;
 use crate::context::Context;
-use crate::map::Range;
-use crate::{HashMap, Instant, Key, Operation, RangeId, Request};
 
 /// A call that is moving ends within this many round trips.
 const ROUND_TRIPS_MAX: u32 = 8;

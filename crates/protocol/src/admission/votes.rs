@@ -1,6 +1,7 @@
 //! A replica gives no vote, and keeps no body, while its node's memory or disk is too far behind.
 
-use crate::GenerationId;
+use tessera_model::GenerationId;
+
 use crate::context::Context;
 use crate::replica::Replica;
 

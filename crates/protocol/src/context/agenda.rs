@@ -4,9 +4,11 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::sync::Arc;
 
+use tessera_map::{Change, Delta};
+use tessera_model::{Instant, RangeId, Row};
+
+use crate::CallId;
 use crate::attempt::{Ballot, Share, ShareId};
-use crate::map::{Change, Delta};
-use crate::{CallId, Instant, RangeId, Row};
 
 #[derive(Default)]
 pub(crate) struct Agenda {

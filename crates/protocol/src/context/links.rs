@@ -3,13 +3,15 @@
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 
+use tessera_map::{Address, Map, Nodes};
+use tessera_model::{Instant, NodeId};
+
 use super::liveness::Liveness;
+use crate::HashMap;
 use crate::admission::ScanQueue;
 use crate::disk::Headroom;
-use crate::map::{Address, Map, Nodes};
 use crate::member::Session;
 use crate::message::Message;
-use crate::{HashMap, Instant, NodeId};
 
 /// Whether a client is waiting for a message.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -4,9 +4,10 @@
 
 use std::time::Duration;
 
+use tessera_model::{BootId, Instant, NodeId, Now};
+
 use super::Context;
 use super::liveness::Liveness;
-use crate::{BootId, Instant, NodeId, Now};
 
 impl Context {
     pub fn set_time(&mut self, now: Now) {

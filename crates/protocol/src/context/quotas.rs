@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use crate::Instant;
+use tessera_model::Instant;
+
 use crate::disk::BlockId;
 
 /// Blocks that one node has asked for at once.

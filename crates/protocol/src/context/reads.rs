@@ -1,10 +1,11 @@
 //! The reads that the disk has been asked for, and what each is for.
 
 use slotmap::{DefaultKey, Key as _, KeyData, SlotMap};
+use tessera_model::{Cell, NodeId, RangeId};
 
+use crate::SlotId;
 use crate::disk::{BlockId, ReadId, ReadWork};
 use crate::replica::Scanning;
-use crate::{Cell, NodeId, RangeId, SlotId};
 
 #[derive(Default)]
 pub(crate) struct Reads {

@@ -1,10 +1,10 @@
 //! The cells of a share, as its operations change them.
 
 use smallvec::{SmallVec, smallvec};
+use tessera_model::{ANSWER_BYTES_MAX, Operation, Row, Scan, VALUE_BYTES_MAX, Value, Version};
 
 use super::{Inputs, Updates, integer};
 use crate::disk::ScanRead;
-use crate::{ANSWER_BYTES_MAX, Operation, Row, Scan, VALUE_BYTES_MAX, Value, Version};
 
 pub(super) struct Workspace<'a, I> {
     inputs: &'a I,

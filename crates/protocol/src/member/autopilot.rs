@@ -7,12 +7,13 @@
 
 use std::collections::BTreeMap;
 
+use tessera_map::placement::Strain;
+use tessera_map::{Change, Health, Labels, Nodes, placement};
+use tessera_model::{Epoch, Instant, NodeId};
+
 use super::Member;
 use crate::disk::Survey;
-use crate::map::{Change, Health, Labels, Nodes};
-use crate::placement::Strain;
 use crate::survey::Surveyor;
-use crate::{Epoch, Instant, NodeId, placement};
 
 /// Findings that wait for an epoch, and suspects that wait for a verdict. More are dropped.
 const FINDINGS_MAX: usize = 512;

@@ -7,13 +7,15 @@
 //! That takes seconds, which a node that keeps crashing never has. So a start may take a whole
 //! checkpoint in its first batch, before the node has said anything.
 
+use tessera_map::Map;
+use tessera_model::{Instant, NodeId, Now, Position, Span};
+
 use super::Member;
 use crate::context::{Context, Timer};
 use crate::disk::{JournalWork, StoreBatch, StoreWork};
 use crate::journal::{Checkpoint, Entry, Fact};
-use crate::map::Map;
 use crate::report::Event;
-use crate::{Config, Exit, Instant, NodeId, Now, Position, Span};
+use crate::{Config, Exit};
 
 pub(super) struct Pending {
     position: Position,

@@ -6,13 +6,15 @@
 
 use std::sync::Arc;
 
+use tessera_map::{self as map, Delta, Health, Map, Nodes, Standing, union};
+use tessera_model::NodeId;
+
 use super::Member;
+use crate::Exit;
 use crate::context::Timer;
 use crate::envelope::News;
 use crate::journal::Fact;
-use crate::map::{self, Delta, Health, Map, Nodes, Standing, union};
 use crate::report::Event;
-use crate::{Exit, NodeId};
 
 /// A peer that is further behind than this gets the whole map.
 const RECENT_MAX: usize = 64;

@@ -1,7 +1,8 @@
 //! The attempts that this node is getting decided in their coordinators' stead (R4).
 
+use tessera_model::NodeId;
+
 use super::Member;
-use crate::NodeId;
 use crate::attempt::{Ballot, Share, ShareId};
 use crate::message::ToProposer;
 use crate::proposer::{Milestone, Proposer};

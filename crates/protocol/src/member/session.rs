@@ -2,9 +2,10 @@
 
 use std::collections::VecDeque;
 
+use tessera_model::{BootId, Epoch, Position};
+
 use crate::boot::Sighting;
 use crate::envelope::Letter;
-use crate::{BootId, Epoch, Position};
 
 /// It lies in the peer's link, but only the member's own modules can change it.
 #[derive(Default)]

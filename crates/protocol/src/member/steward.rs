@@ -9,12 +9,14 @@ use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use tessera_map::{Candidate, Change, Range, Refusal, Standing, Vacancy, placement};
+use tessera_model::{Epoch, Instant, NodeId, RangeId, Timestamp};
+
 use super::Member;
+use crate::Envelope;
 use crate::context::Timer;
 use crate::envelope::Contents;
-use crate::map::{Candidate, Change, Range, Refusal, Standing, Vacancy};
 use crate::message::Message;
-use crate::{Envelope, Epoch, Instant, NodeId, RangeId, Timestamp, placement};
 
 /// The pause between two rounds of a range's newcomers doubles this many times.
 const DOUBLINGS_MAX: u32 = 6;

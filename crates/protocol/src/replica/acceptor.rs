@@ -8,16 +8,17 @@ mod voter;
 
 use std::collections::BTreeMap;
 
+use tessera_map::Range;
+use tessera_model::{GenerationId, Span, Timestamp};
+
 pub(super) use self::voter::{Fitness, Voter};
 use super::group::Group;
 use super::records::Records;
 use crate::attempt::{Ballot, Decision, ShareId, Vote};
 use crate::context::Context;
 use crate::floor::Fence;
-use crate::map::Range;
 use crate::marks::{Legacy, Marks};
 use crate::message::Notice;
-use crate::{GenerationId, Span, Timestamp};
 
 /// What binds the replica beyond single attempts. What it has witnessed for single cells is in their slots.
 #[derive(Default)]

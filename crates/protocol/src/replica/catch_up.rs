@@ -14,6 +14,8 @@ mod outgoing;
 mod rows;
 mod source;
 
+use tessera_model::{Instant, NodeId};
+
 pub(super) use self::{backlog::Backlog, incoming::SealedCopy, outgoing::OutgoingCopies};
 use self::{blocks::Replay, incoming::Incoming, rows::Rows};
 use super::floors::FloorTracker;
@@ -22,7 +24,6 @@ use super::records::Records;
 use super::streams::Streams;
 use crate::context::Context;
 use crate::message::ToRange;
-use crate::{Instant, NodeId};
 
 pub(super) struct CatchUp {
     rows: Rows,

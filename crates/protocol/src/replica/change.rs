@@ -4,13 +4,14 @@
 //! generation, and any holder that sees it settled says so. Each is a change to the map that can be
 //! made only once, so it does not matter who is first, or who dies.
 
+use tessera_map::{Cause, Change, Move, Nodes, Step};
+use tessera_model::Instant;
+
 use super::catch_up::{CatchUp, Holdings};
 use super::group::Group;
-use crate::Instant;
 use crate::attempt::ShareId;
 use crate::context::{Context, Task};
 use crate::floor::Floors;
-use crate::map::{Cause, Change, Move, Nodes, Step};
 use crate::report::Obstacle;
 
 /// This replica's part in the range's present step.

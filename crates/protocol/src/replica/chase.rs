@@ -10,6 +10,8 @@ mod stuck;
 use std::ops::Bound;
 use std::time::Duration;
 
+use tessera_model::{GenerationId, Instant, NodeId, Timestamp};
+
 pub(super) use self::answer::answer;
 pub(super) use self::stuck::stuck;
 use super::acceptor::Acceptor;
@@ -19,7 +21,6 @@ use super::records::{Record, Records, Work};
 use crate::attempt::{Ballot, ShareId};
 use crate::context::{Context, Task};
 use crate::message::{Message, ToShare};
-use crate::{GenerationId, Instant, NodeId, Timestamp};
 
 /// In one tick of one replica.
 const RETRIES_MAX: usize = 1024;

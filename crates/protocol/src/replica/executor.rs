@@ -15,17 +15,19 @@ mod results;
 mod run;
 mod slots;
 
+use tessera_model::{CopyId, Position, RangeId, Row, Span, Timestamp, Version};
+
 use self::slots::{Footprint, Slots};
 pub(crate) use self::{lineup::Outlook, queue::Queue, results::Scanning};
 use super::group::Group;
 use super::records::{Record, Records};
+use crate::SlotId;
 use crate::admission::Latecomers;
 use crate::attempt::{Part, ShareId};
 use crate::context::Context;
 use crate::disk::{ReadId, StoreEdit};
 use crate::evaluate::{Evaluation, Findings};
 use crate::journal::Fact;
-use crate::{CopyId, Position, RangeId, Row, SlotId, Span, Timestamp, Version};
 
 #[derive(Default)]
 pub(super) struct Executor {

@@ -11,12 +11,13 @@
 mod reports;
 mod rounds;
 
+use tessera_model::Timestamp;
+
 use self::reports::Reports;
 use self::rounds::Rounds;
 use super::group::Group;
 use super::records::Records;
 use super::streams::Streams;
-use crate::Timestamp;
 use crate::attempt::ShareId;
 use crate::context::Context;
 use crate::floor::{Floor, Floors};

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use tessera_map::{Generation, Nodes, Range, Step};
+use tessera_model::{GenerationId, NodeId};
+
 use crate::context::{Context, Haste};
-use crate::map::{Generation, Nodes, Range, Step};
 use crate::message::{Message, Notice, ToRange};
-use crate::{GenerationId, NodeId};
 
 /// Every part reads it, and a new map replaces it whole.
 pub(super) struct Group {

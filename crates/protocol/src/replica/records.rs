@@ -10,16 +10,18 @@ use std::collections::BTreeSet;
 use std::ops::{Index, IndexMut, RangeBounds};
 use std::sync::Arc;
 
+use tessera_map::Range;
+use tessera_model::{GenerationId, NodeId, Position, Timestamp};
+
 pub(super) use self::record::{Record, Work};
 pub(super) use self::siblings::{Siblings, sibling_holders};
 use super::floors::{Closed, FloorTracker};
+use crate::HashMap;
 use crate::attempt::{Decision, Effect, Ruling, Share, ShareId};
 use crate::context::{Context, Task};
 use crate::journal::Fact;
-use crate::map::Range;
 use crate::message::{Message, ToShare};
 use crate::report::Event;
-use crate::{GenerationId, HashMap, NodeId, Position, Timestamp};
 
 #[derive(Default)]
 pub(crate) struct Records {

@@ -2,15 +2,17 @@
 
 use std::sync::Arc;
 
+use tessera_map::Range;
+use tessera_model::{Cell, GenerationId, Key, NodeId, Position, RangeId, Row, Span, Timestamp};
+
 use super::Replica;
 use crate::attempt::ShareId;
 use crate::context::{Context, Reading};
 use crate::disk::{Completion, ReadId, StoreEdit};
 use crate::journal::{Durable, Fact};
-use crate::map::Range;
 use crate::message::{Message, ToProposer, ToRange, ToShare};
 use crate::report::{RangeReport, Stuck};
-use crate::{CallId, Cell, GenerationId, HashMap, Key, NodeId, Position, RangeId, Row, Span, Timestamp};
+use crate::{CallId, HashMap};
 
 #[derive(Default)]
 pub(crate) struct Replicas {

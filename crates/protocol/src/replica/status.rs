@@ -1,10 +1,11 @@
 //! How a replica stands, for its own node and for operators. Nothing here changes anything.
 
+use tessera_map::Range;
+
 use super::Replica;
 use super::chase::{self, Evidence};
 use super::records::Records;
 use crate::context::Context;
-use crate::map::Range;
 use crate::report::{Condition, RangeReport, Stuck};
 
 impl Replica {

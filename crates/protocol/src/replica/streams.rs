@@ -17,16 +17,16 @@ mod listener;
 use std::collections::{BTreeMap, VecDeque};
 
 use smallvec::SmallVec;
+use tessera_map::Generation;
+use tessera_model::{GenerationId, Instant, NodeId, Timestamp};
 
 pub(super) use self::listener::Listener;
 use super::floors::FloorTracker;
 use super::group::Group;
 use crate::context::Context;
 use crate::floor::Fence;
-use crate::map::Generation;
 use crate::message::Notice;
 use crate::report::Event;
-use crate::{GenerationId, Instant, NodeId, Timestamp};
 
 /// One for each holder. A replica hears itself as it hears the others, once its word is synced.
 pub(super) struct Streams(Vec<Stream>);

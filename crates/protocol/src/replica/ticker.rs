@@ -1,7 +1,8 @@
 //! A replica's one timer.
 
+use tessera_model::{Instant, RangeId};
+
 use crate::context::{Context, Timer};
-use crate::{Instant, RangeId};
 
 #[derive(Default)]
 pub(super) struct Ticker {

@@ -3,7 +3,8 @@
 //! Nothing here knows what a key means. A cut is good if few transactions have keys on both sides of
 //! it, and it is worth making only if each side takes a real part of the bytes or of the load.
 
-use crate::Key;
+use tessera_model::Key;
+
 use crate::disk::Cut;
 
 /// The smaller side of a split takes at least one part in this many.

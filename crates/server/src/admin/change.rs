@@ -1,8 +1,8 @@
 //! Operators name nodes, and the protocol numbers them.
 
 use tessera_api::{Invalid, checked_key, pb};
-use tessera_protocol::map::{Change, Map, Reason};
-use tessera_protocol::{NodeId, RangeId};
+use tessera_map::{Change, Map, Reason};
+use tessera_model::{NodeId, RangeId};
 use tonic::Status;
 
 const DESCRIPTION_CHARACTERS_MAX: usize = 512;

@@ -1,8 +1,9 @@
 //! One page of `tessera check`.
 
 use tessera_api::{Invalid, pb};
+use tessera_model::{Key, NodeId, Span};
 use tessera_node::Handle;
-use tessera_protocol::{Finding, Key, NodeId, Span};
+use tessera_protocol::Finding;
 use tonic::Status;
 
 pub async fn page(node: &Handle, request: &pb::CompareRequest) -> Result<pb::CompareResponse, Status> {

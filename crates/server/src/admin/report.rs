@@ -1,10 +1,10 @@
 //! What a node says about itself, put into words and names that an operator knows.
 
 use tessera_api::{name_of, pb};
+use tessera_map::Map;
+use tessera_model::{NodeId, RangeId};
 use tessera_node::Handle;
-use tessera_protocol::map::Map;
 use tessera_protocol::report::{Bottleneck, Condition, Obstacle, RangeReport, Report, Stuck, Wait};
-use tessera_protocol::{NodeId, RangeId};
 
 use crate::process;
 

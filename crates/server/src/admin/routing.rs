@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use tessera_api::{is_moving, pb};
-use tessera_protocol::map::{Map, Standing};
+use tessera_map::{Map, Standing};
 
 pub fn of(map: &Map) -> pb::RoutingResponse {
     let present = || map.members().filter(|member| member.standing != Standing::Lost);

@@ -7,8 +7,8 @@
 
 use std::time::Duration;
 
-use tessera_protocol::NodeId;
-use tessera_protocol::map::Map;
+use tessera_map::Map;
+use tessera_model::NodeId;
 use tessera_protocol::message::{Message, ToShare};
 
 use super::{Happening, World};

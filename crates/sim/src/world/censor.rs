@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::mem::{Discriminant, discriminant};
 use std::time::Duration;
 
-use tessera_protocol::map::Change;
+use tessera_map::Change;
 use tessera_protocol::message::{Message, ShareId, ToProposer, ToRange, ToShare};
 
 use super::{Happening, World};

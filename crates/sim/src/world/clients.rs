@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tessera_check::{Call, History, Show, Workload};
-use tessera_protocol::{Answer, Failure, Operation, Reply, Request, RequestId, Ticket, Transaction};
+use tessera_model::{Answer, Failure, Operation, Reply, Request, RequestId, Ticket, Transaction};
 
 use super::nemesis::Cue;
 use super::{Happening, World};

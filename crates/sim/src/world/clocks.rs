@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tessera_protocol::Timestamp;
-use tessera_protocol::map::{Map, Settings};
+use tessera_map::{Map, Settings};
+use tessera_model::Timestamp;
 
 use super::World;
 use crate::breach::{Breach, Checked};

@@ -4,9 +4,10 @@
 //! last. A disk that returns to an earlier state finds all its peers within reach, as R14 asks. After
 //! a *rollback* they know better. After a *relapse*, which is shorter, they may have lost power too.
 
-use tessera_protocol::map::{Change, Map, Standing};
+use tessera_map::{Change, Map, Standing};
+use tessera_model::{Key, NodeId, Span};
+use tessera_protocol::Overrule;
 use tessera_protocol::report::{Condition, RangeReport};
-use tessera_protocol::{Key, NodeId, Overrule, Span};
 
 use super::{Happening, World};
 use crate::breach::Breach;

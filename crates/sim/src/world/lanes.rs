@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use tessera_model::Position;
 use tessera_protocol::disk::{BulkWork, Completion, JournalWork, ReadWork, StoreEdit, StoreWork};
-use tessera_protocol::{Entry, Position, Replay};
+use tessera_protocol::{Entry, Replay};
 
 use super::{Happening, World};
 use crate::breach::{Breach, Checked};

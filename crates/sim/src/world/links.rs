@@ -1,7 +1,7 @@
 //! Links that keep order, as TCP does, until the weather or a rule says otherwise.
 
+use tessera_map::Address;
 use tessera_protocol::Envelope;
-use tessera_protocol::map::Address;
 
 use super::{Happening, World};
 use crate::breach::{Breach, Checked};

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
+use tessera_map::{Map, Range, Step};
+use tessera_model::{AttemptId, Cell, Epoch, Key, Span, Timestamp, Value, Version};
+use tessera_protocol::Output;
 use tessera_protocol::disk::{ReadWork, StoreWork, Writes};
-use tessera_protocol::map::{Map, Range, Step};
 use tessera_protocol::report::{Condition, Event, Report};
-use tessera_protocol::{AttemptId, Cell, Epoch, Key, Output, Span, Timestamp, Value, Version};
 
 use super::World;
 use super::clocks::Clocks;

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tessera_protocol::map::{Change, Map, Range, Reason, Refusal, SettingsChange, Standing, Step};
-use tessera_protocol::{Epoch, NodeId, RangeId, Ticket};
+use tessera_map::{Change, Map, Range, Reason, Refusal, SettingsChange, Standing, Step};
+use tessera_model::{Epoch, NodeId, RangeId, Ticket};
 
 use super::{Happening, World};
 use crate::breach::{Breach, Checked};

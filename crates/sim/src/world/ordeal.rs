@@ -7,8 +7,8 @@
 
 use std::time::Duration;
 
-use tessera_protocol::GenerationId;
-use tessera_protocol::map::Range;
+use tessera_map::Range;
+use tessera_model::GenerationId;
 use tessera_protocol::message::{Message, ToRange};
 
 use super::{Happening, World};

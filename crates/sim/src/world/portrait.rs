@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Write};
 
-use tessera_protocol::map::Map;
+use tessera_map::Map;
 
 use super::World;
 use crate::describe::{abbreviate, describe_members, describe_range};

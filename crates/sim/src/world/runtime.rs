@@ -4,10 +4,11 @@
 use std::time::Duration;
 
 use tessera_check::Show;
+use tessera_map::Profile;
+use tessera_model::Ticket;
 use tessera_protocol::disk::Completion;
-use tessera_protocol::map::Profile;
 use tessera_protocol::report::Report;
-use tessera_protocol::{Config, Exit, Output, Replay, Ticket};
+use tessera_protocol::{Config, Exit, Output, Replay};
 
 use super::nemesis::Cue;
 use super::{Happening, World};

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use tessera_check::check;
-use tessera_protocol::map::{Map, Standing};
+use tessera_map::{Map, Standing};
+use tessera_model::{Cell, Request};
 use tessera_protocol::report::Condition;
-use tessera_protocol::{Cell, Request};
 
 use super::World;
 use crate::breach::{Breach, Checked};

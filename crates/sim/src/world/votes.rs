@@ -10,12 +10,13 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry::Vacant;
 
-use tessera_protocol::map::Nodes;
+use tessera_map::Nodes;
+use tessera_model::{Cell, Operation, Position, Span, Timestamp};
+use tessera_protocol::Entry;
 use tessera_protocol::message::{
     Intent, Message, Notice, Progress, Share, ShareId, ToProposer, ToRange, ToShare, Vote,
 };
 use tessera_protocol::report::Condition;
-use tessera_protocol::{Cell, Entry, Operation, Position, Span, Timestamp};
 
 use super::World;
 use crate::breach::{Breach, Checked};

@@ -1,7 +1,7 @@
 //! Clocks that jump, and the expiry of request ids (R8).
 
+use tessera_model::{Answer, Failure, Request, Timestamp};
 use tessera_protocol::report::Event;
-use tessera_protocol::{Answer, Failure, Request, Timestamp};
 
 use super::*;
 
@@ -153,7 +153,7 @@ fn a_cluster_that_was_off_keeps_its_outcomes_and_then_catches_up() {
 fn a_step_of_the_horizon_that_arrives_late_is_refused() {
     let mut cluster = cluster(&[&[1, 2, 3]]);
     let from = cluster.map().horizon();
-    let step = |to: Timestamp| tessera_protocol::map::Change::Expire { from, to };
+    let step = |to: Timestamp| tessera_map::Change::Expire { from, to };
     cluster.propose(OPERATOR, step(from + ms(2)));
     cluster.run_for(ms(100));
     cluster.propose(OPERATOR, step(from + ms(1)));

@@ -3,9 +3,9 @@
 //! In most stories 1 and 2 acknowledge a write while 3 is cut off, and 2 then returns to a disk from
 //! before it. So 1 is the only witness.
 
+use tessera_model::{Key, NodeId, Operation, Request, RequestId, Transaction, VALUE_BYTES_MAX, Value};
 use tessera_protocol::message::ToRange;
 use tessera_protocol::report::{Condition, Event};
-use tessera_protocol::{Key, NodeId, Operation, Request, RequestId, Transaction, VALUE_BYTES_MAX, Value};
 use tessera_sim::{RuleId, Script, Trace};
 
 use super::*;

@@ -1,11 +1,11 @@
 //! A replica's marks must miss nothing that it has witnessed, and add nothing that it has not.
 
-use tessera_protocol::map::{Change, Step};
+use tessera_map::{Change, Step};
+use tessera_model::{Key, Operation, Request, Scan, Span, Transaction};
 use tessera_protocol::message::{Decision, ToProposer};
 use tessera_protocol::report::Event;
-use tessera_protocol::{Key, Operation, Request, Scan, Span, Transaction};
 
-use tessera_protocol::GenerationId;
+use tessera_model::GenerationId;
 
 use super::*;
 

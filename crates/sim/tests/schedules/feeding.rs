@@ -3,10 +3,10 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use tessera_protocol::map::{Autopilot, Cause, Change, Reason, SettingsChange};
-use tessera_protocol::placement::stranded;
+use tessera_map::placement::stranded;
+use tessera_map::{Autopilot, Cause, Change, Reason, SettingsChange};
+use tessera_model::{Answer, Failure, Key, Operation, Request, RequestId, Transaction, Value, Verdict};
 use tessera_protocol::report::{Bottleneck, Condition, Event, Obstacle};
-use tessera_protocol::{Answer, Failure, Key, Operation, Request, RequestId, Transaction, Value, Verdict};
 use tessera_sim::Trace;
 
 use super::*;

@@ -1,7 +1,7 @@
 //! One replica of three is short of room, and could not protect itself by its vote.
 
+use tessera_model::{Failure, Key, Reply, Request, RequestId};
 use tessera_protocol::disk::Headroom;
-use tessera_protocol::{Failure, Key, Reply, Request, RequestId};
 
 use super::*;
 

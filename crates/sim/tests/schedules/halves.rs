@@ -1,6 +1,6 @@
 //! What a copy of half a range must not lose. In each story 2 dies, and 1 can only take from 3.
 
-use tessera_protocol::map::Change;
+use tessera_map::Change;
 use tessera_protocol::report::{Condition, Event};
 use tessera_sim::RuleId;
 
@@ -74,7 +74,7 @@ fn a_merge_is_completed_though_a_replica_is_unfilled_in_one_half() {
     cluster.commit(4, &["k0"]);
     cluster.commit(5, &["k1"]);
     cluster.run_for(FORGETTING);
-    cluster.propose(OPERATOR, Change::Split(tessera_protocol::Key::new("k2")));
+    cluster.propose(OPERATOR, Change::Split(tessera_model::Key::new("k2")));
     cluster.run_until(|cluster| {
         cluster.count(Event::MissedGeneration) > 0 || cluster.map().ranges().count() == 4
     });

@@ -3,10 +3,10 @@
 //! That draft sent lists of dependencies and had rounds with a leader. Where a hole cannot arise
 //! among streams of notices and leaderless floors, its test says so and tells the nearest story.
 
-use tessera_protocol::map::{Change, Step};
+use tessera_map::{Change, Step};
+use tessera_model::{Key, RangeId};
 use tessera_protocol::message::{Message, ToRange, ToShare};
 use tessera_protocol::report::{Condition, Event};
-use tessera_protocol::{Key, RangeId};
 use tessera_sim::Script;
 
 use super::*;

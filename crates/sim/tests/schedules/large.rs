@@ -1,6 +1,6 @@
 //! One request, however much it asks for, loads, sends and holds up only so much.
 
-use tessera_protocol::{
+use tessera_model::{
     Answer, Guard, Key, Operation, OperationResult, READ_BYTES_MAX, Request, RequestId, SCANNED_ENTRIES_MAX,
     Scan, Span, Test, Transaction, VALUE_BYTES_MAX, Value, Verdict,
 };

@@ -1,6 +1,6 @@
 //! A node that skips epochs cannot tell what it was in them.
 
-use tessera_protocol::map::Change;
+use tessera_map::Change;
 use tessera_protocol::report::{Condition, Event};
 
 use super::*;

@@ -29,9 +29,9 @@ mod witnesses;
 
 use std::time::Duration;
 
+use tessera_model::{NodeId, RangeId};
 use tessera_protocol::message::{Message, ToRange, ToShare};
 use tessera_protocol::report::RangeReport;
-use tessera_protocol::{NodeId, RangeId};
 use tessera_sim::{Plan, Script};
 
 /// Long enough for a quorum to fence, reach a floor, wait for a straggler, and forget without it.

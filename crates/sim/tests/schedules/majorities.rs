@@ -1,6 +1,6 @@
 //! Nothing automatic gives up a disk that a range's majority needs.
 
-use tessera_protocol::map::{Change, Standing};
+use tessera_map::{Change, Standing};
 
 use super::*;
 

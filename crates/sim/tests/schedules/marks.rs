@@ -1,6 +1,6 @@
 //! A lost vote may have completed the fast path, and a replica's marks tell whether it can have.
 
-use tessera_protocol::map::Change;
+use tessera_map::Change;
 use tessera_protocol::message::{Decision, ToProposer};
 use tessera_protocol::report::Event;
 use tessera_sim::RuleId;

@@ -1,6 +1,6 @@
 //! An operator's act has the effect that was asked for, on the cluster that was meant, and no other.
 
-use tessera_protocol::map::{Change, SettingsChange};
+use tessera_map::{Change, SettingsChange};
 
 use super::*;
 

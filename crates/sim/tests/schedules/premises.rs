@@ -1,6 +1,6 @@
 //! R8: tries with premises share one id, and only one that runs leaves an outcome.
 
-use tessera_protocol::{
+use tessera_model::{
     Answer, Failure, Guard, Key, Operation, Reply, Request, RequestId, Test, Transaction, Value, Verdict,
 };
 

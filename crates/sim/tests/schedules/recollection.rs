@@ -1,6 +1,6 @@
 //! What can befall a replica while it recollects.
 
-use tessera_protocol::map::Change;
+use tessera_map::Change;
 use tessera_protocol::message::ToProposer;
 use tessera_protocol::report::Event;
 use tessera_sim::RuleId;

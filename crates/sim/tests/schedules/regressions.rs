@@ -1,12 +1,12 @@
 //! Bugs that Tessera once had.
 
-use tessera_protocol::map::{Change, Reason, Standing};
-use tessera_protocol::message::{Message, ToProposer, ToRange, ToShare};
-use tessera_protocol::report::{Condition, Event};
-use tessera_protocol::{
+use tessera_map::{Change, Reason, Standing};
+use tessera_model::{
     Answer, Failure, Key, NodeId, Operation, Request, RequestId, Scan, Span, Transaction, Uuid,
     VALUE_BYTES_MAX, Value,
 };
+use tessera_protocol::message::{Message, ToProposer, ToRange, ToShare};
+use tessera_protocol::report::{Condition, Event};
 use tessera_sim::{RuleId, Script, Trace};
 
 use super::*;

@@ -1,9 +1,9 @@
 //! Rules whose breach random search takes long to find.
 
-use tessera_protocol::map::Change;
+use tessera_map::Change;
+use tessera_model::{Answer, Failure, Key, Operation, Request, Scan, Span, Transaction};
 use tessera_protocol::message::{Message, ToRange, ToShare};
 use tessera_protocol::report::Event;
-use tessera_protocol::{Answer, Failure, Key, Operation, Request, Scan, Span, Transaction};
 
 use super::*;
 

@@ -1,9 +1,8 @@
 //! Scans that ask too much of the disks are refused, and cost the writers nothing.
 
+use tessera_model::{Answer, Failure, Key, Operation, Request, RequestId, Scan, Span, Transaction, Value};
+use tessera_protocol::Limits;
 use tessera_protocol::report::Event;
-use tessera_protocol::{
-    Answer, Failure, Key, Limits, Operation, Request, RequestId, Scan, Span, Transaction, Value,
-};
 use tessera_sim::Trace;
 
 use super::*;

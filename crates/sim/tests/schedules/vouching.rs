@@ -1,6 +1,6 @@
 //! What a replica must leave alone until its peers have checked its disk (R14).
 
-use tessera_protocol::map::Step;
+use tessera_map::Step;
 use tessera_protocol::report::{Condition, Event};
 
 use super::*;

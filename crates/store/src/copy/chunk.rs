@@ -9,7 +9,7 @@
 //! cursor   family, the next key
 //! ```
 
-use tessera_protocol::{Opaque, Span};
+use tessera_model::{Opaque, Span};
 
 use crate::cell::Family;
 use crate::read::Walk;

@@ -13,8 +13,8 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use tessera_budget::{DiskBudget, Work};
+use tessera_model::{CopyId, Position, Span};
 use tessera_protocol::disk::Writes;
-use tessera_protocol::{CopyId, Position, Span};
 
 use super::draft::{Draft, Table};
 use crate::cell::Family;

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use tessera_protocol::{Key, Span};
+use tessera_model::{Key, Span};
 
 use crate::{checksum, folder};
 

@@ -1,8 +1,8 @@
 //! Searches for single cells: among the recent values, in the buffers, and then in RocksDB for all the others together.
 
 use rocksdb::ReadOptions;
+use tessera_model::{Cell, READ_BYTES_MAX, Row, VALUE_BYTES_MAX};
 use tessera_protocol::disk::{Completion, ReadId};
-use tessera_protocol::{Cell, READ_BYTES_MAX, Row, VALUE_BYTES_MAX};
 
 use crate::Error;
 use crate::cell::{self, Family};

@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use rangemap::RangeSet;
+use tessera_model::{Key, Row};
 use tessera_protocol::disk::{Completion, Page, ReadId, ScanBudget, ScanRead};
-use tessera_protocol::{Key, Row};
 
 use super::Walk;
 use crate::Error;

@@ -1,7 +1,7 @@
 //! Sizes of spans, and keys that halve them.
 
+use tessera_model::{Key, Span};
 use tessera_protocol::disk::{Cut, Size, Survey};
-use tessera_protocol::{Key, Span};
 
 use super::Walk;
 use crate::Error;

@@ -4,7 +4,7 @@ use std::hint::black_box;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use parking_lot::RwLock;
-use tessera_protocol::{Position, Span};
+use tessera_model::{Position, Span};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::leaves::Leaves;

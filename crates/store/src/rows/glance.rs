@@ -6,8 +6,8 @@
 use std::mem;
 
 use parking_lot::RwLockReadGuard;
+use tessera_model::{Cell, Row};
 use tessera_protocol::disk::ReadId;
-use tessera_protocol::{Cell, Row};
 
 use super::recent::Recent;
 use super::{Buffers, Rows};

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tessera_protocol::{Cell, Value, Version};
+use tessera_model::{Cell, Value, Version};
 
 use super::warm::warm;
 use crate::cell::{self, Family};

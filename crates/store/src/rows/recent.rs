@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use std::mem;
 
 use rangemap::RangeMap;
-use tessera_protocol::{Key, Row, Span};
+use tessera_model::{Key, Row, Span};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::log::Log;

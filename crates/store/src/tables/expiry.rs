@@ -3,7 +3,7 @@
 //! They are kept only in memory. Forgetting one keeps outcomes longer, which is always safe.
 
 use rangemap::RangeMap;
-use tessera_protocol::{Span, Timestamp};
+use tessera_model::{Span, Timestamp};
 
 use crate::cell::{self, Family};
 

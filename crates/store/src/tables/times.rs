@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tessera_protocol::Timestamp;
+use tessera_model::Timestamp;
 
 use crate::cell::{self, Family};
 

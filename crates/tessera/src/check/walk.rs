@@ -7,8 +7,8 @@ use anyhow::Result;
 use bytes::Bytes;
 use tessera_api::name_of;
 use tessera_api::pb::{self, Finding};
-use tessera_protocol::map::{Map, Range};
-use tessera_protocol::{Key, NodeId};
+use tessera_map::{Map, Range};
+use tessera_model::{Key, NodeId};
 use tokio::time::{sleep, timeout};
 use tonic::Code;
 

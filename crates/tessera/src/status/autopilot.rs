@@ -6,9 +6,9 @@ use std::fmt;
 use bytesize::ByteSize;
 use serde::Serialize;
 use tessera_api::name_of;
-use tessera_protocol::map::{Indivisible, Map, Range};
-use tessera_protocol::placement::outage;
-use tessera_protocol::{Epoch, RangeId};
+use tessera_map::placement::outage;
+use tessera_map::{Indivisible, Map, Range};
+use tessera_model::{Epoch, RangeId};
 
 use crate::output::escape;
 

@@ -2,8 +2,8 @@ use std::path::Path;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tessera_model::{Cell, Key, Version};
 use tessera_protocol::disk::{StoreBatch, StoreEdit, Writes};
-use tessera_protocol::{Cell, Key, Version};
 use tessera_store::Store;
 
 use crate::harness::{Dev, eventually, strings};
@@ -15,7 +15,7 @@ fn tamper(dev: &mut Dev, name: &str, key: &str, value: Option<&str>) {
     let node = dev.node(name);
     let folder = strings(&node["argv"]).into_iter().skip_while(|&word| word != "--data-dir").nth(1).unwrap();
     let store = Store::open(&Path::new(folder).join("current/store"), &Default::default()).unwrap();
-    let cells = [(Cell::Value(Key::new(key)), value.map(tessera_protocol::Value::new))].into();
+    let cells = [(Cell::Value(Key::new(key)), value.map(tessera_model::Value::new))].into();
     let edits = vec![StoreEdit::Write(Writes { version: Version::default(), cells })];
     store.write(&[StoreBatch { position: store.mark(), edits }]).unwrap();
     store.flush().unwrap();

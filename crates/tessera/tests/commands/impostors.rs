@@ -8,8 +8,8 @@ use std::path::PathBuf;
 
 use rustix::process::Signal;
 use tessera_client::Tls;
+use tessera_map::Profile;
 use tessera_node::{Handle, Options, Resources, Running};
-use tessera_protocol::map::Profile;
 use tessera_protocol::{Config, Limits, Timing};
 
 use crate::harness::{Dev, Process, eventually, free_ports, strings, tessera};

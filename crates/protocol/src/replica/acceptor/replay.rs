@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use tessera_model::{GenerationId, Position, Timestamp};
+
 use super::{Acceptor, Voter};
 use crate::attempt::Decision;
 use crate::context::Context;
 use crate::disk::StoreEdit;
 use crate::floor::Fence;
 use crate::journal::Fact;
-use crate::{GenerationId, Position, Timestamp};
 
 impl Acceptor {
     pub fn restore(&mut self, fences: BTreeMap<GenerationId, Fence>, votes_above: Timestamp) {

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use tessera_model::{NodeId, Timestamp};
+
 use super::Acceptor;
 use crate::attempt::{Ballot, Decision, Share, ShareId, Vote};
 use crate::context::{Context, Haste};
@@ -12,7 +14,6 @@ use crate::replica::floors::{Closed, FloorTracker};
 use crate::replica::group::Group;
 use crate::replica::records::{Contradiction, Records};
 use crate::report::Event;
-use crate::{NodeId, Timestamp};
 
 /// The acceptor, together with the parts that it reads and changes.
 pub(in crate::replica) struct Voter<'a> {

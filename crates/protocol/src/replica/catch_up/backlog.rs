@@ -8,8 +8,9 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use tessera_model::NodeId;
+
 use super::Holdings;
-use crate::NodeId;
 use crate::attempt::Effect;
 use crate::context::{Context, Reading};
 use crate::disk::{BlockId, BulkWork};

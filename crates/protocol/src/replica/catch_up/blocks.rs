@@ -1,11 +1,12 @@
 //! Asking the others for the blocks of their backlogs, one after another.
 
+use tessera_map::Nodes;
+use tessera_model::{Instant, NodeId};
+
 use super::{CatchUp, Holdings};
 use crate::context::{Context, Permit};
-use crate::map::Nodes;
 use crate::message::{Block, BlockCursor, BlockRequest, ToRange};
 use crate::report::Event;
-use crate::{Instant, NodeId};
 
 #[derive(Default)]
 pub(super) struct Replay {

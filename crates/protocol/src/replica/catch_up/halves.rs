@@ -10,12 +10,13 @@
 
 use std::collections::BTreeSet;
 
+use tessera_map::Generation;
+use tessera_model::Span;
+
 use super::{CatchUp, Holdings};
-use crate::Span;
 use crate::attempt::Effect;
 use crate::disk::Writes;
 use crate::floor::Floors;
-use crate::map::Generation;
 use crate::message::Progress;
 use crate::replica::records::Records;
 

@@ -8,6 +8,9 @@
 //! A taker that has no room, or is slower than the range's writers, says so. A newcomer's move is then
 //! turned back, and a voter is replaced by the autopilot.
 
+use tessera_map::Cause;
+use tessera_model::{CopyId, Instant, NodeId, Span};
+
 use super::backlog::Backlog;
 use super::blocks::Replay;
 use super::outgoing::OutgoingCopies;
@@ -17,11 +20,9 @@ use super::{CatchUp, Holdings, halves};
 use crate::attempt::Effect;
 use crate::context::{Context, Permit};
 use crate::disk::BulkWork;
-use crate::map::Cause;
 use crate::message::{CopyRequest, History, Pace, Piece, Progress, ToRange};
 use crate::replica::group::Group;
 use crate::report::{CopyProgress, Event};
-use crate::{CopyId, Instant, NodeId, Span};
 
 /// Copies that one node takes at once.
 const COPIES_MAX: usize = 4;

@@ -11,6 +11,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use tessera_model::{CopyId, Instant, NodeId, Opaque, Position, Span};
+
 use super::{CatchUp, Holdings};
 use crate::attempt::{Effect, ShareId, weigh};
 use crate::context::{Context, Permit};
@@ -19,7 +21,6 @@ use crate::message::{CopyRequest, History, Pace, Piece, Progress, ToRange};
 use crate::replica::group::Group;
 use crate::replica::ticker::Ticker;
 use crate::report::Event;
-use crate::{CopyId, Instant, NodeId, Opaque, Position, Span};
 
 /// Pieces that are sent and not yet staged.
 const WINDOW: usize = 8;

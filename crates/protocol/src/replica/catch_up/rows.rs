@@ -4,13 +4,14 @@
 //! promised is in the journal, so it votes as before, and gets its rows back by a copy. It keeps its floors and the
 //! effects that it remembers: they tell a source what the copy must include, and may be what the source lacks.
 
+use tessera_map::{Generation, Range};
+use tessera_model::{GenerationId, Span};
+
 use super::{CatchUp, Holdings};
 use crate::context::Context;
 use crate::floor::Floors;
-use crate::map::{Generation, Range};
 use crate::replica::group::Group;
 use crate::report::Event;
-use crate::{GenerationId, Span};
 
 #[derive(Default)]
 pub(super) struct Rows {

@@ -6,12 +6,13 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use tessera_map::Nodes;
+use tessera_model::{Instant, NodeId};
+
 use crate::context::Context;
-use crate::map::Nodes;
 use crate::message::Pace;
 use crate::replica::group::Group;
 use crate::report::{Bottleneck, CopyProgress};
-use crate::{Instant, NodeId};
 
 /// A source is slow if all its copies together get less than one part in this many of the rate limit.
 const SLOW_PARTS: u64 = 32;

@@ -1,10 +1,11 @@
 //! Answering a replica that chases an attempt.
 
+use tessera_model::{GenerationId, NodeId};
+
 use crate::attempt::ShareId;
 use crate::context::{Context, Haste};
 use crate::message::{Message, ToShare};
 use crate::replica::records::Record;
-use crate::{GenerationId, NodeId};
 
 /// Says again whatever is known here of the attempt, to the holder of its share in generation `asker`.
 pub(in crate::replica) fn answer(

@@ -1,12 +1,13 @@
 //! Telling operators what the attempts that are late are waiting for.
 
+use tessera_map::union;
+use tessera_model::{GenerationId, NodeId};
+
 use super::{Evidence, lacks_certificate};
 use crate::attempt::ShareId;
 use crate::context::Context;
-use crate::map::union;
 use crate::replica::records::{Record, Records};
 use crate::report::{Stuck, Wait};
-use crate::{GenerationId, NodeId};
 
 const KEYS_MAX: usize = 8;
 

@@ -4,14 +4,15 @@
 
 use std::sync::Arc;
 
+use tessera_model::{Key, Spans, Version};
+
 use super::queue::Waiter;
 use super::slots::{Footprint, Slot, Slots, Touch};
 use super::{Execution, Executor};
+use crate::Timing;
 use crate::attempt::{Effect, Share, ShareId};
 use crate::context::Context;
-use crate::key::Spans;
 use crate::replica::records::{Record, Records};
-use crate::{Key, Timing, Version};
 
 /// The attempts with scans that have yet to be applied.
 pub(super) type Scans = Vec<(Waiter, Spans)>;

@@ -5,10 +5,10 @@
 //! behind it, so there are no cycles.
 
 use smallvec::SmallVec;
+use tessera_model::{GenerationId, Timestamp, Version};
 
 use crate::admission::Served;
 use crate::attempt::ShareId;
-use crate::{GenerationId, Timestamp, Version};
 
 #[derive(Default)]
 pub(crate) struct Queue {

@@ -8,11 +8,13 @@
 //! The quorum is that of the newest generation. An echo is read only under its sender's map, so if
 //! any of the quorum knew of a newer one, it would be the newest here too.
 
+use tessera_model::{Cell, Instant, Timestamp};
+
 use super::Executor;
 use crate::context::{Context, Task};
 use crate::replica::group::Group;
 use crate::replica::streams::Streams;
-use crate::{CallId, Cell, Instant, SlotId, Timestamp};
+use crate::{CallId, SlotId};
 
 pub(super) struct Read {
     call: CallId,

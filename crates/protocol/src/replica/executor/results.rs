@@ -4,17 +4,17 @@
 //! that fails, as one that asks for too much does, reads no span and sends no rows. No part or write
 //! depends on what a scan finds, so the attempt is applied while the store is still reading.
 
+use tessera_map::Range;
+use tessera_model::{ANSWER_BYTES_MAX, OperationResult, RangeId, SCANNED_ENTRIES_MAX, Spans};
+
 use super::Executor;
 use super::slots::Slots;
 use crate::attempt::{Part, Share, ShareId};
 use crate::context::{Context, Reading, Task};
 use crate::disk::{Page, ScanBudget, StoreWork};
 use crate::evaluate::{Findings, Results};
-use crate::key::Spans;
-use crate::map::Range;
 use crate::message::Message;
 use crate::replica::records::Records;
-use crate::{ANSWER_BYTES_MAX, OperationResult, RangeId, SCANNED_ENTRIES_MAX};
 
 /// Any one range may have to fill the whole answer. Beyond this many, they divide as many answers.
 const FULL_PAGES_MAX: usize = 16;

@@ -8,6 +8,7 @@
 use std::sync::Arc;
 
 use smallvec::SmallVec;
+use tessera_model::{Cell, Row, Timestamp, Verdict};
 
 use super::slots::{Footprint, Slots};
 use super::{Executor, Stage, results};
@@ -21,7 +22,7 @@ use crate::replica::catch_up::OutgoingCopies;
 use crate::replica::group::Group;
 use crate::replica::records::{Record, Records, Work, sibling_holders};
 use crate::report::Event;
-use crate::{Cell, Row, SlotId, Timestamp, Verdict, amend};
+use crate::{SlotId, amend};
 
 /// The slots of an effect's cells.
 type Written = SmallVec<[SlotId; 6]>;

@@ -11,16 +11,16 @@ use std::ops::{Index, IndexMut};
 use hashbrown::HashTable;
 use slotmap::SlotMap;
 use smallvec::SmallVec;
+use tessera_model::{
+    Cell, Key, OVERHEAD_BYTES, Position, READ_BYTES_MAX, RangeId, Row, Spans, Timestamp, VALUE_BYTES_MAX,
+};
 
 use super::queue::Queue;
+use crate::SlotId;
 use crate::attempt::{Access, Share};
 use crate::context::{Context, Reading};
 use crate::disk::{ReadId, ReadWork};
-use crate::key::Spans;
 use crate::marks::Mark;
-use crate::{
-    Cell, Key, OVERHEAD_BYTES, Position, READ_BYTES_MAX, RangeId, Row, SlotId, Timestamp, VALUE_BYTES_MAX,
-};
 
 /// So many cells can be loaded without a look at their sizes: an outcome, and values that are within the limit.
 const FEW_CELLS: usize = 1 + READ_BYTES_MAX / VALUE_BYTES_MAX;

@@ -2,13 +2,14 @@
 
 use std::collections::VecDeque;
 
+use tessera_map::Range;
+use tessera_model::{Instant, NodeId};
+
 use super::FloorTracker;
 use crate::context::Context;
 use crate::floor::Floors;
-use crate::map::Range;
 use crate::message::Progress;
 use crate::replica::group::Group;
-use crate::{Instant, NodeId};
 
 pub(super) struct Reports {
     /// One for each holder, this replica too.

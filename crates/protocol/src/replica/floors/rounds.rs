@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use tessera_model::{Instant, Timestamp};
+
 use super::FloorTracker;
 use crate::context::Context;
 use crate::replica::group::Group;
 use crate::replica::records::Records;
 use crate::replica::streams::Streams;
-use crate::{Instant, Timestamp};
 
 /// A range that remembers fewer attempts is in no hurry to forget them.
 const RECORDS_FEW: usize = 32;

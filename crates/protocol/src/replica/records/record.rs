@@ -5,6 +5,8 @@
 
 use std::sync::Arc;
 
+use tessera_model::{Instant, Position, Timestamp};
+
 use super::Siblings;
 use crate::attempt::{Ballot, Decision, Effect, Route, Ruling, Share, ShareId};
 use crate::context::Context;
@@ -13,7 +15,6 @@ use crate::message::Stance;
 use crate::replica::acceptor::Votes;
 use crate::replica::executor::Execution;
 use crate::replica::streams::Witnesses;
-use crate::{Instant, Position, Timestamp};
 
 #[derive(Default)]
 pub(crate) struct Record {

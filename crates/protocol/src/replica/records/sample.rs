@@ -1,7 +1,8 @@
 //! What a replica can say of its range's traffic, from the records that it keeps anyway.
 
+use tessera_model::{AttemptId, Key};
+
 use super::Records;
-use crate::{AttemptId, Key};
 
 impl Records {
     pub fn newest_attempt(&self) -> AttemptId {

@@ -1,11 +1,11 @@
 //! What a replica knows of an attempt's shares in other generations.
 
 use smallvec::SmallVec;
+use tessera_map::Nodes;
+use tessera_model::{GenerationId, NodeId};
 
 use crate::attempt::{Part, Route, ShareId};
 use crate::context::Context;
-use crate::map::Nodes;
-use crate::{GenerationId, NodeId};
 
 /// In the order of their generations.
 #[derive(Default)]

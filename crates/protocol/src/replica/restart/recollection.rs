@@ -10,10 +10,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tessera_map::{Nodes, Range, majority};
+use tessera_model::{GenerationId, Instant, NodeId, Span, Timestamp};
+
 use crate::attempt::{Decision, Ruling, Share, ShareId, Vote};
 use crate::context::Context;
 use crate::floor::Fence;
-use crate::map::{Nodes, Range, majority};
 use crate::marks::Legacy;
 use crate::message::{Memory, Message, Progress, Stance, ToRange, ToShare};
 use crate::replica::acceptor::{Acceptor, Voter};
@@ -21,7 +23,6 @@ use crate::replica::floors::FloorTracker;
 use crate::replica::group::Group;
 use crate::replica::records::Records;
 use crate::report::Event;
-use crate::{GenerationId, Instant, NodeId, Span, Timestamp};
 
 /// Bodies that are asked for at once.
 const FETCHES_MAX: usize = 2048;

@@ -5,9 +5,10 @@
 //! could build on the loss, so the range *halts* until an operator has it resume. That travels with the
 //! floors and not in the map, because the system range may be among those that halt.
 
-use crate::Timestamp;
+use tessera_map::majority;
+use tessera_model::Timestamp;
+
 use crate::context::Context;
-use crate::map::majority;
 use crate::message::Halt;
 use crate::replica::floors::FloorTracker;
 use crate::replica::group::Group;

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use tessera_model::{GenerationId, NodeId, Timestamp};
+
 use crate::attempt::{Decision, ShareId};
 use crate::context::{Context, Haste, Task};
 use crate::disk::StoreEdit;
@@ -11,7 +13,6 @@ use crate::replica::Replica;
 use crate::replica::catch_up::Holdings;
 use crate::replica::records::Record;
 use crate::report::Event;
-use crate::{GenerationId, NodeId, Timestamp};
 
 impl Replica {
     pub(in crate::replica) fn round(&mut self, context: &mut Context) {

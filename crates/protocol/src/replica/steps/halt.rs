@@ -1,6 +1,7 @@
 //! Stopping every part of a replica whose range is in doubt, and telling the other holders (R14).
 
-use crate::NodeId;
+use tessera_model::NodeId;
+
 use crate::attempt::ShareId;
 use crate::context::Context;
 use crate::message::Halt;

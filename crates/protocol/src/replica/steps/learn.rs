@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use tessera_model::{CopyId, GenerationId, NodeId, Timestamp};
+
 use crate::attempt::{Decision, Effect, Part, Ruling, Share, ShareId};
 use crate::context::Context;
 use crate::journal::Fact;
@@ -11,7 +13,6 @@ use crate::replica::floors::Closed;
 use crate::replica::records::Contradiction;
 use crate::replica::{Replica, chase};
 use crate::report::Event;
-use crate::{CopyId, GenerationId, NodeId, Timestamp};
 
 impl Replica {
     pub(in crate::replica) fn decide(&mut self, context: &mut Context, id: ShareId, decision: Decision) {

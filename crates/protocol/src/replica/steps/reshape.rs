@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use crate::Timestamp;
+use tessera_map::Range;
+use tessera_model::Timestamp;
+
 use crate::context::Context;
-use crate::map::Range;
 use crate::replica::Replica;
 use crate::replica::catch_up::Holdings;
 use crate::replica::change::Stepper;

@@ -1,5 +1,7 @@
 //! Saving a replica in the journal, reading it back, and taking on what its peers remember (R14).
 
+use tessera_model::{NodeId, Position};
+
 use crate::attempt::{Decision, ShareId};
 use crate::context::Context;
 use crate::disk::StoreEdit;
@@ -8,7 +10,6 @@ use crate::marks::Legacy;
 use crate::message::{Memory, ToRange};
 use crate::replica::Replica;
 use crate::replica::restart::{self, Recollection};
-use crate::{NodeId, Position};
 
 /// The journal.
 impl Replica {

@@ -1,7 +1,8 @@
 //! Following the holders' streams, and getting what one is held up by.
 
+use tessera_model::NodeId;
+
 use super::{State, Streams};
-use crate::NodeId;
 use crate::context::Context;
 use crate::message::{Message, Notice, ToRange, ToShare};
 use crate::replica::executor::Executor;

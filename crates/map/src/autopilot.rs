@@ -1,0 +1,113 @@
+//! What the map holds for the autopilot: its settings, and a coarse picture of the cluster.
+//!
+//! Every node hears of every epoch, so a figure is written down only when it has changed a lot.
+
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Autopilot {
+    pub repair: bool,
+    pub split: bool,
+    pub merge: bool,
+    pub balance: bool,
+    /// How long a node is quiet before its replicas are replaced.
+    pub repair_after: Duration,
+    /// How long a range is small and cold before it may be merged.
+    pub merge_after: Duration,
+    /// A range that exceeds either figure is split.
+    pub range_max: Usage,
+    /// Merges leave at least this many ranges for each node, so that there is something to share out.
+    pub ranges_per_node_min: usize,
+}
+
+impl Autopilot {
+    pub const ON: Self = Self::with_switches(true);
+    pub const OFF: Self = Self::with_switches(false);
+
+    const fn with_switches(on: bool) -> Self {
+        Self {
+            repair: on,
+            split: on,
+            merge: on,
+            balance: on,
+            repair_after: Duration::from_secs(5 * 60),
+            merge_after: Duration::from_secs(30 * 60),
+            range_max: Usage { bytes: 1 << 30, load: 10_000 },
+            ranges_per_node_min: 4,
+        }
+    }
+
+    pub fn is_on(&self) -> bool {
+        self.repair || self.split || self.merge || self.balance
+    }
+
+    /// Two such ranges make at most a quarter of one that is split, so neither undoes the other.
+    pub fn is_small_and_cold(&self, usage: Usage) -> bool {
+        usage.bytes < self.range_max.bytes / 8 && usage.load <= self.range_max.load / 8
+    }
+
+    /// Whether a reading is far enough from the map's to be worth an epoch.
+    pub fn is_news(&self, known: Gauge, read: Gauge) -> bool {
+        let (old, new, max) = (known.usage, read.usage, self.range_max);
+        Gauge { usage: new, ..known } != read
+            || old.bytes.abs_diff(new.bytes) > (old.bytes / 16).max(max.bytes / 1024)
+            || old.load.abs_diff(new.load) > (old.load.max(new.load) / 4).max(max.load / 100)
+    }
+}
+
+/// What one replica of a range takes, or the sum of several.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    pub bytes: u64,
+    /// Transactions applied in a second.
+    pub load: u64,
+}
+
+impl Add for Usage {
+    type Output = Self;
+    fn add(self, other: Self) -> Self {
+        Self { bytes: self.bytes + other.bytes, load: self.load + other.load }
+    }
+}
+
+impl Sub for Usage {
+    type Output = Self;
+    fn sub(self, other: Self) -> Self {
+        Self { bytes: self.bytes - other.bytes, load: self.load - other.load }
+    }
+}
+
+/// A range's figures, as one of its replicas last reported them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gauge {
+    pub usage: Usage,
+    /// It has been small and cold for [`Autopilot::merge_after`].
+    pub dormant: bool,
+    /// It was just split or merged, and its load is yet to be measured.
+    pub guessed: bool,
+    pub indivisible: Option<Indivisible>,
+}
+
+/// The limit that a range exceeds, although no split would help.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Indivisible {
+    /// Nearly all of them lie at one key.
+    Bytes,
+    /// It falls on keys that are used together, or on keys that only grow.
+    Load,
+}
+
+/// A guess, which steers moves and never decides an answer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Health {
+    #[default]
+    Up,
+    /// Neither a peer nor a replica of the system range could reach it.
+    Quiet,
+    /// It has been quiet for [`Autopilot::repair_after`].
+    Down,
+}

@@ -1,0 +1,252 @@
+//! Every way in which the map can change.
+
+mod findings;
+mod majority;
+mod members;
+mod ranges;
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tessera_model::{Epoch, GenerationId, Key, NodeId, RangeId, Timestamp};
+
+use self::majority::IsFit;
+use super::{
+    Candidate, Cause, Delta, Edit, Gauge, Health, Labels, Map, Member, Move, Range, Reason, SettingsChange,
+    Standing, Step, Usage,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// Admits a node, in place of the member that has its name if there is one.
+    Join {
+        candidate: Candidate,
+        vacancy: Vacancy,
+    },
+    /// Calls off a drain.
+    Activate(NodeId),
+    /// A joining node has its share. Unlike `Activate`, this cannot undo a drain by arriving late.
+    Joined(NodeId),
+    Drain(NodeId),
+    /// An operator gives a member's disk up, though a range may need it. Its process sets it aside and joins again.
+    Disown(NodeId),
+    /// Forgets a node that holds nothing.
+    Remove(NodeId),
+    Move {
+        range: RangeId,
+        from: Option<NodeId>,
+        to: Option<NodeId>,
+        reason: Reason,
+    },
+    /// Turns a move back.
+    Cancel(RangeId),
+    /// Drops the move that began in this epoch if it is still copying. Unlike `Cancel`, this cannot
+    /// hit a later move by arriving late.
+    Abandon(RangeId, Epoch),
+    /// The same, because of its newcomer, which the range then remembers. Only replicas propose it.
+    TurnBack(RangeId, Epoch, Cause),
+    /// Ends this round of the range's setbacks, so that every newcomer may be tried again.
+    Retry {
+        range: RangeId,
+        round: u32,
+        ran_out: bool,
+    },
+    /// This voter of the range that rests in this generation cannot catch up. The planner makes a move of it.
+    Relieve(GenerationId, NodeId),
+    Split(Key),
+    /// Merges a range with its right neighbour, which must be on the same nodes.
+    Merge(RangeId),
+    Configure(SettingsChange),
+    /// The newcomer of the move that began in this epoch has caught up. Only replicas propose it.
+    Filled(RangeId, Epoch),
+    /// The generations closing under this current one are settled. Only replicas propose it.
+    Settled(GenerationId),
+    /// New figures for the range that rests in this generation.
+    Gauge(GenerationId, Gauge),
+    /// Splits the range that rests in this generation. Unlike `Split`, this lapses if it arrives late.
+    Divide(GenerationId, Key),
+    Health(NodeId, Health),
+    Filling(NodeId, bool),
+    /// The member was started with another zone or HTTP address than the map shows.
+    Relabel(NodeId, Labels),
+    /// No range crowds a zone any more, after the change of a zone in this epoch.
+    Separated(Epoch),
+    /// Disowns a member, unless one of its ranges needs it for a majority.
+    Condemn(NodeId),
+    /// Moves the horizon on. It names the one that it replaces, so that no stretch of time counts twice.
+    Expire {
+        from: Timestamp,
+        to: Timestamp,
+    },
+}
+
+/// The cluster as a candidate found it. An application that was delayed no longer matches, so it
+/// can neither unseat a later namesake nor bring back a node that has since been removed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vacancy {
+    namesake: Option<NodeId>,
+    pub removals: u64,
+}
+
+/// Why a change was not made.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("there is no range {0}; `tessera status` lists the ranges")]
+    UnknownRange(RangeId),
+    #[error("there is no node {0}; `tessera status` lists the nodes")]
+    UnknownNode(NodeId),
+    #[error("the name {0} belongs to a node at another address; remove that node, or choose another name")]
+    NameTaken(String),
+    #[error("range {0} is already changing; wait for that to end, or cancel it")]
+    Busy(RangeId),
+    #[error("{1} is not a replica of range {0}")]
+    NotAReplica(RangeId, String),
+    #[error("{1} is already a replica of range {0}")]
+    AlreadyAReplica(RangeId, String),
+    #[error("{0} is being drained or replaced, and takes no ranges")]
+    Leaving(String),
+    #[error("that would leave ranges with fewer than {0} replicas; add a node first")]
+    TooFewReplicas(usize),
+    #[error("{0} still holds {1} ranges; drain it first")]
+    NotEmpty(String, usize),
+    #[error("range {0} has no move that can still be turned back")]
+    NothingToCancel(RangeId),
+    #[error("a range already starts at that key")]
+    AlreadySplit,
+    #[error("the system range is never split or merged")]
+    SystemRange,
+    #[error("range {0} and its right neighbour are on different nodes; move them together first")]
+    Apart(RangeId),
+    #[error("the number of replicas must be 3 or 5, and limits must be positive")]
+    BadSettings,
+    #[error("the map has moved on since this was proposed")]
+    Outdated,
+    #[error("the system range did not answer, so the change may or may not be made; see `tessera status`")]
+    Unknown,
+    #[error("range {0} would have no majority without {1}; bring its other replicas back first")]
+    Needed(RangeId, String),
+}
+
+impl Map {
+    pub fn vacancy(&self, name: &str) -> Vacancy {
+        Vacancy { namesake: self.member_named(name).map(|member| member.id), removals: self.header.removals }
+    }
+
+    /// Drafts the next epoch from as many of the changes as are allowed, in order.
+    /// There is no delta if all are refused. It takes every replica that has its disk to be fit.
+    pub fn draft<'a>(
+        &self,
+        changes: impl IntoIterator<Item = &'a Change>,
+    ) -> (Option<Delta>, Vec<Result<(), Refusal>>) {
+        self.draft_knowing(changes, &|_, _| true)
+    }
+
+    pub fn draft_knowing<'a>(
+        &self,
+        changes: impl IntoIterator<Item = &'a Change>,
+        is_fit: IsFit,
+    ) -> (Option<Delta>, Vec<Result<(), Refusal>>) {
+        let mut draft = Draft { map: self.clone(), edits: vec![], published: self.header.last_generation };
+        draft.map.header.epoch = self.epoch().next();
+        draft.map.header.parent = self.hash();
+        let results: Vec<_> = changes.into_iter().map(|change| draft.make(change, is_fit)).collect();
+        let delta = Delta { header: draft.map.header, edits: draft.edits };
+        (results.iter().any(Result::is_ok).then_some(delta), results)
+    }
+}
+
+/// Each method checks everything before it edits anything.
+struct Draft {
+    map: Map,
+    edits: Vec<Edit>,
+    /// Nobody has heard of a later generation, so nobody can have settled those before it.
+    published: GenerationId,
+}
+
+impl Draft {
+    fn make(&mut self, change: &Change, is_fit: IsFit) -> Result<(), Refusal> {
+        self.map.check_majorities(change, is_fit)?;
+        match *change {
+            Change::Join { ref candidate, vacancy } => self.join(candidate, vacancy),
+            Change::Activate(node) => self.set_standing(node, Standing::Active),
+            Change::Joined(node) => self.joined(node),
+            Change::Drain(node) => self.drain(node),
+            Change::Disown(node) | Change::Condemn(node) => self.set_standing(node, Standing::Lost),
+            Change::Remove(node) => self.remove(node),
+            Change::Move { range, from, to, reason } => {
+                self.begin_move(range, Move { from, to, since: self.map.epoch(), reason, turned_back: false })
+            }
+            Change::Cancel(range) => self.cancel(range),
+            Change::Abandon(range, since) => self.copying(range, since).and_then(|_| self.cancel(range)),
+            Change::TurnBack(range, since, cause) => self.turn_back(range, since, cause),
+            Change::Retry { range, round, ran_out } => self.retry(range, round, ran_out),
+            Change::Relieve(..) => Err(Refusal::Outdated),
+            Change::Split(ref key) => self.split(key),
+            Change::Merge(range) => self.merge(range),
+            Change::Configure(ref change) => self.configure(change),
+            Change::Filled(range, since) => self.filled(range, since),
+            Change::Settled(current) => self.settled(current),
+            Change::Gauge(current, gauge) => self.gauge(current, gauge),
+            Change::Divide(current, ref key) => self.divide(current, key),
+            Change::Health(node, health) => self.set_health(node, health),
+            Change::Filling(node, filling) => self.set_filling(node, filling),
+            Change::Relabel(node, ref labels) => self.relabel(node, labels),
+            Change::Separated(since) => self.separated(since),
+            Change::Expire { from, to } => self.expire(from, to),
+        }
+    }
+
+    fn expire(&mut self, from: Timestamp, to: Timestamp) -> Result<(), Refusal> {
+        if from != self.map.horizon() || to <= from {
+            return Err(Refusal::Outdated);
+        }
+        self.map.header.horizon = to;
+        Ok(())
+    }
+
+    fn configure(&mut self, change: &SettingsChange) -> Result<(), Refusal> {
+        let settings = change.applied_to(self.map.settings());
+        let Usage { bytes, load } = settings.autopilot.range_max;
+        let positive = settings.copy_bytes_per_second.min(bytes).min(load) > 0 && settings.moves_per_node > 0;
+        if !positive || ![3, 5].contains(&settings.replicas) {
+            return Err(Refusal::BadSettings);
+        }
+        let staying = self.map.members().filter(|member| member.standing.stays()).count();
+        if settings.replicas > self.map.settings().replicas.max(staying) {
+            return Err(Refusal::TooFewReplicas(settings.replicas));
+        }
+        self.map.header.settings = settings;
+        Ok(())
+    }
+
+    fn member(&self, id: NodeId) -> Result<Arc<Member>, Refusal> {
+        self.map.member(id).cloned().ok_or(Refusal::UnknownNode(id))
+    }
+
+    fn range(&self, id: RangeId) -> Result<Range, Refusal> {
+        self.map.range(id).map(|range| Range::clone(range)).ok_or(Refusal::UnknownRange(id))
+    }
+
+    fn resting(&self, id: RangeId) -> Result<Range, Refusal> {
+        Some(self.range(id)?).filter(|range| range.step().is_none()).ok_or(Refusal::Busy(id))
+    }
+
+    fn copying(&self, id: RangeId, since: Epoch) -> Result<Range, Refusal> {
+        let range = self.range(id)?;
+        let same = range.movement.as_ref().is_some_and(|movement| movement.since == since);
+        (same && range.step() == Some(Step::Copying)).then_some(range).ok_or(Refusal::Outdated)
+    }
+
+    fn stands(&self, node: Option<NodeId>, standing: Standing) -> bool {
+        node.and_then(|node| self.map.member(node)).is_some_and(|member| member.standing == standing)
+    }
+
+    fn put(&mut self, range: Range) {
+        self.edit(Edit::PutRange(Arc::new(range)));
+    }
+
+    fn edit(&mut self, edit: Edit) {
+        self.map.edit(&edit);
+        self.edits.push(edit);
+    }
+}

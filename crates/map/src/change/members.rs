@@ -1,0 +1,84 @@
+//! The changes by which nodes join, leave and are replaced.
+
+use std::sync::Arc;
+
+use tessera_model::NodeId;
+
+use super::{Draft, Refusal, Vacancy};
+use crate::{Candidate, Edit, Member, Profile, Removal, Standing};
+
+impl Draft {
+    pub(super) fn join(&mut self, candidate: &Candidate, vacancy: Vacancy) -> Result<(), Refusal> {
+        let Candidate { profile, token } = candidate;
+        let namesake = self.map.member_named(&profile.name).cloned();
+        if self.map.vacancy(&profile.name) != vacancy || self.map.members().any(|m| m.token == *token) {
+            return Err(Refusal::Outdated);
+        }
+        let mut standing = Standing::Joining;
+        if let Some(namesake) = namesake {
+            if namesake.profile.peer_address != profile.peer_address {
+                return Err(Refusal::NameTaken(profile.name.clone()));
+            }
+            standing = namesake.standing;
+            self.set_standing(namesake.id, Standing::Lost)?;
+            self.note_zone(&namesake.profile.zone, &profile.zone);
+        }
+        let id = self.map.header.last_node.next();
+        self.map.header.last_node = id;
+        self.edit(Edit::PutMember(Arc::new(Member::new(id, candidate.clone(), standing))));
+        if let Some(removal) = self.map.removed_names.get(&profile.name).cloned() {
+            self.edit(Edit::PutRemoval(profile.name.clone(), Removal { reused: true, ..removal }));
+        }
+        Ok(())
+    }
+
+    pub(super) fn set_standing(&mut self, node: NodeId, standing: Standing) -> Result<(), Refusal> {
+        let member = self.member(node)?;
+        if member.standing == Standing::Lost {
+            return Err(Refusal::Leaving(member.profile.name.clone()));
+        }
+        self.edit(Edit::PutMember(Arc::new(Member { standing, ..(*member).clone() })));
+        Ok(())
+    }
+
+    pub(super) fn joined(&mut self, node: NodeId) -> Result<(), Refusal> {
+        if !self.stands(Some(node), Standing::Joining) {
+            return Err(Refusal::Outdated);
+        }
+        self.set_standing(node, Standing::Active)
+    }
+
+    pub(super) fn drain(&mut self, node: NodeId) -> Result<(), Refusal> {
+        self.member(node)?;
+        self.do_without(node)?;
+        self.set_standing(node, Standing::Draining)
+    }
+
+    fn do_without(&self, node: NodeId) -> Result<(), Refusal> {
+        let stays = |member: &&Arc<Member>| member.id != node && member.standing.stays();
+        let replicas = self.map.settings().replicas;
+        if self.map.members().filter(stays).count() < replicas {
+            return Err(Refusal::TooFewReplicas(replicas));
+        }
+        Ok(())
+    }
+
+    pub(super) fn remove(&mut self, node: NodeId) -> Result<(), Refusal> {
+        let Profile { name, peer_address, .. } = self.member(node)?.profile.clone();
+        match self.map.held_by(node).count() {
+            0 => {
+                // Though it holds nothing, it may be where a lost or draining node's ranges must go.
+                if self.member(node)?.standing.stays() {
+                    self.do_without(node)?;
+                }
+                self.map.header.removals += 1;
+                if self.map.is_present(node) {
+                    self.edit(Edit::PutRemoval(name, Removal { peer_address, reused: false }));
+                }
+                self.edit(Edit::RemoveMember(node));
+            }
+            held => return Err(Refusal::NotEmpty(name, held)),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,166 @@
+//! The steps by which ranges move, split and merge.
+//!
+//! This is where R9 is kept: a range gets a new generation only when it has none closing, or in
+//! the very epoch that retires the closing one, and consecutive generations always share a set.
+
+use tessera_model::{Epoch, GenerationId, Key, RangeId, Span};
+
+use super::{Draft, Refusal};
+use crate::{Cause, Edit, Gauge, Generation, Health, Move, Nodes, Range, Reason, Standing, Step, Usage};
+
+impl Draft {
+    pub(super) fn begin_move(&mut self, id: RangeId, movement: Move) -> Result<(), Refusal> {
+        let mut range = self.resting(id)?;
+        if let Some(from) = movement.from.filter(|from| !range.replicas().contains(from)) {
+            return Err(Refusal::NotAReplica(id, self.member(from)?.profile.name.clone()));
+        }
+        let (from, to) = (movement.from, movement.to);
+        let reason_holds = match movement.reason {
+            Reason::Drain => self.stands(from, Standing::Draining),
+            Reason::NewNode => self.stands(to, Standing::Joining),
+            Reason::NodeDown => {
+                from.and_then(|from| self.map.member(from)).is_some_and(|from| from.health == Health::Down)
+            }
+            Reason::Bytes | Reason::Load | Reason::ReplicaSets => self.map.settings().autopilot.balance,
+            _ => true,
+        };
+        let is_barred = movement.reason != Reason::Operator && to.is_some_and(|to| range.setbacks.bars(to));
+        if !reason_holds || is_barred {
+            return Err(Refusal::Outdated);
+        }
+        range.movement = Some(movement);
+        match to.map(|to| self.member(to)).transpose()? {
+            Some(to) if range.replicas().contains(&to.id) => {
+                return Err(Refusal::AlreadyAReplica(id, to.profile.name.clone()));
+            }
+            // A draining node that lost its disk is emptied, not refilled.
+            Some(to) if matches!(to.standing, Standing::Draining | Standing::Lost) => {
+                return Err(Refusal::Leaving(to.profile.name.clone()));
+            }
+            Some(_) => {}
+            None if from.is_none() || range.replicas().len() <= self.map.settings().replicas => {
+                return Err(Refusal::TooFewReplicas(self.map.settings().replicas));
+            }
+            None => self.go_joint(&mut range),
+        }
+        self.put(range);
+        Ok(())
+    }
+
+    pub(super) fn cancel(&mut self, id: RangeId) -> Result<(), Refusal> {
+        let mut range = self.range(id)?;
+        match (range.step(), &mut range.movement) {
+            (Some(Step::Copying), movement) => *movement = None,
+            (Some(Step::Joint), Some(movement)) if !movement.turned_back => movement.turned_back = true,
+            _ => return Err(Refusal::NothingToCancel(id)),
+        }
+        self.put(range);
+        Ok(())
+    }
+
+    pub(super) fn turn_back(&mut self, id: RangeId, since: Epoch, cause: Cause) -> Result<(), Refusal> {
+        let mut range = self.copying(id, since)?;
+        let newcomer = range.movement.take().and_then(|movement| movement.to).expect("a copy has a newcomer");
+        range.setbacks.add(newcomer, cause);
+        self.put(range);
+        Ok(())
+    }
+
+    pub(super) fn retry(&mut self, id: RangeId, round: u32, ran_out: bool) -> Result<(), Refusal> {
+        let mut range = self.resting(id)?;
+        if range.setbacks.round() != round || range.setbacks.is_empty() {
+            return Err(Refusal::Outdated);
+        }
+        range.setbacks.begin_round(ran_out);
+        self.put(range);
+        Ok(())
+    }
+
+    pub(super) fn filled(&mut self, id: RangeId, since: Epoch) -> Result<(), Refusal> {
+        let mut range = self.copying(id, since)?;
+        self.go_joint(&mut range);
+        self.put(range);
+        Ok(())
+    }
+
+    fn go_joint(&mut self, range: &mut Range) {
+        let sets = [range.replicas().clone(), range.destination()];
+        self.succeed(range, vec![range.span.clone()], &sets);
+    }
+
+    pub(super) fn settled(&mut self, current: GenerationId) -> Result<(), Refusal> {
+        let mut range = Range::clone(self.map.generation(current).ok_or(Refusal::Outdated)?.0);
+        if range.closing.is_empty() || range.current[0].id != current || current > self.published {
+            return Err(Refusal::Outdated);
+        }
+        if range.step() == Some(Step::Joint) {
+            let turned_back = range.movement.as_ref().is_some_and(|movement| movement.turned_back);
+            let survivors = range.current[0].sets[usize::from(!turned_back)].clone();
+            let span = range.span.clone();
+            self.succeed(&mut range, vec![span], &[survivors]);
+            self.put(range);
+            return Ok(());
+        }
+        let (Usage { bytes, load }, parts) = (self.map.gauge(range.id).usage, range.current.len() as u64);
+        let last_move = range.movement.or(range.last_move);
+        for (index, generation) in range.current.into_iter().enumerate() {
+            if index > 0 {
+                self.map.header.last_range = self.map.header.last_range.next();
+                range.id = self.map.header.last_range;
+            }
+            self.put(Range::resting(range.id, generation, last_move.clone()));
+            if parts > 1 {
+                self.guess_usage(range.id, Usage { bytes: bytes / parts, load: load / parts });
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn split(&mut self, key: &Key) -> Result<(), Refusal> {
+        if !Span::data().contains(key) {
+            return Err(Refusal::SystemRange);
+        }
+        let mut range = self.resting(self.map.range_of(key).id)?;
+        let Span { start, end } = range.span.clone();
+        if start == *key {
+            return Err(Refusal::AlreadySplit);
+        }
+        let halves = vec![Span { start, end: key.clone() }, Span { start: key.clone(), end }];
+        let replicas = range.replicas().clone();
+        self.succeed(&mut range, halves, &[replicas]);
+        self.put(range);
+        Ok(())
+    }
+
+    pub(super) fn merge(&mut self, id: RangeId) -> Result<(), Refusal> {
+        let mut range = self.resting(id)?;
+        if !Span::data().contains(&range.span.end) {
+            return Err(Refusal::SystemRange);
+        }
+        let right = self.resting(self.map.range_of(&range.span.end).id)?;
+        let replicas = range.replicas().clone();
+        if *right.replicas() != replicas {
+            return Err(Refusal::Apart(id));
+        }
+        self.guess_usage(id, self.map.gauge(id).usage + self.map.gauge(right.id).usage);
+        self.put_gauge(right.id, Gauge::default());
+        self.edit(Edit::RemoveRange(right.id));
+        range.span.end = right.span.end;
+        range.current.extend(right.current);
+        let span = range.span.clone();
+        self.succeed(&mut range, vec![span], &[replicas]);
+        self.put(range);
+        Ok(())
+    }
+
+    /// Starts to close the current generations, and opens one for each span.
+    fn succeed(&mut self, range: &mut Range, spans: Vec<Span>, sets: &[Nodes]) {
+        range.closing = std::mem::take(&mut range.current);
+        for span in spans {
+            let id = self.map.header.last_generation.next();
+            self.map.header.last_generation = id;
+            let parents = range.closing.iter().map(|parent| parent.id).collect();
+            range.current.push(Generation { id, span, sets: sets.to_vec(), parents });
+        }
+    }
+}

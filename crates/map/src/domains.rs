@@ -1,0 +1,63 @@
+//! Which clocks may go wrong together, and so share one vote on the time.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use smallvec::SmallVec;
+use tessera_model::Timestamp;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Map, Profile};
+
+/// Names one failure domain.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Domain(u64);
+
+/// What a failure domain is in a cluster: the largest unit that the others can outvote.
+#[derive(Clone, Copy)]
+pub enum Unit {
+    Zone,
+    Host,
+    Node,
+}
+
+impl Unit {
+    /// Two hosts are enough, since the lower of two votes wins and so neither can drag the time ahead.
+    pub fn of(map: &Map) -> Self {
+        let has = |count: usize, unit: Self| {
+            let mut domains = BTreeSet::new();
+            map.members().any(|member| domains.insert(unit.domain(&member.profile)) && domains.len() == count)
+        };
+        if has(3, Self::Zone) {
+            Self::Zone
+        } else if has(2, Self::Host) {
+            Self::Host
+        } else {
+            Self::Node
+        }
+    }
+
+    pub fn domain(self, Profile { name, zone, peer_address, .. }: &Profile) -> Domain {
+        let name = match self {
+            Self::Zone => zone,
+            Self::Host => peer_address.rsplit_once(':').map_or(&**peer_address, |(host, _)| host),
+            Self::Node => name,
+        };
+        Domain(xxh3_64(name.as_bytes()))
+    }
+}
+
+/// The time by the clocks of all the members, which come in the order of their ids.
+pub(crate) fn agreed_time(map: &Map, clocks: impl IntoIterator<Item = Timestamp>) -> Timestamp {
+    let (unit, mut domains) = (Unit::of(map), BTreeMap::<_, Vec<_>>::new());
+    for (member, clock) in map.members().zip(clocks) {
+        domains.entry(unit.domain(&member.profile)).or_default().push(clock);
+    }
+    median(domains.into_values().map(median))
+}
+
+/// Of two, the lower: a slow clock is set right by refusals, but a fast one drags all along.
+pub fn median<T: Ord + Copy>(values: impl IntoIterator<Item = T>) -> T {
+    let mut values: SmallVec<[T; 8]> = values.into_iter().collect();
+    values.sort_unstable();
+    values[(values.len() - 1) / 2]
+}

@@ -1,0 +1,55 @@
+//! The horizon: request ids from before it have expired (R8).
+//!
+//! It never moves back, since outcomes behind it may have been dropped. So it follows the clocks only
+//! as fast as time can be seen to pass, and a jump of the clocks leaves it where it was.
+
+use std::time::Duration;
+
+use tessera_model::{RequestId, Timestamp};
+
+use super::Map;
+
+/// The horizon moves in steps of this part of the retention, and aims to stay one step behind.
+const STEPS: u32 = 256;
+/// A horizon that lags gains this part of the time that passes.
+const GAIN_PARTS: u32 = 8;
+
+impl Map {
+    /// Gives a map that was just founded its first horizon, by the founders' clocks in the order of their ids.
+    #[must_use]
+    pub fn dated(mut self, clocks: impl IntoIterator<Item = Timestamp>) -> Self {
+        self.header.horizon = self.horizon_due_at(crate::domains::agreed_time(&self, clocks));
+        self
+    }
+
+    pub fn horizon(&self) -> Timestamp {
+        self.header.horizon
+    }
+
+    pub fn has_expired(&self, id: &RequestId) -> bool {
+        id.uuid.time() < self.horizon()
+    }
+
+    /// A time that has passed, whatever a node's own clock says.
+    pub fn vouched_time(&self) -> Timestamp {
+        self.horizon() + self.settings().retention
+    }
+
+    /// Where the horizon may go once it has been seen to stand for so long, if that is worth an epoch.
+    /// No step is shorter than `step_min`.
+    pub fn next_horizon(&self, wall: Timestamp, stood: Duration, step_min: Duration) -> Option<Timestamp> {
+        let step = self.step().max(step_min);
+        // However long it has stood, one look at a wrong clock gains little.
+        let reach = self.horizon() + stood + stood.min(step * 2) / GAIN_PARTS;
+        Some(self.horizon_due_at(wall).min(reach)).filter(|&next| stood >= step && next > self.horizon())
+    }
+
+    /// The step that it stays behind is what a short jump of all clocks uses up.
+    fn horizon_due_at(&self, wall: Timestamp) -> Timestamp {
+        wall - self.settings().retention - self.step()
+    }
+
+    fn step(&self) -> Duration {
+        self.settings().retention / STEPS
+    }
+}

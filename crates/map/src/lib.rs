@@ -1,0 +1,308 @@
+//! The map: which nodes there are, and which of them hold which keys.
+//!
+//! A map is complete in itself, so a node needs the newest and no history. It is persistent in the
+//! functional sense: cloning one is free, and a [`Delta`] costs only what it touches.
+
+mod autopilot;
+mod census;
+mod change;
+pub mod domains;
+mod flat;
+mod horizon;
+mod index;
+mod member;
+pub mod placement;
+mod range;
+mod setback;
+mod settings;
+
+use std::sync::Arc;
+
+use imbl::{OrdMap, OrdSet};
+use serde::{Deserialize, Serialize};
+use tessera_model::{ClusterId, Epoch, GenerationId, Key, NodeId, RangeId, Span, Timestamp, digest};
+
+pub use self::autopilot::{Autopilot, Gauge, Health, Indivisible, Usage};
+use self::census::Census;
+pub use self::change::{Change, Refusal, Vacancy};
+use self::flat::Flat;
+use self::member::Removal;
+pub use self::member::{Address, Candidate, Labels, Member, Profile, Standing};
+pub use self::range::{Generation, Move, Nodes, Range, Reason, Step};
+pub use self::range::{majority, replace, union};
+pub use self::setback::{Cause, Setbacks};
+pub use self::settings::{Settings, SettingsChange};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(try_from = "Flat", into = "Flat")]
+pub struct Map {
+    header: Header,
+    members: OrdMap<NodeId, Arc<Member>>,
+    /// By first key. Together the ranges cover every key once.
+    ranges: OrdMap<Key, Arc<Range>>,
+    by_id: OrdMap<RangeId, Arc<Range>>,
+    by_generation: OrdMap<GenerationId, Arc<Range>>,
+    /// Each holder with each of its first keys. Most steps of a move leave this as it is.
+    by_holder: OrdSet<(NodeId, Key)>,
+    /// Apart from the ranges, so that a new figure is no news to their replicas.
+    gauges: OrdMap<RangeId, Gauge>,
+    census: Census,
+    removed_names: OrdMap<String, Removal>,
+    /// The sum of the digests of all members, ranges, gauges and removed names.
+    contents: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Header {
+    cluster: ClusterId,
+    epoch: Epoch,
+    /// The hash of the map before.
+    parent: u64,
+    settings: Settings,
+    horizon: Timestamp,
+    /// How many members have been forgotten.
+    removals: u64,
+    rezoned: Option<Epoch>,
+    last_node: NodeId,
+    last_range: RangeId,
+    last_generation: GenerationId,
+}
+
+/// What makes one epoch's map into the next.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delta {
+    header: Header,
+    edits: Vec<Edit>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Edit {
+    PutMember(Arc<Member>),
+    RemoveMember(NodeId),
+    PutRange(Arc<Range>),
+    RemoveRange(RangeId),
+    PutRemoval(String, Removal),
+    PutGauge(RangeId, Gauge),
+}
+
+impl Delta {
+    /// The epoch that it makes.
+    pub fn epoch(&self) -> Epoch {
+        self.header.epoch
+    }
+
+    pub fn ranges(&self) -> impl Iterator<Item = &Arc<Range>> {
+        self.edits.iter().filter_map(|edit| if let Edit::PutRange(range) = edit { Some(range) } else { None })
+    }
+
+    /// The ranges that it makes, changes or removes.
+    pub fn range_ids(&self) -> impl Iterator<Item = RangeId> {
+        self.edits.iter().filter_map(|edit| match edit {
+            Edit::PutRange(range) => Some(range.id),
+            Edit::RemoveRange(id) => Some(*id),
+            _ => None,
+        })
+    }
+
+    pub fn touches_members(&self) -> bool {
+        self.edits.iter().any(|edit| matches!(edit, Edit::PutMember(_) | Edit::RemoveMember(_)))
+    }
+}
+
+impl Map {
+    /// Epoch 1. `layout` gives each range's span and replicas, and must cover [`Span::data`] and
+    /// [`Span::system`]. The candidates become nodes 1, 2 and so on. No id expires unless it is [`Map::dated`].
+    pub fn found(
+        cluster: ClusterId,
+        settings: Settings,
+        founders: Vec<Candidate>,
+        layout: Vec<(Span, Nodes)>,
+    ) -> Self {
+        let header = Header {
+            cluster,
+            epoch: Epoch(1),
+            parent: 0,
+            settings,
+            horizon: Timestamp(0),
+            removals: 0,
+            rezoned: None,
+            last_node: NodeId(founders.len() as u32),
+            last_range: RangeId(layout.len() as u64),
+            last_generation: GenerationId(layout.len() as u64),
+        };
+        let members = (1..)
+            .zip(founders)
+            .map(|(id, founder)| Arc::new(Member::new(NodeId(id), founder, Standing::Active)));
+        let ranges = (1..).zip(layout).map(|(id, (span, replicas))| {
+            let sets = vec![union(replicas)];
+            let first = Generation { id: GenerationId(id), span, sets, parents: vec![] };
+            Arc::new(Range::resting(RangeId(id), first, None))
+        });
+        Flat {
+            header,
+            members: members.collect(),
+            ranges: ranges.collect(),
+            gauges: vec![],
+            removed_names: OrdMap::new(),
+        }
+        .index()
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.header.cluster
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.header.epoch
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.header.settings
+    }
+
+    /// Covers the contents and, through the parent's hash, every earlier map.
+    pub fn hash(&self) -> u64 {
+        digest(&(&self.header, self.contents))
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = &Arc<Member>> {
+        self.members.values()
+    }
+
+    pub fn member(&self, id: NodeId) -> Option<&Arc<Member>> {
+        self.members.get(&id)
+    }
+
+    /// The members that are not both active and up.
+    pub fn unsettled_members(&self) -> impl Iterator<Item = &Arc<Member>> {
+        self.census.unsettled.iter().map(|id| &self.members[id])
+    }
+
+    pub fn member_count(&self) -> usize {
+        self.members.len()
+    }
+
+    /// The member that has the name now.
+    pub fn member_named(&self, name: &str) -> Option<&Arc<Member>> {
+        self.members().find(|member| member.profile.name == name && member.standing != Standing::Lost)
+    }
+
+    /// Whether the last node of this name was removed, which voids all certificates with the name.
+    pub fn has_removed(&self, name: &str) -> bool {
+        self.removed_names.get(name).is_some_and(|removal| !removal.reused)
+    }
+
+    /// Whether the name has passed from a removed node to another. Certificates do not tell the two apart.
+    pub fn has_reused(&self, name: &str) -> bool {
+        self.removed_names.get(name).is_some_and(|removal| removal.reused)
+    }
+
+    /// Whether an empty node that this cluster has come upon is one of its members that lost a disk. It
+    /// must have a member's name and address, and if it has seeds, one must be or have been a node here.
+    pub fn recognises(&self, profile: &Profile, seeds: &[Address]) -> bool {
+        let profiles = || self.members().map(|member| &member.profile);
+        let removed = self.removed_names.values().map(|removal| &removal.peer_address);
+        let mut addresses = profiles().map(|known| &known.peer_address).chain(removed);
+        profiles().any(|known| known.name == profile.name && known.peer_address == profile.peer_address)
+            && (seeds.is_empty() || addresses.any(|address| seeds.contains(address)))
+    }
+
+    /// The last epoch in which a member changed its zone, until no range crowds a zone any more.
+    pub fn rezoned(&self) -> Option<Epoch> {
+        self.header.rezoned
+    }
+
+    /// Whether the node may still speak.
+    pub fn is_present(&self, id: NodeId) -> bool {
+        self.member(id).is_some_and(|member| member.standing != Standing::Lost)
+    }
+
+    /// The first member that may speak, from this id on and then round again.
+    pub fn present_from(&self, id: NodeId) -> NodeId {
+        let mut ring = self.members.range(id..).chain(&self.members);
+        *ring.find(|(_, member)| member.standing != Standing::Lost).expect("someone is asking").0
+    }
+
+    /// About how many bytes it takes when encoded.
+    pub fn weight(&self) -> usize {
+        100 * (self.members.len() + self.ranges.len())
+    }
+
+    /// No member has had a higher id.
+    pub fn last_node(&self) -> NodeId {
+        self.header.last_node
+    }
+
+    /// In key order, so the system range is last.
+    pub fn ranges(&self) -> impl DoubleEndedIterator<Item = &Arc<Range>> {
+        self.ranges.values()
+    }
+
+    pub fn range(&self, id: RangeId) -> Option<&Arc<Range>> {
+        self.by_id.get(&id)
+    }
+
+    pub fn range_of(&self, key: &Key) -> &Arc<Range> {
+        self.ranges.get_prev(key).expect("the first range starts at the empty key").1
+    }
+
+    pub fn system_range(&self) -> &Arc<Range> {
+        &self.ranges.get_max().expect("there is a system range").1
+    }
+
+    /// The ranges that overlap a span, which must not be empty, in key order.
+    pub fn ranges_over(&self, span: &Span) -> impl DoubleEndedIterator<Item = &Arc<Range>> + use<'_> {
+        let first = self.range_of(&span.start).span.start.clone();
+        self.ranges.range(first..span.end.clone()).map(|(_, range)| range)
+    }
+
+    /// The ranges of which the node is a holder, in key order.
+    pub fn held_by(&self, node: NodeId) -> impl Iterator<Item = &Arc<Range>> {
+        let held = self.by_holder.range((node, Key::default())..(node.next(), Key::default()));
+        held.map(|(_, start)| &self.ranges[start])
+    }
+
+    /// The ranges that have a move under way, by id.
+    pub fn moving(&self) -> impl Iterator<Item = &Arc<Range>> {
+        self.census.moving.iter().map(|id| &self.by_id[id])
+    }
+
+    /// The ranges that have had a move turned back since they last came to rest, by id.
+    pub fn set_back(&self) -> impl Iterator<Item = &Arc<Range>> {
+        self.census.set_back.iter().map(|id| &self.by_id[id])
+    }
+
+    /// All zero until a replica has had something to report.
+    pub fn gauge(&self, range: RangeId) -> Gauge {
+        self.gauges.get(&range).copied().unwrap_or_default()
+    }
+
+    /// What the node will hold once all moves have ended.
+    pub fn usage(&self, node: NodeId) -> Usage {
+        self.census.usage(node)
+    }
+
+    /// How many different replica sets the data ranges will have once all moves have ended.
+    pub fn replica_sets(&self) -> usize {
+        self.census.sets.len()
+    }
+
+    pub(crate) fn census(&self) -> &Census {
+        &self.census
+    }
+
+    /// An open generation and its range. `None` means retired, for any id from this or an older map.
+    pub fn generation(&self, id: GenerationId) -> Option<(&Arc<Range>, &Generation)> {
+        let range = self.by_generation.get(&id)?;
+        Some((range, range.generation(id)?))
+    }
+
+    /// The next map, if the delta follows this one.
+    pub fn advance(&self, delta: &Delta) -> Option<Map> {
+        (delta.epoch() == self.epoch().next() && delta.header.parent == self.hash()).then(|| {
+            let mut next = Map { header: delta.header.clone(), ..self.clone() };
+            delta.edits.iter().for_each(|edit| next.edit(edit));
+            next
+        })
+    }
+}

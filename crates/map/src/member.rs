@@ -1,0 +1,88 @@
+//! The nodes of a cluster.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tessera_model::NodeId;
+
+use super::Health;
+
+/// `HOST:PORT`.
+pub type Address = Arc<str>;
+
+/// How a node describes itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    pub name: String,
+    pub zone: String,
+    pub peer_address: Address,
+    pub client_address: Address,
+    pub http_address: Address,
+}
+
+impl Profile {
+    pub fn labels(&self) -> Labels {
+        Labels { zone: self.zone.clone(), http_address: self.http_address.clone() }
+    }
+}
+
+/// The part of a profile that may change from one start to the next. The rest identifies the node.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Labels {
+    pub zone: String,
+    pub http_address: Address,
+}
+
+/// A process with an empty disk that wants a place in a cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Candidate {
+    pub profile: Profile,
+    /// Drawn when the process starts and never written down before it has a place, so that no
+    /// later process can take that place for its own.
+    pub token: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub id: NodeId,
+    pub profile: Profile,
+    pub token: u64,
+    pub standing: Standing,
+    pub health: Health,
+    /// Its disk is nearly full, so the cluster gives it no more ranges.
+    pub filling: bool,
+}
+
+impl Member {
+    pub(super) fn new(id: NodeId, Candidate { profile, token }: Candidate, standing: Standing) -> Self {
+        Self { id, profile, token, standing, health: Health::Up, filling: false }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// Has joined, and has yet to take on its share of the ranges.
+    Joining,
+    Active,
+    /// Gives up its ranges, and takes no others.
+    Draining,
+    /// Its disk is gone, and a newer member has its name. It never speaks again, and is
+    /// forgotten once it holds nothing.
+    Lost,
+}
+
+impl Standing {
+    /// Whether a member in this standing keeps its ranges, and may be given more.
+    pub fn stays(self) -> bool {
+        matches!(self, Self::Joining | Self::Active)
+    }
+}
+
+/// What the map remembers under the name of a node that an operator removed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Removal {
+    /// Other nodes may still have it among their seeds.
+    pub peer_address: Address,
+    /// Another node has joined under the name since, which it can do only without TLS.
+    pub reused: bool,
+}

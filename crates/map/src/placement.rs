@@ -1,0 +1,191 @@
+//! Where ranges go: pure functions from a map to the changes that it calls for.
+//!
+//! Nothing is remembered between calls, so any node may plan at any time. A move is planned only
+//! for a cause that the map shows (a member that is lost, down, draining or joining, a zone that has
+//! changed, or a range with the wrong number of replicas) and each move lessens its cause. So plans end, and a
+//! steady cluster keeps its ranges wherever operators put them. A plan may also arrive late:
+//! [`Map::draft`] refuses whatever in it could undo a later decision.
+//!
+//! The work is in three layers. The `ledger` keeps the books while a plan grows, `target` chooses
+//! among nodes, and `repair` and `welcome` decide which replicas should move at all.
+//!
+//! The autopilot's repairs are part of [`plan`]. Its optional moves come from [`steer`], by way of
+//! `balance` and `tidy`, and it makes neither kind during an `outage`.
+
+mod account;
+mod balance;
+mod founding;
+mod ledger;
+mod outage;
+mod repair;
+mod target;
+mod tidy;
+mod welcome;
+mod zones;
+
+use std::cell::LazyCell;
+use std::sync::Arc;
+
+use tessera_model::{GenerationId, NodeId, RangeId};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub use self::balance::Strain;
+pub use self::founding::founding_layout;
+use self::ledger::Ledger;
+pub use self::outage::{Outage, outage};
+use crate::{Change, Health, Map, Move, Range, Reason, Refusal, Standing, Step};
+
+/// Why a range that has to move has no move yet.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Obstacle {
+    #[error("the range is already changing, and moves when that has ended")]
+    Busy,
+    #[error("a majority of the range's replicas is not up; start them again")]
+    NoMajority,
+    #[error("{0} lost its disk, and is awaited with an empty one; start it again, or switch it off")]
+    AwaitsReturn(String),
+    #[error(
+        "no node that is up can take the range; add a node, start those that are down, or free some disk"
+    )]
+    NoTarget,
+    #[error("the nodes that would keep the range's zones apart are down; start them again, or drain them")]
+    ZoneDown,
+    #[error("{0} has as many moves as it may have at once; wait, or raise the limit on moves per node")]
+    NoSlot(String),
+    #[error(
+        "its move to every node that could take it was turned back; mend that or add a node, and it is tried again"
+    )]
+    TurnedBack,
+}
+
+/// What the cluster must do next by itself, most urgent first, to be proposed as one epoch.
+///
+/// `is_down` is a hint, and may say no of a node that is down. Only so much is planned at once:
+/// call again after each epoch.
+pub fn plan(map: &Map, is_down: &dyn Fn(NodeId) -> bool) -> Vec<Change> {
+    let mut changes: Vec<_> = map.moving().filter_map(|range| abandon(map, range)).collect();
+    let (mut staying, mut unsettled) = (map.member_count(), !map.census().all_have(map.settings().replicas));
+    for member in map.unsettled_members() {
+        let down = member.health == Health::Down && map.settings().autopilot.repair;
+        staying -= usize::from(down || !member.standing.stays());
+        match member.standing {
+            Standing::Active | Standing::Joining if !down => {
+                unsettled |= member.standing == Standing::Joining
+            }
+            _ if map.held_by(member.id).next().is_some() => unsettled = true,
+            Standing::Lost => changes.push(Change::Remove(member.id)),
+            _ => {}
+        }
+    }
+    if unsettled || map.rezoned().is_some() || map.system_range().replicas().len() != system_replicas(staying)
+    {
+        let mut ledger = Ledger::open(map, is_down);
+        ledger.repair();
+        ledger.welcome();
+        ledger.separate();
+        changes.extend(ledger.close());
+    }
+    changes
+}
+
+/// What the autopilot would like to do, for when [`plan`] has nothing. It looks at a sample of the
+/// nodes and replica sets, and at another for each `seed`. It evens out only those [`strains`] that have lasted.
+pub fn steer(map: &Map, seed: u64, has_lasted: &dyn Fn(Strain) -> bool) -> Vec<Change> {
+    let autopilot = map.settings().autopilot;
+    let mut ledger = Ledger::open(map, &|_| false).with_seed(seed);
+    let welcoming = ledger.accounts.iter().any(|account| account.is_joining() && account.takes_ranges());
+    if welcoming || outage(map).is_some() {
+        return vec![];
+    }
+    if autopilot.merge {
+        ledger.merge();
+    }
+    if autopilot.balance && !ledger.has_changes() {
+        ledger.spread();
+        ledger.balance(has_lasted);
+        ledger.consolidate();
+    }
+    ledger.close()
+}
+
+/// The move that takes the range off a voter that cannot catch up with it, if one can start.
+pub fn relieve(
+    map: &Map,
+    current: GenerationId,
+    node: NodeId,
+    is_down: &dyn Fn(NodeId) -> bool,
+) -> Option<Change> {
+    let (range, _) = map.generation(current).filter(|(range, _)| range.replicas().contains(&node))?;
+    let mut ledger = Ledger::open(map, is_down);
+    let is_free = outage(map).is_none() && ledger.remedy(range).is_ok_and(|remedy| remedy.is_none());
+    ledger.start(ledger.replacement(range, node, Reason::Lagging).ok().filter(|_| is_free)?);
+    ledger.close().pop()
+}
+
+/// The ranges that have to leave a node, and whose moves to every other have been turned back.
+pub fn stranded(map: &Map) -> Vec<RangeId> {
+    let ledger = LazyCell::new(|| Ledger::open(map, &|_| false));
+    let is_stranded = |range: &&Arc<Range>| {
+        let must_move = range.replicas().iter().any(|&node| !ledger[node].stays());
+        let is_retrying = range.step().is_some() && range.setbacks.ran_out();
+        must_move && (is_retrying || matches!(ledger.remedy(range), Err(Obstacle::TurnedBack)))
+    };
+    map.set_back().filter(is_stranded).map(|range| range.id).collect()
+}
+
+/// The nodes that have too many or too few bytes, or too much load.
+pub fn strains(map: &Map) -> Vec<Strain> {
+    Ledger::open(map, &|_| false).strains()
+}
+
+/// Where each of the node's ranges would go if it were drained now, in key order. `None` means that
+/// the range does without a replacement. The drain itself may choose other, equally good nodes.
+pub fn drain_plan(map: &Map, node: NodeId) -> Result<Vec<(RangeId, Option<NodeId>)>, Refusal> {
+    let (delta, results) = map.draft([&Change::Drain(node)]);
+    results.into_iter().collect::<Result<(), _>>()?;
+    let map = delta.and_then(|delta| map.advance(&delta)).expect("a draft follows the map it was made from");
+    let mut ledger = Ledger::open(&map, &|_| false).without_caps();
+    let destination = |range: &Range| {
+        if !range.destination().contains(&node) {
+            let movement = range.movement.as_ref().expect("only a move takes a range from its holder");
+            return Ok((range.id, movement.to.filter(|_| movement.from == Some(node))));
+        }
+        let short = Refusal::TooFewReplicas(map.settings().replicas);
+        let prospect = ledger.replacement(range, node, Reason::Drain).map_err(|_| short)?;
+        ledger.start(prospect);
+        Ok((range.id, prospect.to))
+    };
+    map.held_by(node).map(|range| &**range).map(destination).collect()
+}
+
+/// What holds up each range of a draining, lost or down node, in key order. Ranges that are on their way
+/// from it, or that the next plan can start on, are left out.
+pub fn drain_obstacles(
+    map: &Map,
+    node: NodeId,
+    is_down: &dyn Fn(NodeId) -> bool,
+) -> Vec<(RangeId, Obstacle)> {
+    let ledger = Ledger::open(map, is_down);
+    let remaining = map.held_by(node).filter(|range| range.destination().contains(&node));
+    remaining.filter_map(|range| Some((range.id, ledger.remedy(range).err()?))).collect()
+}
+
+/// Drops a copy whose newcomer is itself leaving, whose drain was called off, or whose dead node is back.
+fn abandon(map: &Map, range: &Range) -> Option<Change> {
+    let Move { from, to, since, reason, .. } = *range.movement.as_ref()?;
+    let stays = |node: Option<NodeId>| node.and_then(|id| map.member(id)).is_some_and(|m| m.standing.stays());
+    let is_back = from.and_then(|id| map.member(id)).is_some_and(|member| member.health == Health::Up);
+    let pointless =
+        !stays(to) || (reason == Reason::Drain && stays(from)) || (reason == Reason::NodeDown && is_back);
+    (pointless && range.step() == Some(Step::Copying)).then_some(Change::Abandon(range.id, since))
+}
+
+/// How many replicas the system range has when it can choose among so many nodes.
+fn system_replicas(nodes: usize) -> usize {
+    if nodes >= 5 { 5 } else { nodes.min(3) }
+}
+
+/// Breaks ties: in the same way on every machine, and in another way for every seed.
+fn lot(seed: u64, item: u64) -> u64 {
+    xxh3_64_with_seed(&item.to_le_bytes(), seed)
+}

@@ -1,0 +1,179 @@
+//! Evening out bytes and load.
+//!
+//! Each node has a fair share of both, and a band around it in which nothing is done. How far a node
+//! is outside its bands, squared, is its *strain*. A replica moves only if that lowers the sum of all
+//! strains, so while the figures stand still no placement can come round again. It moves only from
+//! above a share to below one, so it seldom moves twice; and only across a gap well over its own
+//! weight, so the figures must change by more than noise to send it back.
+//!
+//! The figures of a ledger never stand still, so two more things hold. A range moves only for the measure
+//! in which it weighs most: a busy one for load, and a cold one for bytes. Then neither measure undoes the
+//! other's moves, and no large range is copied for a little load. And a strain is evened out only once it
+//! has lasted, unless it is too large to be an error of the gauges.
+
+use std::cmp::Reverse;
+
+use tessera_model::{NodeId, RangeId};
+
+use super::account::{Account, Measure};
+use super::ledger::{Ledger, Prospect};
+use crate::{Range, Reason, Usage, replace};
+
+/// Strained nodes that one plan looks at, in each measure.
+const NODES_PER_PLAN: usize = 8;
+/// Nodes from the far end of the scale that each is compared with, in its zone and again in all.
+const PARTNERS: usize = 4;
+/// The gap between two nodes must be this many times what moves.
+const MARGIN: f64 = 1.5;
+
+/// Whether a move overshoots a share, how many strangers it brings together, whether it adds a replica set, and
+/// what it does to the strain and to the squared distances from the shares. Lower is better.
+type Rank = (bool, usize, bool, f64, f64);
+
+/// A node that is outside its band in one measure.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Strain(NodeId, Measure);
+
+impl<'a> Ledger<'a> {
+    pub fn strains(&self) -> Vec<Strain> {
+        let accounts = self.accounts.iter().filter(|account| account.up && account.stays());
+        let all = accounts.flat_map(|account| Measure::ALL.map(|measure| Strain(account.id(), measure)));
+        all.filter(|&Strain(node, measure)| self.strain_in(measure, &self[node], self[node].usage) > 0.0)
+            .collect()
+    }
+
+    pub fn balance(&mut self, has_lasted: &dyn Fn(Strain) -> bool) {
+        for measure in Measure::ALL {
+            let is_real = |strain: &Strain| has_lasted(*strain) || self.is_gross(&self[strain.0]);
+            let strains = self.strains().into_iter().filter(|strain| strain.1 == measure).filter(is_real);
+            let mut nodes: Vec<_> = strains.map(|Strain(node, _)| node).collect();
+            nodes.sort_by_cached_key(|&node| self.lot(RangeId(0), node));
+            for node in nodes.into_iter().take(NODES_PER_PLAN) {
+                if let Some(prospect) = self.trade(&self[node], measure) {
+                    self.start(prospect);
+                }
+            }
+        }
+    }
+
+    /// The node holds nothing, or twice its share of bytes. Waiting would only leave more to copy.
+    fn is_gross(&self, account: &Account) -> bool {
+        Measure::Bytes.surplus(account).abs() >= self.scale(Measure::Bytes, account)
+    }
+
+    /// The best move that takes the node towards its share.
+    pub fn trade(&self, account: &Account, measure: Measure) -> Option<Prospect<'a>> {
+        let gives = measure.surplus(account) > 0.0;
+        let offers = self.partners(account, measure).into_iter().flat_map(|partner| {
+            let (donor, taker) = if gives { (account.id(), partner) } else { (partner, account.id()) };
+            self.map.held_by(donor).filter_map(move |range| self.bargain(range, donor, taker, measure))
+        });
+        let best = offers.min_by(|(one, _), (other, _)| one.partial_cmp(other).expect("strains are finite"));
+        best.map(|(_, prospect)| prospect)
+    }
+
+    /// Nodes on the other side of their shares: the furthest, and those that it has ranges with.
+    fn partners(&self, account: &Account, measure: Measure) -> Vec<NodeId> {
+        let side = measure.surplus(account).signum();
+        let mut opposite: Vec<_> = (self.accounts.iter())
+            .filter(|other| other.up && other.stays() && measure.surplus(other) * side < 0.0)
+            .filter(|other| if side > 0.0 { self.has_room(other) } else { self.can_send(other) })
+            .collect();
+        opposite.sort_by_cached_key(|other| {
+            (Reverse(measure.surplus(other).abs() as u64), self.lot(RangeId(0), other.id()))
+        });
+        let in_zone = opposite.iter().filter(|other| other.zone == account.zone);
+        let peers = self.peers(account.id());
+        let nearby = in_zone.clone().filter(|other| !peers.is_disjoint(self.peers(other.id())));
+        let chosen =
+            opposite.iter().take(PARTNERS).chain(in_zone.take(PARTNERS)).chain(nearby.take(PARTNERS));
+        crate::union(chosen.map(|other| other.id())).into_vec()
+    }
+
+    /// The move if it is worth making.
+    fn bargain(
+        &self,
+        range: &'a Range,
+        donor: NodeId,
+        taker: NodeId,
+        measure: Measure,
+    ) -> Option<(Rank, Prospect<'a>)> {
+        let (from, to, gauge) = (&self[donor], &self[taker], self.map.gauge(range.id));
+        let weight = measure.of(gauge.usage);
+        let gap = measure.surplus(from) - measure.surplus(to);
+        // A dormant range is left to merges, which would only bring it back.
+        let spoken_for = gauge.dormant && self.map.settings().autopilot.merge && self.has_ranges_to_spare();
+        let suits = !spoken_for && !gauge.guessed && self.weighs_most_in(measure, gauge.usage, from);
+        if weight == 0.0 || gap <= weight * MARGIN || !(suits || to.is_joining()) {
+            return None;
+        }
+        let reason = match measure {
+            _ if to.is_joining() => Reason::NewNode,
+            Measure::Bytes => Reason::Bytes,
+            Measure::Load => Reason::Load,
+        };
+        let prospect = self.optional(range, donor, taker, reason)?;
+        let (change, adds_set) = (self.change_in_strain(&prospect), self.adds_set(&prospect));
+        if change >= 0.0 || (adds_set && self.sets() >= self.sets_max() && !to.is_joining()) {
+            return None;
+        }
+        let overshoots = measure.surplus(from).min(-measure.surplus(to)) < weight / 2.0;
+        // Any move into the band ends the strain, but one that stops at its edge is soon followed by another.
+        let change_in_squares = weight * (weight - gap);
+        Some(((overshoots, self.strangers(&prospect), adds_set, change, change_in_squares), prospect))
+    }
+
+    /// A move that nothing forces, if every node concerned is well and has a slot, and zones allow it.
+    pub fn optional(
+        &self,
+        range: &'a Range,
+        from: NodeId,
+        to: NodeId,
+        reason: Reason,
+    ) -> Option<Prospect<'a>> {
+        let (replicas, from, to) = (range.replicas(), Some(from), Some(to));
+        let crowding = |set| self.crowding(set, self.shape(range));
+        let allowed = (!range.is_system() || reason == Reason::Zones)
+            && to.is_some_and(|to| {
+                !replicas.contains(&to) && !range.setbacks.bars(to) && self.has_room(&self[to])
+            })
+            && replicas.iter().all(|&node| self[node].up && self[node].stays())
+            && self.is_ready(range)
+            && crowding(&replace(replicas, from, to)) <= crowding(replicas);
+        allowed.then_some(Prospect { range, from, to, reason })
+    }
+
+    pub fn has_room(&self, account: &Account) -> bool {
+        account.takes_ranges() && self.can_receive(account)
+    }
+
+    pub fn change_in_strain(&self, prospect: &Prospect) -> f64 {
+        let moved = self.map.gauge(prospect.range.id).usage;
+        let change = |node: NodeId, usage| {
+            let strain = |usage| Measure::ALL.map(|measure| self.strain_in(measure, &self[node], usage));
+            strain(usage).iter().sum::<f64>() - strain(self[node].usage).iter().sum::<f64>()
+        };
+        prospect.from.map_or(0.0, |from| change(from, self[from].usage - moved))
+            + prospect.to.map_or(0.0, |to| change(to, self[to].usage + moved))
+    }
+
+    fn strain_in(&self, measure: Measure, account: &Account, usage: Usage) -> f64 {
+        let deviation = (measure.of(usage) - measure.of(account.fair)) / self.scale(measure, account);
+        let excess = match measure {
+            Measure::Bytes => deviation.abs(),
+            // An idle node harms nobody, and beside one hot key all the others are idle.
+            Measure::Load => deviation,
+        };
+        (excess - measure.band(account)).max(0.0).powi(2)
+    }
+
+    /// Whether the range is a larger part of the node's share in this measure than in the other.
+    fn weighs_most_in(&self, measure: Measure, usage: Usage, account: &Account) -> bool {
+        let part = |measure: Measure| measure.of(usage) / self.scale(measure, account);
+        Measure::ALL.into_iter().all(|other| part(measure) >= part(other))
+    }
+
+    fn scale(&self, measure: Measure, account: &Account) -> f64 {
+        measure.of(account.fair).max(measure.floor(self.map.settings().autopilot.range_max))
+    }
+}

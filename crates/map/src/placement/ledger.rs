@@ -1,0 +1,297 @@
+//! The books that a plan is made from: what each node will hold once all moves have ended, and how
+//! many moves it has a hand in. Each planned move is entered at once, so the next choice sees it.
+
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Index;
+
+use foldhash::HashMap;
+use tessera_model::{NodeId, RangeId};
+
+use super::account::{Account, Measure, Succession};
+use super::zones::{Share, Zone, Zones};
+use super::{Obstacle, lot, outage, system_replicas};
+use crate::{Change, Health, Map, Member, Nodes, Range, Reason, Standing, Step, Usage, majority, replace};
+
+/// Bounds the size of an epoch, and the time that one plan takes.
+pub(super) const MOVES_PER_PLAN: usize = 32;
+
+/// Any one of a range's live replicas may be the source of its copy, and there are at least two. So
+/// a node may be a possible source this many times as often as it may be a newcomer.
+const SOURCES_PER_COPY: usize = 2;
+
+/// Up to this many nodes, most pairs share a range whatever is done, and evenness alone counts.
+const SMALL_CLUSTER: usize = 16;
+
+/// In a larger cluster, loads may differ by one part in this many for the sake of fewer replica sets.
+const SLACK_DIVISOR: usize = 24;
+
+/// A move that is being considered.
+#[derive(Clone, Copy)]
+pub(super) struct Prospect<'a> {
+    pub range: &'a Range,
+    pub from: Option<NodeId>,
+    pub to: Option<NodeId>,
+    pub reason: Reason,
+}
+
+/// What a range should look like.
+#[derive(Clone, Copy)]
+pub(super) struct Shape {
+    pub replicas: usize,
+    pub per_zone: usize,
+}
+
+pub(super) struct Ledger<'a> {
+    pub map: &'a Map,
+    /// By id.
+    pub accounts: Vec<Account<'a>>,
+    positions: HashMap<NodeId, usize>,
+    pub data_shape: Shape,
+    system_shape: Shape,
+    /// Differences in load up to this are given up for fewer replica sets.
+    pub slack: isize,
+    /// How many members keep their ranges.
+    pub staying: usize,
+    /// Nodes are filled by bytes, and not by the number of their ranges.
+    pub weighs: bool,
+    moves_per_node: usize,
+    seed: u64,
+    /// How many ranges this plan has added to each replica set.
+    set_changes: BTreeMap<Nodes, isize>,
+    started: BTreeSet<RangeId>,
+    changes: Vec<Change>,
+}
+
+impl<'a> Index<NodeId> for Ledger<'a> {
+    type Output = Account<'a>;
+    fn index(&self, node: NodeId) -> &Account<'a> {
+        &self.accounts[self.positions[&node]]
+    }
+}
+
+impl<'a> Ledger<'a> {
+    pub fn open(map: &'a Map, is_down: &dyn Fn(NodeId) -> bool) -> Self {
+        let mut zones = Zones::default();
+        let (autopilot, total) = (map.settings().autopilot, map.census().total);
+        let repairs = autopilot.repair && outage(map).is_none();
+        let account = |member: &'a Member| {
+            let (lost, down) = (member.standing == Standing::Lost, is_down(member.id));
+            let given_up =
+                member.health == Health::Down && (repairs || map.held_by(member.id).next().is_none());
+            Account {
+                member,
+                zone: zones.add(&member.profile.zone, member.standing.stays() && !given_up),
+                up: !lost && !down && member.health == Health::Up,
+                given_up,
+                load: map.census().load(member.id),
+                share: Share::default(),
+                usage: map.usage(member.id),
+                fair: Usage::default(),
+                arriving: 0,
+                sending: 0,
+                succession: if lost && !down { Succession::Awaited } else { Succession::Anyone },
+                peers: OnceCell::new(),
+            }
+        };
+        let mut accounts: Vec<_> = map.members().map(|member| &**member).map(account).collect();
+
+        let (ranges, replicas) = (map.census().data_ranges(), map.settings().replicas);
+        let [shares, bytes, loads] =
+            [ranges, total.bytes as usize, total.load as usize].map(|whole| zones.shares(whole, replicas));
+        for account in &mut accounts {
+            account.share = shares[account.zone];
+            account.fair =
+                Usage { bytes: bytes[account.zone].least as u64, load: loads[account.zone].least as u64 };
+        }
+        let staying = accounts.iter().filter(|account| account.stays()).count();
+        let slack = if staying > SMALL_CLUSTER { ranges * replicas / staying / SLACK_DIVISOR } else { 0 };
+
+        let system = map.system_range().destination();
+        let for_system = accounts.iter().filter(|a| a.stays() && (a.up || system.contains(&a.id()))).count();
+        let shape = |replicas| Shape { replicas, per_zone: zones.limit(replicas) };
+        let mut ledger = Self {
+            map,
+            positions: accounts.iter().map(Account::id).zip(0..).collect(),
+            accounts,
+            data_shape: shape(replicas),
+            system_shape: shape(system_replicas(for_system).max(replicas)),
+            slack: slack as isize,
+            staying,
+            weighs: autopilot.balance
+                && (total.bytes * replicas as u64) as f64
+                    > Measure::Bytes.floor(autopilot.range_max) * staying as f64,
+            moves_per_node: map.settings().moves_per_node,
+            seed: map.epoch().0,
+            set_changes: BTreeMap::new(),
+            started: BTreeSet::new(),
+            changes: vec![],
+        };
+        ledger.find_heirs();
+        for range in map.moving() {
+            let newcomer = range.movement.as_ref().filter(|movement| !movement.turned_back);
+            // A move that waits for a majority must not keep other ranges from being repaired.
+            if let Some(newcomer) = newcomer.and_then(|movement| movement.to)
+                && ledger.has_majority(range.replicas())
+            {
+                ledger.occupy(range, newcomer);
+            }
+        }
+        ledger
+    }
+
+    /// For looking ahead to the end of all moves.
+    pub fn without_caps(self) -> Self {
+        Self { moves_per_node: usize::MAX, ..self }
+    }
+
+    pub fn with_seed(self, seed: u64) -> Self {
+        Self { seed, ..self }
+    }
+
+    pub fn has_changes(&self) -> bool {
+        !self.changes.is_empty()
+    }
+
+    pub fn close(self) -> Vec<Change> {
+        self.changes
+    }
+
+    fn find_heirs(&mut self) {
+        let lost = self.map.members().filter(|member| member.standing == Standing::Lost);
+        let mut by_name = BTreeMap::<&str, Nodes>::new();
+        lost.for_each(|member| by_name.entry(&member.profile.name).or_default().push(member.id));
+        for namesake in self.map.members().filter(|member| member.standing != Standing::Lost) {
+            for &lost in by_name.get(&*namesake.profile.name).into_iter().flatten() {
+                if self[namesake.id].takes_ranges() {
+                    self.account(lost).succession = Succession::Heir(namesake.id);
+                    self.account(namesake.id).load += std::mem::take(&mut self.account(lost).load);
+                    self.account(namesake.id).usage =
+                        self[namesake.id].usage + std::mem::take(&mut self.account(lost).usage);
+                } else {
+                    self.account(lost).succession = Succession::Anyone;
+                }
+            }
+        }
+    }
+
+    pub fn shape(&self, range: &Range) -> Shape {
+        if range.is_system() { self.system_shape } else { self.data_shape }
+    }
+
+    pub fn in_zone(&self, set: &Nodes, zone: Zone) -> usize {
+        set.iter().filter(|&&node| self[node].zone == zone).count()
+    }
+
+    /// How many of the set's replicas are beyond their zone's limit.
+    pub fn crowding(&self, set: &Nodes, shape: Shape) -> usize {
+        let zones: smallvec::SmallVec<[Zone; 6]> = set.iter().map(|&node| self[node].zone).collect();
+        let earlier = |index: usize| zones[..index].iter().filter(|&&zone| zone == zones[index]).count();
+        (0..zones.len()).filter(|&index| earlier(index) >= shape.per_zone).count()
+    }
+
+    pub fn has_majority(&self, set: &Nodes) -> bool {
+        majority(set, |node| self[node].up)
+    }
+
+    pub fn peers(&self, node: NodeId) -> &BTreeSet<NodeId> {
+        self[node].peers.get_or_init(|| {
+            let mut peers = BTreeSet::from([node]);
+            self.map.held_by(node).for_each(|range| peers.extend(range.holders()));
+            peers
+        })
+    }
+
+    /// How far the node is above its share, in ranges of the mean size.
+    pub fn fullness(&self, account: &Account) -> isize {
+        let census = self.map.census();
+        match self.weighs {
+            true => {
+                (Measure::Bytes.surplus(account) / census.total.bytes as f64 * census.data_ranges() as f64)
+                    as isize
+            }
+            false => account.surplus(),
+        }
+    }
+
+    /// How many data ranges will be on exactly these nodes.
+    pub fn ranges_on(&self, set: &Nodes) -> usize {
+        let before = self.map.census().sets.get(set).copied().unwrap_or(0);
+        before.strict_add_signed(self.set_changes.get(set).copied().unwrap_or(0))
+    }
+
+    /// At most how many replica sets there will be.
+    pub fn sets(&self) -> usize {
+        let sets = &self.map.census().sets;
+        sets.len() + self.set_changes.keys().filter(|set| !sets.contains_key(*set)).count()
+    }
+
+    /// Orders equally good choices, differently in each epoch.
+    pub fn lot(&self, range: RangeId, node: NodeId) -> u64 {
+        lot(self.seed, range.0.rotate_left(32) ^ u64::from(node.0))
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.started.len() >= MOVES_PER_PLAN
+    }
+
+    pub fn can_receive(&self, account: &Account) -> bool {
+        account.arriving < self.moves_per_node
+    }
+
+    pub fn can_send(&self, account: &Account) -> bool {
+        !account.up || account.sending < self.moves_per_node.saturating_mul(SOURCES_PER_COPY)
+    }
+
+    /// Whether the range can begin a move of any kind.
+    pub fn check_movable(&self, range: &Range) -> Result<(), Obstacle> {
+        if range.step().is_some() || self.started.contains(&range.id) {
+            return Err(Obstacle::Busy);
+        }
+        self.has_majority(range.replicas()).then_some(()).ok_or(Obstacle::NoMajority)
+    }
+
+    /// A replica that has no slot for one more copy.
+    pub fn busy_source(&self, range: &Range) -> Option<&Account<'a>> {
+        range.replicas().iter().map(|&node| &self[node]).find(|account| !self.can_send(account))
+    }
+
+    pub fn start(&mut self, Prospect { range, from, to, reason }: Prospect) {
+        let (load, usage) = (usize::from(!range.is_system()), self.map.gauge(range.id).usage);
+        *self.set_changes.entry(range.destination()).or_default() -= load as isize;
+        *self.set_changes.entry(replace(&range.destination(), from, to)).or_default() += load as isize;
+        if let Some(from) = from {
+            let owner = if let Succession::Heir(heir) = self[from].succession { heir } else { from };
+            self.account(owner).load -= load;
+            self.account(owner).usage = self[owner].usage - usage;
+        }
+        if let Some(to) = to {
+            self.account(to).load += load;
+            self.account(to).usage = self[to].usage + usage;
+            self.occupy(range, to);
+            let set = replace(range.replicas(), from, Some(to));
+            for &node in &set {
+                if let Some(peers) = self.account(node).peers.get_mut() {
+                    peers.extend(&set);
+                }
+            }
+        }
+        self.started.insert(range.id);
+        self.propose(Change::Move { range: range.id, from, to, reason });
+    }
+
+    pub fn propose(&mut self, change: Change) {
+        self.changes.push(change);
+    }
+
+    fn occupy(&mut self, range: &Range, newcomer: NodeId) {
+        self.account(newcomer).arriving += 1;
+        if matches!(range.step(), None | Some(Step::Copying)) {
+            range.replicas().iter().for_each(|&node| self.account(node).sending += 1);
+        }
+    }
+
+    fn account(&mut self, node: NodeId) -> &mut Account<'a> {
+        &mut self.accounts[self.positions[&node]]
+    }
+}

@@ -1,0 +1,96 @@
+//! Moves that have to happen: off members that are lost, down or draining, and towards the right number
+//! of replicas. A range makes one move at a time, so each gets the one that it needs most.
+
+use tessera_model::NodeId;
+
+use super::Obstacle;
+use super::account::Succession;
+use super::ledger::{Ledger, Prospect};
+use crate::{Range, Reason, Standing, replace};
+
+impl<'a> Ledger<'a> {
+    /// Starts what can be started: the system range first, then the ranges with the fewest live replicas.
+    pub fn repair(&mut self) {
+        let map = self.map;
+        let leavers = map.unsettled_members().filter(|member| !self[member.id].stays());
+        let mut left: Vec<_> = leavers.flat_map(|member| map.held_by(member.id)).collect();
+        left.sort_by_cached_key(|range| {
+            let replicas = range.replicas().iter().map(|&node| &self[node]);
+            let intact = replicas.clone().all(|account| account.member.standing != Standing::Lost);
+            (replicas.filter(|account| account.up).count(), intact, range.id)
+        });
+        left.dedup_by_key(|range| range.id);
+
+        let replicas = self.data_shape.replicas;
+        let suspects = (!map.census().all_have(replicas)).then(|| map.ranges()).into_iter().flatten();
+        let misshapen = suspects.filter(|range| range.replicas().len() != replicas);
+        for range in [map.system_range()].into_iter().chain(left).chain(misshapen) {
+            if self.is_full() {
+                return;
+            }
+            if let Ok(Some(prospect)) = self.remedy(range) {
+                self.start(prospect);
+            }
+        }
+    }
+
+    /// The move that the range needs next, if it needs one.
+    pub fn remedy(&self, range: &'a Range) -> Result<Option<Prospect<'a>>, Obstacle> {
+        self.check_movable(range)?;
+        let replicas = range.replicas();
+        let wanted = self.shape(range).replicas;
+        let resize = |from, to| Prospect { range, from, to, reason: Reason::ReplicaCount };
+        if replicas.len() <= wanted
+            && let Some(source) = self.busy_source(range)
+        {
+            return Err(Obstacle::NoSlot(source.member.profile.name.clone()));
+        }
+        let prospect = match self.leaver(range)? {
+            Some((node, reason)) => self.replacement(range, node, reason)?,
+            None if replicas.len() > wanted => resize(Some(self.spare(range)), None),
+            None if replicas.len() < wanted => {
+                resize(None, Some(self.target(range, None, Reason::ReplicaCount)?))
+            }
+            None => return Ok(None),
+        };
+        let can_end = self.has_majority(&replace(replicas, prospect.from, prospect.to));
+        can_end.then_some(Some(prospect)).ok_or(Obstacle::NoMajority)
+    }
+
+    /// The move that takes the range off the node.
+    pub fn replacement(
+        &self,
+        range: &'a Range,
+        node: NodeId,
+        reason: Reason,
+    ) -> Result<Prospect<'a>, Obstacle> {
+        let (replicas, shape, from) = (range.destination(), self.shape(range), Some(node));
+        let suits = |heir| {
+            !replicas.contains(&heir)
+                && !range.setbacks.bars(heir)
+                && self.crowding(&replace(&replicas, from, Some(heir)), shape)
+                    <= self.crowding(&replicas, shape)
+        };
+        let to = match self[node].succession {
+            _ if replicas.len() > shape.replicas => None,
+            Succession::Heir(heir) if suits(heir) => Some(self.vacancy(&self[heir])?),
+            _ => Some(self.target(range, from, reason)?),
+        };
+        Ok(Prospect { range, from, to, reason })
+    }
+
+    /// The replica that should go first: a lost one, else one that is down, else a draining one.
+    fn leaver(&self, range: &Range) -> Result<Option<(NodeId, Reason)>, Obstacle> {
+        let leavers = range.replicas().iter().map(|&node| &self[node]).filter(|account| !account.stays());
+        let first = leavers.min_by_key(|account| {
+            (account.member.standing != Standing::Lost, account.succession == Succession::Awaited, account.up)
+        });
+        let Some(first) = first else { return Ok(None) };
+        match (first.member.standing, first.succession) {
+            (_, Succession::Awaited) => Err(Obstacle::AwaitsReturn(first.member.profile.name.clone())),
+            (Standing::Lost, _) => Ok(Some((first.id(), Reason::LostDisk))),
+            _ if first.given_up => Ok(Some((first.id(), Reason::NodeDown))),
+            _ => Ok(Some((first.id(), Reason::Drain))),
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! Which node gains a replica, and which loses one, whatever the reason for the move.
+//!
+//! Zones come first, then load. Among nodes whose loads are within the slack, those that already
+//! share ranges with the other replicas win, which keeps the number of replica sets down.
+
+use std::cmp::Reverse;
+
+use tessera_model::NodeId;
+
+use super::Obstacle;
+use super::account::Account;
+use super::ledger::Ledger;
+use crate::{Range, Reason, replace};
+
+impl Ledger<'_> {
+    /// The node that should take the place of `from`, or be added if there is none.
+    pub fn target(&self, range: &Range, from: Option<NodeId>, reason: Reason) -> Result<NodeId, Obstacle> {
+        let replicas = range.destination();
+        let others = replace(&replicas, from, None);
+        let mut targets: Vec<_> =
+            self.accounts.iter().filter(|a| a.takes_ranges() && !replicas.contains(&a.id())).collect();
+        if targets.is_empty() {
+            return Err(Obstacle::NoTarget);
+        }
+
+        let zones: Vec<_> = others.iter().map(|&node| self[node].zone).collect();
+        let per_zone = self.shape(range).per_zone;
+        let fits = |account: &&Account| zones.iter().filter(|&&zone| zone == account.zone).count() < per_zone;
+        // A replica in a crowded zone is better than none, but a drain can afford to wait.
+        let could_fit = targets.iter().any(fits);
+        targets.retain(|account| !range.setbacks.bars(account.id()));
+        if targets.iter().any(fits) {
+            targets.retain(fits);
+        } else if !matches!(reason, Reason::LostDisk | Reason::NodeDown) && !range.is_system() {
+            return Err(if could_fit { Obstacle::TurnedBack } else { Obstacle::ZoneDown });
+        }
+        if targets.is_empty() {
+            return Err(Obstacle::TurnedBack);
+        }
+
+        // What a drain gives to others while a joining node is busy would only have to move again.
+        let worth_a_wait = |account: &Account| reason == Reason::Drain && account.is_joining();
+        let first = targets[0];
+        targets.retain(|account| self.can_receive(account) || worth_a_wait(account));
+        let target = self.best(range, &others, targets).unwrap_or(first);
+        self.vacancy(target)
+    }
+
+    /// The node, if it has a slot for one more move.
+    pub fn vacancy(&self, account: &Account) -> Result<NodeId, Obstacle> {
+        let no_slot = || Obstacle::NoSlot(account.member.profile.name.clone());
+        self.can_receive(account).then(|| account.id()).ok_or_else(no_slot)
+    }
+
+    /// The replica that a range with too many can best do without.
+    pub fn spare(&self, range: &Range) -> NodeId {
+        let (replicas, shape) = (range.replicas(), self.shape(range));
+        let rank = |&&node: &&NodeId| {
+            let crowding = self.crowding(&replace(replicas, Some(node), None), shape);
+            (crowding, self[node].up, Reverse(self.fullness(&self[node])), self.lot(range.id, node))
+        };
+        *replicas.iter().min_by_key(rank).expect("a range has replicas")
+    }
+
+    fn best<'t>(
+        &self,
+        range: &Range,
+        others: &[NodeId],
+        targets: Vec<&'t Account<'t>>,
+    ) -> Option<&'t Account<'t>> {
+        let peers: Vec<_> = others.iter().filter(|_| self.slack > 0).map(|&node| self.peers(node)).collect();
+        let acceptable = targets.iter().map(|account| self.fullness(account)).min()? + self.slack;
+        let rank = |account: &&Account| {
+            let strangers = peers.iter().filter(|peers| !peers.contains(&account.id())).count();
+            (strangers, self.fullness(account), self.lot(range.id, account.id()))
+        };
+        targets.into_iter().filter(|account| self.fullness(account) <= acceptable).min_by_key(rank)
+    }
+}

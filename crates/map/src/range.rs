@@ -1,0 +1,204 @@
+//! A range's entry in the map: who may vote on its keys, and how far its change has come.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use tessera_model::{Epoch, GenerationId, NodeId, RangeId, Span};
+
+use super::Setbacks;
+
+/// A few nodes, in rising order.
+pub type Nodes = SmallVec<[NodeId; 6]>;
+
+/// A span of keys with a fixed electorate. Every attempt is stamped with one for each key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Generation {
+    pub id: GenerationId,
+    pub span: Span,
+    /// One replica set, or two in the joint step of a move.
+    pub sets: Vec<Nodes>,
+    /// The generations that it follows on its keys. None for those of epoch 1.
+    pub parents: Vec<GenerationId>,
+}
+
+impl Generation {
+    pub fn voters(&self) -> Nodes {
+        match &self.sets[..] {
+            [set] => Nodes::from_slice(set),
+            sets => union(sets.iter().flatten().copied()),
+        }
+    }
+
+    pub fn has_voter(&self, node: NodeId) -> bool {
+        self.sets.iter().any(|set| set.contains(&node))
+    }
+
+    /// Whether the nodes that pass `test` are a majority of every set.
+    pub fn quorum(&self, test: impl Fn(NodeId) -> bool) -> bool {
+        self.sets.iter().all(|set| majority(set, &test))
+    }
+}
+
+pub fn majority(set: &Nodes, test: impl Fn(NodeId) -> bool) -> bool {
+    set.iter().filter(|&&node| test(node)).count() * 2 > set.len()
+}
+
+pub fn union(nodes: impl IntoIterator<Item = NodeId>) -> Nodes {
+    let mut nodes: Nodes = nodes.into_iter().collect();
+    nodes.sort_unstable();
+    nodes.dedup();
+    nodes
+}
+
+pub fn replace(set: &Nodes, from: Option<NodeId>, to: Option<NodeId>) -> Nodes {
+    union(set.iter().copied().filter(|&node| Some(node) != from).chain(to))
+}
+
+/// A range stays whole until its split is retired, and is whole from the start of its merge. So
+/// the open generations over any key always belong to one range, on the same nodes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Range {
+    pub id: RangeId,
+    pub span: Span,
+    /// What new attempts are stamped with: one generation, or during a split one for each half.
+    pub current: Vec<Generation>,
+    /// The generations before those, until they are settled: one, or during a merge two.
+    pub closing: Vec<Generation>,
+    pub movement: Option<Move>,
+    /// The last move that was retired, for operators who ask why the range is where it is.
+    pub last_move: Option<Move>,
+    pub setbacks: Setbacks,
+}
+
+/// Replaces one replica by another. With only one end, it adds or removes a replica.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    pub from: Option<NodeId>,
+    pub to: Option<NodeId>,
+    /// The epoch that began it.
+    pub since: Epoch,
+    pub reason: Reason,
+    pub turned_back: bool,
+}
+
+/// Why a move was chosen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display, strum::IntoStaticStr)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Reason {
+    Operator,
+    Drain,
+    LostDisk,
+    Damaged,
+    NodeDown,
+    Lagging,
+    NewNode,
+    Zones,
+    ReplicaCount,
+    Bytes,
+    Load,
+    Merge,
+    ReplicaSets,
+}
+
+impl Reason {
+    pub fn explanation(self) -> &'static str {
+        match self {
+            Self::Operator => "an operator asked for it",
+            Self::Drain => "the old node was being drained",
+            Self::LostDisk => "the old node had lost its disk",
+            Self::Damaged => "the old replica was damaged",
+            Self::NodeDown => "the old node had been quiet for longer than repair-after",
+            Self::Lagging => "the old node could not catch up with the range",
+            Self::NewNode => "the new node was taking on its share",
+            Self::Zones => "too many of the range's replicas were in one zone",
+            Self::ReplicaCount => "the range had the wrong number of replicas",
+            Self::Bytes => "the old node had more than its share of bytes, and the new one less",
+            Self::Load => "the old node had more than its share of transactions, and the new one less",
+            Self::Merge => "the range was joining its left neighbour, to be merged with it",
+            Self::ReplicaSets => "the cluster had too many different replica sets",
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Step {
+    /// The newcomer is being filled. It does not vote.
+    Copying,
+    /// Both sets vote, and the old generation is closing.
+    Joint,
+    /// One set votes again, and the joint generation is closing.
+    New,
+    Splitting,
+    Merging,
+}
+
+impl Range {
+    pub(super) fn resting(id: RangeId, generation: Generation, last_move: Option<Move>) -> Self {
+        let (span, setbacks) = (generation.span.clone(), Setbacks::default());
+        Self { id, span, current: vec![generation], closing: vec![], movement: None, last_move, setbacks }
+    }
+
+    /// One half of a merge, as the range that it was.
+    pub fn half(&self, closing: &Generation) -> Self {
+        Self::resting(self.id, closing.clone(), None)
+    }
+
+    pub fn is_system(&self) -> bool {
+        self.span.start.first() == Some(&0xFF)
+    }
+
+    /// `None` when the range is at rest.
+    pub fn step(&self) -> Option<Step> {
+        match (&self.closing[..], &self.current[..]) {
+            ([], _) => self.movement.as_ref().map(|_| Step::Copying),
+            ([_, _], _) => Some(Step::Merging),
+            (_, [_, _]) => Some(Step::Splitting),
+            (_, [current]) if current.sets.len() == 2 => Some(Step::Joint),
+            _ => Some(Step::New),
+        }
+    }
+
+    /// The open generations, oldest first.
+    pub fn generations(&self) -> impl Iterator<Item = &Generation> + Clone {
+        self.closing.iter().chain(&self.current)
+    }
+
+    pub fn generation(&self, id: GenerationId) -> Option<&Generation> {
+        self.generations().find(|generation| generation.id == id)
+    }
+
+    /// The generation that a new attempt on one of the range's keys is stamped with.
+    pub fn current_for(&self, key: &tessera_model::Key) -> &Generation {
+        match &self.current[..] {
+            [_, right] if right.span.start <= *key => right,
+            current => &current[0],
+        }
+    }
+
+    /// The replica set. In the joint step, the old one.
+    pub fn replicas(&self) -> &Nodes {
+        &self.current[0].sets[0]
+    }
+
+    /// The replica set once the move, if there is one, has ended.
+    pub fn destination(&self) -> Nodes {
+        match &self.movement {
+            Some(Move { from, to, turned_back: false, .. }) => replace(self.replicas(), *from, *to),
+            _ => self.replicas().clone(),
+        }
+    }
+
+    /// The node being filled, which votes in no generation yet.
+    pub fn newcomer(&self) -> Option<NodeId> {
+        self.movement.as_ref().filter(|_| self.closing.is_empty())?.to
+    }
+
+    /// Every node that keeps the range's rows: the voters of all open generations, and the newcomer.
+    pub fn holders(&self) -> Nodes {
+        if self.step().is_none() {
+            return Nodes::from_slice(self.replicas());
+        }
+        let voters = self.generations().flat_map(|generation| generation.sets.iter().flatten().copied());
+        union(voters.chain(self.newcomer()))
+    }
+}

@@ -1,0 +1,131 @@
+//! Changes of every kind, sensible or not, and what must hold of the map after each.
+
+use fastrand::Rng;
+use tessera_map::{Change, Generation, Map, Reason, SettingsChange};
+use tessera_model::{Epoch, GenerationId, Key, NodeId, RangeId, Span};
+
+use crate::cluster::{Cluster, candidate, key, progress};
+
+fn random_change(map: &Map, rng: &mut Rng) -> Change {
+    let range = rng.choice(Vec::from_iter(map.ranges())).unwrap();
+    let id = if rng.u8(..10) == 0 { RangeId(rng.u64(..40)) } else { range.id };
+    let node = NodeId(rng.u32(..=map.last_node().0 + 1));
+    let epoch = Epoch(map.epoch().0.saturating_sub(rng.u64(..4)));
+    match rng.u8(..32) {
+        0 => {
+            let candidate = candidate(&format!("n{}", rng.u8(..12)), 0, rng.u64(..200));
+            let vacancy = if rng.bool() { map.vacancy(&candidate.profile.name) } else { Default::default() };
+            Change::Join { candidate, vacancy }
+        }
+        1 => [Change::Activate, Change::Joined, Change::Drain, Change::Disown][rng.usize(..4)](node),
+        2 => Change::Remove(node),
+        3 => Change::Configure(SettingsChange { replicas: Some(rng.usize(2..6)), ..Default::default() }),
+        4..12 => {
+            let from = rng.choice(
+                range.replicas().iter().copied().map(Some).chain([None, Some(node)]).collect::<Vec<_>>(),
+            );
+            Change::Move {
+                range: id,
+                from: from.flatten(),
+                to: (rng.u8(..5) > 0).then_some(node),
+                reason: Reason::Operator,
+            }
+        }
+        12 => Change::Cancel(id),
+        13 => Change::Abandon(id, epoch),
+        14 => Change::Filled(id, epoch),
+        15 => Change::Settled(GenerationId(rng.u64(..100))),
+        16 => Change::Split(rng.choice([Key::default(), Span::system().start, Span::system().end]).unwrap()),
+        17..20 => Change::Split(key(rng.usize(..20))),
+        20..23 => Change::Merge(id),
+        _ => progress(range).unwrap_or(Change::Cancel(id)),
+    }
+}
+
+fn tiles<'a>(mut spans: impl Iterator<Item = &'a Span>, whole: &Span) -> bool {
+    let end = spans
+        .try_fold(&whole.start, |edge, span| (span.start == *edge && !span.is_empty()).then_some(&span.end));
+    end == Some(&whole.end)
+}
+
+fn generations(map: &Map) -> impl Iterator<Item = &Generation> {
+    map.ranges().flat_map(|range| range.generations())
+}
+
+/// R9: at most two generations are open over any key, and they share a set.
+fn check_generations(map: &Map) {
+    let everything = Span { start: Span::data().start, end: Span::system().end };
+    assert!(tiles(map.ranges().map(|range| &range.span), &everything));
+    assert_eq!(map.system_range().span, Span::system());
+    for range in map.ranges() {
+        assert!(tiles(range.current.iter().map(|open| &open.span), &range.span));
+        assert!(range.closing.is_empty() || tiles(range.closing.iter().map(|open| &open.span), &range.span));
+        for (old, new) in range.closing.iter().flat_map(|old| range.current.iter().map(move |new| (old, new)))
+        {
+            assert!(old.id < new.id && new.parents.contains(&old.id), "{range:?}");
+            assert!(old.sets.iter().any(|set| new.sets.contains(set)), "{range:?}");
+        }
+        for set in range.generations().flat_map(|open| &open.sets) {
+            assert!(set.len() >= 3 && set.is_sorted_by(|a, b| a < b), "{range:?}");
+        }
+        assert!(range.holders().iter().all(|&node| map.member(node).is_some()));
+    }
+}
+
+/// A generation never changes, and is retired only after it has been closing.
+fn check_succession(before: &Map, after: &Map) {
+    let newest = generations(before).map(|open| open.id).max();
+    for open in generations(after) {
+        match before.generation(open.id) {
+            Some((_, earlier)) => assert_eq!(earlier, open),
+            None => assert!(Some(open.id) > newest),
+        }
+    }
+    for current in before.ranges().flat_map(|range| &range.current) {
+        assert!(after.generation(current.id).is_some());
+    }
+    for open in generations(before) {
+        assert_eq!(after.generation(open.id).is_some(), generations(after).any(|still| still.id == open.id));
+    }
+}
+
+fn check_indexes(map: &Map) {
+    for range in map.ranges() {
+        assert_eq!(map.range(range.id), Some(range));
+        assert!(range.generations().all(|open| map.generation(open.id) == Some((range, open))));
+    }
+    for node in (0..=map.last_node().0).map(NodeId) {
+        assert!(map.held_by(node).eq(map.ranges().filter(|range| range.holders().contains(&node))));
+    }
+    let mut moving: Vec<_> = map.ranges().filter(|range| range.movement.is_some()).collect();
+    moving.sort_by_key(|range| range.id);
+    assert!(map.moving().eq(moving));
+
+    let decoded: Map = postcard::from_bytes(&postcard::to_stdvec(map).unwrap()).unwrap();
+    assert_eq!(decoded.hash(), map.hash());
+    assert_eq!(format!("{decoded:?}"), format!("{map:?}"), "indexes built afresh differ");
+}
+
+#[test]
+fn any_changes_leave_a_sound_map() {
+    for seed in 0..100 {
+        println!("seed {seed}");
+        let mut rng = Rng::with_seed(seed);
+        let mut map = Cluster::found(rng.u32(3..8), 1, rng.usize(1..6), 3).map;
+        for _ in 0..1_000 {
+            let changes: Vec<_> = (0..rng.u8(1..4)).map(|_| random_change(&map, &mut rng)).collect();
+            let (delta, results) = map.draft(&changes);
+            let made: Vec<_> =
+                changes.iter().zip(&results).filter(|(_, r)| r.is_ok()).map(|(c, _)| c).collect();
+            assert_eq!(map.draft(made.clone()).0, delta, "a refused change left a trace: {changes:?}");
+            let Some(delta) = delta else { continue };
+            let delta = postcard::from_bytes(&postcard::to_stdvec(&delta).unwrap()).unwrap();
+            let next = map.advance(&delta).unwrap();
+            assert!(next.advance(&delta).is_none());
+            check_generations(&next);
+            check_succession(&map, &next);
+            check_indexes(&next);
+            map = next;
+        }
+    }
+}

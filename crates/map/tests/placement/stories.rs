@@ -1,0 +1,249 @@
+//! One event at a time, and exactly what it costs.
+
+use tessera_map::placement::{Obstacle, drain_obstacles, drain_plan};
+use tessera_map::{Change, Labels, Reason, Refusal, SettingsChange, Standing};
+use tessera_model::NodeId;
+
+use crate::cluster::{Cluster, key};
+
+const FIRST: NodeId = NodeId(1);
+
+fn obstacles(cluster: &Cluster) -> Vec<Obstacle> {
+    let found = drain_obstacles(&cluster.map, FIRST, &|node| cluster.down.contains(&node));
+    found.into_iter().map(|(_, obstacle)| obstacle).collect()
+}
+
+#[test]
+fn joining_nodes_get_their_share_with_hardly_a_move_to_spare() {
+    for (nodes, more, zones, ranges) in
+        [(3, 1, 1, 40), (6, 1, 1, 64), (6, 3, 3, 64), (3, 9, 1, 11), (30, 30, 3, 1_000), (30, 30, 1, 1_000)]
+    {
+        let mut cluster = Cluster::found(nodes, zones, ranges, 3);
+        let joined: Vec<_> = (0..more).map(|n| cluster.join(n % zones)).collect();
+        let moves = cluster.settle();
+        cluster.check_whole();
+        cluster.check_zones();
+        let taken: usize = joined.iter().map(|&node| cluster.load(node)).sum();
+        assert!(moves <= taken + taken / 100, "{nodes}+{more}: {moves} moves for {taken} replicas");
+        let mean = ranges * 3 / cluster.staying().len();
+        assert!(cluster.spread() <= (mean / 10).max(1), "{nodes}+{more}: {} at {mean}", cluster.spread());
+    }
+}
+
+#[test]
+fn a_new_zone_gets_a_replica_of_every_range() {
+    let mut cluster = Cluster::found(6, 2, 60, 3);
+    let joined = [cluster.join(2), cluster.join(2), cluster.join(2)];
+    assert_eq!(cluster.settle(), 60);
+    cluster.check_zones();
+    assert_eq!(joined.map(|node| cluster.load(node)), [20; 3]);
+}
+
+#[test]
+fn a_node_among_hundreds_comes_and_goes_with_few_peers() {
+    let mut cluster = Cluster::found(300, 3, 9_000, 3);
+    let joined = cluster.join(0);
+    assert_eq!(cluster.settle(), 89);
+    assert!(cluster.most_peers() <= 45, "{}", cluster.most_peers());
+    cluster.make(Change::Drain(joined));
+    cluster.make(Change::Drain(FIRST));
+    cluster.settle();
+    assert!(cluster.most_peers() <= 45, "{}", cluster.most_peers());
+}
+
+#[test]
+fn a_drain_moves_each_range_once_whether_the_node_is_up_or_down() {
+    for down in [None, Some(FIRST)] {
+        let mut cluster = Cluster::found(7, 1, 70, 3);
+        cluster.down.extend(down);
+        let foreseen = drain_plan(&cluster.map, FIRST).unwrap();
+        assert!(foreseen.iter().map(|step| step.0).eq(cluster.map.held_by(FIRST).map(|range| range.id)));
+        assert!(foreseen.iter().all(|(_, to)| to.is_some()));
+        cluster.make(Change::Drain(FIRST));
+        assert_eq!(cluster.settle(), 30);
+        cluster.check_whole();
+        assert!(cluster.spread() <= 3, "{}", cluster.spread());
+    }
+}
+
+#[test]
+fn a_drain_feeds_a_joining_node_directly() {
+    let mut cluster = Cluster::found(6, 1, 200, 3);
+    cluster.join(0);
+    cluster.make(Change::Drain(FIRST));
+    let moves = cluster.settle();
+    assert!(moves <= 120, "{moves}");
+    assert!(cluster.spread() <= 1);
+}
+
+#[test]
+fn a_drain_gets_past_a_target_that_is_silently_down() {
+    let mut cluster = Cluster::found(6, 1, 24, 3);
+    let empty = cluster.join(0);
+    cluster.make(Change::Joined(empty));
+    cluster.silent.insert(empty);
+    cluster.make(Change::Drain(FIRST));
+    cluster.settle();
+    cluster.check_whole();
+}
+
+#[test]
+fn a_drain_that_is_called_off_drops_its_copies() {
+    let mut cluster = Cluster::found(6, 1, 24, 3);
+    let before: Vec<_> = cluster.map.ranges().cloned().collect();
+    cluster.make(Change::Drain(FIRST));
+    assert!(cluster.follow_plan());
+    cluster.make(Change::Activate(FIRST));
+    assert!(cluster.follow_plan());
+    assert!(cluster.map.ranges().eq(&before));
+}
+
+#[test]
+fn a_drain_says_what_it_waits_for() {
+    let mut cluster = Cluster::found(6, 3, 60, 3);
+    cluster.make(Change::Drain(FIRST));
+    let only_target = NodeId(4);
+    for (down, obstacle) in [(&[4][..], Obstacle::ZoneDown), (&[2, 3, 5, 6], Obstacle::NoMajority)] {
+        cluster.down = down.iter().copied().map(NodeId).collect();
+        assert_eq!(obstacles(&cluster)[..30], vec![obstacle; 30]);
+    }
+    cluster.down.clear();
+    cluster.follow_plan();
+    assert_eq!(obstacles(&cluster)[0], Obstacle::NoSlot(format!("n{only_target}")));
+    assert_eq!(drain_plan(&Cluster::found(3, 1, 4, 3).map, FIRST), Err(Refusal::TooFewReplicas(3)));
+}
+
+#[test]
+fn the_system_range_shrinks_to_three_and_grows_back() {
+    let mut cluster = Cluster::found(5, 1, 10, 3);
+    let system = cluster.map.system_range().id;
+    assert_eq!(drain_plan(&cluster.map, FIRST).unwrap().last(), Some(&(system, None)));
+    cluster.make(Change::Drain(FIRST));
+    cluster.settle();
+    cluster.check_whole();
+    cluster.join(0);
+    cluster.settle();
+    cluster.check_whole();
+}
+
+#[test]
+fn data_ranges_follow_the_setting() {
+    let mut cluster = Cluster::found(9, 3, 45, 3);
+    for replicas in [5, 3] {
+        cluster.make(Change::Configure(SettingsChange { replicas: Some(replicas), ..Default::default() }));
+        assert_eq!(cluster.settle(), 90);
+        cluster.check_whole();
+        cluster.check_zones();
+    }
+}
+
+#[test]
+fn a_lost_disk_is_refilled_in_place_system_range_first() {
+    let mut cluster = Cluster::found(5, 3, 50, 3);
+    let held = |cluster: &Cluster, node| Vec::from_iter(cluster.map.held_by(node).map(|range| range.id));
+    let before = held(&cluster, FIRST);
+    cluster.make(Change::Disown(FIRST));
+    assert_eq!(cluster.plan(), []);
+    let heir = cluster.wipe(FIRST);
+    let range = cluster.map.system_range().id;
+    let first = Change::Move { range, from: Some(FIRST), to: Some(heir), reason: Reason::LostDisk };
+    assert_eq!(cluster.plan()[0], first);
+    assert_eq!(cluster.settle(), before.len() - 1);
+    assert_eq!(held(&cluster, heir), before);
+    cluster.check_whole();
+}
+
+#[test]
+fn a_lost_disk_whose_node_stays_away_is_refilled_elsewhere_even_in_a_crowded_zone() {
+    let mut cluster = Cluster::found(6, 3, 20, 3);
+    cluster.make(Change::Disown(FIRST));
+    cluster.down.extend([FIRST, NodeId(4)]);
+    assert_eq!(cluster.settle(), 10);
+    assert_eq!(cluster.map.member(FIRST), None);
+}
+
+#[test]
+fn two_replicas_of_a_range_are_never_condemned_together() {
+    let cluster = Cluster::found(3, 3, 2, 3);
+    let (_, results) = cluster.map.draft(&[Change::Condemn(FIRST), Change::Condemn(NodeId(2))]);
+    assert!(matches!(results[..], [Ok(()), Err(Refusal::Needed(..))]), "{results:?}");
+}
+
+#[test]
+fn what_operators_move_stays_moved() {
+    let mut cluster = Cluster::found(6, 3, 12, 3);
+    let range = cluster.map.range_of(&key(0)).clone();
+    let to = cluster.staying().into_iter().rfind(|node| !range.replicas().contains(node));
+    cluster.make(Change::Move {
+        range: range.id,
+        from: Some(range.replicas()[0]),
+        to,
+        reason: Reason::Operator,
+    });
+    assert_eq!(cluster.settle(), 0);
+}
+
+#[test]
+fn a_late_plan_does_not_call_off_a_drain() {
+    let mut cluster = Cluster::found(6, 1, 1, 3);
+    let joined = cluster.join(0);
+    let late = cluster.plan();
+    assert_eq!(late, [Change::Joined(joined)]);
+    cluster.make(Change::Drain(joined));
+    assert!(!cluster.offer(&late));
+    assert_eq!(cluster.map.member(joined).unwrap().standing, Standing::Draining);
+}
+
+#[test]
+fn the_last_spare_node_is_not_removed() {
+    let mut cluster = Cluster::found(3, 1, 4, 3);
+    let spare = cluster.join(0);
+    cluster.make(Change::Disown(FIRST));
+    assert_eq!(cluster.map.draft([&Change::Remove(spare)]).1, [Err(Refusal::TooFewReplicas(3))]);
+}
+
+impl Cluster {
+    fn rezone(&mut self, node: NodeId, zone: &str) {
+        let labels = Labels { zone: zone.into(), ..self.map.member(node).unwrap().profile.labels() };
+        self.make(Change::Relabel(node, labels));
+    }
+}
+
+#[test]
+fn ranges_are_spread_again_after_any_change_of_a_zone() {
+    for (nodes, zones, replicas) in [(3, 3, 3), (6, 6, 3), (7, 4, 3), (9, 2, 3), (9, 4, 5), (20, 5, 5)] {
+        let mut cluster = Cluster::found(nodes, zones, 60, replicas);
+        for _ in 0..12 {
+            let (node, zone) = (NodeId(cluster.rng.u32(1..=nodes)), cluster.rng.usize(..3));
+            if cluster.map.member(node).unwrap().profile.zone != format!("zone{zone}") {
+                cluster.rezone(node, &format!("zone{zone}"));
+            }
+            cluster.follow_plan();
+            cluster.advance_moves();
+        }
+        cluster.settle();
+        cluster.check_whole();
+        cluster.check_zones();
+        assert_eq!(cluster.map.rezoned(), None);
+    }
+}
+
+#[test]
+fn a_range_with_a_replica_down_is_not_moved_for_the_sake_of_zones() {
+    let mut cluster = Cluster::found(4, 4, 40, 3);
+    cluster.down.insert(FIRST);
+    cluster.rezone(FIRST, "zone2");
+    assert_eq!(cluster.settle(), 0);
+    cluster.down.clear();
+    assert_eq!(cluster.settle(), 20);
+    cluster.check_zones();
+}
+
+#[test]
+fn renaming_a_zone_node_by_node_moves_nothing() {
+    let mut cluster = Cluster::found(9, 3, 45, 3);
+    for node in [1, 4, 7] {
+        cluster.rezone(NodeId(node), "east");
+        assert_eq!(cluster.settle(), 0);
+    }
+}

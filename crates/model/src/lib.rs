@@ -1,0 +1,17 @@
+//! The vocabulary that clients and nodes share: names, times, keys and transactions.
+
+mod id;
+mod key;
+mod transaction;
+
+pub use id::*;
+pub use key::*;
+pub use transaction::*;
+
+/// What an allocation, a tag and a length add to the bytes of anything that is weighed.
+pub const OVERHEAD_BYTES: usize = 32;
+
+/// A hash that is the same on every machine and in every version.
+pub fn digest(value: &impl serde::Serialize) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(value).expect("our types can be encoded"))
+}

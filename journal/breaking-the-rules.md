@@ -55,7 +55,7 @@ and a suite without a result counted as passed. It now counts as failed.
 ## What reading found
 
 These came from reading the protocol against its rules, after tens of thousands of seeds had passed.
-Each was confirmed by a script, which is now in `crates/sim/tests/schedules/regressions.rs`.
+Each was confirmed by a script, which is now in `testing/sim/tests/schedules/regressions.rs`.
 
 - A scan laid over its transaction's own writes could report that there was no more. It takes values
   of a megabyte, which no seed draws.

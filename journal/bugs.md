@@ -7,13 +7,13 @@ One line for each: what was wrong, how it was found, and the test that now guard
 - With a thousand calls open on each node, refusing them cost more than the nodes had, and the cluster never recovered,
   its system range included. Found by the first run of `tessera-harness run --seed 1`, which guards it.
 - Decoding a map panicked if a range had no generation or no replica set, in a frame, a journal entry or an admin's
-  `Found` call. Found by the fuzzers within seconds. Guarded by `fuzz/crashes.hex`.
+  `Found` call. Found by the fuzzers within seconds. Guarded by `testing/fuzz/crashes.hex`.
 - A journal in which two files claimed the same pages opened, took a record, and lost it. It is now reported as damaged.
-  Found by the `segments` fuzzer, which forges checksums. Guarded by `fuzz/crashes.hex`.
+  Found by the `segments` fuzzer, which forges checksums. Guarded by `testing/fuzz/crashes.hex`.
 - A journal page with a valid checksum and a position of 2^64 - 1 made the replay overflow. Found by reading, while
-  fixing the last one. Guarded by `fuzz/crashes.hex`.
+  fixing the last one. Guarded by `testing/fuzz/crashes.hex`.
 
-In the protocol. Scripts are in `crates/sim/tests/schedules/regressions.rs`.
+In the protocol. Scripts are in `testing/sim/tests/schedules/regressions.rs`.
 
 - **Wrong answer.** A stream's summary was in id order, so an attempt could be certified before the vote for an earlier
   one was heard. Found in the first 500 seeds. Guarded by a script.
@@ -119,7 +119,7 @@ In the protocol. Scripts are in `crates/sim/tests/schedules/regressions.rs`.
 - A node that was removed before it had heard of its place applied again, took the old place, and set its empty disk aside. Found by seed 100348664.
   Guarded by `an_applicant_takes_no_place_that_it_has_applied_past`.
 
-In what operators do. Scripts are in `crates/sim/tests/schedules/operators.rs`.
+In what operators do. Scripts are in `testing/sim/tests/schedules/operators.rs`.
 
 - Two changes of different settings both succeeded and one vanished, because each carried all the settings as its proposer's map had them. Found by an outside check.
   Guarded by `changes_of_different_settings_that_were_proposed_on_the_same_map_all_last`.
@@ -172,7 +172,7 @@ Giving up disks, and old ones. Scripts are in `majorities.rs` and `old_disks.rs`
 - Clients could fill the disks until the nodes ended, and a node could not start on a full one. Found by an outside check. Guarded by `full_disks.rs`, in the
   schedules and in the tests of the commands.
 
-In clocks. Scripts are in `crates/sim/tests/schedules/clocks.rs`.
+In clocks. Scripts are in `testing/sim/tests/schedules/clocks.rs`.
 
 - Four nodes of twelve, on one machine, ran 48 hours ahead for three seconds, and every write was refused from then on. They outvoted the few other peers that
   they had heard, and ids expired by timestamps, which never come down. Found by an outside check. Guarded by

@@ -31,7 +31,7 @@ it undid a synced trim without a report (`a_flipped_bit_is_reported_or_harmless`
 **Preparing segments.** A new segment is as large as what was written between two trims, from
 128 KiB to 32 MiB, so an idle node stays tiny. The caller runs the preparation on another thread.
 Sync times at 2,000 syncs/s for 6 s from an empty folder, with `O_DIRECT`, on ext4 in a VM that other
-work shared, one run each (`cargo run --release -p tessera-journal --example syncs -- 100 6`):
+work shared, one run each (`cargo run --release -p tessera-wal --example syncs -- 100 6`):
 
 | MB/s | prepared by | p50 ms | p99 ms | p99.9 ms | max ms |
 |---|---|---|---|---|---|

@@ -20,7 +20,7 @@ from typing import NamedTuple
 from . import ROOT, Failure, wait_until
 from .disks import capped_disk
 
-SHIM_SOURCE = ROOT / "crates/harness/shim/faults.c"
+SHIM_SOURCE = ROOT / "testing/harness/shim/faults.c"
 # Places in the shim's file of dials.
 ADDRESS_DIAL, DISK_DELAY_DIAL, DISK_STALLED_DIAL = 0, 2, 3
 SHIMMED_ADDRESS = IPv4Address("127.0.1.1")

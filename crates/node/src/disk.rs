@@ -11,11 +11,11 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tessera_budget::{Urgency, Work};
-use tessera_journal::{Chore, DiskFolder, Journal};
 use tessera_model::{Cell, Position};
 use tessera_protocol::Output;
 use tessera_protocol::disk::{BulkWork, Completion, JournalWork, ReadId, ReadWork, StoreBatch, StoreWork};
 use tessera_store::{Scans, Store};
+use tessera_wal::{Chore, DiskFolder, Journal};
 
 use crate::error::Fault;
 use crate::folder::Halves;

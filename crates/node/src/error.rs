@@ -64,8 +64,8 @@ pub(crate) enum Fault {
 }
 
 impl Fault {
-    pub fn of_journal(action: &'static str, error: tessera_journal::Error) -> Self {
-        use tessera_journal::Error::*;
+    pub fn of_journal(action: &'static str, error: tessera_wal::Error) -> Self {
+        use tessera_wal::Error::*;
         match error {
             Corrupt(_) => Self::Untrusted(error.to_string()),
             UnknownFormat(format) => Error::UnknownFormat(format).into(),

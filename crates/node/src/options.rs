@@ -32,7 +32,7 @@ pub struct Resources {
     pub gather_max: Duration,
     /// Journal entries, loads and replies a second from which input gathers that long.
     pub busy_rate: f64,
-    pub journal: tessera_journal::Options,
+    pub journal: tessera_wal::Options,
     pub store: tessera_store::Options,
 }
 

@@ -9,11 +9,11 @@ use std::thread;
 use std::time::Instant;
 
 use tessera_budget::Work;
-use tessera_journal::{DiskFolder, Journal};
 use tessera_model::Position;
 use tessera_protocol::disk::StoreBatch;
 use tessera_protocol::{Entry, Replay};
 use tessera_store::Store;
+use tessera_wal::{DiskFolder, Journal};
 
 use crate::disk::Disk;
 use crate::error::Fault;

@@ -10,6 +10,7 @@ use tessera_map::{Map, Profile, Settings};
 use tessera_model::*;
 use tessera_node::{Error, Handle, Meter, Options, Resources, Running, start};
 use tessera_protocol::report::{Condition, Event, Report};
+use tessera_protocol::{Config, Limits, Timing};
 
 /// Below the ports of outgoing connections, one of which could take it while its node is down.
 /// Whoever holds an even port owns the odd one after it.

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use fastrand::Rng;
-use tessera_journal::{DiskFolder, Error, File, Folder, Journal, MemoryFolder, Options};
 use tessera_model::Position;
+use tessera_wal::{DiskFolder, Error, File, Folder, Journal, MemoryFolder, Options};
 
 type Records = Vec<(Position, Vec<u8>)>;
 

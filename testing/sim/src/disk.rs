@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 
 use fastrand::Rng;
-use tessera_journal::{Error, Journal, MemoryFolder, Options};
 use tessera_model::Position;
 use tessera_protocol::disk::{BulkWork, JournalWork, ReadId, ReadWork, StoreWork};
+use tessera_wal::{Error, Journal, MemoryFolder, Options};
 
 use crate::backlog::Backlog;
 use crate::pledges::Pledges;

@@ -8,9 +8,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tessera_api::decode::{Batch, Counted, Decode};
 use tessera_api::{decode_map, limits, pb};
-use tessera_journal::{File, Folder, Journal, MemoryFolder, Options};
 use tessera_model::{Key, Operation, Request, Span};
 use tessera_protocol::{Entry, Envelope};
+use tessera_wal::{File, Folder, Journal, MemoryFolder, Options};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// What a client may send, through validation, and the map that founds a cluster.

@@ -6,7 +6,7 @@
 //! so that a sync never waits for the file system's own bookkeeping.
 //!
 //! ```
-//! use tessera_journal::{Journal, MemoryFolder, Options};
+//! use tessera_wal::{Journal, MemoryFolder, Options};
 //! use tessera_model::Position;
 //!
 //! let folder = MemoryFolder::new(7);
@@ -17,7 +17,7 @@
 //! folder.crash();
 //! let mut replay = Journal::open(folder, Options::tiny())?;
 //! assert_eq!(replay.next().transpose()?, Some((Position(1), b"a vote".to_vec())));
-//! # Ok::<(), tessera_journal::Error>(())
+//! # Ok::<(), tessera_wal::Error>(())
 //! ```
 
 mod folder;

@@ -12,6 +12,8 @@ use crate::graft::{self, Sources};
 
 /// Those of the simulator's test programs that answer within seconds. Seeds are run apart.
 const SUITES: [&str; 3] = ["scenarios", "schedules", "exhaustive"];
+/// Where the workspace has its members.
+const TREES: [&str; 2] = ["crates", "testing"];
 /// What the mutants edit.
 const RULES: [&str; 3] = ["crates/model/src", "crates/map/src", "crates/protocol/src"];
 /// Seconds after which a mutant is taken to loop for ever.
@@ -33,7 +35,7 @@ impl Scratch {
     pub fn build(root: &Path, mutants: &[Mutant]) -> Result<Self> {
         let scratch = root.join("target/mutants");
         let mut files = Sources::new();
-        for path in ["Cargo.toml", "Cargo.lock", "crates"] {
+        for path in ["Cargo.toml", "Cargo.lock"].iter().chain(&TREES) {
             read_tree(root, Path::new(path), &mut files)?;
         }
         let mut sources: Sources =
@@ -46,8 +48,10 @@ impl Scratch {
 
         // Files that are unchanged are left alone, so that the next build is incremental.
         let mut former = Sources::new();
-        fs::create_dir_all(scratch.join("crates"))?;
-        read_tree(&scratch, Path::new("crates"), &mut former)?;
+        for tree in TREES {
+            fs::create_dir_all(scratch.join(tree))?;
+            read_tree(&scratch, Path::new(tree), &mut former)?;
+        }
         for path in former.keys().filter(|path| !files.contains_key(*path)) {
             fs::remove_file(scratch.join(path))?;
         }
@@ -126,7 +130,9 @@ impl Scratch {
 
 /// Leaves out what is not text, which no build needs.
 fn read_tree(root: &Path, path: &Path, files: &mut Sources) -> Result<()> {
-    if root.join(path).is_dir() {
+    if path.ends_with("target") {
+        return Ok(());
+    } else if root.join(path).is_dir() {
         for entry in fs::read_dir(root.join(path))? {
             read_tree(root, &path.join(entry?.file_name()), files)?;
         }
@@ -146,7 +152,7 @@ mod tests {
         let (root, mutants) = (crate::root(), crate::read_mutants()?);
         let (mut protocol, mut tests) = (Sources::new(), Sources::new());
         RULES.iter().try_for_each(|rules| read_tree(&root, Path::new(rules), &mut protocol))?;
-        read_tree(&root, Path::new("crates/sim/tests"), &mut tests)?;
+        read_tree(&root, Path::new("testing/sim/tests"), &mut tests)?;
         let misfits = graft::graft(&mut protocol, &mutants);
         assert!(misfits.is_empty(), "mend these in mutants.toml: {misfits:#?}");
 

@@ -50,7 +50,7 @@ fn root() -> PathBuf {
 }
 
 fn read_mutants() -> Result<Vec<Mutant>> {
-    let text = std::fs::read_to_string(root().join("crates/mutants/mutants.toml"))?;
+    let text = std::fs::read_to_string(root().join("testing/mutants/mutants.toml"))?;
     Ok(toml::from_str::<Table>(&text)?.mutant)
 }
 

@@ -1,12 +1,12 @@
 //! Times syncs at a steady rate, from an empty folder, with a trim every two seconds.
 //!
-//!     cargo run --release -p tessera-journal --example syncs -- [MB_PER_SECOND] [SECONDS] [inline]
+//!     cargo run --release -p tessera-wal --example syncs -- [MB_PER_SECOND] [SECONDS] [inline]
 
 use std::error::Error;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use tessera_journal::{DiskFolder, Journal, Options};
+use tessera_wal::{DiskFolder, Journal, Options};
 
 const SYNCS_PER_SECOND: u32 = 2_000;
 

@@ -113,8 +113,8 @@ def per_transfer(cluster, rest):
 
 
 def thaw(cluster, rest):
-    stewards = cluster.run("status")["ranges"][-1]["replicas"]
-    frozen = random.sample([node for node in cluster.nodes[1:] if node["name"] not in stewards], FROZEN_NODES)
+    planners = cluster.run("status")["ranges"][-1]["replicas"]
+    frozen = random.sample([node for node in cluster.nodes[1:] if node["name"] not in planners], FROZEN_NODES)
     others = [node for node in cluster.nodes if node not in frozen]
     first = scrape(frozen)
     for node in frozen:

@@ -1,4 +1,4 @@
-//! Running totals over the members and ranges, so that placement can see at a glance that nothing is amiss.
+//! Running totals over the members and ranges, so that placement can see at once that nothing is amiss.
 
 use imbl::{OrdMap, OrdSet};
 use tessera_model::{Key, NodeId, RangeId};

@@ -52,7 +52,7 @@ pub enum Change {
         ran_out: bool,
     },
     /// This voter of the range that rests in this generation cannot catch up. The planner makes a move of it.
-    Relieve(GenerationId, NodeId),
+    ReplaceLagging(GenerationId, NodeId),
     Split(Key),
     /// Merges a range with its right neighbour, which must be on the same nodes.
     Merge(RangeId),
@@ -180,7 +180,7 @@ impl Draft {
             Change::Abandon(range, since) => self.copying(range, since).and_then(|_| self.cancel(range)),
             Change::TurnBack(range, since, cause) => self.turn_back(range, since, cause),
             Change::Retry { range, round, ran_out } => self.retry(range, round, ran_out),
-            Change::Relieve(..) => Err(Refusal::Outdated),
+            Change::ReplaceLagging(..) => Err(Refusal::Outdated),
             Change::Split(ref key) => self.split(key),
             Change::Merge(range) => self.merge(range),
             Change::Configure(ref change) => self.configure(change),

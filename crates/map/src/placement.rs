@@ -109,7 +109,7 @@ pub fn steer(map: &Map, seed: u64, has_lasted: &dyn Fn(Strain) -> bool) -> Vec<C
 }
 
 /// The move that takes the range off a voter that cannot catch up with it, if one can start.
-pub fn relieve(
+pub fn replace_lagging(
     map: &Map,
     current: GenerationId,
     node: NodeId,

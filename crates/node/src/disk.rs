@@ -157,9 +157,9 @@ impl<'scope, 'env> DiskThreads<'scope, 'env> {
         }
         for work in output.reads.drain(..) {
             match work {
-                ReadWork::Load(cells) => self.loads.give(self.glance(cells).map(ReadWork::Load))?,
+                ReadWork::Load(cells) => self.loads.give(self.load_cached(cells).map(ReadWork::Load))?,
                 ReadWork::LoadFirst(cells) => {
-                    self.long_loads.give(self.glance(cells).map(ReadWork::LoadFirst))?
+                    self.long_loads.give(self.load_cached(cells).map(ReadWork::LoadFirst))?
                 }
                 ReadWork::Chunk { .. } | ReadWork::Measure(_) | ReadWork::Survey { .. } => {
                     self.copies.give([work])?
@@ -182,7 +182,7 @@ impl<'scope, 'env> DiskThreads<'scope, 'env> {
     }
 
     /// Answers what memory can, and returns what takes a search, and so a thread.
-    fn glance(&self, mut cells: Vec<(ReadId, Cell)>) -> Option<Vec<(ReadId, Cell)>> {
+    fn load_cached(&self, mut cells: Vec<(ReadId, Cell)>) -> Option<Vec<(ReadId, Cell)>> {
         let loaded = self.disk.store.load_now(&mut cells);
         if !loaded.is_empty() {
             self.inbox.complete([Completion::Loaded(loaded)]);

@@ -18,9 +18,9 @@ use crate::clock::Clock;
 use crate::disk::DiskThreads;
 use crate::error::Fault;
 use crate::inbox::{Command, Input};
+use crate::offload::Offload;
 use crate::pace::{self, Pace};
 use crate::process::Process;
-use crate::relief::Relief;
 use crate::requests::Callers;
 
 /// How long a stopping node goes on after its last reply, so that the replicas hear how its last
@@ -45,7 +45,7 @@ pub struct Driver<'scope, 'env> {
     /// Of the map last published.
     epoch: Option<Epoch>,
     pace: Pace,
-    relief: Relief,
+    offload: Offload,
     stop_at: Option<Instant>,
 }
 
@@ -62,7 +62,7 @@ impl<'scope, 'env> Driver<'scope, 'env> {
             comparers: HashMap::default(),
             epoch: None,
             pace: Pace::new(resources.gather_max, resources.busy_rate, now),
-            relief: Relief::new(now),
+            offload: Offload::new(now),
             stop_at: None,
         }
     }
@@ -71,8 +71,8 @@ impl<'scope, 'env> Driver<'scope, 'env> {
     pub fn run(mut self, scope: &'scope Scope<'scope, 'env>) -> Result<(), Fault> {
         let runtime = &self.process.runtime;
         while let Pause::Strained = runtime.block_on(self.take_turns())? {
-            self.process.meters.add(Meter::Reliefs, 1);
-            self.relief.call(scope, runtime);
+            self.process.meters.add(Meter::Offloads, 1);
+            self.offload.call(scope, runtime);
         }
         Ok(())
     }
@@ -112,7 +112,7 @@ impl<'scope, 'env> Driver<'scope, 'env> {
                 }
                 due = due.min(limit);
             }
-            if options.resources.relief && self.relief.after_turn(start, end) {
+            if options.resources.offload && self.offload.after_turn(start, end) {
                 return Ok(Pause::Strained);
             }
             // The letters leave.

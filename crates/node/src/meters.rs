@@ -20,7 +20,7 @@ pub enum Meter {
     /// Near a million a second, the core thread is what limits the node.
     TurnMicroseconds,
     /// Times that a second thread took over the connections to peers.
-    Reliefs,
+    Offloads,
     JournalSyncs,
     JournalSyncMicroseconds,
     JournalBytes,

@@ -23,7 +23,7 @@ pub struct Options {
 #[derive(Clone, Debug)]
 pub struct Resources {
     /// Whether a second thread may serve the connections to peers while the core thread is at its limit.
-    pub relief: bool,
+    pub offload: bool,
     /// The most threads that load cells, and the most that scan. Each starts when first needed.
     pub reader_threads: usize,
     /// Bytes of envelopes that may wait for one peer.
@@ -42,7 +42,7 @@ impl Default for Resources {
         let cores = available_parallelism().map_or(1, usize::from);
         let (gather_us, busy_rate) = if cores == 1 { (5000, 2_000.0) } else { (200, 40_000.0) };
         Self {
-            relief: cores > 2,
+            offload: cores > 2,
             reader_threads: 4,
             peer_queue_bytes: 64 << 20,
             gather_max: Duration::from_micros(gather_us),
@@ -57,7 +57,7 @@ impl Resources {
     /// For hundreds of nodes on one machine.
     pub fn small() -> Self {
         Self {
-            relief: false,
+            offload: false,
             reader_threads: 1,
             peer_queue_bytes: 16 << 20,
             store: tessera_store::Options::small(),

@@ -68,7 +68,7 @@ pub enum StoreEdit {
     /// Replace every cell of the span by a sealed copy: its chunks, overlaid by its tail. This must
     /// work again on replay, so the staged copy is kept until the mark is durably past it.
     Install(CopyId, Span),
-    /// Outcomes of the span whose UUID is older than this may be dropped at leisure.
+    /// Outcomes of the span whose UUID is older than this may be dropped at any time.
     Expire(Span, Timestamp),
 }
 

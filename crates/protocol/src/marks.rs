@@ -21,7 +21,7 @@ use crate::attempt::Share;
 
 /// The marks of each part of a range, which may have been a range of its own at the time.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Legacy(Vec<(Span, Arc<Marks>)>);
+pub(crate) struct PriorMarks(Vec<(Span, Arc<Marks>)>);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Marks {
@@ -39,7 +39,7 @@ pub(crate) struct Mark {
     write: Timestamp,
 }
 
-impl Legacy {
+impl PriorMarks {
     pub fn new(span: Span, marks: Marks) -> Self {
         Self(vec![(span, Arc::new(marks))])
     }

@@ -27,7 +27,7 @@ pub struct Timing {
     pub fence: Duration,
     /// How much longer a range takes over that while it has few attempts and no trouble. A fence costs
     /// some thirty messages, however few attempts it passes.
-    pub leisure: Duration,
+    pub quiet_fence_delay: Duration,
     /// How long a closing generation still takes attempts, while the new map spreads.
     pub grace: Duration,
     /// How long a quorum waits for a live but slow replica before it forgets without it.
@@ -49,7 +49,7 @@ impl Default for Timing {
             lazy_sync: ms(2),
             lazy_store: ms(10),
             fence: ms(250),
-            leisure: ms(3000),
+            quiet_fence_delay: ms(3000),
             grace: ms(100),
             straggler: ms(1000),
             gossip: ms(1000),

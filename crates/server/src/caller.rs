@@ -78,7 +78,7 @@ impl Caller {
     }
 
     pub fn of<T>(call: &tonic::Request<T>) -> &Self {
-        call.extensions().get().expect("every connection comes through a door")
+        call.extensions().get().expect("every connection comes through the ingress")
     }
 
     pub fn may(&self, privilege: Privilege, node: &Handle) -> Result<(), Status> {

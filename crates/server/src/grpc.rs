@@ -28,7 +28,7 @@ pub use self::incoming::Incoming;
 pub use self::outgoing::Outgoing;
 use self::socket::Watched;
 use crate::Caller;
-use crate::door::{HANDSHAKE_TIME_MAX, Socket};
+use crate::ingress::{HANDSHAKE_TIME_MAX, Socket};
 use crate::pacer::{Pacer, Room};
 use crate::queues::Queues;
 use crate::store::{self, Store};

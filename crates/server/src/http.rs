@@ -21,7 +21,7 @@ use tonic::Code;
 use tower::ServiceExt;
 
 use crate::Caller;
-use crate::door::Socket;
+use crate::ingress::Socket;
 
 /// Of a request's line and headers together.
 const HEAD_BYTES_MAX: usize = 16 << 10;

@@ -1,4 +1,4 @@
-//! The services in front of a node: `Store` and `Admin` over gRPC, and the door of the HTTP port.
+//! The services in front of a node: `Store` and `Admin` over gRPC, and the listener of the HTTP port.
 //!
 //! They check who is calling, translate and pass on. What becomes of a request is the node's to say.
 //!
@@ -8,9 +8,9 @@
 
 mod admin;
 mod caller;
-mod door;
 mod grpc;
 mod http;
+mod ingress;
 mod pacer;
 pub mod process;
 mod queues;
@@ -36,9 +36,9 @@ use tonic_reflection::server::Builder as Reflection;
 use self::admin::AdminService;
 pub use self::caller::AUDIT;
 use self::caller::Caller;
-use self::door::Door;
 use self::grpc::Services;
 pub use self::http::restrict;
+use self::ingress::Ingress;
 use self::pacer::Room;
 use self::queues::Queues;
 
@@ -69,17 +69,18 @@ pub async fn serve(
     let services = Services { node, room: Room::new(), turns: Queues::new(), others, stop: stop.clone() };
 
     let aside = runtime::Builder::new_current_thread().enable_all().build()?;
-    let door = Door { budget, tls, handshakes: aside.handle().clone(), stop: stop.clone() };
-    let (http, http_door, (ended, http_end)) = (http.into_std()?, door.clone(), oneshot::channel());
+    let ingress = Ingress { budget, tls, handshakes: aside.handle().clone(), stop: stop.clone() };
+    let (http, http_ingress, (ended, http_end)) = (http.into_std()?, ingress.clone(), oneshot::channel());
     let serve_http = async move {
         let converse = move |socket, caller| http::converse(socket, caller, pages, stop);
-        http_door.serve(TcpListener::from_std(http)?, Port::Http, converse).await;
+        http_ingress.serve(TcpListener::from_std(http)?, Port::Http, converse).await;
         io::Result::Ok(())
     };
     thread::Builder::new().name("http".into()).spawn(move || ended.send(aside.block_on(serve_http)))?;
 
     let grpc = async {
-        door.serve(client, Port::Client, move |socket, caller| grpc::converse(socket, caller, services))
+        ingress
+            .serve(client, Port::Client, move |socket, caller| grpc::converse(socket, caller, services))
             .await;
         Ok(())
     };

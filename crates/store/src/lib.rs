@@ -70,7 +70,7 @@ pub use crate::headroom::Measurement;
 pub use crate::options::Options;
 pub use crate::read::Scans;
 use crate::reclaim::Reclaimer;
-use crate::rows::{Glance, Rows};
+use crate::rows::{CachedRows, Rows};
 
 pub struct Store {
     /// First, so that a drain ends before RocksDB is stopped.
@@ -199,7 +199,7 @@ impl Store {
 
     /// Takes out the cells that memory can answer at once, and never waits. The rest are for [`Store::read`].
     pub fn load_now(&self, cells: &mut Vec<(ReadId, Cell)>) -> Vec<(ReadId, Option<Row>)> {
-        Glance::at(&self.rows).map_or_else(Vec::new, |glance| glance.load(cells))
+        CachedRows::at(&self.rows).map_or_else(Vec::new, |cached| cached.load(cells))
     }
 
     /// Takes the snapshot for a [`StoreWork::Scan`](tessera_protocol::disk::StoreWork::Scan), and reads nothing yet.

@@ -5,7 +5,7 @@
 //! buffer dropped, so a read that looks from the top down cannot miss a row on its way.
 
 mod buffer;
-mod glance;
+mod cached;
 mod leaves;
 mod log;
 mod recent;
@@ -24,7 +24,7 @@ use tessera_protocol::disk::Writes;
 
 use self::buffer::Buffer;
 pub use self::buffer::Cursor;
-pub use self::glance::Glance;
+pub use self::cached::CachedRows;
 pub use self::log::Record;
 use self::log::{Log, Spares};
 use self::recent::Recent;
@@ -141,7 +141,7 @@ impl Rows {
         log.clear();
     }
 
-    /// A glance is kept out by neither of the slow parts: the misses of the cache, and a shard's growing.
+    /// A load from the cache is kept out by neither of the slow parts: the misses of the cache, and a shard's growing.
     /// There is one writer, so nothing changes between these holds of the lock.
     fn write_recent(&self, log: &Log) {
         self.recent.read().warm(log.records().map(|(key, _)| key));

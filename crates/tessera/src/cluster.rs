@@ -26,7 +26,7 @@ use crate::output::{note, some_of};
 /// How long a node has for what it can answer from memory.
 pub const PATIENCE: Duration = Duration::from_secs(5);
 /// How long a node has when the command can do without its answer.
-const GLANCE: Duration = Duration::from_millis(750);
+const SHORT_PATIENCE: Duration = Duration::from_millis(750);
 /// How long one address is tried alone before the next is tried beside it.
 const HEAD_START: Duration = Duration::from_millis(200);
 /// How long one wait for a newer map lasts.
@@ -113,7 +113,7 @@ impl Cluster {
 
     /// Waits a moment for a newer map. A node that has none may be cut off, so the next wait is on another.
     pub async fn follow(&mut self) {
-        let asked = timeout(FOLLOW + GLANCE, newer_map(&self.address, self.map.epoch()));
+        let asked = timeout(FOLLOW + SHORT_PATIENCE, newer_map(&self.address, self.map.epoch()));
         match asked.await {
             Ok(Ok(Some(map))) if map.cluster() == self.map.cluster() => return self.map = map,
             Ok(Ok(None)) | Err(_) => {}
@@ -135,7 +135,7 @@ impl Cluster {
 
     /// Takes the followed node's map if it is newer, and does not wait for one.
     pub async fn refresh(&mut self) {
-        if let Ok(Ok(Some(map))) = timeout(GLANCE, newer_map(&self.address, Epoch(0))).await
+        if let Ok(Ok(Some(map))) = timeout(SHORT_PATIENCE, newer_map(&self.address, Epoch(0))).await
             && map.cluster() == self.map.cluster()
             && map.epoch() > self.map.epoch()
         {
@@ -197,8 +197,9 @@ impl Cluster {
     pub async fn reports_and_strangers(&self, wanted: impl Fn(NodeId) -> bool) -> (Reports, Strangers) {
         let members: Vec<_> = self.present().filter(|member| wanted(member.id)).collect();
         let addresses = members.iter().map(|member| &member.profile.client_address);
-        let answers =
-            ask_each(addresses, GLANCE, async |admin| admin.report(pb::ReportRequest { brief: false }).await);
+        let answers = ask_each(addresses, SHORT_PATIENCE, async |admin| {
+            admin.report(pb::ReportRequest { brief: false }).await
+        });
         let (mut reports, mut strangers) = (Reports::new(), Strangers::new());
         for (member, answer) in members.iter().zip(answers.await) {
             match answer {
@@ -221,7 +222,7 @@ impl Cluster {
     ) -> BTreeMap<NodeId, T> {
         let members: Vec<_> = self.present().filter(|member| wanted(member.id)).collect();
         let addresses = members.iter().map(|member| &member.profile.client_address);
-        let answers = ask_each(addresses, GLANCE, call).await;
+        let answers = ask_each(addresses, SHORT_PATIENCE, call).await;
         members.iter().zip(answers).filter_map(|(member, answer)| Some((member.id, answer.ok()?))).collect()
     }
 }

@@ -157,7 +157,7 @@ impl Campaign {
 
     fn try_seed(&self, seed: u64) -> Run {
         let plan = self.plan(seed);
-        let has_leisure = plan.has(Fault::Leisure);
+        let fences_late = plan.has(Fault::LateFences);
         let mut first = run(plan, Trace::default());
         if first.breach.is_none()
             && seed.is_multiple_of(Self::REPEATED)
@@ -165,17 +165,17 @@ impl Campaign {
         {
             first.breach = Some(Breach::new("not deterministic", "two runs differ; compare two traces"));
         }
-        if first.breach.is_none() && has_leisure {
-            first.breach = self.try_without_leisure(seed);
+        if first.breach.is_none() && fences_late {
+            first.breach = self.try_without_late_fences(seed);
         }
         first
     }
 
-    /// Most storms are over before a range at leisure has forgotten anything, and so miss what can go wrong then.
-    fn try_without_leisure(&self, seed: u64) -> Option<Breach> {
-        let plan = Plan::draw_among(seed, |fault| fault != Fault::Leisure && self.faults.contains(&fault));
+    /// Most storms are over before a quiet range has forgotten anything, and so miss what can go wrong then.
+    fn try_without_late_fences(&self, seed: u64) -> Option<Breach> {
+        let plan = Plan::draw_among(seed, |fault| fault != Fault::LateFences && self.faults.contains(&fault));
         let breach = run(plan, Trace::default()).breach?;
-        Some(Breach { kind: format!("{}, with `--without leisure`", breach.kind), ..breach })
+        Some(Breach { kind: format!("{}, with `--without late-fences`", breach.kind), ..breach })
     }
 }
 

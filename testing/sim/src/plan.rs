@@ -84,14 +84,14 @@ pub enum Fault {
     ShortRetention,
     Skew,
     /// Quiet ranges put off forgetting, as they do in a real cluster.
-    Leisure,
+    LateFences,
 }
 
 impl Fault {
     /// How often it strikes, relative to the others. Those with none hold for a whole run.
     fn weight(self) -> u32 {
         match self {
-            Self::Death | Self::TinyLimits | Self::ShortRetention | Self::Skew | Self::Leisure => 0,
+            Self::Death | Self::TinyLimits | Self::ShortRetention | Self::Skew | Self::LateFences => 0,
             Self::Absence => 0,
             Self::CrashAll | Self::Resize | Self::Disown | Self::Wipe | Self::Corruption => 1,
             Self::Move | Self::MoveBack | Self::Crash | Self::Ambush | Self::Stall | Self::Censorship => 6,
@@ -162,7 +162,7 @@ impl Plan {
                 (Fault::AllClocksJump, share / 2),
             ],
         );
-        let is_extra = |fault| fault == Fault::Leisure || extras.iter().any(|&(extra, _)| extra == fault);
+        let is_extra = |fault| fault == Fault::LateFences || extras.iter().any(|&(extra, _)| extra == fault);
         let drawn = Fault::iter().filter(|&fault| !is_extra(fault)).filter_map(|fault| {
             let share = if matches!(fault, Fault::Move | Fault::StalledAttempts | Fault::TinyLimits) {
                 25 + share
@@ -182,10 +182,10 @@ impl Plan {
             Keys { prefix: "k".into(), slots: rng.usize(1..=6), writes_per_group: None, value_bytes_max };
         let [hop, sync, access] = [(); 3].map(|()| rng.spread(us(50)..=ms(2)));
         let mut timing = draw_timing(rng, hop.max(sync).max(access));
-        if allowed(Fault::Leisure) && !timing.leisure.is_zero() {
-            faults.push((Fault::Leisure, 0));
+        if allowed(Fault::LateFences) && !timing.quiet_fence_delay.is_zero() {
+            faults.push((Fault::LateFences, 0));
         } else {
-            timing.leisure = Duration::ZERO;
+            timing.quiet_fence_delay = Duration::ZERO;
         }
         let has = |wanted| faults.iter().any(|&(fault, _)| fault == wanted);
         let (tiny, short_retention) = (draw_tiny_limits(rng), rng.spread(ms(100)..=ms(2000)));
@@ -244,7 +244,7 @@ impl Plan {
 
     /// How long a quorum takes to forget an attempt without a straggler.
     pub fn time_to_forget(&self) -> Duration {
-        (self.timing.straggler + self.timing.fence + self.timing.leisure) * 3
+        (self.timing.straggler + self.timing.fence + self.timing.quiet_fence_delay) * 3
     }
 
     /// Default timing and no faults. Range N + 1 holds the group `kN`, on the nodes given.
@@ -263,7 +263,7 @@ impl Plan {
             layout,
             settings: Settings { replicas: ranges[0].len(), ..Settings::default() },
             // Stories have few attempts, and count on their being forgotten as soon as a busy range's.
-            timing: Timing { leisure: Duration::ZERO, ..Timing::default() },
+            timing: Timing { quiet_fence_delay: Duration::ZERO, ..Timing::default() },
             limits: Limits::default(),
             backlog_bytes: 1 << 20,
             hop: us(200),
@@ -313,7 +313,7 @@ fn draw_timing(rng: &mut Rng, slowest: Duration) -> Timing {
         lazy_sync: rng.spread(us(100)..=quiet / 4),
         lazy_store: quiet / 4,
         fence: rng.spread(quiet / 2..=quiet * 8),
-        leisure: quiet * rng.one_of(&[0, 0, 4, 64]),
+        quiet_fence_delay: quiet * rng.one_of(&[0, 0, 4, 64]),
         grace: rng.spread(quiet / 16..=quiet * 4),
         straggler: rng.spread(quiet..=quiet * 24),
         gossip: rng.spread(quiet * 4..=quiet * 24),

@@ -82,7 +82,7 @@ impl Story {
             lazy_sync: us(500),
             lazy_store: Duration::ZERO,
             fence: ms(32),
-            leisure: Duration::ZERO,
+            quiet_fence_delay: Duration::ZERO,
             grace: ms(2),
             straggler: ms(32),
             gossip: ms(200),

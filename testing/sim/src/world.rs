@@ -90,7 +90,7 @@ pub struct World {
     /// When the storm ends. Zero until it begins.
     storm_end: Duration,
     /// When a node last had any input but a probe or an echo.
-    stirred_at: Duration,
+    worked_at: Duration,
     pub steps: u64,
     /// Covers the time and the output of every turn.
     pub fingerprint: u64,
@@ -122,7 +122,7 @@ impl World {
             monitor: Monitor::default(),
             trace,
             storm_end: Duration::ZERO,
-            stirred_at: Duration::ZERO,
+            worked_at: Duration::ZERO,
             steps: 0,
             fingerprint: 0,
             tally: BTreeMap::new(),

@@ -11,14 +11,14 @@ fn a_few_thousand_seeds_pass_and_reach_every_path() {
 }
 
 #[test]
-fn a_seed_without_leisure_has_the_same_faults_and_needs_less_time_to_forget() {
-    let leisurely: Vec<_> = (0..100).map(Plan::draw).filter(|plan| plan.has(Fault::Leisure)).collect();
-    assert!(!leisurely.is_empty());
-    for plan in leisurely {
-        let brisk = Plan::draw_among(plan.seed, |fault| fault != Fault::Leisure);
-        assert!(brisk.timing.leisure.is_zero() && plan.faults.starts_with(&brisk.faults));
+fn a_seed_without_late_fences_has_the_same_faults_and_needs_less_time_to_forget() {
+    let late: Vec<_> = (0..100).map(Plan::draw).filter(|plan| plan.has(Fault::LateFences)).collect();
+    assert!(!late.is_empty());
+    for plan in late {
+        let brisk = Plan::draw_among(plan.seed, |fault| fault != Fault::LateFences);
+        assert!(brisk.timing.quiet_fence_delay.is_zero() && plan.faults.starts_with(&brisk.faults));
         assert_eq!((&plan.layout, plan.jobs, plan.lull), (&brisk.layout, brisk.jobs, brisk.lull));
-        assert!(plan.time_to_forget() > brisk.time_to_forget() + plan.timing.leisure);
+        assert!(plan.time_to_forget() > brisk.time_to_forget() + plan.timing.quiet_fence_delay);
     }
 }
 

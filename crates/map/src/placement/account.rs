@@ -15,7 +15,7 @@ pub(super) struct Account<'a> {
     pub up: bool,
     /// It has been down for so long that the autopilot replaces its replicas.
     pub given_up: bool,
-    /// Data ranges. A lost member's are counted as its heir's.
+    /// Data ranges. A lost member's are counted as its successor's.
     pub load: usize,
     pub share: Share,
     /// What those ranges take, and what its fair share would.
@@ -35,7 +35,7 @@ pub(super) struct Account<'a> {
 pub(super) enum Succession {
     Anyone,
     /// It lost its disk, and this member took its name.
-    Heir(NodeId),
+    Successor(NodeId),
     /// It lost its disk, but its process runs, and is about to join again.
     Awaited,
 }

@@ -127,7 +127,7 @@ impl<'a> Ledger<'a> {
             started: BTreeSet::new(),
             changes: vec![],
         };
-        ledger.find_heirs();
+        ledger.find_successors();
         for range in map.moving() {
             let newcomer = range.movement.as_ref().filter(|movement| !movement.turned_back);
             // A move that waits for a majority must not keep other ranges from being repaired.
@@ -157,14 +157,14 @@ impl<'a> Ledger<'a> {
         self.changes
     }
 
-    fn find_heirs(&mut self) {
+    fn find_successors(&mut self) {
         let lost = self.map.members().filter(|member| member.standing == Standing::Lost);
         let mut by_name = BTreeMap::<&str, Nodes>::new();
         lost.for_each(|member| by_name.entry(&member.profile.name).or_default().push(member.id));
         for namesake in self.map.members().filter(|member| member.standing != Standing::Lost) {
             for &lost in by_name.get(&*namesake.profile.name).into_iter().flatten() {
                 if self[namesake.id].takes_ranges() {
-                    self.account(lost).succession = Succession::Heir(namesake.id);
+                    self.account(lost).succession = Succession::Successor(namesake.id);
                     self.account(namesake.id).load += std::mem::take(&mut self.account(lost).load);
                     self.account(namesake.id).usage =
                         self[namesake.id].usage + std::mem::take(&mut self.account(lost).usage);
@@ -261,7 +261,8 @@ impl<'a> Ledger<'a> {
         *self.set_changes.entry(range.destination()).or_default() -= load as isize;
         *self.set_changes.entry(replace(&range.destination(), from, to)).or_default() += load as isize;
         if let Some(from) = from {
-            let owner = if let Succession::Heir(heir) = self[from].succession { heir } else { from };
+            let owner =
+                if let Succession::Successor(successor) = self[from].succession { successor } else { from };
             self.account(owner).load -= load;
             self.account(owner).usage = self[owner].usage - usage;
         }

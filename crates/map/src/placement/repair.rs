@@ -65,15 +65,15 @@ impl<'a> Ledger<'a> {
         reason: Reason,
     ) -> Result<Prospect<'a>, Obstacle> {
         let (replicas, shape, from) = (range.destination(), self.shape(range), Some(node));
-        let suits = |heir| {
-            !replicas.contains(&heir)
-                && !range.setbacks.bars(heir)
-                && self.crowding(&replace(&replicas, from, Some(heir)), shape)
+        let suits = |successor| {
+            !replicas.contains(&successor)
+                && !range.setbacks.bars(successor)
+                && self.crowding(&replace(&replicas, from, Some(successor)), shape)
                     <= self.crowding(&replicas, shape)
         };
         let to = match self[node].succession {
             _ if replicas.len() > shape.replicas => None,
-            Succession::Heir(heir) if suits(heir) => Some(self.vacancy(&self[heir])?),
+            Succession::Successor(successor) if suits(successor) => Some(self.vacancy(&self[successor])?),
             _ => Some(self.target(range, from, reason)?),
         };
         Ok(Prospect { range, from, to, reason })

@@ -38,7 +38,9 @@ impl<'a> Ledger<'a> {
                 }
                 let next = match self.donation(&self[node]) {
                     _ if self[node].member.filling => Next::Nothing,
-                    Next::Nothing => self.relief(&self[node], crowded.get_or_insert_with(|| self.crowded())),
+                    Next::Nothing => {
+                        self.decrowding(&self[node], crowded.get_or_insert_with(|| self.crowded()))
+                    }
                     next => next,
                 };
                 match next {
@@ -161,7 +163,7 @@ impl<'a> Ledger<'a> {
 
     /// A replica from a zone that has too many of its range's. A new zone lowers the limit on all
     /// others, so a range may be crowded even with the taker in it. Then another node helps out.
-    fn relief(&self, taker: &Account, crowded: &[&'a Range]) -> Next<'a> {
+    fn decrowding(&self, taker: &Account, crowded: &[&'a Range]) -> Next<'a> {
         let is_emptier = |a: &Account| a.is_joining() && a.up && a.zone == taker.zone && a.load < taker.load;
         let defers = LazyCell::new(|| taker.surplus() >= 0 && self.accounts.iter().any(is_emptier));
         let mut next = Next::Nothing;

@@ -144,12 +144,12 @@ fn a_lost_disk_is_refilled_in_place_system_range_first() {
     let before = held(&cluster, FIRST);
     cluster.make(Change::Disown(FIRST));
     assert_eq!(cluster.plan(), []);
-    let heir = cluster.wipe(FIRST);
+    let successor = cluster.wipe(FIRST);
     let range = cluster.map.system_range().id;
-    let first = Change::Move { range, from: Some(FIRST), to: Some(heir), reason: Reason::LostDisk };
+    let first = Change::Move { range, from: Some(FIRST), to: Some(successor), reason: Reason::LostDisk };
     assert_eq!(cluster.plan()[0], first);
     assert_eq!(cluster.settle(), before.len() - 1);
-    assert_eq!(held(&cluster, heir), before);
+    assert_eq!(held(&cluster, successor), before);
     cluster.check_whole();
 }
 

@@ -3,7 +3,7 @@ use tokio::sync::mpsc;
 
 use super::*;
 
-/// Submits a batch, and returns the failure that it met at the door, if any.
+/// Submits a batch, and returns the failure that it met in the inbox, if any.
 fn submit(inbox: &Inbox, count: u64) -> Option<Failure> {
     let (sender, mut replies) = mpsc::unbounded_channel();
     let requests = (0..count).map(|tag| (tag, Request::Transact(Transaction::default())));

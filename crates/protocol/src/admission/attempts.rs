@@ -20,7 +20,7 @@ pub(crate) enum Hold {
 /// The peers that are in the way are probed, so that the refusals end by themselves.
 pub(crate) fn check_attempt(context: &mut Context, shares: &[(Arc<Range>, Arc<Share>)]) -> Result<(), Hold> {
     if let Some(range) = without_quorum(context, shares, |context, node| !context.is_absent(node)) {
-        context.count(Event::RefusedAtDoor);
+        context.count(Event::NotAdmitted);
         return Err(Hold::Refused(Failure::Unreachable(range.id)));
     }
     // An attempt holds up its keys everywhere until this node has read the votes.

@@ -78,7 +78,7 @@ impl Member {
                 periods.is_multiple_of(SILENT_PERIODS).then_some(Change::Health(node, Health::Quiet)),
             );
         }
-        self.petition(findings);
+        self.request_changes(findings);
         self.judge_suspects();
         for finding in std::mem::take(&mut self.pilot.findings) {
             self.amender.wish(&mut self.context, None, finding);
@@ -87,7 +87,7 @@ impl Member {
 
     pub(super) fn on_surveyed(&mut self, survey: &Survey) {
         let findings = self.pilot.surveyor.finish(&self.context, &self.replicas, survey);
-        self.petition(findings);
+        self.request_changes(findings);
     }
 
     pub(super) fn on_finding(&mut self, finding: Change) {

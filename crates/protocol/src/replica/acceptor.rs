@@ -17,7 +17,7 @@ use super::records::Records;
 use crate::attempt::{Ballot, Decision, ShareId, Vote};
 use crate::context::Context;
 use crate::floor::Fence;
-use crate::marks::{Legacy, Marks};
+use crate::marks::{Marks, PriorMarks};
 use crate::message::Notice;
 
 /// What binds the replica beyond single attempts. What it has witnessed for single cells is in their slots.
@@ -86,13 +86,13 @@ impl Acceptor {
     }
 
     /// What it has witnessed, cell by cell.
-    pub fn legacy(&self, records: &Records, span: &Span) -> Legacy {
+    pub fn prior_marks(&self, records: &Records, span: &Span) -> PriorMarks {
         let unvoted = records.iter().map(|(_, record)| &record.votes).filter(|votes| votes.vote.is_none());
         let mut marks = Marks::new(unvoted.map(|votes| votes.witnessed).fold(self.votes_above, Ord::max));
         for (_, record) in records.iter() {
             record.share().into_iter().for_each(|share| marks.witness(share, record.votes.witnessed));
         }
-        Legacy::new(span.clone(), marks)
+        PriorMarks::new(span.clone(), marks)
     }
 
     /// Notices that stand for all that it has sent so far.

@@ -45,7 +45,7 @@ impl Stepper {
         match (range.step(), &range.movement) {
             (None, _) => {
                 let is_replaceable = catch_up.failure().is_some() && context.map.settings().autopilot.repair;
-                is_replaceable.then_some(Change::Relieve(current, context.me))
+                is_replaceable.then_some(Change::ReplaceLagging(current, context.me))
             }
             (Some(Step::Copying), &Some(Move { to, since, .. })) => match (to?, catch_up.failure()) {
                 (to, _) if to != context.me => {

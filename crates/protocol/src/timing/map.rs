@@ -25,8 +25,8 @@ impl Timing {
         self.quiet * 2
     }
 
-    /// How long petitions go to one writer of the map without a new epoch, before they go to the next.
-    pub(crate) fn petition_turn(&self) -> Duration {
+    /// How long requests for changes go to one writer of the map without a new epoch, before they go to the next.
+    pub(crate) fn writer_turn(&self) -> Duration {
         self.request / 2
     }
 

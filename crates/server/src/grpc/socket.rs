@@ -17,7 +17,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Caller;
-use crate::door::Socket;
+use crate::ingress::Socket;
 use crate::queues::Queues;
 
 const TURN_BYTES: usize = 64 << 10;

@@ -98,7 +98,7 @@ impl World {
             voters.all(|voter| voter.disk.pledges.votes.contains_key(id))
         };
         let mut votes = self.machines[victim].disk.pledges.votes.iter();
-        self.now - self.stirred_at > self.plan.timing.lazy_sync
+        self.now - self.worked_at > self.plan.timing.lazy_sync
             && !self.agenda.iter().any(Happening::is_work)
             && self.running().all(|(_, process)| !process.inbox.iter().any(Input::is_work))
             && votes.all(|(id, (position, _))| *position <= copy.synced || is_shared(id))

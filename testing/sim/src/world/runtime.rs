@@ -152,7 +152,7 @@ impl World {
 
     fn feed(&mut self, id: MachineId, input: Input) -> Checked {
         if input.is_work() {
-            self.stirred_at = self.now;
+            self.worked_at = self.now;
         }
         match input {
             Input::Envelope(parcel) => {

@@ -20,7 +20,7 @@ fn a_replica_votes_in_a_new_set_only_once_a_majority_of_it_has_checked_its_disk(
         cluster.node(machine).map().unwrap().range(RangeId(1)).unwrap().step() == Some(Step::Joint)
     };
     cluster.run_until(|cluster| (2..=4).all(|machine| is_joint(cluster, machine)));
-    let no_next_step = cluster.discard_messages(|_, message| matches!(message, Message::Petition(_)));
+    let no_next_step = cluster.discard_messages(|_, message| matches!(message, Message::RequestChanges(_)));
     let unheard = cluster.isolate(&[4]);
     cluster.commit(2, &["k0"]);
 

@@ -33,13 +33,13 @@ impl FloorTracker {
     ) -> Option<Instant> {
         let has_work = !records.is_empty() || self.reached != self.forgotten || group.range.step().is_some();
         has_work.then(|| {
-            let is_at_leisure = self.is_at_leisure(context, group, records, streams);
-            let leisure = if is_at_leisure { context.timing.leisure } else { Duration::ZERO };
-            (self.rounds.next_at + leisure).max(context.now())
+            let is_quiet = self.is_quiet(context, group, records, streams);
+            let quiet_fence_delay = if is_quiet { context.timing.quiet_fence_delay } else { Duration::ZERO };
+            (self.rounds.next_at + quiet_fence_delay).max(context.now())
         })
     }
 
-    fn is_at_leisure(&self, context: &Context, group: &Group, records: &Records, streams: &Streams) -> bool {
+    fn is_quiet(&self, context: &Context, group: &Group, records: &Records, streams: &Streams) -> bool {
         records.len() < RECORDS_FEW
             && context.memory.bytes() < context.limits.record_bytes / 16
             && group.range.step().is_none()
@@ -80,9 +80,7 @@ impl FloorTracker {
 
     pub fn end_round(&mut self, context: &mut Context, group: &Group, records: &Records, streams: &Streams) {
         // A report or a notice that was lost shows only when its sender writes again, as all do after a fence.
-        if !(std::mem::take(&mut self.rounds.fence_rose)
-            && self.is_at_leisure(context, group, records, streams))
-        {
+        if !(std::mem::take(&mut self.rounds.fence_rose) && self.is_quiet(context, group, records, streams)) {
             group.suspect_all(context);
         }
     }

@@ -16,7 +16,7 @@ use tessera_model::{GenerationId, Instant, NodeId, Span, Timestamp};
 use crate::attempt::{Decision, Ruling, Share, ShareId, Vote};
 use crate::context::Context;
 use crate::floor::Fence;
-use crate::marks::Legacy;
+use crate::marks::PriorMarks;
 use crate::message::{Memory, Message, Progress, Stance, ToRange, ToShare};
 use crate::replica::acceptor::{Acceptor, Voter};
 use crate::replica::floors::FloorTracker;
@@ -31,7 +31,7 @@ const ENCLOSED_BYTES_MAX: usize = 1 << 20;
 
 pub(in crate::replica) struct Recollection {
     /// It outlasts restarts, splits and merges, and nothing that is heard meanwhile goes into it.
-    legacy: Legacy,
+    prior_marks: PriorMarks,
     nonce: u64,
     since: Instant,
     /// How long it has gone on asking since a majority answered. Time in which it stood still does not count.
@@ -60,14 +60,14 @@ struct Answer {
     node: NodeId,
     span: Span,
     /// The peer was recollecting too, and so may have lost any vote that these allow.
-    legacy: Option<Legacy>,
+    prior_marks: Option<PriorMarks>,
 }
 
 impl Recollection {
-    pub fn begin(context: &mut Context, legacy: Legacy) -> Box<Self> {
+    pub fn begin(context: &mut Context, prior_marks: PriorMarks) -> Box<Self> {
         let (nonce, now) = (context.random.u64(..), context.now());
         Box::new(Self {
-            legacy,
+            prior_marks,
             nonce,
             since: now,
             waited: Duration::ZERO,
@@ -79,8 +79,8 @@ impl Recollection {
         })
     }
 
-    pub fn legacy(&self) -> &Legacy {
-        &self.legacy
+    pub fn prior_marks(&self) -> &PriorMarks {
+        &self.prior_marks
     }
 
     fn pass_time(&mut self, context: &Context, has_majority: bool) {
@@ -101,17 +101,17 @@ impl Recollection {
     }
 
     /// A successor asks everyone again, but a witness that has answered may not live to do it twice.
-    pub fn inherit(&mut self, legacy: &Legacy, former: Option<&Self>, range: &Range) {
-        self.legacy.inherit(legacy, &range.span);
+    pub fn inherit(&mut self, prior_marks: &PriorMarks, former: Option<&Self>, range: &Range) {
+        self.prior_marks.inherit(prior_marks, &range.span);
         let Some(Self { heard: earlier, .. }) = former else { return };
         let (heard, is_open) = (&mut self.heard, |generation| range.generation(generation).is_some());
-        for Answer { node, span, legacy } in
+        for Answer { node, span, prior_marks } in
             earlier.answers.iter().filter(|one| one.span.overlaps(&range.span))
         {
             heard.answers.push(Answer {
                 node: *node,
                 span: span.intersect(&range.span),
-                legacy: legacy.clone(),
+                prior_marks: prior_marks.clone(),
             });
         }
         for (&id, stances) in earlier.stances.iter().filter(|(id, _)| is_open(id.generation)) {
@@ -143,7 +143,7 @@ pub(in crate::replica) fn memory(
         progress,
         fences: acceptor.fences().clone(),
         witnessed: acceptor.highest_witnessed(),
-        legacy: recollection.map(|recollection| recollection.legacy.clone()),
+        prior_marks: recollection.map(|recollection| recollection.prior_marks.clone()),
         stances: records().map(|(id, record)| (id, record.stance())).collect(),
         bodies: undecided.filter_map(|(_, record)| record.share().cloned()).filter(fits).collect(),
     }
@@ -165,7 +165,7 @@ impl Recollection {
             return None;
         }
         heard.from.push(node);
-        heard.answers.push(Answer { node, span: group.range.span.clone(), legacy: memory.legacy });
+        heard.answers.push(Answer { node, span: group.range.span.clone(), prior_marks: memory.prior_marks });
         heard.fences.extend(memory.fences.into_iter().map(|(generation, fence)| (node, generation, fence)));
         heard.bodies.extend(memory.bodies.into_iter().map(|share| (share.id, share)));
         for (id, stance) in memory.stances {
@@ -196,7 +196,7 @@ impl Recollection {
         // A peer that is recollecting too may have lost that step.
         let is_sure = |node| {
             from.contains(&node)
-                && answers.iter().all(|answer| answer.node != node || answer.legacy.is_none())
+                && answers.iter().all(|answer| answer.node != node || answer.prior_marks.is_none())
         };
         if group.range.generations().all(|open| !open.has_voter(context.me) && open.quorum(is_sure)) {
             return true;
@@ -315,13 +315,13 @@ impl Recollection {
     /// The lost vote may have completed the fast path, and recovery must find the same again (R4). So it is for
     /// the id if this replica, and every voter that has answered, has voted for that or may have.
     fn belated_vote(&self, group: &Group, acceptor: &Acceptor, share: &Share) -> Vote {
-        let (Self { legacy, heard, .. }, id) = (self, share.id);
+        let (Self { prior_marks, heard, .. }, id) = (self, share.id);
         let (generation, time, stances) =
             (group.generation(id.generation), id.attempt.time, &heard.stances[&id]);
-        let allows_id = |legacy: &Legacy| legacy.allows_id(share, &generation.span);
+        let allows_id = |prior_marks: &PriorMarks| prior_marks.allows_id(share, &generation.span);
         let may_agree = |answer: &Answer| match vote_of(stances, answer.node) {
             Some(vote) => vote == Vote::For(time),
-            None => answer.legacy.as_ref().is_some_and(allows_id),
+            None => answer.prior_marks.as_ref().is_some_and(allows_id),
         };
         let counts =
             |answer: &&Answer| generation.has_voter(answer.node) && answer.span.overlaps(&generation.span);
@@ -334,7 +334,7 @@ impl Recollection {
         if heard.fences.iter().any(shuts_out) {
             // A fence of its own may be lost too, and with that one have shown a holder that the attempt is invalid.
             Vote::Abstention
-        } else if allows_id(legacy) && heard.answers.iter().filter(counts).all(may_agree) {
+        } else if allows_id(prior_marks) && heard.answers.iter().filter(counts).all(may_agree) {
             Vote::For(time)
         } else {
             Vote::For(time.max(acceptor.highest_witnessed().next()))

@@ -6,7 +6,7 @@ use crate::attempt::{Decision, ShareId};
 use crate::context::Context;
 use crate::disk::StoreEdit;
 use crate::journal::{Durable, Fact};
-use crate::marks::Legacy;
+use crate::marks::PriorMarks;
 use crate::message::{Memory, ToRange};
 use crate::replica::Replica;
 use crate::replica::restart::{self, Recollection};
@@ -19,7 +19,7 @@ impl Replica {
             filled_half: self.catch_up.filled_half(),
             fences: self.acceptor.fences().clone(),
             progress: self.progress(),
-            legacy: self.recollection.as_ref().map(|recollection| recollection.legacy().clone()),
+            prior_marks: self.recollection.as_ref().map(|recollection| recollection.prior_marks().clone()),
             went_without: self.standing.went_without(),
         }
     }
@@ -38,12 +38,12 @@ impl Replica {
     pub(in crate::replica) fn restore(&mut self, context: &mut Context, position: Position, fact: Fact) {
         match fact {
             Fact::Range(_, durable) => {
-                let Durable { filled, filled_half, fences, progress, legacy, went_without } = *durable;
+                let Durable { filled, filled_half, fences, progress, prior_marks, went_without } = *durable;
                 self.catch_up.restore(filled, filled_half);
                 self.standing.restore(went_without, progress.halt);
                 self.acceptor.restore(fences, progress.votes_above);
                 self.floors.restore(progress);
-                self.recollection = legacy.map(|legacy| Recollection::begin(context, legacy));
+                self.recollection = prior_marks.map(|prior_marks| Recollection::begin(context, prior_marks));
                 self.sweep(context);
             }
             Fact::Installed(_, copy, span) => context.journal.edit(StoreEdit::Install(copy, span)),
@@ -52,19 +52,19 @@ impl Replica {
         }
     }
 
-    /// Begins a new life. Its legacy is journaled before anything that this life witnesses.
+    /// Begins a new life. Its prior marks are journaled before anything that this life witnesses.
     pub(in crate::replica) fn end_replay(&mut self, context: &mut Context) {
-        self.recollection = Some(Recollection::begin(context, self.legacy()));
+        self.recollection = Some(Recollection::begin(context, self.prior_marks()));
         self.standing.unvouch();
         self.line_up();
         self.save(context);
     }
 
     /// What it had witnessed when it was last able to vote.
-    pub(super) fn legacy(&self) -> Legacy {
+    pub(super) fn prior_marks(&self) -> PriorMarks {
         match &self.recollection {
-            Some(recollection) => recollection.legacy().clone(),
-            None => self.acceptor.legacy(&self.records, &self.group.range.span),
+            Some(recollection) => recollection.prior_marks().clone(),
+            None => self.acceptor.prior_marks(&self.records, &self.group.range.span),
         }
     }
 

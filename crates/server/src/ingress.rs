@@ -1,6 +1,6 @@
 //! Accepts connections on one port, and finds out who is calling before any service sees them.
 //!
-//! The door never closes: each connection gets a task and an account at once, and the budget says who
+//! Nobody is turned away: each connection gets a task and an account at once, and the budget says who
 //! must leave. So callers that stall keep nobody out.
 
 use std::io;
@@ -34,7 +34,7 @@ pub trait Stream: AsyncRead + AsyncWrite + Send {}
 impl<S: AsyncRead + AsyncWrite + Send> Stream for S {}
 
 #[derive(Clone)]
-pub struct Door {
+pub struct Ingress {
     pub budget: Budget,
     pub tls: Option<Tls>,
     /// Where handshakes are computed. Anyone can ask for one, so it is not where requests are served.
@@ -42,7 +42,7 @@ pub struct Door {
     pub stop: CancellationToken,
 }
 
-impl Door {
+impl Ingress {
     /// Returns once `stop` is cancelled and every connection has ended.
     pub async fn serve<F: Future<Output = ()> + Send>(
         self,
@@ -55,9 +55,9 @@ impl Door {
         let (connections, next_warning) = (TaskTracker::new(), Arc::new(Mutex::new(Instant::now())));
         while let Some((stream, from)) = self.stop.run_until_cancelled(Listener::accept(&mut listener)).await
         {
-            let (door, converse, next_warning) = (self.clone(), converse.clone(), next_warning.clone());
+            let (ingress, converse, next_warning) = (self.clone(), converse.clone(), next_warning.clone());
             connections.spawn(self.budget.clone().run(move |account| async move {
-                match door.stop.run_until_cancelled(door.identify(stream, port, from, account)).await {
+                match ingress.stop.run_until_cancelled(ingress.identify(stream, port, from, account)).await {
                     Some(Ok((socket, caller))) => converse(socket, caller).await,
                     Some(Err(reason)) => warn_of_handshake(&mut next_warning.lock(), port, from, &reason),
                     None => {}

@@ -1,7 +1,7 @@
 //! What a member does for the cluster as a whole: admitting nodes, planning moves, expiring ids, and writing epochs.
 //!
 //! The plan is made by whichever replica of the system range comes first among those that answer.
-//! The same one is *petitioned* for the steps that nodes want, and puts them all in one epoch: each
+//! The same one is asked for the steps that nodes want, and puts them all in one epoch: each
 //! writing its own, they would only defeat one another. That is no office: nothing is handed over,
 //! and it does no harm if two plan or write at once.
 
@@ -22,10 +22,10 @@ use crate::message::Message;
 const DOUBLINGS_MAX: u32 = 6;
 
 #[derive(Default)]
-pub(super) struct Steward {
+pub(super) struct Planner {
     plan_at: Option<Instant>,
-    /// The epoch in which this node last petitioned, and when it first did so.
-    petitioning: (Epoch, Instant),
+    /// The epoch in which this node last asked for a change, and when it first did so.
+    requesting: (Epoch, Instant),
     /// When each lost member was first seen to be lost.
     lost_since: BTreeMap<NodeId, Instant>,
     /// The map's horizon, and when this node first saw it.
@@ -47,22 +47,22 @@ impl Member {
             let join = Change::Join { candidate, vacancy };
             match map.draft([&join]).1.remove(0) {
                 Err(refusal @ Refusal::NameTaken(_)) => Contents::Refuse(token, refusal),
-                _ => return self.petition(vec![join]),
+                _ => return self.request_changes(vec![join]),
             }
         };
         self.context.output.envelopes.push((address, Envelope(answer)));
     }
 
     /// A replica may answer and yet be unable to write, so while no epoch comes each is tried in turn.
-    pub(super) fn petition(&mut self, changes: Vec<Change>) {
-        let (context, petitioning) = (&mut self.context, &mut self.steward.petitioning);
+    pub(super) fn request_changes(&mut self, changes: Vec<Change>) {
+        let (context, requesting) = (&mut self.context, &mut self.planner.requesting);
         if changes.is_empty() {
             return;
-        } else if petitioning.0 != context.map.epoch() {
-            *petitioning = (context.map.epoch(), context.now());
+        } else if requesting.0 != context.map.epoch() {
+            *requesting = (context.map.epoch(), context.now());
         }
         let turns =
-            (context.now() - petitioning.1).as_nanos() / context.timing.petition_turn().as_nanos().max(1);
+            (context.now() - requesting.1).as_nanos() / context.timing.writer_turn().as_nanos().max(1);
         let mut writers = context.map.system_range().replicas().clone();
         let first = turns as usize % writers.len();
         writers.rotate_left(first);
@@ -70,7 +70,7 @@ impl Member {
             let answers = !context.is_quiet(node);
             context.suspect(node);
             if answers {
-                return context.send(node, Message::Petition(changes));
+                return context.send(node, Message::RequestChanges(changes));
             }
         }
     }
@@ -87,17 +87,18 @@ impl Member {
         answering.clone().next().filter(|&first| remote && first != context.me)
     }
 
-    pub(super) fn on_petition(&mut self, changes: Vec<Change>) {
+    pub(super) fn on_change_request(&mut self, changes: Vec<Change>) {
         for change in changes {
             match change {
                 Change::Gauge(..) | Change::Divide(..) | Change::Health(..) | Change::Filling(..) => {
                     self.on_finding(change)
                 }
-                Change::Relieve(current, node) => {
+                Change::ReplaceLagging(current, node) => {
                     let context = &mut self.context;
-                    let relief =
-                        placement::relieve(&context.map, current, node, &|node| context.is_down(node));
-                    relief.into_iter().for_each(|change| self.amender.wish(context, None, change));
+                    let replacement = placement::replace_lagging(&context.map, current, node, &|node| {
+                        context.is_down(node)
+                    });
+                    replacement.into_iter().for_each(|change| self.amender.wish(context, None, change));
                 }
                 change => self.amender.wish(&mut self.context, None, change),
             }
@@ -106,30 +107,30 @@ impl Member {
 
     pub(super) fn plan_soon(&mut self) {
         let context = &mut self.context;
-        if self.steward.plan_at.is_none() && context.map.system_range().replicas().contains(&context.me) {
+        if self.planner.plan_at.is_none() && context.map.system_range().replicas().contains(&context.me) {
             let at = context.now() + context.timing.plan_delay();
-            self.steward.plan_at = Some(at);
+            self.planner.plan_at = Some(at);
             context.agenda.wake(at, Timer::Plan);
         }
     }
 
     pub(super) fn plan(&mut self) {
-        self.steward.plan_at = None;
+        self.planner.plan_at = None;
         let (map, now) = (self.context.map.clone(), self.context.now());
         let expiry = self.due_expiry();
-        let stewards = map.system_range().replicas();
-        if !stewards.contains(&self.context.me) {
+        let planners = map.system_range().replicas();
+        if !planners.contains(&self.context.me) {
             return self.pilot.stand_down();
         }
         let (overdue, context) = (self.overdue_members(), &mut self.context);
-        if context.rank(stewards) > 0 || !self.amender.is_idle() {
+        if context.rank(planners) > 0 || !self.amender.is_idle() {
             return;
         }
         // A member that is disowned is usually back in a moment, with an empty disk.
         let lost = map.unsettled_members().filter(|member| member.standing == Standing::Lost);
-        let since = |id| self.steward.lost_since.get(&id).copied().unwrap_or(now);
-        self.steward.lost_since = lost.map(|member| (member.id, since(member.id))).collect();
-        let is_down = |node| match self.steward.lost_since.get(&node) {
+        let since = |id| self.planner.lost_since.get(&id).copied().unwrap_or(now);
+        self.planner.lost_since = lost.map(|member| (member.id, since(member.id))).collect();
+        let is_down = |node| match self.planner.lost_since.get(&node) {
             Some(&since) => now - since >= context.timing.lost_member_patience(),
             None => context.is_down(node),
         };
@@ -154,8 +155,8 @@ impl Member {
     /// Every member times the horizon, so that none of that time is lost when another has to plan.
     fn due_expiry(&mut self) -> Option<Change> {
         let (context, from) = (&self.context, self.context.map.horizon());
-        self.steward.horizon.take_if(|(seen, _)| *seen != from);
-        let (_, since) = *self.steward.horizon.get_or_insert((from, context.now()));
+        self.planner.horizon.take_if(|(seen, _)| *seen != from);
+        let (_, since) = *self.planner.horizon.get_or_insert((from, context.now()));
         let (wall, stood) = (context.clock.believed()?, context.now() - since);
         let to = context.map.next_horizon(wall, stood, context.timing.gossip / 2)?;
         Some(Change::Expire { from, to })
@@ -163,7 +164,7 @@ impl Member {
 
     /// Every try costs a copy, so the rounds of a range's newcomers lie further and further apart.
     fn retries(&mut self) -> Vec<Change> {
-        let (map, now, known) = (&self.context.map, self.context.now(), &mut self.steward.barred_since);
+        let (map, now, known) = (&self.context.map, self.context.now(), &mut self.planner.barred_since);
         let barred = || {
             map.set_back().filter(|range| range.step().is_none() && range.setbacks.barred().next().is_some())
         };

@@ -14,7 +14,7 @@ use super::{Buffers, Rows};
 use crate::cell::{self, Family};
 use crate::tables::Times;
 
-pub struct Glance<'a> {
+pub struct CachedRows<'a> {
     recent: RwLockReadGuard<'a, Recent>,
     /// Not a clone, whose holder might be the one to free a drained buffer.
     buffers: RwLockReadGuard<'a, Buffers>,
@@ -22,7 +22,7 @@ pub struct Glance<'a> {
     times: RwLockReadGuard<'a, Times>,
 }
 
-impl<'a> Glance<'a> {
+impl<'a> CachedRows<'a> {
     /// `None` if another thread is changing any of these.
     pub fn at(rows: &'a Rows) -> Option<Self> {
         Some(Self {

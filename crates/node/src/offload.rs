@@ -14,11 +14,11 @@ use tokio::sync::oneshot;
 /// Turns grow longer as the thread nears its limit, since more gathers during each.
 const STRAINED_TURN: Duration = Duration::from_micros(600);
 const EASY_TURN: Duration = Duration::from_micros(300);
-/// Relief comes quickly, and leaves slowly.
+/// The second thread comes quickly, and leaves slowly.
 const STRAINED_FOR: Duration = Duration::from_millis(30);
 const EASY_FOR: Duration = Duration::from_secs(1);
 
-pub struct Relief {
+pub struct Offload {
     /// Dropping it ends the thread, and the core thread takes the runtime back.
     on_duty: Option<oneshot::Sender<()>>,
     since: Instant,
@@ -26,7 +26,7 @@ pub struct Relief {
     spent: Duration,
 }
 
-impl Relief {
+impl Offload {
     pub fn new(now: Instant) -> Self {
         Self { on_duty: None, since: now, turns: 0, spent: Duration::ZERO }
     }
@@ -64,25 +64,25 @@ mod tests {
     use super::*;
 
     #[test]
-    fn tasks_go_to_the_relief_and_come_back() {
+    fn tasks_go_to_the_offload_and_come_back() {
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
         let task_runs_here = || {
             let task = runtime.spawn(async { thread::current().id() });
             runtime.block_on(task).unwrap() == thread::current().id()
         };
         let mut now = Instant::now();
-        let mut relief = Relief::new(now);
-        let mut take_turns = |relief: &mut Relief, length: Duration| {
+        let mut offload = Offload::new(now);
+        let mut take_turns = |offload: &mut Offload, length: Duration| {
             (0..20_000).any(|_| {
                 now += length;
-                relief.after_turn(now - length, now)
+                offload.after_turn(now - length, now)
             })
         };
         thread::scope(|scope| {
-            assert!(!take_turns(&mut relief, EASY_TURN) && take_turns(&mut relief, STRAINED_TURN));
-            relief.call(scope, &runtime);
-            assert!(!take_turns(&mut relief, STRAINED_TURN) && !task_runs_here());
-            take_turns(&mut relief, EASY_TURN);
+            assert!(!take_turns(&mut offload, EASY_TURN) && take_turns(&mut offload, STRAINED_TURN));
+            offload.call(scope, &runtime);
+            assert!(!take_turns(&mut offload, STRAINED_TURN) && !task_runs_here());
+            take_turns(&mut offload, EASY_TURN);
         });
         assert!(task_runs_here());
     }

@@ -69,3 +69,4 @@ One note for each large choice: the problem, the options that were tried, and th
 - [Copies that never slow a writer](no-brake.md)
 - [Tests that changed with the system: are they as strict?](changed-tests.md)
 - [A replica made of parts](parts.md)
+- [Crates, folders and words](layout.md)

@@ -25,6 +25,9 @@ struct Options {
     /// How many seeds to try on the rest.
     #[arg(long, default_value_t = 200)]
     seeds_if_caught: u64,
+    /// Run only the tests that a mutant names, if it names any, and no seeds on one that tests catch.
+    #[arg(long)]
+    quick: bool,
 }
 
 #[derive(Deserialize)]
@@ -58,7 +61,7 @@ fn main() -> Result<()> {
     let options = Options::parse();
     let mutants = read_mutants()?;
     let scratch = Scratch::build(&root(), &mutants)?;
-    let failing = scratch.failing_tests("")?;
+    let failing = scratch.failing_tests("", &[])?;
     ensure!(failing.is_empty(), "these tests fail with nothing broken, so mend them first: {failing:?}");
 
     println!("| mutant | what is broken | scripts | exploration | seeds |\n|---|---|---|---|---|");
@@ -82,8 +85,12 @@ fn hunt(
     Mutant { name, breakage, tests, .. }: &Mutant,
     options: &Options,
 ) -> Result<Option<String>> {
-    let mut failing = scratch.failing_tests(name)?;
-    let seeds = if failing.is_empty() { options.seeds } else { options.seeds_if_caught };
+    let mut failing = scratch.failing_tests(name, if options.quick { tests } else { &[] })?;
+    let seeds = match (failing.is_empty(), options.quick) {
+        (true, _) => options.seeds,
+        (false, false) => options.seeds_if_caught,
+        (false, true) => 0,
+    };
     let catch = scratch.failing_seed(name, seeds)?;
 
     failing.sort_by_key(|test| !tests.iter().any(|wanted| test.contains(wanted)));

@@ -88,11 +88,12 @@ impl Scratch {
         Ok(String::from_utf8_lossy(&output.stdout).into())
     }
 
-    /// With no name, nothing is broken.
-    pub fn failing_tests(&self, mutant: &str) -> Result<Vec<String>> {
+    /// With no name, nothing is broken. With no parts of tests' names, all tests are run.
+    pub fn failing_tests(&self, mutant: &str, only: &[String]) -> Result<Vec<String>> {
+        let only = Vec::from_iter(only.iter().filter_map(|test| test.rsplit("::").next()));
         let mut failing = vec![];
         for suite in SUITES {
-            let output = self.run(suite, mutant, &[])?;
+            let output = self.run(suite, mutant, &only)?;
             let failed =
                 output.lines().filter_map(|line| line.strip_prefix("test ")?.strip_suffix(" ... FAILED"));
             failing.extend(failed.map(|test| format!("{suite}::{test}")));

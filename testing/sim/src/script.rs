@@ -292,6 +292,10 @@ impl Script {
         self.world.machines[MachineId(machine)].scan_time = time;
     }
 
+    pub fn open_scans(&self, machine: u32) -> usize {
+        self.world.machines[MachineId(machine)].disk.store.open_scans()
+    }
+
     pub fn loaded_bytes(&self, machine: u32) -> usize {
         self.world.machines[MachineId(machine)].loaded_bytes
     }

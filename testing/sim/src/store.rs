@@ -273,6 +273,10 @@ impl Store {
         Completion::Scanned(read, self.scanning.remove(&read).map(|(_, pages)| pages).unwrap_or_default())
     }
 
+    pub fn open_scans(&self) -> usize {
+        self.scanning.len()
+    }
+
     pub fn withdraw(&mut self, read: ReadId) {
         self.scanning.remove(&read);
     }

@@ -1,6 +1,6 @@
 //! Nothing automatic gives up a disk that a range's majority needs.
 
-use tessera_map::{Change, Standing};
+use tessera_map::{Change, Reason, Standing};
 
 use super::*;
 
@@ -51,17 +51,20 @@ fn an_empty_folder_takes_no_place_while_another_replica_is_down() {
     cluster.finish();
 }
 
-/// 2 answers, but waits for 1 to confirm its disk. Only the disk of 1 has the write.
+/// 2 answers, but waits for 1 to confirm its disk. Only the disk of 1 has the write. With five nodes, the
+/// map can change without those two.
 #[test]
 fn an_empty_folder_does_not_replace_the_witness_of_a_copied_disk() {
-    let mut cluster = cluster(&[&[1, 2, 3]]);
+    let mut cluster = Script::new(5, &[&[1, 2, 3]]);
     cluster.run_for(ms(10));
     cluster.back_up(2);
-    let absence = cluster.isolate(&[3]);
+    let absence = cluster.isolate(&[3, 4, 5]);
     cluster.commit(1, &["k0"]);
     cluster.restore_files(2);
     start_on_the_wrong_folder(&mut cluster, 1);
     cluster.pause(1, ms(100));
+    // What 2 last sent would give it away.
+    cluster.run_for(ms(5));
     cluster.lift(absence);
     cluster.start(2);
     cluster.run_for(ms(10_000));
@@ -80,6 +83,12 @@ fn a_drain_does_not_shrink_the_system_range_onto_dead_nodes() {
     cluster.run_for(ms(100));
     [4, 5].into_iter().for_each(|machine| cluster.crash(machine));
     cluster.propose(1, Change::Drain(NodeId(3)));
+    cluster.run_for(ms(10_000));
+    assert_eq!(cluster.map().system_range().step(), None);
+    // A planner that has not noticed the deaths would ask for this.
+    let range = cluster.map().system_range().id;
+    let shrink = Change::Move { range, from: Some(NodeId(3)), to: None, reason: Reason::Drain };
+    cluster.propose(1, shrink);
     cluster.run_for(ms(10_000));
     assert_eq!(cluster.map().system_range().step(), None);
     cluster.propose(1, Change::Activate(NodeId(3)));

@@ -73,6 +73,7 @@ fn a_burst_of_statements_leaves_room_for_writers() {
     }
     let write = cluster.append(1, &["k0"]);
     assert!(cluster.await_wait(write) < ms(20));
+    assert!(cluster.await_reply(write).is_ok());
     cluster.finish();
 }
 

@@ -6,7 +6,7 @@
 //! 3. While the rate is used up, the journal syncs no more often than small pieces would go at that rate.
 //!    Otherwise its own syncs could take all of a disk's requests, and leave no rate to be found.
 //! 4. Work that transactions are about to wait for is *urgent*: it is counted, but not held back.
-//! 5. Scans have a rate of their own, which is found in the same way. Tsuccessor reads are small, so they use up a
+//! 5. Scans have a rate of their own, which is found in the same way. Their reads are small, so they use up a
 //!    disk's requests at a fraction of its bytes, and would hold all other work to that fraction.
 //!
 //! ```text

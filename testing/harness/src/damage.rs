@@ -97,7 +97,7 @@ impl Nemesis<'_> {
         Ok(())
     }
 
-    /// Whoever is away must then take a copy in place of these blocks. Tsuccessor nodes go on using the files.
+    /// Whoever is away must then take a copy in place of these blocks. Their nodes go on using the files.
     pub async fn flip_in_backlogs(&mut self, cluster: &Cluster) {
         sleep(BACKLOG_AGE).await;
         let folders = self.fleet.machines.iter().map(|machine| machine.data().join("current/store/backlog"));

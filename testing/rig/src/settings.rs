@@ -168,7 +168,7 @@ pub(crate) enum FaultKind {
     Silence,
     /// The same, and senders learn that their connections are refused
     Refuse,
-    /// Tsuccessor processors are slower
+    /// Their processors are slower
     Slow,
 }
 

@@ -62,7 +62,7 @@ impl Dispatcher {
         calls[spared..].iter().map(|&(_, id)| id).collect()
     }
 
-    /// As many of the calls as the budget allows to be sent again. Tsuccessor ranges take turns, and so do the reads
+    /// As many of the calls as the budget allows to be sent again. Their ranges take turns, and so do the reads
     /// and the writes of each, since a node may refuse scans for long while it takes payments.
     pub(super) fn affordable(&self, kind: Resend, due: Vec<CallId>) -> Vec<CallId> {
         let budget = self.pace.left(kind);

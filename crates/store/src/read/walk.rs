@@ -7,7 +7,7 @@ use crate::cell::{Bounds, Family};
 use crate::rows::{Cursor, Record, Rows, Snapshot};
 
 pub struct Walk<'a> {
-    /// Tsuccessor keys must compare with each other, and no key may be in two.
+    /// Their keys must compare with each other, and no key may be in two.
     pub families: &'a [Family],
     pub keys: Bounds,
     pub reverse: bool,

@@ -1,7 +1,7 @@
 //! Clients that behave as the real one does: they send a request again under the same id when a
 //! node fails or is slow, or else close the id, until they know what became of it.
 //!
-//! Tsuccessor calls take no time on the wire, which makes the history's real-time order as tight as it
+//! Their calls take no time on the wire, which makes the history's real-time order as tight as it
 //! can be.
 
 use std::collections::BTreeMap;

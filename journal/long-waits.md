@@ -6,7 +6,7 @@ ranges was missed on nine nodes, and scans beside the transfers raised theirs to
 **Method.** A temporary build logged each slow attempt with the times of its stages and the step of its range, and each slow turn
 and sync. We laid that beside `perf record -e cpu-clock` and `-e block:block_bio_queue`. The clusters had three to six nodes on seven or eight
 cores, at 5,000 to 20,000 transfers a second. Other work shared the machine and its disk, and spoilt many runs, so the evidence
-is in the traces. Afterwards, [alternated on a machine of their own](../docs/benchmarks.md#against-the-last-build), the changes together took the stall at 40,000 a second from
+is in the traces. Afterwards, [alternated on a machine of their own](#what-it-gained), the changes together took the stall at 40,000 a second from
 76 to 137 ms down to 32 to 41, and the p99 beside scans from 17 to 23 ms down to 8 or 9.
 What the protocol itself costs was measured in the simulator: `cargo test --release -p tessera-sim --test pace`.
 
@@ -76,3 +76,26 @@ the protocol's thread, which was 84% busy, has nothing that grows with the queue
 That the 56 ms was a client's resend, Nagle's algorithm or a connection's backoff: the slow transfers of the traces waited for syncs.
 That an install held up transfers: it takes the store's writer 10 to 40 ms, but only scans waited for that. And that moves cost
 nothing in the protocol, which the first script seemed to prove, since it never made the newcomer the coordinator.
+
+## What it gained
+
+These are all the runs of two series in which `382cf65` and a later build took turns on nine fresh nodes.
+Each cell has three runs, in order. They are shorter than the rows above, and so meet less compaction.
+
+| | `382cf65` | `4fcd546` | the same, not keeping off the disk's core |
+|---|---|---|---|
+| `--seconds 30 peak@40000`: p99 | 19.2, 12.4, 29.7 | 18.2, 8.4, 8.5 | 10.8, 10.9, 14.3 |
+| p99 moving | 110, 12.3, 17.3 | 16.4, 9.5, 8.4 | 10.8, 11.2, 13.6 |
+| p99 of those ranges at rest | 15.0, 11.5, 29.6 | 18.8, 8.4, 8.4 | 10.5, 10.6, 13.6 |
+| stall | 137, 84, 76 | 32, 38, 41 | 52, 39, 87 |
+| `--seconds 30 statements@40000`: p99 | 16.5, 22.7, 21.2 | 9.3, 8.3, 8.6 | |
+| stall | 64, 74, 53 | 25, 25, 19 | |
+
+| | `382cf65` | `ffea246` |
+|---|---|---|
+| the closed loop for 25 s: commits/s | 73,153, 79,597, 72,181 | 78,816, 76,482, 75,731 |
+| CPU, µs | 264, 245, 265 | 249, 253, 258 |
+| fast path | 66, 68, 70% | 86, 81, 86% |
+| `--seconds 15 --accounts 4000000 payer@50000`: p99 | 403, 270, 449 | 16.4, 383, 21.2 |
+
+So the stalls were halved, and so was the p99 beside scans. The capacity is the same, within the noise.

@@ -106,6 +106,7 @@ fn hunt(
     let by_seed = match &catch {
         Some(Catch { seed, breach }) if breach.starts_with("panic") => format!("seed {seed}: an assertion"),
         Some(Catch { seed, breach }) => format!("seed {seed}: {breach}"),
+        None if seeds == 0 => String::new(),
         None => format!("none of {seeds}"),
     };
     println!("| {name} | {breakage} | {scripts} | {stories} | {by_seed} |");

@@ -204,6 +204,9 @@ Where two changes met. Found by reading.
 - A range that held only outcomes could not be split, since cuts were sought between values. Found by reading. Guarded by `outcomes_are_cut_apart_although_no_row_lies_between_them`.
 - While a ledger grew, moves for load and moves for bytes undid each other. Guarded by `old_rows_are_not_copied_for_the_little_load_that_they_have` and
   `a_strain_is_evened_out_only_once_it_has_lasted_unless_it_is_gross`, and measured by `scripts/scale fivefold`.
+- A replica that met a contradiction during its recollection journaled its halt without its prior marks, because the recollection had been taken out of it
+  for the moment. A restart would then have lost the marks. The recollection now stays in place. No test reaches this.
+
 In the ports and the clients. All were found by a review, of which [changed-tests.md](changed-tests.md) tells.
 
 - A Java client whose deadlines passed lost its connection, because it sends some messages after cancelling their calls and `h2` allows 1,024 of those by default.

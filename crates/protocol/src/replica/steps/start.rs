@@ -101,18 +101,22 @@ impl Replica {
 
     /// Asks for what is missing, and adopts what it has heard once nothing is.
     pub(in crate::replica) fn recollect(&mut self, context: &mut Context) {
-        let Some(mut recollection) = self.recollection.take() else { return };
-        if recollection.gather_answers(context, &self.group) {
-            // Or else this replica would tell a recoverer in another range that it never voted (R4).
-            for (id, decision, ruling) in recollection.sift(&self.group, &self.floors) {
-                self.learn_carried(context, id, decision);
-                self.records.keep_decision(context, id, ruling);
-            }
-            if recollection.gather_bodies(context, &self.group, &self.records, &self.acceptor) {
-                return self.adopt(context, &recollection);
-            }
+        let Some(recollection) = &mut self.recollection else { return };
+        if !recollection.gather_answers(context, &self.group) {
+            return;
         }
-        self.recollection = Some(recollection);
+        // Or else this replica would tell a recoverer in another range that it never voted (R4). The recollection
+        // stays in place meanwhile, since a contradiction saves the replica, and its prior marks must be part of that.
+        for (id, decision, ruling) in recollection.sift(&self.group, &self.floors) {
+            self.learn_carried(context, id, decision);
+            self.records.keep_decision(context, id, ruling);
+        }
+        let has_bodies = |recollection: &mut Box<Recollection>| {
+            recollection.gather_bodies(context, &self.group, &self.records, &self.acceptor)
+        };
+        if let Some(recollection) = self.recollection.take_if(has_bodies) {
+            self.adopt(context, &recollection);
+        }
     }
 
     fn learn_carried(&mut self, context: &mut Context, id: ShareId, decision: Decision) {

@@ -71,3 +71,19 @@ of 36 to 114 on 32 cores, so the usual p99 is many times that of an idle machine
 
 The first scan after the deletions took 1.3 s, and later ones 24 ms. In loops of 40 s of the scans of the accounts, the gets and the
 four appends, no node grew by more than 176 MiB. Nothing paces a caller whose requests are each within the limits.
+
+They were taken again at `cdc8a5c`, in two pairs each, with most of the machine idle.
+
+| the request | usual p99, ms | beside it, ms | most that a node grew, MiB |
+|---|---|---|---|
+| 1,000 gets of one large value | 7, 13 | 11, 10 | 85 |
+| gets of 1,000 large values | 10, 6 | 7, 7 | 52 |
+| guards on them | 6, 12 | 9, 10 | 35 |
+| appends to them | 10, 10 | 10, 12 | 72 |
+| appends to four of them | 10, 12 | **29, 37** | 221 |
+| 1,000 scans of the accounts | 6, 75 | **13**, 52 | 60 |
+| 1,000 scans of the large values | 9, 6 | 13, 9 | 65 |
+| a scan over four million deleted rows | 11, 7 | 6, 9 | 15 |
+| 1,000 such scans | 7, 11 | 10, 10 | 22 |
+
+The four appends commit, and so rewrite 4 MB about fifty times a second on each replica, all on the one disk that the five journals share. They triple the p99.

@@ -63,6 +63,25 @@ vary tenfold by itself. The cluster ran at a raised priority. The memory figures
 "Before" is without TLS and without the transfers. In a closed loop the thread for clients took 11.7 to 13.6 µs for a transfer before, and 12.2 to 13.3 now. A single
 get passes the pacer, and went from 2.4–2.9 µs to 3.4–3.8.
 
+The times were taken again at `cdc8a5c`, without TLS and with most of the machine idle, in pairs of runs of 4 s without and with each attack.
+All attacks were made on one node in turn, which grew by 824 MiB at the most, from before the first. The usual p99 still reached 91 ms once.
+
+| attack | usual p99, ms | attacked |
+|---|---|---|
+| unfinished headers | 14, 11 | 9, 9 |
+| silent connections: gRPC; HTTP; peers | 11, 14; 13, 14; 12, 11 | 15, 11; 12, 12; 11, 10 |
+| unfinished frames | 14, 12 | 23, 13 |
+| unfinished messages | 15, 17 | 20, 21 |
+| idle streams | 15, 16 | 14, 21 |
+| empty requests | 9, 7 | 6, 13 |
+| one unread stream | 14, 15 | 11, 16 |
+| the same as calls | 31, 65, 7, 5, 7, 8 | **89**, 17, 4, **11**, 7, 14 |
+| the same on 200 connections | 12, 7, 6, 11, 10, 9 | **45**, 9, **13**, 14, 16, 14 |
+| small reads, then unread scans | 8, 91 | 6, 8 |
+| messages for calls that are over | 12, 37 | 12, 21 |
+
+Four pairs of 34 were beyond twice the usual, and no attack's median was.
+
 ## What went wrong, and what is left
 
 - A peer's buffer was first charged for its length. It doubled as it grew, the allocator kept the old copies, and the frames took

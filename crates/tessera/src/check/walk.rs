@@ -1,14 +1,23 @@
 //! Comparing ranges, page by page. The walk goes by keys, so a range may move, split or merge under it.
+//!
+//! A node compares one page at a time, which bounds what a check takes from its clients. So several ranges are
+//! walked at once, and each page goes to the first of its voters that is free.
 
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytes::Bytes;
+use futures_util::future::select_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use tessera_api::name_of;
 use tessera_api::pb::{self, Finding};
 use tessera_map::{Map, Range};
 use tessera_model::{Key, NodeId};
+use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::{sleep, timeout};
 use tonic::Code;
 
@@ -17,6 +26,9 @@ use crate::exit::Exit;
 use crate::output::{count, note};
 
 const SHOWN_EVERY: Duration = Duration::from_secs(1);
+/// More ranges than nodes are under way, so that few nodes are left without a page.
+const RANGES_PER_NODE: usize = 2;
+const RANGES_AT_ONCE_MAX: usize = 256;
 /// How often a page is asked for, each time of another voter, before its silent replicas are given up.
 const TRIES: u32 = 6;
 /// Between tries, and longer each time.
@@ -62,36 +74,73 @@ impl Checked {
     }
 }
 
+/// The ranges come back in the order of their keys.
 pub async fn walk(cluster: &mut Cluster, wanted: impl Fn(&Range) -> bool) -> Result<Vec<Checked>> {
     let ranges: Vec<_> = cluster.map.ranges().filter(|range| wanted(range)).cloned().collect();
-    let (mut done, mut shown) = (Vec::<Checked>::new(), Instant::now());
-    for range in &ranges {
-        let mut checked = Checked { range: Range::clone(range), rows: 0, replicas: BTreeMap::new() };
-        let mut walker = Walker { cluster, start: range.span.start.clone(), connection: None, turn: 0 };
-        while walker.start < range.span.end {
-            let page = walker.next_page(&checked).await?;
-            walker.start = Key::new(&page.end);
-            checked.add(&walker.cluster.map, page);
-            if shown.elapsed() >= SHOWN_EVERY {
-                let (rows, number) = (count(checked.rows as usize, "row"), done.len() + 1);
-                note(format_args!("range {} ({number} of {}): {rows} compared", range.id, ranges.len()));
-                shown = Instant::now();
-            }
-        }
-        done.push(checked);
-    }
+    let at_once = RANGES_AT_ONCE_MAX.min(RANGES_PER_NODE * cluster.map.members().count());
+    let walk = Walk {
+        cluster: Mutex::new(cluster),
+        connections: RefCell::default(),
+        rows: Cell::new(0),
+        ranges_left: Cell::new(ranges.len()),
+        shown: Cell::new(Instant::now()),
+    };
+    let walks = stream::iter(&ranges).map(|range| walk.range(range));
+    let mut done: Vec<_> = walks.buffer_unordered(at_once).try_collect().await?;
+    done.sort_by(|left, right| left.range.span.start.cmp(&right.range.span.start));
     Ok(done)
 }
 
-struct Walker<'a> {
-    cluster: &'a mut Cluster,
-    start: Key,
-    connection: Option<Admin>,
-    /// Which of the voters is being asked.
-    turn: usize,
+/// What the walkers of all ranges share.
+struct Walk<'a> {
+    cluster: Mutex<&'a mut Cluster>,
+    /// By client address. Each is locked while its node compares a page.
+    connections: RefCell<BTreeMap<String, Arc<Mutex<Admin>>>>,
+    rows: Cell<u64>,
+    ranges_left: Cell<usize>,
+    shown: Cell<Instant>,
 }
 
-impl Walker<'_> {
+impl Walk<'_> {
+    async fn range(&self, range: &Range) -> Result<Checked> {
+        let mut checked = Checked { range: range.clone(), rows: 0, replicas: BTreeMap::new() };
+        let mut walker = Walker { walk: self, start: range.span.start.clone(), failed: vec![] };
+        while walker.start < range.span.end {
+            let page = walker.next_page(&checked).await?;
+            walker.start = Key::new(&page.end);
+            self.show_progress(page.rows);
+            checked.add(&self.cluster.lock().await.map, page);
+        }
+        self.ranges_left.update(|left| left - 1);
+        Ok(checked)
+    }
+
+    fn show_progress(&self, new_rows: u64) {
+        self.rows.update(|rows| rows + new_rows);
+        if self.shown.get().elapsed() >= SHOWN_EVERY {
+            let (rows, left) =
+                (count(self.rows.get() as usize, "row"), count(self.ranges_left.get(), "range"));
+            note(format_args!("{rows} compared, {left} to go"));
+            self.shown.set(Instant::now());
+        }
+    }
+
+    fn connection(&self, address: &str) -> Result<Arc<Mutex<Admin>>> {
+        Ok(match self.connections.borrow_mut().entry(address.to_owned()) {
+            Entry::Occupied(known) => known.get().clone(),
+            Entry::Vacant(new) => new.insert(Arc::new(Mutex::new(admin(address)?))).clone(),
+        })
+    }
+}
+
+struct Walker<'a, 'b> {
+    walk: &'a Walk<'b>,
+    start: Key,
+    /// The voters that gave no whole answer. They are asked again only when all have failed.
+    failed: Vec<NodeId>,
+}
+
+impl Walker<'_, '_> {
     /// If no majority answers, the page is the rest of the range, and all of it is unchecked.
     async fn next_page(&mut self, so_far: &Checked) -> Result<pb::CompareResponse> {
         let end = Bytes::copy_from_slice(&so_far.range.span.end);
@@ -100,17 +149,17 @@ impl Walker<'_> {
         let given_up = |replica: &pb::ComparedReplica| so_far.finding(NodeId(replica.node)) > Finding::Sound;
         let mut best = None;
         for tries in 0..TRIES {
-            if let Some(page) =
-                self.ask(request.clone()).await?.filter(|it| !it.replicas.iter().all(unchecked))
-            {
+            let (voter, connection) = self.free_voter().await?;
+            let page = ask(connection, request.clone()).await?;
+            if let Some(page) = page.filter(|it| !it.replicas.iter().all(unchecked)) {
                 if page.replicas.iter().filter(|replica| unchecked(replica)).all(given_up) {
                     return Ok(page);
                 }
                 best = Some(page);
             }
-            (self.connection, self.turn) = (None, self.turn + 1);
+            self.failed.push(voter);
             sleep(PAUSE * tries).await;
-            self.cluster.refresh().await;
+            self.walk.cluster.lock().await.refresh().await;
         }
         let silent = |node: &NodeId| pb::ComparedReplica {
             node: node.0,
@@ -121,22 +170,33 @@ impl Walker<'_> {
         Ok(best.unwrap_or(pb::CompareResponse { end, rows: 0, replicas }))
     }
 
-    async fn ask(&mut self, request: pb::CompareRequest) -> Result<Option<pb::CompareResponse>> {
-        let admin = match &mut self.connection {
-            Some(admin) => admin,
-            none => {
-                let map = &self.cluster.map;
-                let voters = map.range_of(&self.start).replicas();
-                let Some(voter) = map.member(voters[self.turn % voters.len()]) else { return Ok(None) };
-                none.insert(admin(&voter.profile.client_address)?)
-            }
-        };
-        match timeout(PATIENCE, admin.compare(request)).await {
-            Ok(Ok(page)) => Ok(Some(page.into_inner())),
-            Ok(Err(status)) if status.code() == Code::PermissionDenied => {
-                Err(Exit::Denied.because(status.message()))
-            }
-            _ => Ok(None),
+    async fn free_voter(&mut self) -> Result<(NodeId, OwnedMutexGuard<Admin>)> {
+        let cluster = self.walk.cluster.lock().await;
+        let voters = cluster.map.range_of(&self.start).replicas();
+        if voters.iter().all(|voter| self.failed.contains(voter)) {
+            self.failed.clear();
         }
+        let mut turns = vec![];
+        for &voter in voters.iter().filter(|voter| !self.failed.contains(voter)) {
+            let member =
+                cluster.map.member(voter).context("the map has a replica on a node that it lacks")?;
+            let connection = self.walk.connection(&member.profile.client_address)?;
+            turns.push(Box::pin(async move { (voter, connection.lock_owned().await) }));
+        }
+        drop(cluster);
+        Ok(select_all(turns).await.0)
+    }
+}
+
+async fn ask(
+    mut admin: OwnedMutexGuard<Admin>,
+    request: pb::CompareRequest,
+) -> Result<Option<pb::CompareResponse>> {
+    match timeout(PATIENCE, admin.compare(request)).await {
+        Ok(Ok(page)) => Ok(Some(page.into_inner())),
+        Ok(Err(status)) if status.code() == Code::PermissionDenied => {
+            Err(Exit::Denied.because(status.message()))
+        }
+        _ => Ok(None),
     }
 }

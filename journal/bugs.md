@@ -221,3 +221,8 @@ In the ports and the clients. All were found by a review, of which [changed-test
 - Statements that overloaded the disks were all let in, and transfers were given up. Found on separate machines. Guarded by `statements_that_would_wait_…`,
   `a_burst_of_statements_leaves_room_for_writers` and `refused_reads_leave_resends_for_the_writes_of_their_range`.
 - One slow scan kept all of a node's writes from its store, until the node withheld its votes. Found by review. Guarded by `a_slow_scan_does_not_keep_writes_from_the_store`.
+
+Found by a drain on separate machines with small disks ([moves-on-capped-disks.md](moves-on-capped-disks.md)).
+
+- A copy that had been found to fit stopped its taker's writes once it was installed. Its tables lay above RocksDB's last level, so room had to be kept for
+  writing them again, which the copy had not counted. Guarded by `a_copy_between_other_rows_leaves_room_for_its_compaction`.

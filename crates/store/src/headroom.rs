@@ -50,10 +50,10 @@ impl Store {
         Ok(Measurement { headroom: *headroom, margin_bytes: spare.saturating_sub(ample) })
     }
 
-    /// What a copy may take without stopping the writes of the node's other ranges.
+    /// What a copy may take without stopping the writes of the node's other ranges, now or once it is installed.
     pub(crate) fn room_for_copies(&self) -> Result<u64, Error> {
-        let reserve = self.options.reserve_bytes;
-        Ok(spare_bytes(&self.rows, reserve)?.saturating_sub(reserve))
+        let kept = self.options.reserve_bytes + self.staging.spanned_bytes();
+        Ok(spare_bytes(&self.rows, kept)?.saturating_sub(kept))
     }
 }
 

@@ -233,7 +233,7 @@ impl Store {
         let staged = |copy| self.room_for_copies().map(|room_bytes| Completion::Staged { copy, room_bytes });
         Ok(match work {
             BulkWork::StageChunk(copy, chunk) => {
-                self.staging.add_chunk(copy, &chunk)?;
+                self.staging.add_chunk(&self.rows, copy, &chunk)?;
                 Some(staged(copy)?)
             }
             BulkWork::StageTail(copy, writes) => {

@@ -35,8 +35,6 @@ const FOLDER_PREFIX: &str = "rows-";
 pub const FOLDER: &str = "rows-v2";
 /// RocksDB fills its levels from this one up, so about nine tenths of a large store are here.
 const LAST_LEVEL: i32 = 6;
-/// What RocksDB lets one compaction below level 0 take.
-const COMPACTION_TABLES_MAX: u64 = 25;
 const MARK: &[u8] = b"mark";
 const TIMES: &[u8] = b"times";
 
@@ -103,7 +101,7 @@ impl Tables {
             urgency: Mutex::default(),
             compaction_bytes: Mutex::default(),
             merged_bytes_max: (options.background_threads.max(2) as u64 - 1)
-                * COMPACTION_TABLES_MAX
+                * tuning::COMPACTION_TABLES_MAX
                 * options.table_bytes,
             compacts: compacts.into(),
             quota: options.quota.clone(),
@@ -162,6 +160,15 @@ impl Tables {
         iterator.seek_to_first();
         iterator.status()?;
         Ok(!iterator.valid())
+    }
+
+    /// Whether the key lies between the first and the last of any file. If that cannot be told, it may.
+    pub fn has_file_spanning(&self, family: Family, key: &[u8]) -> bool {
+        let spans = |file: &LiveFile| {
+            file.column_family_name == family.name()
+                && (file.start_key.as_deref()..=file.end_key.as_deref()).contains(&Some(key))
+        };
+        self.db.live_files().map_or(true, |files| files.iter().any(spans))
     }
 
     /// The bytes that the files give to these keys, overwritten and cleared rows included.

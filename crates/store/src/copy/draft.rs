@@ -12,7 +12,7 @@ use tessera_protocol::disk::Writes;
 use super::chunk;
 use crate::Error;
 use crate::cell::{self, Bounds, Family};
-use crate::tables::{TableFile, TableFiles, Times};
+use crate::tables::{TableFile, TableFiles, Tables, Times};
 
 /// Large, because adopted files may all land in level 0, where their number slows writers.
 const TABLE_BYTES_MAX: u64 = 256 << 20;
@@ -33,6 +33,8 @@ pub struct Draft {
     files: Files,
     open_table: Option<TableWriter>,
     chunk_tables: Vec<Table>,
+    /// Of the chunks' tables whose keys some file of the store spans. RocksDB adopts those above its last level.
+    pub spanned_bytes: u64,
     tail: BTreeMap<(Family, Vec<u8>), Option<Vec<u8>>>,
     tail_bytes: usize,
     tail_tables: Vec<Table>,
@@ -44,20 +46,23 @@ impl Draft {
             files: Files { folder, table_files, count: 0 },
             open_table: None,
             chunk_tables: Vec::new(),
+            spanned_bytes: 0,
             tail: BTreeMap::new(),
             tail_bytes: 0,
             tail_tables: Vec::new(),
         }
     }
 
-    pub fn add_chunk(&mut self, chunk: &[u8]) -> Result<(), Error> {
+    pub fn add_chunk(&mut self, tables: &Tables, chunk: &[u8]) -> Result<(), Error> {
         if let Some(full) = self.open_table.take_if(|open| open.file.bytes() >= TABLE_BYTES_MAX) {
             self.chunk_tables.push(full.finish()?);
         }
         chunk::for_each_row(chunk, |(family, key, stored)| {
-            self.files
-                .table_for(family, key, &mut self.open_table, &mut self.chunk_tables)?
-                .add(key, Some(stored))
+            let open = self.files.table_for(family, key, &mut self.open_table, &mut self.chunk_tables)?;
+            if *open.is_spanned.get_or_insert_with(|| tables.has_file_spanning(family, key)) {
+                self.spanned_bytes += (key.len() + stored.len()) as u64;
+            }
+            open.add(key, Some(stored))
         })
     }
 
@@ -131,7 +136,8 @@ impl Files {
             keys: key.to_vec()..key.to_vec(),
             times: Times::default(),
         };
-        Ok(open.insert(TableWriter { file: self.table_files.create(&self.folder.join(&table.name))?, table }))
+        let file = self.table_files.create(&self.folder.join(&table.name))?;
+        Ok(open.insert(TableWriter { file, table, is_spanned: None }))
     }
 }
 
@@ -139,6 +145,7 @@ struct TableWriter {
     file: TableFile,
     /// Until it is finished, its keys end *at* the last one added.
     table: Table,
+    is_spanned: Option<bool>,
 }
 
 impl TableWriter {

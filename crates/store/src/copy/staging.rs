@@ -57,8 +57,8 @@ impl Staging {
         })
     }
 
-    pub fn add_chunk(&self, copy: CopyId, chunk: &[u8]) -> Result<(), Error> {
-        self.with_draft(copy, |draft| draft.add_chunk(chunk))
+    pub fn add_chunk(&self, rows: &Rows, copy: CopyId, chunk: &[u8]) -> Result<(), Error> {
+        self.with_draft(copy, |draft| draft.add_chunk(&rows.tables, chunk))
     }
 
     pub fn add_tail(&self, copy: CopyId, tail: &[Writes]) -> Result<(), Error> {
@@ -141,6 +141,11 @@ impl Staging {
             }
         }
         Ok(())
+    }
+
+    /// What the copies under way will leave for compaction to write again.
+    pub fn spanned_bytes(&self) -> u64 {
+        self.drafts.lock().values().map(|draft| draft.spanned_bytes).sum()
     }
 
     pub fn installed_bytes(&self) -> u64 {

@@ -10,6 +10,8 @@ use crate::cell::Family;
 /// Compaction is urgent from this many files in level 0, or this much debt. RocksDB slows the drains from a third more.
 pub const URGENT_FILES: u64 = 96;
 pub const URGENT_DEBT_BYTES: u64 = 48 << 30;
+/// What one compaction below level 0 may take: a table, and the ten or so under it. The disk keeps room for that.
+pub const COMPACTION_TABLES_MAX: u64 = 12;
 /// A compaction reads this much at a time, which is one piece for the budget.
 const COMPACTION_READ_BYTES: usize = 256 << 10;
 
@@ -71,6 +73,7 @@ pub fn cell_family(family: Family, options: &Options, cache: &Cache) -> rocksdb:
     cells.set_level_zero_file_num_compaction_trigger(24);
     cells.add_compact_on_deletion_collector_factory(DELETED_RUN, DELETED_RUN / 8 * 7, 0.0);
     cells.set_target_file_size_base(options.table_bytes);
+    cells.set_max_compaction_bytes(COMPACTION_TABLES_MAX * options.table_bytes);
     // Level 1 is about as large as what level 0 brings it.
     let level_buffers = match family {
         Family::Short => 4,

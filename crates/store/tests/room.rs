@@ -1,0 +1,77 @@
+//! A copy for which the store reports room does not stop the writes of its other ranges.
+
+use tempfile::TempDir;
+use tessera_protocol::disk::{BulkWork, Completion, Headroom, ReadWork, StoreBatch, StoreEdit, Writes};
+use tessera_protocol::{Cell, CopyId, Key, Position, Span, Value, Version};
+use tessera_store::{Options, Quota, Store};
+
+const MIB: u64 = 1 << 20;
+const DISK_BYTES: u64 = 64 * MIB;
+const RESERVE_BYTES: u64 = 8 * MIB;
+const COPY: CopyId = CopyId(1);
+
+fn open(bytes: u64) -> (Store, TempDir) {
+    let folder = tempfile::tempdir().unwrap();
+    let quota = Some(Quota { folder: folder.path().into(), bytes });
+    let options = Options { quota, reserve_bytes: RESERVE_BYTES, table_bytes: 64 << 10, ..Options::small() };
+    (Store::open(folder.path(), &options).unwrap(), folder)
+}
+
+fn apply(store: &Store, edit: StoreEdit) {
+    store.write(&[StoreBatch { position: Position(store.mark().0 + 1), edits: vec![edit] }]).unwrap();
+}
+
+fn put(store: &Store, keys: impl IntoIterator<Item = Key>, bytes: u64) {
+    let row = |key| (Cell::Value(key), Some(Value::new(vec![0; bytes as usize])));
+    let cells = keys.into_iter().map(row).collect();
+    apply(store, StoreEdit::Write(Writes { version: Version::default(), cells }));
+    store.flush().unwrap();
+}
+
+/// Returns the room that the taker has left.
+fn stage(giver: &Store, taker: &Store, copy: CopyId, span: Span) -> u64 {
+    let read = ReadWork::Chunk { copy, span, cursor: None, bytes: 2 * MIB as usize };
+    let Completion::Chunk { rows, .. } = giver.read(read).unwrap() else { panic!("it asked for a chunk") };
+    let staged = taker.bulk(BulkWork::StageChunk(copy, rows)).unwrap();
+    let Some(Completion::Staged { room_bytes, .. }) = staged else { panic!("it staged a chunk") };
+    room_bytes
+}
+
+fn install(taker: &Store, copy: CopyId, span: Span) {
+    taker.bulk(BulkWork::Seal(copy)).unwrap();
+    apply(taker, StoreEdit::Install(copy, span));
+}
+
+/// Copies rows under `m` for as long as the store has room for more. Returns their MiB, and the headroom with them.
+fn copy_all_that_fits(neighbours: [&str; 2]) -> (u8, Headroom) {
+    let ((giver, _giver), (taker, _taker)) = (open(u64::MAX), open(DISK_BYTES));
+    let old = Span { start: Key::new(neighbours[0]), end: Key::new([neighbours[1], "~"].concat()) };
+    put(&giver, neighbours.map(Key::new), 1);
+    // A copy into an empty store goes straight to its last level, where old rows lie.
+    stage(&giver, &taker, CopyId(0), old.clone());
+    install(&taker, CopyId(0), old);
+
+    let span = Span { start: Key::new("m"), end: Key::new("n") };
+    let fills = |&row: &u8| {
+        let key = Key::new([b'm', row]);
+        put(&giver, [key.clone()], MIB);
+        stage(&giver, &taker, COPY, Span { start: key, end: span.end.clone() }) < 8 * MIB
+    };
+    let rows = (1..u8::MAX).find(fills).unwrap();
+    install(&taker, COPY, span);
+    (rows, taker.measure_headroom().unwrap().headroom)
+}
+
+#[test]
+fn a_copy_between_other_rows_leaves_room_for_its_compaction() {
+    assert_eq!(copy_all_that_fits(["a", "z"]).1, Headroom::Ample);
+}
+
+#[test]
+fn a_copy_beside_all_other_rows_needs_only_its_own_size() {
+    let (mib, headroom) = copy_all_that_fits(["a", "b"]);
+    assert!(
+        u64::from(mib) * MIB > DISK_BYTES / 3 * 2 && headroom == Headroom::Ample,
+        "{mib} MiB, {headroom:?}"
+    );
+}

@@ -1,9 +1,9 @@
-//! Compiles `file_system.cc` against the headers of the RocksDB that `librocksdb-sys` builds, with its settings.
+//! Compiles the C++ files against the headers of the RocksDB that `librocksdb-sys` builds, with its settings.
 
 use std::env;
 use std::path::Path;
 
-const SOURCE: &str = "src/tables/file_system.cc";
+const SOURCES: [&str; 2] = ["src/tables/edges.cc", "src/tables/file_system.cc"];
 
 fn main() {
     let package = env::var("DEP_ROCKSDB_CARGO_MANIFEST_DIR").expect("librocksdb-sys says where it is");
@@ -13,7 +13,9 @@ fn main() {
         .define("NDEBUG", None)
         .flag("-isystem")
         .flag(Path::new(&package).join("rocksdb/include"))
-        .file(SOURCE)
-        .compile("tessera_file_system");
-    println!("cargo::rerun-if-changed={SOURCE}");
+        .files(SOURCES)
+        .compile("tessera_tables");
+    for source in SOURCES {
+        println!("cargo::rerun-if-changed={source}");
+    }
 }

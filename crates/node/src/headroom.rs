@@ -5,6 +5,7 @@ use std::thread::{self, Scope};
 use std::time::{Duration, Instant};
 
 use tessera_budget::Work;
+use tessera_model::Epoch;
 use tessera_protocol::disk::Headroom;
 use tessera_store::{Space, Store};
 use tracing::{error, info};
@@ -74,21 +75,22 @@ impl Process {
         store: &'scope Store,
     ) -> Result<Watch, Error> {
         self.inbox.gauge.lock().written_bytes = 0;
-        let (budget, mut urgency) = (store.budget(), None);
+        let (budget, mut urgencies, mut edges_epoch) = (store.budget(), [None, None], None);
         let mut look = move || {
             let began = Instant::now();
             *self.meters.background.lock() =
                 Background { budget: budget.usage(), compaction_debt_bytes: store.review_compaction() };
+            self.name_edges(store, &mut edges_epoch);
             let written_bytes = self.inbox.gauge.lock().written_bytes;
             // A disk that cannot be measured fails its next write too, which reports it.
             let Ok(measurement) = store.measure_headroom() else { return PAUSE_MAX };
             self.inbox.gauge.lock().limit_bytes = written_bytes + measurement.margin_bytes / COPIES;
             self.set_headroom(measurement.headroom);
             let is_short = measurement.margin_bytes < self.options.resources.store.reserve_bytes;
-            drop(std::mem::replace(
-                &mut urgency,
-                is_short.then(|| [Work::Freeing, Work::Compaction].map(|work| budget.urge(work))),
-            ));
+            // Urgent compaction makes transactions slow, so it is kept for when they are refused.
+            let wanted =
+                [(Work::Freeing, is_short), (Work::Compaction, measurement.headroom < Headroom::Ample)];
+            drop(std::mem::replace(&mut urgencies, wanted.map(|(work, is)| is.then(|| budget.urge(work)))));
             let margin = Duration::from_secs_f64(measurement.margin_bytes as f64 / BYTES_PER_SECOND_MAX);
             margin.max(began.elapsed() * REST_RATIO).clamp(PAUSE_MIN, PAUSE_MAX)
         };
@@ -100,6 +102,16 @@ impl Process {
         };
         thread::Builder::new().name("headroom".into()).spawn_scoped(scope, run).map_err(Error::Thread)?;
         Ok(Watch(watch))
+    }
+
+    /// Tells the store where the node's ranges begin and end, if the map is newer than `told`.
+    fn name_edges(&self, store: &Store, told: &mut Option<Epoch>) {
+        let Some(map) = self.map.borrow().clone() else { return };
+        if told.replace(map.epoch()) != Some(map.epoch())
+            && let Some(me) = map.member_named(&self.options.config.profile.name)
+        {
+            store.set_edges(&map.held_by(me.id).map(|range| &range.span).collect::<Vec<_>>());
+        }
     }
 
     /// Returns false if the node was asked to stop first.

@@ -51,9 +51,12 @@ impl Store {
     }
 
     /// What a copy may take without stopping the writes of the node's other ranges, now or once it is installed.
+    /// What is being freed counts, or the remains of a broken copy would keep out the next.
     pub(crate) fn room_for_copies(&self) -> Result<u64, Error> {
         let kept = self.options.reserve_bytes + self.staging.spanned_bytes();
-        Ok(spare_bytes(&self.rows, kept)?.saturating_sub(kept))
+        // A quota goes by the files' names, and so has counted it already.
+        let freeing = if self.options.quota.is_some() { 0 } else { self.budget().usage().bytes_to_free };
+        Ok((spare_bytes(&self.rows, kept)? + freeing).saturating_sub(kept))
     }
 }
 

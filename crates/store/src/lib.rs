@@ -192,6 +192,11 @@ impl Store {
         }
     }
 
+    /// Names the spans of the node's ranges. This changes no answer, but a later copy between them costs less.
+    pub fn set_edges(&self, spans: &[&Span]) {
+        self.rows.tables.set_edges(spans);
+    }
+
     /// Returns once all earlier writes are durable. Other threads may go on writing.
     pub fn flush(&self) -> Result<(), Error> {
         drain(&self.rows, &self.staging)

@@ -4,6 +4,7 @@
 //! keeps its flushes, compactions and deletions within the disk's budget.
 
 mod compaction;
+mod edges;
 mod expiry;
 mod file_system;
 mod offered;
@@ -21,9 +22,10 @@ use rocksdb::{
     IngestExternalFileOptions, LiveFile, ReadOptions, WriteBatch,
 };
 use tessera_budget::{DiskBudget, Urgency, Work};
-use tessera_model::Position;
+use tessera_model::{Position, Span};
 
 use self::compaction::Filters;
+use self::edges::Edges;
 use self::expiry::Expiry;
 use self::offered::Offered;
 pub use self::table_file::{TableFile, TableFiles};
@@ -46,6 +48,7 @@ pub struct Tables {
     pub times: RwLock<Times>,
     pub budget: DiskBudget,
     offered: Offered,
+    edges: [(Family, Arc<Edges>); 3],
     /// Held while compaction is so far behind that RocksDB will soon slow the drains.
     urgency: Mutex<Option<Urgency>>,
     compaction_bytes: Mutex<u64>,
@@ -75,8 +78,9 @@ impl Tables {
         let (cache, expiry) = (tuning::cache(options), Arc::default());
         // Otherwise compaction waits until the headroom has been measured.
         let compacts = Space::of(parent, options.quota.as_ref())?.free_bytes > bytes_under(parent);
-        let cells = Family::ALL.map(|family| {
-            let mut cells = tuning::cell_family(family, options, &cache);
+        let edges = Family::ALL.map(|family| (family, Edges::new(options.table_bytes)));
+        let cells = edges.clone().map(|(family, edges)| {
+            let mut cells = edges.apply_to(tuning::cell_family(family, options, &cache));
             cells.set_disable_auto_compactions(!compacts);
             if family == Family::Outcomes {
                 cells.set_compaction_filter_factory(Filters(Arc::clone(&expiry)));
@@ -98,6 +102,7 @@ impl Tables {
             times: times.into(),
             budget: budget.clone(),
             offered,
+            edges,
             urgency: Mutex::default(),
             compaction_bytes: Mutex::default(),
             merged_bytes_max: (options.background_threads.max(2) as u64 - 1)
@@ -137,6 +142,13 @@ impl Tables {
         self.db.flush_cfs_opt(&families, &FlushOptions::default())?;
         self.note_new_files();
         Ok(())
+    }
+
+    pub fn set_edges(&self, spans: &[&Span]) {
+        for (family, edges) in &self.edges {
+            let bounds = spans.iter().map(|span| family.bounds(span));
+            edges.set(bounds.flat_map(|bounds| [bounds.start, bounds.end]).collect());
+        }
     }
 
     /// Links in finished table files, of which the later wins.

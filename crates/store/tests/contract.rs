@@ -129,10 +129,12 @@ impl Node {
 }
 
 fn files(folder: &Path) -> BTreeMap<PathBuf, u64> {
-    let found = fs::read_dir(folder).unwrap().map(Result::unwrap).flat_map(|entry| match entry.metadata() {
-        Ok(metadata) if metadata.is_dir() => files(&entry.path()),
-        metadata => [(entry.path(), metadata.map_or(0, |metadata| metadata.len()))].into(),
-    });
+    // The folder of a copy may be removed meanwhile.
+    let found =
+        fs::read_dir(folder).into_iter().flatten().flatten().flat_map(|entry| match entry.metadata() {
+            Ok(metadata) if metadata.is_dir() => files(&entry.path()),
+            metadata => [(entry.path(), metadata.map_or(0, |metadata| metadata.len()))].into(),
+        });
     found.collect()
 }
 

@@ -1,8 +1,12 @@
-//! A copy for which the store reports room does not stop the writes of its other ranges.
+//! A copy for which the store reports room does not stop the writes of its other ranges, and needs little room.
+
+use std::fs::File;
+use std::thread;
+use std::time::Duration;
 
 use tempfile::TempDir;
+use tessera_model::{Cell, CopyId, Key, Position, Span, Value, Version};
 use tessera_protocol::disk::{BulkWork, Completion, Headroom, ReadWork, StoreBatch, StoreEdit, Writes};
-use tessera_protocol::{Cell, CopyId, Key, Position, Span, Value, Version};
 use tessera_store::{Options, Quota, Store};
 
 const MIB: u64 = 1 << 20;
@@ -74,4 +78,38 @@ fn a_copy_beside_all_other_rows_needs_only_its_own_size() {
         u64::from(mib) * MIB > DISK_BYTES / 3 * 2 && headroom == Headroom::Ample,
         "{mib} MiB, {headroom:?}"
     );
+}
+
+#[test]
+fn compaction_leaves_a_gap_between_ranges_so_that_a_copy_into_it_takes_its_room_only_once() {
+    let ((giver, _giver), (taker, _taker)) = (open(u64::MAX), open(DISK_BYTES));
+    let span = |start, end| Span { start: Key::new(start), end: Key::new(end) };
+    taker.set_edges(&[&span("a", "b"), &span("z", "{")]);
+    // Each flush reaches across the gap, and so many of them begin a compaction.
+    (0..30).for_each(|_| put(&taker, ["a1", "a2", "z"].map(Key::new), 8 << 10));
+    taker.measure_headroom().unwrap();
+    while taker.review_compaction() > 0 {
+        thread::sleep(Duration::from_millis(10));
+    }
+
+    let margin = || taker.measure_headroom().unwrap().margin_bytes;
+    let before = margin();
+    for key in (0..8).map(|row| Key::new([b'm', row])) {
+        put(&giver, [key.clone()], MIB);
+        stage(&giver, &taker, COPY, Span { start: key, end: Key::new("n") });
+    }
+    install(&taker, COPY, span("m", "n"));
+    assert!(before - margin() < 12 * MIB, "{before}, and then {}", margin());
+}
+
+#[test]
+fn what_is_being_freed_is_room_for_a_copy() {
+    const BYTES: u64 = 1 << 43;
+    let ((giver, _giver), folder) = (open(u64::MAX), tempfile::tempdir().unwrap());
+    let (taker, remains) =
+        (Store::open(folder.path(), &Options::small()).unwrap(), folder.path().join("remains"));
+    File::create(&remains).unwrap().set_len(BYTES).unwrap();
+    let before = stage(&giver, &taker, COPY, Span::data());
+    taker.budget().remove_file(&remains).unwrap();
+    assert!(stage(&giver, &taker, COPY, Span::data()) > before + BYTES / 1000);
 }

@@ -3,7 +3,7 @@
 //! - `rows` says whether it has its range's rows at all;
 //! - `blocks` replays what the others forgot while it was away, which they keep in their `backlog`;
 //! - `incoming` fills it by a copy when that is not enough, from the best `source`;
-//! - `outgoing` is the other end of a copy;
+//! - `outgoing` is the other end of a copy, and `window` says how much of it may be on its way;
 //! - `halves` copies half of a range that is being merged.
 
 mod backlog;
@@ -13,6 +13,7 @@ mod incoming;
 mod outgoing;
 mod rows;
 mod source;
+mod window;
 
 use tessera_model::{Instant, NodeId};
 

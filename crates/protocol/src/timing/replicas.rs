@@ -75,6 +75,11 @@ impl Timing {
         self.newcomer
     }
 
+    /// A piece of a copy may take this much longer than it might, before fewer are sent at once.
+    pub(crate) fn copy_slack(&self) -> Duration {
+        self.quiet / 4
+    }
+
     /// A copy may save up this much of its rate, to make up for timers that fire late.
     pub(crate) fn copy_burst(&self) -> Duration {
         self.quiet / 4

@@ -130,6 +130,22 @@ fn a_move_over_a_link_that_is_slower_than_the_writers_is_turned_back_and_refuses
 }
 
 #[test]
+fn a_move_is_turned_back_although_the_word_that_it_is_too_slow_was_lost() {
+    let (mut cluster, mut writer) = loaded(|plan| plan.settings.copy_bytes_per_second = 50_000);
+    let loss =
+        cluster.discard_messages(|_, message| matches!(message, Message::Range(_, ToRange::Outrun(_))));
+    cluster.begin_move(OPERATOR, 1, 3, 4);
+    writer.write_until(&mut cluster, |cluster| cluster.count(Event::CopyOutrun) > 0);
+    cluster.lift(loss);
+    writer.write_until(&mut cluster, is_at_rest);
+    assert_eq!(
+        (setbacks(&cluster), cluster.count(Event::CopyOutrun)),
+        (vec![(NodeId(4), Cause::TooSlow)], 1)
+    );
+    writer.finish(cluster);
+}
+
+#[test]
 fn a_new_rate_limit_holds_at_once() {
     let (mut cluster, writer) = loaded(|plan| plan.settings.copy_bytes_per_second = 64);
     cluster.begin_move(OPERATOR, 1, 3, 4);

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use tessera_model::{CopyId, Instant, NodeId, Opaque, Position, Span};
 
+use super::window::{PIECES_MAX, Window};
 use super::{CatchUp, Holdings};
 use crate::attempt::{Effect, ShareId, weigh};
 use crate::context::{Context, Permit};
@@ -22,11 +23,13 @@ use crate::replica::group::Group;
 use crate::replica::ticker::Ticker;
 use crate::report::Event;
 
-/// Pieces that are sent and not yet staged.
-const WINDOW: usize = 8;
-
 #[derive(Default)]
-pub(in crate::replica) struct OutgoingCopies(Vec<OutgoingCopy>);
+pub(in crate::replica) struct OutgoingCopies {
+    copies: Vec<OutgoingCopy>,
+    /// The last copy that was given up as too slow. The word of that has to cross the very link that may be to blame,
+    /// so each later pull is answered with it.
+    outrun: Option<CopyId>,
+}
 
 struct OutgoingCopy {
     id: CopyId,
@@ -45,6 +48,7 @@ struct OutgoingCopy {
     pieces: VecDeque<Piece>,
     staged: u64,
     sent: usize,
+    window: Window,
     allowance: Allowance,
 }
 
@@ -131,7 +135,7 @@ impl OutgoingCopy {
     ) {
         let (range, chunk_bytes) = (ours.group.range.id, context.limits.chunk_bytes);
         let worth_a_piece = chunk_bytes.min(context.limits.tail_bytes.div_ceil(4));
-        while self.tail.bytes >= worth_a_piece && self.pieces.len() < WINDOW {
+        while self.tail.bytes >= worth_a_piece && self.pieces.len() < PIECES_MAX {
             self.pieces.push_back(self.tail.cut(chunk_bytes));
         }
         let wait = self.allowance.wait(context);
@@ -140,7 +144,7 @@ impl OutgoingCopy {
                 ticker.tick_by(context, range, context.now() + wait)
             }
             Pass::At(_) if self.start > context.journal.stored() => context.agenda.await_store(range),
-            Pass::At(cursor) if self.pieces.len() < WINDOW => {
+            Pass::At(cursor) if self.pieces.len() < PIECES_MAX => {
                 let (copy, span, cursor) = (self.id, self.span.clone(), cursor.take());
                 context.output.reads.push(ReadWork::Chunk { copy, span, cursor, bytes: chunk_bytes });
                 self.pass = Pass::Reading;
@@ -163,7 +167,13 @@ impl OutgoingCopy {
 
     fn send(&mut self, context: &mut Context, group: &Group) {
         let pace = Pace { copies: context.quotas.outgoing_copies() as u32, limited: self.allowance.limited };
-        while let Some(piece) = self.pieces.get(self.sent).filter(|_| self.sent < WINDOW) {
+        let full_bytes = self.window.pieces() * context.limits.chunk_bytes;
+        let mut sent_bytes: usize = self.pieces.iter().take(self.sent).map(Piece::weight).sum();
+        while let Some(piece) =
+            self.pieces.get(self.sent).filter(|_| self.sent < PIECES_MAX && sent_bytes < full_bytes)
+        {
+            sent_bytes += piece.weight();
+            self.window.note_sent(self.sent, context.now());
             let (copy, index, piece) = (self.id, self.staged + self.sent as u64, Box::new(piece.clone()));
             context.send(self.taker, group.address(ToRange::Piece { copy, index, piece, pace }));
             self.sent += 1;
@@ -182,7 +192,7 @@ impl CatchUp {
         is_current: bool,
         last_edit: Position,
     ) {
-        let (id, copies) = (request.copy, &mut self.outgoing.0);
+        let (id, copies) = (request.copy, &mut self.outgoing.copies);
         if copies.iter().any(|copy| copy.id == id) {
             return;
         }
@@ -215,6 +225,7 @@ impl CatchUp {
             pieces: VecDeque::new(),
             staged: 0,
             sent: 0,
+            window: Window::new(context.is_far(taker)),
             allowance: Allowance {
                 bytes: 0.0,
                 as_of: context.now(),
@@ -227,11 +238,11 @@ impl CatchUp {
 
 impl OutgoingCopies {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.copies.is_empty()
     }
 
     pub fn extend_tails(&mut self, writes: &Writes) {
-        for copy in self.0.iter_mut().filter(|copy| !copy.has_ended()) {
+        for copy in self.copies.iter_mut().filter(|copy| !copy.has_ended()) {
             copy.tail.push(writes.within(&copy.span));
         }
     }
@@ -239,7 +250,7 @@ impl OutgoingCopies {
     /// Takes the chunk, and returns true, if it is for one of these.
     pub fn on_chunk(&mut self, id: CopyId, chunk: &mut Option<(Opaque, Option<Opaque>)>) -> bool {
         let awaits = |copy: &&mut OutgoingCopy| copy.id == id && matches!(copy.pass, Pass::Reading);
-        let Some(copy) = self.0.iter_mut().find(awaits) else { return false };
+        let Some(copy) = self.copies.iter_mut().find(awaits) else { return false };
         let Some((rows, cursor)) = chunk.take() else { return false };
         copy.row_bytes += rows.len() as u64;
         copy.allowance.spend(rows.len());
@@ -250,7 +261,7 @@ impl OutgoingCopies {
 
     pub fn on_measured(&mut self, span: &Span, bytes: u64) -> bool {
         let mut is_ours = false;
-        for copy in self.0.iter_mut().filter(|copy| copy.span == *span && !copy.has_ended()) {
+        for copy in self.copies.iter_mut().filter(|copy| copy.span == *span && !copy.has_ended()) {
             (copy.estimate, is_ours) = (bytes, true);
             copy.pieces.push_back(Piece::Estimate(bytes));
         }
@@ -266,11 +277,14 @@ impl OutgoingCopies {
         staged: u64,
         resend: bool,
     ) {
-        let Some(copy) = self.0.iter_mut().find(|copy| copy.id == id) else {
-            return context.send(from, group.address(ToRange::NoCopy(id)));
+        let Some(copy) = self.copies.iter_mut().find(|copy| copy.id == id) else {
+            let answer = if self.outrun == Some(id) { ToRange::Outrun(id) } else { ToRange::NoCopy(id) };
+            return context.send(from, group.address(answer));
         };
         copy.heard_at = context.now();
-        while copy.pieces.pop_front_if(|_| copy.staged < staged).is_some() {
+        while let Some(piece) = copy.pieces.pop_front_if(|_| copy.staged < staged) {
+            let is_full = piece.weight() >= context.limits.chunk_bytes;
+            copy.window.note_staged(is_full, context.now(), context.timing.copy_slack());
             copy.staged += 1;
             copy.sent = copy.sent.saturating_sub(1);
         }
@@ -287,30 +301,31 @@ impl OutgoingCopies {
         ticker: &mut Ticker,
         progress: impl Fn() -> Progress,
     ) {
-        for copy in &mut self.0 {
+        for copy in &mut self.copies {
             copy.fill_window(context, ours, ticker, &progress);
             copy.send(context, ours.group);
         }
-        self.0.retain(|copy| !(copy.has_ended() && copy.pieces.is_empty()));
+        self.copies.retain(|copy| !(copy.has_ended() && copy.pieces.is_empty()));
     }
 
     /// Drops those that are of no more use.
     pub fn tend(&mut self, context: &mut Context, group: &Group) {
         let (now, limit) = (context.now(), context.limits.tail_bytes);
-        for copy in self.0.extract_if(.., |copy| copy.is_outrun(limit)) {
+        for copy in self.copies.extract_if(.., |copy| copy.is_outrun(limit)) {
+            self.outrun = Some(copy.id);
             context.count(Event::CopyOutrun);
             context.send(copy.taker, group.address(ToRange::Outrun(copy.id)));
         }
-        self.0.retain(|copy| now - copy.heard_at < context.timing.taker_patience());
-        self.0.iter().for_each(|copy| context.suspect(copy.taker));
+        self.copies.retain(|copy| now - copy.heard_at < context.timing.taker_patience());
+        self.copies.iter().for_each(|copy| context.suspect(copy.taker));
     }
 
     pub(super) fn cancel(&mut self, id: CopyId) {
-        self.0.retain(|copy| copy.id != id);
+        self.copies.retain(|copy| copy.id != id);
     }
 
     /// Keeps those whose taker and span pass the test.
     pub(super) fn retain(&mut self, test: impl Fn(NodeId, &Span) -> bool) {
-        self.0.retain(|copy| test(copy.taker, &copy.span));
+        self.copies.retain(|copy| test(copy.taker, &copy.span));
     }
 }

@@ -139,7 +139,15 @@ impl Tables {
     pub fn flush(&self) -> Result<(), Error> {
         let notes = self.db.cf_handle(DEFAULT_COLUMN_FAMILY_NAME).expect("every family was opened");
         let families = [&[notes][..], &Family::ALL.map(|family| self.family(family))].concat();
-        self.db.flush_cfs_opt(&families, &FlushOptions::default())?;
+        // Beside a flush that an adoption or a compaction began, RocksDB may wait for the wrong one and return early.
+        let is_flushed =
+            |family| self.db.property_int_value_cf(family, "rocksdb.num-immutable-mem-table") == Ok(Some(0));
+        loop {
+            self.db.flush_cfs_opt(&families, &FlushOptions::default())?;
+            if families.iter().all(is_flushed) {
+                break;
+            }
+        }
         self.note_new_files();
         Ok(())
     }
@@ -258,4 +266,43 @@ pub fn named_in(rows: &Path) -> Result<Vec<LiveFile>, Error> {
 
 pub fn path_of(table: &LiveFile, rows: &Path) -> PathBuf {
     rows.join(table.name.trim_start_matches('/'))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+    use std::thread;
+
+    use rocksdb::ReadTier;
+
+    use super::*;
+
+    #[test]
+    fn the_mark_is_in_a_table_when_a_flush_returns_though_another_was_under_way() {
+        let folder = tempfile::tempdir().unwrap();
+        let tables = Tables::open(folder.path(), &Options::small(), &DiskBudget::default()).unwrap();
+        let is_stored = |mark: u64| {
+            tables.write_mark(Position(mark)).unwrap();
+            tables.flush().unwrap();
+            let mut options = ReadOptions::default();
+            options.set_read_tier(ReadTier::Persisted);
+            tables.db.get_opt(MARK, &options).unwrap() == Some(mark.to_be_bytes().into())
+        };
+        // Only the notes are flushed at first, so RocksDB's numbers for them get ahead of the others'.
+        assert!((0..100).all(is_stored));
+        let ended = AtomicBool::new(false);
+        let all_stored = thread::scope(|scope| {
+            scope.spawn(|| {
+                while !ended.load(Relaxed) {
+                    let mut batch = WriteBatch::default();
+                    batch.put_cf(tables.family(Family::Short), "key", "value");
+                    tables.write(batch).and_then(|()| tables.flush()).unwrap();
+                }
+            });
+            let all_stored = (100..200).all(is_stored);
+            ended.store(true, Relaxed);
+            all_stored
+        });
+        assert!(all_stored);
+    }
 }

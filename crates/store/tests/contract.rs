@@ -75,7 +75,7 @@ impl Node {
         self.store = Store::open(image.path(), &self.options).unwrap();
         self.folder = image;
         self.replay();
-        self.store.finish_replay().unwrap();
+        assert_eq!(self.store.finish_replay().unwrap(), [], "a crash loses no rows");
     }
 
     fn load(&self, cells: &[Cell]) -> Result<Vec<Option<Row>>, Error> {

@@ -70,3 +70,5 @@ One note for each large choice: the problem, the options that were tried, and th
 - [Tests that changed with the system: are they as strict?](changed-tests.md)
 - [A replica made of parts](parts.md)
 - [Crates, folders and words](layout.md)
+- [Moves on capped disks, measured on separate machines](moves-on-capped-disks.md)
+- [What copies cost while they had a brake](copies-with-a-brake.md)

@@ -226,3 +226,11 @@ Found by a drain on separate machines with small disks ([moves-on-capped-disks.m
 
 - A copy that had been found to fit stopped its taker's writes once it was installed. Its tables lay above RocksDB's last level, so room had to be kept for
   writing them again, which the copy had not counted. Guarded by `a_copy_between_other_rows_leaves_room_for_its_compaction`.
+- The word that a copy was too slow was sent once, over the link that was too slow, so the copy began again. Guarded by
+  `a_move_is_turned_back_although_the_word_that_it_is_too_slow_was_lost`.
+- After a source's power cut, the move was turned back for lack of room that the broken copy was giving up. Guarded by `what_is_being_freed_is_room_for_a_copy`.
+
+Found by a rare failure of `writes_clears_and_copies_survive_crashes`.
+
+- **A flush of the store could return before it was durable.** Beside another flush, RocksDB pairs the families with the wrong memtables when it waits. Staged copies were then
+  dropped too soon, and a crash at that moment cost the node rows, which it reported as lost. Guarded by `the_mark_is_in_a_table_when_a_flush_returns_though_another_was_under_way`.

@@ -64,8 +64,8 @@ Nodes took 23 to 25 GB for 13 to 14 GB of rows after taking ranges. We found thr
 - `tessera_data_bytes` counted a file once for each of its names, and an installed copy has two. That is probably how it once showed 55 GB on a disk of 26.
 - An installed copy kept its own files until the next checkpoint, which on a quiet node is far off. Once it was compacted, it took its space twice.
   Its bytes now count towards a full buffer, so a large copy starts the drain that releases it.
-- **This one remains.** A copy seldom fits between the files of a lower level, so it lands in level 0, and one compaction rewrites all that has gathered there before it
-  deletes anything. A node with 1.3 GB peaked at 1.6 to 1.9. Cutting tables at the ends of ranges would spare that compaction, but the binding cannot ask for it.
+- A copy seldom fits between the files of a lower level, so it lands in level 0, and one compaction rewrites all that has gathered there before it
+  deletes anything. A node with 1.3 GB peaked at 1.6 to 1.9. Cutting tables at the ends of ranges spares that compaction, and [was built later](moves-on-capped-disks.md).
 
 ## Reading a cluster back
 

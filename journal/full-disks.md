@@ -32,7 +32,7 @@ With the last, writes resumed 2.0 to 3.0 s after the deletes, and as much could 
 162 MiB went in and at least 12 MiB stayed free on the disk that was watched. A disk that small is about two thirds full when it refuses. On a large one the fixed parts matter less, and by calculation it is
 nine tenths; that was not measured.
 
-Writes wait for compactions when room is short, so those are then urgent work for the [disk's budget](disk-budget.md). With that, the first test never had under
+While writes are refused they wait for compactions, so those are then urgent work for the [disk's budget](disk-budget.md). With that, the first test never had under
 48 MiB free, and writes resumed 0.2 to 0.9 s after the deletes.
 
 The journal took up to 100 MiB of that small disk, since it is trimmed two seconds late. All budgets that take room (write buffer, checkpoints, backlog, attempts in

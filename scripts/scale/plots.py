@@ -88,9 +88,6 @@ def machines(folder, runs):
     both = commits({name: column(run, 1) for name, run in skews.items()})
     draw(folder / "faults.svg", [both, *(worst(name, run) for name, run in skews.items())])
 
-    copied = panel("GiB copied", "seconds", {"newcomer": runs["move-copied-gib"]})
-    draw(folder / "move.svg", [commits({"transfers": column("move", 1)}), worst("transfers", "move"), copied])
-
 
 def draw_all(folder):
     read = lambda path: json.loads(path.read_text())

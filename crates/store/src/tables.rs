@@ -18,8 +18,8 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use rocksdb::{
-    ColumnFamily, ColumnFamilyDescriptor, DB, DBRawIterator, DEFAULT_COLUMN_FAMILY_NAME, FlushOptions,
-    IngestExternalFileOptions, LiveFile, ReadOptions, WriteBatch,
+    ColumnFamily, ColumnFamilyDescriptor, DB, DBRawIterator, DEFAULT_COLUMN_FAMILY_NAME, ErrorKind,
+    FlushOptions, IngestExternalFileOptions, LiveFile, ReadOptions, WriteBatch,
 };
 use tessera_budget::{DiskBudget, Urgency, Work};
 use tessera_model::{Position, Span};
@@ -161,10 +161,16 @@ impl Tables {
 
     /// Links in finished table files, of which the later wins.
     pub fn adopt(&self, family: Family, tables: &[PathBuf]) -> Result<(), Error> {
-        let paths = self.offered.offer(tables)?;
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
-        self.db.ingest_external_file_cf_opts(self.family(family), &options, paths)?;
+        loop {
+            let paths = self.offered.offer(tables)?;
+            match self.db.ingest_external_file_cf_opts(self.family(family), &options, paths) {
+                // Its own flush has returned early, as described above, and nothing was linked in.
+                Err(error) if error.kind() == ErrorKind::TryAgain => {}
+                result => break result?,
+            }
+        }
         self.note_new_files();
         Ok(())
     }

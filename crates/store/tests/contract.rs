@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
@@ -129,12 +130,15 @@ impl Node {
 }
 
 fn files(folder: &Path) -> BTreeMap<PathBuf, u64> {
-    // The folder of a copy may be removed meanwhile.
-    let found =
-        fs::read_dir(folder).into_iter().flatten().flatten().flat_map(|entry| match entry.metadata() {
-            Ok(metadata) if metadata.is_dir() => files(&entry.path()),
-            metadata => [(entry.path(), metadata.map_or(0, |metadata| metadata.len()))].into(),
-        });
+    let entries = match fs::read_dir(folder) {
+        // The folder of a copy may be removed meanwhile.
+        Err(error) if error.kind() == ErrorKind::NotFound => return BTreeMap::new(),
+        entries => entries.unwrap(),
+    };
+    let found = entries.flatten().flat_map(|entry| match entry.metadata() {
+        Ok(metadata) if metadata.is_dir() => files(&entry.path()),
+        metadata => [(entry.path(), metadata.map_or(0, |metadata| metadata.len()))].into(),
+    });
     found.collect()
 }
 

@@ -25,14 +25,17 @@ pub fn cache(options: &Options) -> Cache {
 pub fn database(options: &Options, budget: &DiskBudget) -> rocksdb::Options {
     // What is reserved for a file and not used is freed as the file is closed, which holds up syncs.
     // A table that was mended has fewer rows than it says.
-    let named = "allow_fallocate=false;compaction_verify_record_count=false";
+    // With two flushes at once, a mark could become durable before the rows that it covers.
+    let named = format!(
+        "allow_fallocate=false;compaction_verify_record_count=false;max_background_flushes=1;max_background_compactions={}",
+        options.background_threads.max(2) - 1
+    );
     let mut database =
-        rocksdb::Options::default().get_options_from_string(named).expect("RocksDB knows these");
+        rocksdb::Options::default().get_options_from_string(&named).expect("RocksDB knows these");
     database.create_if_missing(true);
     database.create_missing_column_families(true);
     database.set_atomic_flush(true);
     database.set_allow_concurrent_memtable_write(false);
-    database.set_max_background_jobs(options.background_threads.max(2) as i32);
     database.set_max_file_opening_threads(options.background_threads.max(1) as i32);
     database.set_avoid_unnecessary_blocking_io(true);
     database.set_env(&file_system::within(budget, Work::Flush));

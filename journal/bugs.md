@@ -234,3 +234,5 @@ Found by a rare failure of `writes_clears_and_copies_survive_crashes`.
 
 - **A flush of the store could return before it was durable.** Beside another flush, RocksDB pairs the families with the wrong memtables when it waits. Staged copies were then
   dropped too soon, and a crash at that moment cost the node rows, which it reported as lost. Guarded by `the_mark_is_in_a_table_when_a_flush_returns_though_another_was_under_way`.
+- The same early return could fail the adoption of a copy, which ended the node. It is now tried again. And with eight background threads, which no setting gives today,
+  RocksDB would run two flushes at once, so that a mark could be durable before its rows. It is now held to one. Both were found by reading RocksDB, and have no test.

@@ -31,3 +31,9 @@ With these, 8,000 seeds pass.
 - **The store's scans** are compared as whole pages, several to a read. What `bug-scan` broke is gone; its script remains, and the mutant breaks what took its place.
   The tests of the store's pace and of freeing went with their code, and those of `budget` cover the same cases.
 - **The commands' tests** of access and outcomes check the same denials, and exit codes too. **The `segments` decoder** skips a new field, so that its corpus still makes valid pages.
+
+## The store's tests of room and crashes
+
+The first test that compaction leaves a gap for a copy counted all bytes that were ever compacted, its own filler included, and failed by chance. It now measures the room that
+the copy takes. Someone else checked that: it fails when the store is not told the ranges' edges, and passed 60 times of 60 otherwise. In `contract.rs` the crash now also asserts that no
+rows were lost. Its listing of files had come to ignore every error, and now ignores only a folder that has vanished.

@@ -66,3 +66,5 @@ twice the quickest delay slowed one large copy from 95 MiB/s to 67, so it now al
   Its p99 was 25 to 31, and its longest wait 472. The half hour in benchmarks.md is of build 4, and the statements of build 5. At 1,500 and 4,000 statements a second the transfers' p99 was 41.7 and 35.2.
 - **`tessera check` compared one page at a time in the whole cluster.** Now every node compares one. It still takes 400 s for 14 GB on a node, and one large range uses only one node, so we split ours first.
 - **At rest the journal takes 2,100 to 2,800 of the 3,000 IOPS**, and all of them beside many statements, since syncs are spaced only while there is background work. That probably raises the p99 at rest, and flatters the ratios. It is not changed.
+- **A busy taker may refuse a copy that fits.** A table of level 0 that reaches across the gap makes the copy count twice, although RocksDB would let it pass that table
+  into the last level. This was found by reading, errs on the safe side, and is not changed.

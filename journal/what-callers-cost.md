@@ -82,6 +82,21 @@ All attacks were made on one node in turn, which grew by 824 MiB at the most, fr
 
 Four pairs of 34 were beyond twice the usual, and no attack's median was.
 
+**That was still too kind.** On an idle machine the usual p99 is 3 ms. These are three pairs each at `51e76bb`, with TLS.
+
+| attack | usual p99, ms | attacked |
+|---|---|---|
+| unfinished headers | 3.1, 4.3, 3.0 | 3.2, 3.1, 3.1 |
+| silent connections, gRPC | 3.7, 33, 3.2 | 3.1, 3.4, 4.4 |
+| the same, peers | 7.2, 2.9, 3.0 | 3.8, 3.5, 4.4 |
+| 900 unfinished messages | 3.3, 3.0, 3.1 | **12.7, 14.0, 8.6** |
+| one unread stream | 3.1, 3.2, 3.4 | 3.3, 3.0, 3.2 |
+| the same on 200 connections | 3.1, 3.1, 3.4 | **11.9**, 3.2, 4.2 |
+
+So the unfinished messages **miss** the aim of twice the usual p99 while they arrive. In a profile the largest item, at 28%, is the kernel clearing fresh pages, and
+copying and decrypting take 19%. Turns bound the bytes that are read at a time, but not what touching new memory costs. The thing to try is to stop reading from a caller that holds
+much, where today we read on and evict. The other attacks have not been run on so quiet a machine.
+
 ## What went wrong, and what is left
 
 - A peer's buffer was first charged for its length. It doubled as it grew, the allocator kept the old copies, and the frames took

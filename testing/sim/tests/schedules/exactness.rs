@@ -66,7 +66,7 @@ fn a_belated_vote_for_a_scan_is_above_a_write() {
 
 /// 2 is still recollecting in the right half when it witnesses B in the left. The merge has it recollect for both.
 #[test]
-fn an_successor_has_the_marks_of_a_half_that_had_recollected() {
+fn a_successor_has_the_marks_of_a_half_that_had_recollected() {
     let mut cluster = unfenced(&[&[1, 2, 3], &[1, 2, 3]]);
     let bodiless = cluster.withhold(6, &[2], nothing);
     cluster.commit(6, &["k1"]);

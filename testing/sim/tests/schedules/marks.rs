@@ -78,7 +78,7 @@ fn a_vote_for_the_id_is_recollected_though_one_of_three_is_cut_off() {
 
 /// The same, but the range is merged after 1 has answered. What 1 has witnessed is not what 2 has.
 #[test]
-fn an_successor_still_votes_for_the_id() {
+fn a_successor_still_votes_for_the_id() {
     let mut cluster = after_a_write(cluster(&[&[1, 2, 3], &[1, 2, 3]]), 4);
     let absence = cluster.isolate(&[3]);
     (1..=OPERATOR).for_each(|machine| cluster.crash(machine));

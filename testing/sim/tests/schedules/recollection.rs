@@ -86,7 +86,7 @@ fn a_node_that_pauses_once_a_majority_has_answered_still_waits_for_its_witness()
 
 /// 2 has its witness's answer, body and all, when 3 tells it of a merge.
 #[test]
-fn an_successor_keeps_what_was_recollected() {
+fn a_successor_keeps_what_was_recollected() {
     let mut cluster = after_a_power_cut(cluster(&[&[1, 2, 3], &[1, 2, 3]]));
     cluster.cut(&[1], &[3]);
     let slow = cluster.discard(|parcel| parcel.to.0 == 2 && parcel.from.0 > 2);

@@ -236,3 +236,5 @@ Found by a rare failure of `writes_clears_and_copies_survive_crashes`.
   dropped too soon, and a crash at that moment cost the node rows, which it reported as lost. Guarded by `the_mark_is_in_a_table_when_a_flush_returns_though_another_was_under_way`.
 - The same early return could fail the adoption of a copy, which ended the node. It is now tried again. And with eight background threads, which no setting gives today,
   RocksDB would run two flushes at once, so that a mark could be durable before its rows. It is now held to one. Both were found by reading RocksDB, and have no test.
+- **A flood of unfinished messages, or of unread answers, slowed all payments on a node fourfold.** The thread for clients stopped for each page that it was the first to touch.
+  Such connections now [move to another thread](what-callers-cost.md#heavy-connections-change-threads). Guarded by `the_memory_for_large_messages_and_answers_is_not_touched_by_the_thread_for_payments`.

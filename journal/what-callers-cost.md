@@ -93,9 +93,24 @@ Four pairs of 34 were beyond twice the usual, and no attack's median was.
 | one unread stream | 3.1, 3.2, 3.4 | 3.3, 3.0, 3.2 |
 | the same on 200 connections | 3.1, 3.1, 3.4 | **11.9**, 3.2, 4.2 |
 
-So the unfinished messages **miss** the aim of twice the usual p99 while they arrive. In a profile the largest item, at 28%, is the kernel clearing fresh pages, and
-copying and decrypting take 19%. Turns bound the bytes that are read at a time, but not what touching new memory costs. The thing to try is to stop reading from a caller that holds
-much, where today we read on and evict. The other attacks have not been run on so quiet a machine.
+So the unfinished messages **missed** the aim of twice the usual p99 while they arrived.
+
+## Heavy connections change threads
+
+In a profile of that attack the largest item, at 28%, was the kernel clearing fresh pages. A C loop that touches 512 MiB showed why: in this virtual machine
+the first touch of a huge page stops a thread for 5 ms. Turns bound the bytes that are read at a time, but one byte can cost that, and a payment needs several rounds of the event loop.
+
+| option | result |
+|---|---|
+| No huge pages (`MIMALLOC_ALLOW_THP=0`) | The p99 under the attack was 13, 97 and 29 ms, against 25, 112 and 28 beside it on a noisy machine. Small pages still cost 1.2 ms for each 2 MiB, and ten buffers double in one turn |
+| Stop reading from a caller that holds much | Not built. Until its last byte, the attack looks just like an honest client with a hundred large puts on one connection, whose frames HTTP/2 interleaves. If reading stops, none of those ever ends. If it only slows, there is a rate to choose, which either lets the attack hurt or holds the loader up for seconds |
+| Grant window only to some of a caller's messages | Not built. Each stream may send its first window unasked, so the windows would have to be small for everyone, and an attacker would open more streams |
+| **Poll a heavy connection on another thread** (`crates/server/src/lanes.rs`) | Chosen. Nobody waits and there is no timer, and a connection that moves is no worse off than before |
+
+A connection and all its calls are one future, which is handed to the `bulk` thread while its buffers exceed 512 KiB, and handed back afterwards.
+That alone cured the unfinished messages. The 200 unread connections still raised the p99 to 7 to 40 ms, because the thread for clients decoded and kept their 200,000 scans before any answer was
+large. So a connection is also heavy while the requests in its queue ask for more than a window of answers. The thread for clients then spent 40 ms in stretches of over 2 ms, where it had spent 210.
+In the regression test it touches 10 and 18 MiB under the two attacks; without the move it touched 580 under the first.
 
 ## What went wrong, and what is left
 

@@ -2,9 +2,9 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
-use tessera_access::{Account, Denied, Holder, Identity, Privilege, Role};
+use tessera_access::{Account, Charge, Denied, Holder, Identity, Privilege, Role};
 use tessera_model::Request;
 use tessera_node::Handle;
 use tonic::{Code, Status};
@@ -14,6 +14,8 @@ use crate::window::{Unread, Window};
 
 /// The target of the audit log's lines.
 pub const AUDIT: &str = "audit";
+/// Above a full batch of payments, so that a connection with nothing else keeps to its lane.
+const MUCH_BYTES: usize = 512 << 10;
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -27,6 +29,15 @@ struct Shared {
     account: Account,
     /// The answers that are expected or unread.
     window: Arc<Window>,
+    /// The answers to requests that have not started, at the least that is expected of them.
+    backlog: Arc<Window>,
+    buffered_bytes: AtomicUsize,
+}
+
+/// Stands for the memory of a message from the caller, or of an answer to it.
+pub struct Buffer {
+    caller: Caller,
+    charge: Charge,
 }
 
 enum Proof {
@@ -47,7 +58,17 @@ impl Caller {
 
     fn new(proof: Proof, from: SocketAddr, account: Account) -> Self {
         let (was_denied, has_spoken) = (false.into(), false.into());
-        Self(Arc::new(Shared { proof, from, was_denied, has_spoken, account, window: Arc::default() }))
+        let (window, backlog, buffered_bytes) = Default::default();
+        Self(Arc::new(Shared {
+            proof,
+            from,
+            was_denied,
+            has_spoken,
+            account,
+            window,
+            backlog,
+            buffered_bytes,
+        }))
     }
 
     /// A connection is a stranger's until it has made a call, or asked for a page.
@@ -73,8 +94,23 @@ impl Caller {
         &self.0.window
     }
 
+    pub fn backlog(&self) -> &Arc<Window> {
+        &self.0.backlog
+    }
+
     pub fn unread(&self, bytes: usize) -> Unread {
-        Unread { charge: self.0.account.charge(bytes), _portion: self.0.window.fill(bytes) }
+        Unread { charge: self.buffer(bytes), _portion: self.0.window.fill(bytes) }
+    }
+
+    pub fn buffer(&self, bytes: usize) -> Buffer {
+        let mut buffer = Buffer { caller: self.clone(), charge: self.0.account.charge(0) };
+        buffer.set(bytes);
+        buffer
+    }
+
+    /// Whether this connection's buffers are large, all together, or it has asked for answers that will be.
+    pub fn is_heavy(&self) -> bool {
+        self.0.buffered_bytes.load(Ordering::Relaxed) >= MUCH_BYTES || self.0.backlog.is_full()
     }
 
     pub fn of<T>(call: &tonic::Request<T>) -> &Self {
@@ -147,5 +183,22 @@ impl Caller {
             Proof::Certificate(identity) => identity.to_string(),
             Proof::NotAsked | Proof::Missing => "anonymous".into(),
         }
+    }
+}
+
+impl Buffer {
+    pub fn caller(&self) -> &Caller {
+        &self.caller
+    }
+
+    pub fn set(&mut self, bytes: usize) {
+        self.caller.0.buffered_bytes.fetch_add(bytes.wrapping_sub(self.charge.bytes()), Ordering::Relaxed);
+        self.charge.set(bytes);
+    }
+}
+
+impl Drop for Buffer {
+    fn drop(&mut self) {
+        self.set(0);
     }
 }

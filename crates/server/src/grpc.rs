@@ -12,6 +12,8 @@ use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use h2::server::{Builder, SendResponse};
 use h2::{Ping, PingPong, RecvStream};
 use http_body_util::{BodyExt, Full};
@@ -29,8 +31,8 @@ pub use self::outgoing::Outgoing;
 use self::socket::Watched;
 use crate::Caller;
 use crate::ingress::{HANDSHAKE_TIME_MAX, Socket};
+use crate::lanes::Lanes;
 use crate::pacer::{Pacer, Room};
-use crate::queues::Queues;
 use crate::store::{self, Store};
 
 /// Before each message: whether it is compressed, and its length.
@@ -55,15 +57,19 @@ const KEEPALIVE: Duration = Duration::from_secs(30);
 pub struct Services {
     pub node: Handle,
     pub room: Room,
-    /// For turns on the thread.
-    pub turns: Queues,
+    pub lanes: Lanes,
     /// All but `Store`.
     pub others: Routes,
     pub stop: CancellationToken,
 }
 
 pub async fn converse(socket: Socket, caller: Caller, services: Services) {
-    let (socket, unflushed) = Watched::new(socket, caller.clone(), services.turns.clone());
+    services.lanes.clone().run(caller.clone(), serve_calls(socket, caller, services)).await;
+}
+
+/// The calls are no tasks of their own, so that they change lanes with their connection.
+async fn serve_calls(socket: Socket, caller: Caller, services: Services) {
+    let (socket, unflushed) = Watched::new(socket, caller.clone(), services.lanes.clone());
     let handshake = Builder::new()
         .initial_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
@@ -78,10 +84,11 @@ pub async fn converse(socket: Socket, caller: Caller, services: Services) {
     let handshake = services.stop.run_until_cancelled(timeout(HANDSHAKE_TIME_MAX, handshake));
     let Some(Ok(Ok(mut connection))) = handshake.await else { return };
 
-    let pacer = Pacer::start(&services.node, &services.room, &services.turns, &caller);
+    let pacer = Pacer::start(&services.node, &services.room, &services.lanes, &caller);
     let store = Store { node: services.node.clone(), caller, pacer };
     let (mut vanished, mut stop) = (pin!(vanish(connection.ping_pong())), pin!(services.stop.cancelled()));
     let (mut is_closing, mut tables) = (false, store.caller.account().charge(0));
+    let mut calls = FuturesUnordered::new();
     loop {
         let next_call = poll_fn(|context| {
             let call = connection.poll_accept(context);
@@ -98,12 +105,9 @@ pub async fn converse(socket: Socket, caller: Caller, services: Services) {
                 let Some(Ok((request, respond))) = call else { return };
                 store.caller.has_spoken();
                 let charge = store.caller.account().charge(bytes_of(&request));
-                let (store, services, unflushed) = (store.clone(), services.clone(), unflushed.clone());
-                tokio::spawn(async move {
-                    serve(request, respond, store, services).await;
-                    unflushed.keep(charge);
-                });
+                calls.push(serve(request, respond, &store, &services).map(|()| charge));
             }
+            Some(charge) = calls.next() => unflushed.keep(charge),
             () = &mut vanished => return,
         }
     }
@@ -124,7 +128,12 @@ fn bytes_of(request: &Request<RecvStream>) -> usize {
     CALL_BYTES + uri + headers.map(|text| HEADER_BYTES + text).sum::<usize>()
 }
 
-async fn serve(request: Request<RecvStream>, respond: SendResponse<Bytes>, store: Store, services: Services) {
+async fn serve(
+    request: Request<RecvStream>,
+    respond: SendResponse<Bytes>,
+    store: &Store,
+    services: &Services,
+) {
     let (head, body) = request.into_parts();
     let path = head.uri.path();
     let bytes_max = match path {
@@ -133,12 +142,12 @@ async fn serve(request: Request<RecvStream>, respond: SendResponse<Bytes>, store
         _ => QUESTION_BYTES_MAX,
     };
     let mut call = Call {
-        incoming: Incoming::new(body, bytes_max, store.caller.account()),
+        incoming: Incoming::new(body, bytes_max, &store.caller),
         outgoing: Outgoing::new(respond, store.caller.clone()),
     };
     let result = match path.starts_with(store::PATH) {
-        true => store.serve(head, &mut call, &services).await,
-        false => Box::pin(call.pass_on(&head, &store.caller, services.others)).await,
+        true => store.serve(head, &mut call, services).await,
+        false => Box::pin(call.pass_on(&head, &store.caller, &services.others)).await,
     };
     call.outgoing.finish(result);
 }
@@ -182,7 +191,7 @@ impl Call {
         &mut self,
         head: &request::Parts,
         caller: &Caller,
-        routes: Routes,
+        routes: &Routes,
     ) -> Result<(), Status> {
         let is_stream = head.uri.path().starts_with("/grpc.reflection.");
         let mut next = if is_stream { self.next_message().await? } else { Some(self.only_message().await?) };

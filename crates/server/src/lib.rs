@@ -5,12 +5,14 @@
 //! Two things bound what callers cost. What a caller has sent, and what it has yet to read, is charged to
 //! a [`Budget`], which evicts whoever holds most. Answers that may be large are made only as the `pacer`
 //! finds room for them, so a caller that reads its answers holds little, however much it asks for.
+//! One that holds much is served by other threads meanwhile (`lanes`), so payments do not wait for it.
 
 mod admin;
 mod caller;
 mod grpc;
 mod http;
 mod ingress;
+mod lanes;
 mod pacer;
 pub mod process;
 mod queues;
@@ -39,8 +41,8 @@ use self::caller::Caller;
 use self::grpc::Services;
 pub use self::http::restrict;
 use self::ingress::Ingress;
+use self::lanes::Lanes;
 use self::pacer::Room;
-use self::queues::Queues;
 
 pub struct Listeners {
     pub client: TcpListener,
@@ -66,7 +68,8 @@ pub async fn serve(
         .add_service(reflection().build_v1().map_err(io::Error::other)?)
         .add_service(reflection().build_v1alpha().map_err(io::Error::other)?)
         .prepare();
-    let services = Services { node, room: Room::new(), turns: Queues::new(), others, stop: stop.clone() };
+    let (lanes, _bulk_threads) = Lanes::start()?;
+    let services = Services { node, room: Room::new(), lanes, others, stop: stop.clone() };
 
     let aside = runtime::Builder::new_current_thread().enable_all().build()?;
     let ingress = Ingress { budget, tls, handshakes: aside.handle().clone(), stop: stop.clone() };

@@ -28,6 +28,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep};
 
 use crate::Caller;
+use crate::lanes::Lanes;
 use crate::queues::Queues;
 use crate::window::{Portion, Unread, WINDOW_BYTES, Window};
 
@@ -76,7 +77,7 @@ struct Job {
     request: Request,
     meant: MeantCluster,
     answers: Answers,
-    _held: (Portion, Charge),
+    _held: (Portion, Portion, Charge),
 }
 
 struct Running {
@@ -92,7 +93,7 @@ struct Running {
 struct Task {
     caller: Caller,
     room: Room,
-    turns: Queues,
+    lanes: Lanes,
     map: watch::Receiver<Option<Map>>,
     state: Mutex<State>,
 }
@@ -118,14 +119,15 @@ impl Room {
 }
 
 impl Pacer {
-    pub fn start(node: &Handle, room: &Room, turns: &Queues, caller: &Caller) -> Self {
+    pub fn start(node: &Handle, room: &Room, lanes: &Lanes, caller: &Caller) -> Self {
         let ((jobs, queue), (submitter, replies)) = (mpsc::unbounded_channel(), node.stream());
         let state = Mutex::new(State { running: DenseSlotMap::new(), recent_bytes: ANSWER_BYTES_MAX });
         let task =
-            Task { caller: caller.clone(), room: room.clone(), turns: turns.clone(), map: node.map(), state };
-        tokio::spawn(async move {
-            tokio::join!(biased; task.start_all(queue, submitter), task.finish_all(replies))
-        });
+            Task { caller: caller.clone(), room: room.clone(), lanes: lanes.clone(), map: node.map(), state };
+        let work = async move {
+            tokio::join!(biased; task.start_all(queue, submitter), task.finish_all(replies));
+        };
+        tokio::spawn(lanes.clone().run(caller.clone(), work));
         Self { jobs, waiting: Arc::default(), caller: caller.clone(), node: node.clone() }
     }
 
@@ -136,7 +138,8 @@ impl Pacer {
             return;
         }
         let bytes = size_of::<Job>() + request_bytes(&request);
-        let _held = (self.waiting.fill(bytes), self.caller.account().charge(bytes));
+        let backlog = self.caller.backlog().fill(answer_bounds(&request).0);
+        let _held = (self.waiting.fill(bytes), backlog, self.caller.account().charge(bytes));
         _ = self.jobs.send(Job { tag, request, meant, answers, _held });
     }
 }
@@ -205,12 +208,12 @@ impl Task {
         }
     }
 
-    /// Encoding a large answer keeps the thread for milliseconds, so each waits for a turn of its caller's.
+    /// Encoding a large answer keeps a thread for milliseconds, so each waits for a turn of its caller's.
     async fn deliver(&self, replies: Vec<(Tag, Reply)>) {
         let finished: Vec<_> = replies.into_iter().map(|(key, reply)| self.finish(key, reply)).collect();
         for (answers, answer) in finished {
             if bytes_of(&answer.reply) >= LARGE_ANSWER_BYTES && !answers.is_closed() {
-                self.turns.next_turn(&self.caller).await;
+                _ = self.lanes.next_turn(&self.caller).await;
             }
             _ = answers.send(answer);
         }

@@ -27,11 +27,4 @@ impl Queues {
         let (queues, hasher) = &*self.0;
         queues[hasher.hash_one(caller.holder()) as usize % QUEUES].lock().await
     }
-
-    /// For a connection that has used up its turn on the thread and wants another. Each caller gets one
-    /// such turn in a round of the event loop, so those who ask for little never wait behind many.
-    pub async fn next_turn(&self, caller: &Caller) {
-        let _first = self.first(caller).await;
-        tokio::task::yield_now().await;
-    }
 }

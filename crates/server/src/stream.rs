@@ -85,7 +85,7 @@ pub async fn exchange(
             .await?;
         }
         if is_full {
-            call.attend(services.turns.next_turn(&store.caller)).await?;
+            _ = call.attend(services.lanes.next_turn(&store.caller)).await?;
         }
     }
 }

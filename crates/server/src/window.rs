@@ -5,8 +5,9 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
-use tessera_access::Charge;
 use tokio::sync::Notify;
+
+use crate::caller::Buffer;
 
 /// Two of the largest batches of responses, so that one is made while the other is sent.
 pub const WINDOW_BYTES: usize = 2 * tessera_api::limits::RESPONSE_BATCH_BYTES_MAX;
@@ -49,7 +50,7 @@ impl Drop for Portion {
 
 /// Stands for an answer that the caller has yet to take, in its window and in its account.
 pub struct Unread {
-    pub charge: Charge,
+    pub charge: Buffer,
     pub _portion: Portion,
 }
 
@@ -70,6 +71,6 @@ impl<B: AsRef<[u8]>> AsRef<[u8]> for Wrapped<B> {
 
 impl<B> Drop for Wrapped<B> {
     fn drop(&mut self) {
-        self.1.charge.account().progressed();
+        self.1.charge.caller().account().progressed();
     }
 }

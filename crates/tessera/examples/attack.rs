@@ -23,16 +23,19 @@ struct Args {
     /// How long to keep the connections
     #[arg(long, default_value = "10")]
     seconds: u64,
+    /// How many large values to write
+    #[arg(long, default_value = "5")]
+    values: usize,
 }
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> anyhow::Result<()> {
-    let Args { attack, dir, certs, seconds } = Args::parse();
+    let Args { attack, dir, certs, seconds, values } = Args::parse();
     allow_many_files();
     let listing: serde_json::Value = serde_json::from_slice(&std::fs::read(dir.join("cluster.json"))?)?;
     let target = Target::new(listing["nodes"][0].clone(), certs.as_deref());
     let Some(attack) = attack else {
-        target.fill().await;
+        target.fill(values).await;
         return Ok(());
     };
     let (at_rest, began) = (target.mebibytes("VmRSS"), Instant::now());

@@ -9,11 +9,12 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use h2::RecvStream;
-use tessera_access::{Account, Charge};
 use tessera_api::Invalid;
 use tonic::Status;
 
 use super::PREFIX_BYTES;
+use crate::Caller;
+use crate::caller::Buffer;
 
 /// What a message costs beside its bytes.
 const MESSAGE_BYTES: usize = 256;
@@ -32,12 +33,12 @@ pub struct Incoming {
 /// With its prefix.
 struct Message {
     bytes: Vec<u8>,
-    charge: Charge,
+    charge: Buffer,
 }
 
 impl Incoming {
-    pub fn new(stream: RecvStream, bytes_max: usize, account: &Account) -> Self {
-        let partial = Message::new(account);
+    pub fn new(stream: RecvStream, bytes_max: usize, caller: &Caller) -> Self {
+        let partial = Message::new(caller);
         Self { stream, bytes_max, whole: VecDeque::new(), partial, unreleased: 0, end: None }
     }
 
@@ -67,7 +68,7 @@ impl Incoming {
         }
         match (message, &self.end) {
             (Some(message), _) => {
-                self.partial.charge.account().progressed();
+                self.partial.charge.caller().account().progressed();
                 Poll::Ready(Ok(Some(message)))
             }
             (None, Some(end)) => Poll::Ready(end.clone().map(|()| None)),
@@ -90,7 +91,7 @@ impl Incoming {
             }
             bytes.extend_from_slice(piece);
             if self.partial.bytes.len() == self.length(&self.partial.bytes)? {
-                let next = Message::new(self.partial.charge.account());
+                let next = Message::new(self.partial.charge.caller());
                 self.whole.push_back(Bytes::from_owner(mem::replace(&mut self.partial, next)));
             }
         }
@@ -112,8 +113,8 @@ impl Incoming {
 }
 
 impl Message {
-    fn new(account: &Account) -> Self {
-        Self { bytes: vec![], charge: account.charge(0) }
+    fn new(caller: &Caller) -> Self {
+        Self { bytes: vec![], charge: caller.buffer(0) }
     }
 }
 

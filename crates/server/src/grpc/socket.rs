@@ -18,17 +18,16 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::Caller;
 use crate::ingress::Socket;
-use crate::queues::Queues;
+use crate::lanes::Lanes;
 
 const TURN_BYTES: usize = 64 << 10;
 
 pub struct Watched {
     socket: Socket,
     caller: Caller,
-    turns: Queues,
+    lanes: Lanes,
     /// Since the socket was last found empty, or the turn began.
     read_bytes: usize,
-    /// A task of its own, since the transport may stop asking to read, and must not hold up a queue then.
     next_turn: Option<AbortOnDropHandle<()>>,
     unflushed: Unflushed,
 }
@@ -37,10 +36,10 @@ pub struct Watched {
 pub struct Unflushed(Arc<Mutex<Charge>>);
 
 impl Watched {
-    pub fn new(socket: Socket, caller: Caller, turns: Queues) -> (Self, Unflushed) {
+    pub fn new(socket: Socket, caller: Caller, lanes: Lanes) -> (Self, Unflushed) {
         let unflushed = Unflushed(Arc::new(Mutex::new(caller.account().charge(0))));
         (
-            Self { socket, caller, turns, read_bytes: 0, next_turn: None, unflushed: unflushed.clone() },
+            Self { socket, caller, lanes, read_bytes: 0, next_turn: None, unflushed: unflushed.clone() },
             unflushed,
         )
     }
@@ -62,9 +61,7 @@ impl AsyncRead for Watched {
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         if self.read_bytes >= TURN_BYTES {
-            let (turns, caller) = (self.turns.clone(), self.caller.clone());
-            let turn = tokio::spawn(async move { turns.next_turn(&caller).await });
-            self.next_turn = Some(AbortOnDropHandle::new(turn));
+            self.next_turn = Some(self.lanes.next_turn(&self.caller));
             self.read_bytes = 0;
         }
         if let Some(turn) = &mut self.next_turn {

@@ -17,7 +17,7 @@ use serde_json::Value;
 use tessera_access::{Port, Tls};
 use tessera_api::pb;
 use tessera_api::pb::operation::Kind;
-use tessera_client::{Client, Options};
+use tessera_client::{Client, Options, Scan, Transaction};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tonic::codegen::http;
@@ -54,6 +54,12 @@ pub enum Attack {
     EmptyRequests,
     /// Four million messages for calls that are over, whose resets are not read, to a node without TLS
     Resets,
+    /// One request that gets a value of 1 MB 1,000 times
+    WideGets,
+    /// One request with 1,000 scans of 4 MiB
+    WideScans,
+    /// One request that appends a byte to 300 values, which are large if they were written with `--values 300`
+    WideAppends,
 }
 
 /// The attack lasts until this is dropped.
@@ -91,10 +97,10 @@ impl Target {
     }
 
     /// Writes the values that the scans find.
-    pub async fn fill(&self) {
+    pub async fn fill(&self, values: usize) {
         let client = self.client().await;
-        for index in 0..5 {
-            client.put(format!("a/big{index}"), vec![index; 1_040_000]).await.unwrap();
+        for index in 0..values {
+            client.put(format!("a/big{index}"), vec![index as u8; 1_040_000]).await.unwrap();
         }
     }
 
@@ -128,7 +134,17 @@ impl Target {
                 many(20, |_| self.calls("TransactStream", 1, batch.clone(), false)).await
             }
             Attack::Resets => many(1, |_| self.unread_resets()).await,
+            Attack::WideGets => self.wide(1000, |all, _| all.get("a/big0")).await,
+            Attack::WideScans => self.wide(1000, |all, _| all.scan(Scan::prefix("a/big"))).await,
+            Attack::WideAppends => {
+                self.wide(300, |all, index| all.append(format!("a/big{index}"), "x")).await
+            }
         }
+    }
+
+    async fn wide(&self, steps: usize, step: impl Fn(Transaction, usize) -> Transaction) -> Held {
+        let transaction = (0..steps).fold(Transaction::new(), step);
+        vec![Box::new(self.client().await.transact(transaction).await)]
     }
 
     pub fn address(&self, port: &str) -> &str {

@@ -34,7 +34,7 @@ async fn withstands(options: &str, attacks: &[(Attack, &str)]) {
     }
     let target = |holder| Target::new(dev.node("n1"), has_tls.then(|| dev.certs(holder)).as_deref());
     let honest = target("admin");
-    honest.fill().await;
+    honest.fill(5).await;
     let at_rest = honest.mebibytes("VmRSS");
     for &(attack, holder) in attacks {
         let held = target(holder).suffer(attack).await;
@@ -77,15 +77,45 @@ async fn what_callers_send_is_bounded() {
 
 #[tokio::test]
 async fn answers_that_nobody_reads_are_bounded() {
-    withstands("", &[UnreadStream, UnreadCalls, BaitAndSwitch].map(|it| (it, ""))).await;
+    withstands(
+        "",
+        &[UnreadStream, UnreadCalls, BaitAndSwitch, WideGets, WideScans, WideAppends].map(|it| (it, "")),
+    )
+    .await;
     withstands("--tls", &[(UnreadStream, "mallory"), (UnreadConnections, "mallory")]).await;
+}
+
+/// A thread stops for each page that it is the first to touch, and payments on that thread stop with it.
+#[tokio::test]
+async fn the_memory_for_large_messages_and_answers_is_not_touched_by_the_thread_for_payments() {
+    let _alone = ALONE.lock().await;
+    for attack in [Messages, UnreadConnections] {
+        // Small nodes use no huge pages, so that faults count bytes.
+        let dev = Dev::start("--nodes 3 --ranges 1 -- --small");
+        let (node, pid) = (Target::new(dev.node("n1"), None), dev.node("n1")["pid"].clone());
+        let touched_mebibytes = || {
+            let stat = std::fs::read_to_string(format!("/proc/{pid}/task/{pid}/stat")).unwrap();
+            (stat.split(' ').nth(9).unwrap().parse::<usize>().unwrap() * rustix::param::page_size()) >> 20
+        };
+        node.fill(5).await;
+        let (at_rest, touched_at_rest) = (node.mebibytes("VmRSS"), touched_mebibytes());
+        let _held = node.suffer(attack).await;
+        let grown = async {
+            while node.mebibytes("VmHWM") < at_rest + 300 {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(120), grown).await.expect("the attack takes memory");
+        let touched = touched_mebibytes() - touched_at_rest;
+        assert!(touched < 60, "{attack:?} had the main thread touch {touched} MiB");
+    }
 }
 
 #[tokio::test]
 async fn a_client_that_reads_gets_far_more_answers_than_the_node_could_hold() {
     const SCANS: u64 = 50;
     let dev = Dev::start("--nodes 3 --ranges 1 -- --caller-memory 64MiB");
-    Target::new(dev.node("n1"), None).fill().await;
+    Target::new(dev.node("n1"), None).fill(5).await;
     let mut store = StoreClient::new(tessera_client::channel(&dev.address(), None).unwrap())
         .max_decoding_message_size(RESPONSE_BATCH_BYTES_MAX);
 

@@ -1,0 +1,180 @@
+//! One store, used by the same threads as in a node.
+
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::{self, Receiver};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use fastrand::Rng;
+use parking_lot::Mutex;
+use tessera_model::{CopyId, Key, Span, Timestamp};
+use tessera_protocol::disk::{
+    BulkWork, Completion, ReadId, ReadWork, ScanBudget, ScanRead, StoreBatch, StoreEdit,
+};
+use tessera_store::{Options, Store};
+
+use crate::workload::{Accounts, NOBODY, RANGES};
+use crate::{Args, timed};
+
+const TURN: Duration = Duration::from_millis(1);
+const TURNS_PER_SECOND: u64 = 1_000;
+const START: Timestamp = Timestamp(1_800_000_000_000_000_000);
+const OPENED_AT_ONCE: u64 = 1_000;
+const STATEMENT_ROWS: usize = 20;
+
+/// CPU time, and how long calls took.
+#[derive(Default)]
+pub struct Costs {
+    /// Making and freeing the rows, which is not the store's work.
+    pub drawing: Duration,
+    pub cached_loads: Duration,
+    pub loads: Duration,
+    pub writing: Duration,
+    pub statements: Duration,
+    pub copies: Duration,
+    pub write_times: Vec<Duration>,
+    pub statement_times: Vec<Duration>,
+}
+
+impl Costs {
+    pub fn add(&mut self, other: Self) {
+        self.drawing += other.drawing;
+        self.cached_loads += other.cached_loads;
+        self.loads += other.loads;
+        self.writing += other.writing;
+        self.statements += other.statements;
+        self.copies += other.copies;
+        self.write_times.extend(other.write_times);
+        self.statement_times.extend(other.statement_times);
+    }
+
+    pub fn foreground(&self) -> Duration {
+        self.cached_loads + self.loads + self.writing + self.statements + self.copies
+    }
+}
+
+pub struct Node<'a> {
+    id: u8,
+    pub store: Store,
+    accounts: &'a Accounts,
+    writing: Mutex<()>,
+}
+
+impl<'a> Node<'a> {
+    pub fn open(id: u8, folder: &Path, options: &Options, accounts: &'a Accounts) -> Self {
+        let node =
+            Self { id, store: Store::open(folder, options).unwrap(), accounts, writing: Mutex::default() };
+        let (mut random, per_range) = (Rng::with_seed(id.into()), accounts.per_range());
+        node.name_edges();
+        for first in (0..per_range).step_by(OPENED_AT_ONCE as usize) {
+            for start in node.ranges().map(|range| range as u64 * per_range) {
+                let opened = start + first..start + per_range.min(first + OPENED_AT_ONCE);
+                node.write(vec![StoreEdit::Write(accounts.opening(opened, &mut random))]);
+            }
+        }
+        node.store.flush().unwrap();
+        node
+    }
+
+    pub fn run(&self, args: &Args) -> Costs {
+        let (mut costs, running) = (Costs::default(), AtomicBool::new(true));
+        let (mut random, began) = (Rng::with_seed(self.id.into()), Instant::now());
+        let turns_per_checkpoint = args.checkpoint * TURNS_PER_SECOND / args.rate / args.scale;
+        thread::scope(|scope| {
+            let ((write, writes), (flush, flushes)) = (mpsc::sync_channel(64), mpsc::sync_channel(1));
+            let writer = scope.spawn(|| self.keep_writing(writes));
+            let reader = scope.spawn(|| self.keep_reading(args, &running));
+            scope.spawn(move || flushes.iter().for_each(|()| self.store.flush().unwrap()));
+            for turn in 1..=args.seconds * TURNS_PER_SECOND / args.scale {
+                let due = TURN * turn as u32;
+                thread::sleep(due.saturating_sub(began.elapsed()));
+                let (edits, mut loads) = timed(&mut costs.drawing, || {
+                    let draw = |_| self.accounts.transfer(&mut random, self.id, START + due);
+                    let transfers: Vec<_> = (0..args.rate / TURNS_PER_SECOND).map(draw).collect();
+                    let cells = transfers.iter().flat_map(|writes| &writes.cells[..3]);
+                    let loads = (0..).map(ReadId).zip(cells.map(|(cell, _)| cell.clone())).collect();
+                    (transfers.into_iter().map(StoreEdit::Write).collect(), loads)
+                });
+                timed(&mut costs.cached_loads, || self.store.load_now(&mut loads));
+                timed(&mut costs.loads, || self.store.read(ReadWork::Load(loads)).unwrap());
+                write.send(edits).unwrap();
+                if turn % turns_per_checkpoint == 0 {
+                    flush.try_send(()).ok();
+                }
+            }
+            drop((write, flush));
+            running.store(false, Relaxed);
+            [writer, reader].into_iter().for_each(|thread| costs.add(thread.join().unwrap()));
+        });
+        costs
+    }
+
+    /// No transfer is drawn for the range meanwhile, so the copy has no tail.
+    pub fn give(&self, range: usize, taker: &Self, copy: CopyId) {
+        let (span, mut next) = (self.accounts.span(range), Some(None));
+        self.accounts.set_holder(range, NOBODY);
+        while let Some(cursor) = next {
+            let work = ReadWork::Chunk { copy, span: span.clone(), cursor, bytes: 512 << 10 };
+            let Completion::Chunk { rows, cursor, .. } = self.store.read(work).unwrap() else {
+                unreachable!()
+            };
+            taker.store.bulk(BulkWork::StageChunk(copy, rows)).unwrap();
+            next = cursor.map(Some);
+        }
+        taker.store.bulk(BulkWork::Seal(copy)).unwrap();
+        taker.write(vec![StoreEdit::Install(copy, span.clone())]);
+        self.accounts.set_holder(range, taker.id);
+        self.write(vec![StoreEdit::Clear(span)]);
+        [self, taker].into_iter().for_each(Self::name_edges);
+    }
+
+    fn keep_writing(&self, turns: Receiver<Vec<StoreEdit>>) -> Costs {
+        let mut costs = Costs::default();
+        for mut edits in &turns {
+            edits.extend(turns.try_iter().take(64).flatten());
+            let began = Instant::now();
+            let written = timed(&mut costs.writing, || self.write(edits));
+            costs.write_times.push(began.elapsed());
+            timed(&mut costs.drawing, || drop(written));
+        }
+        costs
+    }
+
+    fn keep_reading(&self, args: &Args, running: &AtomicBool) -> Costs {
+        let (mut costs, mut random) = (Costs::default(), Rng::with_seed(2));
+        while args.statements > 0 && running.load(Relaxed) {
+            let account = self.accounts.draw(&mut random, self.id);
+            let [start, end] = [b"/", b"0"].map(|suffix| Key::new([&account[..], suffix].concat()));
+            let scan = ScanRead {
+                span: Span { start, end },
+                reverse: false,
+                rows_max: STATEMENT_ROWS,
+                unstored: vec![],
+            };
+            let (budget, began) = (ScanBudget { rows: STATEMENT_ROWS, bytes: 1 << 20 }, Instant::now());
+            timed(&mut costs.statements, || {
+                self.store.begin_scans(ReadId(0), vec![scan], budget).run().unwrap()
+            });
+            costs.statement_times.push(began.elapsed());
+            thread::sleep(Duration::from_secs(1) / args.statements);
+        }
+        costs
+    }
+
+    fn write(&self, edits: Vec<StoreEdit>) -> [StoreBatch; 1] {
+        let _writing = self.writing.lock();
+        let batches = [StoreBatch { position: self.store.mark().next(), edits }];
+        self.store.write(&batches).unwrap();
+        batches
+    }
+
+    fn ranges(&self) -> impl Iterator<Item = usize> {
+        (0..RANGES).filter(|range| self.accounts.holder(*range) == self.id)
+    }
+
+    fn name_edges(&self) {
+        let spans: Vec<_> = self.ranges().map(|range| self.accounts.span(range)).collect();
+        self.store.set_edges(&spans.iter().collect::<Vec<_>>());
+    }
+}

@@ -48,10 +48,10 @@ pub fn open(halves: &Halves, resources: &Resources, state: &mut Replay) -> Resul
         reader.join().expect("a panic ends the process")
     })?;
 
-    let last = journal.last();
-    if mark > last {
+    let (last, reach) = (journal.last(), store.reach().map_err(store_fault)?);
+    if reach > last {
         return Err(Fault::Untrusted(format!(
-            "the store holds batch {mark}, but the journal ends at {last}"
+            "the store holds batch {reach}, but the journal ends at {last}"
         )));
     }
     if last == Position(0) && halves.was_used() {

@@ -177,7 +177,7 @@ fn reclaim(rows: &Rows, is_short: bool) -> Result<(), Error> {
     if notes.is_empty() || !(is_short || is_due(rows, &notes)?) {
         return Ok(());
     }
-    rows.flush_tables()?;
+    rows.tables.flush()?;
     let mut options = CompactOptions::default();
     options.set_exclusive_manual_compaction(false);
     options.set_bottommost_level_compaction(BottommostLevelCompaction::Skip);

@@ -124,6 +124,8 @@ fn a_bad_block_costs_its_own_rows_until_a_copy_replaces_them() {
     for (table, place) in [(0, 10), (0, 50_000), (1, 10), (1, 70_000)] {
         let mut disk = Disk::new();
         flip(&disk.tables()[table], place);
+        // The first block is still cached from the table's adoption.
+        disk.reopen(&[]);
         assert!((1..25).contains(&disk.count_lost()));
         assert_eq!(disk.files("damaged", ".sst").len(), 1);
         disk.reopen(&[]);
@@ -155,19 +157,28 @@ fn no_flipped_bit_in_a_table_makes_a_row_wrong_unreported() {
     assert_eq!(Vec::from_iter(costs), ["a block", "nothing", "the table", "the tables"]);
 }
 
-/// In a table with a range tombstone: its rows, the end of its index, and that tombstone.
+/// The damage is in a table's rows, in the end of its index, or in a range tombstone.
 #[test]
 fn compaction_goes_on_after_a_repair() {
-    let tombstone = Span { start: Key::new("cleared"), end: Key::new("clears") };
-    for (offset, rows_lost) in [(-50_000, 1..25), (-30, 600..601), (0, 600..601)] {
+    let cleared = Span { start: Key::new("\0\0\0\0cleared"), end: Key::new("\0\0\0\0clears") };
+    let find = |table: &PathBuf, text: &[u8]| {
+        fs::read(table)
+            .unwrap()
+            .windows(text.len())
+            .position(|bytes| bytes == text)
+            .map(|place| place as isize)
+    };
+    let cases = [(&b"rocksdb."[..], -50_000, 1..25), (b"rocksdb.", -30, 600..601), (b"cleared", 0, 0..1)];
+    for (landmark, offset, rows_lost) in cases {
         let mut disk = Disk::new();
         disk.write(StoreEdit::Write(put(0..ROWS, 2))).unwrap();
-        disk.write(StoreEdit::Clear(tombstone.clone())).unwrap();
+        disk.write(StoreEdit::Clear(cleared.clone())).unwrap();
         disk.store().flush().unwrap();
         disk.store = None;
-        let table = disk.tables().remove(2);
-        let place = fs::read(&table).unwrap().windows(7).position(|bytes| bytes == b"cleared").unwrap();
-        flip(&table, place as isize + offset);
+        let is_tombstone = |table: &PathBuf| find(table, b"cleared").and(find(table, b"short")).is_some();
+        let tombstone = disk.files("rows-v2", ".sst").into_iter().find(is_tombstone).unwrap();
+        let table = if offset == 0 { tombstone } else { disk.tables().remove(2) };
+        flip(&table, find(&table, landmark).unwrap() + offset);
         disk.reopen(&[]);
 
         let compacted = (0..6_000).any(|_| {
@@ -178,6 +189,7 @@ fn compaction_goes_on_after_a_repair() {
         });
         assert!(compacted && disk.files("damaged", ".sst").len() == 1);
         assert!(rows_lost.contains(&disk.count_lost()));
+        assert!(offset != 0 || disk.lost.iter().any(|lost| lost.contains(&cleared.start)));
     }
 }
 

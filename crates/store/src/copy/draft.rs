@@ -136,7 +136,7 @@ impl Files {
             keys: key.to_vec()..key.to_vec(),
             times: Times::default(),
         };
-        let file = self.table_files.create(&self.folder.join(&table.name))?;
+        let file = self.table_files.create(family, &self.folder.join(&table.name))?;
         Ok(open.insert(TableWriter { file, table, is_spanned: None }))
     }
 }

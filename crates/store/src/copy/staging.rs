@@ -91,10 +91,10 @@ impl Staging {
             let read_bytes = warm(&self.budget, &self.folder_of(copy).join(&table.name), wanted_bytes)?;
             warm_bytes -= read_bytes.min(wanted_bytes);
         }
-        // An install has to flush a memtable that overlaps it, and all writes would wait for that.
+        // An install has to flush a tombstone that overlaps it, and all writes would wait for that.
         for Table { family, keys, .. } in tables {
-            if reclaim::is_pending(rows, family, &keys)? || !rows.tables.is_empty(family, keys)? {
-                return rows.flush_tables();
+            if reclaim::is_pending(rows, family, &keys)? {
+                return rows.tables.flush();
             }
         }
         Ok(())
@@ -122,7 +122,7 @@ impl Staging {
                 if path.try_exists()? {
                     fs::remove_file(&path)?;
                 }
-                let mut tombstone = TableFiles::new(&self.budget, Work::Flush).create(&path)?;
+                let mut tombstone = TableFiles::new(&self.budget, Work::Flush).create(family, &path)?;
                 tombstone.delete_all(&bounds)?;
                 tombstone.finish()?;
                 paths.push(path);

@@ -7,39 +7,51 @@
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rocksdb::LiveFile;
 
 use crate::folder;
 
-pub struct Offered(PathBuf);
+pub struct Offered {
+    folder: PathBuf,
+    is_kept: AtomicBool,
+}
 
 impl Offered {
     pub fn under(parent: &Path) -> io::Result<Self> {
         let folder = parent.join("offered");
         fs::create_dir_all(&folder)?;
-        Ok(Self(folder))
+        Ok(Self { folder, is_kept: false.into() })
     }
 
     /// Returns a new link to each table. One offer at a time.
     pub fn offer(&self, tables: &[PathBuf]) -> io::Result<Vec<PathBuf>> {
+        if self.is_kept.load(Relaxed) {
+            return Err(io::Error::other("an earlier table could not be adopted"));
+        }
         self.withdraw()?;
         let link = |(index, table)| {
-            let link = self.0.join(format!("{index:06}.sst"));
+            let link = self.folder.join(format!("{index:06}.sst"));
             fs::hard_link(table, &link).map(|()| link)
         };
         tables.iter().enumerate().map(link).collect()
     }
 
+    /// The last offer has failed, so its links must last until the store is next opened.
+    pub fn keep(&self) {
+        self.is_kept.store(true, Relaxed);
+    }
+
     pub fn is_pending(&self) -> io::Result<bool> {
-        Ok(!folder::list(&self.0)?.is_empty())
+        Ok(!folder::list(&self.folder)?.is_empty())
     }
 
     /// Supplies those of the `named` tables that RocksDB's folder lacks. It numbers tables in the order of
     /// the offer, and checks the identity of each as it opens, so a wrong match cannot pass.
     pub fn put_back(&self, mut named: Vec<LiveFile>, rows: &Path) -> io::Result<()> {
         named.sort_by_key(|table| (table.name.len(), table.name.clone()));
-        let mut links = folder::list(&self.0)?;
+        let mut links = folder::list(&self.folder)?;
         for table in named.iter().rev() {
             let place = super::path_of(table, rows);
             let fits = |link: &PathBuf| link.metadata().is_ok_and(|link| link.len() == table.size as u64);
@@ -54,6 +66,6 @@ impl Offered {
     }
 
     pub fn withdraw(&self) -> io::Result<()> {
-        folder::list(&self.0)?.into_iter().try_for_each(fs::remove_file)
+        folder::list(&self.folder)?.into_iter().try_for_each(fs::remove_file)
     }
 }

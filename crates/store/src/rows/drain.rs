@@ -1,0 +1,166 @@
+//! Turns a buffer into one table file for each family, which RocksDB then adopts.
+//!
+//! ```text
+//! 1  a new buffer takes the writes
+//! 2  the *reach* is stored: the last batch of which the tables may hold rows
+//! 3  each family's file is written, and adopted
+//! 4  the mark is stored
+//! 5  the old buffer is dropped
+//! ```
+//!
+//! After a crash between 2 and 4 the tables hold some rows from beyond their mark. A replay writes those again, which
+//! is harmless because writes are absolute, provided that the journal still goes as far as the reach.
+
+#[cfg(test)]
+mod tests;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::{fs, io};
+
+use tessera_budget::{DiskBudget, Work};
+
+use super::buffer::Buffer;
+use super::{Buffers, Rows};
+use crate::Error;
+use crate::cell::{Bounds, Family};
+use crate::tables::tuning::DeletedRuns;
+use crate::tables::{TableFile, TableFiles, Times};
+
+/// The folder in which files are written before they are adopted.
+pub struct Workspace {
+    folder: PathBuf,
+    budget: DiskBudget,
+    table_files: TableFiles,
+}
+
+/// A family's rows in finished files, of which the later wins.
+struct Drained {
+    paths: Vec<PathBuf>,
+    times: Times,
+}
+
+impl Workspace {
+    pub fn open(parent: &Path, budget: &DiskBudget) -> io::Result<Self> {
+        let table_files = TableFiles::new(budget, Work::Flush);
+        let workspace = Self { folder: parent.join("drained"), budget: budget.clone(), table_files };
+        fs::create_dir_all(&workspace.folder)?;
+        workspace.empty()?;
+        Ok(workspace)
+    }
+
+    /// A file is never written over, since RocksDB may have a link to it.
+    fn empty(&self) -> io::Result<()> {
+        crate::folder::list(&self.folder)?.iter().try_for_each(|file| self.budget.remove_file(file))
+    }
+
+    /// `None` if the family has no rows.
+    fn write(&self, buffer: &Buffer, family: Family) -> Result<Option<Drained>, Error> {
+        self.empty()?;
+        buffer.take_removals(family);
+        let mut drained = Drained { paths: vec![], times: Times::default() };
+        let (mut table, mut deleted_runs) = (None, DeletedRuns::default());
+        let mut unread: Bounds = Vec::new()..buffer.end(family);
+        while !unread.is_empty() {
+            let leaf = buffer.read_leaf(family, &mut unread, false);
+            for (key, stored) in leaf.sorted().into_iter().map(|offset| leaf.at(offset)) {
+                let table = match &mut table {
+                    Some(table) => table,
+                    None => table.insert(self.add_table(&mut drained, family)?),
+                };
+                table.add(key, stored)?;
+                drained.times.note(family, key);
+                deleted_runs.note(key, stored.is_none());
+            }
+        }
+        let Some(table) = table else { return Ok(None) };
+        table.finish()?;
+        if let Some(deleted) = deleted_runs.key() {
+            let mut table = self.add_table(&mut drained, family)?;
+            table.ask_for_compaction_at(deleted)?;
+            table.finish()?;
+        }
+        Ok(Some(drained))
+    }
+
+    fn add_table(&self, drained: &mut Drained, family: Family) -> Result<TableFile, Error> {
+        let path = self.folder.join(format!("{}.sst", drained.paths.len()));
+        let table = self.table_files.create(family, &path)?;
+        drained.paths.push(path);
+        Ok(table)
+    }
+}
+
+impl Rows {
+    /// Makes all earlier writes durable.
+    pub fn drain(&self) -> Result<(), Error> {
+        self.drain_in_steps(|| {})
+    }
+
+    fn drain_in_steps(&self, mut after_step: impl FnMut()) -> Result<(), Error> {
+        let workspace = self.draining.lock();
+        let full = self.begin_buffer();
+        let mark = full[0].mark();
+        if full.iter().any(|buffer| buffer.bytes() > 0) {
+            self.tables.store_reach(mark)?;
+        }
+        after_step();
+        // There is more than one only after a drain that failed.
+        for buffer in full.iter().rev() {
+            for family in Family::ALL {
+                while let Some(drained) = workspace.write(buffer, family)? {
+                    after_step();
+                    if self.adopt(&workspace, buffer, family, drained)? {
+                        break;
+                    }
+                }
+                after_step();
+            }
+        }
+        workspace.empty()?;
+        self.tables.store_mark(mark)?;
+        after_step();
+        let newest = [self.newest()].into();
+        *self.buffers.write() = newest;
+        Ok(())
+    }
+
+    /// Returns the buffers that there were.
+    fn begin_buffer(&self) -> Buffers {
+        let fresh = Arc::new(Buffer::new(self.buffer_bytes, Default::default(), self.spares.clone()));
+        let (_writing, full) = (self.writing.lock(), self.buffers());
+        self.has_buffered_deletes.store(false, Relaxed);
+        fresh.set_mark(full[0].mark());
+        let all = [fresh].into_iter().chain(full.iter().cloned()).collect();
+        *self.buffers.write() = all;
+        full
+    }
+
+    /// A span may have been cleared or replaced while the files were written, and their rows of it must stay dead.
+    /// A tombstone on top of them sees to that, unless it would also bury a copy. Then this adopts nothing and
+    /// returns false, and the files have to be written again.
+    fn adopt(
+        &self,
+        workspace: &Workspace,
+        buffer: &Buffer,
+        family: Family,
+        mut drained: Drained,
+    ) -> Result<bool, Error> {
+        let _changing = self.changing_tables.lock();
+        let removed = buffer.take_removals(family);
+        for keys in removed.iter() {
+            if !self.tables.is_empty(family, keys.clone())? {
+                return Ok(false);
+            }
+        }
+        if !removed.is_empty() {
+            let mut tombstones = workspace.add_table(&mut drained, family)?;
+            removed.iter().try_for_each(|keys| tombstones.bury(keys))?;
+            tombstones.finish()?;
+        }
+        self.tables.times.write().merge(&drained.times);
+        self.tables.adopt(family, &drained.paths)?;
+        Ok(true)
+    }
+}

@@ -1,0 +1,159 @@
+//! A clear or an install between any two steps of a drain, and a crash between any two.
+
+use std::collections::BTreeMap;
+
+use tempfile::TempDir;
+use tessera_model::{Cell, CopyId, Key, Position, RequestId, Span, Uuid, Value, Version};
+use tessera_protocol::disk::{BulkWork, Completion, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
+
+use super::*;
+use crate::{Options, Store, folder};
+
+const OWNERS: std::ops::Range<u8> = 0..9;
+const REPLACED: std::ops::Range<u8> = 3..6;
+const COPY: CopyId = CopyId(1);
+const STEPS: usize = 2 + 2 * Family::ALL.len();
+
+#[derive(Clone, Copy, Debug)]
+enum Edit {
+    /// Gives this value to all cells of these owners.
+    Put(u8, u8, u8),
+    Clear,
+    /// The copy has only the middle owner of its span, with the value 9.
+    Install,
+}
+
+/// One in each family.
+fn cells(owner: u8) -> [Cell; 3] {
+    let outcome = Cell::Outcome(RequestId { home: Key::new([owner]), uuid: Uuid([owner; 16]) });
+    [Cell::Value(Key::new([owner])), Cell::Value(Key::new([owner; 60])), outcome]
+}
+
+fn writes(owners: std::ops::Range<u8>, value: u8) -> Writes {
+    let cells = owners.flat_map(cells).map(|cell| (cell, Some(Value::new([value]))));
+    Writes { version: Version::default(), cells: cells.collect() }
+}
+
+fn replay(store: &Store, journal: &[Edit]) {
+    let span = || Span { start: Key::new([REPLACED.start]), end: Key::new([REPLACED.end]) };
+    for (position, edit) in (1..).map(Position).zip(journal).skip(store.mark().0 as usize) {
+        let edit = match *edit {
+            Edit::Put(start, end, value) => StoreEdit::Write(writes(start..end, value)),
+            Edit::Clear => StoreEdit::Clear(span()),
+            Edit::Install => StoreEdit::Install(COPY, span()),
+        };
+        store.write(&[StoreBatch { position, edits: vec![edit] }]).unwrap();
+    }
+}
+
+fn expected(journal: &[Edit]) -> Vec<Option<u8>> {
+    let mut values = BTreeMap::new();
+    for edit in journal {
+        match *edit {
+            Edit::Put(start, end, value) => values.extend((start..end).map(|owner| (owner, value))),
+            Edit::Clear | Edit::Install => values.retain(|owner, _| !REPLACED.contains(owner)),
+        }
+        values.extend(matches!(edit, Edit::Install).then_some((4, 9)));
+    }
+    OWNERS.flat_map(|owner| [values.get(&owner).copied(); 3]).collect()
+}
+
+fn stored(store: &Store) -> Vec<Option<u8>> {
+    let cells = (0..).map(ReadId).zip(OWNERS.flat_map(cells)).collect();
+    let Completion::Loaded(rows) = store.read(ReadWork::Load(cells)).unwrap() else { unreachable!() };
+    rows.into_iter().map(|(_, row)| Some(row?.value[0])).collect()
+}
+
+fn files(folder: &Path) -> Vec<(PathBuf, u64)> {
+    let found = folder::list(folder).unwrap_or_default().into_iter().flat_map(|path| match path.metadata() {
+        Ok(metadata) if metadata.is_dir() => files(&path),
+        metadata => vec![(path, metadata.map_or(0, |metadata| metadata.len()))],
+    });
+    found.collect()
+}
+
+/// The files as they are at one moment.
+fn image(folder: &Path) -> TempDir {
+    loop {
+        let (image, before) = (tempfile::tempdir().unwrap(), files(folder));
+        let copied = before.iter().all(|(path, _)| {
+            let target = image.path().join(path.strip_prefix(folder).unwrap());
+            fs::create_dir_all(target.parent().unwrap()).and_then(|()| fs::copy(path, target)).is_ok()
+        });
+        if copied && before == files(folder) {
+            return image;
+        }
+    }
+}
+
+fn check_crash(folder: &Path, journal: &[Edit]) {
+    let image = image(folder);
+    let store = Store::open(image.path(), &Options::small()).unwrap();
+    // The second batch is the one that is being drained.
+    assert!(!stored(&store).contains(&Some(2)) || store.reach().unwrap() >= Position(2));
+    replay(&store, journal);
+    assert_eq!(store.finish_replay().unwrap(), []);
+    assert_eq!(stored(&store), expected(journal), "after a crash in {journal:?}");
+}
+
+fn drain_beside(edits: &[Edit]) {
+    for interrupted in 0..STEPS {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::open(folder.path(), &Options::small()).unwrap();
+        store.bulk(BulkWork::StageTail(COPY, vec![writes(4..5, 9)])).unwrap();
+        store.bulk(BulkWork::Seal(COPY)).unwrap();
+        let mut journal = vec![Edit::Put(0, 9, 1)];
+        replay(&store, &journal);
+        store.flush().unwrap();
+        journal.push(Edit::Put(1, 8, 2));
+        replay(&store, &journal);
+
+        let mut step = 0;
+        let after_step = || {
+            if step == interrupted {
+                journal.extend(edits);
+                replay(&store, &journal);
+            }
+            assert_eq!(stored(&store), expected(&journal), "at step {step}, with {edits:?} at {interrupted}");
+            if step >= interrupted {
+                check_crash(folder.path(), &journal);
+            }
+            step += 1;
+        };
+        store.rows.drain_in_steps(after_step).unwrap();
+        assert!(step >= STEPS);
+        assert_eq!(stored(&store), expected(&journal), "with {edits:?} at {interrupted}");
+        store.flush().unwrap();
+        check_crash(folder.path(), &journal);
+    }
+}
+
+#[test]
+fn a_span_that_is_cleared_during_a_drain_stays_empty() {
+    drain_beside(&[Edit::Clear]);
+}
+
+#[test]
+fn rows_written_after_such_a_clear_are_kept() {
+    drain_beside(&[Edit::Clear, Edit::Put(3, 4, 3)]);
+}
+
+#[test]
+fn a_copy_that_is_installed_during_a_drain_is_neither_overwritten_nor_buried() {
+    drain_beside(&[Edit::Install]);
+}
+
+#[test]
+fn nor_is_one_that_follows_a_clear() {
+    drain_beside(&[Edit::Clear, Edit::Install]);
+}
+
+#[test]
+fn the_reach_survives_a_replay_that_drains_less() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(folder.path(), &Options::small()).unwrap();
+    store.rows.tables.store_reach(Position(7)).unwrap();
+    replay(&store, &[Edit::Put(0, 9, 1)]);
+    store.flush().unwrap();
+    assert_eq!((store.mark(), store.reach().unwrap()), (Position(1), Position(7)));
+}

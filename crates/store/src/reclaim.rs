@@ -199,7 +199,7 @@ fn reclaim(rows: &Rows, is_short: bool) -> Result<(), Error> {
 /// Compacts what tombstones cover.
 fn purge_deleted(rows: &Rows) -> Result<(), Error> {
     let tables = &rows.tables;
-    if rows.has_buffered_deletes.load(Relaxed) {
+    if rows.newest().deletions() > 0 {
         rows.drain()?;
     }
     let files = tables.db.live_files()?;

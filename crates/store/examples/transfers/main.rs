@@ -8,9 +8,10 @@
 mod node;
 mod workload;
 
+use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::{self, Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
-use std::{fs, thread};
 
 use clap::Parser;
 use fastrand::Rng;
@@ -72,8 +73,8 @@ fn main() {
     let (before, began) = (Totals::of(&nodes), Instant::now());
     let (mut costs, running, mut peak_bytes) = (Costs::default(), AtomicBool::new(true), 0);
     thread::scope(|scope| {
-        let mover = scope.spawn(|| keep_moving(&nodes, &accounts, &args, &running));
-        let runs = nodes.each_ref().map(|node| scope.spawn(|| node.run(&args)));
+        let mover = spawn(scope, "moves", || keep_moving(&nodes, &accounts, &args, &running));
+        let runs = nodes.each_ref().map(|node| spawn(scope, "loads", || node.run(&args)));
         while !runs.iter().all(|run| run.is_finished()) {
             peak_bytes = peak_bytes.max(bytes_under(folder.path()));
             nodes.iter().for_each(|node| _ = node.store.review_compaction());
@@ -143,8 +144,7 @@ impl Totals {
             spent.filter(|(work, _)| *work == wanted).map(|(_, bytes)| bytes).sum()
         };
         let counts = fs::read_to_string("/proc/self/io").unwrap();
-        let written =
-            counts.lines().find_map(|line| line.strip_prefix("write_bytes: ")?.parse().ok()).unwrap();
+        let written = counts.lines().find_map(|line| line.strip_prefix("wchar: ")?.parse().ok()).unwrap();
         Self {
             cpu: cpu_time(ClockId::ProcessCPUTime),
             bytes: [written, spent(Work::Flush), spent(Work::Copy)],
@@ -168,6 +168,15 @@ fn spread(mut times: Vec<Duration>) -> String {
     let quantile =
         |percent| times.get(times.len().saturating_sub(1) * percent / 100).copied().unwrap_or_default();
     format!("p50 {:.1?}, p99 {:.1?}, max {:.1?}", quantile(50), quantile(99), quantile(100))
+}
+
+/// With a name for profiles.
+fn spawn<'scope, T: Send + 'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    name: &str,
+    work: impl FnOnce() -> T + Send + 'scope,
+) -> ScopedJoinHandle<'scope, T> {
+    thread::Builder::new().name(name.into()).spawn_scoped(scope, work).unwrap()
 }
 
 /// Adds the CPU time that this thread spends on the work.

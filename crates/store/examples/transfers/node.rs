@@ -15,7 +15,7 @@ use tessera_protocol::disk::{
 use tessera_store::{Options, Store};
 
 use crate::workload::{Accounts, NOBODY, RANGES};
-use crate::{Args, timed};
+use crate::{Args, spawn, timed};
 
 const TURN: Duration = Duration::from_millis(1);
 const TURNS_PER_SECOND: u64 = 1_000;
@@ -83,9 +83,9 @@ impl<'a> Node<'a> {
         let turns_per_checkpoint = args.checkpoint * TURNS_PER_SECOND / args.rate / args.scale;
         thread::scope(|scope| {
             let ((write, writes), (flush, flushes)) = (mpsc::sync_channel(64), mpsc::sync_channel(1));
-            let writer = scope.spawn(|| self.keep_writing(writes));
-            let reader = scope.spawn(|| self.keep_reading(args, &running));
-            scope.spawn(move || flushes.iter().for_each(|()| self.store.flush().unwrap()));
+            let writer = spawn(scope, "writer", || self.keep_writing(writes));
+            let reader = spawn(scope, "statements", || self.keep_reading(args, &running));
+            spawn(scope, "checkpoints", move || flushes.iter().for_each(|()| self.store.flush().unwrap()));
             for turn in 1..=args.seconds * TURNS_PER_SECOND / args.scale {
                 let due = TURN * turn as u32;
                 thread::sleep(due.saturating_sub(began.elapsed()));

@@ -16,7 +16,7 @@ use crate::read::Walk;
 use crate::rows::Rows;
 use crate::{Error, checksum};
 
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 const DAMAGED: Error = Error::BadCopy("arrived damaged");
 
 pub type StoredRow<'a> = (Family, &'a [u8], &'a [u8]);

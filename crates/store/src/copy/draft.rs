@@ -11,7 +11,7 @@ use tessera_protocol::disk::Writes;
 
 use super::chunk;
 use crate::Error;
-use crate::cell::{self, Bounds, Family};
+use crate::cell::{Bounds, CellRef, Family, RowRef};
 use crate::tables::{TableFile, TableFiles, Tables, Times};
 
 /// Large, because adopted files may all land in level 0, where their number slows writers.
@@ -69,10 +69,11 @@ impl Draft {
     pub fn add_tail(&mut self, tail: &[Writes]) -> Result<(), Error> {
         for writes in tail {
             for (cell, value) in writes.cells.iter() {
-                let (family, key) = (Family::of(cell), cell::key(cell).into_owned());
+                let cell = CellRef::from(cell);
+                let (family, key) = (cell.family(), cell.key());
                 let stored = value.as_ref().map(|value| {
                     let mut stored = Vec::new();
-                    family.encode_row(writes.version, value, &mut stored);
+                    family.append_row(RowRef { value, version: writes.version }, &mut stored);
                     stored
                 });
                 let fixed_bytes = key.len() + TAIL_ROW_OVERHEAD_BYTES;

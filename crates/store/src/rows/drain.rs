@@ -16,7 +16,6 @@ mod tests;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::{fs, io};
 
 use tessera_budget::{DiskBudget, Work};
@@ -130,7 +129,6 @@ impl Rows {
     fn begin_buffer(&self) -> Buffers {
         let fresh = Arc::new(Buffer::new(self.buffer_bytes, Default::default(), self.spares.clone()));
         let (_writing, full) = (self.writing.lock(), self.buffers());
-        self.has_buffered_deletes.store(false, Relaxed);
         fresh.set_mark(full[0].mark());
         let all = [fresh].into_iter().chain(full.iter().cloned()).collect();
         *self.buffers.write() = all;

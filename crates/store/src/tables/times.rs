@@ -21,13 +21,14 @@ pub struct Times {
 }
 
 impl Times {
-    /// True of every key that is no outcome's.
-    pub fn may_hold(&self, family: Family, key: &[u8]) -> bool {
-        time_of(family, key).is_none_or(|time| time <= self.bound || self.listed.contains(&time))
+    pub fn may_hold(&self, time: Timestamp) -> bool {
+        time <= self.bound || self.listed.contains(&time)
     }
 
     pub fn note(&mut self, family: Family, key: &[u8]) {
-        if let Some(time) = time_of(family, key) {
+        if family == Family::Outcomes
+            && let Some(time) = cell::outcome_time(key)
+        {
             self.add(time);
         }
     }
@@ -42,8 +43,4 @@ impl Times {
             self.bound = self.bound.max(self.listed.pop_first().expect("the list is not empty"));
         }
     }
-}
-
-fn time_of(family: Family, key: &[u8]) -> Option<Timestamp> {
-    cell::outcome_time(key).filter(|_| family == Family::Outcomes)
 }

@@ -238,3 +238,5 @@ Found by a rare failure of `writes_clears_and_copies_survive_crashes`.
   RocksDB would run two flushes at once, so that a mark could be durable before its rows. It is now held to one. Both were found by reading RocksDB, and have no test.
 - **A flood of unfinished messages, or of unread answers, slowed all payments on a node fourfold.** The thread for clients stopped for each page that it was the first to touch.
   Such connections now [move to another thread](what-callers-cost.md#heavy-connections-change-threads). Guarded by `the_memory_for_large_messages_and_answers_is_not_touched_by_the_thread_for_payments`.
+- **Votes waited behind megabytes of copies.** Each copy kept at least a megabyte on its way, and a node gave and took up to eight at once, so any link that was slower than the
+  disks had a standing queue. Guarded by `copies_to_one_taker_wait_at_its_disk_and_together_put_little_on_its_link`.

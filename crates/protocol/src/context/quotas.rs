@@ -80,6 +80,11 @@ impl Quotas {
         self.outgoing_copies.taken()
     }
 
+    /// All that use the node's link, in either direction.
+    pub fn copies(&self) -> u32 {
+        (self.incoming_copies.taken() + self.outgoing_copies.taken()) as u32
+    }
+
     /// The id of the next block of the node's backlog.
     pub fn next_block(&self) -> BlockId {
         self.next_block

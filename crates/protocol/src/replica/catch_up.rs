@@ -103,7 +103,7 @@ pub(super) fn refuse_help(context: &mut Context, group: &Group, asker: NodeId, m
     let refusal = match message {
         ToRange::WantBlock(request) => ToRange::Block(request.nonce, None),
         ToRange::WantCopy(request) => ToRange::NoCopy(request.copy),
-        ToRange::Pull { copy, .. } => ToRange::NoCopy(*copy),
+        ToRange::Pull(copy, _) => ToRange::NoCopy(*copy),
         _ => return,
     };
     context.send(asker, group.address(refusal));

@@ -151,7 +151,10 @@ impl Replicas {
             }
             Completion::Chunk { copy, rows, cursor } => {
                 let mut chunk = Some((rows, cursor));
-                self.mark_dirty_if(|replica| replica.catch_up.outgoing.on_chunk(copy, &mut chunk));
+                let piece_bytes = context.limits.piece_bytes();
+                self.mark_dirty_if(|replica| {
+                    replica.catch_up.outgoing.on_chunk(copy, &mut chunk, piece_bytes)
+                });
             }
             Completion::Measured { span, bytes } => {
                 self.mark_dirty_if(|replica| replica.catch_up.outgoing.on_measured(&span, bytes))

@@ -80,6 +80,11 @@ impl Timing {
         self.quiet / 4
     }
 
+    /// A node's copies may have so much of its rate limit on their way, beyond what an empty path holds.
+    pub(crate) fn copy_queue(&self) -> Duration {
+        self.quiet / 40
+    }
+
     /// A copy may save up this much of its rate, to make up for timers that fire late.
     pub(crate) fn copy_burst(&self) -> Duration {
         self.quiet / 4

@@ -1,11 +1,13 @@
 //! A holder that is hard to feed: its link is slow, its disk is full, or it is behind. No writer ever pays for that.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use tessera_map::placement::stranded;
 use tessera_map::{Autopilot, Cause, Change, Reason, SettingsChange};
 use tessera_model::{Answer, Failure, Key, Operation, Request, RequestId, Transaction, Value, Verdict};
+use tessera_protocol::message::Piece;
 use tessera_protocol::report::{Bottleneck, Condition, Event, Obstacle};
 use tessera_sim::Trace;
 
@@ -212,11 +214,10 @@ fn a_drain_tries_each_newcomer_and_then_says_that_it_is_stranded() {
     cluster.finish();
 }
 
-/// Four copies have three sources between them.
-#[test]
-fn copies_from_one_source_take_turns() {
+/// Four ranges of 200 kB on 1, 2 and 3. A chunk has 4 kB, and a piece an eighth of that.
+fn four_ranges(copy_bytes_per_second: u64) -> Script {
     let mut plan = plan(&[&[1, 2, 3][..]; 4]);
-    (plan.limits.chunk_bytes, plan.settings.copy_bytes_per_second) = (4 << 10, 40_000);
+    (plan.limits.chunk_bytes, plan.settings.copy_bytes_per_second) = (4 << 10, copy_bytes_per_second);
     let mut cluster = Script::with(plan);
     for row in 0..800 {
         let key = Key::new(format!("k{}.{row}", row % 4));
@@ -225,6 +226,40 @@ fn copies_from_one_source_take_turns() {
         cluster.submit(1, Request::Transact(Transaction { id, guards: vec![], operations }));
         cluster.run_for(ms(1));
     }
+    cluster
+}
+
+#[test]
+fn copies_to_one_taker_wait_at_its_disk_and_together_put_little_on_its_link() {
+    let mut cluster = four_ranges(4_000_000);
+    cluster.stall_bulk(4, ms(1000));
+    (1..=4).for_each(|range| cluster.begin_move(OPERATOR, range, 3, 4));
+    cluster.run_for(ms(700));
+    let taken: Vec<_> =
+        cluster.report(4).ranges.iter().filter_map(|range| Some(range.copy.as_ref()?.bytes)).collect();
+    assert!(taken.len() == 4 && taken.iter().all(|bytes| (30_000..50_000).contains(bytes)), "{taken:?}");
+
+    let rows = |message: &Message| match message {
+        Message::Range(_, ToRange::Piece { copy, index, piece, .. }) => match &**piece {
+            Piece::Rows(rows, _) => Some(((*copy, *index), rows.len())),
+            _ => None,
+        },
+        _ => None,
+    };
+    let link = cluster.hold_messages(move |_, message| rows(message).is_some());
+    cluster.run_for(ms(400));
+    let messages = cluster.held(link).iter().flat_map(|parcel| parcel.envelope.messages());
+    let on_the_link: usize = messages.filter_map(rows).collect::<BTreeMap<_, _>>().values().sum();
+    assert!((4000..10_000).contains(&on_the_link), "{on_the_link}");
+    cluster.lift(link);
+    cluster.run_until(is_at_rest);
+    cluster.finish();
+}
+
+/// Four copies have three sources between them.
+#[test]
+fn copies_from_one_source_take_turns() {
+    let mut cluster = four_ranges(40_000);
     (1..=4).for_each(|range| cluster.begin_move(OPERATOR, range, 3, 3 + range as u32));
     let copied = |cluster: &Script| {
         [4, 5, 6, 7].map(|taker| cluster.report(taker).ranges[0].copy.as_ref().unwrap().bytes)

@@ -9,7 +9,7 @@
 //! turned back, and a voter is replaced by the autopilot.
 
 use tessera_map::Cause;
-use tessera_model::{CopyId, Instant, NodeId, Span};
+use tessera_model::{CopyId, Instant, NodeId, Opaque, Span};
 
 use super::backlog::Backlog;
 use super::blocks::Replay;
@@ -20,7 +20,7 @@ use super::{CatchUp, Holdings, halves};
 use crate::attempt::Effect;
 use crate::context::{Context, Permit};
 use crate::disk::BulkWork;
-use crate::message::{CopyRequest, History, Pace, Piece, Progress, ToRange};
+use crate::message::{CopyRequest, History, Pace, Piece, Progress, Pull, ToRange};
 use crate::replica::group::Group;
 use crate::report::{CopyProgress, Event};
 
@@ -58,10 +58,13 @@ struct IncomingCopy {
     half: Option<Span>,
     odometer: Odometer,
     pulled_at: Instant,
-    /// Pieces that have come in order, how many had at the last pull, and how many the disk is busy with.
+    /// Pieces that have come in order, and how many had at the last pull.
     received: u64,
     received_before: u64,
-    staging: u64,
+    /// What has come of the next chunk.
+    chunk: Vec<u8>,
+    /// The chunks, tails and seals that the disk is busy with.
+    staging: u32,
     remembered: Vec<Effect>,
     /// Set while the copy is being sealed.
     history: Option<History>,
@@ -163,6 +166,7 @@ impl CatchUp {
             pulled_at: now,
             received: 0,
             received_before: 0,
+            chunk: Vec::new(),
             staging: 0,
             remembered: Vec::new(),
             history: None,
@@ -185,27 +189,25 @@ impl CatchUp {
         copy.odometer.pass_time(context.now(), copy.staging > 0);
         copy.odometer.pace = pace;
         let weight = piece.weight() as u64;
-        let work = match piece {
-            Piece::Estimate(bytes) => {
-                copy.odometer.row_bytes_expected = bytes;
-                return self.pull(context, group, false);
-            }
-            Piece::Remembered(mut effects) => {
-                copy.remembered.append(&mut effects);
-                return self.pull(context, group, false);
-            }
-            Piece::Rows(rows) => {
+        let mut work = None;
+        match piece {
+            Piece::Estimate(bytes) => copy.odometer.row_bytes_expected = bytes,
+            Piece::Remembered(mut effects) => copy.remembered.append(&mut effects),
+            Piece::Rows(rows, is_last) => {
                 copy.odometer.row_bytes += weight;
-                BulkWork::StageChunk(id, rows)
+                copy.chunk.extend_from_slice(&rows);
+                work =
+                    is_last.then(|| BulkWork::StageChunk(id, Opaque::new(std::mem::take(&mut copy.chunk))));
             }
             Piece::Tail(writes) => {
                 copy.odometer.tail_bytes += weight;
-                BulkWork::StageTail(id, writes)
+                work = Some(BulkWork::StageTail(id, writes));
             }
             Piece::End(history) => return self.seal(context, ours, history),
-        };
-        copy.staging += 1;
-        context.output.bulk.push(work);
+        }
+        copy.staging += u32::from(work.is_some());
+        context.output.bulk.extend(work);
+        self.pull(context, group, false);
     }
 
     fn seal(&mut self, context: &mut Context, ours: Holdings, history: History) {
@@ -224,7 +226,7 @@ impl CatchUp {
         }
         let copy = self.incoming.copy.as_mut().expect("a copy is under way");
         copy.history = Some(history);
-        copy.staging += work.len() as u64;
+        copy.staging += work.len() as u32;
         context.output.bulk.append(&mut work);
     }
 
@@ -254,9 +256,9 @@ impl CatchUp {
     }
 
     fn pull(&self, context: &mut Context, group: &Group, resend: bool) {
-        if let Some(copy) = &self.incoming.copy {
-            let staged = copy.received.saturating_sub(copy.staging);
-            context.send(copy.source, group.address(ToRange::Pull { copy: copy.id, staged, resend }));
+        if let Some(&IncomingCopy { id, source, received, staging, .. }) = self.incoming.copy.as_deref() {
+            let pull = Pull { received, staging, copies: context.quotas.copies(), resend };
+            context.send(source, group.address(ToRange::Pull(id, pull)));
         }
     }
 

@@ -13,12 +13,13 @@ use std::time::Duration;
 
 use tessera_model::{CopyId, Instant, NodeId, Opaque, Position, Span};
 
-use super::window::{PIECES_MAX, Window};
+use super::window::{CHUNKS_MAX, Window};
 use super::{CatchUp, Holdings};
+use crate::Limits;
 use crate::attempt::{Effect, ShareId, weigh};
 use crate::context::{Context, Permit};
 use crate::disk::{ReadWork, Writes};
-use crate::message::{CopyRequest, History, Pace, Piece, Progress, ToRange};
+use crate::message::{CopyRequest, History, Pace, Piece, Progress, Pull, ToRange};
 use crate::replica::group::Group;
 use crate::replica::ticker::Ticker;
 use crate::report::Event;
@@ -44,9 +45,10 @@ struct OutgoingCopy {
     /// The size of the rows when the copy began, which may be far off, and the bytes read so far.
     estimate: u64,
     row_bytes: u64,
-    /// The pieces from number `staged` on, of which the first `sent` are on their way.
+    /// The last word of the taker.
+    pull: Pull,
+    /// The pieces that it has yet to receive, of which the first `sent` are on their way.
     pieces: VecDeque<Piece>,
-    staged: u64,
     sent: usize,
     window: Window,
     allowance: Allowance,
@@ -133,10 +135,14 @@ impl OutgoingCopy {
         ticker: &mut Ticker,
         progress: impl Fn() -> Progress,
     ) {
-        let (range, chunk_bytes) = (ours.group.range.id, context.limits.chunk_bytes);
-        let worth_a_piece = chunk_bytes.min(context.limits.tail_bytes.div_ceil(4));
-        while self.tail.bytes >= worth_a_piece && self.pieces.len() < PIECES_MAX {
-            self.pieces.push_back(self.tail.cut(chunk_bytes));
+        let Limits { chunk_bytes, tail_bytes, .. } = context.limits;
+        let piece_bytes = context.limits.piece_bytes();
+        let (range, worth_a_piece) = (ours.group.range.id, piece_bytes.min(tail_bytes.div_ceil(4)));
+        let mut room = (CHUNKS_MAX * chunk_bytes).saturating_sub(self.pieces.iter().map(Piece::weight).sum());
+        while self.tail.bytes >= worth_a_piece && room > 0 {
+            let piece = self.tail.cut(piece_bytes);
+            room = room.saturating_sub(piece.weight());
+            self.pieces.push_back(piece);
         }
         let wait = self.allowance.wait(context);
         match &mut self.pass {
@@ -144,37 +150,37 @@ impl OutgoingCopy {
                 ticker.tick_by(context, range, context.now() + wait)
             }
             Pass::At(_) if self.start > context.journal.stored() => context.agenda.await_store(range),
-            Pass::At(cursor) if self.pieces.len() < PIECES_MAX => {
+            Pass::At(cursor) if room > 0 => {
                 let (copy, span, cursor) = (self.id, self.span.clone(), cursor.take());
                 context.output.reads.push(ReadWork::Chunk { copy, span, cursor, bytes: chunk_bytes });
                 self.pass = Pass::Reading;
             }
-            Pass::Read => self.end(ours, progress(), chunk_bytes),
+            Pass::Read => self.end(ours, progress(), piece_bytes),
             _ => {}
         }
     }
 
-    fn end(&mut self, ours: Holdings, progress: Progress, chunk_bytes: usize) {
+    fn end(&mut self, ours: Holdings, progress: Progress, piece_bytes: usize) {
         while !self.tail.writes.is_empty() {
-            self.pieces.push_back(self.tail.cut(chunk_bytes));
+            self.pieces.push_back(self.tail.cut(piece_bytes));
         }
         let effects = ours.records.effects_in_order(|_| true);
         self.pieces
-            .extend(crate::bundles(effects, chunk_bytes, Effect::weight).into_iter().map(Piece::Remembered));
+            .extend(crate::bundles(effects, piece_bytes, Effect::weight).into_iter().map(Piece::Remembered));
         self.pieces.push_back(Piece::End(History { range: ours.group.range.clone(), progress }));
         self.pass = Pass::Ended;
     }
 
     fn send(&mut self, context: &mut Context, group: &Group) {
-        let pace = Pace { copies: context.quotas.outgoing_copies() as u32, limited: self.allowance.limited };
-        let full_bytes = self.window.pieces() * context.limits.chunk_bytes;
-        let mut sent_bytes: usize = self.pieces.iter().take(self.sent).map(Piece::weight).sum();
-        while let Some(piece) =
-            self.pieces.get(self.sent).filter(|_| self.sent < PIECES_MAX && sent_bytes < full_bytes)
-        {
-            sent_bytes += piece.weight();
+        let copies = context.quotas.copies().max(self.pull.copies);
+        let pace = Pace { copies, limited: self.allowance.limited };
+        let mut room = self.window.room(context, copies, self.pull.staging);
+        self.pieces.iter().take(self.sent).for_each(|piece| room.take(piece));
+        while let Some(piece) = self.pieces.get(self.sent).filter(|piece| room.admits(piece)) {
+            room.take(piece);
             self.window.note_sent(self.sent, context.now());
-            let (copy, index, piece) = (self.id, self.staged + self.sent as u64, Box::new(piece.clone()));
+            let (copy, index) = (self.id, self.pull.received + self.sent as u64);
+            let piece = Box::new(piece.clone());
             context.send(self.taker, group.address(ToRange::Piece { copy, index, piece, pace }));
             self.sent += 1;
         }
@@ -222,10 +228,10 @@ impl CatchUp {
             tail: Tail::default(),
             estimate: 0,
             row_bytes: 0,
+            pull: Pull::default(),
             pieces: VecDeque::new(),
-            staged: 0,
             sent: 0,
-            window: Window::new(context.is_far(taker)),
+            window: Window::default(),
             allowance: Allowance {
                 bytes: 0.0,
                 as_of: context.now(),
@@ -248,13 +254,21 @@ impl OutgoingCopies {
     }
 
     /// Takes the chunk, and returns true, if it is for one of these.
-    pub fn on_chunk(&mut self, id: CopyId, chunk: &mut Option<(Opaque, Option<Opaque>)>) -> bool {
+    pub fn on_chunk(
+        &mut self,
+        id: CopyId,
+        chunk: &mut Option<(Opaque, Option<Opaque>)>,
+        piece_bytes: usize,
+    ) -> bool {
         let awaits = |copy: &&mut OutgoingCopy| copy.id == id && matches!(copy.pass, Pass::Reading);
         let Some(copy) = self.copies.iter_mut().find(awaits) else { return false };
         let Some((rows, cursor)) = chunk.take() else { return false };
         copy.row_bytes += rows.len() as u64;
         copy.allowance.spend(rows.len());
-        copy.pieces.push_back(Piece::Rows(rows));
+        let count = rows.len().div_ceil(piece_bytes).max(1);
+        let piece = |number| &rows[rows.len() * (number - 1) / count..rows.len() * number / count];
+        copy.pieces
+            .extend((1..=count).map(|number| Piece::Rows(Opaque::new(piece(number)), number == count)));
         copy.pass = if cursor.is_some() { Pass::At(cursor) } else { Pass::Read };
         true
     }
@@ -268,29 +282,18 @@ impl OutgoingCopies {
         is_ours
     }
 
-    pub fn on_pull(
-        &mut self,
-        context: &mut Context,
-        group: &Group,
-        from: NodeId,
-        id: CopyId,
-        staged: u64,
-        resend: bool,
-    ) {
+    pub fn on_pull(&mut self, context: &mut Context, group: &Group, from: NodeId, id: CopyId, pull: Pull) {
         let Some(copy) = self.copies.iter_mut().find(|copy| copy.id == id) else {
             let answer = if self.outrun == Some(id) { ToRange::Outrun(id) } else { ToRange::NoCopy(id) };
             return context.send(from, group.address(answer));
         };
         copy.heard_at = context.now();
-        while let Some(piece) = copy.pieces.pop_front_if(|_| copy.staged < staged) {
-            let is_full = piece.weight() >= context.limits.chunk_bytes;
-            copy.window.note_staged(is_full, context.now(), context.timing.copy_slack());
-            copy.staged += 1;
-            copy.sent = copy.sent.saturating_sub(1);
+        let Some(news) = pull.received.checked_sub(copy.pull.received) else { return };
+        for piece in copy.pieces.drain(..copy.pieces.len().min(news as usize)) {
+            copy.window.note_received(piece.weight(), context.now(), &context.timing, &context.limits);
         }
-        if resend {
-            copy.sent = 0;
-        }
+        copy.sent = if pull.resend { 0 } else { copy.sent.saturating_sub(news as usize) };
+        copy.pull = pull;
     }
 
     /// Reads on, and sends what the window allows. `progress` gives what a copy that ends now amounts to.
@@ -305,7 +308,7 @@ impl OutgoingCopies {
             copy.fill_window(context, ours, ticker, &progress);
             copy.send(context, ours.group);
         }
-        self.copies.retain(|copy| !(copy.has_ended() && copy.pieces.is_empty()));
+        self.copies.retain(|copy| !(copy.has_ended() && copy.pieces.is_empty() && copy.pull.staging == 0));
     }
 
     /// Drops those that are of no more use.

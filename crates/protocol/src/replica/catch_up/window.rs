@@ -1,51 +1,81 @@
 //! How much of a copy may be on its way.
 //!
-//! Pieces share a link with the letters of transactions, which wait behind any that queue there. So the window
-//! grows while pieces are staged about as soon as they ever were, and shrinks while they take longer.
+//! Pieces share a link with the letters of transactions, which wait behind any that queue there. So the taker
+//! confirms each piece as it arrives, and what waits for its disk is kept apart from what is on the link.
+//!
+//! All of a node's copies together have only so many rows on their way as an empty path holds at the rate limit.
+//! A path that is slower, or busier, then slows them before it has much of a queue. That is no help if the path is
+//! long and narrow, nor with the tail, which has no limit. So the whole window also shrinks while pieces are late.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use tessera_model::Instant;
 
-/// One piece travels while the taker stages another.
-const PIECES_MIN: usize = 2;
-pub const PIECES_MAX: usize = 8;
+use crate::context::Context;
+use crate::message::Piece;
+use crate::{Limits, Timing};
 
+/// The bounds of a window, in chunks.
+const CHUNKS_MIN: usize = 2;
+pub const CHUNKS_MAX: usize = 8;
+
+#[derive(Default)]
 pub struct Window {
-    /// In full pieces. Small ones count for their bytes.
-    pieces: usize,
-    /// The least time from the sending of a full piece to the word that it is staged.
-    quickest: Duration,
+    /// By how much it has shrunk.
+    lost_bytes: usize,
+    /// The least time from the sending of a piece to the word that it has arrived.
+    quickest: Option<Duration>,
     /// When each piece that is on its way was first sent.
     sent_at: VecDeque<Instant>,
 }
 
+/// What may be on its way at one moment.
+pub struct Room {
+    bytes: usize,
+    row_bytes: usize,
+}
+
+impl Room {
+    pub fn admits(&self, piece: &Piece) -> bool {
+        self.bytes > 0 && (self.row_bytes > 0 || !matches!(piece, Piece::Rows(..)))
+    }
+
+    pub fn take(&mut self, piece: &Piece) {
+        self.bytes = self.bytes.saturating_sub(piece.weight());
+        if let Piece::Rows(rows, _) = piece {
+            self.row_bytes = self.row_bytes.saturating_sub(rows.len());
+        }
+    }
+}
+
 impl Window {
-    /// It begins wide for a taker that is far away, since writes would pile up while it grew.
-    pub fn new(is_far: bool) -> Self {
-        let pieces = if is_far { PIECES_MAX } else { PIECES_MIN };
-        Self { pieces, quickest: Duration::MAX, sent_at: VecDeque::new() }
+    /// The link is shared by so many `copies`, and so many chunks are `staging` at the taker.
+    pub fn room(&self, context: &Context, copies: u32, staging: u32) -> Room {
+        let chunk_bytes = context.limits.chunk_bytes;
+        let path = self.quickest.unwrap_or_default() + context.timing.copy_queue();
+        let rate = context.map.settings().copy_bytes_per_second as f64 / f64::from(copies);
+        Room {
+            bytes: (CHUNKS_MAX * chunk_bytes)
+                .saturating_sub(self.lost_bytes.max(staging as usize * chunk_bytes)),
+            row_bytes: (rate * path.as_secs_f64()).ceil() as usize,
+        }
     }
 
-    pub fn pieces(&self) -> usize {
-        self.pieces
-    }
-
-    /// `place` counts from the oldest piece that is not staged.
+    /// `place` counts from the oldest piece that has not arrived.
     pub fn note_sent(&mut self, place: usize, now: Instant) {
         if place == self.sent_at.len() {
             self.sent_at.push_back(now);
         }
     }
 
-    /// `slack` allows for the jitter of machines and disks, which a smaller window would not cure.
-    pub fn note_staged(&mut self, is_full: bool, now: Instant, slack: Duration) {
-        let Some(sent_at) = self.sent_at.pop_front().filter(|_| is_full) else { return };
-        self.quickest = self.quickest.min(now - sent_at);
-        let pieces =
-            if now - sent_at <= self.quickest * 2 + slack { self.pieces + 1 } else { self.pieces - 1 };
-        self.pieces = pieces.clamp(PIECES_MIN, PIECES_MAX);
+    pub fn note_received(&mut self, bytes: usize, now: Instant, timing: &Timing, limits: &Limits) {
+        let Some(took) = self.sent_at.pop_front().map(|sent_at| now - sent_at) else { return };
+        let quickest = *self.quickest.insert(self.quickest.map_or(took, |quickest| quickest.min(took)));
+        self.lost_bytes = match took > quickest * 2 + timing.copy_slack() {
+            true => (self.lost_bytes + bytes).min((CHUNKS_MAX - CHUNKS_MIN) * limits.chunk_bytes),
+            false => self.lost_bytes.saturating_sub(bytes),
+        };
     }
 }
 
@@ -53,20 +83,22 @@ impl Window {
 mod tests {
     use super::*;
 
-    /// The window after a hundred pieces, over a path that takes so long for a piece behind so many others.
+    /// The window after a thousand pieces, in chunks, over a path that takes so long with so many on their way.
     fn settled(millis: impl Fn(u64) -> u64) -> usize {
-        let (mut window, mut now) = (Window::new(false), Instant::default());
-        for _ in 0..100 {
+        let (timing, limits) = (Timing::default(), Limits::default());
+        let chunks = |window: &Window| CHUNKS_MAX - window.lost_bytes / limits.chunk_bytes;
+        let (mut window, mut now) = (Window::default(), Instant::default());
+        for piece in 0..1000 {
             window.note_sent(0, now);
-            now = now + Duration::from_millis(millis(window.pieces() as u64 - 1));
-            window.note_staged(true, now, Duration::from_millis(10));
+            now = now + Duration::from_millis(millis(piece.min(chunks(&window) as u64)));
+            window.note_received(limits.piece_bytes(), now, &timing, &limits);
         }
-        window.pieces()
+        chunks(&window)
     }
 
     #[test]
     fn a_long_link_is_filled_and_a_narrow_one_is_not_flooded() {
-        assert_eq!(settled(|ahead| 100 + ahead), PIECES_MAX);
-        assert!(settled(|ahead| 300 * ahead) <= PIECES_MAX / 2);
+        assert_eq!(settled(|ahead| 100 + ahead), CHUNKS_MAX);
+        assert!(settled(|ahead| 300 * ahead) <= CHUNKS_MAX / 2);
     }
 }

@@ -33,6 +33,10 @@ def ip(arguments):
     subprocess.run(["ip", *arguments.split()], check=True)
 
 
+def tc(arguments):
+    subprocess.run(["tc", *arguments.split()], check=True)
+
+
 def enter_own_network():
     """Starts this program again in a network namespace, where dropping packets harms nobody else."""
     if OWN_NETWORK not in os.environ:
@@ -214,6 +218,19 @@ class Cluster:
     def cap_disks(self):
         for cap, node in zip(self.caps, self.nodes):
             cap(node.pid)
+
+    @contextmanager
+    def links_narrowed(self, bytes_per_second):
+        """All that comes to a node, from peers and clients, shares one queue. Only in a network of our own."""
+        tc("qdisc add dev lo root handle 1: htb")
+        try:
+            for number, node in enumerate(self.nodes, 1):
+                tc(f"class add dev lo parent 1: classid 1:{number} htb rate {bytes_per_second}bps quantum 65536")
+                for port in (address.rpartition(":")[2] for address in (node.address, node.peer)):
+                    tc(f"filter add dev lo parent 1: u32 match ip dport {port} 0xffff flowid 1:{number}")
+            yield
+        finally:
+            tc("qdisc delete dev lo root")
 
     def command(self, *arguments):
         addresses = ",".join(node.address for node in self.nodes)

@@ -3,6 +3,7 @@
 import math
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from functools import partial
 
 from . import Failure, disks, others, scenarios, wait_until
@@ -226,13 +227,20 @@ family(copy, {
 })  # fmt: skip
 
 
-def capped_drain(clusters, options, rate, zones):
+def capped_drain(clusters, options, rate, zones, link_bytes=None):
     """Fills four nodes, caps their disks, measures them at rest, and drains one."""
     clusters.stop()
     cluster = clusters.get(nodes=4, zones=zones, ranges=12, accounts=100_000, disk_bytes=options.copy_mb * 4 << 20)
     cluster.ask("settings", "--balance", "paused")
     fill(cluster, options.copy_mb)
     cluster.cap_disks()
+    with cluster.links_narrowed(link_bytes) if link_bytes else nullcontext():
+        figures = rest_and_drain(cluster, options, rate)
+    clusters.stop()
+    return figures
+
+
+def rest_and_drain(cluster, options, rate):
     demand = {"rate": rate or 1000, "statements_per_second": 100, "skew": "uniform"}
     resting = Load(cluster, seconds=options.seconds // 3, **demand).figures()
     for node in cluster.nodes:
@@ -250,13 +258,13 @@ def capped_drain(clusters, options, rate, zones):
     figures |= {"copies_abandoned": sum(node.events("copy_abandoned") for node in cluster.nodes)}
     for gauge in ("data_bytes", "compaction_debt_bytes", "disk_budget_bytes_per_second"):
         figures[gauge.replace("bytes", "mib")] = [round(node.gauge(gauge) / 2**20) for node in cluster.nodes]
-    clusters.stop()
     return figures
 
 
 family(capped_drain, {
     "capped-drain": ("one of four nodes with --copy-mb is drained, on disks of 125 MiB/s (as root)", {"zones": 1}),
     "capped-handover": ("the same, but all its ranges go to the other node of its zone", {"zones": 3}),
+    "narrow-drain": ("capped-drain, where a node's link takes only 100 MiB/s", {"zones": 1, "link_bytes": 100 << 20}),
 })  # fmt: skip
 
 

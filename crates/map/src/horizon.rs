@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tessera_model::{RequestId, Timestamp};
+use tessera_model::{Timestamp, Uuid};
 
 use super::Map;
 
@@ -26,8 +26,8 @@ impl Map {
         self.header.horizon
     }
 
-    pub fn has_expired(&self, id: &RequestId) -> bool {
-        id.uuid.time() < self.horizon()
+    pub fn has_expired(&self, request: Uuid) -> bool {
+        request.time() < self.horizon()
     }
 
     /// A time that has passed, whatever a node's own clock says.

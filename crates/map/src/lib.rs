@@ -242,7 +242,7 @@ impl Map {
         self.by_id.get(&id)
     }
 
-    pub fn range_of(&self, key: &Key) -> &Arc<Range> {
+    pub fn range_of(&self, key: &[u8]) -> &Arc<Range> {
         self.ranges.get_prev(key).expect("the first range starts at the empty key").1
     }
 

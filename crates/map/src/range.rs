@@ -168,9 +168,9 @@ impl Range {
     }
 
     /// The generation that a new attempt on one of the range's keys is stamped with.
-    pub fn current_for(&self, key: &tessera_model::Key) -> &Generation {
+    pub fn current_for(&self, key: &[u8]) -> &Generation {
         match &self.current[..] {
-            [_, right] if right.span.start <= *key => right,
+            [_, right] if *right.span.start <= *key => right,
             current => &current[0],
         }
     }

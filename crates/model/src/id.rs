@@ -4,15 +4,21 @@ use std::fmt;
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::codec::decode_array;
 
 macro_rules! number {
     ($(#[$doc:meta])* $name:ident($inner:ty)) => {
+        number!($(#[$doc])* #[derive(Serialize, Deserialize)] $name($inner), without its encoding);
+    };
+    ($(#[$doc:meta])* $name:ident($inner:ty), without its encoding) => {
         $(#[$doc])*
-        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
         pub struct $name(pub $inner);
 
         impl $name {
+            #[inline]
             #[must_use]
             pub fn next(self) -> Self {
                 Self(self.0 + 1)
@@ -71,7 +77,7 @@ number! {
 }
 number! {
     /// Nanoseconds since 1970, as nearly as the cluster knows. Orders transactions.
-    Timestamp(u64)
+    Timestamp(u64), without its encoding
 }
 number! {
     /// Nanoseconds on this process's monotonic clock. Drives timers.
@@ -82,12 +88,29 @@ impl Timestamp {
     pub const MAX: Self = Self(u64::MAX);
 }
 
+/// Its numbers are too large to gain by an encoding of variable length, which is slower.
+impl Serialize for Timestamp {
+    #[inline]
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0.to_be_bytes())
+    }
+}
+
+impl<'de> Deserialize<'de> for Timestamp {
+    #[inline]
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        decode_array(deserializer).map(|bytes| Self(u64::from_be_bytes(bytes)))
+    }
+}
+
+#[inline]
 fn nanos(duration: Duration) -> u64 {
     duration.as_nanos().try_into().unwrap_or(u64::MAX)
 }
 
 impl Add<Duration> for Timestamp {
     type Output = Self;
+    #[inline]
     fn add(self, duration: Duration) -> Self {
         Self(self.0.saturating_add(nanos(duration)))
     }
@@ -95,6 +118,7 @@ impl Add<Duration> for Timestamp {
 
 impl Sub<Duration> for Timestamp {
     type Output = Self;
+    #[inline]
     fn sub(self, duration: Duration) -> Self {
         Self(self.0.saturating_sub(nanos(duration)))
     }
@@ -102,6 +126,7 @@ impl Sub<Duration> for Timestamp {
 
 impl Add<Duration> for Instant {
     type Output = Self;
+    #[inline]
     fn add(self, duration: Duration) -> Self {
         Self(self.0.saturating_add(nanos(duration)))
     }
@@ -109,6 +134,7 @@ impl Add<Duration> for Instant {
 
 impl Sub for Instant {
     type Output = Duration;
+    #[inline]
     fn sub(self, earlier: Self) -> Duration {
         Duration::from_nanos(self.0.saturating_sub(earlier.0))
     }
@@ -123,12 +149,44 @@ pub struct Now {
 }
 
 /// Names one try at committing a transaction. Its time is the timestamp that it proposes.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct AttemptId {
     pub time: Timestamp,
     pub coordinator: NodeId,
     /// Keeps ids apart when the coordinator restarts with its clock set back.
     pub boot: BootId,
+}
+
+impl AttemptId {
+    #[inline]
+    fn to_bytes(self) -> [u8; 16] {
+        let Self { time, coordinator, boot } = self;
+        (u128::from(time.0) << 64 | u128::from(coordinator.0) << 32 | u128::from(boot.0)).to_be_bytes()
+    }
+
+    #[inline]
+    fn from_bytes(bytes: [u8; 16]) -> Self {
+        let all = u128::from_be_bytes(bytes);
+        Self {
+            time: Timestamp((all >> 64) as u64),
+            coordinator: NodeId((all >> 32) as u32),
+            boot: BootId(all as u32),
+        }
+    }
+}
+
+impl Serialize for AttemptId {
+    #[inline]
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.to_bytes())
+    }
+}
+
+impl<'de> Deserialize<'de> for AttemptId {
+    #[inline]
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        decode_array(deserializer).map(Self::from_bytes)
+    }
 }
 
 impl fmt::Debug for AttemptId {
@@ -148,12 +206,17 @@ impl Version {
     pub const BYTES: usize = 24;
 
     /// The form that clients see.
+    #[inline]
     pub fn to_bytes(self) -> [u8; Self::BYTES] {
         let mut bytes = [0; Self::BYTES];
         bytes[..8].copy_from_slice(&self.at.0.to_be_bytes());
-        bytes[8..16].copy_from_slice(&self.attempt.time.0.to_be_bytes());
-        bytes[16..20].copy_from_slice(&self.attempt.coordinator.0.to_be_bytes());
-        bytes[20..].copy_from_slice(&self.attempt.boot.0.to_be_bytes());
+        bytes[8..].copy_from_slice(&self.attempt.to_bytes());
         bytes
+    }
+
+    #[inline]
+    pub fn from_bytes([a, b, c, d, e, f, g, h, attempt @ ..]: [u8; Self::BYTES]) -> Self {
+        let at = Timestamp(u64::from_be_bytes([a, b, c, d, e, f, g, h]));
+        Self { at, attempt: AttemptId::from_bytes(attempt) }
     }
 }

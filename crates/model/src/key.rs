@@ -1,21 +1,24 @@
 //! Keys, values, and the places where rows are kept.
 
+use std::borrow::Borrow;
 use std::cmp::Ordering;
 use std::fmt;
 use std::hash::{Hash, Hasher};
-use std::ops::Deref;
+use std::ops::{Deref, Range};
 use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{Timestamp, Version};
 
-/// Bytes that are cheap to clone. Up to `N` are kept inline, which spares a transfer some twenty
-/// allocations and as many cache misses on each replica.
+/// A part is copied out of a whole that is more than this many times as long, and does not keep it alive.
+const SHARED_WHOLE_MAX: usize = 16;
+
+/// Bytes that are cheap to clone. Up to `N` are kept inline.
 #[derive(Clone)]
 enum Bytes<const N: usize> {
     Inline(u8, [u8; N]),
-    Shared(Arc<[u8]>),
+    Shared(Arc<[u8]>, Range<u32>),
 }
 
 macro_rules! bytes {
@@ -25,11 +28,34 @@ macro_rules! bytes {
         pub struct $name(Bytes<$inline>);
 
         impl $name {
+            #[inline]
             pub fn new(bytes: impl AsRef<[u8]>) -> Self {
                 let (bytes, mut inline) = (bytes.as_ref(), [0; $inline]);
-                let Some(room) = inline.get_mut(..bytes.len()) else { return Self(Bytes::Shared(bytes.into())) };
+                let Some(room) = inline.get_mut(..bytes.len()) else {
+                    let length = bytes.len().try_into().expect("nothing is as long as 4 GiB");
+                    return Self(Bytes::Shared(bytes.into(), 0..length));
+                };
                 room.copy_from_slice(bytes);
                 Self(Bytes::Inline(bytes.len() as u8, inline))
+            }
+
+            /// The same as `new(part)`, but it allocates nothing if `part` is a fair part of `whole`.
+            #[inline]
+            pub fn within(whole: &Arc<[u8]>, part: &[u8]) -> Self {
+                let start = part.as_ptr().addr().wrapping_sub(whole.as_ptr().addr());
+                let is_inside = start < whole.len() && part.len() <= whole.len() - start;
+                if is_inside && part.len() > $inline && whole.len() / SHARED_WHOLE_MAX <= part.len() {
+                    Self(Bytes::Shared(whole.clone(), start as u32..(start + part.len()) as u32))
+                } else {
+                    Self::new(part)
+                }
+            }
+        }
+
+        impl Borrow<[u8]> for $name {
+            #[inline]
+            fn borrow(&self) -> &[u8] {
+                self
             }
         }
 
@@ -39,7 +65,7 @@ macro_rules! bytes {
             fn deref(&self) -> &[u8] {
                 match &self.0 {
                     Bytes::Inline(length, bytes) => &bytes[..usize::from(*length)],
-                    Bytes::Shared(bytes) => bytes,
+                    Bytes::Shared(whole, part) => &whole[part.start as usize..part.end as usize],
                 }
             }
         }
@@ -51,6 +77,7 @@ macro_rules! bytes {
         }
 
         impl PartialEq for $name {
+            #[inline]
             fn eq(&self, other: &Self) -> bool {
                 **self == **other
             }
@@ -65,6 +92,7 @@ macro_rules! bytes {
         }
 
         impl Ord for $name {
+            #[inline]
             fn cmp(&self, other: &Self) -> Ordering {
                 (**self).cmp(other)
             }
@@ -103,7 +131,7 @@ bytes! {
 }
 bytes! {
     /// What a key holds.
-    Value, 22
+    Value, 30
 }
 bytes! {
     /// Bytes that the protocol carries from one store to another without looking inside.
@@ -112,6 +140,7 @@ bytes! {
 
 impl Value {
     /// The number that this value holds in canonical decimal, if it does.
+    #[inline]
     pub fn integer(&self) -> Option<i64> {
         let (digits, sign) = match &**self {
             [b'0'] => return Some(0),
@@ -146,8 +175,8 @@ impl Spans {
         self.0.is_empty()
     }
 
-    pub fn contains(&self, key: &Key) -> bool {
-        self.0.get(self.0.partition_point(|span| span.end <= *key)).is_some_and(|span| span.contains(key))
+    pub fn contains(&self, key: &[u8]) -> bool {
+        self.0.get(self.0.partition_point(|span| *span.end <= *key)).is_some_and(|span| span.contains(key))
     }
 }
 
@@ -181,8 +210,9 @@ impl Span {
         self.start >= self.end
     }
 
-    pub fn contains(&self, key: &Key) -> bool {
-        self.start <= *key && *key < self.end
+    #[inline]
+    pub fn contains(&self, key: &[u8]) -> bool {
+        *self.start <= *key && *key < *self.end
     }
 
     pub fn overlaps(&self, other: &Span) -> bool {
@@ -200,6 +230,7 @@ impl Span {
 pub struct Uuid(pub [u8; 16]);
 
 impl Uuid {
+    #[inline]
     pub fn time(self) -> Timestamp {
         let millis = (u128::from_be_bytes(self.0) >> 80) as u64;
         Timestamp(millis.saturating_mul(1_000_000))
@@ -222,10 +253,59 @@ pub enum Cell {
 
 impl Cell {
     /// The key that decides which range holds the cell.
+    #[inline]
     pub fn key(&self) -> &Key {
         match self {
             Cell::Value(key) | Cell::Outcome(RequestId { home: key, .. }) => key,
         }
+    }
+
+    #[inline]
+    pub fn view(&self) -> CellView<'_> {
+        match self {
+            Cell::Value(key) => CellView::Value(key),
+            Cell::Outcome(RequestId { home, uuid }) => CellView::Outcome(home, *uuid),
+        }
+    }
+}
+
+/// A [`Cell`] whose key is read where it lies.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum CellView<'a> {
+    Value(&'a [u8]),
+    Outcome(&'a [u8], Uuid),
+}
+
+impl<'a> CellView<'a> {
+    #[inline]
+    pub fn key(self) -> &'a [u8] {
+        match self {
+            Self::Value(key) | Self::Outcome(key, _) => key,
+        }
+    }
+
+    pub fn to_cell(self) -> Cell {
+        self.with_key(Key::new(self.key()))
+    }
+
+    /// As [`Key::within`].
+    #[inline]
+    pub fn to_cell_within(self, whole: &Arc<[u8]>) -> Cell {
+        self.with_key(Key::within(whole, self.key()))
+    }
+
+    #[inline]
+    fn with_key(self, key: Key) -> Cell {
+        match self {
+            Self::Value(_) => Cell::Value(key),
+            Self::Outcome(_, uuid) => Cell::Outcome(RequestId { home: key, uuid }),
+        }
+    }
+}
+
+impl fmt::Debug for CellView<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.to_cell().fmt(f)
     }
 }
 

@@ -1,5 +1,6 @@
 //! The vocabulary that clients and nodes share: names, times, keys and transactions.
 
+pub mod codec;
 mod id;
 mod key;
 mod transaction;

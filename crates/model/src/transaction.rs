@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Cell, Epoch, Key, OVERHEAD_BYTES, RangeId, RequestId, Row, Span, Value};
+use crate::{Epoch, Key, RangeId, RequestId, Row, Span, Value};
 
 pub const VALUE_BYTES_MAX: usize = 1 << 20;
 pub const ANSWER_BYTES_MAX: usize = 4 << 20;
@@ -164,11 +164,6 @@ impl Request {
         }
     }
 
-    /// The key by which a client chooses the node to ask.
-    pub fn home(&self) -> Option<&Key> {
-        self.id().map(|id| &id.home).or_else(|| self.operations().first()?.key())
-    }
-
     pub fn guards(&self) -> &[Guard] {
         if let Self::Transact(transaction) = self { &transaction.guards } else { &[] }
     }
@@ -181,42 +176,5 @@ impl Request {
     pub fn writes(&self) -> bool {
         matches!(self, Self::Transact(Transaction { id: Some(_), .. }))
             || self.operations().iter().any(Operation::writes)
-    }
-
-    /// R7: only a read of one cell may skip consensus.
-    pub fn lone_cell(&self) -> Option<Cell> {
-        match self {
-            Self::Peek(id) => Some(Cell::Outcome(id.clone())),
-            Self::Transact(Transaction { guards, operations, .. }) => match (&guards[..], &operations[..]) {
-                ([], [Operation::Get(key)]) => Some(Cell::Value(key.clone())),
-                _ => None,
-            },
-            Self::Close(_) => None,
-        }
-    }
-
-    pub fn weight(&self) -> usize {
-        self.guards().iter().map(Guard::weight).chain(self.operations().iter().map(Operation::weight)).sum()
-    }
-}
-
-impl Guard {
-    pub fn weight(&self) -> usize {
-        let value = match &self.test {
-            Test::Equals(value) | Test::Version(value) | Test::Premise(value) => value.len(),
-            _ => 0,
-        };
-        OVERHEAD_BYTES + self.key.len() + value
-    }
-}
-
-impl Operation {
-    pub fn weight(&self) -> usize {
-        OVERHEAD_BYTES
-            + match self {
-                Self::Get(key) | Self::Delete(key) | Self::Add(key, _) => key.len(),
-                Self::Put(key, value) | Self::Append(key, value) => key.len() + value.len(),
-                Self::Scan(scan) => scan.span.start.len() + scan.span.end.len(),
-            }
     }
 }

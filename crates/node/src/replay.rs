@@ -37,8 +37,8 @@ pub fn open(halves: &Halves, resources: &Resources, state: &mut Replay) -> Resul
         let reader = stage().spawn_scoped(scope, || read(halves, resources, &store, mark, decoded));
         let writer = stage().spawn_scoped(scope, || write(&store, effects));
         let (reader, writer) = (reader.map_err(Error::Thread)?, writer.map_err(Error::Thread)?);
-        for (position, entries) in batches {
-            let batch = state.batch(position, entries);
+        for (position, entries, bytes) in batches {
+            let batch = state.batch(position, entries, bytes);
             if position > mark && replayed.send(batch).is_err() {
                 break;
             }
@@ -85,7 +85,7 @@ fn read(
     resources: &Resources,
     store: &Store,
     mark: Position,
-    decoded: SyncSender<(Position, Vec<Entry>)>,
+    decoded: SyncSender<(Position, Vec<Entry>, usize)>,
 ) -> Result<(Journal<DiskFolder>, bool), Fault> {
     let fault = |error| Fault::of_journal("opening the journal", error);
     let folder =
@@ -98,10 +98,10 @@ fn read(
             store.lose_all().map_err(store_fault)?;
         }
         // The checksum held, so this is no damage: every node would meet it, and must keep its data.
-        let entries = postcard::from_bytes(&bytes)
+        let entries = Entry::decode_all(&bytes)
             .map_err(|error| Error::UnknownFormat(format!("batch {position} of the journal: {error}")))?;
         // The next stage goes away only after a fault of its own, which is reported instead.
-        _ = decoded.send((position, entries));
+        _ = decoded.send((position, entries, bytes.len()));
     }
     let copied = records.is_copied();
     Ok((records.finish().map_err(fault)?, copied))

@@ -17,8 +17,8 @@ use tessera_model::{
     Value, Verdict,
 };
 
-use crate::attempt::Cells;
 use crate::context::{Context, Timer};
+use crate::disk::Writes;
 use crate::message::Message;
 
 /// Holds the number of epochs after the first.
@@ -29,9 +29,9 @@ const PENDING_MAX: usize = 4096;
 const REST_PER_MEMBER: Duration = Duration::from_micros(200);
 
 /// The delta that a transaction on the system range wrote.
-pub(crate) fn delta_in(cells: &Cells) -> Option<Delta> {
-    let (_, value) = cells.iter().find(|(cell, _)| **cell.key() == *DELTA_KEY)?;
-    Some(postcard::from_bytes(value.as_ref()?).expect("the system range holds a delta"))
+pub(crate) fn delta_in(writes: &Writes) -> Option<Delta> {
+    let write = writes.iter().find(|write| write.cell.key() == DELTA_KEY)?;
+    Some(postcard::from_bytes(write.value?).expect("the system range holds a delta"))
 }
 
 /// Commits only while `epoch` is the newest, and then makes the delta the next.

@@ -3,17 +3,18 @@
 //! Everything here is a function of the share, its timestamp and the rows before it, so all
 //! replicas agree without talking.
 
+mod updates;
 mod workspace;
 
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 use tessera_model::{
-    ANSWER_BYTES_MAX, Cell, Key, Operation, OperationResult, Outcome, READ_BYTES_MAX, Row, Test, Value,
-    Verdict, Version,
+    ANSWER_BYTES_MAX, Cell, Key, OperationResult, Outcome, READ_BYTES_MAX, Row, Verdict, Version,
 };
 
+pub(crate) use self::updates::Updates;
 use self::workspace::Workspace;
-use crate::attempt::{Bar, Claim, Cost, Intent, Part, Ruling, Share};
+use crate::attempt::{Bar, Cost, Part, Ruling, Share};
+use crate::body::{Action, Intent, Step};
 use crate::disk::ScanRead;
 
 /// The bytes of an answer that entries may take. The rest frames the outcome and 1,000 results.
@@ -57,15 +58,10 @@ pub(crate) trait Inputs {
     fn count(&self) -> usize;
     fn cell(&self, index: u16) -> &Cell;
     fn row(&self, index: u16) -> Option<&Row>;
-    /// The cell of each guard, of each operation but the scans, and of the claim.
-    fn uses(&self) -> &[u16];
 }
 
-/// New contents for some of the inputs.
-pub(crate) type Updates = SmallVec<[(u16, Option<Value>); 5]>;
-
 /// A share that has been run, and waits for the ruling to say whether its updates count.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Evaluation {
     pub part: Part,
     updates: Updates,
@@ -79,66 +75,72 @@ impl Evaluation {
         inputs: &impl Inputs,
         mut findings: Option<&mut Findings>,
     ) -> Self {
-        let (mut part, mut uses) = (Part::default(), inputs.uses().iter().copied());
-        if let Some((Claim { intent, .. }, cell)) = share.claim.as_ref().zip(uses.clone().next_back()) {
-            part.bar = bar(*intent, inputs.row(cell));
+        let mut part = Part::default();
+        if let Some(claim) = share.body.claim() {
+            part.bar = bar(claim.intent, inputs.row(inputs.count() as u16 - 1));
         }
-        let (mut cells, mut tally) = (Workspace::new(inputs, version), Tally::default());
-        for ((index, guard), cell) in share.guards.iter().zip(&mut uses) {
+        let (mut cells, mut tally) = (Workspace::new(&share.body, inputs, version), Tally::default());
+        for Step { index, cell, action } in share.body.guards() {
+            let cell = cell.expect("a guard has a cell");
             tally.read_bytes += cells.enter(cell, true);
             if tally.is_over() {
                 break;
             }
-            if !holds(&guard.test, inputs.row(cell)) {
-                part.failed_guard.get_or_insert(*index);
-                part.bar = part.bar.or(guard.is_premise().then_some(Bar::Stale));
+            if !holds(action, inputs.row(cell)) {
+                part.failed_guard.get_or_insert(index);
+                part.bar = part.bar.or(matches!(action, Action::Premise(_)).then_some(Bar::Stale));
             }
         }
         part.guard_bytes = tally.read_bytes as u32;
         if part.bar.is_some() || part.failed_guard.is_some() || tally.is_over() {
-            return Self { part, updates: Updates::new() };
+            return Self { part, updates: Updates::default() };
         }
 
-        for &(index, ref operation) in &share.operations {
-            let Some(key) = operation.key() else {
-                if let (Operation::Scan(scan), Some(findings)) = (operation, &mut findings) {
+        for Step { index, cell, action } in share.body.operations() {
+            let Some(cell) = cell else {
+                if let (Some(findings), Some(scan)) = (&mut findings, action.scan()) {
                     findings.scans.push((index, cells.scan(scan)));
                 }
                 continue;
             };
-            let cell = uses.next().expect("each operation on a key uses a cell");
-            let read_bytes = cells.enter(cell, operation.reads()) as u32;
-            let done = cells.run(operation, cell).is_some();
-            let answers = matches!(operation, Operation::Get(_) | Operation::Add(..));
-            let row = if answers { cells.get(cell) } else { None };
+            let read_bytes = cells.enter(cell, action.reads()) as u32;
+            let done = cells.run(action, cell).is_some();
+            let answers = matches!(action, Action::Get | Action::Add(_));
+            let (key, row) = (inputs.cell(cell).key(), if answers { cells.get(cell) } else { None });
             let answer_bytes = row.map_or(0, |row| entry_bytes(key, row) as u32);
             let cost = Cost { operation: index, read_bytes, answer_bytes };
             tally.add(&cost);
             if !done || tally.is_over() {
                 part.failed_operation = Some(index);
                 findings.into_iter().for_each(|findings| *findings = Findings::default());
-                return Self { part, updates: Updates::new() };
+                return Self { part, updates: Updates::default() };
             }
-            part.costs.extend((read_bytes + answer_bytes > 0).then_some(cost));
+            if read_bytes + answer_bytes > 0 {
+                part.costs.push(cost);
+            }
             if let (Some(row), Some(findings)) = (row, &mut findings) {
                 let entries = vec![(key.clone(), row.clone())];
                 findings.results.push((index, OperationResult { entries, more: false }));
             }
         }
-        Self { part, updates: cells.into_updates() }
+        Self { part, updates: cells.updates() }
     }
 
-    /// The updates if it committed, and the outcome row whatever the verdict (R8).
-    pub fn into_updates(self, share: &Share, uses: &[u16], ruling: Ruling) -> Updates {
-        let mut updates = if ruling == Ok(Verdict::Committed) { self.updates } else { Updates::new() };
-        let (digest, verdict) = match (share.claim.as_ref().map(|claim| claim.intent), ruling) {
+    /// The updates if it committed, and the outcome row whatever the verdict (R8). The share has so many cells.
+    pub fn take_updates(&mut self, share: &Share, cells: usize, ruling: Ruling) -> Updates {
+        let mut updates = if ruling == Ok(Verdict::Committed) {
+            std::mem::take(&mut self.updates)
+        } else {
+            Updates::default()
+        };
+        let (digest, verdict) = match (share.body.claim().map(|claim| claim.intent), ruling) {
             (Some(Intent::Run(digest)), Ok(verdict)) => (Some(digest), verdict),
             (Some(Intent::Close), Ok(_)) => (None, Verdict::Cancelled),
             _ => return updates,
         };
         let row = OutcomeRow { digest, outcome: Outcome { verdict, epoch: share.epoch } };
-        let encoded = Value::new(postcard::to_slice(&row, &mut [0; 32]).expect("an outcome row is short"));
-        updates.push((uses[uses.len() - 1], Some(encoded)));
+        updates
+            .set(cells as u16 - 1, postcard::to_slice(&row, &mut [0; 32]).expect("an outcome row is short"));
         updates
     }
 }
@@ -199,14 +201,15 @@ fn integer(row: Option<&Row>) -> Option<i64> {
     row.map_or(Some(0), |row| row.value.integer())
 }
 
-fn holds(test: &Test, row: Option<&Row>) -> bool {
-    match test {
-        Test::Exists(exists) => row.is_some() == *exists,
-        Test::Equals(value) => row.is_some_and(|row| row.value == *value),
-        Test::AtLeast(least) => integer(row).is_some_and(|number| number >= *least),
-        Test::AtMost(most) => integer(row).is_some_and(|number| number <= *most),
-        Test::Version(version) | Test::Premise(version) => {
-            row.map_or(version.is_empty(), |row| row.version.to_bytes() == **version)
+fn holds(guard: Action, row: Option<&Row>) -> bool {
+    match guard {
+        Action::Exists(exists) => row.is_some() == exists,
+        Action::Equals(value) => row.is_some_and(|row| *row.value == *value),
+        Action::AtLeast(least) => integer(row).is_some_and(|number| number >= least),
+        Action::AtMost(most) => integer(row).is_some_and(|number| number <= most),
+        Action::Version(version) | Action::Premise(version) => {
+            row.map_or(version.is_empty(), |row| row.version.to_bytes() == *version)
         }
+        _ => unreachable!("a body's guards are checked where it enters"),
     }
 }

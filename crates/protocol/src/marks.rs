@@ -74,22 +74,22 @@ impl Marks {
             return;
         }
         self.highest = self.highest.max(at);
-        if share.scans().next().is_some() {
+        if share.body.has_scans() {
             self.scanned = self.scanned.max(at);
         }
-        share.for_each_access(|cell, access| {
-            self.cells.entry(cell).or_default().raise(Mark::new(at, access.writes))
-        });
+        for (cell, access) in share.body.cells() {
+            self.cells.entry(cell.to_cell()).or_default().raise(Mark::new(at, access.writes));
+        }
     }
 
     /// The highest timestamp that a vote for the share had to be above.
     fn conflicting(&self, share: &Share) -> Timestamp {
-        let mut conflict = if share.scans().next().is_some() { self.highest } else { self.everywhere };
-        share.for_each_access(|cell, access| {
-            let mark = self.cells.get(&cell).copied().unwrap_or_default();
+        let mut conflict = if share.body.has_scans() { self.highest } else { self.everywhere };
+        for (cell, access) in share.body.cells() {
+            let mark = self.cells.get(&cell.to_cell()).copied().unwrap_or_default();
             conflict = conflict.max(mark.conflicting(access.writes));
             conflict = conflict.max(if access.writes { self.scanned } else { conflict });
-        });
+        }
         conflict
     }
 }

@@ -1,14 +1,14 @@
 //! The surface of the state machine: inputs go in through methods, and [`Node::poll`] says what to do.
 
 use tessera_map::{Address, Candidate, Change, Map, Refusal};
-use tessera_model::{Failure, Instant, Now, Position, RangeId, Request, Span, Ticket};
+use tessera_model::{Failure, Instant, Now, Position, RangeId, Span, Ticket};
 
 use crate::applicant::Applicant;
 use crate::disk::{Completion, Headroom, StoreBatch};
 use crate::journal::Fact;
 use crate::member::Member;
 use crate::report::{Report, Stuck};
-use crate::{Config, Entry, Envelope, Output};
+use crate::{Body, Config, Entry, Envelope, Output};
 
 /// Rebuilds a node from its journal. An empty journal makes a candidate.
 pub struct Replay {
@@ -31,8 +31,8 @@ impl Replay {
         self.copied = true;
     }
 
-    /// Takes the next batch, and returns its effects, for a store whose mark is below `position`.
-    pub fn batch(&mut self, position: Position, entries: Vec<Entry>) -> StoreBatch {
+    /// Takes the next batch, which took so many bytes, and returns its effects, for a store whose mark is below `position`.
+    pub fn batch(&mut self, position: Position, entries: Vec<Entry>, bytes: usize) -> StoreBatch {
         self.first.get_or_insert(position);
         let mut entries = entries.into_iter();
         let member = self.member.get_or_insert_with(|| {
@@ -41,7 +41,7 @@ impl Replay {
             let checkpoint = checkpoint.expect("a journal is trimmed only to a checkpoint");
             Box::new(Member::from_checkpoint(&self.config, *checkpoint, self.random.fork(), self.now))
         });
-        member.replay(position, entries)
+        member.replay(position, entries, bytes)
     }
 
     /// After the last batch: the store no longer has the right rows of these spans.
@@ -145,10 +145,10 @@ impl Node {
     }
 
     /// Exactly one reply follows.
-    pub fn submit(&mut self, ticket: Ticket, request: Request) {
+    pub fn submit(&mut self, ticket: Ticket, request: impl Into<Body>) {
         match &mut self.0 {
             Life::Applicant(applicant) => applicant.output.replies.push((ticket, Err(Failure::NotServing))),
-            Life::Member(member) => member.submit(ticket, request),
+            Life::Member(member) => member.submit(ticket, request.into()),
         }
     }
 

@@ -106,7 +106,7 @@ impl Surveyor {
                 small_and_cold.then(|| reading.small_and_cold_since.unwrap_or(now));
             let long_enough = |since| known.dormant || now - since >= autopilot.merge_after;
             reading.gauge.dormant = autopilot.merge && reading.small_and_cold_since.is_some_and(long_enough);
-            let cut = reading.choose_cut(replicas.get(id), size, autopilot.range_max);
+            let cut = reading.choose_cut(context, replicas.get(id), size, autopilot.range_max);
 
             let (current, gauge) = (range.current[0].id, reading.gauge);
             changes.extend(autopilot.is_news(known, gauge).then_some(Change::Gauge(current, gauge)));
@@ -132,12 +132,19 @@ impl Reading {
     }
 
     /// Where to split the range, if it is over a limit. Notes in the gauge when no cut would help.
-    fn choose_cut(&mut self, replica: &Replica, size: Option<&Size>, max: Usage) -> Option<Key> {
+    fn choose_cut(
+        &mut self,
+        context: &Context,
+        replica: &Replica,
+        size: Option<&Size>,
+        max: Usage,
+    ) -> Option<Key> {
         let Gauge { usage, guessed, indivisible, .. } = self.gauge;
         let (large, hot) = (usage.bytes > max.bytes, usage.load > max.load && !guessed);
         let (earlier, newest) = std::mem::take(&mut self.sample);
         if large || hot {
-            let extents = replica.records().extents_after(newest).take(EXTENTS_SAMPLED).collect();
+            let extents =
+                replica.records().extents_after(&context.journal, newest).take(EXTENTS_SAMPLED).collect();
             self.sample = (Sample(extents), replica.records().newest_attempt());
         }
         let later = &self.sample.0;

@@ -25,8 +25,8 @@ fn apply(store: &Store, edit: StoreEdit) {
 
 fn fill(store: &Store) {
     let row = |key| (Cell::Value(Key::new([b'k', key as u8])), Some(Value::new(vec![0; ROW_BYTES])));
-    let cells = (0..BYTES as usize / ROW_BYTES).map(row).collect();
-    apply(store, StoreEdit::Write(Writes { version: Version::default(), cells }));
+    let cells = (0..BYTES as usize / ROW_BYTES).map(row);
+    apply(store, StoreEdit::Write(Writes::of(Version::default(), cells)));
     store.flush().unwrap();
 }
 

@@ -182,7 +182,7 @@ fn draw_writes(random: &mut Rng, among: &[Cell], model: &mut Model) -> Writes {
         };
         cells.push((cell.clone(), value));
     }
-    Writes { version, cells: cells.into() }
+    Writes::of(version, cells)
 }
 
 /// Stages a span while the source goes on writing to it.
@@ -213,9 +213,11 @@ fn check(node: &Node, model: &Model, random: &mut Rng) {
     let mut rows_left = budget.rows;
     for _ in 0..random.usize(1..6) {
         let (span, reverse, rows_max) = (draw_span(random), random.bool(), random.usize(..40));
-        let written = if random.bool() { draw_writes(random, &cells(), &mut newer).cells } else { [].into() };
-        let written = written.iter().map(|(cell, _)| cell).filter(|cell| matches!(cell, Cell::Value(_)));
-        let unstored = written.map(|cell| (cell.key().clone(), newer.get(cell).cloned())).collect();
+        let written =
+            if random.bool() { draw_writes(random, &cells(), &mut newer) } else { Writes::default() };
+        let written =
+            written.iter().map(|write| write.cell.to_cell()).filter(|cell| matches!(cell, Cell::Value(_)));
+        let unstored = written.map(|cell| (cell.key().clone(), newer.get(&cell).cloned())).collect();
         let inside = newer.iter().filter(|(cell, _)| matches!(cell, Cell::Value(key) if span.contains(key)));
         let mut rows: Vec<_> = inside.map(|(cell, row)| (cell.key().clone(), row.clone())).collect();
         if reverse {
@@ -346,10 +348,7 @@ fn numbered(number: u32) -> Key {
 }
 
 fn put(cells: impl IntoIterator<Item = Cell>, value: &[u8]) -> Writes {
-    Writes {
-        version: Version::default(),
-        cells: cells.into_iter().map(|cell| (cell, Some(Value::new(value)))).collect(),
-    }
+    Writes::of(Version::default(), cells.into_iter().map(|cell| (cell, Some(Value::new(value)))))
 }
 
 fn put_numbered(numbers: std::ops::Range<u32>, value: &[u8]) -> Writes {
@@ -440,7 +439,7 @@ fn only_old_outcomes_of_the_span_expire() {
 #[test]
 fn scans_and_long_loads_stop_at_their_budgets() {
     let (mut node, writes) = (Node::new(), put_numbered(0..20, &[1; 1 << 20]));
-    let cells = (0..).map(ReadId).zip(writes.cells.iter().map(|(cell, _)| cell.clone())).collect();
+    let cells = (0..).map(ReadId).zip(writes.iter().map(|write| write.cell.to_cell())).collect();
     node.apply(vec![Edit::Write(writes)]);
     let scan = |rows_max| ScanRead { span: Span::data(), reverse: false, rows_max, unstored: vec![] };
     let pages =

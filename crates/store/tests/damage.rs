@@ -107,8 +107,8 @@ fn cells(numbers: std::ops::Range<u32>) -> impl Iterator<Item = Cell> {
 }
 
 fn put(numbers: std::ops::Range<u32>, byte: u8) -> Writes {
-    let cells = cells(numbers).map(|cell| (cell, Some(Value::new([byte; 200])))).collect();
-    Writes { version: Version::default(), cells }
+    let cells = cells(numbers).map(|cell| (cell, Some(Value::new([byte; 200]))));
+    Writes::of(Version::default(), cells)
 }
 
 /// A negative place counts from the end.

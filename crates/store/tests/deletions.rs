@@ -12,8 +12,8 @@ fn a_long_run_of_deleted_rows_is_drained_and_compacted_unasked() {
     let folder = tempfile::tempdir().unwrap();
     let store = Store::open(folder.path(), &Options::default()).unwrap();
     let write = |position, rows: u32, value: Option<Value>| {
-        let cells = (0..rows).map(|row| (Cell::Value(Key::new(row.to_be_bytes())), value.clone())).collect();
-        let edits = vec![StoreEdit::Write(Writes { version: Version::default(), cells })];
+        let cells = (0..rows).map(|row| (Cell::Value(Key::new(row.to_be_bytes())), value.clone()));
+        let edits = vec![StoreEdit::Write(Writes::of(Version::default(), cells))];
         store.write(&[StoreBatch { position: Position(position), edits }]).unwrap();
     };
     let table_bytes = || -> u64 {

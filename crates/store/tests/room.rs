@@ -27,8 +27,8 @@ fn apply(store: &Store, edit: StoreEdit) {
 
 fn put(store: &Store, keys: impl IntoIterator<Item = Key>, bytes: u64) {
     let row = |key| (Cell::Value(key), Some(Value::new(vec![0; bytes as usize])));
-    let cells = keys.into_iter().map(row).collect();
-    apply(store, StoreEdit::Write(Writes { version: Version::default(), cells }));
+    let cells = keys.into_iter().map(row);
+    apply(store, StoreEdit::Write(Writes::of(Version::default(), cells)));
     store.flush().unwrap();
 }
 

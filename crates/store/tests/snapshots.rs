@@ -21,8 +21,8 @@ fn edit(store: &Store, edit: StoreEdit) {
 }
 
 fn write(store: &Store, key: Key, value: Option<Value>) {
-    let cells = [(Cell::Value(key), value)].into();
-    edit(store, StoreEdit::Write(Writes { version: Version::default(), cells }));
+    let cells = [(Cell::Value(key), value)];
+    edit(store, StoreEdit::Write(Writes::of(Version::default(), cells)));
 }
 
 fn begin(store: &Store, span: Span, reverse: bool) -> Scans<'_> {

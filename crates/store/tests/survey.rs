@@ -20,8 +20,8 @@ fn survey_cells(cells: impl Iterator<Item = Cell>, halve_above: u64) -> Size {
     let folder = tempfile::tempdir().unwrap();
     let store = Store::open(folder.path(), &Options::small()).unwrap();
     let value = || Value::new(Vec::from_iter((0..200).map(|_| fastrand::u8(..))));
-    let cells = cells.map(|cell| (cell, Some(value()))).collect();
-    let edits = vec![StoreEdit::Write(Writes { version: Default::default(), cells })];
+    let cells = cells.map(|cell| (cell, Some(value())));
+    let edits = vec![StoreEdit::Write(Writes::of(Default::default(), cells))];
     store.write(&[StoreBatch { position: Position(1), edits }]).unwrap();
     store.flush().unwrap();
     match store.read(ReadWork::Survey { spans: vec![Span::data()], halve_above }).unwrap() {

@@ -58,7 +58,7 @@ pub fn frame(bytes: &[u8]) {
 
 /// One record of the journal.
 pub fn entries(bytes: &[u8]) {
-    postcard::from_bytes::<Vec<Entry>>(bytes).iter().for_each(survives_encoding);
+    Entry::decode_all(bytes).iter().for_each(survives_encoding);
 }
 
 /// A journal's folder. Each page is a byte of flags, a byte of length and that many bytes, which follow

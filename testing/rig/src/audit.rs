@@ -82,7 +82,7 @@ mod tests {
         assert_eq!(audit(&cluster), Ok(()));
         let Task::Transfer(transfer) = &cluster.clients.calls[0].task else { unreachable!() };
         let (key, value) = edit(&cluster, transfer);
-        let writes = Writes { version: Default::default(), cells: [(Cell::Value(key), value)].into() };
+        let writes = Writes::of(Default::default(), [(Cell::Value(key), value)]);
         for id in &cluster.layout.holders(transfer.legs[0].account)[..replicas] {
             cluster.machines[id.0].disk.store.write(&writes);
         }

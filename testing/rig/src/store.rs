@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use tessera_model::{Cell, Key, Row, Version};
-use tessera_protocol::disk::{Page, ScanBudget, ScanRead, Writes};
+use tessera_model::{Cell, Key, Row, Value, Version};
+use tessera_protocol::disk::{Page, ScanBudget, ScanRead, Write, Writes};
 
 use crate::accounts::Accounts;
 
@@ -18,10 +18,10 @@ impl Store {
     }
 
     pub fn write(&mut self, writes: &Writes) {
-        for (cell, value) in writes.cells.iter().cloned() {
+        for Write { version, cell, value } in writes.iter() {
             match value {
-                Some(value) => self.rows.insert(cell, Row { value, version: writes.version }),
-                None => self.rows.remove(&cell),
+                Some(value) => self.rows.insert(cell.to_cell(), Row { value: Value::new(value), version }),
+                None => self.rows.remove(&cell.to_cell()),
             };
         }
     }

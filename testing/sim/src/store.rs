@@ -6,10 +6,12 @@ use std::ops::Bound;
 
 use fastrand::Rng;
 use serde::Serialize;
-use tessera_model::{Cell, CopyId, Key, Opaque, Position, READ_BYTES_MAX, Row, Span, Timestamp, Version};
+use tessera_model::{
+    Cell, CellView, CopyId, Key, Opaque, Position, READ_BYTES_MAX, Row, Span, Timestamp, Value, Version,
+};
 use tessera_protocol::disk::{
     BulkWork, Completion, Cut, Page, ReadId, ReadWork, ScanBudget, ScanRead, Size, StoreBatch, StoreEdit,
-    Survey, Writes,
+    Survey, Write, Writes,
 };
 
 use crate::breach::{Breach, Checked};
@@ -35,9 +37,9 @@ enum Piece {
 
 impl Piece {
     fn of(writes: &Writes) -> impl Iterator<Item = Self> {
-        writes.cells.iter().map(|(cell, value)| {
-            let version = if matches!(cell, Cell::Value(_)) { writes.version } else { Version::default() };
-            Self::Set(cell.clone(), value.clone().map(|value| Row { value, version }))
+        writes.iter().map(|Write { version, cell, value }| {
+            let version = if matches!(cell, CellView::Value(_)) { version } else { Version::default() };
+            Self::Set(cell.to_cell(), value.map(|value| Row { value: Value::new(value), version }))
         })
     }
 
@@ -150,8 +152,9 @@ impl Store {
 
     fn check_rise(&mut self, edit: &StoreEdit) -> Checked {
         match edit {
-            StoreEdit::Write(Writes { version, cells }) => {
-                for (cell, _) in cells.iter().filter(|(cell, _)| matches!(cell, Cell::Value(_))) {
+            StoreEdit::Write(writes) => {
+                for write in writes.iter().filter(|write| matches!(write.cell, CellView::Value(_))) {
+                    let (cell, version) = (&write.cell.to_cell(), &write.version);
                     let stored = self.rows.get(cell).map(|row| row.version);
                     let last = self.written.insert(cell.key().clone(), *version).max(stored);
                     if let Some(last) = last.filter(|last| last >= version) {
@@ -298,7 +301,7 @@ impl Store {
         let (start, end) = (&scan.span.start, (&scan.span.end).max(&scan.span.start));
         let stored = self.rows.range(Cell::Value(start.clone())..Cell::Value(end.clone()));
         let mut rows: BTreeMap<_, _> = stored.map(|(cell, row)| (cell.key(), Some(row))).collect();
-        rows.extend(unstored.range(start..end).map(|(key, row)| (key, row.as_ref())));
+        rows.extend(unstored.range::<Key, _>(start..end).map(|(key, row)| (key, row.as_ref())));
         let mut rows = rows.into_iter().filter_map(|(key, row)| Some((key, row?)));
         let mut page = Page::default();
         while let Some((key, row)) = if scan.reverse { rows.next_back() } else { rows.next() } {
@@ -366,13 +369,11 @@ fn weight((cell, row): (&Cell, &Row)) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use tessera_model::Value;
-
     use super::*;
 
     fn writes(at: u64, key: &str, value: Option<&str>) -> Writes {
-        let cells = [(Cell::Value(Key::new(key)), value.map(Value::new))].into();
-        Writes { version: Version { at: Timestamp(at), ..Version::default() }, cells }
+        let cells = [(Cell::Value(Key::new(key)), value.map(Value::new))];
+        Writes::of(Version { at: Timestamp(at), ..Version::default() }, cells)
     }
 
     fn batch(position: u64, edit: StoreEdit) -> StoreBatch {

@@ -6,7 +6,7 @@ use super::*;
 /// Submits a batch, and returns the failure that it met in the inbox, if any.
 fn submit(inbox: &Inbox, count: u64) -> Option<Failure> {
     let (sender, mut replies) = mpsc::unbounded_channel();
-    let requests = (0..count).map(|tag| (tag, Request::Transact(Transaction::default())));
+    let requests = (0..count).map(|tag| (tag, Request::Transact(Transaction::default()).into()));
     inbox.submit(Submission::Batch(requests.collect(), Arc::new(sender)));
     replies.try_recv().ok()?.pop()?.1.err()
 }

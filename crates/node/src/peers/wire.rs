@@ -9,14 +9,14 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tessera_model::ClusterId;
+use tessera_model::{ClusterId, codec};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Break;
 
 const MAGIC: &[u8; 8] = b"tessera\n";
-pub const VERSION: u32 = 4;
+pub const VERSION: u32 = 5;
 const HEADER_BYTES: usize = 12;
 /// Rows travel in letters of at most some 11 MiB. A summary of what a replica remembers cannot be cut, and
 /// is smaller than the memory or the journal that it describes, so this is as much as either may hold.
@@ -70,7 +70,7 @@ pub async fn greet(stream: &mut impl Stream, ours: Option<ClusterId>) -> Result<
 pub fn encode(message: &impl Serialize, buffer: &mut Vec<u8>) -> Result<(), Error> {
     let start = buffer.len();
     buffer.extend([0; HEADER_BYTES]);
-    *buffer = postcard::to_extend(message, std::mem::take(buffer)).expect("messages can be encoded");
+    codec::encode(buffer, message);
     let (header, payload) = buffer[start..].split_at_mut(HEADER_BYTES);
     let length = payload.len();
     if length > PAYLOAD_BYTES_MAX {

@@ -18,7 +18,7 @@ pub(crate) enum Hold {
 }
 
 /// The peers that are in the way are probed, so that the refusals end by themselves.
-pub(crate) fn check_attempt(context: &mut Context, shares: &[(Arc<Range>, Arc<Share>)]) -> Result<(), Hold> {
+pub(crate) fn check_attempt(context: &mut Context, shares: &[(Arc<Range>, Share)]) -> Result<(), Hold> {
     if let Some(range) = without_quorum(context, shares, |context, node| !context.is_absent(node)) {
         context.count(Event::NotAdmitted);
         return Err(Hold::Refused(Failure::Unreachable(range.id)));
@@ -38,7 +38,7 @@ pub(crate) fn check_attempt(context: &mut Context, shares: &[(Arc<Range>, Arc<Sh
 /// The first range in which no quorum passes the test.
 fn without_quorum<'a>(
     context: &mut Context,
-    shares: &'a [(Arc<Range>, Arc<Share>)],
+    shares: &'a [(Arc<Range>, Share)],
     test: impl Fn(&Context, NodeId) -> bool,
 ) -> Option<&'a Range> {
     let (range, _) = shares.iter().find(|(range, _)| !range.current[0].quorum(|node| test(context, node)))?;

@@ -5,7 +5,7 @@
 //! attempt that any voter lacks the room for. A voter that is down has no say.
 
 use tessera_map::Range;
-use tessera_model::{NodeId, Operation};
+use tessera_model::NodeId;
 
 use crate::attempt::Share;
 use crate::context::Context;
@@ -27,11 +27,11 @@ pub(super) fn full_voter(context: &mut Context, range: &Range, share: &Share) ->
 }
 
 fn needed(share: &Share) -> Headroom {
-    let grows = |operation: &Operation| operation.writes() && !matches!(operation, Operation::Delete(_));
-    if share.operations.iter().any(|(_, operation)| grows(operation)) {
-        return Headroom::Ample;
+    if share.body.grows() {
+        Headroom::Ample
+    } else if share.body.cells().any(|(_, access)| access.writes) {
+        Headroom::Low
+    } else {
+        Headroom::Exhausted
     }
-    let mut writes = false;
-    share.for_each_access(|_, access| writes |= access.writes);
-    if writes { Headroom::Low } else { Headroom::Exhausted }
 }

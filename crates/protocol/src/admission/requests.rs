@@ -5,11 +5,11 @@
 
 use std::ops::{AddAssign, SubAssign};
 
-use tessera_model::{Instant, Key, Operation, Request};
+use tessera_model::{Instant, Key};
 
 use super::stalls::{Place, Stalls};
-use crate::HashMap;
 use crate::context::Context;
+use crate::{Body, HashMap};
 
 /// There is room for this share of the limit on requests however slowly they are answered.
 const ROOM_MIN_DIVISOR: usize = 8;
@@ -56,9 +56,8 @@ impl Pass {
 
 impl Admission {
     /// Says whether the request may go on. Either way it must `leave`.
-    pub fn admit(&mut self, context: &Context, bytes: usize, request: &Request) -> (Pass, bool) {
-        let is_scan = |operation: &Operation| matches!(operation, Operation::Scan(_));
-        let only_scans = request.operations().iter().any(is_scan) && !request.writes();
+    pub fn admit(&mut self, context: &Context, bytes: usize, request: &Body) -> (Pass, bool) {
+        let only_scans = request.has_scans() && !request.writes();
         let mut pass =
             Pass { load: Load { calls: 1, bytes, scans: only_scans.into() }, standing: Standing::Moving };
         // A burst of scans is inside before any disk's queue shows it, and must leave room for writers.
@@ -106,21 +105,19 @@ impl Admission {
                 || self.inside.bytes >= context.limits.request_bytes / 4 * 3)
     }
 
-    fn is_jammed(&self, context: &Context, request: &Request) -> bool {
+    fn is_jammed(&self, context: &Context, request: &Body) -> bool {
         if self.jammed.is_empty() || !request.writes() {
             return false;
         }
-        let tested = request.guards().iter().map(|guard| &guard.key);
-        let mut keys = tested.chain(request.operations().iter().filter_map(Operation::key));
-        keys.any(|key| self.jammed.get(key).is_some_and(|until| context.now() < *until))
+        request.keys().any(|key| self.jammed.get(key).is_some_and(|until| context.now() < *until))
     }
 
-    pub fn stall(&mut self, context: &Context, pass: &mut Pass, request: &Request) {
+    pub fn stall(&mut self, context: &Context, pass: &mut Pass, request: &Body) {
         self.moving -= pass.load;
         pass.standing = Standing::Stalled(self.stalls.add(context, request));
     }
 
-    pub fn leave(&mut self, context: &Context, pass: Pass, request: &Request, answered: bool) {
+    pub fn leave(&mut self, context: &Context, pass: Pass, request: &Body, answered: bool) {
         let now = context.now();
         if now - self.period_start >= context.timing.throughput_period() {
             (self.answered, self.period_start) = ([0, self.answered[0]], now);

@@ -61,7 +61,7 @@ impl Context {
 /// so that the refusals end by themselves.
 pub(crate) fn scans_would_wait(context: &mut Context, range: &Range, share: &Share, writes: bool) -> bool {
     let too_long = if writes { ScanQueue::Full } else { ScanQueue::Long };
-    if share.scans().next().is_none() {
+    if !share.body.has_scans() {
         return false;
     } else if share.local {
         return context.scan_queue() >= too_long;

@@ -8,10 +8,10 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use tessera_map::Range;
-use tessera_model::{Instant, Key, Operation, RangeId, Request};
+use tessera_model::{Instant, Key, RangeId};
 
-use crate::HashMap;
 use crate::context::Context;
+use crate::{Body, HashMap};
 
 /// A call that is moving ends within this many round trips.
 const ROUND_TRIPS_MAX: u32 = 8;
@@ -49,7 +49,7 @@ pub(super) struct Shut;
 
 impl Stalls {
     /// Returns the place for which the request is the trial, if it is one.
-    pub fn admit(&mut self, context: &Context, request: &Request) -> Result<Option<Place>, Shut> {
+    pub fn admit(&mut self, context: &Context, request: &Body) -> Result<Option<Place>, Shut> {
         let (now, mut likeliest) = (context.now(), None::<(Place, _)>);
         for place in places(context, request) {
             let Some(stall) = self.0.get(&place) else { continue };
@@ -77,7 +77,7 @@ impl Stalls {
     }
 
     /// Returns what to `remove` when the call ends, by when the map may be another.
-    pub fn add(&mut self, context: &Context, request: &Request) -> Box<[Place]> {
+    pub fn add(&mut self, context: &Context, request: &Body) -> Box<[Place]> {
         let mut places: Vec<_> = places(context, request).collect();
         places.sort_unstable();
         places.dedup();
@@ -99,7 +99,7 @@ impl Stalls {
         self.0.get_mut(place).into_iter().for_each(|stall| stall.trial_until = Instant::default());
     }
 
-    pub fn got_through(&mut self, context: &Context, request: &Request) {
+    pub fn got_through(&mut self, context: &Context, request: &Body) {
         if self.0.is_empty() {
             return;
         }
@@ -117,13 +117,8 @@ impl Place {
 }
 
 /// A scan counts as the key at which its span starts.
-fn places<'a>(context: &'a Context, request: &'a Request) -> impl Iterator<Item = Place> + 'a {
-    let operated = request.operations().iter().filter_map(|operation| match operation {
-        Operation::Scan(scan) => Some(&scan.span.start),
-        _ => operation.key(),
-    });
-    let tested = request.guards().iter().map(|guard| &guard.key);
-    let home = request.id().map(|id| Place::Range(context.map.range_of(&id.home).id));
-    let keys = tested.chain(operated);
-    keys.flat_map(|key| [Place::Range(context.map.range_of(key).id), Place::Key(key.clone())]).chain(home)
+fn places<'a>(context: &'a Context, request: &'a Body) -> impl Iterator<Item = Place> + 'a {
+    let home = request.claim().map(|claim| Place::Range(context.map.range_of(claim.home).id));
+    let keys = request.keys().map(Key::new).chain(request.scans().map(|scan| scan.span.start));
+    keys.flat_map(|key| [Place::Range(context.map.range_of(&key).id), Place::Key(key)]).chain(home)
 }

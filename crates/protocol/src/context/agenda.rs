@@ -32,7 +32,7 @@ pub(crate) enum Timer {
 /// What one part needs of another part of its own node.
 pub(crate) enum Task {
     /// Get the attempt decided, above this ballot.
-    Recover(Arc<Share>, Ballot),
+    Recover(Share, Ballot),
     Amend(Change),
     /// The system range has applied this.
     Adopt(Arc<Delta>),

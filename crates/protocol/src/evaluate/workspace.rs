@@ -1,15 +1,17 @@
 //! The cells of a share, as its operations change them.
 
-use smallvec::{SmallVec, smallvec};
-use tessera_model::{ANSWER_BYTES_MAX, Operation, Row, Scan, VALUE_BYTES_MAX, Value, Version};
+use smallvec::SmallVec;
+use tessera_model::{ANSWER_BYTES_MAX, Row, Scan, VALUE_BYTES_MAX, Value, Version};
 
 use super::{Inputs, Updates, integer};
+use crate::body::{Action, Body};
 use crate::disk::ScanRead;
 
 pub(super) struct Workspace<'a, I> {
+    body: &'a Body,
     inputs: &'a I,
     version: Version,
-    contents: SmallVec<[Content; 6]>,
+    contents: SmallVec<[Content<'a>; 6]>,
     /// How many of the cells have been used.
     entered: u16,
     /// The cells that were written since a scan last covered them.
@@ -18,18 +20,19 @@ pub(super) struct Workspace<'a, I> {
     copied_bytes: usize,
 }
 
-#[derive(Clone)]
-enum Content {
+enum Content<'a> {
     Stored,
+    /// A value of the body, which nothing has read since it was put.
+    Given(&'a [u8]),
     Written(Option<Row>),
     /// A run of appends copies the value once, and not for each.
     Growing(Vec<u8>),
 }
 
 impl<'a, I: Inputs> Workspace<'a, I> {
-    pub fn new(inputs: &'a I, version: Version) -> Self {
-        let contents = smallvec![Content::Stored; inputs.count()];
-        Self { inputs, version, contents, entered: 0, unscanned: SmallVec::new(), copied_bytes: 0 }
+    pub fn new(body: &'a Body, inputs: &'a I, version: Version) -> Self {
+        let contents = (0..inputs.count()).map(|_| Content::Stored).collect();
+        Self { body, inputs, version, contents, entered: 0, unscanned: SmallVec::new(), copied_bytes: 0 }
     }
 
     /// Begins a use of the cell, and returns the stored bytes that it is the first to read.
@@ -41,22 +44,25 @@ impl<'a, I: Inputs> Workspace<'a, I> {
 
     pub fn get(&mut self, cell: u16) -> Option<&Row> {
         let content = &mut self.contents[usize::from(cell)];
-        if let Content::Growing(bytes) = content {
-            *content = Content::Written(Some(Row { value: Value::new(bytes), version: self.version }));
+        let written = |value| Content::Written(Some(Row { value, version: self.version }));
+        match content {
+            Content::Given(value) => *content = written(self.body.keep(value)),
+            Content::Growing(bytes) => *content = written(Value::new(bytes)),
+            Content::Stored | Content::Written(_) => {}
         }
         if let Content::Written(row) = content { row.as_ref() } else { self.inputs.row(cell) }
     }
 
     /// `None` if the operation cannot be done.
-    pub fn run(&mut self, operation: &Operation, cell: u16) -> Option<()> {
-        let version = self.version;
-        let written = |value| Content::Written(Some(Row { value, version }));
+    pub fn run(&mut self, operation: Action<'a>, cell: u16) -> Option<()> {
         self.contents[usize::from(cell)] = match operation {
-            Operation::Get(_) | Operation::Scan(_) => return Some(()),
-            Operation::Put(_, value) => written(value.clone()),
-            Operation::Delete(_) => Content::Written(None),
-            Operation::Add(_, delta) => written(integer(self.get(cell))?.checked_add(*delta)?.into()),
-            Operation::Append(_, suffix) => {
+            Action::Put(value) => Content::Given(value),
+            Action::Delete => Content::Written(None),
+            Action::Add(delta) => {
+                let value = integer(self.get(cell))?.checked_add(delta)?.into();
+                Content::Written(Some(Row { value, version: self.version }))
+            }
+            Action::Append(suffix) => {
                 let mut bytes = match &mut self.contents[usize::from(cell)] {
                     Content::Growing(bytes) => std::mem::take(bytes),
                     _ => self.get(cell).map_or_else(Vec::new, |row| row.value.to_vec()),
@@ -64,8 +70,11 @@ impl<'a, I: Inputs> Workspace<'a, I> {
                 bytes.extend_from_slice(suffix);
                 (bytes.len() <= VALUE_BYTES_MAX).then_some(Content::Growing(bytes))?
             }
+            _ => return Some(()),
         };
-        self.unscanned.push(cell);
+        if self.body.has_scans() {
+            self.unscanned.push(cell);
+        }
         Some(())
     }
 
@@ -73,8 +82,8 @@ impl<'a, I: Inputs> Workspace<'a, I> {
     ///
     /// Appends and scans in turn would copy a value again and again. Once that has come to a whole
     /// answer, scans list no more entries, and are told only which keys exist.
-    pub fn scan(&mut self, Scan { span, limit, reverse }: &Scan) -> ScanRead {
-        let (mut unstored, mut rows_max) = (Vec::new(), *limit as usize);
+    pub fn scan(&mut self, Scan { span, limit, reverse }: Scan) -> ScanRead {
+        let (mut unstored, mut rows_max) = (Vec::new(), limit as usize);
         let (inputs, mut unscanned) = (self.inputs, std::mem::take(&mut self.unscanned));
         unscanned.retain(|&mut cell| {
             let key = inputs.cell(cell).key();
@@ -97,15 +106,20 @@ impl<'a, I: Inputs> Workspace<'a, I> {
         if self.copied_bytes > ANSWER_BYTES_MAX {
             rows_max = 0;
         }
-        ScanRead { span: span.clone(), reverse: *reverse, rows_max, unstored }
+        ScanRead { span, reverse, rows_max, unstored }
     }
 
-    pub fn into_updates(self) -> Updates {
-        let update = |(cell, content)| match content {
-            Content::Stored => None,
-            Content::Written(row) => Some((cell, row.map(|row| row.value))),
-            Content::Growing(bytes) => Some((cell, Some(Value::new(bytes)))),
-        };
-        (0..).zip(self.contents).filter_map(update).collect()
+    pub fn updates(&self) -> Updates {
+        let mut updates = Updates::default();
+        for (cell, content) in (0..).zip(&self.contents) {
+            match content {
+                Content::Stored => {}
+                Content::Given(value) => updates.refer(cell, self.body, value),
+                Content::Written(None) => updates.delete(cell),
+                Content::Written(Some(row)) => updates.set(cell, &row.value),
+                Content::Growing(bytes) => updates.set(cell, bytes),
+            }
+        }
+        updates
     }
 }

@@ -46,7 +46,7 @@ impl Member {
         let Some(map) = self.context.map.advance(&delta) else { return };
         // A delta can be had again from anyone, so it need not have a sync to itself.
         let now = self.context.now();
-        self.context.journal.write_idly(now, Fact::Delta(delta.clone()));
+        self.context.journal.write_idly(now, &Fact::Delta(delta.clone()));
         self.enter(map, Some(delta));
     }
 

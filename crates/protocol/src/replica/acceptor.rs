@@ -5,6 +5,7 @@
 
 mod replay;
 mod voter;
+mod witness;
 
 use std::collections::BTreeMap;
 
@@ -17,8 +18,9 @@ use super::records::Records;
 use crate::attempt::{Ballot, Decision, ShareId, Vote};
 use crate::context::Context;
 use crate::floor::Fence;
+use crate::journal::Journal;
 use crate::marks::{Marks, PriorMarks};
-use crate::message::Notice;
+use crate::message::{Notice, Stance};
 
 /// What binds the replica beyond single attempts. What it has witnessed for single cells is in their slots.
 #[derive(Default)]
@@ -32,7 +34,7 @@ pub(super) struct Acceptor {
 }
 
 /// What binds it for one attempt.
-#[derive(Default)]
+#[derive(Clone, Default, PartialEq)]
 pub(super) struct Votes {
     vote: Option<Vote>,
     promised: Ballot,
@@ -50,12 +52,37 @@ impl Votes {
         self.promised
     }
 
-    pub fn accepted(&self) -> Option<(Ballot, Decision)> {
-        self.accepted
-    }
-
     pub fn witnessed(&self) -> Timestamp {
         self.witnessed
+    }
+
+    /// As far as it goes by the votes.
+    pub fn stance(&self) -> Stance {
+        Stance { vote: self.vote, promised: self.promised, accepted: self.accepted, ..Stance::default() }
+    }
+
+    /// The same in fewer words, if the attempt has committed at this timestamp under its coordinator's ballot.
+    pub fn plain(&self, at: Timestamp) -> Option<PlainVotes> {
+        let plain = PlainVotes { vote: self.vote?.time()?, accepted: self.accepted.is_some() };
+        (plain.in_full(at) == *self).then_some(plain)
+    }
+}
+
+/// What bound it for an attempt that took the fast path or the slow one, and needed no recovery.
+#[derive(Clone, Copy)]
+pub(super) struct PlainVotes {
+    vote: Timestamp,
+    accepted: bool,
+}
+
+impl PlainVotes {
+    pub fn in_full(self, at: Timestamp) -> Votes {
+        Votes {
+            vote: Some(Vote::For(self.vote)),
+            promised: Ballot::default(),
+            accepted: self.accepted.then_some((Ballot::default(), Decision::Commit(at))),
+            witnessed: self.vote.max(at),
+        }
     }
 }
 
@@ -86,22 +113,21 @@ impl Acceptor {
     }
 
     /// What it has witnessed, cell by cell.
-    pub fn prior_marks(&self, records: &Records, span: &Span) -> PriorMarks {
-        let unvoted = records.iter().map(|(_, record)| &record.votes).filter(|votes| votes.vote.is_none());
+    pub fn prior_marks(&self, journal: &Journal, records: &Records, span: &Span) -> PriorMarks {
+        let unvoted = records.votes().map(|(_, votes)| votes).filter(|votes| votes.vote.is_none());
         let mut marks = Marks::new(unvoted.map(|votes| votes.witnessed).fold(self.votes_above, Ord::max));
-        for (_, record) in records.iter() {
+        records.view_all(journal, |record| {
             record.share().into_iter().for_each(|share| marks.witness(share, record.votes.witnessed));
-        }
+        });
         PriorMarks::new(span.clone(), marks)
     }
 
     /// Notices that stand for all that it has sent so far.
     pub fn summary(&self, records: &Records) -> Vec<Notice> {
-        let all = || records.iter().map(|(id, record)| (id, &record.votes));
         // The order in which they were witnessed is not kept, so every vote goes first.
-        let votes = all().filter(|(_, votes)| votes.vote.is_some());
+        let votes = records.votes().filter(|(_, votes)| votes.vote.is_some());
         let votes = votes.map(|(id, _)| Notice::Witnessed { id, at: Timestamp(0), voted: true });
-        let witnessed = all().filter(|(_, votes)| votes.witnessed > Timestamp(0));
+        let witnessed = records.votes().filter(|(_, votes)| votes.witnessed > Timestamp(0));
         let witnessed =
             witnessed.map(|(id, votes)| Notice::Witnessed { id, at: votes.witnessed, voted: false });
         let fences = self.fences.iter().map(|(&generation, &fence)| Notice::Fenced { generation, fence });
@@ -142,10 +168,8 @@ impl Acceptor {
     }
 
     /// Neither a fence nor a promise forbids it, as far as can be told without the body.
-    pub fn may_vote(&self, records: &Records, id: ShareId) -> bool {
-        let fenced = id.attempt.time < self.fence(id.generation).bound;
-        let promised = records.get(id).is_some_and(|record| record.votes.promised > Ballot::default());
-        !fenced && !promised
+    pub fn may_vote(&self, id: ShareId, promised: Ballot) -> bool {
+        id.attempt.time >= self.fence(id.generation).bound && promised == Ballot::default()
     }
 }
 

@@ -67,12 +67,11 @@ impl Chaser {
     fn due(&mut self, records: &Records, now: Instant) -> Vec<ShareId> {
         let from = self.resume_at.map_or(Bound::Unbounded, Bound::Included);
         let mut ids = records.unfinished_in((from, Bound::Unbounded));
-        let is_due = |&id: &ShareId| {
-            let record = &records[id];
+        let is_due = |(_, record): &(ShareId, &Record)| {
             record.route().is_some() && record.work().is_some_and(|work| work.retry_at <= now)
         };
-        let due = ids.by_ref().take(LOOKS_MAX).filter(is_due).take(RETRIES_MAX).collect();
-        self.resume_at = ids.next();
+        let due = ids.by_ref().take(LOOKS_MAX).filter(is_due).take(RETRIES_MAX).map(|(id, _)| id).collect();
+        self.resume_at = ids.next().map(|(id, _)| id);
         due
     }
 

@@ -56,7 +56,6 @@ pub(super) struct Execution {
 }
 
 #[derive(Default)]
-#[expect(clippy::large_enum_variant, reason = "every attempt comes to be evaluated")]
 enum Stage {
     #[default]
     Waiting,

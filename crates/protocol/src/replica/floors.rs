@@ -16,7 +16,7 @@ use tessera_model::Timestamp;
 use self::reports::Reports;
 use self::rounds::Rounds;
 use super::group::Group;
-use super::records::Records;
+use super::records::{Record, Records};
 use super::streams::Streams;
 use crate::attempt::ShareId;
 use crate::context::Context;
@@ -114,20 +114,20 @@ impl FloorTracker {
             // An attempt without a body had no vote from the quorum, so it cannot commit.
             let below = ShareId::bound(generation.id, Timestamp(0))..ShareId::bound(generation.id, bound);
             let mut open =
-                records.unfinished_in(below).filter(|&id| records[id].route().is_some()).peekable();
+                records.unfinished_in(below).filter(|(_, record)| record.route().is_some()).peekable();
             self.may_rise |= open.peek().is_some();
             if impatient || open.peek().is_none() {
                 // Only what is stuck becomes an exception. The floor stops short of what is just slow.
-                let stuck = |&id: &ShareId| {
-                    records[id]
+                let stuck = |(_, record): &(ShareId, &Record)| {
+                    record
                         .work()
                         .is_some_and(|work| context.now() - work.since >= context.timing.exception_age())
                 };
                 let mut except: Vec<_> = std::iter::from_fn(|| open.next_if(stuck))
                     .take(EXCEPTIONS_MAX)
-                    .map(|id| id.attempt)
+                    .map(|(id, _)| id.attempt)
                     .collect();
-                let bound = open.next().map_or(bound, |id| id.attempt.time);
+                let bound = open.next().map_or(bound, |(id, _)| id.attempt.time);
                 except.retain(|attempt| attempt.time < bound);
                 floors.raise(generation.id, &Floor { bound, except });
             }

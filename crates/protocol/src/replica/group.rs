@@ -12,11 +12,12 @@ use crate::message::{Message, Notice, ToRange};
 pub(super) struct Group {
     pub range: Arc<Range>,
     pub holders: Nodes,
+    pub is_system: bool,
 }
 
 impl Group {
     pub fn new(range: Arc<Range>) -> Self {
-        Self { holders: range.holders(), range }
+        Self { holders: range.holders(), is_system: range.is_system(), range }
     }
 
     pub fn is_open(&self, generation: GenerationId) -> bool {

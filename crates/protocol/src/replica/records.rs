@@ -1,38 +1,59 @@
 //! The attempts that a replica remembers, from the moment it hears of one until it is forgotten.
 //!
 //! This part alone knows how records are stored and found, and what they count for against the node's memory.
+//! Few are unfinished at any moment, so those stay in the processor's cache. Nearly all the rest are in the `archive`.
 
+mod archive;
 mod record;
 mod sample;
 mod siblings;
 
-use std::collections::BTreeSet;
-use std::ops::{Index, IndexMut, RangeBounds};
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::ops::{Deref, Index, IndexMut, RangeBounds};
 
 use tessera_map::Range;
 use tessera_model::{GenerationId, NodeId, Position, Timestamp};
 
+use self::archive::Archive;
+use self::record::Applied;
 pub(super) use self::record::{Record, Work};
 pub(super) use self::siblings::{Siblings, sibling_holders};
+use super::acceptor::Votes;
 use super::floors::{Closed, FloorTracker};
 use crate::HashMap;
 use crate::attempt::{Decision, Effect, Ruling, Share, ShareId};
 use crate::context::{Context, Task};
-use crate::journal::Fact;
-use crate::message::{Message, ToShare};
+use crate::journal::{Fact, Journal, Offset};
+use crate::message::{Message, Stance, ToShare};
 use crate::report::Event;
 
 #[derive(Default)]
 pub(crate) struct Records {
-    table: HashMap<ShareId, Box<Record>>,
-    /// How many of them have their bodies.
-    bodies: usize,
     /// Those that still have work attached.
-    unfinished: BTreeSet<ShareId>,
+    unfinished: BTreeMap<ShareId, Box<Record>>,
+    finished: HashMap<ShareId, Box<Record>>,
+    archive: Archive,
+    /// How many of them all have their bodies.
+    bodies: usize,
     /// The highest timestamp heard of, whether or not it was witnessed here.
     highest: Timestamp,
     applied_count: u64,
+}
+
+pub(super) enum View<'a> {
+    Kept(&'a Record),
+    Made(Box<Record>),
+}
+
+impl Deref for View<'_> {
+    type Target = Record;
+    fn deref(&self) -> &Record {
+        match self {
+            Self::Kept(record) => record,
+            Self::Made(record) => record,
+        }
+    }
 }
 
 /// Another replica has a different decision for the attempt, so the range must halt.
@@ -42,11 +63,11 @@ pub(super) struct Contradiction;
 /// Looking.
 impl Records {
     pub fn len(&self) -> usize {
-        self.table.len()
+        self.unfinished.len() + self.finished.len() + self.archive.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.table.is_empty()
+        self.len() == 0
     }
 
     pub fn bodies(&self) -> usize {
@@ -61,29 +82,46 @@ impl Records {
         self.highest
     }
 
-    pub(super) fn get(&self, id: ShareId) -> Option<&Record> {
-        self.table.get(&id).map(Box::as_ref)
-    }
-
-    pub(super) fn get_mut(&mut self, id: ShareId) -> Option<&mut Record> {
-        self.table.get_mut(&id).map(Box::as_mut)
+    pub(super) fn unfinished_mut(&mut self, id: ShareId) -> Option<&mut Record> {
+        self.unfinished.get_mut(&id).map(Box::as_mut)
     }
 
     pub(super) fn work_mut(&mut self, id: ShareId) -> Option<&mut Work> {
-        self.get_mut(id)?.work_mut()
+        self.unfinished_mut(id)?.work_mut()
     }
 
-    pub(super) fn iter(&self) -> impl Iterator<Item = (ShareId, &Record)> {
-        self.table.iter().map(|(&id, record)| (id, record.as_ref()))
+    pub fn stance(&self, id: ShareId) -> Option<Stance> {
+        self.get(id).map(Record::stance).or_else(|| Some(self.archive.get(id)?.stance()))
+    }
+
+    /// Any one record, to look at.
+    pub(super) fn view(&self, journal: &Journal, id: ShareId) -> Option<View<'_>> {
+        self.get(id).map(View::Kept).or_else(|| Some(View::Made(self.archive.get(id)?.in_full(journal))))
+    }
+
+    /// Looks at every record, which is slow.
+    pub(super) fn view_all(&self, journal: &Journal, mut look: impl FnMut(&Record)) {
+        self.in_full().for_each(|(_, record)| look(record));
+        self.archive.iter().for_each(|entry| look(&entry.in_full(journal)));
+    }
+
+    pub fn stances(&self) -> impl Iterator<Item = (ShareId, Stance)> {
+        let archived = self.archive.iter().map(|entry| (entry.id, entry.stance()));
+        archived.chain(self.in_full().map(|(id, record)| (id, record.stance())))
+    }
+
+    pub(super) fn votes(&self) -> impl Iterator<Item = (ShareId, Votes)> {
+        let archived = self.archive.iter().map(|entry| (entry.id, entry.votes()));
+        archived.chain(self.in_full().map(|(id, record)| (id, record.votes.clone())))
     }
 
     /// In the order of their ids.
     pub fn unfinished(&self) -> impl ExactSizeIterator<Item = ShareId> {
-        self.unfinished.iter().copied()
+        self.unfinished.keys().copied()
     }
 
-    pub fn unfinished_in(&self, ids: impl RangeBounds<ShareId>) -> impl Iterator<Item = ShareId> {
-        self.unfinished.range(ids).copied()
+    pub fn unfinished_in(&self, ids: impl RangeBounds<ShareId>) -> impl Iterator<Item = (ShareId, &Record)> {
+        self.unfinished.range(ids).map(|(&id, record)| (id, record.as_ref()))
     }
 
     pub fn has_unfinished(&self) -> bool {
@@ -92,22 +130,38 @@ impl Records {
 
     /// Whether any attempt of the generation began in this time.
     pub fn has_any(&self, generation: GenerationId, times: std::ops::Range<Timestamp>) -> bool {
-        self.table.keys().any(|id| id.generation == generation && times.contains(&id.attempt.time))
+        let mut ids = self.archive.began_in(times.clone()).chain(self.in_full().map(|(id, _)| id));
+        ids.any(|id| id.generation == generation && times.contains(&id.attempt.time))
     }
 
     /// The remembered effects in the order of their timestamps, up to the last that is wanted.
     ///
     /// Floors go by id, and execution by timestamp, so those that are wanted may depend on others.
-    pub fn effects_in_order(&self, wanted: impl Fn(ShareId) -> bool) -> Vec<Effect> {
-        let mut run: Vec<_> = self.table.values().filter_map(|record| record.applied()).collect();
-        run.sort_unstable_by_key(|effect| (effect.at, effect.id.attempt));
-        run.truncate(run.iter().rposition(|effect| wanted(effect.id)).map_or(0, |last| last + 1));
-        run.into_iter().cloned().collect()
+    pub fn effects_in_order(&self, journal: &Journal, wanted: impl Fn(ShareId) -> bool) -> Vec<Effect> {
+        let archived = self.archive.iter().map(|entry| (entry.at, entry.id, Some(entry)));
+        let others = self.in_full().filter_map(|(id, record)| Some((record.applied()?.at(), id, None)));
+        let mut run: Vec<_> = archived.chain(others).collect();
+        run.sort_unstable_by_key(|(at, id, _)| (*at, id.attempt, id.generation));
+        run.truncate(run.iter().rposition(|(_, id, _)| wanted(*id)).map_or(0, |last| last + 1));
+        let effects = run.into_iter().map(|(_, id, archived)| match archived {
+            Some(entry) => entry.in_full(journal).effect(),
+            None => self[id].effect(),
+        });
+        effects.map(|effect| effect.expect("an applied attempt has an effect")).collect()
+    }
+
+    fn get(&self, id: ShareId) -> Option<&Record> {
+        self.unfinished.get(&id).or_else(|| self.finished.get(&id)).map(Box::as_ref)
+    }
+
+    /// All but the archived.
+    fn in_full(&self) -> impl Iterator<Item = (ShareId, &Record)> {
+        self.unfinished.iter().chain(&self.finished).map(|(&id, record)| (id, record.as_ref()))
     }
 
     /// The times of the request ids that are claimed by attempts which may yet be evaluated here.
     pub fn claims(&self) -> impl Iterator<Item = Timestamp> {
-        let unapplied = self.unfinished().map(|id| &self[id]).filter(|record| record.applied.is_none());
+        let unapplied = self.unfinished.values().filter(|record| record.applied.is_none());
         unapplied.filter_map(|record| record.share.as_ref()?.claim_time())
     }
 }
@@ -122,18 +176,42 @@ impl Records {
         id: ShareId,
     ) -> Result<&mut Record, Closed> {
         match floors.closed(id) {
-            Some(closed) => self.get_mut(id).ok_or(closed),
-            None => Ok(self.open(context, id)),
+            Some(closed) if self.stance(id).is_none() => Err(closed),
+            _ => Ok(self.open(context, id)),
         }
     }
 
     /// The same, whatever the floors.
     pub(super) fn open(&mut self, context: &mut Context, id: ShareId) -> &mut Record {
-        self.table.entry(id).or_insert_with(|| {
-            self.unfinished.insert(id);
-            self.highest = self.highest.max(id.attempt.time);
-            Record::begin(context)
-        })
+        match self.unfinished.entry(id) {
+            Entry::Occupied(record) => record.into_mut(),
+            Entry::Vacant(place) => {
+                self.finished
+                    .extend(self.archive.remove(id).map(|entry| (id, entry.in_full(&context.journal))));
+                self.finished.get_mut(&id).unwrap_or_else(|| {
+                    self.highest = self.highest.max(id.attempt.time);
+                    place.insert(Record::begin(context))
+                })
+            }
+        }
+    }
+
+    /// As [`Self::get_or_open`], for news that means nothing to an attempt that is finished.
+    pub(super) fn unfinished_or_open(
+        &mut self,
+        context: &mut Context,
+        floors: &FloorTracker,
+        id: ShareId,
+    ) -> Option<&mut Record> {
+        let place = match self.unfinished.entry(id) {
+            Entry::Occupied(record) => return Some(record.into_mut()),
+            Entry::Vacant(place) => place,
+        };
+        if self.archive.get(id).is_some() || self.finished.contains_key(&id) || floors.closed(id).is_some() {
+            return None;
+        }
+        self.highest = self.highest.max(id.attempt.time);
+        Some(place.insert(Record::begin(context)))
     }
 
     /// Gives a record to an attempt that another replica has applied, even if it is gone there.
@@ -144,11 +222,14 @@ impl Records {
         floors: &FloorTracker,
         &Effect { id, at, .. }: &Effect,
     ) -> Result<bool, Contradiction> {
-        let decision = self.get(id).and_then(|record| record.decision);
-        if decision.is_some_and(|known| known != Decision::Commit(at)) {
+        let stance = self.stance(id).unwrap_or_default();
+        if stance.decision.is_some_and(|known| known != Decision::Commit(at)) {
             return Err(Contradiction);
         }
-        let unapplied = !floors.reached().covers(id) && self.open(context, id).applied.is_none();
+        let unapplied = !floors.reached().covers(id) && !stance.applied;
+        if unapplied {
+            self.open(context, id);
+        }
         if unapplied && id.attempt.coordinator == context.me {
             context.agenda.add(Task::Unevaluated(id));
         }
@@ -159,22 +240,23 @@ impl Records {
         self.highest = self.highest.max(at);
     }
 
-    /// Takes in the body of an attempt that has a record. Returns whether it is new.
-    pub fn keep_body(&mut self, context: &mut Context, share: Arc<Share>) -> bool {
-        let record = &mut self[share.id];
-        let new = record.share.is_none();
-        if new {
+    /// Takes in the body of an attempt, whose record must be open. Returns the record, and whether the body is new.
+    pub(super) fn keep_body(&mut self, context: &mut Context, share: Share) -> (&mut Record, bool) {
+        let record = self.unfinished.get_mut(&share.id).or_else(|| self.finished.get_mut(&share.id));
+        let record = record.expect("the attempt has a record");
+        let is_new = record.share.is_none();
+        if is_new {
             record.grow(context, share.weight());
             record.share = Some(share);
             self.bodies += 1;
         }
-        new
+        (record, is_new)
     }
 
     /// Journals a decision that was recollected. It stands in for the accept that a decided attempt no longer
     /// gets, and for having applied it (R13).
     pub fn keep_decision(&mut self, context: &mut Context, id: ShareId, ruling: Option<Ruling>) {
-        if let Some(record) = self.get_mut(id)
+        if let Some(record) = self.unfinished.get_mut(&id).or_else(|| self.finished.get_mut(&id))
             && let Some(decision) = record.decision.filter(|_| record.applied.is_none())
         {
             record.learn_ruling(ruling);
@@ -182,15 +264,17 @@ impl Records {
         }
     }
 
-    /// Notes that the attempt's writes are in the rows, or on their way there. It must have left its queues.
+    /// Notes that the writes of an effect are in the rows, or on their way there. It must have left its queues.
     pub fn mark_applied(&mut self, context: &mut Context, effect: Effect) {
         let Effect { id, at, .. } = effect;
+        self[id].note_applied(context, Applied::Learned(Box::new(effect)));
+        self.on_applied(context, id, at);
+    }
+
+    /// Call it when a record has been applied, and has left its queues. It may then be archived.
+    pub fn on_applied(&mut self, context: &mut Context, id: ShareId, at: Timestamp) {
         self.applied_count += 1;
         self.hear_of(at);
-        let record = &mut self[id];
-        record.decision = Some(Decision::Commit(at));
-        record.grow(context, effect.weight());
-        record.applied = Some(effect);
         self.finish_if_secure(context, id);
     }
 
@@ -208,40 +292,53 @@ impl Records {
 
     /// R12: until then another range may need the decision and the ruling, so no floor may cover it.
     pub fn finish_if_secure(&mut self, context: &mut Context, id: ShareId) {
-        if let Some(Record { applied: Some(applied), work: Some(work), .. }) = self.get(id)
-            && work.siblings.insecure(context, id, &applied.route).next().is_none()
+        let Entry::Occupied(entry) = self.unfinished.entry(id) else { return };
+        let record = entry.get();
+        if let (Some(_), Some(route), Some(work)) = (&record.applied, record.route(), &record.work)
+            && work.siblings.insecure(context, id, route).next().is_none()
         {
-            if applied.route.hub() == Some(id.generation) {
-                for (node, sibling) in sibling_holders(context, id, &applied.route) {
+            if route.hub() == Some(id.generation) {
+                for (node, sibling) in sibling_holders(context, id, route) {
                     context.send(node, Message::Share(sibling, ToShare::Secure(id.generation)));
                 }
             }
-            self.finish(id);
+            let mut record = entry.remove();
+            record.work = None;
+            if !self.archive.add(id, &record, &context.journal) {
+                self.finished.insert(id, record);
+            }
         }
     }
 
     /// It must have left its queues.
     pub fn finish(&mut self, id: ShareId) {
-        self.unfinished.remove(&id);
-        self[id].work = None;
+        if let Some(mut record) = self.unfinished.remove(&id) {
+            record.work = None;
+            self.finished.insert(id, record);
+        }
     }
 
-    /// Drops finished records. Returns the highest timestamp that was witnessed for any of them.
-    pub(super) fn drop_where(
-        &mut self,
-        context: &mut Context,
-        test: impl Fn(ShareId, &Record) -> bool,
-    ) -> Timestamp {
+    /// Drops the finished records that pass the test, which is told whether each is applied. Returns the highest
+    /// timestamp that was witnessed for any of them.
+    pub fn drop_where(&mut self, context: &mut Context, test: impl Fn(ShareId, bool) -> bool) -> Timestamp {
         let mut witnessed = Timestamp::default();
-        for (_, record) in self.table.extract_if(|id, record| test(*id, record)) {
+        for (_, record) in self.finished.extract_if(|id, record| test(*id, record.applied.is_some())) {
             witnessed = witnessed.max(record.votes.witnessed());
             self.bodies -= usize::from(record.share.is_some());
             context.memory.refund(record.bytes);
             context.memory.drop_later(record);
         }
-        if self.table.capacity() > 8 * self.table.len().max(16) {
-            self.table.shrink_to(2 * self.table.len());
+        if self.finished.capacity() > 8 * self.finished.len().max(16) {
+            self.finished.shrink_to(2 * self.finished.len());
         }
+        self.archive.remove_where(
+            |entry| test(entry.id, true),
+            |entry| {
+                witnessed = witnessed.max(entry.votes().witnessed());
+                self.bodies -= 1;
+                context.memory.refund(entry.bytes as usize);
+            },
+        );
         witnessed
     }
 }
@@ -249,8 +346,7 @@ impl Records {
 /// All records at once.
 impl Records {
     pub(super) fn for_each_work(&mut self, mut change: impl FnMut(ShareId, &mut Work)) {
-        for &id in &self.unfinished {
-            let record = self.table.get_mut(&id).expect("an unfinished attempt has a record");
+        for (&id, record) in &mut self.unfinished {
             record.work_mut().into_iter().for_each(|work| change(id, work));
         }
     }
@@ -263,14 +359,27 @@ impl Records {
         });
     }
 
+    /// The earliest of the journal's ring that any record refers to.
+    pub fn oldest_archived(&self) -> Option<Offset> {
+        self.archive.oldest()
+    }
+
+    /// Afterwards no record refers to the journal's ring before this offset.
+    pub fn unarchive_before(&mut self, journal: &Journal, offset: Offset) {
+        self.archive
+            .remove_before(offset, |entry| _ = self.finished.insert(entry.id, entry.in_full(journal)));
+    }
+
     /// Journals again the records that a trim to this position would damage. Returns the highest timestamp
     /// that was witnessed for any of them.
     pub fn rewrite(&mut self, context: &mut Context, position: Position) -> Timestamp {
         let mut witnessed = Timestamp::default();
-        for (&id, record) in &mut self.table {
+        self.unarchive_before(&context.journal, context.journal.last_checkpoint());
+        for (&id, record) in self.unfinished.iter_mut().chain(&mut self.finished) {
             if record.journaled.take_if(|first| *first <= position).is_some() {
                 context.count(Event::RecordRewritten);
                 witnessed = witnessed.max(record.votes.witnessed());
+                record.voted_at = None;
                 record.journaled = record.facts(id).map(|fact| context.write(fact)).last();
             }
         }
@@ -282,29 +391,31 @@ impl Records {
         let is_open = |id: &ShareId| range.generation(id.generation).is_some();
         self.highest = self.highest.max(former.highest);
         self.applied_count = self.applied_count.max(former.applied_count);
-        self.table.extend(former.table.extract_if(|id, _| is_open(id)));
-        self.unfinished.extend(former.unfinished.extract_if(.., is_open));
-        self.bodies = self.table.values().filter(|record| record.share.is_some()).count();
+        self.unfinished.extend(former.unfinished.extract_if(.., |id, _| is_open(id)));
+        self.finished.extend(former.finished.extract_if(|id, _| is_open(id)));
+        self.archive.inherit(&mut former.archive, |id| is_open(&id));
+        self.bodies =
+            self.archive.len() + self.in_full().filter(|(_, record)| record.share.is_some()).count();
     }
 
     /// For a replica that ends.
-    pub fn close(self, context: &mut Context) {
-        for record in self.table.into_values() {
-            context.memory.refund(record.bytes);
-            context.memory.drop_later(record);
-        }
+    pub fn close(mut self, context: &mut Context) {
+        self.finished.extend(std::mem::take(&mut self.unfinished));
+        self.drop_where(context, |_, _| true);
     }
 }
 
+/// For a record that is unfinished, or has just been opened.
 impl Index<ShareId> for Records {
     type Output = Record;
     fn index(&self, id: ShareId) -> &Record {
-        self.get(id).expect("the attempt has a record")
+        self.get(id).expect("the attempt has a record in full")
     }
 }
 
 impl IndexMut<ShareId> for Records {
     fn index_mut(&mut self, id: ShareId) -> &mut Record {
-        self.get_mut(id).expect("the attempt has a record")
+        let record = self.unfinished.get_mut(&id).or_else(|| self.finished.get_mut(&id));
+        record.expect("the attempt has a record in full")
     }
 }

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use tessera_map::Range;
-use tessera_model::{Cell, GenerationId, Key, NodeId, Position, RangeId, Row, Span, Timestamp};
+use tessera_model::{Cell, GenerationId, NodeId, Position, RangeId, Row, Span, Timestamp};
 
 use super::Replica;
 use crate::attempt::ShareId;
 use crate::context::{Context, Reading};
 use crate::disk::{Completion, ReadId, StoreEdit};
-use crate::journal::{Durable, Fact};
+use crate::journal::{Durable, Fact, Offset};
 use crate::message::{Message, ToProposer, ToRange, ToShare};
 use crate::report::{RangeReport, Stuck};
 use crate::{CallId, HashMap};
@@ -197,7 +197,7 @@ impl Replicas {
     }
 
     /// Whether the key's replica here is busy catching up, while its peers can serve clients without it.
-    pub fn defers_to_peers(&self, context: &Context, key: &Key) -> bool {
+    pub fn defers_to_peers(&self, context: &Context, key: &[u8]) -> bool {
         self.by_range
             .get(&context.map.range_of(key).id)
             .is_some_and(|replica| replica.defers_to_peers(context))
@@ -263,6 +263,17 @@ impl Replicas {
         self.by_range.values_mut().for_each(|replica| replica.rewrite(context, position));
     }
 
+    /// The earliest of the journal's ring that any record refers to.
+    pub fn oldest_archived(&self) -> Option<Offset> {
+        self.by_range.values().filter_map(|replica| replica.records.oldest_archived()).min()
+    }
+
+    pub fn unarchive_before(&mut self, context: &Context, offset: Offset) {
+        self.by_range
+            .values_mut()
+            .for_each(|replica| replica.records.unarchive_before(&context.journal, offset));
+    }
+
     /// Replays a fact about a range or a record.
     pub fn restore(&mut self, context: &mut Context, position: Position, fact: Fact) {
         let replica = match &fact {
@@ -270,9 +281,10 @@ impl Replicas {
                 self.mark_dirty(*range)
             }
             Fact::Voted(share, _) => self.holding(share.id.generation),
-            Fact::Promised(id, _) | Fact::Accepted(id, ..) | Fact::Decided(id, ..) => {
-                self.holding(id.generation)
-            }
+            Fact::Promised(id, _)
+            | Fact::Accepted(id, ..)
+            | Fact::Decided(id, ..)
+            | Fact::Evaluated(id, _) => self.holding(id.generation),
             Fact::Applied(effect) | Fact::Remembered(effect) => self.holding(effect.id.generation),
             _ => unreachable!("other facts are the member's"),
         };

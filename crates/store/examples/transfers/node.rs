@@ -92,8 +92,8 @@ impl<'a> Node<'a> {
                 let (edits, mut loads) = timed(&mut costs.drawing, || {
                     let draw = |_| self.accounts.transfer(&mut random, self.id, START + due);
                     let transfers: Vec<_> = (0..args.rate / TURNS_PER_SECOND).map(draw).collect();
-                    let cells = transfers.iter().flat_map(|writes| &writes.cells[..3]);
-                    let loads = (0..).map(ReadId).zip(cells.map(|(cell, _)| cell.clone())).collect();
+                    let cells = transfers.iter().flat_map(|writes| writes.iter().take(3));
+                    let loads = (0..).map(ReadId).zip(cells.map(|write| write.cell.to_cell())).collect();
                     (transfers.into_iter().map(StoreEdit::Write).collect(), loads)
                 });
                 timed(&mut costs.cached_loads, || self.store.load_now(&mut loads));

@@ -56,7 +56,7 @@ impl Accounts {
 
     pub fn opening(&self, accounts: std::ops::Range<u64>, random: &mut Rng) -> Writes {
         let cells = accounts.map(|account| (Cell::Value(self.key(account)), Some(WEALTH.into())));
-        Writes { version: version(random, Timestamp(1 << 60)), cells: cells.collect() }
+        Writes::of(version(random, Timestamp(1 << 60)), cells)
     }
 
     /// The first three cells are those that it loads.
@@ -76,7 +76,7 @@ impl Accounts {
             let key = Key::new([party, format!("/{:032x}", !uuid).as_bytes()].concat());
             cells.push((Cell::Value(key), Some(Value::new(value))));
         }
-        Writes { version: version(random, now), cells: cells.into() }
+        Writes::of(version(random, now), cells)
     }
 
     fn key(&self, account: u64) -> Key {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
-use tessera_protocol::disk::Writes;
+use tessera_protocol::disk::{Write, Writes};
 
 use super::chunk;
 use crate::Error;
@@ -68,12 +68,12 @@ impl Draft {
 
     pub fn add_tail(&mut self, tail: &[Writes]) -> Result<(), Error> {
         for writes in tail {
-            for (cell, value) in writes.cells.iter() {
+            for Write { version, cell, value } in writes.iter() {
                 let cell = CellRef::from(cell);
                 let (family, key) = (cell.family(), cell.key());
-                let stored = value.as_ref().map(|value| {
+                let stored = value.map(|value| {
                     let mut stored = Vec::new();
-                    family.append_row(RowRef { value, version: writes.version }, &mut stored);
+                    family.append_row(RowRef { value, version }, &mut stored);
                     stored
                 });
                 let fixed_bytes = key.len() + TAIL_ROW_OVERHEAD_BYTES;

@@ -15,8 +15,8 @@ fn tamper(dev: &mut Dev, name: &str, key: &str, value: Option<&str>) {
     let node = dev.node(name);
     let folder = strings(&node["argv"]).into_iter().skip_while(|&word| word != "--data-dir").nth(1).unwrap();
     let store = Store::open(&Path::new(folder).join("current/store"), &Default::default()).unwrap();
-    let cells = [(Cell::Value(Key::new(key)), value.map(tessera_model::Value::new))].into();
-    let edits = vec![StoreEdit::Write(Writes { version: Version::default(), cells })];
+    let cells = [(Cell::Value(Key::new(key)), value.map(tessera_model::Value::new))];
+    let edits = vec![StoreEdit::Write(Writes::of(Version::default(), cells))];
     store.write(&[StoreBatch { position: store.mark(), edits }]).unwrap();
     store.flush().unwrap();
     drop(store);

@@ -141,7 +141,7 @@ impl Store {
             }
             Operation::Scan(Scan { span, .. }) if span.is_empty() => return Some(result),
             Operation::Scan(Scan { span, limit, reverse }) => {
-                let mut rows = self.view(Flaw::StaleScan).range(&span.start..&span.end);
+                let mut rows = self.view(Flaw::StaleScan).range::<Key, _>(&span.start..&span.end);
                 let mut next = || if *reverse { rows.next_back() } else { rows.next() };
                 result.entries = std::iter::from_fn(&mut next).take(*limit as usize).map(copy).collect();
                 result.more = next().is_some();

@@ -12,7 +12,6 @@ use crate::dice::Dice;
 use crate::disk::{Drive, Job};
 use crate::id::MachineId;
 use crate::machine::Input;
-use crate::store::encode;
 
 impl World {
     /// `None` if the journal finds the damage that was done to it.
@@ -30,11 +29,10 @@ impl World {
             return Err(Breach::new("trimmed too far", detail));
         }
         for (position, bytes) in records {
-            let entries: Vec<Entry> =
-                postcard::from_bytes(&bytes).expect("entries decode as they were encoded");
+            let entries = Entry::decode_all(&bytes).expect("entries decode as they were encoded");
             self.count("replayed", "bytes", bytes.len() as u64);
             self.trace_entries(id, "replays", position, &entries);
-            let batch = replay.batch(position, entries);
+            let batch = replay.batch(position, entries, bytes.len());
             if position > mark {
                 self.watch_edits(id, position, &batch.edits)?;
                 self.machines[id]
@@ -91,6 +89,8 @@ impl World {
     pub fn queue_journal(&mut self, id: MachineId, work: JournalWork) -> Checked {
         match &work {
             JournalWork::Append(position, entries) => {
+                let entries =
+                    &Entry::decode_all(&entries.bytes).expect("entries decode as they were encoded");
                 self.trace_entries(id, "appends", *position, entries);
                 self.watch_votes(id, *position, entries)?
             }
@@ -110,9 +110,8 @@ impl World {
         for work in std::mem::take(&mut drive.for_journal) {
             match work {
                 JournalWork::Append(position, entries) => {
-                    let record = encode(&entries);
-                    self.absorb(&record);
-                    self.process(id).drive.journal.append(position, &record);
+                    self.absorb(&entries.bytes);
+                    self.process(id).drive.journal.append(position, &entries.bytes);
                 }
                 JournalWork::Trim(position) => self.process(id).drive.journal.trim(position),
             }

@@ -6,7 +6,7 @@ use std::collections::btree_map::Entry;
 use tessera_map::{Map, Range, Step};
 use tessera_model::{AttemptId, Cell, Epoch, Key, Span, Timestamp, Value, Version};
 use tessera_protocol::Output;
-use tessera_protocol::disk::{ReadWork, StoreWork, Writes};
+use tessera_protocol::disk::{ReadWork, StoreWork, Write, Writes};
 use tessera_protocol::report::{Condition, Event, Report};
 
 use super::World;
@@ -172,37 +172,48 @@ impl World {
         }
     }
 
-    pub fn watch_writes(&mut self, id: MachineId, Writes { version, cells }: &Writes) -> Checked {
+    pub fn watch_writes(&mut self, id: MachineId, writes: &Writes) -> Checked {
+        for Write { version, cell, value } in writes.iter() {
+            self.watch_write(id, &version, &cell.to_cell(), &value.map(Value::new))?;
+        }
+        Ok(())
+    }
+
+    fn watch_write(
+        &mut self,
+        id: MachineId,
+        version: &Version,
+        cell: &Cell,
+        value: &Option<Value>,
+    ) -> Checked {
         self.watch_timestamp(id, version.at)?;
         let at = *self.monitor.decisions.entry(version.attempt).or_insert(version.at);
         if at != version.at {
             return Err(Breach::new("decided twice", format!("{id} writes {version:?}, decided at {at:?}")));
         }
-        for (cell, value) in cells.iter() {
-            let past = self.monitor.ledger.entry(cell.clone()).or_default();
-            let conflict = |kind, (other, (theirs, by)): (&Version, &(Option<Value>, MachineId))| {
-                let ours = format!("{id} writes {cell:?} = {} at {version:?}", shown(value));
-                Err(Breach::new(kind, format!("{ours}, but {by} wrote {} at {other:?}", shown(theirs))))
-            };
-            match past.entry(*version) {
-                Entry::Occupied(same) if same.get().0 == *value => continue,
-                Entry::Occupied(same) => {
-                    return conflict("replicas write differently", (version, same.get()));
-                }
-                Entry::Vacant(place) => place.insert((value.clone(), id)),
-            };
-            let (earlier, later) = (past.range(..version).next_back(), past.range(version..).nth(1));
-            match cell {
-                Cell::Outcome(_) => {
-                    earlier.or(later).map_or(Ok(()), |other| conflict("outcome written twice", other))?;
-                }
-                Cell::Value(key) if Span::data().contains(key) && !key.contains(&b'/') => {
-                    let earlier = earlier.filter(|(_, (theirs, _))| !extends(value, theirs));
-                    let later = later.filter(|(_, (theirs, _))| !extends(theirs, value));
-                    earlier.or(later).map_or(Ok(()), |other| conflict("an append is skipped", other))?;
-                }
-                _ => {}
+        let past = self.monitor.ledger.entry(cell.clone()).or_default();
+        let conflict = |kind, (other, (theirs, by)): (&Version, &(Option<Value>, MachineId))| {
+            let ours = format!("{id} writes {cell:?} = {} at {version:?}", shown(value));
+            Err(Breach::new(kind, format!("{ours}, but {by} wrote {} at {other:?}", shown(theirs))))
+        };
+        match past.entry(*version) {
+            Entry::Occupied(same) if same.get().0 == *value => return Ok(()),
+            Entry::Occupied(same) => {
+                return conflict("replicas write differently", (version, same.get()));
             }
+            Entry::Vacant(place) => place.insert((value.clone(), id)),
+        };
+        let (earlier, later) = (past.range(..version).next_back(), past.range(version..).nth(1));
+        match cell {
+            Cell::Outcome(_) => {
+                earlier.or(later).map_or(Ok(()), |other| conflict("outcome written twice", other))?;
+            }
+            Cell::Value(key) if Span::data().contains(key) && !key.contains(&b'/') => {
+                let earlier = earlier.filter(|(_, (theirs, _))| !extends(value, theirs));
+                let later = later.filter(|(_, (theirs, _))| !extends(theirs, value));
+                earlier.or(later).map_or(Ok(()), |other| conflict("an append is skipped", other))?;
+            }
+            _ => {}
         }
         Ok(())
     }

@@ -11,10 +11,10 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry::Vacant;
 
 use tessera_map::Nodes;
-use tessera_model::{Cell, Operation, Position, Span, Timestamp};
+use tessera_model::{Cell, Position, Span, Timestamp};
 use tessera_protocol::Entry;
 use tessera_protocol::message::{
-    Intent, Message, Notice, Progress, Share, ShareId, ToProposer, ToRange, ToShare, Vote,
+    Message, Notice, Progress, Share, ShareId, ToProposer, ToRange, ToShare, Vote,
 };
 use tessera_protocol::report::Condition;
 
@@ -43,18 +43,8 @@ pub struct Poll {
 
 impl Poll {
     fn new(share: &Share, voters: Nodes) -> Self {
-        let mut cells: Vec<_> =
-            share.guards.iter().map(|(_, one)| (Cell::Value(one.key.clone()), false)).collect();
-        cells.extend(
-            share.claim.iter().map(|claim| (Cell::Outcome(claim.id.clone()), claim.intent != Intent::Peek)),
-        );
-        let mut scans = vec![];
-        for (_, operation) in &share.operations {
-            cells.extend(operation.key().map(|key| (Cell::Value(key.clone()), operation.writes())));
-            if let Operation::Scan(scan) = operation {
-                scans.push(scan.span.clone());
-            }
-        }
+        let cells = share.body.cells().map(|(cell, access)| (cell.to_cell(), access.writes)).collect();
+        let scans = share.body.scans().map(|scan| scan.span).collect();
         Self { cells, scans, voters, is_over: false, agreed: Nodes::new(), told: vec![] }
     }
 

@@ -7,7 +7,6 @@ use tessera_model::{GenerationId, Position, Timestamp};
 use super::{Acceptor, Voter};
 use crate::attempt::Decision;
 use crate::context::Context;
-use crate::disk::StoreEdit;
 use crate::floor::Fence;
 use crate::journal::Fact;
 
@@ -51,9 +50,14 @@ impl Voter<'_> {
                 }
                 (id, at)
             }
+            Fact::Evaluated(id, effect) => {
+                let share = records.open(context, id).share().expect("a short effect follows its body");
+                let fact = Fact::Applied(effect.in_full(share));
+                return self.replay(context, position, fact);
+            }
             Fact::Applied(effect) => {
                 let (id, at) = (effect.id, effect.at);
-                context.journal.edit(StoreEdit::Write(effect.writes()));
+                context.journal.writes().append(&effect.writes);
                 records.open(context, id);
                 executor.mark_applied(context, records, effect);
                 (id, Some(at))

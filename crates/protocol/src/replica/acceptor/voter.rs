@@ -1,14 +1,13 @@
 //! Voting, promising, accepting and learning decisions.
 
-use std::sync::Arc;
-
 use tessera_model::{NodeId, Timestamp};
 
 use super::Acceptor;
+use super::witness::Witness;
 use crate::attempt::{Ballot, Decision, Share, ShareId, Vote};
-use crate::context::{Context, Haste};
+use crate::context::Context;
 use crate::journal::Fact;
-use crate::message::{Message, Notice, ToProposer};
+use crate::message::{Message, ToProposer};
 use crate::replica::executor::Executor;
 use crate::replica::floors::{Closed, FloorTracker};
 use crate::replica::group::Group;
@@ -33,30 +32,27 @@ pub(in crate::replica) struct Fitness {
 }
 
 impl Voter<'_> {
-    pub fn on_pre_accept(
-        &mut self,
-        context: &mut Context,
-        from: NodeId,
-        share: Arc<Share>,
-        fitness: Fitness,
-    ) {
+    pub fn on_pre_accept(&mut self, context: &mut Context, from: NodeId, share: Share, fitness: Fitness) {
         let id = share.id;
         let votes = self.group.generation(id.generation).has_voter(context.me);
-        let reply = match self.records.get(id).and_then(|record| record.votes.vote) {
+        let reply = match self.records.stance(id).and_then(|stance| stance.vote) {
             Some(Vote::Abstention) => ToProposer::Late(self.highest()),
             Some(Vote::For(time)) => ToProposer::Vote(time),
             None if !fitness.has_room => ToProposer::Busy(None),
             None => match self.records.get_or_open(context, self.floors, id).map(drop) {
                 Err(closed) => self.answer_for(closed),
                 Ok(()) => {
-                    self.executor.learn_body(context, self.records, share.clone());
+                    let highest = self.highest();
+                    let record = self.executor.learn_body(context, self.records, share);
                     if fitness.is_current {
-                        self.executor.prefetch(context, self.group, &self.records[id]);
+                        self.executor.prefetch(context, self.group, record);
                     }
                     if !votes {
                         return;
                     }
-                    self.vote(context, share, fitness)
+                    let mut witness =
+                        Witness { acceptor: self.acceptor, group: self.group, executor: self.executor };
+                    witness.vote(context, id, record, fitness).unwrap_or(ToProposer::Late(highest))
                 }
             },
         };
@@ -71,46 +67,12 @@ impl Voter<'_> {
         }
     }
 
-    fn vote(&mut self, context: &mut Context, share: Arc<Share>, fitness: Fitness) -> ToProposer {
-        let (id, record, acceptor) = (share.id, &self.records[share.id], &self.acceptor);
-        if let Some(decision) = record.decision {
-            return ToProposer::Known(decision);
-        }
-        if !acceptor.may_vote(self.records, id) || acceptor.fence(id.generation).shuts_out(&share) {
-            return ToProposer::Late(self.highest());
-        }
-        let execution = &record.work().expect("an undecided attempt is unfinished").execution;
-        if fitness.is_current
-            && let Err(jammed) = self.executor.admit(id, execution, &context.timing)
-        {
-            return ToProposer::Busy(Some(Box::new(jammed)));
-        }
-        let mut conflict = acceptor.votes_above;
-        conflict = conflict.max(self.executor.conflicting(execution));
-        if execution.writes() {
-            conflict = conflict.max(acceptor.scanned);
-        }
-        if share.scans().next().is_some() {
-            conflict = conflict.max(acceptor.highest_witnessed);
-        }
-        let vote = id.attempt.time.max(conflict.next());
-        self.cast(context, share, Vote::For(vote));
-        ToProposer::Vote(vote)
-    }
-
     /// Casts a vote that the replica may have cast before, and lost (R14).
-    pub fn cast_belated(&mut self, context: &mut Context, share: Arc<Share>, vote: Vote) {
-        self.records.open(context, share.id);
-        self.executor.learn_body(context, self.records, share.clone());
-        self.cast(context, share, vote);
-    }
-
-    fn cast(&mut self, context: &mut Context, share: Arc<Share>, vote: Vote) {
-        let id = share.id;
-        let record = &mut self.records[id];
-        record.votes.vote = Some(vote);
-        record.note_journaled(context.write(Fact::Voted(share, vote)));
-        self.witness(context, id, vote.time().unwrap_or_default());
+    pub fn cast_belated(&mut self, context: &mut Context, share: Share, vote: Vote) {
+        let (Self { acceptor, group, records, executor, .. }, id) = (self, share.id);
+        records.open(context, id);
+        let record = executor.learn_body(context, records, share);
+        Witness { acceptor, group, executor }.cast(context, id, record, vote);
     }
 
     /// Prepare, or with a `proposal` Accept. Neither needs the attempt's body.
@@ -171,7 +133,8 @@ impl Voter<'_> {
         if let Some(Decision::Commit(at)) = proposal
             && at > record.votes.witnessed
         {
-            self.witness(context, id, at);
+            let mut witness = Witness { acceptor: self.acceptor, group: self.group, executor: self.executor };
+            witness.witness(context, id, record, at);
         }
         reply
     }
@@ -199,42 +162,16 @@ impl Voter<'_> {
                 if witnessed < at {
                     context.write(Fact::Witnessed(self.group.range.id, at));
                     self.acceptor.vote_above(at);
-                    self.witness(context, id, at);
+                    let mut witness =
+                        Witness { acceptor: self.acceptor, group: self.group, executor: self.executor };
+                    witness.witness(context, id, record, at);
                 }
                 if known.is_none() {
-                    self.executor.requeue(id, &mut self.records[id]);
+                    self.executor.requeue(id, record);
                 }
             }
         }
         Ok(())
-    }
-
-    /// Witnesses a timestamp that is already in the journal, and says so once that is synced.
-    fn witness(&mut self, context: &mut Context, id: ShareId, at: Timestamp) {
-        let Self { acceptor, group, records, executor, .. } = self;
-        let record = &mut records[id];
-        record.votes.witnessed = record.votes.witnessed.max(at);
-        let voted = record.votes.vote.is_some();
-        let notice = Notice::Witnessed { id, at: record.votes.witnessed, voted };
-        let private = record.share().is_some_and(|share| share.is_private(&group.range));
-        // Only a vote puts the cells into the journal.
-        let journaled = record.share().filter(|_| voted);
-        match (journaled, record.work().filter(|work| work.execution.is_queued())) {
-            (Some(share), Some(work)) => {
-                executor.witness(&work.execution, at);
-                if share.scans().next().is_some() {
-                    acceptor.scanned = acceptor.scanned.max(at);
-                }
-                acceptor.raise_highest(at);
-            }
-            _ => acceptor.vote_above(at),
-        }
-        if group.generation(id.generation).has_voter(context.me) {
-            context.journal.hurry();
-            let haste =
-                |node| if private && node != id.attempt.coordinator { Haste::Soon } else { Haste::Now };
-            group.announce(context, id.generation, notice, haste);
-        }
     }
 
     fn highest(&self) -> Timestamp {

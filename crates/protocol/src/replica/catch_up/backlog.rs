@@ -147,7 +147,8 @@ impl Backlog {
 
 /// The blocks that lead from what is forgotten to floors that are reached.
 fn blocks(context: &Context, ours: Holdings, to: &Floors) -> Vec<Block> {
-    let (from, effects) = (ours.floors.forgotten(), ours.records.effects_in_order(|id| to.covers(id)));
+    let (from, effects) =
+        (ours.floors.forgotten(), ours.records.effects_in_order(&context.journal, |id| to.covers(id)));
     let bundles = crate::bundles(effects, context.limits.chunk_bytes, Effect::weight);
     let block = |(left, effects)| Block {
         from: from.clone(),

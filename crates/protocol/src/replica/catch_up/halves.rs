@@ -15,6 +15,7 @@ use tessera_model::Span;
 
 use super::{CatchUp, Holdings};
 use crate::attempt::Effect;
+use crate::context::Context;
 use crate::disk::Writes;
 use crate::floor::Floors;
 use crate::message::Progress;
@@ -49,13 +50,14 @@ impl CatchUp {
 
 /// The writes to the half that the source has yet to apply, oldest first.
 pub(super) fn surplus(
+    context: &Context,
     records: &Records,
     half: &Span,
     source: &Progress,
     remembered: &[Effect],
 ) -> Vec<Writes> {
     let theirs: BTreeSet<_> = remembered.iter().map(|effect| effect.id).collect();
-    let ours = records.effects_in_order(|_| true).into_iter();
+    let ours = records.effects_in_order(&context.journal, |_| true).into_iter();
     let surplus = ours.filter(|effect| !theirs.contains(&effect.id) && !source.reached.covers(effect.id));
-    surplus.map(|effect| effect.writes().within(half)).collect()
+    surplus.map(|effect| effect.writes.within(half)).collect()
 }

@@ -145,8 +145,7 @@ impl CatchUp {
             return self.retry_backlogs();
         };
         let id = CopyId(context.random.u64(..));
-        let applied =
-            records.iter().filter(|(_, record)| record.applied().is_some()).map(|(id, _)| id).collect();
+        let applied = records.stances().filter(|(_, stance)| stance.applied).map(|(id, _)| id).collect();
         // A whole copy is better, so a half is asked for only from a source that has just refused one.
         let refused = self.incoming.refused.take() == Some(Refused::Whole(source));
         let half =
@@ -221,7 +220,10 @@ impl CatchUp {
             }
             work.insert(
                 0,
-                BulkWork::StageTail(*id, halves::surplus(records, half, &history.progress, remembered)),
+                BulkWork::StageTail(
+                    *id,
+                    halves::surplus(context, records, half, &history.progress, remembered),
+                ),
             );
         }
         let copy = self.incoming.copy.as_mut().expect("a copy is under way");

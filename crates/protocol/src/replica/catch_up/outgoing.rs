@@ -16,7 +16,7 @@ use tessera_model::{CopyId, Instant, NodeId, Opaque, Position, Span};
 use super::window::{CHUNKS_MAX, Window};
 use super::{CatchUp, Holdings};
 use crate::Limits;
-use crate::attempt::{Effect, ShareId, weigh};
+use crate::attempt::{Effect, ShareId};
 use crate::context::{Context, Permit};
 use crate::disk::{ReadWork, Writes};
 use crate::message::{CopyRequest, History, Pace, Piece, Progress, Pull, ToRange};
@@ -72,7 +72,7 @@ struct Tail {
 
 impl Tail {
     fn push(&mut self, writes: Writes) {
-        let bytes = weigh(&writes.cells);
+        let bytes = writes.weight();
         self.bytes += bytes;
         self.bytes_ever += bytes as u64;
         self.writes.push_back(writes);
@@ -82,7 +82,7 @@ impl Tail {
     fn cut(&mut self, bytes: usize) -> Piece {
         let (mut writes, mut taken) = (Vec::new(), 0);
         while let Some(next) = self.writes.pop_front_if(|_| taken < bytes) {
-            taken += weigh(&next.cells);
+            taken += next.weight();
             writes.push(next);
         }
         self.bytes -= taken;
@@ -155,16 +155,16 @@ impl OutgoingCopy {
                 context.output.reads.push(ReadWork::Chunk { copy, span, cursor, bytes: chunk_bytes });
                 self.pass = Pass::Reading;
             }
-            Pass::Read => self.end(ours, progress(), piece_bytes),
+            Pass::Read => self.end(context, ours, progress(), piece_bytes),
             _ => {}
         }
     }
 
-    fn end(&mut self, ours: Holdings, progress: Progress, piece_bytes: usize) {
+    fn end(&mut self, context: &Context, ours: Holdings, progress: Progress, piece_bytes: usize) {
         while !self.tail.writes.is_empty() {
             self.pieces.push_back(self.tail.cut(piece_bytes));
         }
-        let effects = ours.records.effects_in_order(|_| true);
+        let effects = ours.records.effects_in_order(&context.journal, |_| true);
         self.pieces
             .extend(crate::bundles(effects, piece_bytes, Effect::weight).into_iter().map(Piece::Remembered));
         self.pieces.push_back(Piece::End(History { range: ours.group.range.clone(), progress }));
@@ -206,7 +206,7 @@ impl CatchUp {
         let has = |&id: &ShareId| {
             !group.is_open(id.generation)
                 || floors.reached().covers(id)
-                || records.get(id).is_some_and(|record| record.applied().is_some())
+                || records.stance(id).is_some_and(|stance| stance.applied)
         };
         // H6: a copy only adds.
         let adds = floors.reached().includes(&request.reached) && request.applied.iter().all(has);

@@ -2,7 +2,7 @@
 
 use tessera_model::{GenerationId, NodeId};
 
-use crate::attempt::ShareId;
+use crate::attempt::{Route, ShareId};
 use crate::context::{Context, Haste};
 use crate::message::{Message, ToShare};
 use crate::replica::records::Record;
@@ -24,13 +24,16 @@ pub(in crate::replica) fn answer(
         context.send(from, to(ToShare::Decide(decision)));
     }
     if let Some(applied) = record.applied() {
-        let (at, ruling) = (applied.at, applied.ruling);
+        let (at, ruling) = (applied.at(), applied.ruling());
         context.send_when_synced(
             Haste::Now,
             from,
             to(ToShare::Applied { generation: id.generation, at, ruling }),
         );
-        if record.work().is_none() && applied.route.hub() == Some(id.generation) && asker != id.generation {
+        if record.work().is_none()
+            && record.route().and_then(Route::hub) == Some(id.generation)
+            && asker != id.generation
+        {
             context.send(from, to(ToShare::Secure(id.generation)));
         }
     } else if let Some(part) = record.work().and_then(|work| work.execution.part())

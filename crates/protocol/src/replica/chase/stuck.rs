@@ -1,7 +1,7 @@
 //! Telling operators what the attempts that are late are waiting for.
 
 use tessera_map::union;
-use tessera_model::{GenerationId, NodeId};
+use tessera_model::{GenerationId, Key, NodeId, RequestId};
 
 use super::{Evidence, lacks_certificate};
 use crate::attempt::ShareId;
@@ -27,7 +27,10 @@ pub(in crate::replica) fn stuck(
         let cells = evidence.executor.outlook(&work.execution).cells();
         Some(Stuck {
             attempt: id.attempt,
-            request: record.share().and_then(|share| Some(share.claim.as_ref()?.id.clone())),
+            request: record
+                .share()
+                .and_then(|share| share.body.claim())
+                .map(|claim| RequestId { home: Key::new(claim.home), uuid: claim.uuid }),
             range: evidence.group.range.id,
             keys: cells.take(KEYS_MAX).map(|(slot, _)| slot.cell.key().clone()).collect(),
             age,

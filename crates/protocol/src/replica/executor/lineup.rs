@@ -2,8 +2,6 @@
 //!
 //! Scans stand in no queue, and are compared with all of them.
 
-use std::sync::Arc;
-
 use tessera_model::{Key, Spans, Version};
 
 use super::queue::Waiter;
@@ -18,12 +16,19 @@ use crate::replica::records::{Record, Records};
 pub(super) type Scans = Vec<(Waiter, Spans)>;
 
 impl Executor {
-    /// Takes in the body of an attempt that has a record, and lines it up for its cells.
-    pub fn learn_body(&mut self, context: &mut Context, records: &mut Records, share: Arc<Share>) {
+    /// Takes in the body of an attempt whose record is open, and lines it up for its cells.
+    pub fn learn_body<'a>(
+        &mut self,
+        context: &mut Context,
+        records: &'a mut Records,
+        share: Share,
+    ) -> &'a mut Record {
         let id = share.id;
-        if records.keep_body(context, share) {
-            self.enqueue(id, &mut records[id]);
+        let (record, is_new) = records.keep_body(context, share);
+        if is_new {
+            self.enqueue(id, record);
         }
+        record
     }
 
     /// Lines up afresh whatever is unapplied, after a replay or a change of shape.
@@ -37,7 +42,7 @@ impl Executor {
 
     fn enqueue(&mut self, id: ShareId, record: &mut Record) {
         if let Some((share, work)) = record.pending_mut() {
-            work.execution.footprint = self.slots.pin_share(share);
+            self.slots.pin_body(&share.body, &mut work.execution.footprint);
             work.execution.place = None;
             self.requeue(id, record);
         }
@@ -76,7 +81,7 @@ impl Executor {
     }
 
     /// Takes an attempt out of its queues for good.
-    fn dequeue(&mut self, id: ShareId, record: &mut Record) {
+    pub(super) fn dequeue(&mut self, id: ShareId, record: &mut Record) {
         self.latecomers.remove(id);
         if let Some(work) = record.work_mut() {
             self.leave_queues(id, &mut work.execution);

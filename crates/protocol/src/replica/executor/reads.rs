@@ -35,7 +35,7 @@ impl Executor {
         if self.reads.last().is_none_or(|last| last.turn != context.turn()) {
             group.holders.iter().for_each(|&node| context.probe(node));
         }
-        let slot = self.slots.pin(cell);
+        let slot = self.slots.pin(cell.view());
         if self.is_readable(context) {
             self.slots.load(context, group.range.id, slot, false);
         }

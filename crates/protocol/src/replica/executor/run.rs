@@ -7,14 +7,14 @@
 
 use std::sync::Arc;
 
-use smallvec::SmallVec;
-use tessera_model::{Cell, Row, Timestamp, Verdict};
+use tessera_model::{Cell, Row, Timestamp, Value, Verdict};
 
 use super::slots::{Footprint, Slots};
 use super::{Executor, Stage, results};
-use crate::attempt::{Effect, Route, Ruling, Share, ShareId};
+use crate::amend;
+use crate::attempt::{Effect, Route, Ruling, Share, ShareId, ShortEffect};
 use crate::context::{Context, Haste, Task};
-use crate::disk::StoreEdit;
+use crate::disk::{Write, Writes};
 use crate::evaluate::{self, Evaluation, Findings, Inputs};
 use crate::journal::Fact;
 use crate::message::{Message, ToShare};
@@ -22,10 +22,6 @@ use crate::replica::catch_up::OutgoingCopies;
 use crate::replica::group::Group;
 use crate::replica::records::{Record, Records, Work, sibling_holders};
 use crate::report::Event;
-use crate::{SlotId, amend};
-
-/// The slots of an effect's cells.
-type Written = SmallVec<[SlotId; 6]>;
 
 impl Executor {
     /// The attempt may be able to go further.
@@ -45,11 +41,11 @@ impl Executor {
         if is_current && self.is_readable(context) {
             self.runnable.append(&mut self.scans_awaiting_store);
             while let Some(id) = self.runnable.pop() {
-                let Some(record) = records.get_mut(id) else { continue };
-                let Some((effect, slots)) = self.run(context, group, id, record) else { continue };
-                let (route, at, ruling) = (effect.route.clone(), effect.at, effect.ruling);
-                self.apply(context, group, records, copies, effect, &slots);
-                report_applied(context, group, id, &route, at, ruling);
+                let Some(record) = records.unfinished_mut(id) else { continue };
+                let Some(effect) = self.run(context, group, id, record) else { continue };
+                let at = effect.at;
+                self.apply(context, group, record, copies, effect);
+                records.on_applied(context, id, at);
             }
         } else if self.runnable.len() > 2 * records.unfinished().len() {
             self.runnable = records.unfinished().collect();
@@ -67,7 +63,7 @@ impl Executor {
         group: &Group,
         id: ShareId,
         record: &mut Record,
-    ) -> Option<(Effect, Written)> {
+    ) -> Option<ShortEffect> {
         let at = record.committed_at()?;
         let (share, work) = record.pending_mut().filter(|(_, work)| work.execution.is_queued())?;
         // Once ready, always ready: whatever turns up ahead of it now will be ordered after it.
@@ -120,14 +116,14 @@ impl Executor {
         group: &Group,
         share: &Share,
         work: &mut Work,
-    ) -> Option<(Effect, Written)> {
+    ) -> Option<ShortEffect> {
         let (id, execution) = (share.id, &mut work.execution);
         let Stage::Evaluated(evaluation, findings) = &mut execution.stage else { return None };
         let parts = || work.siblings.parts().chain([&evaluation.part]);
         let ruling = work
             .ruling
             .or_else(|| (parts().count() == share.route.len()).then(|| evaluate::rule(parts())))?;
-        let (at, Footprint { touches, uses, spans }) = (execution.place?.at, &execution.footprint);
+        let (at, Footprint { touches, spans }) = (execution.place?.at, &execution.footprint);
         if let (Some(findings), false) = (findings, execution.answered) {
             let replica = (group.range.id, &self.slots, spans);
             if ruling != Ok(Verdict::Committed) {
@@ -138,17 +134,40 @@ impl Executor {
             }
         }
 
-        let mut updates = std::mem::take(evaluation).into_updates(share, uses, ruling);
+        let updates = evaluation.take_updates(share, touches.len(), ruling);
         for touch in touches.iter().filter(|touch| touch.writes) {
             self.slots[touch.slot].queue.served.add(at, &context.timing);
         }
         self.latecomers.count_served(id, at, &context.timing);
-        let slots: Written = updates.iter().map(|(touch, _)| touches[usize::from(*touch)].slot).collect();
-        let cells = slots
-            .iter()
-            .zip(&mut updates[..])
-            .map(|(&slot, (_, value))| (self.slots[slot].cell.clone(), value.take()));
-        Some((Effect { id, route: share.route.clone(), at, ruling, cells: cells.collect() }, slots))
+        Some(ShortEffect { at, ruling, updates })
+    }
+
+    /// Applies what was evaluated here.
+    fn apply(
+        &mut self,
+        context: &mut Context,
+        group: &Group,
+        record: &mut Record,
+        copies: &mut OutgoingCopies,
+        effect: ShortEffect,
+    ) {
+        context.count(Event::Applied);
+        let (share, work) = record.pending_mut().expect("what was evaluated is pending");
+        let (id, version, ruling) = (share.id, effect.version(share), effect.ruling);
+        if group.is_system || !copies.is_empty() {
+            pass_on(context, group, copies, &effect.in_full(share).writes);
+        }
+        if !effect.updates.is_empty() {
+            self.last_edit = context.journal.open_position();
+            effect.add_to(context.journal.writes(), share);
+        }
+        for (cell, value) in effect.updates.iter(&share.body) {
+            let row = value.map(|value| Row { value: share.body.keep(value), version });
+            self.slots.write(work.execution.footprint.touches[usize::from(cell)].slot, row, self.last_edit);
+        }
+        record.journal_effect(context, effect);
+        self.dequeue(id, record);
+        report_applied(context, group, id, record.route().expect("it has its body"), version.at, ruling);
     }
 
     /// Applies what another replica has worked out. The attempt must have a record, and be unapplied.
@@ -160,42 +179,30 @@ impl Executor {
         copies: &mut OutgoingCopies,
         effect: Effect,
     ) {
-        let slots: Written = effect.cells.iter().map(|(cell, _)| self.slots.pin(cell.clone())).collect();
-        self.apply(context, group, records, copies, effect, &slots);
-        slots.into_iter().for_each(|slot| self.slots.unpin(slot));
-    }
-
-    fn apply(
-        &mut self,
-        context: &mut Context,
-        group: &Group,
-        records: &mut Records,
-        copies: &mut OutgoingCopies,
-        effect: Effect,
-        slots: &[SlotId],
-    ) {
         context.count(Event::Applied);
-        if group.range.is_system() {
-            amend::delta_in(&effect.cells)
-                .into_iter()
-                .for_each(|delta| context.agenda.add(Task::Adopt(Arc::new(delta))));
-        }
-        let (id, writes) = (effect.id, effect.writes());
+        pass_on(context, group, copies, &effect.writes);
         let position = context.write(Fact::Applied(effect.clone()));
-        for (&slot, (_, value)) in slots.iter().zip(&*writes.cells) {
-            self.slots.write(
-                slot,
-                value.clone().map(|value| Row { value, version: writes.version }),
-                position,
-            );
+        records[effect.id].note_journaled(position);
+        if !effect.writes.is_empty() {
+            self.last_edit = position;
+            context.journal.writes().append(&effect.writes);
+        }
+        for Write { version, cell, value } in effect.writes.iter() {
+            let slot = self.slots.pin(cell);
+            self.slots.write(slot, value.map(|value| Row { value: Value::new(value), version }), position);
+            self.slots.unpin(slot);
         }
         self.mark_applied(context, records, effect);
-        records[id].note_journaled(position);
-        if !slots.is_empty() {
-            copies.extend_tails(&writes);
-            self.last_edit = position;
-            context.journal.edit(StoreEdit::Write(writes));
-        }
+    }
+}
+
+/// Hands writes to whatever follows the range's rows: the copies that are being given, and the node's map.
+fn pass_on(context: &mut Context, group: &Group, copies: &mut OutgoingCopies, writes: &Writes) {
+    if let Some(delta) = group.is_system.then(|| amend::delta_in(writes)).flatten() {
+        context.agenda.add(Task::Adopt(Arc::new(delta)));
+    }
+    if !writes.is_empty() {
+        copies.extend_tails(writes);
     }
 }
 
@@ -236,9 +243,5 @@ impl Inputs for Pinned<'_> {
 
     fn row(&self, index: u16) -> Option<&Row> {
         self.0[self.1.touches[usize::from(index)].slot].row().expect("what is read is loaded")
-    }
-
-    fn uses(&self) -> &[u16] {
-        &self.1.uses
     }
 }

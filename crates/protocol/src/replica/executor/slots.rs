@@ -12,12 +12,13 @@ use hashbrown::HashTable;
 use slotmap::SlotMap;
 use smallvec::SmallVec;
 use tessera_model::{
-    Cell, Key, OVERHEAD_BYTES, Position, READ_BYTES_MAX, RangeId, Row, Spans, Timestamp, VALUE_BYTES_MAX,
+    Cell, CellView, Key, OVERHEAD_BYTES, Position, READ_BYTES_MAX, RangeId, Row, Spans, Timestamp,
+    VALUE_BYTES_MAX,
 };
 
 use super::queue::Queue;
 use crate::SlotId;
-use crate::attempt::{Access, Share};
+use crate::body::{Access, Body};
 use crate::context::{Context, Reading};
 use crate::disk::{ReadId, ReadWork};
 use crate::marks::Mark;
@@ -43,8 +44,6 @@ pub(crate) struct Slot {
     witnessed: Mark,
     content: Content,
     pins: u32,
-    /// Where it is in the footprint that was made last, if it is there.
-    touch: u16,
 }
 
 enum Content {
@@ -57,10 +56,8 @@ enum Content {
 /// The slots of one share, all pinned.
 #[derive(Default)]
 pub(super) struct Footprint {
-    /// Each cell once, in the order of their first use.
+    /// As the body numbers its cells.
     pub touches: SmallVec<[Touch; 6]>,
-    /// The touch of each guard, of each operation but the scans, and of the claim.
-    pub uses: SmallVec<[u16; 8]>,
     /// What its scans cover.
     pub spans: Spans,
 }
@@ -105,17 +102,21 @@ impl Slot {
 }
 
 impl Slots {
-    pub fn pin(&mut self, cell: Cell) -> SlotId {
-        let (slots, hash) = (&mut self.slots, foldhash::fast::FixedState::default().hash_one(&cell));
-        let entry = self.index.entry(hash, |&id| slots[id].cell == cell, |&id| slots[id].hash);
+    pub fn pin(&mut self, cell: CellView) -> SlotId {
+        self.pin_with(cell, CellView::to_cell)
+    }
+
+    #[inline]
+    fn pin_with<'a>(&mut self, cell: CellView<'a>, keep: impl FnOnce(CellView<'a>) -> Cell) -> SlotId {
+        let (slots, hash) = (&mut self.slots, foldhash::fast::FixedState::default().hash_one(cell));
+        let entry = self.index.entry(hash, |&id| slots[id].cell.view() == cell, |&id| slots[id].hash);
         let slot = || Slot {
-            cell,
+            cell: keep(cell),
             hash,
             queue: Queue::default(),
             witnessed: Mark::default(),
             content: Content::Unknown,
             pins: 0,
-            touch: 0,
         };
         let id = *entry.or_insert_with(|| slots.insert(slot())).get();
         slots[id].pins += 1;
@@ -132,29 +133,16 @@ impl Slots {
         }
     }
 
-    pub fn pin_share(&mut self, share: &Share) -> Footprint {
-        let spans = share.scans().map(|scan| scan.span.clone()).collect();
-        let mut footprint = Footprint { spans, ..Footprint::default() };
-        share.for_each_access(|cell, access| self.touch(&mut footprint, cell, access));
-        footprint
-    }
-
-    fn touch(
-        &mut self,
-        Footprint { touches, uses, .. }: &mut Footprint,
-        cell: Cell,
-        Access { reads, writes }: Access,
-    ) {
-        let id = self.pin(cell);
-        let slot = &mut self.slots[id];
-        if let Some(earlier) = touches.get_mut(usize::from(slot.touch)).filter(|touch| touch.slot == id) {
-            earlier.writes |= writes;
-            slot.pins -= 1;
-        } else {
-            slot.touch = touches.len() as u16;
-            touches.push(Touch { slot: id, reads, writes });
+    /// Replaces the footprint, whose slots are not unpinned.
+    pub fn pin_body(&mut self, body: &Body, footprint: &mut Footprint) {
+        if body.has_scans() {
+            footprint.spans = body.scans().map(|scan| scan.span).collect();
         }
-        uses.push(slot.touch);
+        footprint.touches.clear();
+        for (cell, Access { reads, writes }) in body.cells() {
+            let slot = self.pin_with(cell, |cell| cell.to_cell_within(body.bytes()));
+            footprint.touches.push(Touch { slot, reads, writes });
+        }
     }
 
     pub fn witness(&mut self, touch: &Touch, at: Timestamp) {

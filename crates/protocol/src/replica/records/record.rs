@@ -3,14 +3,12 @@
 //! The acceptor, the streams and the executor each keep something for every attempt. That lies in the record,
 //! so that one look-up finds it all, but in a type whose fields only its owner can change.
 
-use std::sync::Arc;
-
 use tessera_model::{Instant, Position, Timestamp};
 
 use super::Siblings;
-use crate::attempt::{Ballot, Decision, Effect, Route, Ruling, Share, ShareId};
+use crate::attempt::{Ballot, Decision, Effect, Route, Ruling, Share, ShareId, ShortEffect, Vote};
 use crate::context::Context;
-use crate::journal::Fact;
+use crate::journal::{Fact, Offset};
 use crate::message::Stance;
 use crate::replica::acceptor::Votes;
 use crate::replica::executor::Execution;
@@ -21,14 +19,45 @@ pub(crate) struct Record {
     pub(in crate::replica) votes: Votes,
     pub decision: Option<Decision>,
     /// Messages about an attempt can overtake its body, and some replicas never need it.
-    pub(super) share: Option<Arc<Share>>,
-    pub(super) applied: Option<Effect>,
+    pub(super) share: Option<Share>,
+    pub(super) applied: Option<Applied>,
     /// `None` once it is *finished*: invalid, or applied here and on a quorum of its other ranges.
     pub(super) work: Option<Box<Work>>,
     /// The first batch of the journal that it depends on.
     pub(super) journaled: Option<Position>,
+    /// Where the journal has its vote and its body, if that is the first fact about it.
+    pub(super) voted_at: Option<Offset>,
     /// What it counts for against `Limits::record_bytes`.
     pub(super) bytes: usize,
+}
+
+pub(crate) enum Applied {
+    /// It was evaluated here, so the record has its body. If the journal has it in this form, that is where.
+    Evaluated(ShortEffect, Option<Offset>),
+    Learned(Box<Effect>),
+}
+
+impl Applied {
+    pub fn at(&self) -> Timestamp {
+        match self {
+            Self::Evaluated(effect, _) => effect.at,
+            Self::Learned(effect) => effect.at,
+        }
+    }
+
+    pub fn ruling(&self) -> Ruling {
+        match self {
+            Self::Evaluated(effect, _) => effect.ruling,
+            Self::Learned(effect) => effect.ruling,
+        }
+    }
+
+    fn weight(&self) -> usize {
+        match self {
+            Self::Evaluated(effect, _) => effect.updates.weight(),
+            Self::Learned(effect) => effect.weight(),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -50,16 +79,23 @@ impl Record {
         let work =
             Work { since: now, ballot_since: now, retry_at: now + context.timing.tick(), ..Work::default() };
         let mut record = Box::new(Record { work: Some(Box::new(work)), ..Record::default() });
-        record.grow(context, size_of::<Record>() + size_of::<Share>());
+        record.grow(context, size_of::<Record>());
         record
     }
 
-    pub fn share(&self) -> Option<&Arc<Share>> {
+    pub fn share(&self) -> Option<&Share> {
         self.share.as_ref()
     }
 
-    pub fn applied(&self) -> Option<&Effect> {
+    pub fn applied(&self) -> Option<&Applied> {
         self.applied.as_ref()
+    }
+
+    pub fn effect(&self) -> Option<Effect> {
+        match self.applied.as_ref()? {
+            Applied::Evaluated(effect, _) => self.share.as_ref().map(|share| effect.in_full(share)),
+            Applied::Learned(effect) => Some(Effect::clone(effect)),
+        }
     }
 
     pub(in crate::replica) fn work(&self) -> Option<&Work> {
@@ -72,11 +108,15 @@ impl Record {
 
     /// Its body and its work, if it is still to be applied.
     pub(in crate::replica) fn pending_mut(&mut self) -> Option<(&Share, &mut Work)> {
-        self.share.as_deref().zip(self.work.as_deref_mut()).filter(|_| self.applied.is_none())
+        self.share.as_ref().zip(self.work.as_deref_mut()).filter(|_| self.applied.is_none())
     }
 
     pub fn route(&self) -> Option<&Route> {
-        self.share.as_ref().map(|share| &share.route).or(self.applied.as_ref().map(|applied| &applied.route))
+        match (&self.share, &self.applied) {
+            (Some(share), _) => Some(&share.route),
+            (None, Some(Applied::Learned(effect))) => Some(&effect.route),
+            (None, _) => None,
+        }
     }
 
     /// Its keys are unknown, so it could conflict with anything.
@@ -92,7 +132,7 @@ impl Record {
     }
 
     pub fn ruling(&self) -> Option<Ruling> {
-        self.applied.as_ref().map(|applied| applied.ruling).or_else(|| self.work.as_ref()?.ruling)
+        self.applied.as_ref().map(Applied::ruling).or_else(|| self.work.as_ref()?.ruling)
     }
 
     pub fn learn_ruling(&mut self, ruling: Option<Ruling>) {
@@ -101,13 +141,42 @@ impl Record {
 
     pub fn stance(&self) -> Stance {
         Stance {
-            vote: self.votes.vote(),
-            promised: self.votes.promised(),
-            accepted: self.votes.accepted(),
             decision: self.decision,
             applied: self.applied.is_some(),
             ruling: self.ruling(),
+            ..self.votes.stance()
         }
+    }
+
+    /// Journals a vote, and with it the body.
+    pub fn journal_vote(&mut self, context: &mut Context, vote: Vote) {
+        let share = self.share.clone().expect("a vote needs the body");
+        self.voted_at = self.journaled.is_none().then(|| context.journal.end());
+        self.note_journaled(context.write(Fact::Voted(share, vote)));
+    }
+
+    /// Journals what was evaluated here, and notes it. The effect is short if every
+    /// replay that meets it will have met the body.
+    pub fn journal_effect(&mut self, context: &mut Context, effect: ShortEffect) {
+        let share = self.share.as_ref().expect("an evaluation needs the body");
+        let is_short = self.voted_at > Some(context.journal.last_checkpoint());
+        let offset = is_short.then(|| context.journal.end());
+        let (position, effect) = if is_short {
+            let fact = Fact::Evaluated(share.id, effect);
+            let position = context.journal.write(context.now(), &fact);
+            let Fact::Evaluated(_, effect) = fact else { unreachable!("just made") };
+            (position, effect)
+        } else {
+            (context.write(Fact::Applied(effect.in_full(share))), effect)
+        };
+        self.note_journaled(position);
+        self.note_applied(context, Applied::Evaluated(effect, offset));
+    }
+
+    pub(super) fn note_applied(&mut self, context: &mut Context, applied: Applied) {
+        self.decision = Some(Decision::Commit(applied.at()));
+        self.grow(context, applied.weight());
+        self.applied = Some(applied);
     }
 
     /// A fact about the attempt has gone into this batch of the journal.
@@ -122,7 +191,7 @@ impl Record {
             self.share.clone().zip(vote).map(|(share, vote)| Fact::Voted(share, vote)),
             accepted.map(|(ballot, decision)| Fact::Accepted(id, ballot, decision)),
             (promised > Ballot::default()).then_some(Fact::Promised(id, promised)),
-            (self.applied.clone().map(Fact::Remembered))
+            (self.effect().map(Fact::Remembered))
                 .or(decision.map(|decision| Fact::Decided(id, decision, ruling))),
         ];
         facts.into_iter().flatten()

@@ -2,24 +2,29 @@
 
 use tessera_model::{AttemptId, Key};
 
-use super::Records;
+use super::{Record, Records};
+use crate::journal::Journal;
 
 impl Records {
     pub fn newest_attempt(&self) -> AttemptId {
-        self.table.keys().map(|id| id.attempt).max().unwrap_or_default()
+        let archived = self.archive.iter().next_back().map(|entry| entry.id);
+        self.in_full().map(|(id, _)| id).chain(archived).map(|id| id.attempt).max().unwrap_or_default()
     }
 
     /// The lowest and the highest key of each later attempt that is not yet forgotten.
-    pub fn extents_after(&self, after: AttemptId) -> impl Iterator<Item = (Key, Key)> {
-        self.iter().filter(move |(id, _)| id.attempt > after).filter_map(|(_, record)| {
-            let keys: Vec<_> = match (&record.share, &record.applied) {
-                (Some(share), _) => {
-                    let used = share.operations.iter().filter_map(|(_, operation)| operation.key());
-                    share.guards.iter().map(|(_, guard)| &guard.key).chain(used).collect()
-                }
-                (None, effect) => effect.as_ref()?.cells.iter().map(|(cell, _)| cell.key()).collect(),
-            };
-            Some((Key::clone(keys.iter().min()?), Key::clone(keys.iter().max()?)))
-        })
+    pub fn extents_after(&self, journal: &Journal, after: AttemptId) -> impl Iterator<Item = (Key, Key)> {
+        let archived = self.archive.iter().rev().take_while(move |entry| entry.id.attempt > after);
+        let others = self.in_full().filter(move |(id, _)| id.attempt > after);
+        archived
+            .filter_map(|entry| extent(&entry.in_full(journal)))
+            .chain(others.filter_map(|(_, record)| extent(record)))
+    }
+}
+
+fn extent(record: &Record) -> Option<(Key, Key)> {
+    let ends = |keys: Vec<&[u8]>| Some((Key::new(keys.iter().min()?), Key::new(keys.iter().max()?)));
+    match &record.share {
+        Some(share) => ends(share.body.keys().collect()),
+        None => ends(record.effect()?.writes.iter().map(|write| write.cell.key()).collect()),
     }
 }

@@ -7,7 +7,6 @@
 //! it late. That is allowed of any replica, and leaves it bound by all that it may have lost.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use tessera_map::{Nodes, Range, majority};
@@ -52,7 +51,7 @@ struct Heard {
     /// These and the rest include what was said to the replicas that this one succeeds.
     answers: Vec<Answer>,
     stances: BTreeMap<ShareId, Vec<(NodeId, Stance)>>,
-    bodies: BTreeMap<ShareId, Arc<Share>>,
+    bodies: BTreeMap<ShareId, Share>,
     fences: Vec<(NodeId, GenerationId, Fence)>,
 }
 
@@ -132,19 +131,20 @@ pub(in crate::replica) fn memory(
     recollection: Option<&Recollection>,
     asker: NodeId,
 ) -> Memory {
-    let records = || records.iter().filter(|(id, _)| group.generation(id.generation).has_voter(asker));
+    let concerns_asker = |id: &ShareId| group.generation(id.generation).has_voter(asker);
     // What is committed has a voter in every majority. The rest may be known to this replica alone,
     // and must not be left waiting for it.
-    let undecided =
-        records().filter(|(_, record)| record.votes.vote().is_some() && record.decision.is_none());
+    let undecided = (records.unfinished_in(..)).filter(|(id, record)| {
+        concerns_asker(id) && record.votes.vote().is_some() && record.decision.is_none()
+    });
     let mut room = ENCLOSED_BYTES_MAX;
-    let fits = |share: &Arc<Share>| room.checked_sub(share.weight()).map(|left| room = left).is_some();
+    let fits = |share: &Share| room.checked_sub(share.weight()).map(|left| room = left).is_some();
     Memory {
         progress,
         fences: acceptor.fences().clone(),
         witnessed: acceptor.highest_witnessed(),
         prior_marks: recollection.map(|recollection| recollection.prior_marks.clone()),
-        stances: records().map(|(id, record)| (id, record.stance())).collect(),
+        stances: records.stances().filter(|(id, _)| concerns_asker(id)).collect(),
         bodies: undecided.filter_map(|(_, record)| record.share().cloned()).filter(fits).collect(),
     }
 }
@@ -257,7 +257,7 @@ impl Recollection {
         });
         let missing: Vec<_> = owed
             .map(|(&id, _)| id)
-            .filter(|&id| self.body(records, id).is_none())
+            .filter(|&id| self.body(context, records, id).is_none())
             .take(FETCHES_MAX)
             .collect();
         let Some(&first) = missing.first() else { return true };
@@ -268,8 +268,9 @@ impl Recollection {
         false
     }
 
-    fn body(&self, records: &Records, id: ShareId) -> Option<Arc<Share>> {
-        records.get(id).and_then(|record| record.share()).or(self.heard.bodies.get(&id)).cloned()
+    fn body(&self, context: &Context, records: &Records, id: ShareId) -> Option<Share> {
+        let ours = records.view(&context.journal, id);
+        ours.as_ref().and_then(|record| record.share()).or(self.heard.bodies.get(&id)).cloned()
     }
 }
 
@@ -293,7 +294,7 @@ impl Recollection {
     /// Votes, accepts and promises as the peers did. The vote goes first, since a promise forbids it.
     pub fn adopt_votes(&self, context: &mut Context, mut voter: Voter, id: ShareId) {
         let stances = &self.heard.stances[&id];
-        if let Some(share) = self.body(voter.records, id)
+        if let Some(share) = self.body(context, voter.records, id)
             && owes_vote(voter.records, voter.acceptor, id, stances)
             && !voter.acceptor.fence(id.generation).shuts_out(&share)
         {
@@ -366,12 +367,12 @@ fn carried_without_us(group: &Group, id: ShareId, stances: &[(NodeId, Stance)]) 
 /// Whether a vote for the attempt may have been lost. A disk loses only its latest writes, so
 /// none was if it still has the fence, the promise or the decision that forbids one.
 fn owes_vote(records: &Records, acceptor: &Acceptor, id: ShareId, stances: &[(NodeId, Stance)]) -> bool {
-    let ours = records.get(id).map(|record| record.stance()).unwrap_or_default();
+    let ours = records.stance(id).unwrap_or_default();
     stances.iter().any(|(_, stance)| stance.vote.is_some())
         && !stances.iter().any(|(_, stance)| stance.decision == Some(Decision::Invalid))
         && ours.vote.is_none()
         && ours.decision.is_none()
-        && acceptor.may_vote(records, id)
+        && acceptor.may_vote(id, ours.promised)
 }
 
 /// Asks a voter that is up, or else whoever is.

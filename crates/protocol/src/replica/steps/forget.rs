@@ -11,7 +11,6 @@ use crate::floor::Floors;
 use crate::message::{Notice, Progress, ToRange};
 use crate::replica::Replica;
 use crate::replica::catch_up::Holdings;
-use crate::replica::records::Record;
 use crate::report::Event;
 
 impl Replica {
@@ -118,9 +117,7 @@ impl Replica {
     /// since a peer that has lost its accept can recollect it from nothing else (R14).
     pub(super) fn sweep(&mut self, context: &mut Context) {
         let Progress { reached, forgotten, gone, .. } = self.progress();
-        self.drop_records(context, |id, record| {
-            forgotten.covers(id) || gone.covers(id) && record.applied().is_none()
-        });
+        self.drop_records(context, |id, is_applied| forgotten.covers(id) || gone.covers(id) && !is_applied);
         let left_out = |&id: &ShareId| reached.covers(id) && self.records[id].applied().is_none();
         for id in self.records.unfinished().filter(left_out).collect::<Vec<_>>() {
             self.decide(context, id, Decision::Invalid);
@@ -129,9 +126,11 @@ impl Replica {
     }
 
     /// What was witnessed for them counts for every cell from now on (H4).
-    pub(super) fn drop_records(&mut self, context: &mut Context, test: impl Fn(ShareId, &Record) -> bool) {
+    pub(super) fn drop_records(&mut self, context: &mut Context, test: impl Fn(ShareId, bool) -> bool) {
         let Self { records, acceptor, executor, .. } = self;
-        for id in records.unfinished().filter(|&id| test(id, &records[id])).collect::<Vec<_>>() {
+        for id in
+            records.unfinished().filter(|&id| test(id, records[id].applied().is_some())).collect::<Vec<_>>()
+        {
             executor.discard(records, id);
         }
         let witnessed = records.drop_where(context, test);

@@ -1,7 +1,5 @@
 //! Learning from other replicas what has become of attempts: one at a time, in blocks, or by a copy.
 
-use std::sync::Arc;
-
 use tessera_model::{CopyId, GenerationId, NodeId, Timestamp};
 
 use crate::attempt::{Decision, Effect, Part, Ruling, Share, ShareId};
@@ -21,8 +19,12 @@ impl Replica {
         }
     }
 
-    pub(in crate::replica) fn on_body(&mut self, context: &mut Context, share: Arc<Share>) {
-        if self.records.get_or_open(context, &self.floors, share.id).is_ok_and(|record| record.lacks_body()) {
+    pub(in crate::replica) fn on_body(&mut self, context: &mut Context, share: Share) {
+        if self
+            .records
+            .unfinished_or_open(context, &self.floors, share.id)
+            .is_some_and(|record| record.lacks_body())
+        {
             context.count(Event::BodyFetched);
             self.executor.learn_body(context, &mut self.records, share);
         }
@@ -35,7 +37,7 @@ impl Replica {
         generation: GenerationId,
         part: Part,
     ) {
-        if let Ok(record) = self.records.get_or_open(context, &self.floors, id)
+        if let Some(record) = self.records.unfinished_or_open(context, &self.floors, id)
             && record.applied().is_none()
             && record.work_mut().is_some_and(|work| work.siblings.add_part(generation, part))
         {
@@ -52,7 +54,7 @@ impl Replica {
         at: Timestamp,
         ruling: Ruling,
     ) {
-        let Ok(record) = self.records.get_or_open(context, &self.floors, id) else { return };
+        let Some(record) = self.records.unfinished_or_open(context, &self.floors, id) else { return };
         let is_applied = record.applied().is_some();
         let Some(work) = record.work_mut() else { return };
         if generation != id.generation {
@@ -75,8 +77,8 @@ impl Replica {
         asker: GenerationId,
         body: bool,
     ) {
-        if let Some(record) = self.records.get(id) {
-            return chase::answer(context, from, id, record, asker, body);
+        if let Some(record) = self.records.view(&context.journal, id) {
+            return chase::answer(context, from, id, &record, asker, body);
         }
         let to = |message| Message::Share(id.sibling(asker), message);
         match self.floors.closed(id) {

@@ -61,7 +61,7 @@ impl Replica {
         }
         for old in &mut former {
             if let Some(recollection) = &mut successor.recollection {
-                recollection.inherit(&old.prior_marks(), old.recollection.as_deref(), &range);
+                recollection.inherit(&old.prior_marks(context), old.recollection.as_deref(), &range);
             }
             successor.floors.join(&successor.group, &old.progress());
             successor.standing.inherit(&old.standing);

@@ -54,17 +54,17 @@ impl Replica {
 
     /// Begins a new life. Its prior marks are journaled before anything that this life witnesses.
     pub(in crate::replica) fn end_replay(&mut self, context: &mut Context) {
-        self.recollection = Some(Recollection::begin(context, self.prior_marks()));
+        self.recollection = Some(Recollection::begin(context, self.prior_marks(context)));
         self.standing.unvouch();
         self.line_up();
         self.save(context);
     }
 
     /// What it had witnessed when it was last able to vote.
-    pub(super) fn prior_marks(&self) -> PriorMarks {
+    pub(super) fn prior_marks(&self, context: &Context) -> PriorMarks {
         match &self.recollection {
             Some(recollection) => recollection.prior_marks().clone(),
-            None => self.acceptor.prior_marks(&self.records, &self.group.range.span),
+            None => self.acceptor.prior_marks(&context.journal, &self.records, &self.group.range.span),
         }
     }
 

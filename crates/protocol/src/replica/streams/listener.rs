@@ -49,7 +49,9 @@ impl Listener<'_> {
             }
             Notice::Witnessed { id, at, voted } if self.group.is_open(id.generation) => {
                 self.records.hear_of(at);
-                let Ok(record) = self.records.get_or_open(context, self.floors, id) else { return true };
+                let Some(record) = self.records.unfinished_or_open(context, self.floors, id) else {
+                    return true;
+                };
                 if voted && record.lacks_body() {
                     return false;
                 }
@@ -110,7 +112,7 @@ impl Listener<'_> {
             for notice in stream.notices.iter().take(if sparing { FETCHES_FEW } else { FETCHES_MAX }) {
                 if let Notice::Witnessed { id, voted: true, .. } = *notice
                     && group.is_open(id.generation)
-                    && let Ok(record) = records.get_or_open(context, floors, id)
+                    && let Some(record) = records.unfinished_or_open(context, floors, id)
                     && record.lacks_body()
                     && let Some(work) =
                         record.work_mut().filter(|work| work.retry_at <= now || work.since == now)

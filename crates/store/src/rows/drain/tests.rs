@@ -31,7 +31,7 @@ fn cells(owner: u8) -> [Cell; 3] {
 
 fn writes(owners: std::ops::Range<u8>, value: u8) -> Writes {
     let cells = owners.flat_map(cells).map(|cell| (cell, Some(Value::new([value]))));
-    Writes { version: Version::default(), cells: cells.collect() }
+    Writes::of(Version::default(), cells)
 }
 
 fn replay(store: &Store, journal: &[Edit]) {

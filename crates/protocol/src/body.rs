@@ -1,0 +1,234 @@
+//! A request, or the part of one that falls in one range, as bytes.
+//!
+//! A body is encoded once, checked once where it enters a node, and from then on read in place. The letter, the
+//! journal and the record all have the same bytes. It lists each of its cells once, and its steps refer to them by
+//! number, so a replica looks every cell up once and compares no keys.
+//!
+//! ```text
+//! header      traits: u8 | claim's intent: u8 | where the cells, the guards and the operations begin: 3 × u32
+//! claim       UUID | digest, if the intent has one | home key
+//! cells       each: access: u8 | key                           in the order of their first use
+//! guards      each: kind: u8 | index | cell | argument
+//! operations  the same, but a scan has its span in place of a cell
+//! ```
+
+mod build;
+mod step;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+use std::{fmt, iter};
+
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use tessera_model::codec::Reader;
+use tessera_model::{Cell, CellView, Uuid, Value};
+
+pub(crate) use self::build::KeyedStep;
+pub use self::step::{Action, Step};
+
+const HEADER_BYTES: usize = 14;
+
+/// What would otherwise take a walk through the steps.
+mod traits {
+    pub const SCANS: u8 = 1;
+    pub const WRITES: u8 = 2;
+    /// It writes something other than deletes.
+    pub const GROWS: u8 = 4;
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct Body(Arc<[u8]>);
+
+/// The use of an outcome row (R8). It rides with the share of its home key.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Claim<'a> {
+    pub home: &'a [u8],
+    pub uuid: Uuid,
+    pub intent: Intent,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Intent {
+    /// Run the transaction with this digest, unless the id has an outcome.
+    Run(u64),
+    Close,
+    Peek,
+}
+
+/// How a body uses a cell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Access {
+    /// What the cell held before matters.
+    pub reads: bool,
+    pub writes: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Section {
+    Claim,
+    Cells,
+    Guards,
+    Operations,
+}
+
+impl Body {
+    pub fn weight(&self) -> usize {
+        self.0.len()
+    }
+
+    #[inline]
+    pub fn claim(&self) -> Option<Claim<'_>> {
+        let (intent, mut claim) = (self.0[1], self.section(Section::Claim)?);
+        let uuid = Uuid(claim.array()?);
+        let intent = match intent {
+            1 => Intent::Run(u64::from_le_bytes(claim.array()?)),
+            2 => Intent::Close,
+            3 => Intent::Peek,
+            _ => return None,
+        };
+        Some(Claim { home: claim.0, uuid, intent })
+    }
+
+    /// Each once, in the order of their first use. The claim's comes last.
+    #[inline]
+    pub fn cells(&self) -> impl Iterator<Item = (CellView<'_>, Access)> {
+        let (mut cells, mut is_claim_due) = (self.checked_section(Section::Cells), true);
+        iter::from_fn(move || {
+            read_cell(&mut cells).or_else(|| {
+                let Claim { home, uuid, intent } =
+                    std::mem::take(&mut is_claim_due).then(|| self.claim())??;
+                Some((CellView::Outcome(home, uuid), Access { reads: true, writes: intent != Intent::Peek }))
+            })
+        })
+    }
+
+    /// Those of its guards and operations, scans aside.
+    pub fn keys(&self) -> impl Iterator<Item = &[u8]> {
+        let mut cells = self.checked_section(Section::Cells);
+        iter::from_fn(move || Some(read_cell(&mut cells)?.0.key()))
+    }
+
+    #[inline]
+    pub fn guards(&self) -> impl Iterator<Item = Step<'_>> {
+        let mut steps = self.checked_section(Section::Guards);
+        iter::from_fn(move || Step::read(&mut steps))
+    }
+
+    #[inline]
+    pub fn operations(&self) -> impl Iterator<Item = Step<'_>> {
+        let mut steps = self.checked_section(Section::Operations);
+        iter::from_fn(move || Step::read(&mut steps))
+    }
+
+    pub fn has_scans(&self) -> bool {
+        self.0[0] & traits::SCANS != 0
+    }
+
+    pub fn scans(&self) -> impl Iterator<Item = tessera_model::Scan> {
+        self.has_scans()
+            .then(|| self.operations())
+            .into_iter()
+            .flatten()
+            .filter_map(|step| step.action.scan())
+    }
+
+    /// Whether it is a transaction that writes a key, or at least its outcome.
+    pub fn writes(&self) -> bool {
+        self.0[0] & traits::WRITES != 0
+    }
+
+    /// Whether it may leave more in a key than was there.
+    pub fn grows(&self) -> bool {
+        self.0[0] & traits::GROWS != 0
+    }
+
+    /// The key by which a client chooses the node to ask.
+    pub fn home(&self) -> Option<&[u8]> {
+        let first_operated = || self.keys().nth(self.operations().next()?.cell?.into());
+        self.claim().map(|claim| claim.home).or_else(first_operated)
+    }
+
+    /// R7: only a read of one cell may skip consensus.
+    pub fn lone_cell(&self) -> Option<Cell> {
+        let mut operations = self.operations().map(|step| step.action);
+        let is_lone = match self.claim() {
+            Some(claim) => claim.intent == Intent::Peek,
+            None => self.guards().next().is_none() && operations.by_ref().eq([Action::Get]),
+        };
+        self.cells().next().filter(|_| is_lone).map(|(cell, _)| cell.to_cell())
+    }
+
+    /// What its keys and values lie in.
+    pub(crate) fn bytes(&self) -> &Arc<[u8]> {
+        &self.0
+    }
+
+    /// Keeps a value, without a copy if it lies in this body.
+    pub(crate) fn keep(&self, value: &[u8]) -> Value {
+        Value::within(&self.0, value)
+    }
+
+    #[inline]
+    fn section(&self, section: Section) -> Option<Reader<'_>> {
+        let header: &[u8; HEADER_BYTES] = self.0.first_chunk()?;
+        let edge = |index: usize| match index {
+            0 => HEADER_BYTES,
+            1..4 => u32::from_le_bytes(header[2..].as_chunks().0[index - 1]) as usize,
+            _ => self.0.len(),
+        };
+        self.0.get(edge(section as usize)..edge(section as usize + 1)).map(Reader)
+    }
+
+    #[inline]
+    fn checked_section(&self, section: Section) -> Reader<'_> {
+        self.section(section).expect("a body is checked where it enters")
+    }
+
+    /// `None` unless all that the other methods and the evaluation rely on holds.
+    fn check(&self) -> Option<()> {
+        let has_claim = !self.section(Section::Claim)?.is_empty();
+        (has_claim == self.claim().is_some()).then_some(())?;
+        let (mut cells, mut count) = (self.section(Section::Cells)?, 0u16);
+        while !cells.is_empty() {
+            read_cell(&mut cells)?;
+            count = count.checked_add(1)?;
+        }
+        for (section, are_guards) in [(Section::Guards, true), (Section::Operations, false)] {
+            let mut steps = self.section(section)?;
+            while !steps.is_empty() {
+                let Step { cell, action, .. } = Step::read(&mut steps)?;
+                (action.is_guard() == are_guards && cell.is_none_or(|cell| cell < count)).then_some(())?;
+            }
+        }
+        Some(())
+    }
+}
+
+#[inline(always)]
+fn read_cell<'a>(cells: &mut Reader<'a>) -> Option<(CellView<'a>, Access)> {
+    let access = cells.byte()?;
+    Some((CellView::Value(cells.string()?), Access { reads: access & 1 != 0, writes: access & 2 != 0 }))
+}
+
+impl Serialize for Body {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for Body {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let body = Self(<&[u8]>::deserialize(deserializer)?.into());
+        body.check().map(|()| body).ok_or_else(|| D::Error::custom("a malformed body"))
+    }
+}
+
+impl fmt::Debug for Body {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let mut list = f.debug_list();
+        list.entries(self.cells().map(|(cell, _)| cell)).entries(self.guards()).entries(self.operations());
+        list.entries(self.claim().map(|claim| claim.intent)).finish()
+    }
+}

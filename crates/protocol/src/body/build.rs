@@ -1,0 +1,160 @@
+//! Making a body: of a request, or of some steps of another body.
+
+use smallvec::SmallVec;
+use tessera_model::codec::put_string;
+use tessera_model::{Request, Transaction};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{Access, Action, Body, Claim, HEADER_BYTES, Intent, Step, traits};
+use crate::HashMap;
+
+/// Among so few cells, a search is quicker than a table.
+const FEW_CELLS: usize = 16;
+
+/// A step that names its key. A scan's is ignored.
+#[derive(Clone, Copy)]
+pub(crate) struct KeyedStep<'a> {
+    pub index: u16,
+    pub key: &'a [u8],
+    pub action: Action<'a>,
+}
+
+impl Body {
+    /// The guards must come first.
+    pub(crate) fn build<'a>(claim: Option<Claim>, steps: impl Iterator<Item = KeyedStep<'a>>) -> Self {
+        let (mut cells, mut numbered) = (Cells::default(), SmallVec::<[Step; 8]>::new());
+        let mut traits =
+            if matches!(claim, Some(Claim { intent: Intent::Run(_), .. })) { traits::WRITES } else { 0 };
+        for KeyedStep { index, key, action } in steps {
+            traits |= match action {
+                Action::Scan { .. } => traits::SCANS,
+                Action::Delete => traits::WRITES,
+                action if action.writes() => traits::WRITES | traits::GROWS,
+                _ => 0,
+            };
+            let cell = (!matches!(action, Action::Scan { .. })).then(|| cells.number(key, action));
+            numbered.push(Step { index, cell, action });
+        }
+
+        let mut bytes = Vec::with_capacity(1024);
+        bytes.extend([0; HEADER_BYTES]);
+        bytes[0] = traits;
+        claim.into_iter().for_each(|claim| write_claim(&mut bytes, claim));
+        let begin_section = |bytes: &mut Vec<u8>, index: usize| {
+            let start = u32::try_from(bytes.len()).expect("a request is far smaller than 4 GiB");
+            bytes[2..].as_chunks_mut().0[index] = start.to_le_bytes();
+        };
+        begin_section(&mut bytes, 0);
+        for &(key, Access { reads, writes }) in &cells.list {
+            bytes.push(u8::from(reads) | u8::from(writes) << 1);
+            put_string(&mut bytes, key);
+        }
+        let (guards, operations) = numbered.split_at(numbered.partition_point(|step| step.action.is_guard()));
+        for (section, steps) in [(1, guards), (2, operations)] {
+            begin_section(&mut bytes, section);
+            steps.iter().for_each(|step| step.write(&mut bytes));
+        }
+        Self(bytes.into())
+    }
+
+    /// Guards first.
+    pub(crate) fn keyed_steps(&self) -> impl Iterator<Item = KeyedStep<'_>> {
+        let keys: SmallVec<[_; 8]> = self.keys().collect();
+        self.guards().chain(self.operations()).map(move |Step { index, cell, action }| KeyedStep {
+            index,
+            key: cell.map_or(&[], |cell| keys[usize::from(cell)]),
+            action,
+        })
+    }
+}
+
+fn write_claim(bytes: &mut Vec<u8>, Claim { home, uuid, intent }: Claim) {
+    bytes.extend(uuid.0);
+    bytes[1] = match intent {
+        Intent::Run(digest) => {
+            bytes.extend(digest.to_le_bytes());
+            1
+        }
+        Intent::Close => 2,
+        Intent::Peek => 3,
+    };
+    bytes.extend_from_slice(home);
+}
+
+#[derive(Default)]
+struct Cells<'a> {
+    list: SmallVec<[(&'a [u8], Access); 8]>,
+    /// The numbers of all but the first few.
+    later: HashMap<&'a [u8], u16>,
+}
+
+impl<'a> Cells<'a> {
+    fn number(&mut self, key: &'a [u8], action: Action) -> u16 {
+        let next = self.list.len() as u16;
+        let number = match self.list.iter().take(FEW_CELLS).position(|(other, _)| *other == key) {
+            Some(number) => number as u16,
+            None if self.list.len() < FEW_CELLS => next,
+            None => *self.later.entry(key).or_insert(next),
+        };
+        match self.list.get_mut(usize::from(number)) {
+            Some((_, access)) => access.writes |= action.writes(),
+            None => self.list.push((key, Access { reads: action.reads(), writes: action.writes() })),
+        }
+        number
+    }
+}
+
+impl From<&Request> for Body {
+    fn from(request: &Request) -> Self {
+        let intent = match request {
+            Request::Transact(Transaction { id: None, .. }) => None,
+            Request::Transact(_) => Some(Intent::Run(digest(steps_of(request)))),
+            Request::Close(_) => Some(Intent::Close),
+            Request::Peek(_) => Some(Intent::Peek),
+        };
+        let claim =
+            request.id().zip(intent).map(|(id, intent)| Claim { home: &id.home, uuid: id.uuid, intent });
+        Self::build(claim, steps_of(request))
+    }
+}
+
+impl From<Request> for Body {
+    fn from(request: Request) -> Self {
+        Self::from(&request)
+    }
+}
+
+fn steps_of(request: &Request) -> impl Iterator<Item = KeyedStep<'_>> {
+    let guards = (0..).zip(request.guards());
+    let guards =
+        guards.map(|(index, guard)| KeyedStep { index, key: &guard.key, action: (&guard.test).into() });
+    guards.chain((0..).zip(request.operations()).map(|(index, operation)| KeyedStep {
+        index,
+        key: operation.key().map_or(&[], |key| key),
+        action: operation.into(),
+    }))
+}
+
+/// Tells a resend from another transaction under the same id. It is stored, so it must not change, and it
+/// goes by what the steps are and not by how they are encoded.
+fn digest<'a>(steps: impl Iterator<Item = KeyedStep<'a>>) -> u64 {
+    use Action::*;
+    /// Transactions with premises are tries of one another, however they differ.
+    const ANY_TRY: u64 = 0;
+    let mut digest = 0;
+    let mut add = |bytes: &[u8]| digest = xxh3_64_with_seed(bytes, digest);
+    for KeyedStep { key, action, .. } in steps {
+        let (first, second, number): (&[u8], &[u8], _) = match action {
+            Premise(_) => return ANY_TRY,
+            Get | Delete => (key, &[], 0),
+            Exists(exists) => (key, &[], exists.into()),
+            AtLeast(number) | AtMost(number) | Add(number) => (key, &[], number),
+            Equals(bytes) | Version(bytes) | Put(bytes) | Append(bytes) => (key, bytes, 0),
+            Scan { start, end, limit, reverse } => (start, end, i64::from(limit) << 1 | i64::from(reverse)),
+        };
+        add(&(i128::from(number) << 8 | i128::from(action.kind())).to_le_bytes());
+        add(first);
+        add(second);
+    }
+    digest.max(ANY_TRY + 1)
+}

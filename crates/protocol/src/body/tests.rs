@@ -1,0 +1,80 @@
+use tessera_model::{Guard, Key, Operation, Request, RequestId, Scan, Span, Test, Transaction};
+
+use super::*;
+
+fn transaction(guards: Vec<Guard>, operations: Vec<Operation>) -> Request {
+    let id = Some(RequestId { home: Key::new("home"), uuid: Uuid([7; 16]) });
+    Request::Transact(Transaction { id, guards, operations })
+}
+
+fn every_kind_of_step() -> Request {
+    let (key, value) = (Key::new, Value::new("value"));
+    let tests = [Test::Exists(true), Test::Equals(value.clone()), Test::AtLeast(-3), Test::AtMost(i64::MAX)];
+    let tests = tests.into_iter().chain([Test::Version(value.clone())]);
+    let operations = vec![
+        Operation::Put(key("b"), value.clone()),
+        Operation::Scan(Scan { span: Span::data(), limit: 300, reverse: true }),
+        Operation::Get(key("b")),
+        Operation::Delete(key("c")),
+        Operation::Add(key("a"), i64::MIN),
+        Operation::Append(key("d"), value),
+    ];
+    transaction(tests.map(|test| Guard { key: key("a"), test }).collect(), operations)
+}
+
+fn digest_of(request: &Request) -> Intent {
+    Body::from(request).claim().unwrap().intent
+}
+
+#[test]
+fn a_body_has_the_steps_of_its_request_and_each_cell_once() {
+    let request = every_kind_of_step();
+    let body: Body = postcard::from_bytes(&postcard::to_stdvec(&Body::from(&request)).unwrap()).unwrap();
+    assert!(body.guards().map(|step| step.action).eq(request.guards().iter().map(|it| (&it.test).into())));
+    assert!(body.operations().map(|step| step.action).eq(request.operations().iter().map(Action::from)));
+    assert!(body.operations().map(|step| step.cell).eq([Some(1), None, Some(1), Some(2), Some(0), Some(3)]));
+    let cells: Vec<_> = body.cells().map(|(cell, access)| (cell.key(), access.reads)).collect();
+    assert_eq!(cells, [(&b"a"[..], true), (b"b", false), (b"c", false), (b"d", true), (b"home", true)]);
+    assert!(body.cells().all(|(_, access)| access.writes));
+}
+
+#[test]
+fn many_cells_are_numbered_like_few() {
+    let gets = (0..200).map(|index| Operation::Get(Key::new((index % 50).to_string())));
+    let body = Body::from(transaction(vec![], gets.collect()));
+    assert!(body.operations().map(|step| step.cell).eq((0..200).map(|index| Some(index % 50))));
+    assert_eq!(body.keys().count(), 50);
+}
+
+#[test]
+fn a_damaged_body_is_refused_or_can_be_read_to_its_end() {
+    let sound = postcard::to_stdvec(&Body::from(every_kind_of_step())).unwrap();
+    for (index, change) in (0..sound.len()).flat_map(|index| (1..=255).map(move |change| (index, change))) {
+        let mut bytes = sound.clone();
+        bytes[index] ^= change;
+        if let Ok(body) = postcard::from_bytes::<Body>(&bytes) {
+            assert_eq!(body.keyed_steps().count(), body.guards().count() + body.operations().count());
+        }
+    }
+}
+
+#[test]
+fn the_digest_never_changes() {
+    assert_eq!(digest_of(&every_kind_of_step()), Intent::Run(16476230240765041008));
+}
+
+#[test]
+fn the_digest_tells_where_a_key_ends_and_what_is_done_to_it() {
+    let (key, value) = (Key::new, Value::new);
+    let operations = [
+        Operation::Put(key("ab"), value("c")),
+        Operation::Put(key("a"), value("bc")),
+        Operation::Append(key("a"), value("bc")),
+        Operation::Put(key("a"), value("")),
+        Operation::Delete(key("a")),
+        Operation::Add(key("a"), 0),
+        Operation::Add(key("a"), i64::MIN),
+    ];
+    let digests = operations.map(|operation| digest_of(&transaction(vec![], vec![operation])));
+    assert!((0..digests.len()).all(|index| !digests[..index].contains(&digests[index])));
+}

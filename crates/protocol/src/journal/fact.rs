@@ -1,0 +1,101 @@
+//! What goes into the journal.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tessera_map::{Delta, Map};
+use tessera_model::{CopyId, GenerationId, NodeId, RangeId, Span, Timestamp};
+
+use crate::attempt::{Ballot, Decision, Effect, Ruling, Share, ShareId, ShortEffect, Vote};
+use crate::boot::{Boot, Chain, Restarts, Sighting};
+use crate::floor::Fence;
+use crate::marks::PriorMarks;
+use crate::message::Progress;
+
+/// The facts of one batch, encoded one after another.
+#[derive(Clone, Debug)]
+pub struct Entries {
+    pub bytes: Arc<[u8]>,
+    pub count: usize,
+}
+
+/// One fact in a node's journal.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry(pub(crate) Fact);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Fact {
+    /// Everything but the records. A replay starts at one of these.
+    Checkpoint(Box<Checkpoint>),
+    Booted(Boot),
+    /// The disk was found to be a copy, or has since been compared with every witness.
+    Copied(bool),
+    Sighted(NodeId, Sighting),
+    /// The number of a boot that it was told of while it recollected.
+    Restarted(NodeId, u64),
+    Delta(Arc<Delta>),
+    Map(Box<Map>),
+    Range(RangeId, Box<Durable>),
+    Installed(RangeId, CopyId, Span),
+    /// For every cell of the range.
+    Witnessed(RangeId, Timestamp),
+    Voted(Share, Vote),
+    Promised(ShareId, Ballot),
+    Accepted(ShareId, Ballot, Decision),
+    Applied(Effect),
+    /// The same, for a share whose vote was journaled since the last checkpoint.
+    Evaluated(ShareId, ShortEffect),
+    /// Applied, with writes that the store already has.
+    Remembered(Effect),
+    /// A decision that was recollected (R14), and the ruling if a peer had it. No other need be journaled.
+    Decided(ShareId, Decision, Option<Ruling>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Checkpoint {
+    pub me: NodeId,
+    pub chain: Chain,
+    pub copied: bool,
+    pub map: Map,
+    pub sightings: Vec<(NodeId, Sighting)>,
+    pub restarts: Restarts,
+    pub ranges: Vec<(RangeId, Durable)>,
+}
+
+/// All that a replica must not lose, apart from its records and rows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Durable {
+    pub filled: bool,
+    pub filled_half: Option<GenerationId>,
+    pub fences: BTreeMap<GenerationId, Fence>,
+    pub progress: Progress,
+    /// `Some` until it has recollected what its last life may have lost.
+    pub prior_marks: Option<PriorMarks>,
+    pub went_without: Option<u64>,
+}
+
+/// For whoever checks a node from outside.
+impl Entry {
+    pub fn vote(&self) -> Option<(&Share, Vote)> {
+        if let Fact::Voted(share, vote) = &self.0 { Some((share, *vote)) } else { None }
+    }
+
+    /// A timestamp that counts for every cell of a range.
+    pub fn witnessed(&self) -> Option<(RangeId, Timestamp)> {
+        if let Fact::Witnessed(range, at) = self.0 { Some((range, at)) } else { None }
+    }
+}
+
+impl Entry {
+    /// Reads back the bytes of some [`Entries`].
+    pub fn decode_all(mut bytes: &[u8]) -> postcard::Result<Vec<Self>> {
+        let mut entries = Vec::new();
+        while !bytes.is_empty() {
+            let entry;
+            (entry, bytes) = postcard::take_from_bytes(bytes)?;
+            entries.push(entry);
+        }
+        Ok(entries)
+    }
+}

@@ -1,0 +1,87 @@
+//! Choosing the vote for one attempt, and witnessing its timestamps.
+
+use tessera_model::Timestamp;
+
+use super::{Acceptor, Fitness};
+use crate::attempt::{ShareId, Vote};
+use crate::context::{Context, Haste};
+use crate::message::{Notice, ToProposer};
+use crate::replica::executor::Executor;
+use crate::replica::group::Group;
+use crate::replica::records::Record;
+
+/// What a [`Voter`](super::Voter) needs once it has found the attempt's record.
+pub(super) struct Witness<'a> {
+    pub acceptor: &'a mut Acceptor,
+    pub group: &'a Group,
+    pub executor: &'a mut Executor,
+}
+
+impl Witness<'_> {
+    /// The record must have its body. `None` if it is too late for a vote.
+    pub fn vote(
+        &mut self,
+        context: &mut Context,
+        id: ShareId,
+        record: &mut Record,
+        fitness: Fitness,
+    ) -> Option<ToProposer> {
+        let (acceptor, share) = (&self.acceptor, record.share().expect("a vote needs the body"));
+        if let Some(decision) = record.decision {
+            return Some(ToProposer::Known(decision));
+        }
+        if !acceptor.may_vote(id, record.votes.promised) || acceptor.fence(id.generation).shuts_out(share) {
+            return None;
+        }
+        let execution = &record.work().expect("an undecided attempt is unfinished").execution;
+        if fitness.is_current
+            && let Err(jammed) = self.executor.admit(id, execution, &context.timing)
+        {
+            return Some(ToProposer::Busy(Some(Box::new(jammed))));
+        }
+        let mut conflict = acceptor.votes_above;
+        conflict = conflict.max(self.executor.conflicting(execution));
+        if execution.writes() {
+            conflict = conflict.max(acceptor.scanned);
+        }
+        if share.body.has_scans() {
+            conflict = conflict.max(acceptor.highest_witnessed);
+        }
+        let vote = id.attempt.time.max(conflict.next());
+        self.cast(context, id, record, Vote::For(vote));
+        Some(ToProposer::Vote(vote))
+    }
+
+    pub fn cast(&mut self, context: &mut Context, id: ShareId, record: &mut Record, vote: Vote) {
+        record.votes.vote = Some(vote);
+        record.journal_vote(context, vote);
+        self.witness(context, id, record, vote.time().unwrap_or_default());
+    }
+
+    /// Witnesses a timestamp that is already in the journal, and says so once that is synced.
+    pub fn witness(&mut self, context: &mut Context, id: ShareId, record: &mut Record, at: Timestamp) {
+        let Self { acceptor, group, executor } = self;
+        record.votes.witnessed = record.votes.witnessed.max(at);
+        let voted = record.votes.vote.is_some();
+        let notice = Notice::Witnessed { id, at: record.votes.witnessed, voted };
+        let private = record.share().is_some_and(|share| share.is_private(&group.range));
+        // Only a vote puts the cells into the journal.
+        let journaled = record.share().filter(|_| voted);
+        match (journaled, record.work().filter(|work| work.execution.is_queued())) {
+            (Some(share), Some(work)) => {
+                executor.witness(&work.execution, at);
+                if share.body.has_scans() {
+                    acceptor.scanned = acceptor.scanned.max(at);
+                }
+                acceptor.raise_highest(at);
+            }
+            _ => acceptor.vote_above(at),
+        }
+        if group.generation(id.generation).has_voter(context.me) {
+            context.journal.hurry();
+            let haste =
+                |node| if private && node != id.attempt.coordinator { Haste::Soon } else { Haste::Now };
+            group.announce(context, id.generation, notice, haste);
+        }
+    }
+}

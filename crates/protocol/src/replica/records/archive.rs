@@ -1,0 +1,191 @@
+//! The records of ordinary attempts that are finished, in a few words each.
+//!
+//! A range remembers every attempt for half a second or more, and hardly ever looks at one again. The journal's
+//! ring has its body and its effect, so this keeps where they are, and the little that the facts do not say.
+//! Any record that is less ordinary stays as it is, and any that is to be changed is taken out again first.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use tessera_model::{AttemptId, GenerationId, Timestamp, Verdict};
+
+use super::record::{Applied, Record};
+use crate::attempt::{Decision, ShareId};
+use crate::journal::{Fact, Journal, Offset};
+use crate::message::Stance;
+use crate::replica::acceptor::{PlainVotes, Votes};
+
+/// A record that finished after this many later ones is not worth moving them for.
+const OVERTAKEN_MAX: usize = 512;
+
+#[derive(Default)]
+pub(super) struct Archive {
+    /// In the order of their attempts, which is nearly that in which they finish.
+    entries: VecDeque<Archived>,
+    /// No entry is later, and none refers to an earlier offset. Most questions need no more than these.
+    newest: Timestamp,
+    oldest: Option<Offset>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Archived {
+    pub id: ShareId,
+    pub at: Timestamp,
+    votes: PlainVotes,
+    verdict: Verdict,
+    voted_at: Offset,
+    applied_at: Offset,
+    pub bytes: u32,
+}
+
+impl Archived {
+    fn of(id: ShareId, record: &Record, journal: &Journal) -> Option<Self> {
+        let Some(Applied::Evaluated(effect, applied_at)) = &record.applied else { return None };
+        Some(Self {
+            id,
+            at: effect.at,
+            votes: record.votes.plain(effect.at)?,
+            verdict: effect.ruling.ok()?,
+            voted_at: record.voted_at.filter(|&offset| journal.remembers(offset))?,
+            applied_at: (*applied_at)?,
+            bytes: record.bytes.try_into().ok()?,
+        })
+    }
+
+    fn order(&self) -> (AttemptId, GenerationId) {
+        order(self.id)
+    }
+
+    pub fn votes(&self) -> Votes {
+        self.votes.in_full(self.at)
+    }
+
+    pub fn stance(&self) -> Stance {
+        let (decision, ruling) = (Some(Decision::Commit(self.at)), Some(Ok(self.verdict)));
+        Stance { decision, applied: true, ruling, ..self.votes().stance() }
+    }
+
+    /// The record as it was.
+    pub fn in_full(&self, journal: &Journal) -> Box<Record> {
+        let facts = (journal.recall(self.voted_at), journal.recall(self.applied_at));
+        let ((position, Fact::Voted(share, _)), (_, Fact::Evaluated(_, effect))) = facts else {
+            unreachable!("an archived record refers to its vote and its effect")
+        };
+        Box::new(Record {
+            votes: self.votes(),
+            decision: Some(Decision::Commit(self.at)),
+            share: Some(share),
+            applied: Some(Applied::Evaluated(effect, None)),
+            work: None,
+            journaled: Some(position),
+            voted_at: None,
+            bytes: self.bytes as usize,
+        })
+    }
+}
+
+fn order(id: ShareId) -> (AttemptId, GenerationId) {
+    (id.attempt, id.generation)
+}
+
+impl Archive {
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Archived> {
+        self.entries.iter()
+    }
+
+    pub fn oldest(&self) -> Option<Offset> {
+        self.oldest
+    }
+
+    pub fn get(&self, id: ShareId) -> Option<&Archived> {
+        self.find(id).ok().map(|index| &self.entries[index])
+    }
+
+    pub fn began_in(&self, times: Range<Timestamp>) -> impl Iterator<Item = ShareId> {
+        let start = self.entries.partition_point(|entry| entry.id.attempt.time < times.start);
+        self.entries.range(start..).map(|entry| entry.id).take_while(move |id| id.attempt.time < times.end)
+    }
+
+    /// Returns whether it has taken the place of the record, which must be finished.
+    pub fn add(&mut self, id: ShareId, record: &Record, journal: &Journal) -> bool {
+        let (Some(entry), Err(index)) = (Archived::of(id, record, journal), self.find(id)) else {
+            return false;
+        };
+        match self.entries.len() - index {
+            0 => self.entries.push_back(entry),
+            1..=OVERTAKEN_MAX => self.entries.insert(index, entry),
+            _ => return false,
+        }
+        self.note(&entry);
+        true
+    }
+
+    pub fn remove(&mut self, id: ShareId) -> Option<Archived> {
+        self.entries.remove(self.find(id).ok()?)
+    }
+
+    /// Hands over each entry that passes the test.
+    pub fn remove_where(&mut self, test: impl Fn(&Archived) -> bool, mut take: impl FnMut(&Archived)) {
+        let mut entries = std::mem::take(self).entries;
+        while let Some(entry) = entries.pop_front_if(|entry| test(entry)) {
+            take(&entry);
+        }
+        entries.retain(|entry| {
+            let stays = !test(entry);
+            if stays {
+                self.note(entry)
+            } else {
+                take(entry)
+            }
+            stays
+        });
+        if entries.capacity() > 8 * entries.len().max(16) {
+            entries.shrink_to(2 * entries.len());
+        }
+        self.entries = entries;
+    }
+
+    /// Hands over the entries that refer to anything before the offset.
+    pub fn remove_before(&mut self, offset: Offset, take: impl FnMut(&Archived)) {
+        if self.oldest.is_some_and(|oldest| oldest < offset) {
+            self.remove_where(|entry| entry.voted_at < offset, take);
+        }
+    }
+
+    pub fn inherit(&mut self, former: &mut Self, test: impl Fn(ShareId) -> bool) {
+        former.remove_where(
+            |entry| test(entry.id),
+            |entry| {
+                self.entries.push_back(*entry);
+                self.note(entry);
+            },
+        );
+        self.entries.make_contiguous().sort_by_key(Archived::order);
+    }
+
+    fn note(&mut self, entry: &Archived) {
+        self.newest = self.newest.max(entry.id.attempt.time);
+        self.oldest = Some(self.oldest.map_or(entry.voted_at, |oldest| oldest.min(entry.voted_at)));
+    }
+
+    /// What is looked for is nearly always among the last, so the steps start there and double.
+    fn find(&self, id: ShareId) -> Result<usize, usize> {
+        let (mut low, mut high, mut step) = (0, self.entries.len(), 1);
+        if id.attempt.time > self.newest {
+            return Err(high);
+        }
+        while low < high {
+            let middle = high.saturating_sub(step).max(low.midpoint(high));
+            match self.entries[middle].order().cmp(&order(id)) {
+                std::cmp::Ordering::Less => low = middle + 1,
+                std::cmp::Ordering::Equal => return Ok(middle),
+                std::cmp::Ordering::Greater => (high, step) = (middle, step * 2),
+            }
+        }
+        Err(low)
+    }
+}

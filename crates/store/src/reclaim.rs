@@ -44,9 +44,16 @@ struct Note {
     position: Position,
     family: Family,
     keys: Bounds,
+    /// What the clear left behind in files that it shares.
+    bytes: u64,
 }
 
 impl Note {
+    /// Compactions may have freed some since. If the range has come back, its new rows must not count.
+    fn bytes_left(&self, rows: &Rows) -> u64 {
+        self.bytes.min(rows.tables.estimate(self.family, &self.keys))
+    }
+
     fn key(&self) -> Vec<u8> {
         postcard::to_extend(self, NOTE_PREFIX.to_vec()).expect("notes can be encoded")
     }
@@ -93,12 +100,15 @@ impl Reclaimer {
             iterator.status()?;
             let mut batch = WriteBatch::default();
             batch.delete_range_cf(handle, &keys.start, &keys.end);
-            batch.put(Note { position, family, keys: keys.clone() }.key(), []);
             self.rows.tables.write(batch)?;
             // This call includes its upper end, so the span's own end would take a neighbour's row.
             if let Some(last) = iterator.key() {
                 self.rows.tables.db.delete_file_in_range_cf(handle, &keys.start[..], last)?;
             }
+            let bytes = self.rows.tables.estimate(family, &keys);
+            let mut batch = WriteBatch::default();
+            batch.put(Note { position, family, keys, bytes }.key(), []);
+            self.rows.tables.write(batch)?;
         }
         self.wake();
         Ok(())
@@ -162,12 +172,10 @@ fn run(rows: &Rows, is_short: &AtomicBool, reserve_bytes: u64, woken: &Receiver<
 
 fn is_due(rows: &Rows, notes: &[Note]) -> Result<bool, Error> {
     let tables = &rows.tables;
-    let cleared_bytes = Family::ALL.into_iter().map(|family| {
-        let notes = notes.iter().filter(|note| note.family == family);
-        let cleared: RangeSet<_> = notes.map(|note| note.keys.clone()).collect();
-        cleared.iter().map(|keys| tables.estimate(family, keys)).sum::<u64>()
-    });
-    Ok(cleared_bytes.sum::<u64>() * 100 >= tables.live_bytes() * u64::from(PERCENT)
+    let is_much = |bytes: u64| bytes * 100 >= tables.live_bytes() * u64::from(PERCENT);
+    // The second sum takes a search of the tables for each note.
+    Ok(is_much(notes.iter().map(|note| note.bytes).sum())
+        && is_much(notes.iter().map(|note| note.bytes_left(rows)).sum())
         || tables.space()?.free_percent() < PERCENT
         || notes.len() > NOTES_MAX)
 }
@@ -182,13 +190,10 @@ fn reclaim(rows: &Rows, is_short: bool) -> Result<(), Error> {
     options.set_exclusive_manual_compaction(false);
     options.set_bottommost_level_compaction(BottommostLevelCompaction::Skip);
     for note in notes {
-        let Bounds { start, end } = &note.keys;
-        rows.tables.db.compact_range_cf_opt(
-            rows.tables.family(note.family),
-            Some(start),
-            Some(end),
-            &options,
-        );
+        let (family, Bounds { start, end }) = (rows.tables.family(note.family), &note.keys);
+        if note.bytes_left(rows) > 0 {
+            rows.tables.db.compact_range_cf_opt(family, Some(start), Some(end), &options);
+        }
         let mut batch = WriteBatch::default();
         batch.delete(note.key());
         rows.tables.write(batch)?;

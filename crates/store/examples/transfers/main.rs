@@ -62,6 +62,8 @@ fn main() {
         cache_bytes: (args.cache_mib << 20) / args.scale as usize,
         write_buffer_bytes: (args.buffer_mib << 20) / args.scale as usize,
         table_bytes: Options::default().table_bytes / args.scale,
+        // Stores in one process share these.
+        background_threads: 2 * Options::default().background_threads,
         ..Options::default()
     };
     let accounts = Accounts::new(args.accounts / args.scale);

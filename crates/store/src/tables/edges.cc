@@ -1,6 +1,7 @@
-// RocksDB's half of edges.rs. It only asks Rust, row by row, whether a compaction should begin a new table.
+// RocksDB's half of edges.rs. It asks Rust for the next edge, and ends the table when a row has passed that.
 
 #include <mutex>
+#include <string>
 
 #include "rocksdb/sst_partitioner.h"
 #include "rocksdb/utilities/object_registry.h"
@@ -12,8 +13,9 @@ namespace {
 // This mirrors the type of the same name in edges.rs.
 struct Hooks {
   void* edges;
-  bool (*divide)(void* edges, const char* last, size_t last_length, const char* next, size_t next_length,
-                 uint64_t table_bytes);
+  uint64_t table_bytes_min;
+  void (*find)(void* edges, const char* key, size_t length, void (*take)(void* to, const char* edge, size_t length),
+               void* to);
   void (*release)(void* edges);
 };
 
@@ -24,16 +26,29 @@ class Partitioner : public SstPartitioner {
   const char* Name() const override { return "Edges"; }
 
   PartitionerResult ShouldPartition(const PartitionerRequest& request) override {
-    const Slice &last = *request.prev_user_key, &next = *request.current_user_key;
-    const uint64_t bytes = request.current_output_file_size;
-    return hooks_.divide(hooks_.edges, last.data(), last.size(), next.data(), next.size(), bytes) ? kRequired
-                                                                                                  : kNotRequired;
+    if (!is_begun_) FindEdgeAfter(*request.prev_user_key);
+    if (edge_.empty() || request.current_user_key->compare(edge_) < 0) return kNotRequired;
+    // RocksDB does not ask about the first row of a table.
+    const bool divides = request.prev_user_key->compare(edge_) < 0;
+    FindEdgeAfter(*request.current_user_key);
+    return divides && request.current_output_file_size >= hooks_.table_bytes_min ? kRequired : kNotRequired;
   }
 
   bool CanDoTrivialMove(const Slice&, const Slice&) override { return true; }
 
  private:
+  void FindEdgeAfter(const Slice& key) {
+    const auto take = [](void* to, const char* edge, size_t length) {
+      static_cast<std::string*>(to)->assign(edge, length);
+    };
+    is_begun_ = true;
+    hooks_.find(hooks_.edges, key.data(), key.size(), take, &edge_);
+  }
+
   const Hooks hooks_;
+  bool is_begun_ = false;
+  // Empty if there is no further edge.
+  std::string edge_;
 };
 
 class Factory : public SstPartitionerFactory {

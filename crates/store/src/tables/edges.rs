@@ -5,6 +5,7 @@
 //! RocksDB's interface for this exists only in C++, so `edges.cc` implements it.
 #![expect(unsafe_code, reason = "this is the border with C++")]
 
+use std::ffi::c_void;
 use std::slice;
 use std::sync::Arc;
 
@@ -32,23 +33,23 @@ impl Edges {
 
     /// The binding cannot set a partitioner but by name.
     pub fn apply_to(self: &Arc<Self>, mut options: rocksdb::Options) -> rocksdb::Options {
+        let (edges, table_bytes_min) = (Box::new(Context(self.clone())), self.table_bytes_min);
+        let hooks = Hooks { edges, table_bytes_min, find, release };
         // SAFETY: the call only keeps the hooks, and releases them once.
-        unsafe { tessera_offer_edges(Hooks { edges: Box::new(Context(self.clone())), divide, release }) };
+        unsafe { tessera_offer_edges(hooks) };
         options.get_options_from_string("sst_partitioner_factory=offered").expect("it was just offered")
-    }
-
-    fn divide(&self, last: &[u8], next: &[u8]) -> bool {
-        let keys = self.keys.read();
-        keys.get(keys.partition_point(|edge| **edge <= *last)).is_some_and(|edge| **edge <= *next)
     }
 }
 
 struct Context(Arc<Edges>);
 
+type Take = unsafe extern "C" fn(*mut c_void, *const u8, usize);
+
 #[repr(C)]
 struct Hooks {
     edges: Box<Context>,
-    divide: unsafe extern "C" fn(&Context, *const u8, usize, *const u8, usize, u64) -> bool,
+    table_bytes_min: u64,
+    find: unsafe extern "C" fn(&Context, *const u8, usize, Take, *mut c_void),
     release: extern "C" fn(Box<Context>),
 }
 
@@ -57,18 +58,19 @@ unsafe extern "C" {
     fn tessera_offer_edges(hooks: Hooks);
 }
 
-unsafe extern "C" fn divide(
+/// Gives `take` the first edge above the key, or an empty one.
+unsafe extern "C" fn find(
     Context(edges): &Context,
-    last: *const u8,
-    last_length: usize,
-    next: *const u8,
-    next_length: usize,
-    table_bytes: u64,
-) -> bool {
+    key: *const u8,
+    length: usize,
+    take: Take,
+    to: *mut c_void,
+) {
     // SAFETY: the caller lends so many bytes for the length of the call.
-    let (last, next) =
-        unsafe { (slice::from_raw_parts(last, last_length), slice::from_raw_parts(next, next_length)) };
-    table_bytes >= edges.table_bytes_min && edges.divide(last, next)
+    let (key, keys) = (unsafe { slice::from_raw_parts(key, length) }, edges.keys.read());
+    let edge = keys.get(keys.partition_point(|edge| **edge <= *key)).map_or(&[][..], |edge| edge);
+    // SAFETY: the caller gives a function and the argument that it is meant for.
+    unsafe { take(to, edge.as_ptr(), edge.len()) }
 }
 
 extern "C" fn release(_: Box<Context>) {}

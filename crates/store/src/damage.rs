@@ -68,17 +68,17 @@ impl Repair<'_> {
         if !path.try_exists()? {
             return Err(beyond_repair());
         }
+        let [start, end] = [&table.start_key, &table.end_key].map(|key| key.as_deref().unwrap_or_default());
         let mut bytes = fs::read(&path)?;
-        let extents = blocks::empty_the_bad(&mut bytes).filter(|_| bytes.len() == table.size);
+        let extents = blocks::empty_the_bad(&mut bytes, start).filter(|_| bytes.len() == table.size);
         let extents = extents.ok_or_else(beyond_repair)?;
         if extents.is_empty() {
             return Ok(false);
         }
-        let [start, end] = [&table.start_key, &table.end_key].map(|key| key.as_deref().unwrap_or_default());
         for extent in &extents {
             let (first, last) = match extent {
                 Extent::Nothing => continue,
-                Extent::Keys { first, last } => (first.as_deref().unwrap_or(start), &last[..]),
+                Extent::Keys { first, last } => (&first[..], &last[..]),
                 Extent::WholeTable => (start, end),
             };
             // The notes are in no family of cells, and speak for every range.

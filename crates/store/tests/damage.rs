@@ -1,9 +1,11 @@
 //! Flipped bits in the store's files: what they cost, and that the store works afterwards.
 
 use std::fs;
+use std::iter::repeat_with;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use fastrand::Rng;
 use tempfile::TempDir;
 use tessera_model::*;
 use tessera_protocol::disk::{BulkWork, Completion, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
@@ -66,7 +68,7 @@ impl Disk {
     /// Those of the newer version: the values' and the outcomes'.
     fn tables(&self) -> Vec<PathBuf> {
         let mut tables = self.files("rows-v2", ".sst");
-        tables.retain(|table| fs::read(table).unwrap().windows(100).any(|bytes| bytes == [2; 100]));
+        tables.retain(|table| find(table, &label(2)).is_some());
         tables
     }
 
@@ -106,9 +108,20 @@ fn cells(numbers: std::ops::Range<u32>) -> impl Iterator<Item = Cell> {
     })
 }
 
+/// What every value of a version begins with. The rest is random, so that its table keeps its size.
+fn label(byte: u8) -> Vec<u8> {
+    [&[byte][..], b"version"].concat()
+}
+
+fn find(table: &PathBuf, text: &[u8]) -> Option<isize> {
+    fs::read(table).unwrap().windows(text.len()).position(|bytes| bytes == text).map(|place| place as isize)
+}
+
 fn put(numbers: std::ops::Range<u32>, byte: u8) -> Writes {
-    let cells = cells(numbers).map(|cell| (cell, Some(Value::new([byte; 200]))));
-    Writes::of(Version::default(), cells)
+    let mut random = Rng::with_seed(byte.into());
+    let mut value =
+        || Value::new(Vec::from_iter(label(byte).into_iter().chain(repeat_with(|| random.u8(..))).take(200)));
+    Writes::of(Version::default(), cells(numbers).map(|cell| (cell, Some(value()))))
 }
 
 /// A negative place counts from the end.
@@ -137,6 +150,27 @@ fn a_bad_block_costs_its_own_rows_until_a_copy_replaces_them() {
     }
 }
 
+/// The second is so regular that its block is smaller than its key.
+#[test]
+fn a_bad_block_that_was_compressed_costs_no_other_tables_rows() {
+    for key in [Vec::from_iter(100..150), vec![b'k'; 1_000]].map(Key::new) {
+        let mut disk = Disk::new();
+        let cells = [(Cell::Value(key.clone()), Some(Value::new([&label(3)[..], &[0; 5_000]].concat())))];
+        disk.write(StoreEdit::Write(Writes::of(Version::default(), cells))).unwrap();
+        disk.store().flush().unwrap();
+        disk.store = None;
+        let table = disk.files("rows-v2", ".sst").into_iter().find(|table| find(table, &label(3)).is_some());
+        flip(&table.unwrap(), 10);
+        disk.reopen(&[]);
+
+        let load =
+            |disk: &Disk| disk.store().read(ReadWork::Load(vec![(ReadId(0), Cell::Value(key.clone()))]));
+        disk.repair(&load(&disk).unwrap_err(), &[]);
+        assert!(load(&disk).is_ok() && disk.lost.iter().any(|lost| lost.contains(&key)));
+        assert_eq!((disk.count_lost(), disk.files("damaged", ".sst").len()), (0, 1));
+    }
+}
+
 /// The end of a table has its last rows, its filter, its index and its description.
 #[test]
 fn no_flipped_bit_in_a_table_makes_a_row_wrong_unreported() {
@@ -161,13 +195,6 @@ fn no_flipped_bit_in_a_table_makes_a_row_wrong_unreported() {
 #[test]
 fn compaction_goes_on_after_a_repair() {
     let cleared = Span { start: Key::new("\0\0\0\0cleared"), end: Key::new("\0\0\0\0clears") };
-    let find = |table: &PathBuf, text: &[u8]| {
-        fs::read(table)
-            .unwrap()
-            .windows(text.len())
-            .position(|bytes| bytes == text)
-            .map(|place| place as isize)
-    };
     let cases = [(&b"rocksdb."[..], -50_000, 1..25), (b"rocksdb.", -30, 600..601), (b"cleared", 0, 0..1)];
     for (landmark, offset, rows_lost) in cases {
         let mut disk = Disk::new();

@@ -8,7 +8,7 @@
 //! Each is overwritten by a sound block of the same size. So a table keeps its length and identity, and the
 //! manifest stays true. Zeros make an index or a list of tombstones without entries, and a filter that lets
 //! every key through. A search of such a data block would crash RocksDB, so that gets one entry.
-//! [`tuning`](crate::tables::tuning) pins the version of the format and the kind of checksum.
+//! [`tuning`](crate::tables::tuning) pins the version of the format and the kind of checksum, and keeps the index plain.
 
 use std::ops::Range;
 
@@ -23,29 +23,44 @@ const KEY_SUFFIX_BYTES: usize = 8;
 pub enum Extent {
     /// It was a filter.
     Nothing,
-    /// Both ends are included. The first block begins where the table does.
+    /// Both ends are included.
     Keys {
-        first: Option<Vec<u8>>,
+        first: Vec<u8>,
         last: Vec<u8>,
     },
     WholeTable,
 }
 
 /// One extent for each block that was emptied. `None` if the damage is in what describes the table.
-pub fn empty_the_bad(bytes: &mut [u8]) -> Option<Vec<Extent>> {
+/// `start` is the table's first key.
+pub fn empty_the_bad(bytes: &mut [u8], start: &[u8]) -> Option<Vec<Extent>> {
     let (table, metaindex) = Table::open(bytes)?;
-    let (salt, bad) = (table.salt, table.bad_blocks(metaindex)?);
-    let empty = |(place, extent): (Range<usize>, Extent)| {
+    let (salt, (bad, index)) = (table.salt, table.bad_blocks(metaindex, start)?);
+    let mut empty = |place: Range<usize>, deleted: Option<&[u8]>| {
         let (summed, stored) =
             bytes.get_mut(place.start..place.end + TRAILER_BYTES)?.split_last_chunk_mut()?;
         summed.fill(0);
-        if let Extent::Keys { last, .. } = &extent {
-            write_deletion(&mut summed[..place.len()], last)?;
-        }
+        let fits = deleted.is_none_or(|key| write_deletion(&mut summed[..place.len()], key).is_some());
         *stored = checksum(summed, place.start, salt).to_le_bytes();
-        Some(extent)
+        Some(fits)
     };
-    bad.into_iter().map(empty).collect()
+    let mut extents = Vec::new();
+    for (place, extent) in bad {
+        let deleted =
+            if let Extent::Keys { first, last } = &extent { Some(shortest(first, last)) } else { None };
+        // A compressed block may be smaller than any of its keys. Then no search must ever come to it.
+        if !empty(place, deleted)? {
+            empty(index.clone()?, None)?;
+            extents.push(Extent::WholeTable);
+        }
+        extents.push(extent);
+    }
+    Some(extents)
+}
+
+/// The shortest beginning of `last` that is not below `first`.
+fn shortest<'a>(first: &[u8], last: &'a [u8]) -> &'a [u8] {
+    (0..last.len()).map(|length| &last[..length]).find(|key| *key >= first).unwrap_or(last)
 }
 
 /// Turns zeros into a block with one entry, which deletes the key and has a value that takes up the slack.
@@ -67,6 +82,8 @@ fn write_deletion(block: &mut [u8], key: &[u8]) -> Option<()> {
     Some(())
 }
 
+type BadBlocks = Vec<(Range<usize>, Extent)>;
+
 struct Table<'a> {
     bytes: &'a [u8],
     /// Makes a block's checksum hold only in this table.
@@ -86,8 +103,9 @@ impl<'a> Table<'a> {
             .then_some((Self { bytes, salt }, end.checked_sub(metaindex_bytes)?..end))
     }
 
-    fn bad_blocks(&self, metaindex: Range<usize>) -> Option<Vec<(Range<usize>, Extent)>> {
-        let (mut data, mut bad) = (Vec::new(), Vec::new());
+    /// With the place of the index, if that is sound.
+    fn bad_blocks(&self, metaindex: Range<usize>, start: &[u8]) -> Option<(BadBlocks, Option<Range<usize>>)> {
+        let (mut index, mut bad) = (None, Vec::new());
         for (name, place) in self.places(metaindex, Values::Sized)? {
             match (&name[..], self.block(place.clone())) {
                 (b"rocksdb.properties", Some(block)) => {
@@ -95,7 +113,7 @@ impl<'a> Table<'a> {
                     let plain_index = (b"rocksdb.index.key.is.user.key".to_vec(), &[1][..]);
                     entries(block, Values::Sized)?.contains(&plain_index).then_some(())?;
                 }
-                (b"rocksdb.index", Some(_)) => data = self.places(place, Values::Places)?,
+                (b"rocksdb.index", Some(_)) => index = Some(place),
                 (_, Some(_)) => {}
                 (b"rocksdb.index" | b"rocksdb.range_del", None) => bad.push((place, Extent::WholeTable)),
                 (name, None) if name.starts_with(b"fullfilter.") => bad.push((place, Extent::Nothing)),
@@ -103,14 +121,14 @@ impl<'a> Table<'a> {
             }
         }
         // An entry of the index is no lower than the keys of its block, and lower than those of the next.
-        let mut first = None;
-        for (last, place) in data {
-            let first = first.replace([&last[..], &[0]].concat());
+        let mut next = start.to_vec();
+        for (last, place) in index.clone().map_or(Some(vec![]), |index| self.places(index, Values::Places))? {
+            let first = std::mem::replace(&mut next, [&last[..], &[0]].concat());
             if self.block(place.clone()).is_none() {
                 bad.push((place, Extent::Keys { first, last }));
             }
         }
-        Some(bad)
+        Some((bad, index))
     }
 
     /// `None` if it is damaged.

@@ -8,7 +8,7 @@ pub struct Options {
     /// An eighth for blocks, and the rest for small values, about 70 bytes for each balance. Indexes and
     /// filters come on top.
     pub cache_bytes: usize,
-    /// The rows that are gathered for one flush. While it lasts, about four times this is in memory.
+    /// The most rows that are gathered for one drain. While it lasts, about twice this is in memory.
     pub write_buffer_bytes: usize,
     /// For flushes and compactions together; at least two are used.
     pub background_threads: usize,
@@ -24,7 +24,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             cache_bytes: 2 << 30,
-            write_buffer_bytes: 192 << 20,
+            write_buffer_bytes: 256 << 20,
             background_threads: 4,
             backlog_bytes: 1 << 30,
             table_bytes: 64 << 20,

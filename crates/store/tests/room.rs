@@ -86,7 +86,7 @@ fn compaction_leaves_a_gap_between_ranges_so_that_a_copy_into_it_takes_its_room_
     let span = |start, end| Span { start: Key::new(start), end: Key::new(end) };
     taker.set_edges(&[&span("a", "b"), &span("z", "{")]);
     // Each flush reaches across the gap, and so many of them begin a compaction.
-    (0..30).for_each(|_| put(&taker, ["a1", "a2", "z"].map(Key::new), 8 << 10));
+    (0..54).for_each(|_| put(&taker, ["a1", "a2", "z"].map(Key::new), 8 << 10));
     taker.measure_headroom().unwrap();
     while taker.review_compaction() > 0 {
         thread::sleep(Duration::from_millis(10));

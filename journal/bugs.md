@@ -240,3 +240,8 @@ Found by a rare failure of `writes_clears_and_copies_survive_crashes`.
   Such connections now [move to another thread](what-callers-cost.md#heavy-connections-change-threads). Guarded by `the_memory_for_large_messages_and_answers_is_not_touched_by_the_thread_for_payments`.
 - **Votes waited behind megabytes of copies.** Each copy kept at least a megabyte on its way, and a node gave and took up to eight at once, so any link that was slower than the
   disks had a standing queue. Guarded by `copies_to_one_taker_wait_at_its_disk_and_together_put_little_on_its_link`.
+- **Stale read.** A replica that came back on an old disk, and was vouched for in its old replica set, stopped voting when it heard of a new set. But its stream stayed live,
+  so its echoes still completed the quorum of a read. The script for that rule passed only because nobody had subscribed yet, and a change of timing showed it. Such a replica now ends its stream.
+  Guarded by `the_echo_of_a_replica_that_is_no_longer_vouched_for_serves_no_read`.
+- When a range got its majority back, a key with an undecided attempt refused transactions for up to a second more, because the recovery and the subscription had both backed off.
+  A holder's own subscription now wakes both. Found and guarded by `an_empty_folder_takes_no_place_while_another_replica_is_down`, which had passed by the luck of its timers.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tessera_model::digest;
 
-use super::{Census, Edit, Gauge, Map, Range};
+use super::{Census, Edit, Electorate, Gauge, Map, Range};
 
 impl Map {
     pub(super) fn edit(&mut self, edit: &Edit) {
@@ -68,7 +68,7 @@ impl Map {
         if let Some(new) = new {
             self.contents = self.contents.wrapping_add(digest(new));
             self.ranges.insert(new.span.start.clone(), new.clone());
-            self.by_generation.extend(new.generations().map(|open| (open.id, new.clone())));
+            self.by_generation.extend(new.generations().map(|open| (open.id, Electorate::of(new, open))));
         }
 
         if old.zip(new).is_some_and(|(old, new)| Census::counts_alike(old, new)) {

@@ -7,6 +7,7 @@ mod autopilot;
 mod census;
 mod change;
 pub mod domains;
+mod electorate;
 mod flat;
 mod horizon;
 mod index;
@@ -25,6 +26,7 @@ use tessera_model::{ClusterId, Epoch, GenerationId, Key, NodeId, RangeId, Span, 
 pub use self::autopilot::{Autopilot, Gauge, Health, Indivisible, Usage};
 use self::census::Census;
 pub use self::change::{Change, Refusal, Vacancy};
+pub use self::electorate::{Electorate, Seats};
 use self::flat::Flat;
 use self::member::Removal;
 pub use self::member::{Address, Candidate, Labels, Member, Profile, Standing};
@@ -41,7 +43,7 @@ pub struct Map {
     /// By first key. Together the ranges cover every key once.
     ranges: OrdMap<Key, Arc<Range>>,
     by_id: OrdMap<RangeId, Arc<Range>>,
-    by_generation: OrdMap<GenerationId, Arc<Range>>,
+    by_generation: OrdMap<GenerationId, Electorate>,
     /// Each holder with each of its first keys. Most steps of a move leave this as it is.
     by_holder: OrdSet<(NodeId, Key)>,
     /// Apart from the ranges, so that a new figure is no news to their replicas.
@@ -293,8 +295,13 @@ impl Map {
 
     /// An open generation and its range. `None` means retired, for any id from this or an older map.
     pub fn generation(&self, id: GenerationId) -> Option<(&Arc<Range>, &Generation)> {
-        let range = self.by_generation.get(&id)?;
+        let range = &self.by_id[&self.electorate(id)?.range];
         Some((range, range.generation(id)?))
+    }
+
+    /// Likewise.
+    pub fn electorate(&self, id: GenerationId) -> Option<&Electorate> {
+        self.by_generation.get(&id)
     }
 
     /// The next map, if the delta follows this one.

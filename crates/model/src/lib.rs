@@ -4,6 +4,7 @@ pub mod codec;
 mod id;
 mod key;
 mod transaction;
+pub mod warm;
 
 pub use id::*;
 pub use key::*;

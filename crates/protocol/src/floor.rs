@@ -4,6 +4,7 @@
 //! next (H3). Floors form a lattice: they only ever rise, by [`Floors::join`].
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use tessera_map::Range;
 use tessera_model::{AttemptId, GenerationId, Timestamp};
 
@@ -25,6 +26,33 @@ impl Fence {
 
     pub(crate) fn join(self, other: Fence) -> Fence {
         Fence { bound: self.bound.max(other.bound), horizon: self.horizon.max(other.horizon) }
+    }
+}
+
+/// The fences of one range's open generations.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Fences(SmallVec<[(GenerationId, Fence); 1]>);
+
+impl Fences {
+    pub fn of(&self, generation: GenerationId) -> Fence {
+        self.iter().find(|(id, _)| *id == generation).map(|(_, fence)| fence).unwrap_or_default()
+    }
+
+    /// In the order of their generations.
+    pub fn iter(&self) -> impl Iterator<Item = (GenerationId, Fence)> {
+        self.0.iter().copied()
+    }
+
+    pub(crate) fn set(&mut self, generation: GenerationId, fence: Fence) {
+        match self.0.binary_search_by_key(&generation, |(id, _)| *id) {
+            Ok(index) => self.0[index].1 = fence,
+            Err(index) => self.0.insert(index, (generation, fence)),
+        }
+    }
+
+    pub(crate) fn retain(&mut self, test: impl Fn(GenerationId) -> bool) {
+        self.0.retain(|(generation, _)| test(*generation));
+        self.0.shrink_to_fit();
     }
 }
 
@@ -70,7 +98,7 @@ impl Floor {
 
 /// The floors of one range's open generations.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Floors(Vec<(GenerationId, Floor)>);
+pub struct Floors(SmallVec<[(GenerationId, Floor); 1]>);
 
 static NO_FLOOR: Floor = Floor { bound: Timestamp(0), except: Vec::new() };
 
@@ -119,6 +147,7 @@ impl Floors {
     /// Drops the floors of generations that are not open in the range.
     pub fn confine(&mut self, range: &Range) {
         self.0.retain(|(generation, _)| range.generation(*generation).is_some());
+        self.0.shrink_to_fit();
     }
 }
 

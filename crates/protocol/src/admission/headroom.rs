@@ -4,7 +4,7 @@
 //! whatever commits. So every letter says how much headroom its sender has, and a coordinator begins no
 //! attempt that any voter lacks the room for. A voter that is down has no say.
 
-use tessera_map::Range;
+use tessera_map::Electorate;
 use tessera_model::NodeId;
 
 use crate::attempt::Share;
@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::disk::Headroom;
 
 /// A voter whose disk is too full for the share. It is asked again, so that the refusals end by themselves.
-pub(super) fn full_voter(context: &mut Context, range: &Range, share: &Share) -> Option<NodeId> {
+pub(super) fn full_voter(context: &mut Context, electorate: &Electorate, share: &Share) -> Option<NodeId> {
     let headroom = |node| match context.links.get(node) {
         _ if node == context.me => context.headroom,
         link => link.map_or(Headroom::Ample, |link| link.headroom),
@@ -21,7 +21,7 @@ pub(super) fn full_voter(context: &mut Context, range: &Range, share: &Share) ->
         headroom(node) < Headroom::Ample && headroom(node) < needed(share) && !context.is_down(node)
     };
     // Drains and repairs, which end the trouble, depend on the system range.
-    let full = range.current[0].voters().into_iter().find(is_full).filter(|_| !range.is_system())?;
+    let full = electorate.nodes(electorate.voters()).find(is_full).filter(|_| !electorate.is_system)?;
     context.suspect(full);
     Some(full)
 }

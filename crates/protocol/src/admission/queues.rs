@@ -55,6 +55,9 @@ pub(crate) struct Latecomers {
 impl Latecomers {
     /// Lets an attempt have a vote, or names the key at which it would wait too long.
     pub fn admit(&mut self, id: ShareId, outlook: Outlook, timing: &Timing) -> Result<(), Key> {
+        if outlook.scans() == 0 && outlook.cells().all(|(slot, _)| slot.queue.len() == 1) {
+            return Ok(());
+        }
         let time = id.attempt.time;
         if let Some((slot, _)) =
             outlook.cells().find(|(slot, writes)| is_jammed(&slot.queue, time, *writes, timing))

@@ -4,7 +4,7 @@
 //! paid. So every letter says how long its sender's queue of scans is, and the coordinator goes by that.
 
 use serde::{Deserialize, Serialize};
-use tessera_map::Range;
+use tessera_map::Electorate;
 use tessera_model::Instant;
 
 use crate::Timing;
@@ -59,7 +59,12 @@ impl Context {
 
 /// Whether every node that would read the share's scans has too many waiting. Those nodes are asked again,
 /// so that the refusals end by themselves.
-pub(crate) fn scans_would_wait(context: &mut Context, range: &Range, share: &Share, writes: bool) -> bool {
+pub(crate) fn scans_would_wait(
+    context: &mut Context,
+    electorate: &Electorate,
+    share: &Share,
+    writes: bool,
+) -> bool {
     let too_long = if writes { ScanQueue::Full } else { ScanQueue::Long };
     if !share.body.has_scans() {
         return false;
@@ -70,10 +75,10 @@ pub(crate) fn scans_would_wait(context: &mut Context, range: &Range, share: &Sha
         _ if node == context.me => context.scan_queue(),
         link => link.map_or(ScanQueue::Short, |link| link.scan_queue),
     };
-    let voters = range.current[0].voters();
-    let would_wait = voters.iter().all(|&node| queue(node) >= too_long || context.is_absent(node));
+    let voters = || electorate.nodes(electorate.voters());
+    let would_wait = voters().all(|node| queue(node) >= too_long || context.is_absent(node));
     if would_wait {
-        voters.into_iter().for_each(|node| context.suspect(node));
+        voters().for_each(|node| context.suspect(node));
     }
     would_wait
 }

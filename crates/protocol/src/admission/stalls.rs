@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use tessera_map::Range;
+use tessera_map::Electorate;
 use tessera_model::{Instant, Key, RangeId};
 
 use crate::context::Context;
@@ -19,12 +19,12 @@ const ROUND_TRIPS_MAX: u32 = 8;
 /// Whether a call has waited for longer than slow peers in its ranges would explain.
 pub(crate) fn has_stalled<'a>(
     context: &Context,
-    mut ranges: impl Iterator<Item = &'a Range>,
+    mut ranges: impl Iterator<Item = &'a Electorate>,
     waited: Duration,
 ) -> bool {
     let explains_nothing =
         |node| context.is_absent(node) || context.round_trip(node) * ROUND_TRIPS_MAX < waited;
-    waited >= context.timing.stall_age() && ranges.all(|range| range.current[0].quorum(explains_nothing))
+    waited >= context.timing.stall_age() && ranges.all(|range| range.quorum(explains_nothing))
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]

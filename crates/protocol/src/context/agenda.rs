@@ -1,7 +1,7 @@
 //! What is to be done later: at a time, before this turn ends, or when the store or a peer has come further.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 use std::sync::Arc;
 
 use tessera_map::{Change, Delta};
@@ -13,6 +13,8 @@ use crate::attempt::{Ballot, Share, ShareId};
 #[derive(Default)]
 pub(crate) struct Agenda {
     timers: BinaryHeap<Reverse<(Instant, Timer)>>,
+    /// Those that were set in the order of their times, and need no heap.
+    ordered_timers: VecDeque<(Instant, Timer)>,
     tasks: Vec<Task>,
     awaiting_store: Vec<RangeId>,
     awaiting_echo: Vec<RangeId>,
@@ -48,14 +50,27 @@ impl Agenda {
         self.timers.push(Reverse((at, timer)));
     }
 
+    /// The same, for the many timers that are all set the same time ahead.
+    pub fn wake_in_order(&mut self, at: Instant, timer: Timer) {
+        if self.ordered_timers.back().is_none_or(|(last, _)| *last <= at) {
+            self.ordered_timers.push_back((at, timer));
+        } else {
+            self.wake(at, timer);
+        }
+    }
+
     pub fn next_timer_at(&self) -> Option<Instant> {
-        self.timers.peek().map(|Reverse((at, _))| *at)
+        let firsts = [self.timers.peek().map(|Reverse(first)| first), self.ordered_timers.front()];
+        firsts.into_iter().flatten().map(|(at, _)| *at).min()
     }
 
     pub fn take_due_timers(&mut self, now: Instant) -> Vec<Timer> {
         let mut due = Vec::new();
-        while self.next_timer_at().is_some_and(|at| at <= now) {
+        while self.timers.peek().is_some_and(|Reverse((at, _))| *at <= now) {
             due.extend(self.timers.pop().map(|Reverse((_, timer))| timer));
+        }
+        while let Some((_, timer)) = self.ordered_timers.pop_front_if(|(at, _)| *at <= now) {
+            due.push(timer);
         }
         due
     }

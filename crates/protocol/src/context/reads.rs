@@ -3,7 +3,6 @@
 use slotmap::{DefaultKey, Key as _, KeyData, SlotMap};
 use tessera_model::{Cell, NodeId, RangeId};
 
-use crate::SlotId;
 use crate::disk::{BlockId, ReadId, ReadWork};
 use crate::replica::Scanning;
 
@@ -12,11 +11,12 @@ pub(crate) struct Reads {
     under_way: SlotMap<DefaultKey, (RangeId, Reading)>,
     /// This turn's loads of single cells, which go to the disk together.
     loads: Vec<(ReadId, Cell)>,
+    /// And those of many cells each.
+    long_loads: Vec<ReadWork>,
 }
 
-/// Why a replica asked the disk for something.
+/// Why a replica asked the disk for something other than a load. A slot keeps track of its own.
 pub(crate) enum Reading {
-    Load(SlotId),
     Scan(Box<Scanning>),
     PageEnd,
     Block { asker: NodeId, nonce: u64, block: BlockId },
@@ -31,11 +31,19 @@ impl Reads {
         self.under_way.remove(KeyData::from_ffi(id.0).into()).expect("each read completes once")
     }
 
-    pub fn load(&mut self, read: ReadId, cell: Cell) {
-        self.loads.push((read, cell));
+    pub fn load(&mut self, load: (ReadId, Cell)) {
+        self.loads.push(load);
     }
 
-    pub fn take_loads(&mut self) -> Option<ReadWork> {
-        (!self.loads.is_empty()).then(|| ReadWork::Load(std::mem::take(&mut self.loads)))
+    pub fn load_first(&mut self, loads: Vec<(ReadId, Cell)>) {
+        if !loads.is_empty() {
+            self.long_loads.push(ReadWork::LoadFirst(loads));
+        }
+    }
+
+    pub fn take_loads(&mut self) -> impl Iterator<Item = ReadWork> {
+        let room = Vec::with_capacity(2 * self.loads.len());
+        let loads = Some(std::mem::replace(&mut self.loads, room)).filter(|loads| !loads.is_empty());
+        self.long_loads.drain(..).chain(loads.map(ReadWork::Load))
     }
 }

@@ -1,6 +1,5 @@
 //! What goes into the journal.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -9,7 +8,7 @@ use tessera_model::{CopyId, GenerationId, NodeId, RangeId, Span, Timestamp};
 
 use crate::attempt::{Ballot, Decision, Effect, Ruling, Share, ShareId, ShortEffect, Vote};
 use crate::boot::{Boot, Chain, Restarts, Sighting};
-use crate::floor::Fence;
+use crate::floor::Fences;
 use crate::marks::PriorMarks;
 use crate::message::Progress;
 
@@ -68,7 +67,7 @@ pub(crate) struct Checkpoint {
 pub(crate) struct Durable {
     pub filled: bool,
     pub filled_half: Option<GenerationId>,
-    pub fences: BTreeMap<GenerationId, Fence>,
+    pub fences: Fences,
     pub progress: Progress,
     /// `Some` until it has recollected what its last life may have lost.
     pub prior_marks: Option<PriorMarks>,

@@ -7,8 +7,6 @@ mod replay;
 mod voter;
 mod witness;
 
-use std::collections::BTreeMap;
-
 use tessera_map::Range;
 use tessera_model::{GenerationId, Span, Timestamp};
 
@@ -17,7 +15,7 @@ use super::group::Group;
 use super::records::Records;
 use crate::attempt::{Ballot, Decision, ShareId, Vote};
 use crate::context::Context;
-use crate::floor::Fence;
+use crate::floor::{Fence, Fences};
 use crate::journal::Journal;
 use crate::marks::{Marks, PriorMarks};
 use crate::message::{Notice, Stance};
@@ -25,7 +23,7 @@ use crate::message::{Notice, Stance};
 /// What binds the replica beyond single attempts. What it has witnessed for single cells is in their slots.
 #[derive(Default)]
 pub(super) struct Acceptor {
-    fences: BTreeMap<GenerationId, Fence>,
+    fences: Fences,
     /// It votes above this, whatever the keys.
     votes_above: Timestamp,
     /// The highest timestamp witnessed, and the highest of a scan.
@@ -130,19 +128,19 @@ impl Acceptor {
         let witnessed = records.votes().filter(|(_, votes)| votes.witnessed > Timestamp(0));
         let witnessed =
             witnessed.map(|(id, votes)| Notice::Witnessed { id, at: votes.witnessed, voted: false });
-        let fences = self.fences.iter().map(|(&generation, &fence)| Notice::Fenced { generation, fence });
+        let fences = self.fences.iter().map(|(generation, fence)| Notice::Fenced { generation, fence });
         votes.chain(witnessed).chain(fences).collect()
     }
 }
 
 /// Fences.
 impl Acceptor {
-    pub fn fences(&self) -> &BTreeMap<GenerationId, Fence> {
+    pub fn fences(&self) -> &Fences {
         &self.fences
     }
 
     pub fn fence(&self, generation: GenerationId) -> Fence {
-        self.fences.get(&generation).copied().unwrap_or_default()
+        self.fences.of(generation)
     }
 
     /// Returns the fence if it rose. It takes the map's horizon along, which is no lower than that of any
@@ -159,7 +157,7 @@ impl Acceptor {
         if !group.is_open(generation) || fence == former {
             return None;
         }
-        self.fences.insert(generation, fence);
+        self.fences.set(generation, fence);
         if bound < Timestamp::MAX {
             // Later generations are not bound by this fence, but order nothing below it either.
             self.vote_above(Timestamp(bound.0 - 1));
@@ -176,11 +174,12 @@ impl Acceptor {
 /// Changes of the map.
 impl Acceptor {
     pub fn retire(&mut self, generation: GenerationId) {
-        self.fences.remove(&generation);
+        self.fences.retain(|other| other != generation);
     }
 
     pub fn inherit(&mut self, former: &Acceptor, range: &Range) {
-        self.fences.extend(former.fences.iter().filter(|(id, _)| range.generation(**id).is_some()));
+        let open = former.fences.iter().filter(|(id, _)| range.generation(*id).is_some());
+        open.for_each(|(generation, fence)| self.fences.set(generation, fence));
         self.votes_above = self.votes_above.max(former.votes_above);
         self.scanned = self.scanned.max(former.scanned);
         self.raise_highest(former.highest_witnessed);

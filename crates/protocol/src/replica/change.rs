@@ -72,7 +72,7 @@ impl Stepper {
         let Some(change) = change else { return self.due_since = None };
         // What every holder can see, they ask for one after another.
         let is_common = matches!(change, Change::Settled(_) | Change::TurnBack(_, _, Cause::Silent));
-        let (now, rank) = (context.now(), if is_common { context.rank(&group.holders) } else { 0 });
+        let (now, rank) = (context.now(), if is_common { context.rank(group.holders()) } else { 0 });
         let due_since = *self.due_since.get_or_insert(now);
         let rested = self.proposed_at.is_none_or(|at| now - at >= context.timing.step_pause());
         if rested && now - due_since >= context.timing.step_stagger() * rank {

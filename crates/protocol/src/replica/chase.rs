@@ -106,7 +106,7 @@ impl Chaser {
                 || may_recover(context, group, work, proposer, lost) =>
             {
                 if !group
-                    .holders
+                    .holders()
                     .iter()
                     .all(|&node| context.is_quiet(node) || may_retry(context, group, node))
                 {
@@ -153,16 +153,15 @@ impl Chaser {
     }
 }
 
-/// The coordinator has probably died, so its attempts need not wait to be found overdue.
-/// Returns whether it has any here.
-pub(super) fn hasten_orphans(records: &mut Records, coordinator: NodeId, now: Instant) -> bool {
-    let mut found = false;
-    records.for_each_work(|id, work| {
-        if id.attempt.coordinator == coordinator {
-            (work.retry_at, found) = (now, true);
-        }
-    });
-    found
+/// Has the next tick look at the attempts that pass the test, however long they were to be left alone.
+/// Returns whether there are any.
+pub(super) fn hasten(records: &mut Records, now: Instant, test: impl Fn(ShareId, &Record) -> bool) -> bool {
+    let ids: Vec<_> =
+        records.unfinished_in(..).filter(|(id, record)| test(*id, record)).map(|(id, _)| id).collect();
+    for &id in &ids {
+        records.work_mut(id).into_iter().for_each(|work| work.retry_at = now);
+    }
+    !ids.is_empty()
 }
 
 impl Evidence<'_> {
@@ -171,8 +170,12 @@ impl Evidence<'_> {
     fn is_held_up_by(&self, context: &Context, proposer: NodeId, id: ShareId, work: &Work) -> bool {
         let delay = context.delay(proposer);
         let holds_up_a_move = || self.acceptor.fence(id.generation).bound == Timestamp::MAX;
-        let holds_up_a_queue =
-            || self.executor.outlook(&work.execution).cells().any(|(slot, _)| slot.queue.len() > HELD_UP_MIN);
+        let holds_up_a_queue = || {
+            self.executor
+                .outlook(context, &work.execution)
+                .cells()
+                .any(|(slot, _)| slot.queue.len() > HELD_UP_MIN)
+        };
         delay >= context.timing.slow_proposer()
             && (holds_up_a_move() || holds_up_a_queue())
             && self.group.quorum(|node| context.delay(node) * 4 < delay)
@@ -181,12 +184,12 @@ impl Evidence<'_> {
 
 /// Whether a committed attempt is still waiting to hear that a quorum has witnessed its timestamp.
 fn lacks_certificate(group: &Group, id: ShareId, at: Timestamp, work: &Work) -> bool {
-    !work.execution.is_ready() && !work.witnesses.certify(group.generation(id.generation), at)
+    !work.execution.is_ready() && !work.witnesses.certify(group.electorate(id.generation), at)
 }
 
 /// The system range is never kept waiting, since moves that would end the trouble depend on it.
 fn may_retry(context: &mut Context, group: &Group, node: NodeId) -> bool {
-    group.range.is_system() || context.may_retry(node)
+    group.is_system() || context.may_retry(node)
 }
 
 /// Whether the attempt's proposer has had its time, and it is this replica's turn.
@@ -204,7 +207,7 @@ fn may_recover(
     };
     let waited = (context.now() - work.ballot_since).checked_sub(patience);
     // A node that cannot hear would only keep outbidding those that can.
-    waited.is_some_and(|waited| waited >= context.timing.recovery_stagger() * context.rank(&group.holders))
+    waited.is_some_and(|waited| waited >= context.timing.recovery_stagger() * context.rank(group.holders()))
         && group.quorum(|node| !context.is_quiet(node) && !context.has_piled_up(node))
 }
 

@@ -15,33 +15,56 @@ mod results;
 mod run;
 mod slots;
 
-use tessera_model::{CopyId, Position, RangeId, Row, Span, Timestamp, Version};
+use smallvec::SmallVec;
+use tessera_model::{CopyId, Position, RangeId, Span, Timestamp, Version};
 
-use self::slots::{Footprint, Slots};
-pub(crate) use self::{lineup::Outlook, queue::Queue, results::Scanning};
-use super::group::Group;
+use self::slots::{Footprint, Owner};
+pub(crate) use self::{lineup::Outlook, queue::Queue, results::Scanning, slots::Slots};
 use super::records::{Record, Records};
-use crate::SlotId;
 use crate::admission::Latecomers;
 use crate::attempt::{Part, ShareId};
 use crate::context::Context;
-use crate::disk::{ReadId, StoreEdit};
+use crate::disk::StoreEdit;
 use crate::evaluate::{Evaluation, Findings};
 use crate::journal::Fact;
 
-#[derive(Default)]
+/// The attempts that may be able to go further.
+type Runnable = SmallVec<[ShareId; 2]>;
+
 pub(super) struct Executor {
-    slots: Slots,
+    /// Of its slots.
+    owner: Owner,
+    runnable: Runnable,
     scans: lineup::Scans,
     latecomers: Latecomers,
-    /// The attempts that may be able to go further.
-    runnable: Vec<ShareId>,
     scans_awaiting_store: Vec<ShareId>,
     reads: Vec<reads::Read>,
     /// The last batch of the journal that changed this range's rows.
     last_edit: Position,
     /// The store must have come this far before the slots and the store together are whole.
     readable_at: Position,
+}
+
+impl Executor {
+    pub fn new(context: &mut Context, range: RangeId) -> Self {
+        Self {
+            owner: context.slots.enrol(range),
+            runnable: Runnable::new(),
+            scans: Vec::new(),
+            latecomers: Latecomers::default(),
+            scans_awaiting_store: Vec::new(),
+            reads: Vec::new(),
+            last_edit: Position::default(),
+            readable_at: Position::default(),
+        }
+    }
+
+    /// Lets go of all its slots.
+    pub fn close(mut self, context: &mut Context, records: &mut Records) {
+        self.withdraw_all(context, records);
+        self.reads.drain(..).for_each(|read| read.end(context));
+        context.slots.dismiss(self.owner);
+    }
 }
 
 /// How far one attempt has come.
@@ -87,19 +110,13 @@ impl Execution {
 
 /// What the acceptor has witnessed for each cell, which is kept in the cell's slot.
 impl Executor {
-    pub fn witness(&mut self, execution: &Execution, at: Timestamp) {
-        execution.footprint.touches.iter().for_each(|touch| self.slots.witness(touch, at));
+    pub fn witness(context: &mut Context, execution: &Execution, at: Timestamp) {
+        execution.footprint.touches.iter().for_each(|touch| context.slots.witness(touch, at));
     }
 
     /// The highest timestamp witnessed for anything that may conflict with the attempt on one of its cells.
-    pub fn conflicting(&self, execution: &Execution) -> Timestamp {
-        execution
-            .footprint
-            .touches
-            .iter()
-            .map(|touch| self.slots.conflicting(touch))
-            .max()
-            .unwrap_or_default()
+    pub fn conflicting(&self, context: &Context, execution: &Execution) -> Timestamp {
+        context.slots.conflicting(self.owner, &execution.footprint)
     }
 }
 
@@ -114,21 +131,15 @@ impl Executor {
     }
 
     /// Has the attempt's rows read while it is being decided.
-    pub fn prefetch(&mut self, context: &mut Context, group: &Group, record: &Record) {
+    pub fn prefetch(&self, context: &mut Context, record: &Record) {
         if let Some(work) = record.work().filter(|_| self.is_readable(context)) {
-            self.slots.load_share(context, group.range.id, &work.execution.footprint, false);
+            context.slots.load_share(&mut context.reads, &work.execution.footprint, false);
         }
     }
 
-    pub fn on_loaded(&mut self, read: ReadId, slot: SlotId, loaded: Option<Option<Row>>) {
-        if let Some(awaited) = self.slots.on_loaded(read, slot, loaded) {
-            self.runnable.extend(awaited.queue.front());
-        }
-    }
-
-    /// Lets go of the slots that were kept only for writes which the store now has.
-    pub fn release_stored(&mut self, context: &Context) {
-        self.slots.on_stored(context.journal.stored());
+    /// The row that the front of this queue waited for has come.
+    pub fn on_loaded(&mut self, queue: &Queue) {
+        self.runnable.extend(queue.front());
     }
 
     /// Replaces the rows of the span by a sealed copy. Whatever is unapplied must then [`restart`](Self::restart).
@@ -139,8 +150,8 @@ impl Executor {
     }
 
     /// Starts every attempt afresh, because the rows were replaced.
-    pub fn restart(&mut self, records: &mut Records) {
-        self.slots.void();
+    pub fn restart(&mut self, context: &mut Context, records: &mut Records) {
+        context.slots.void(self.owner);
         records.for_each_work(|_, work| work.execution.stage = Stage::Waiting);
         self.runnable = records.unfinished().collect();
     }

@@ -27,10 +27,11 @@ use crate::report::Event;
 const EXCEPTIONS_MAX: usize = 1 << 16;
 
 /// A replica's own floors, as [`Progress`] describes them, and what each holder has said of its own.
+#[repr(C)]
 pub(super) struct FloorTracker {
     reached: Floors,
-    forgotten: Floors,
     gone: Floors,
+    forgotten: Floors,
     /// It has not reached floors that others have forgotten, and must not execute.
     behind: bool,
     /// A quorum may have fenced more than has been reached.

@@ -2,26 +2,50 @@
 
 use std::sync::Arc;
 
-use tessera_map::{Generation, Nodes, Range, Step};
-use tessera_model::{GenerationId, NodeId};
+use smallvec::SmallVec;
+use tessera_map::{Electorate, Generation, Nodes, Range, Step};
+use tessera_model::{GenerationId, NodeId, RangeId};
 
 use crate::context::{Context, Haste};
 use crate::message::{Message, Notice, ToRange};
 
 /// Every part reads it, and a new map replaces it whole.
 pub(super) struct Group {
+    /// The newest first.
+    open: SmallVec<[(GenerationId, Electorate); 1]>,
     pub range: Arc<Range>,
-    pub holders: Nodes,
-    pub is_system: bool,
 }
 
 impl Group {
     pub fn new(range: Arc<Range>) -> Self {
-        Self { holders: range.holders(), is_system: range.is_system(), range }
+        let open =
+            range.current.iter().chain(&range.closing).map(|open| (open.id, Electorate::of(&range, open)));
+        Self { open: open.collect(), range }
+    }
+
+    pub fn newest(&self) -> &Electorate {
+        &self.open[0].1
+    }
+
+    pub fn id(&self) -> RangeId {
+        self.newest().range
+    }
+
+    pub fn is_system(&self) -> bool {
+        self.newest().is_system
+    }
+
+    pub fn holders(&self) -> &[NodeId] {
+        self.newest().holders()
     }
 
     pub fn is_open(&self, generation: GenerationId) -> bool {
-        self.range.generation(generation).is_some()
+        self.open.iter().any(|(id, _)| *id == generation)
+    }
+
+    pub fn electorate(&self, generation: GenerationId) -> &Electorate {
+        let open = self.open.iter().find(|(id, _)| *id == generation);
+        &open.expect("a replica hears only of its range's open generations").1
     }
 
     pub fn generation(&self, id: GenerationId) -> &Generation {
@@ -30,7 +54,7 @@ impl Group {
 
     /// Whether the nodes that pass the test are a quorum of the newest generation.
     pub fn quorum(&self, test: impl Fn(NodeId) -> bool) -> bool {
-        self.range.current[0].quorum(test)
+        self.newest().quorum(test)
     }
 
     /// The ranges that are being merged into this one.
@@ -40,7 +64,7 @@ impl Group {
 
     /// The other holders.
     pub fn others(&self, context: &Context) -> Nodes {
-        self.holders.iter().copied().filter(|&node| node != context.me).collect()
+        self.holders().iter().copied().filter(|&node| node != context.me).collect()
     }
 
     /// The other voters that answer are a quorum.
@@ -49,7 +73,7 @@ impl Group {
     }
 
     pub fn address(&self, message: ToRange) -> Message {
-        Message::Range(self.range.current[0].id, message)
+        Message::Range(self.open[0].0, message)
     }
 
     /// Tells every holder, once what the notice reports is synced.
@@ -60,12 +84,12 @@ impl Group {
         notice: Notice,
         haste: impl Fn(NodeId) -> Haste,
     ) {
-        for &node in &self.holders {
+        for &node in self.holders() {
             context.send_when_synced(haste(node), node, Message::Range(generation, ToRange::Notice(notice)));
         }
     }
 
     pub fn suspect_all(&self, context: &mut Context) {
-        self.holders.iter().for_each(|&node| context.suspect(node));
+        self.holders().iter().for_each(|&node| context.suspect(node));
     }
 }

@@ -7,9 +7,8 @@ mod archive;
 mod record;
 mod sample;
 mod siblings;
+mod unfinished;
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::ops::{Deref, Index, IndexMut, RangeBounds};
 
 use tessera_map::Range;
@@ -19,6 +18,7 @@ use self::archive::Archive;
 use self::record::Applied;
 pub(super) use self::record::{Record, Work};
 pub(super) use self::siblings::{Siblings, sibling_holders};
+use self::unfinished::Unfinished;
 use super::acceptor::Votes;
 use super::floors::{Closed, FloorTracker};
 use crate::HashMap;
@@ -31,7 +31,7 @@ use crate::report::Event;
 #[derive(Default)]
 pub(crate) struct Records {
     /// Those that still have work attached.
-    unfinished: BTreeMap<ShareId, Box<Record>>,
+    unfinished: Unfinished,
     finished: HashMap<ShareId, Box<Record>>,
     archive: Archive,
     /// How many of them all have their bodies.
@@ -83,7 +83,7 @@ impl Records {
     }
 
     pub(super) fn unfinished_mut(&mut self, id: ShareId) -> Option<&mut Record> {
-        self.unfinished.get_mut(&id).map(Box::as_mut)
+        self.unfinished.get_mut(id)
     }
 
     pub(super) fn work_mut(&mut self, id: ShareId) -> Option<&mut Work> {
@@ -116,16 +116,23 @@ impl Records {
     }
 
     /// In the order of their ids.
-    pub fn unfinished(&self) -> impl ExactSizeIterator<Item = ShareId> {
-        self.unfinished.keys().copied()
+    pub fn unfinished(&self) -> impl Iterator<Item = ShareId> {
+        self.unfinished.range(..).map(|(id, _)| id)
     }
 
-    pub fn unfinished_in(&self, ids: impl RangeBounds<ShareId>) -> impl Iterator<Item = (ShareId, &Record)> {
-        self.unfinished.range(ids).map(|(&id, record)| (id, record.as_ref()))
+    pub fn unfinished_count(&self) -> usize {
+        self.unfinished.len()
+    }
+
+    pub fn unfinished_in(
+        &self,
+        ids: impl RangeBounds<ShareId> + Clone,
+    ) -> impl Iterator<Item = (ShareId, &Record)> {
+        self.unfinished.range(ids)
     }
 
     pub fn has_unfinished(&self) -> bool {
-        !self.unfinished.is_empty()
+        self.unfinished.len() > 0
     }
 
     /// Whether any attempt of the generation began in this time.
@@ -151,17 +158,22 @@ impl Records {
     }
 
     fn get(&self, id: ShareId) -> Option<&Record> {
-        self.unfinished.get(&id).or_else(|| self.finished.get(&id)).map(Box::as_ref)
+        self.unfinished.get(id).or_else(|| self.finished.get(&id).map(Box::as_ref))
+    }
+
+    fn get_mut(&mut self, id: ShareId) -> Option<&mut Record> {
+        self.unfinished.get_mut(id).or_else(|| self.finished.get_mut(&id).map(Box::as_mut))
     }
 
     /// All but the archived.
     fn in_full(&self) -> impl Iterator<Item = (ShareId, &Record)> {
-        self.unfinished.iter().chain(&self.finished).map(|(&id, record)| (id, record.as_ref()))
+        self.unfinished.range(..).chain(self.finished.iter().map(|(&id, record)| (id, record.as_ref())))
     }
 
     /// The times of the request ids that are claimed by attempts which may yet be evaluated here.
     pub fn claims(&self) -> impl Iterator<Item = Timestamp> {
-        let unapplied = self.unfinished.values().filter(|record| record.applied.is_none());
+        let unapplied =
+            self.unfinished.range(..).map(|(_, record)| record).filter(|record| record.applied.is_none());
         unapplied.filter_map(|record| record.share.as_ref()?.claim_time())
     }
 }
@@ -183,17 +195,14 @@ impl Records {
 
     /// The same, whatever the floors.
     pub(super) fn open(&mut self, context: &mut Context, id: ShareId) -> &mut Record {
-        match self.unfinished.entry(id) {
-            Entry::Occupied(record) => record.into_mut(),
-            Entry::Vacant(place) => {
-                self.finished
-                    .extend(self.archive.remove(id).map(|entry| (id, entry.in_full(&context.journal))));
-                self.finished.get_mut(&id).unwrap_or_else(|| {
-                    self.highest = self.highest.max(id.attempt.time);
-                    place.insert(Record::begin(context))
-                })
+        let Self { unfinished, finished, archive, highest, .. } = self;
+        let record = unfinished.get_or_insert(id, || {
+            if let Some(entry) = archive.remove(id) {
+                finished.insert(id, entry.in_full(&context.journal));
             }
-        }
+            (!finished.contains_key(&id)).then(|| begin(context, id, highest))
+        });
+        record.or_else(|| finished.get_mut(&id).map(Box::as_mut)).expect("what is not begun is finished")
     }
 
     /// As [`Self::get_or_open`], for news that means nothing to an attempt that is finished.
@@ -203,15 +212,12 @@ impl Records {
         floors: &FloorTracker,
         id: ShareId,
     ) -> Option<&mut Record> {
-        let place = match self.unfinished.entry(id) {
-            Entry::Occupied(record) => return Some(record.into_mut()),
-            Entry::Vacant(place) => place,
-        };
-        if self.archive.get(id).is_some() || self.finished.contains_key(&id) || floors.closed(id).is_some() {
-            return None;
-        }
-        self.highest = self.highest.max(id.attempt.time);
-        Some(place.insert(Record::begin(context)))
+        let Self { unfinished, finished, archive, highest, .. } = self;
+        unfinished.get_or_insert(id, || {
+            let is_over =
+                archive.get(id).is_some() || finished.contains_key(&id) || floors.closed(id).is_some();
+            (!is_over).then(|| begin(context, id, highest))
+        })
     }
 
     /// Gives a record to an attempt that another replica has applied, even if it is gone there.
@@ -242,7 +248,8 @@ impl Records {
 
     /// Takes in the body of an attempt, whose record must be open. Returns the record, and whether the body is new.
     pub(super) fn keep_body(&mut self, context: &mut Context, share: Share) -> (&mut Record, bool) {
-        let record = self.unfinished.get_mut(&share.id).or_else(|| self.finished.get_mut(&share.id));
+        let record =
+            self.unfinished.get_mut(share.id).or_else(|| self.finished.get_mut(&share.id).map(Box::as_mut));
         let record = record.expect("the attempt has a record");
         let is_new = record.share.is_none();
         if is_new {
@@ -256,7 +263,7 @@ impl Records {
     /// Journals a decision that was recollected. It stands in for the accept that a decided attempt no longer
     /// gets, and for having applied it (R13).
     pub fn keep_decision(&mut self, context: &mut Context, id: ShareId, ruling: Option<Ruling>) {
-        if let Some(record) = self.unfinished.get_mut(&id).or_else(|| self.finished.get_mut(&id))
+        if let Some(record) = self.get_mut(id)
             && let Some(decision) = record.decision.filter(|_| record.applied.is_none())
         {
             record.learn_ruling(ruling);
@@ -292,8 +299,7 @@ impl Records {
 
     /// R12: until then another range may need the decision and the ruling, so no floor may cover it.
     pub fn finish_if_secure(&mut self, context: &mut Context, id: ShareId) {
-        let Entry::Occupied(entry) = self.unfinished.entry(id) else { return };
-        let record = entry.get();
+        let Some(record) = self.unfinished.get(id) else { return };
         if let (Some(_), Some(route), Some(work)) = (&record.applied, record.route(), &record.work)
             && work.siblings.insecure(context, id, route).next().is_none()
         {
@@ -302,7 +308,7 @@ impl Records {
                     context.send(node, Message::Share(sibling, ToShare::Secure(id.generation)));
                 }
             }
-            let mut record = entry.remove();
+            let mut record = self.unfinished.remove(id).expect("just found");
             record.work = None;
             if !self.archive.add(id, &record, &context.journal) {
                 self.finished.insert(id, record);
@@ -312,7 +318,7 @@ impl Records {
 
     /// It must have left its queues.
     pub fn finish(&mut self, id: ShareId) {
-        if let Some(mut record) = self.unfinished.remove(&id) {
+        if let Some(mut record) = self.unfinished.remove(id) {
             record.work = None;
             self.finished.insert(id, record);
         }
@@ -346,7 +352,7 @@ impl Records {
 /// All records at once.
 impl Records {
     pub(super) fn for_each_work(&mut self, mut change: impl FnMut(ShareId, &mut Work)) {
-        for (&id, record) in &mut self.unfinished {
+        for (id, record) in self.unfinished.iter_mut() {
             record.work_mut().into_iter().for_each(|work| change(id, work));
         }
     }
@@ -375,7 +381,8 @@ impl Records {
     pub fn rewrite(&mut self, context: &mut Context, position: Position) -> Timestamp {
         let mut witnessed = Timestamp::default();
         self.unarchive_before(&context.journal, context.journal.last_checkpoint());
-        for (&id, record) in self.unfinished.iter_mut().chain(&mut self.finished) {
+        let finished = self.finished.iter_mut().map(|(&id, record)| (id, record.as_mut()));
+        for (id, record) in self.unfinished.iter_mut().chain(finished) {
             if record.journaled.take_if(|first| *first <= position).is_some() {
                 context.count(Event::RecordRewritten);
                 witnessed = witnessed.max(record.votes.witnessed());
@@ -391,18 +398,25 @@ impl Records {
         let is_open = |id: &ShareId| range.generation(id.generation).is_some();
         self.highest = self.highest.max(former.highest);
         self.applied_count = self.applied_count.max(former.applied_count);
-        self.unfinished.extend(former.unfinished.extract_if(.., |id, _| is_open(id)));
+        for id in former.unfinished().filter(is_open).collect::<Vec<_>>() {
+            self.unfinished.get_or_insert(id, || former.unfinished.remove(id));
+        }
         self.finished.extend(former.finished.extract_if(|id, _| is_open(id)));
         self.archive.inherit(&mut former.archive, |id| is_open(&id));
         self.bodies =
             self.archive.len() + self.in_full().filter(|(_, record)| record.share.is_some()).count();
     }
 
-    /// For a replica that ends.
+    /// For a replica that ends. They must have left their queues.
     pub fn close(mut self, context: &mut Context) {
-        self.finished.extend(std::mem::take(&mut self.unfinished));
+        self.unfinished().collect::<Vec<_>>().into_iter().for_each(|id| self.finish(id));
         self.drop_where(context, |_, _| true);
     }
+}
+
+fn begin(context: &mut Context, id: ShareId, highest: &mut Timestamp) -> Box<Record> {
+    *highest = id.attempt.time.max(*highest);
+    Record::begin(context)
 }
 
 /// For a record that is unfinished, or has just been opened.
@@ -415,7 +429,6 @@ impl Index<ShareId> for Records {
 
 impl IndexMut<ShareId> for Records {
     fn index_mut(&mut self, id: ShareId) -> &mut Record {
-        let record = self.unfinished.get_mut(&id).or_else(|| self.finished.get_mut(&id));
-        record.expect("the attempt has a record in full")
+        self.get_mut(id).expect("the attempt has a record in full")
     }
 }

@@ -12,7 +12,7 @@ use crate::disk::{Completion, ReadId, StoreEdit};
 use crate::journal::{Durable, Fact, Offset};
 use crate::message::{Message, ToProposer, ToRange, ToShare};
 use crate::report::{RangeReport, Stuck};
-use crate::{CallId, HashMap};
+use crate::{Body, CallId, HashMap};
 
 #[derive(Default)]
 pub(crate) struct Replicas {
@@ -23,8 +23,8 @@ pub(crate) struct Replicas {
 }
 
 impl Replicas {
-    /// The replica, which will get to work before the turn ends.
-    fn mark_dirty(&mut self, range: RangeId) -> Option<&mut Replica> {
+    /// The replica, which will get to work before the turn ends. It stays steady if it is.
+    fn touch(&mut self, range: RangeId) -> Option<&mut Replica> {
         let replica = self.by_range.get_mut(&range)?;
         if !std::mem::replace(&mut replica.is_dirty, true) {
             self.dirty.push(range);
@@ -32,22 +32,45 @@ impl Replicas {
         Some(replica)
     }
 
+    /// The same, for input that may give any of its parts something to do.
+    fn mark_dirty(&mut self, range: RangeId) -> Option<&mut Replica> {
+        let replica = self.touch(range)?;
+        replica.steady = None;
+        Some(replica)
+    }
+
     fn mark_dirty_if(&mut self, mut wanted: impl FnMut(&mut Replica) -> bool) {
         for (&range, replica) in &mut self.by_range {
-            if wanted(replica) && !std::mem::replace(&mut replica.is_dirty, true) {
+            let steady = replica.steady.take();
+            if !wanted(replica) {
+                replica.steady = steady;
+            } else if !std::mem::replace(&mut replica.is_dirty, true) {
                 self.dirty.push(range);
+            }
+        }
+    }
+
+    /// Brings the replicas that the messages are for into the processor's cache.
+    pub fn warm(&self, messages: &[Message]) {
+        let mut last = None;
+        for message in messages {
+            if let Message::Share(ShareId { generation, .. }, _) | Message::Range(generation, _) = *message
+                && last.replace(generation) != Some(generation)
+                && let Some(range) = self.by_generation.get(&generation)
+            {
+                self.by_range[range].warm();
             }
         }
     }
 
     pub fn mark_all_dirty(&mut self, ranges: Vec<RangeId>) {
         for range in ranges {
-            self.mark_dirty(range);
+            self.touch(range);
         }
     }
 
     fn holding(&mut self, generation: GenerationId) -> Option<&mut Replica> {
-        self.mark_dirty(*self.by_generation.get(&generation)?)
+        self.touch(*self.by_generation.get(&generation)?)
     }
 
     /// The range must be one that the node holds.
@@ -94,7 +117,11 @@ impl Replicas {
     }
 
     pub fn on_timer(&mut self, context: &mut Context, range: RangeId) {
-        if self.by_range.get_mut(&range).is_some_and(|replica| replica.ticker.fire(context.now())) {
+        if self
+            .by_range
+            .get_mut(&range)
+            .is_some_and(|replica| replica.ticker.fire(context.now()) && !replica.tick_steadily(context))
+        {
             self.mark_dirty(range).expect("just found").tick(context);
         }
     }
@@ -173,10 +200,10 @@ impl Replicas {
     }
 
     fn on_loaded(&mut self, context: &mut Context, read: ReadId, loaded: Option<Option<Row>>) {
-        if let (range, Reading::Load(slot)) = context.reads.end(read)
-            && let Some(replica) = self.mark_dirty(range)
+        if let Some((range, queue)) = context.slots.on_loaded(read, loaded)
+            && let Some(replica) = self.touch(range)
         {
-            replica.executor.on_loaded(read, slot, loaded);
+            replica.executor.on_loaded(queue);
         }
     }
 
@@ -185,7 +212,7 @@ impl Replicas {
         let range = context.map.range_of(cell.key()).id;
         let fit = self.by_range.get(&range).is_some_and(|replica| replica.is_current());
         if fit {
-            let Replica { executor, group, .. } = self.mark_dirty(range).expect("just found");
+            let Replica { executor, group, .. } = self.touch(range).expect("just found");
             executor.begin_read(context, group, call, cell);
         }
         fit
@@ -196,11 +223,10 @@ impl Replicas {
         self.by_range.get(&range).is_some_and(|replica| replica.is_prompt(context))
     }
 
-    /// Whether the key's replica here is busy catching up, while its peers can serve clients without it.
-    pub fn defers_to_peers(&self, context: &Context, key: &[u8]) -> bool {
-        self.by_range
-            .get(&context.map.range_of(key).id)
-            .is_some_and(|replica| replica.defers_to_peers(context))
+    /// Whether the replica of the request's home is busy catching up, while its peers can serve clients without it.
+    pub fn defer_to_peers(&self, context: &Context, request: &Body) -> bool {
+        let replica = request.home().and_then(|key| self.by_range.get(&context.map.range_of(key).id));
+        replica.is_some_and(|replica| !replica.is_current() && replica.defers_to_peers(context))
     }
 
     /// Brings the set in line with the context's map, which the journal already has.
@@ -208,7 +234,7 @@ impl Replicas {
     pub fn follow_map(&mut self, context: &mut Context, leap: bool) {
         let (map, me) = (context.map.clone(), context.me);
         let keeps_shape = |replica: &Replica| {
-            let now = map.range(replica.group.range.id);
+            let now = map.range(replica.group.id());
             now.is_some_and(|now| {
                 Arc::ptr_eq(now, &replica.group.range)
                     || now.span == replica.group.range.span && now.holders().contains(&me)
@@ -224,6 +250,7 @@ impl Replicas {
                 Some(replica) if replica.group.range == *range => continue,
                 Some(replica) => {
                     let before = replica.group.range.clone();
+                    replica.steady = None;
                     replica.follow(context, range.clone(), leap);
                     self.unindex(&before);
                 }

@@ -19,10 +19,11 @@ impl Replica {
 
     /// It may execute.
     pub fn is_current(&self) -> bool {
-        self.standing.is_vouched()
-            && self.catch_up.is_filled()
-            && !self.floors.is_behind()
-            && !self.catch_up.is_copying()
+        self.steady.is_some()
+            || self.standing.is_vouched()
+                && self.catch_up.is_filled()
+                && !self.floors.is_behind()
+                && !self.catch_up.is_copying()
     }
 
     pub(super) fn has_caught_up(&self, context: &Context) -> bool {
@@ -32,11 +33,16 @@ impl Replica {
     /// Whether this replica will have an attempt's results as soon as any other. One that has only
     /// just become a voter may still be asking for what was sent before it was a holder.
     pub(super) fn is_prompt(&self, context: &Context) -> bool {
-        self.is_current()
-            && !self.chaser.is_lagging()
-            && !context.disk_is_swamped()
-            && self.group.range.replicas().contains(&context.me)
-            && self.group.quorum(|node| self.streams.is_live(node))
+        let electorate = self.group.newest();
+        let live = match self.steady {
+            Some(steady) => steady.followed,
+            None if self.is_current() && !self.chaser.is_lagging() => {
+                electorate.those(|node| self.streams.is_live(node))
+            }
+            None => return false,
+        };
+        let is_replica = !(electorate.seat(context.me) & electorate.replicas()).is_empty();
+        is_replica && electorate.is_quorum(live) && !context.disk_is_swamped()
     }
 
     /// The other voters that answer are a quorum.
@@ -78,7 +84,7 @@ impl Replica {
             _ => Condition::Current,
         };
         RangeReport {
-            range: group.range.id,
+            range: group.id(),
             condition,
             filled_half: catch_up.filled_half(),
             failure: catch_up.failure(),

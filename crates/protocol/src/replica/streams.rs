@@ -14,17 +14,18 @@
 
 mod listener;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
+use std::time::Duration;
 
 use smallvec::SmallVec;
-use tessera_map::Generation;
-use tessera_model::{GenerationId, Instant, NodeId, Timestamp};
+use tessera_map::{Electorate, Generation, Seats};
+use tessera_model::{Instant, NodeId, Timestamp};
 
 pub(super) use self::listener::Listener;
 use super::floors::FloorTracker;
 use super::group::Group;
 use crate::context::Context;
-use crate::floor::Fence;
+use crate::floor::{Fence, Fences};
 use crate::message::Notice;
 use crate::report::Event;
 
@@ -37,7 +38,9 @@ struct Stream {
     /// Notices that wait behind a vote for an attempt whose body is missing.
     notices: VecDeque<Notice>,
     /// The holder's fences, as far as its stream has been followed.
-    fences: BTreeMap<GenerationId, Fence>,
+    fences: Fences,
+    /// The nonce with which the holder last asked for this replica's stream.
+    subscribed_with: u64,
 }
 
 enum State {
@@ -48,14 +51,14 @@ enum State {
 
 /// The timestamps that voters are known to have durably witnessed for one attempt.
 #[derive(Default)]
-pub(super) struct Witnesses(SmallVec<[(NodeId, Timestamp); 4]>);
+pub(super) struct Witnesses(SmallVec<[(NodeId, Timestamp); 3]>);
 
 impl Witnesses {
     /// Whether the replica has a record of everything that may be ordered before this timestamp.
-    pub fn certify(&self, generation: &Generation, at: Timestamp) -> bool {
+    pub fn certify(&self, electorate: &Electorate, at: Timestamp) -> bool {
         let has_witnessed =
             |node| self.0.iter().any(|&(witness, witnessed)| witness == node && witnessed >= at);
-        generation.quorum(has_witnessed)
+        electorate.quorum(has_witnessed)
     }
 
     pub fn discount(&mut self, node: NodeId) {
@@ -72,7 +75,13 @@ impl Witnesses {
 
 impl Stream {
     fn new(node: NodeId) -> Self {
-        Self { node, state: State::Broken, notices: VecDeque::new(), fences: BTreeMap::new() }
+        Self {
+            node,
+            state: State::Broken,
+            notices: VecDeque::new(),
+            fences: Fences::default(),
+            subscribed_with: 0,
+        }
     }
 
     fn is_live(&self) -> bool {
@@ -91,7 +100,7 @@ impl Stream {
 
 impl Streams {
     pub fn new(group: &Group) -> Self {
-        Self(group.holders.iter().map(|&node| Stream::new(node)).collect())
+        Self(group.holders().iter().map(|&node| Stream::new(node)).collect())
     }
 
     fn of(&self, node: NodeId) -> Option<&Stream> {
@@ -120,6 +129,13 @@ impl Streams {
         self.0.iter().all(Stream::is_followed)
     }
 
+    /// The holders whose streams are live. `None` if any is held up, or has yet to be asked for.
+    pub fn settled(&self, group: &Group) -> Option<Seats> {
+        let is_settled =
+            |stream: &Stream| stream.notices.is_empty() && !matches!(stream.state, State::Broken);
+        self.0.iter().all(is_settled).then(|| group.newest().those(|node| self.is_live(node)))
+    }
+
     /// There is something to do about some stream, even if the range is idle.
     pub fn are_unsettled(&self, context: &Context) -> bool {
         self.0.iter().any(|stream| !stream.is_followed() && !context.is_down(stream.node))
@@ -141,9 +157,8 @@ impl Streams {
         generation: &Generation,
         mark: fn(&Fence) -> Timestamp,
     ) -> Option<Timestamp> {
-        let fence_of = |node| {
-            self.of(node).and_then(|stream| stream.fences.get(&generation.id)).map(mark).unwrap_or_default()
-        };
+        let fence_of =
+            |node| self.of(node).map(|stream| mark(&stream.fences.of(generation.id))).unwrap_or_default();
         let fenced = self.0.iter().map(|stream| fence_of(stream.node));
         fenced.filter(|&bound| generation.quorum(|node| fence_of(node) >= bound)).max()
     }
@@ -152,6 +167,21 @@ impl Streams {
     pub fn awaits(&self, node: NodeId, nonce: u64) -> bool {
         let state = self.of(node).map(|stream| &stream.state);
         matches!(state, Some(State::Requested { nonce: asked, .. }) if *asked == nonce)
+    }
+
+    /// Returns whether the request is a new one. A holder that asks can also answer, so a request of this
+    /// replica's that it has long left unanswered is repeated at once.
+    pub fn on_subscriber(&mut self, context: &Context, node: NodeId, nonce: u64) -> bool {
+        let Some(stream) = self.of_mut(node).filter(|stream| stream.subscribed_with != nonce) else {
+            return false;
+        };
+        stream.subscribed_with = nonce;
+        if let State::Requested { since, again_at, .. } = &mut stream.state
+            && context.now() - *since >= context.timing.subscribe_pause(Duration::ZERO)
+        {
+            *again_at = context.now();
+        }
+        true
     }
 
     pub fn go_live(&mut self, node: NodeId) {
@@ -174,7 +204,7 @@ impl Streams {
 
     /// Takes back the node's word that it has fenced anything.
     pub fn discount(&mut self, node: NodeId) {
-        self.of_mut(node).into_iter().for_each(|stream| stream.fences.clear());
+        self.of_mut(node).into_iter().for_each(|stream| stream.fences = Fences::default());
     }
 
     /// Keeps the streams of those who are still holders.
@@ -182,7 +212,7 @@ impl Streams {
         let mut former = std::mem::replace(self, Self::new(group));
         for stream in &mut self.0 {
             former.of_mut(stream.node).into_iter().for_each(|known| std::mem::swap(known, stream));
-            stream.fences.retain(|&generation, _| group.is_open(generation));
+            stream.fences.retain(|generation| group.is_open(generation));
         }
     }
 }

@@ -18,6 +18,11 @@ impl Ticker {
         }
     }
 
+    /// Has it tick as often as a replica that waits for something.
+    pub fn tick_soon(&mut self, context: &mut Context, range: RangeId) {
+        self.tick_by(context, range, context.soon());
+    }
+
     /// Returns whether a tick is due. The node may still hold timers that an earlier tick has overtaken.
     pub fn fire(&mut self, now: Instant) -> bool {
         self.due_at.take_if(|at| *at <= now).is_some()

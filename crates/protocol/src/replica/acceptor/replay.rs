@@ -1,17 +1,15 @@
 //! Taking up again what the journal says that the replica was bound by.
 
-use std::collections::BTreeMap;
-
-use tessera_model::{GenerationId, Position, Timestamp};
+use tessera_model::{Position, Timestamp};
 
 use super::{Acceptor, Voter};
 use crate::attempt::Decision;
 use crate::context::Context;
-use crate::floor::Fence;
+use crate::floor::Fences;
 use crate::journal::Fact;
 
 impl Acceptor {
-    pub fn restore(&mut self, fences: BTreeMap<GenerationId, Fence>, votes_above: Timestamp) {
+    pub fn restore(&mut self, fences: Fences, votes_above: Timestamp) {
         (self.fences, self.votes_above) = (fences, votes_above);
         self.raise_highest(votes_above);
     }
@@ -46,7 +44,7 @@ impl Voter<'_> {
                 record.learn_ruling(ruling);
                 let at = record.committed_at();
                 if at.is_none() {
-                    executor.discard(records, id);
+                    executor.discard(context, records, id);
                 }
                 (id, at)
             }

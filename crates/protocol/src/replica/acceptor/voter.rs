@@ -34,7 +34,7 @@ pub(in crate::replica) struct Fitness {
 impl Voter<'_> {
     pub fn on_pre_accept(&mut self, context: &mut Context, from: NodeId, share: Share, fitness: Fitness) {
         let id = share.id;
-        let votes = self.group.generation(id.generation).has_voter(context.me);
+        let votes = self.group.electorate(id.generation).has_voter(context.me);
         let reply = match self.records.stance(id).and_then(|stance| stance.vote) {
             Some(Vote::Abstention) => ToProposer::Late(self.highest()),
             Some(Vote::For(time)) => ToProposer::Vote(time),
@@ -45,7 +45,7 @@ impl Voter<'_> {
                     let highest = self.highest();
                     let record = self.executor.learn_body(context, self.records, share);
                     if fitness.is_current {
-                        self.executor.prefetch(context, self.group, record);
+                        self.executor.prefetch(context, record);
                     }
                     if !votes {
                         return;
@@ -156,18 +156,18 @@ impl Voter<'_> {
             record.waive_bytes(context);
         }
         match decision {
-            Decision::Invalid => self.executor.discard(self.records, id),
+            Decision::Invalid => self.executor.discard(context, self.records, id),
             Decision::Commit(at) => {
                 // H8: this counts towards other replicas' certificates, so it must survive a crash.
                 if witnessed < at {
-                    context.write(Fact::Witnessed(self.group.range.id, at));
+                    context.write(Fact::Witnessed(self.group.id(), at));
                     self.acceptor.vote_above(at);
                     let mut witness =
                         Witness { acceptor: self.acceptor, group: self.group, executor: self.executor };
                     witness.witness(context, id, record, at);
                 }
                 if known.is_none() {
-                    self.executor.requeue(id, record);
+                    self.executor.requeue(context, id, record);
                 }
             }
         }

@@ -35,12 +35,12 @@ impl Witness<'_> {
         }
         let execution = &record.work().expect("an undecided attempt is unfinished").execution;
         if fitness.is_current
-            && let Err(jammed) = self.executor.admit(id, execution, &context.timing)
+            && let Err(jammed) = self.executor.admit(context, id, execution)
         {
             return Some(ToProposer::Busy(Some(Box::new(jammed))));
         }
         let mut conflict = acceptor.votes_above;
-        conflict = conflict.max(self.executor.conflicting(execution));
+        conflict = conflict.max(self.executor.conflicting(context, execution));
         if execution.writes() {
             conflict = conflict.max(acceptor.scanned);
         }
@@ -60,16 +60,16 @@ impl Witness<'_> {
 
     /// Witnesses a timestamp that is already in the journal, and says so once that is synced.
     pub fn witness(&mut self, context: &mut Context, id: ShareId, record: &mut Record, at: Timestamp) {
-        let Self { acceptor, group, executor } = self;
+        let Self { acceptor, group, .. } = self;
         record.votes.witnessed = record.votes.witnessed.max(at);
         let voted = record.votes.vote.is_some();
         let notice = Notice::Witnessed { id, at: record.votes.witnessed, voted };
-        let private = record.share().is_some_and(|share| share.is_private(&group.range));
+        let private = record.share().is_some_and(|share| share.is_private(group.newest()));
         // Only a vote puts the cells into the journal.
         let journaled = record.share().filter(|_| voted);
         match (journaled, record.work().filter(|work| work.execution.is_queued())) {
             (Some(share), Some(work)) => {
-                executor.witness(&work.execution, at);
+                Executor::witness(context, &work.execution, at);
                 if share.body.has_scans() {
                     acceptor.scanned = acceptor.scanned.max(at);
                 }
@@ -77,7 +77,7 @@ impl Witness<'_> {
             }
             _ => acceptor.vote_above(at),
         }
-        if group.generation(id.generation).has_voter(context.me) {
+        if group.electorate(id.generation).has_voter(context.me) {
             context.journal.hurry();
             let haste =
                 |node| if private && node != id.attempt.coordinator { Haste::Soon } else { Haste::Now };

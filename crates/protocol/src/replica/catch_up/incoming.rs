@@ -137,8 +137,7 @@ impl CatchUp {
         if self.incoming.refused.is_none() {
             sources = source::best_sources(context, group, sources, &self.incoming.left);
         }
-        let limit =
-            COPIES_MAX.max(context.map.settings().moves_per_node) + usize::from(group.range.is_system());
+        let limit = COPIES_MAX.max(context.map.settings().moves_per_node) + usize::from(group.is_system());
         let (Some(source), Some(_permit)) =
             (context.random.choice(sources), context.quotas.permit_incoming_copy(limit))
         else {
@@ -240,7 +239,7 @@ impl CatchUp {
         copy.staging -= 1;
         let CopyProgress { bytes, bytes_expected: size, .. } = copy.odometer.progress(copy.source);
         // The system range is small enough for the reserve, and a drain cannot end without it.
-        let needed = if group.range.is_system() { 0 } else { size - bytes + size / SLACK_PARTS + 1 };
+        let needed = if group.is_system() { 0 } else { size - bytes + size / SLACK_PARTS + 1 };
         let was_short = std::mem::replace(
             &mut self.incoming.shortage,
             (needed > room_bytes).then(|| needed - room_bytes),
@@ -273,7 +272,7 @@ impl CatchUp {
         let Incoming { copy: Some(copy), left, .. } = &mut self.incoming else { return };
         copy.odometer.pass_time(context.now(), copy.staging > 0);
         let patience = context.timing.source_patience(copy.odometer.elapsed());
-        let is_gone = !group.holders.contains(&copy.source)
+        let is_gone = !group.holders().contains(&copy.source)
             || context.is_down(copy.source) && context.absence(copy.source) >= patience;
         let may_leave = has_choice && left.iter().all(|(node, _)| *node != copy.source);
         let slow_rate = copy.odometer.slow_rate(context).filter(|_| may_leave);

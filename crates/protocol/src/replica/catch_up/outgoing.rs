@@ -137,7 +137,7 @@ impl OutgoingCopy {
     ) {
         let Limits { chunk_bytes, tail_bytes, .. } = context.limits;
         let piece_bytes = context.limits.piece_bytes();
-        let (range, worth_a_piece) = (ours.group.range.id, piece_bytes.min(tail_bytes.div_ceil(4)));
+        let (range, worth_a_piece) = (ours.group.id(), piece_bytes.min(tail_bytes.div_ceil(4)));
         let mut room = (CHUNKS_MAX * chunk_bytes).saturating_sub(self.pieces.iter().map(Piece::weight).sum());
         while self.tail.bytes >= worth_a_piece && room > 0 {
             let piece = self.tail.cut(piece_bytes);

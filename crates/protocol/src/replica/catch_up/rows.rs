@@ -76,7 +76,7 @@ impl CatchUp {
             rows.filled = false;
         }
         self.outgoing.retain(|taker, span| {
-            (rows.filled || rows.holds_half(group, span)) && group.holders.contains(&taker)
+            (rows.filled || rows.holds_half(group, span)) && group.holders().contains(&taker)
         });
     }
 

@@ -24,14 +24,14 @@ pub(in crate::replica) fn stuck(
         let voters =
             route.iter().filter_map(|&id| context.map.generation(id)).flat_map(|(_, open)| open.voters());
         let silent: Vec<NodeId> = union(voters).into_iter().filter(|&node| context.is_quiet(node)).collect();
-        let cells = evidence.executor.outlook(&work.execution).cells();
+        let cells = evidence.executor.outlook(context, &work.execution).cells();
         Some(Stuck {
             attempt: id.attempt,
             request: record
                 .share()
                 .and_then(|share| share.body.claim())
                 .map(|claim| RequestId { home: Key::new(claim.home), uuid: claim.uuid }),
-            range: evidence.group.range.id,
+            range: evidence.group.id(),
             keys: cells.take(KEYS_MAX).map(|(slot, _)| slot.cell.key().clone()).collect(),
             age,
             waits_for: wait(context, evidence, id, record, is_current)?,
@@ -60,9 +60,10 @@ fn wait(
         _ if !is_current => Wait::CatchUp,
         Some(at) if lacks_certificate(evidence.group, id, at, work) => Wait::Witnesses,
         _ if !execution.is_queued() => return None,
-        _ if !execution.is_ready() => {
-            evidence.executor.blocker(execution).map_or(Wait::Disk, |blocker| Wait::Attempt(blocker.attempt))
-        }
+        _ if !execution.is_ready() => evidence
+            .executor
+            .blocker(context, execution)
+            .map_or(Wait::Disk, |blocker| Wait::Attempt(blocker.attempt)),
         _ if execution.part().is_none() => Wait::Disk,
         _ => Wait::Parts(ranges(
             &mut route.partners(id.generation).filter(|&other| !work.siblings.has_part(other)),

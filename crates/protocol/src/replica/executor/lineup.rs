@@ -2,12 +2,11 @@
 //!
 //! Scans stand in no queue, and are compared with all of them.
 
-use tessera_model::{Key, Spans, Version};
+use tessera_model::{Key, RangeId, Spans, Version};
 
 use super::queue::Waiter;
-use super::slots::{Footprint, Slot, Slots, Touch};
+use super::slots::{Footprint, Owner, Slot, Slots, Touch};
 use super::{Execution, Executor};
-use crate::Timing;
 use crate::attempt::{Effect, Share, ShareId};
 use crate::context::Context;
 use crate::replica::records::{Record, Records};
@@ -26,42 +25,50 @@ impl Executor {
         let id = share.id;
         let (record, is_new) = records.keep_body(context, share);
         if is_new {
-            self.enqueue(id, record);
+            self.enqueue(context, id, record);
         }
         record
     }
 
     /// Lines up afresh whatever is unapplied, after a replay or a change of shape.
-    pub fn line_up(&mut self, records: &mut Records) {
-        (self.slots, self.scans) = Default::default();
+    pub fn line_up(&mut self, context: &mut Context, range: RangeId, records: &mut Records) {
+        self.withdraw_all(context, records);
+        context.slots.dismiss(self.owner);
+        self.owner = context.slots.enrol(range);
         for id in records.unfinished().collect::<Vec<_>>() {
-            self.enqueue(id, &mut records[id]);
+            self.enqueue(context, id, &mut records[id]);
         }
-        self.restart(records);
+        self.restart(context, records);
     }
 
-    fn enqueue(&mut self, id: ShareId, record: &mut Record) {
+    pub(super) fn withdraw_all(&mut self, context: &mut Context, records: &mut Records) {
+        self.scans.clear();
+        records.for_each_work(|id, work| self.withdraw(context, id, &mut work.execution));
+    }
+
+    fn enqueue(&mut self, context: &mut Context, id: ShareId, record: &mut Record) {
         if let Some((share, work)) = record.pending_mut() {
-            self.slots.pin_body(&share.body, &mut work.execution.footprint);
-            work.execution.place = None;
-            self.requeue(id, record);
+            context.slots.pin_body(self.owner, &share.body, &mut work.execution.footprint);
+            self.requeue(context, id, record);
         }
     }
 
     /// Puts an attempt that is lined up where its decision, or the lack of one, says.
-    pub fn requeue(&mut self, id: ShareId, record: &mut Record) {
+    pub fn requeue(&mut self, context: &mut Context, id: ShareId, record: &mut Record) {
         let place = Version { at: record.committed_at().unwrap_or(id.attempt.time), attempt: id.attempt };
-        self.runnable.extend(record.decision.map(|_| id));
+        if record.decision.is_some() {
+            self.wake(id);
+        }
         let Some((_, work)) = record.pending_mut() else { return };
         let execution = &mut work.execution;
         if execution.place == Some(place) {
             return;
         }
-        self.leave_queues(id, execution);
+        self.leave_queues(&mut context.slots, id, execution);
         execution.place = Some(place);
         let waiter = |writes| Waiter { place, generation: id.generation, writes };
         for touch in &execution.footprint.touches {
-            self.slots[touch.slot].queue.insert(waiter(touch.writes));
+            context.slots[touch.slot].queue.insert(waiter(touch.writes));
         }
         if !execution.footprint.spans.is_empty() {
             self.scans.push((waiter(false), execution.footprint.spans.clone()));
@@ -69,56 +76,69 @@ impl Executor {
     }
 
     /// Finishes an attempt that will never be applied here.
-    pub fn discard(&mut self, records: &mut Records, id: ShareId) {
-        self.dequeue(id, &mut records[id]);
+    pub fn discard(&mut self, context: &mut Context, records: &mut Records, id: ShareId) {
+        self.dequeue(context, id, &mut records[id]);
         records.finish(id);
     }
 
     /// Notes that the attempt's writes are in the rows, or on their way there.
     pub fn mark_applied(&mut self, context: &mut Context, records: &mut Records, effect: Effect) {
-        self.dequeue(effect.id, &mut records[effect.id]);
+        self.dequeue(context, effect.id, &mut records[effect.id]);
         records.mark_applied(context, effect);
     }
 
     /// Takes an attempt out of its queues for good.
-    pub(super) fn dequeue(&mut self, id: ShareId, record: &mut Record) {
+    pub(super) fn dequeue(&mut self, context: &mut Context, id: ShareId, record: &mut Record) {
         self.latecomers.remove(id);
-        if let Some(work) = record.work_mut() {
-            self.leave_queues(id, &mut work.execution);
-            work.execution.footprint.touches.drain(..).for_each(|touch| self.slots.unpin(touch.slot));
-        }
+        record.work_mut().into_iter().for_each(|work| self.withdraw(context, id, &mut work.execution));
     }
 
-    fn leave_queues(&mut self, id: ShareId, execution: &mut Execution) {
+    fn withdraw(&mut self, context: &mut Context, id: ShareId, execution: &mut Execution) {
+        self.leave_queues(&mut context.slots, id, execution);
+        execution.footprint.touches.iter().for_each(|touch| context.slots.unpin(touch.slot));
+        execution.footprint.touches.clear();
+    }
+
+    fn leave_queues(&mut self, slots: &mut Slots, id: ShareId, execution: &mut Execution) {
         let Some(place) = execution.place.take() else { return };
         let Footprint { touches, spans, .. } = &execution.footprint;
         for touch in touches {
-            self.slots[touch.slot].queue.remove(place, &mut self.runnable);
+            slots[touch.slot].queue.remove(place, &mut self.runnable);
         }
         if self.scans.is_empty() {
             return;
         }
         self.scans.retain(|(waiter, _)| waiter.id() != id);
-        let writes_in = |span| touches.iter().any(|touch| touch.writes && self.slots[touch.slot].is_in(span));
+        let writes_in = |span| touches.iter().any(|touch| touch.writes && slots[touch.slot].is_in(span));
         let freed = self.scans.iter().filter(|(waiter, span)| waiter.place > place && writes_in(span));
         self.runnable.extend(freed.map(|(waiter, _)| waiter.id()));
-        let firsts = self.slots.within(spans).filter_map(|slot| slot.queue.first());
+        let firsts = slots.within(self.owner, spans).filter_map(|slot| slot.queue.first());
         self.runnable.extend(firsts.filter(|first| first.writes && first.place > place).map(Waiter::id));
     }
 
     /// Lets an attempt that is lined up have a vote, or names the key at which it would wait too long.
-    pub fn admit(&mut self, id: ShareId, execution: &Execution, timing: &Timing) -> Result<(), Key> {
-        let outlook = Outlook { slots: &self.slots, scans: &self.scans, footprint: &execution.footprint };
-        self.latecomers.admit(id, outlook, timing)
+    pub fn admit(&mut self, context: &Context, id: ShareId, execution: &Execution) -> Result<(), Key> {
+        let outlook = Outlook {
+            slots: &context.slots,
+            owner: self.owner,
+            scans: &self.scans,
+            footprint: &execution.footprint,
+        };
+        self.latecomers.admit(id, outlook, &context.timing)
     }
 
-    pub fn outlook<'a>(&'a self, execution: &'a Execution) -> Outlook<'a> {
-        Outlook { slots: &self.slots, scans: &self.scans, footprint: &execution.footprint }
+    pub fn outlook<'a>(&'a self, context: &'a Context, execution: &'a Execution) -> Outlook<'a> {
+        Outlook {
+            slots: &context.slots,
+            owner: self.owner,
+            scans: &self.scans,
+            footprint: &execution.footprint,
+        }
     }
 
     /// An attempt that conflicts with this one and stands ahead of it.
-    pub fn blocker(&self, execution: &Execution) -> Option<ShareId> {
-        let (place, outlook) = (execution.place?, self.outlook(execution));
+    pub fn blocker(&self, context: &Context, execution: &Execution) -> Option<ShareId> {
+        let (place, outlook) = (execution.place?, self.outlook(context, execution));
         let on_cell = |(slot, writes): (&Slot, bool)| {
             slot.queue.ahead(place, writes).or_else(|| writes.then(|| outlook.scan_ahead(slot, place))?)
         };
@@ -131,6 +151,7 @@ impl Executor {
 #[derive(Clone, Copy)]
 pub(crate) struct Outlook<'a> {
     slots: &'a Slots,
+    owner: Owner,
     scans: &'a Scans,
     footprint: &'a Footprint,
 }
@@ -143,7 +164,7 @@ impl<'a> Outlook<'a> {
 
     /// Those within its scans that have a queue.
     pub fn scanned_cells(self) -> impl Iterator<Item = &'a Slot> {
-        self.slots.within(&self.footprint.spans)
+        self.slots.within(self.owner, &self.footprint.spans)
     }
 
     /// How many attempts with scans are lined up in the whole range.

@@ -7,6 +7,7 @@
 use smallvec::SmallVec;
 use tessera_model::{GenerationId, Timestamp, Version};
 
+use super::Runnable;
 use crate::admission::Served;
 use crate::attempt::ShareId;
 
@@ -64,12 +65,19 @@ impl Queue {
     }
 
     pub(super) fn insert(&mut self, waiter: Waiter) {
-        self.waiters.insert(self.index(waiter.place), waiter);
+        match self.waiters.last() {
+            Some(last) if last.place >= waiter.place => self.waiters.insert(self.index(waiter.place), waiter),
+            _ => self.waiters.push(waiter),
+        }
         self.writers += usize::from(waiter.writes);
     }
 
     /// Takes a waiter out, and adds those whom it held up to `freed`.
-    pub(super) fn remove(&mut self, place: Version, freed: &mut Vec<ShareId>) {
+    pub(super) fn remove(&mut self, place: Version, freed: &mut Runnable) {
+        if self.waiters.len() == 1 {
+            self.writers = 0;
+            return self.waiters.clear();
+        }
         let index = self.index(place);
         let left = self.waiters.remove(index);
         self.writers -= usize::from(left.writes);

@@ -11,10 +11,11 @@
 use tessera_model::{Cell, Instant, Timestamp};
 
 use super::Executor;
+use super::slots::SlotId;
+use crate::CallId;
 use crate::context::{Context, Task};
 use crate::replica::group::Group;
 use crate::replica::streams::Streams;
-use crate::{CallId, SlotId};
 
 pub(super) struct Read {
     call: CallId,
@@ -33,11 +34,11 @@ impl Executor {
     /// The replica must be current.
     pub fn begin_read(&mut self, context: &mut Context, group: &Group, call: CallId, cell: Cell) {
         if self.reads.last().is_none_or(|last| last.turn != context.turn()) {
-            group.holders.iter().for_each(|&node| context.probe(node));
+            group.holders().iter().for_each(|&node| context.probe(node));
         }
-        let slot = self.slots.pin(cell.view());
+        let slot = context.slots.pin(self.owner, cell.view());
         if self.is_readable(context) {
-            self.slots.load(context, group.range.id, slot, false);
+            context.slots.load(&mut context.reads, slot, false);
         }
         self.reads.push(Read { call, slot, since: context.now(), turn: context.turn(), at: None });
     }
@@ -53,28 +54,32 @@ impl Executor {
         if !self.is_readable(context) {
             return;
         }
-        let Self { reads, slots, .. } = self;
-        reads.retain_mut(|read| {
+        self.reads.retain_mut(|read| {
             read.at = read.at.or_else(|| has_echoes(context, group, streams, read.turn).then_some(highest));
-            if read.at.is_none_or(|at| slots[read.slot].queue.has_writer_up_to(at)) {
+            if read.at.is_none_or(|at| context.slots[read.slot].queue.has_writer_up_to(at)) {
                 return true;
             }
-            slots.load(context, group.range.id, read.slot, false);
-            let Some(row) = slots[read.slot].row() else { return true };
+            context.slots.load(&mut context.reads, read.slot, true);
+            let Some(row) = context.slots[read.slot].row() else { return true };
             context.agenda.add(Task::Read(read.call, row.cloned()));
-            slots.unpin(read.slot);
+            read.end(context);
             false
         });
-        if reads.iter().any(|read| read.at.is_none()) {
-            context.agenda.await_echo(group.range.id);
+        if self.reads.iter().any(|read| read.at.is_none()) {
+            context.agenda.await_echo(group.id());
         }
     }
 
     /// By now the coordinator has turned to consensus.
-    pub fn expire_reads(&mut self, context: &Context) {
-        let expired =
-            self.reads.extract_if(.., |read| context.now() - read.since >= context.timing.read_patience());
-        expired.for_each(|read| self.slots.unpin(read.slot));
+    pub fn expire_reads(&mut self, context: &mut Context) {
+        let (now, patience) = (context.now(), context.timing.read_patience());
+        self.reads.extract_if(.., |read| now - read.since >= patience).for_each(|read| read.end(context));
+    }
+}
+
+impl Read {
+    pub fn end(&self, context: &mut Context) {
+        context.slots.unpin(self.slot);
     }
 }
 

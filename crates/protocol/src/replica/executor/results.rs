@@ -4,11 +4,10 @@
 //! that fails, as one that asks for too much does, reads no span and sends no rows. No part or write
 //! depends on what a scan finds, so the attempt is applied while the store is still reading.
 
-use tessera_map::Range;
 use tessera_model::{ANSWER_BYTES_MAX, OperationResult, RangeId, SCANNED_ENTRIES_MAX, Spans};
 
 use super::Executor;
-use super::slots::Slots;
+use super::slots::Owner;
 use crate::attempt::{Part, Share, ShareId};
 use crate::context::{Context, Reading, Task};
 use crate::disk::{Page, ScanBudget, StoreWork};
@@ -20,9 +19,8 @@ use crate::replica::records::Records;
 const FULL_PAGES_MAX: usize = 16;
 
 /// Whether the coordinator counts on this replica for the share's results.
-pub(super) fn are_awaited(context: &Context, range: &Range, share: &Share) -> bool {
-    let votes = || range.generation(share.id.generation).is_some_and(|ours| ours.has_voter(context.me));
-    share.id.attempt.coordinator == context.me || !share.local && votes()
+pub(super) fn are_awaited(context: &Context, share: &Share, votes: bool) -> bool {
+    share.id.attempt.coordinator == context.me || !share.local && votes
 }
 
 /// Whether as much from every range would still fit one answer.
@@ -37,7 +35,7 @@ pub(super) fn send(context: &mut Context, id: ShareId, part: Part, results: Resu
 /// Sends the findings, or has the store complete them. `None` if the store is not ready for that.
 pub(super) fn complete(
     context: &mut Context,
-    (range, slots, spans): (RangeId, &Slots, &Spans),
+    (range, owner, spans): (RangeId, Owner, &Spans),
     share: &Share,
     part: &Part,
     findings: &mut Findings,
@@ -46,7 +44,9 @@ pub(super) fn complete(
         send(context, share.id, part.clone(), std::mem::take(&mut findings.results));
         return Some(());
     };
-    first.unstored.splice(..0, slots.unstored(context, spans)?);
+    let unstored =
+        context.slots.unstored(owner, spans, context.journal.stored(), context.limits.chunk_bytes)?;
+    first.unstored.splice(..0, unstored);
     let Findings { results, scans } = std::mem::take(findings);
     let (operations, scans) = scans.into_iter().unzip();
     let scanning = Scanning { id: share.id, part: part.clone(), results, operations };

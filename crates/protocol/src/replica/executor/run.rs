@@ -26,7 +26,9 @@ use crate::report::Event;
 impl Executor {
     /// The attempt may be able to go further.
     pub fn wake(&mut self, id: ShareId) {
-        self.runnable.push(id);
+        if self.runnable.last() != Some(&id) {
+            self.runnable.push(id);
+        }
     }
 
     /// Takes every attempt as far as it can go, if the replica is current.
@@ -35,24 +37,26 @@ impl Executor {
         context: &mut Context,
         group: &Group,
         records: &mut Records,
-        copies: &mut OutgoingCopies,
+        mut copies: Option<&mut OutgoingCopies>,
         is_current: bool,
     ) {
         if is_current && self.is_readable(context) {
-            self.runnable.append(&mut self.scans_awaiting_store);
+            if !self.scans_awaiting_store.is_empty() {
+                self.runnable.extend(self.scans_awaiting_store.drain(..));
+            }
             while let Some(id) = self.runnable.pop() {
                 let Some(record) = records.unfinished_mut(id) else { continue };
                 let Some(effect) = self.run(context, group, id, record) else { continue };
                 let at = effect.at;
-                self.apply(context, group, record, copies, effect);
+                self.apply(context, group, record, copies.as_deref_mut(), effect);
                 records.on_applied(context, id, at);
             }
-        } else if self.runnable.len() > 2 * records.unfinished().len() {
+        } else if self.runnable.len() > 2 * records.unfinished_count() {
             self.runnable = records.unfinished().collect();
         }
         if !self.scans_awaiting_store.is_empty() || !self.is_readable(context) {
             context.journal.hurry();
-            context.agenda.await_store(group.range.id);
+            context.agenda.await_store(group.id());
         }
     }
 
@@ -68,8 +72,8 @@ impl Executor {
         let (share, work) = record.pending_mut().filter(|(_, work)| work.execution.is_queued())?;
         // Once ready, always ready: whatever turns up ahead of it now will be ordered after it.
         if !work.execution.is_ready() {
-            if !work.witnesses.certify(group.generation(id.generation), at)
-                || self.blocker(&work.execution).is_some()
+            if !work.witnesses.certify(group.electorate(id.generation), at)
+                || self.blocker(context, &work.execution).is_some()
             {
                 return None;
             }
@@ -89,12 +93,12 @@ impl Executor {
     ) -> Option<()> {
         let (id, execution) = (share.id, &mut work.execution);
         let Stage::Ready = execution.stage else { return Some(()) };
-        if !self.slots.load_share(context, group.range.id, &execution.footprint, true) {
+        if !context.slots.load_share(&mut context.reads, &execution.footprint, true) {
             return None;
         }
-        let votes = group.range.generation(id.generation)?.has_voter(context.me);
-        let mut findings = results::are_awaited(context, &group.range, share).then(Findings::default);
-        let inputs = Pinned(&self.slots, &execution.footprint);
+        let votes = group.electorate(id.generation).has_voter(context.me);
+        let mut findings = results::are_awaited(context, share, votes).then(Findings::default);
+        let inputs = Pinned(&context.slots, &execution.footprint);
         let evaluation = Evaluation::new(share, execution.place?, &inputs, findings.as_mut());
         if let Some(small) = findings.take_if(|found| results::are_small(share, &evaluation.part, found)) {
             results::send(context, id, evaluation.part.clone(), small.results);
@@ -125,7 +129,7 @@ impl Executor {
             .or_else(|| (parts().count() == share.route.len()).then(|| evaluate::rule(parts())))?;
         let (at, Footprint { touches, spans }) = (execution.place?.at, &execution.footprint);
         if let (Some(findings), false) = (findings, execution.answered) {
-            let replica = (group.range.id, &self.slots, spans);
+            let replica = (group.id(), self.owner, spans);
             if ruling != Ok(Verdict::Committed) {
                 results::send(context, id, evaluation.part.clone(), vec![]);
             } else if results::complete(context, replica, share, &evaluation.part, findings).is_none() {
@@ -136,7 +140,7 @@ impl Executor {
 
         let updates = evaluation.take_updates(share, touches.len(), ruling);
         for touch in touches.iter().filter(|touch| touch.writes) {
-            self.slots[touch.slot].queue.served.add(at, &context.timing);
+            context.slots[touch.slot].queue.served.add(at, &context.timing);
         }
         self.latecomers.count_served(id, at, &context.timing);
         Some(ShortEffect { at, ruling, updates })
@@ -148,13 +152,13 @@ impl Executor {
         context: &mut Context,
         group: &Group,
         record: &mut Record,
-        copies: &mut OutgoingCopies,
+        copies: Option<&mut OutgoingCopies>,
         effect: ShortEffect,
     ) {
         context.count(Event::Applied);
         let (share, work) = record.pending_mut().expect("what was evaluated is pending");
         let (id, version, ruling) = (share.id, effect.version(share), effect.ruling);
-        if group.is_system || !copies.is_empty() {
+        if group.is_system() || copies.is_some() {
             pass_on(context, group, copies, &effect.in_full(share).writes);
         }
         if !effect.updates.is_empty() {
@@ -163,10 +167,14 @@ impl Executor {
         }
         for (cell, value) in effect.updates.iter(&share.body) {
             let row = value.map(|value| Row { value: share.body.keep(value), version });
-            self.slots.write(work.execution.footprint.touches[usize::from(cell)].slot, row, self.last_edit);
+            context.slots.write(
+                work.execution.footprint.touches[usize::from(cell)].slot,
+                row,
+                self.last_edit,
+            );
         }
         record.journal_effect(context, effect);
-        self.dequeue(id, record);
+        self.dequeue(context, id, record);
         report_applied(context, group, id, record.route().expect("it has its body"), version.at, ruling);
     }
 
@@ -180,7 +188,7 @@ impl Executor {
         effect: Effect,
     ) {
         context.count(Event::Applied);
-        pass_on(context, group, copies, &effect.writes);
+        pass_on(context, group, Some(copies), &effect.writes);
         let position = context.write(Fact::Applied(effect.clone()));
         records[effect.id].note_journaled(position);
         if !effect.writes.is_empty() {
@@ -188,20 +196,20 @@ impl Executor {
             context.journal.writes().append(&effect.writes);
         }
         for Write { version, cell, value } in effect.writes.iter() {
-            let slot = self.slots.pin(cell);
-            self.slots.write(slot, value.map(|value| Row { value: Value::new(value), version }), position);
-            self.slots.unpin(slot);
+            let slot = context.slots.pin(self.owner, cell);
+            context.slots.write(slot, value.map(|value| Row { value: Value::new(value), version }), position);
+            context.slots.unpin(slot);
         }
         self.mark_applied(context, records, effect);
     }
 }
 
 /// Hands writes to whatever follows the range's rows: the copies that are being given, and the node's map.
-fn pass_on(context: &mut Context, group: &Group, copies: &mut OutgoingCopies, writes: &Writes) {
-    if let Some(delta) = group.is_system.then(|| amend::delta_in(writes)).flatten() {
+fn pass_on(context: &mut Context, group: &Group, copies: Option<&mut OutgoingCopies>, writes: &Writes) {
+    if let Some(delta) = group.is_system().then(|| amend::delta_in(writes)).flatten() {
         context.agenda.add(Task::Adopt(Arc::new(delta)));
     }
-    if !writes.is_empty() {
+    if let Some(copies) = copies.filter(|_| !writes.is_empty()) {
         copies.extend_tails(writes);
     }
 }
@@ -215,7 +223,7 @@ fn report_applied(
     at: Timestamp,
     ruling: Ruling,
 ) {
-    if route.len() > 1 && group.generation(id.generation).has_voter(context.me) {
+    if route.len() > 1 && group.electorate(id.generation).has_voter(context.me) {
         // The hub's word is what the other ranges go by.
         let is_hub = route.hub() == Some(id.generation);
         for (node, sibling) in sibling_holders(context, id, route) {

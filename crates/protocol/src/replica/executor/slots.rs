@@ -3,37 +3,60 @@
 //! Each has one *slot*, with its content and its queue, for as long as anything has it pinned. An
 //! attempt looks its cells up once and then goes by their slots. Nothing is kept for later, so the
 //! table stays small enough for the processor's cache, and a hot balance is in it all the same.
+//!
+//! One table serves all the node's replicas, since most of those have only a few slots at a time, and would have
+//! them in memory that has gone cold. Each slot has an [`Owner`], and no owner sees another's.
+
+mod loading;
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::ops::{Index, IndexMut};
 
 use hashbrown::HashTable;
-use slotmap::SlotMap;
+use slotmap::{Key as _, SlotMap};
 use smallvec::SmallVec;
-use tessera_model::{
-    Cell, CellView, Key, OVERHEAD_BYTES, Position, READ_BYTES_MAX, RangeId, Row, Spans, Timestamp,
-    VALUE_BYTES_MAX,
-};
+use tessera_model::warm::warm;
+use tessera_model::{Cell, CellView, Key, OVERHEAD_BYTES, Position, RangeId, Row, Spans, Timestamp};
 
+use self::loading::Content;
 use super::queue::Queue;
-use crate::SlotId;
 use crate::body::{Access, Body};
-use crate::context::{Context, Reading};
-use crate::disk::{ReadId, ReadWork};
 use crate::marks::Mark;
 
-/// So many cells can be loaded without a look at their sizes: an outcome, and values that are within the limit.
-const FEW_CELLS: usize = 1 + READ_BYTES_MAX / VALUE_BYTES_MAX;
+/// A turn lets go of this many slots whose writes are stored, and of one more for each that it wrote.
+const RELEASES_MIN: usize = 64;
+/// How far ahead of their release slots are brought into the processor's cache.
+const RELEASES_WARMED: usize = 12;
+/// A table of this many slots is not worth shrinking.
+const SLOTS_FEW: usize = 256;
+
+slotmap::new_key_type! {
+    /// Names one executor, until it lines its attempts up afresh.
+    pub(super) struct Owner;
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct SlotId(u32);
 
 #[derive(Default)]
-pub(super) struct Slots {
-    slots: SlotMap<SlotId, Slot>,
+pub(crate) struct Slots {
+    slots: Vec<Slot>,
+    /// That of each slot, and null for a free one. They lie apart so that a scan can walk them.
+    slot_owners: Vec<Owner>,
+    free: Vec<SlotId>,
     index: HashTable<SlotId>,
+    owners: SlotMap<Owner, Holding>,
     /// One pin for each write, until the store has come to its position.
     unstored: VecDeque<(Position, SlotId)>,
-    /// What was witnessed for slots that are gone. It counts for every cell (H4), and is by then old
-    /// enough that few attempts come in below it.
+    written_this_turn: usize,
+    loads_begun: u32,
+}
+
+struct Holding {
+    range: RangeId,
+    /// What was witnessed for slots that are gone. It counts for every cell of the range (H4), and is by
+    /// then old enough that few attempts come in below it.
     released: Mark,
 }
 
@@ -44,13 +67,6 @@ pub(crate) struct Slot {
     witnessed: Mark,
     content: Content,
     pins: u32,
-}
-
-enum Content {
-    Unknown,
-    /// With whether an attempt is held up by it.
-    Loading(ReadId, bool),
-    Known(Option<Row>),
 }
 
 /// The slots of one share, all pinned.
@@ -71,29 +87,20 @@ pub(super) struct Touch {
 }
 
 impl Slot {
+    fn new(cell: Cell, hash: u64) -> Self {
+        Self {
+            cell,
+            hash,
+            queue: Queue::default(),
+            witnessed: Mark::default(),
+            content: Content::Unknown,
+            pins: 0,
+        }
+    }
+
     /// `None` until it is loaded.
     pub fn row(&self) -> Option<Option<&Row>> {
         if let Content::Known(row) = &self.content { Some(row.as_ref()) } else { None }
-    }
-
-    /// Returns the read to ask the disk for, unless the content is known or on its way.
-    fn begin_load(
-        &mut self,
-        context: &mut Context,
-        range: RangeId,
-        id: SlotId,
-        awaited: bool,
-    ) -> Option<ReadId> {
-        match &mut self.content {
-            Content::Known(_) => {}
-            Content::Loading(_, already) => *already |= awaited,
-            Content::Unknown => {
-                let read = context.reads.begin(range, Reading::Load(id));
-                self.content = Content::Loading(read, awaited);
-                return Some(read);
-            }
-        }
-        None
     }
 
     pub fn is_in(&self, spans: &Spans) -> bool {
@@ -101,163 +108,203 @@ impl Slot {
     }
 }
 
+/// Owners.
 impl Slots {
-    pub fn pin(&mut self, cell: CellView) -> SlotId {
-        self.pin_with(cell, CellView::to_cell)
+    pub(super) fn enrol(&mut self, range: RangeId) -> Owner {
+        self.owners.insert(Holding { range, released: Mark::default() })
     }
 
-    #[inline]
-    fn pin_with<'a>(&mut self, cell: CellView<'a>, keep: impl FnOnce(CellView<'a>) -> Cell) -> SlotId {
-        let (slots, hash) = (&mut self.slots, foldhash::fast::FixedState::default().hash_one(cell));
-        let entry = self.index.entry(hash, |&id| slots[id].cell.view() == cell, |&id| slots[id].hash);
-        let slot = || Slot {
-            cell: keep(cell),
-            hash,
-            queue: Queue::default(),
-            witnessed: Mark::default(),
-            content: Content::Unknown,
-            pins: 0,
-        };
-        let id = *entry.or_insert_with(|| slots.insert(slot())).get();
-        slots[id].pins += 1;
-        id
+    /// Its slots can no longer be found, and go as they are unpinned.
+    pub(super) fn dismiss(&mut self, owner: Owner) {
+        self.owners.remove(owner);
     }
 
-    pub fn unpin(&mut self, id: SlotId) {
-        let slot = &mut self.slots[id];
-        slot.pins -= 1;
-        if slot.pins == 0 {
-            self.released.raise(slot.witnessed);
-            self.index.find_entry(slot.hash, |&other| other == id).expect("every slot is indexed").remove();
-            self.slots.remove(id);
+    fn of(&self, owner: Owner) -> impl Iterator<Item = SlotId> {
+        (0..)
+            .zip(&self.slot_owners)
+            .filter(move |(_, other)| **other == owner)
+            .map(|(index, _)| SlotId(index))
+    }
+
+    /// Those that have a queue.
+    pub(super) fn within<'a>(&'a self, owner: Owner, spans: &'a Spans) -> impl Iterator<Item = &'a Slot> {
+        let slots = (!spans.is_empty()).then(|| self.of(owner)).into_iter().flatten();
+        slots.map(|id| &self[id]).filter(|slot| !slot.queue.is_empty() && slot.is_in(spans))
+    }
+
+    /// The store's rows were replaced.
+    pub(super) fn void(&mut self, owner: Owner) {
+        for id in self.of(owner).collect::<Vec<_>>() {
+            self[id].content = Content::Unknown;
         }
     }
+}
 
-    /// Replaces the footprint, whose slots are not unpinned.
-    pub fn pin_body(&mut self, body: &Body, footprint: &mut Footprint) {
+/// Pins.
+impl Slots {
+    pub(super) fn pin(&mut self, owner: Owner, cell: CellView) -> SlotId {
+        self.pin_with(owner, cell, CellView::to_cell)
+    }
+
+    /// The footprint must have no pins.
+    pub(super) fn pin_body(&mut self, owner: Owner, body: &Body, footprint: &mut Footprint) {
         if body.has_scans() {
             footprint.spans = body.scans().map(|scan| scan.span).collect();
         }
-        footprint.touches.clear();
         for (cell, Access { reads, writes }) in body.cells() {
-            let slot = self.pin_with(cell, |cell| cell.to_cell_within(body.bytes()));
+            let slot = self.pin_with(owner, cell, |cell| cell.to_cell_within(body.bytes()));
             footprint.touches.push(Touch { slot, reads, writes });
         }
     }
 
-    pub fn witness(&mut self, touch: &Touch, at: Timestamp) {
-        self.slots[touch.slot].witnessed.raise(Mark::new(at, touch.writes));
-    }
-
-    /// The highest timestamp witnessed for anything that may conflict with the touch.
-    pub fn conflicting(&self, touch: &Touch) -> Timestamp {
-        self.slots[touch.slot]
-            .witnessed
-            .conflicting(touch.writes)
-            .max(self.released.conflicting(touch.writes))
-    }
-
-    /// Returns whether the content is known, and has it loaded if not. If it is `awaited`, the
-    /// front of its queue runs when it comes.
-    pub fn load(&mut self, context: &mut Context, range: RangeId, id: SlotId, awaited: bool) -> bool {
-        let slot = &mut self.slots[id];
-        if let Some(read) = slot.begin_load(context, range, id, awaited) {
-            context.reads.load(read, slot.cell.clone());
-        }
-        slot.row().is_some()
-    }
-
-    /// Likewise for what a share reads. Its evaluation stops at the value that takes it over
-    /// [`READ_BYTES_MAX`], so those behind that one are not needed.
-    pub fn load_share(
+    #[inline(always)]
+    fn pin_with<'a>(
         &mut self,
-        context: &mut Context,
-        range: RangeId,
-        footprint: &Footprint,
-        awaited: bool,
-    ) -> bool {
-        let reads = footprint.touches.iter().filter(|touch| touch.reads).map(|touch| touch.slot);
-        let is_few = reads.clone().count() <= FEW_CELLS;
-        let (mut known, mut bytes, mut many) = (true, 0, Vec::new());
-        for id in reads {
-            if is_few || matches!(self.slots[id].cell, Cell::Outcome(_)) {
-                known &= self.load(context, range, id, awaited);
-            } else if bytes <= READ_BYTES_MAX {
-                let slot = &mut self.slots[id];
-                many.extend(
-                    slot.begin_load(context, range, id, awaited && known)
-                        .map(|read| (read, slot.cell.clone())),
-                );
-                known &= slot.row().is_some();
-                bytes += slot.row().flatten().map_or(0, |row| row.value.len());
-            }
-        }
-        context.output.reads.extend((!many.is_empty()).then_some(ReadWork::LoadFirst(many)));
-        known
+        owner: Owner,
+        cell: CellView<'a>,
+        keep: impl FnOnce(CellView<'a>) -> Cell,
+    ) -> SlotId {
+        let Self { slots, slot_owners, free, index, .. } = self;
+        let hash = hash(cell);
+        let is_it = |id: &SlotId| slots[id.index()].cell.view() == cell && slot_owners[id.index()] == owner;
+        let id = *(index.entry(hash, is_it, |id| slots[id.index()].hash))
+            .or_insert_with(|| {
+                let id = free.pop().unwrap_or_else(|| {
+                    slots.push(Slot::new(Cell::Value(Key::default()), 0));
+                    slot_owners.push(Owner::null());
+                    SlotId(slots.len() as u32 - 1)
+                });
+                let slot = &mut slots[id.index()];
+                (slot.cell, slot.hash, slot_owners[id.index()]) = (keep(cell), hash, owner);
+                id
+            })
+            .get();
+        self[id].pins += 1;
+        id
     }
 
-    /// Returns the slot if it was awaited. The store may have left the cell out, a write may have
-    /// overtaken the load, or a copy voided it.
-    pub fn on_loaded(&mut self, read: ReadId, id: SlotId, loaded: Option<Option<Row>>) -> Option<&Slot> {
-        let slot = self.slots.get_mut(id)?;
-        let Content::Loading(ours, awaited) = slot.content else { return None };
-        if ours != read {
-            return None;
+    #[inline]
+    pub(super) fn unpin(&mut self, id: SlotId) {
+        self[id].pins -= 1;
+        if self[id].pins == 0 {
+            self.release(id);
         }
-        slot.content = loaded.map_or(Content::Unknown, Content::Known);
-        awaited.then_some(slot)
     }
 
+    fn release(&mut self, id: SlotId) {
+        let (slot, owner) = (&mut self.slots[id.index()], std::mem::take(&mut self.slot_owners[id.index()]));
+        self.owners.get_mut(owner).into_iter().for_each(|holding| holding.released.raise(slot.witnessed));
+        self.index.find_entry(slot.hash, |&other| other == id).ok().expect("every slot is indexed").remove();
+        (slot.cell, slot.content) = (Cell::Value(Key::default()), Content::Unknown);
+        (slot.queue, slot.witnessed) = Default::default();
+        self.free.push(id);
+    }
+
+    /// Gives back the memory of a burst by degrees, since every scan walks the whole table.
+    pub fn shrink(&mut self, stored: Position) {
+        self.release_stored(stored, usize::MAX);
+        if self.slots.len() > SLOTS_FEW && self.free.len() > self.slots.len() / 4 * 3 {
+            let used = self.slot_owners.iter().rposition(|owner| !owner.is_null()).map_or(0, |last| last + 1);
+            self.slots.truncate(used);
+            self.slot_owners.truncate(used);
+            self.free = self.of(Owner::null()).collect();
+            self.free.reverse();
+            let room = 4 * used.max(SLOTS_FEW);
+            self.slots.shrink_to(room);
+            self.slot_owners.shrink_to(room);
+            self.unstored.shrink_to(room);
+            self.index.shrink_to(room, |id| self.slots[id.index()].hash);
+        }
+    }
+}
+
+/// Timestamps.
+impl Slots {
+    pub(super) fn witness(&mut self, touch: &Touch, at: Timestamp) {
+        self[touch.slot].witnessed.raise(Mark::new(at, touch.writes));
+    }
+
+    /// The highest timestamp witnessed for anything that may conflict with the footprint on one of its cells.
+    pub(super) fn conflicting(&self, owner: Owner, footprint: &Footprint) -> Timestamp {
+        let released = self.owners[owner].released;
+        let on_cell = |&Touch { slot, writes, .. }| {
+            self[slot].witnessed.conflicting(writes).max(released.conflicting(writes))
+        };
+        footprint.touches.iter().map(on_cell).max().unwrap_or_default()
+    }
+}
+
+/// Writes.
+impl Slots {
     /// Takes a write that is in the journal at `position`.
-    pub fn write(&mut self, id: SlotId, row: Option<Row>, position: Position) {
-        let slot = &mut self.slots[id];
-        slot.content = Content::Known(row);
-        slot.pins += 1;
+    #[inline]
+    pub(super) fn write(&mut self, id: SlotId, row: Option<Row>, position: Position) {
+        self[id].content = Content::Known(row);
+        self[id].pins += 1;
         self.unstored.push_back((position, id));
+        self.written_this_turn += 1;
     }
 
-    pub fn on_stored(&mut self, stored: Position) {
-        while let Some((_, id)) = self.unstored.pop_front_if(|(position, _)| *position <= stored) {
+    /// Lets go of slots that were kept only for writes which the store now has. The store reports thousands at
+    /// once, and each would be cold again by the time that it was used.
+    pub fn end_turn(&mut self, stored: Position) {
+        let count = RELEASES_MIN + std::mem::take(&mut self.written_this_turn);
+        self.release_stored(stored, count);
+    }
+
+    fn release_stored(&mut self, stored: Position, count: usize) {
+        for _ in 0..count {
+            let Some((_, id)) = self.unstored.pop_front_if(|(position, _)| *position <= stored) else {
+                return;
+            };
+            self.unstored.get(RELEASES_WARMED).into_iter().for_each(|&(_, later)| warm(&self[later]));
             self.unpin(id);
-        }
-        // Every scan walks the whole table, so the memory of a burst is given back.
-        if self.slots.is_empty() && self.slots.capacity() > 256 {
-            *self = Self { released: self.released, ..Self::default() };
         }
     }
 
     /// The rows of the spans that the store may lack, so that a scan need not wait for a sync while
-    /// their writers wait for it. `None` if they are too many, and the store had better catch up.
-    pub fn unstored(&self, context: &Context, spans: &Spans) -> Option<Vec<(Key, Option<Row>)>> {
-        let (stored, mut room) = (context.journal.stored(), context.limits.chunk_bytes);
+    /// their writers wait for it. `None` if they take more than the room, and the store had better catch up.
+    pub(super) fn unstored(
+        &self,
+        owner: Owner,
+        spans: &Spans,
+        stored: Position,
+        mut room: usize,
+    ) -> Option<Vec<(Key, Option<Row>)>> {
         let written = self.unstored.iter().rev().take_while(|(position, _)| *position > stored);
+        let ours = written.filter(|(_, id)| self.slot_owners[id.index()] == owner);
         let copy = |slot: &Slot| {
             room = room.checked_sub(slot.cell.key().len() + OVERHEAD_BYTES)?;
             Some((slot.cell.key().clone(), slot.row()?.cloned()))
         };
-        written.map(|(_, id)| &self.slots[*id]).filter(|slot| slot.is_in(spans)).map(copy).collect()
+        ours.map(|&(_, id)| &self[id]).filter(|slot| slot.is_in(spans)).map(copy).collect()
     }
+}
 
-    pub fn within<'a>(&'a self, spans: &'a Spans) -> impl Iterator<Item = &'a Slot> {
-        let slots = (!spans.is_empty()).then(|| self.slots.values()).into_iter().flatten();
-        slots.filter(|slot| !slot.queue.is_empty() && slot.is_in(spans))
+#[inline]
+fn hash(cell: CellView) -> u64 {
+    let hasher = foldhash::fast::FixedState::default();
+    match cell {
+        CellView::Value(key) => hasher.hash_one(key),
+        CellView::Outcome(home, uuid) => hasher.hash_one((u128::from_le_bytes(uuid.0), home)),
     }
+}
 
-    /// The store's rows were replaced.
-    pub fn void(&mut self) {
-        self.slots.values_mut().for_each(|slot| slot.content = Content::Unknown);
+impl SlotId {
+    fn index(self) -> usize {
+        self.0 as usize
     }
 }
 
 impl Index<SlotId> for Slots {
     type Output = Slot;
     fn index(&self, id: SlotId) -> &Slot {
-        &self.slots[id]
+        &self.slots[id.index()]
     }
 }
 
 impl IndexMut<SlotId> for Slots {
     fn index_mut(&mut self, id: SlotId) -> &mut Slot {
-        &mut self.slots[id]
+        &mut self.slots[id.index()]
     }
 }

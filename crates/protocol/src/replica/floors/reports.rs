@@ -54,7 +54,7 @@ impl Report {
 
 impl Reports {
     pub fn new(group: &Group) -> Self {
-        let holders = group.holders.iter().map(|&node| Report::new(node)).collect();
+        let holders = group.holders().iter().map(|&node| Report::new(node)).collect();
         Self { holders, may_forget: false, ripening: VecDeque::new() }
     }
 
@@ -70,6 +70,10 @@ impl Reports {
             report.confine(&group.range);
         }
         self.may_forget = true;
+    }
+
+    pub fn may_forget(&self) -> bool {
+        self.may_forget
     }
 
     pub fn wait_for_stragglers(&self) -> bool {

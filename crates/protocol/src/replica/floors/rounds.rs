@@ -39,6 +39,12 @@ impl FloorTracker {
         })
     }
 
+    /// Unless an input comes first, no round is due and no floor rises before then. `None` if one might.
+    pub fn rest_until(&self, context: &Context) -> Option<Instant> {
+        let until = if self.reports.wait_for_stragglers() { context.now() } else { self.rounds.next_at };
+        (!self.may_rise && !self.reports.may_forget()).then_some(until)
+    }
+
     fn is_quiet(&self, context: &Context, group: &Group, records: &Records, streams: &Streams) -> bool {
         records.len() < RECORDS_FEW
             && context.memory.bytes() < context.limits.record_bytes / 16

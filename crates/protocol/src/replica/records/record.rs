@@ -76,8 +76,7 @@ pub(in crate::replica) struct Work {
 impl Record {
     pub(super) fn begin(context: &mut Context) -> Box<Self> {
         let now = context.now();
-        let work =
-            Work { since: now, ballot_since: now, retry_at: now + context.timing.tick(), ..Work::default() };
+        let work = Work { since: now, ballot_since: now, retry_at: context.soon(), ..Work::default() };
         let mut record = Box::new(Record { work: Some(Box::new(work)), ..Record::default() });
         record.grow(context, size_of::<Record>());
         record

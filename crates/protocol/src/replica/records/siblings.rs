@@ -9,7 +9,7 @@ use crate::context::Context;
 
 /// In the order of their generations.
 #[derive(Default)]
-pub(in crate::replica) struct Siblings(SmallVec<[Sibling; 1]>);
+pub(in crate::replica) struct Siblings(Vec<Sibling>);
 
 struct Sibling {
     generation: GenerationId,
@@ -62,9 +62,9 @@ impl Siblings {
         route: &Route,
     ) -> impl Iterator<Item = GenerationId> {
         route.partners(id.generation).filter(|&other| {
-            context.map.generation(other).is_some_and(|(_, generation)| {
+            context.map.electorate(other).is_some_and(|electorate| {
                 !self.get(other).is_some_and(|known| {
-                    let applied = generation.quorum(|node| known.applied_by.contains(&node));
+                    let applied = electorate.quorum(|node| known.applied_by.contains(&node));
                     known.over || applied && (known.secure || route.hub() != Some(other))
                 })
             })
@@ -83,6 +83,7 @@ impl Siblings {
         let index = self.find(generation).unwrap_or_else(|index| {
             let sibling =
                 Sibling { generation, part: None, applied_by: Nodes::new(), over: false, secure: false };
+            self.0.reserve_exact(usize::from(self.0.is_empty()));
             self.0.insert(index, sibling);
             index
         });
@@ -98,8 +99,8 @@ pub(in crate::replica) fn sibling_holders(
 ) -> SmallVec<[(NodeId, ShareId); 4]> {
     let mut holders = SmallVec::new();
     for other in route.partners(id.generation) {
-        if let Some((range, _)) = context.map.generation(other) {
-            range.holders().iter().for_each(|&node| holders.push((node, id.sibling(other))));
+        if let Some(electorate) = context.map.electorate(other) {
+            electorate.holders().iter().for_each(|&node| holders.push((node, id.sibling(other))));
         }
     }
     holders

@@ -131,7 +131,7 @@ pub(in crate::replica) fn memory(
     recollection: Option<&Recollection>,
     asker: NodeId,
 ) -> Memory {
-    let concerns_asker = |id: &ShareId| group.generation(id.generation).has_voter(asker);
+    let concerns_asker = |id: &ShareId| group.electorate(id.generation).has_voter(asker);
     // What is committed has a voter in every majority. The rest may be known to this replica alone,
     // and must not be left waiting for it.
     let undecided = (records.unfinished_in(..)).filter(|(id, record)| {
@@ -166,7 +166,7 @@ impl Recollection {
         }
         heard.from.push(node);
         heard.answers.push(Answer { node, span: group.range.span.clone(), prior_marks: memory.prior_marks });
-        heard.fences.extend(memory.fences.into_iter().map(|(generation, fence)| (node, generation, fence)));
+        heard.fences.extend(memory.fences.iter().map(|(generation, fence)| (node, generation, fence)));
         heard.bodies.extend(memory.bodies.into_iter().map(|share| (share.id, share)));
         for (id, stance) in memory.stances {
             heard.stances.entry(id).or_default().push((node, stance));
@@ -206,7 +206,7 @@ impl Recollection {
                 || !context.map.is_present(node);
             is_gone && context.trust.excuses_the_absent(context.map.settings())
         };
-        has_majority && group.holders.iter().all(|&node| has_answered(node) || is_excused(node))
+        has_majority && group.holders().iter().all(|&node| has_answered(node) || is_excused(node))
     }
 
     /// The holders that it would have stopped waiting for by now, if it were not strict.
@@ -250,7 +250,7 @@ impl Recollection {
         acceptor: &Acceptor,
     ) -> bool {
         let is_kept = |(node, stance): &(NodeId, Stance)| {
-            stance.vote.is_some() && group.holders.contains(node) && context.map.is_present(*node)
+            stance.vote.is_some() && group.holders().contains(node) && context.map.is_present(*node)
         };
         let owed = (self.heard.stances.iter()).filter(|(id, stances)| {
             owes_vote(records, acceptor, **id, stances) && stances.iter().any(is_kept)
@@ -361,7 +361,7 @@ fn carried_without_us(group: &Group, id: ShareId, stances: &[(NodeId, Stance)]) 
     let has_all = |node| {
         stances.iter().any(|(other, stance)| *other == node && stance.vote.is_some() && stance.applied)
     };
-    decision_in(stances).filter(|_| group.generation(id.generation).quorum(has_all))
+    decision_in(stances).filter(|_| group.electorate(id.generation).quorum(has_all))
 }
 
 /// Whether a vote for the attempt may have been lost. A disk loses only its latest writes, so

@@ -104,7 +104,7 @@ impl Replica {
         self.floors.on_raised();
         self.sweep(context);
         self.save(context);
-        self.group.holders.iter().for_each(|&node| self.report_to(context, node));
+        self.group.holders().iter().for_each(|&node| self.report_to(context, node));
     }
 
     pub(super) fn report_to(&self, context: &mut Context, node: NodeId) {
@@ -131,7 +131,7 @@ impl Replica {
         for id in
             records.unfinished().filter(|&id| test(id, records[id].applied().is_some())).collect::<Vec<_>>()
         {
-            executor.discard(records, id);
+            executor.discard(context, records, id);
         }
         let witnessed = records.drop_where(context, test);
         acceptor.vote_above(witnessed);

@@ -36,6 +36,7 @@ impl Replica {
     }
 
     fn change_halt(&mut self, context: &mut Context, news: Halt) {
+        self.steady = None;
         let was_halted = self.standing.is_halted();
         if !self.standing.join_halt(news) {
             return;

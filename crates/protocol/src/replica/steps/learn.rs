@@ -117,7 +117,7 @@ impl Replica {
         }
         let span = half.unwrap_or_else(|| self.group.range.span.clone());
         self.catch_up.on_installed(context);
-        self.executor.install(context, self.group.range.id, id, span);
+        self.executor.install(context, self.group.id(), id, span);
         for effect in remembered {
             if self.reopen(context, &effect) {
                 self.records[effect.id].note_journaled(context.write(Fact::Remembered(effect.clone())));
@@ -128,7 +128,7 @@ impl Replica {
         self.standing.join_halt(progress.halt);
         self.floors.join(&self.group, &progress);
         self.on_floors_raised(context);
-        self.executor.restart(&mut self.records);
+        self.executor.restart(context, &mut self.records);
     }
 
     /// Applies what another replica has, unless this one has too.

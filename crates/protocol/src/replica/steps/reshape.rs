@@ -6,6 +6,7 @@ use tessera_map::Range;
 use tessera_model::Timestamp;
 
 use crate::context::Context;
+use crate::message::ToRange;
 use crate::replica::Replica;
 use crate::replica::catch_up::Holdings;
 use crate::replica::change::Stepper;
@@ -27,20 +28,23 @@ impl Replica {
         if range.movement.as_ref().is_some_and(|movement| movement.turned_back) {
             context.count(Event::MoveTurnedBack);
         }
-        if self.group.holders.iter().any(|node| !former.holders.contains(node)) {
+        if self.group.holders().iter().any(|node| !former.holders().contains(node)) {
             self.recollection.iter_mut().for_each(|recollection| recollection.renew_patience());
         }
         self.stepper = Stepper::new(context.now());
         self.floors.follow(&self.group);
         if self.standing.is_vouched() {
             self.check_vouchers(context);
+            for node in self.group.others(context).into_iter().filter(|_| !self.standing.is_vouched()) {
+                context.send(node, self.group.address(ToRange::Unsubscribed));
+            }
         }
         // In the epochs that were skipped this node may have been no holder, and got no notices.
         if self.standing.is_vouched() && !leap {
             self.streams.follow(&self.group);
         } else {
             self.streams = Streams::new(&self.group);
-            self.group.holders.iter().for_each(|&node| self.floors.discount(node));
+            self.group.holders().iter().for_each(|&node| self.floors.discount(node));
         }
     }
 
@@ -70,7 +74,7 @@ impl Replica {
             successor.records.inherit(&mut old.records, &range);
         }
         successor.floors.check_if_behind();
-        successor.line_up();
+        successor.line_up(context);
         // Requests for votes arrive in the very letters that bring the map, and would be lost on it otherwise.
         successor.check_vouchers(context);
         successor
@@ -79,6 +83,7 @@ impl Replica {
     /// Lets go of whatever no successor has taken.
     pub(in crate::replica) fn close(mut self, context: &mut Context) {
         self.catch_up.abandon_copy(context, &self.group);
+        self.executor.close(context, &mut self.records);
         self.records.close(context);
     }
 

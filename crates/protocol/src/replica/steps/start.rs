@@ -25,7 +25,7 @@ impl Replica {
     }
 
     pub(super) fn save(&self, context: &mut Context) {
-        context.write(Fact::Range(self.group.range.id, Box::new(self.durable())));
+        context.write(Fact::Range(self.group.id(), Box::new(self.durable())));
     }
 
     /// Journals again the records that a trim to this position would damage. All else that was witnessed
@@ -56,7 +56,7 @@ impl Replica {
     pub(in crate::replica) fn end_replay(&mut self, context: &mut Context) {
         self.recollection = Some(Recollection::begin(context, self.prior_marks(context)));
         self.standing.unvouch();
-        self.line_up();
+        self.line_up(context);
         self.save(context);
     }
 
@@ -69,9 +69,9 @@ impl Replica {
     }
 
     /// The slots are made afresh, so what was witnessed for their cells counts for all.
-    pub(super) fn line_up(&mut self) {
+    pub(super) fn line_up(&mut self, context: &mut Context) {
         self.acceptor.vote_above(self.acceptor.highest_witnessed());
-        self.executor.line_up(&mut self.records);
+        self.executor.line_up(context, self.group.id(), &mut self.records);
     }
 }
 

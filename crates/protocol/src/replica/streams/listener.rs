@@ -1,8 +1,9 @@
 //! Following the holders' streams, and getting what one is held up by.
 
-use tessera_model::NodeId;
+use tessera_model::{NodeId, Timestamp};
 
 use super::{State, Streams};
+use crate::attempt::ShareId;
 use crate::context::Context;
 use crate::message::{Message, Notice, ToRange, ToShare};
 use crate::replica::executor::Executor;
@@ -43,26 +44,39 @@ impl Listener<'_> {
         let stream = &mut self.streams.0[index];
         match notice {
             Notice::Fenced { generation, fence } => {
-                let followed = stream.fences.entry(generation).or_default();
-                *followed = followed.join(fence);
+                stream.fences.set(generation, stream.fences.of(generation).join(fence));
                 self.floors.on_fence_followed();
             }
-            Notice::Witnessed { id, at, voted } if self.group.is_open(id.generation) => {
-                self.records.hear_of(at);
-                let Some(record) = self.records.unfinished_or_open(context, self.floors, id) else {
-                    return true;
-                };
-                if voted && record.lacks_body() {
-                    return false;
-                }
-                let is_decided = record.decision.is_some();
-                let Some(work) = record.work_mut() else { return true };
-                work.witnesses.add(stream.node, at);
-                if is_decided && work.execution.is_queued() {
-                    self.executor.wake(id);
-                }
+            Notice::Witnessed { id, at, voted } => {
+                let from = stream.node;
+                return self.heed_witness(context, from, id, at, voted);
             }
-            Notice::Witnessed { .. } => {}
+        }
+        true
+    }
+
+    /// The same for one kind of notice. Everything before it in the holder's stream must have been heeded.
+    pub fn heed_witness(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        id: ShareId,
+        at: Timestamp,
+        voted: bool,
+    ) -> bool {
+        if !self.group.is_open(id.generation) {
+            return true;
+        }
+        self.records.hear_of(at);
+        let Some(record) = self.records.unfinished_or_open(context, self.floors, id) else { return true };
+        if voted && record.lacks_body() {
+            return false;
+        }
+        let is_decided = record.decision.is_some();
+        let Some(work) = record.work_mut() else { return true };
+        work.witnesses.add(from, at);
+        if is_decided && work.execution.is_queued() {
+            self.executor.wake(id);
         }
         true
     }

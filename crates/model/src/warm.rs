@@ -1,17 +1,19 @@
 //! Brings memory into the processor's cache ahead of its use.
 //!
-//! Rows come from other cores and go to places scattered over gigabytes, so the store's time is mostly
+//! A node has hundreds of replicas, and rows go to places scattered over gigabytes, so much of its time is
 //! misses. Amid other work they come one after another. In a loop that does nothing else they overlap.
 
 const LINE_BYTES: usize = 64;
 /// The processor reads ahead by itself in what is longer.
 const BYTES_MAX: usize = 32 << 10;
 
+#[inline]
 pub fn warm<T: ?Sized>(piece: &T) {
     warm_at(std::ptr::from_ref(piece).cast(), size_of_val(piece));
 }
 
 /// For memory that is about to be written, and so cannot be borrowed yet.
+#[inline]
 pub fn warm_at(start: *const u8, bytes: usize) {
     let lead = start.addr() % LINE_BYTES;
     for offset in (0..lead + bytes.min(BYTES_MAX)).step_by(LINE_BYTES) {
@@ -21,6 +23,7 @@ pub fn warm_at(start: *const u8, bytes: usize) {
 
 #[cfg(target_arch = "x86_64")]
 #[expect(unsafe_code, reason = "it saves a third of the writer's time; see journal/store-writer.md")]
+#[inline]
 fn prefetch(line: *const u8) {
     use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
     // SAFETY: a prefetch has no effect that a program can see, whatever its address.
@@ -28,4 +31,5 @@ fn prefetch(line: *const u8) {
 }
 
 #[cfg(not(target_arch = "x86_64"))]
+#[inline]
 fn prefetch(_: *const u8) {}

@@ -1,0 +1,138 @@
+//! Who holds a generation's rows and who votes in it, in a form that is quick to ask.
+//!
+//! A [`Range`] says the same, but spread over several allocations, and every message of a transaction asks.
+
+use std::ops::{BitAnd, BitOr, BitOrAssign, Sub, SubAssign};
+
+use tessera_model::{NodeId, RangeId};
+
+use super::{Generation, Nodes, Range};
+
+/// Two replica sets of five need no more, even if they have no node in common.
+const HOLDERS_MAX: usize = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Electorate {
+    pub range: RangeId,
+    pub is_system: bool,
+    count: u8,
+    /// The same twice, except in the joint step of a move.
+    sets: [Seats; 2],
+    holders: [NodeId; HOLDERS_MAX],
+}
+
+/// Some of an electorate's holders.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Seats(u16);
+
+impl Electorate {
+    pub fn of(range: &Range, generation: &Generation) -> Self {
+        let mut electorate = Self {
+            range: range.id,
+            is_system: range.is_system(),
+            count: 0,
+            sets: Default::default(),
+            holders: Default::default(),
+        };
+        for (place, node) in electorate.holders.iter_mut().zip(range.holders()) {
+            (*place, electorate.count) = (node, electorate.count + 1);
+        }
+        let seats = |set: Option<&Nodes>| electorate.those(|node| set.is_some_and(|set| set.contains(&node)));
+        Self { sets: [generation.sets.first(), generation.sets.last()].map(seats), ..electorate }
+    }
+
+    /// As [`Range::holders`].
+    #[inline]
+    pub fn holders(&self) -> &[NodeId] {
+        &self.holders[..usize::from(self.count)]
+    }
+
+    #[inline]
+    pub fn voters(&self) -> Seats {
+        self.sets[0] | self.sets[1]
+    }
+
+    /// In the joint step, the old replica set.
+    #[inline]
+    pub fn replicas(&self) -> Seats {
+        self.sets[0]
+    }
+
+    /// Empty unless the node is a holder.
+    #[inline]
+    pub fn seat(&self, node: NodeId) -> Seats {
+        self.those(|holder| holder == node)
+    }
+
+    #[inline]
+    pub fn has_voter(&self, node: NodeId) -> bool {
+        !(self.seat(node) & self.voters()).is_empty()
+    }
+
+    #[inline]
+    pub fn those(&self, test: impl Fn(NodeId) -> bool) -> Seats {
+        Seats(self.holders().iter().rev().fold(0, |seats, &node| seats << 1 | u16::from(test(node))))
+    }
+
+    #[inline]
+    pub fn nodes(&self, seats: Seats) -> impl Iterator<Item = NodeId> {
+        (0..).zip(self.holders()).filter(move |(index, _)| seats.0 >> index & 1 != 0).map(|(_, &node)| node)
+    }
+
+    /// Whether they are a majority of every set.
+    #[inline]
+    pub fn is_quorum(&self, seats: Seats) -> bool {
+        self.sets.iter().all(|&set| (seats & set).0.count_ones() * 2 > set.0.count_ones())
+    }
+
+    /// As [`Generation::quorum`].
+    #[inline]
+    pub fn quorum(&self, test: impl Fn(NodeId) -> bool) -> bool {
+        self.is_quorum(self.those(test))
+    }
+}
+
+impl Seats {
+    #[inline]
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+}
+
+impl BitOr for Seats {
+    type Output = Self;
+    #[inline]
+    fn bitor(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+}
+
+impl BitAnd for Seats {
+    type Output = Self;
+    #[inline]
+    fn bitand(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+}
+
+impl Sub for Seats {
+    type Output = Self;
+    #[inline]
+    fn sub(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+}
+
+impl BitOrAssign for Seats {
+    #[inline]
+    fn bitor_assign(&mut self, other: Self) {
+        *self = *self | other;
+    }
+}
+
+impl SubAssign for Seats {
+    #[inline]
+    fn sub_assign(&mut self, other: Self) {
+        *self = *self - other;
+    }
+}

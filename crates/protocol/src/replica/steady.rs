@@ -1,0 +1,80 @@
+//! The short way through a replica that has nothing on its mind but attempts.
+//!
+//! A node has hundreds of replicas, and each message finds its own gone cold. Nearly always that replica is
+//! *steady*: it is current, its range is at rest, and no stream is held up. An attempt's usual messages cannot change that, so
+//! they need only the few parts that lie at its front. Any other input sends it the long way, through all of
+//! [`Replica::work`], at the end of which it finds out whether it is steady again.
+
+use std::mem::offset_of;
+
+use tessera_map::Seats;
+use tessera_model::warm::warm_at;
+use tessera_model::{Instant, NodeId};
+
+use super::Replica;
+use crate::context::Context;
+use crate::floor::Floors;
+use crate::message::{Notice, ToRange};
+
+#[derive(Clone, Copy)]
+pub(super) struct Steady {
+    /// The holders whose streams are followed.
+    pub followed: Seats,
+    /// Until then a tick has only attempts to look at.
+    rest_until: Instant,
+}
+
+impl Replica {
+    pub(super) fn warm(&self) {
+        warm_at(std::ptr::from_ref(self).cast(), offset_of!(Self, floors) + 2 * size_of::<Floors>());
+    }
+
+    /// Call it when the replica has done all that it can.
+    pub(super) fn find_steady(&self, context: &Context) -> Option<Steady> {
+        let Self { group, streams, floors, catch_up, chaser, .. } = self;
+        let is_at_rest =
+            group.range.step().is_none() && catch_up.outgoing.is_empty() && !catch_up.is_on_trial();
+        if !self.is_current() || !is_at_rest || chaser.is_lagging() {
+            return None;
+        }
+        let rest_until = floors.rest_until(context)?;
+        let rest_until = if streams.are_unsettled(context) { context.now() } else { rest_until };
+        Some(Steady { followed: streams.settled(group)?, rest_until })
+    }
+
+    /// Returns false if the message must go the long way.
+    pub(super) fn on_range_steadily(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        message: &ToRange,
+    ) -> bool {
+        let (Some(steady), &ToRange::Notice(Notice::Witnessed { id, at, voted })) = (self.steady, message)
+        else {
+            return false;
+        };
+        !(steady.followed & self.group.newest().seat(from)).is_empty()
+            && self.listener().heed_witness(context, from, id, at, voted)
+    }
+
+    /// All of [`Replica::work`] that can have anything to do.
+    pub(super) fn work_steadily(&mut self, context: &mut Context) {
+        self.execute(context);
+        self.ticker.tick_soon(context, self.group.id());
+    }
+
+    /// Returns false if the tick may have something to do.
+    pub(super) fn tick_steadily(&mut self, context: &mut Context) -> bool {
+        let now = context.now();
+        let Some(steady) = self.steady.filter(|steady| now < steady.rest_until) else { return false };
+        let mut works = self.records.unfinished_in(..).filter_map(|(_, record)| record.work());
+        if self.executor.has_reads() || works.any(|work| work.retry_at <= now) {
+            return false;
+        } else if self.records.has_unfinished() {
+            self.ticker.tick_soon(context, self.group.id());
+        } else {
+            self.ticker.tick_by(context, self.group.id(), steady.rest_until);
+        }
+        true
+    }
+}

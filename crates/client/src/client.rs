@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use tessera_api::pb;
 use tokio::sync::{Semaphore, mpsc, oneshot};
@@ -11,7 +10,7 @@ use tonic::Code;
 
 use crate::cluster::Cluster;
 use crate::dispatch::{Request, Undecided};
-use crate::transaction::Sealed;
+use crate::transaction::{Body, Sealed};
 use crate::{
     Cause, ClusterId, Counters, Entry, Error, Outcome, Pages, Receipt, RequestId, Routing, Scan, Tls,
     Transaction, driver, receipt,
@@ -85,8 +84,8 @@ impl Client {
     pub async fn transact(&self, transaction: Transaction) -> Result<Receipt, Error> {
         let deadline = transaction.deadline.unwrap_or_else(|| Instant::now() + self.options().timeout);
         let resumed = transaction.resumed;
-        let Sealed { id, home, body } = transaction.seal()?;
-        match self.send(home, body, id.is_some(), deadline).await {
+        let Sealed { id, body } = transaction.seal()?;
+        match self.send(body, id.is_some(), deadline).await {
             Ok((outcome, response)) => Ok(Receipt::new(id, outcome, response)),
             Err(Undecided { in_doubt, cause }) => {
                 Err(Undecided { in_doubt: in_doubt || resumed, cause }.into_error(id))
@@ -96,13 +95,12 @@ impl Client {
 
     pub(crate) async fn send(
         &self,
-        home: Bytes,
-        body: Bytes,
+        body: Body,
         has_id: bool,
         deadline: Instant,
     ) -> Result<(Outcome, pb::TransactResponse), Undecided> {
         let (reply, answer) = oneshot::channel();
-        self.0.requests.try_send(Request { home, body, has_id, deadline, reply }).map_err(|refused| {
+        self.0.requests.try_send(Request { body, has_id, deadline, reply }).map_err(|refused| {
             let full = matches!(refused, mpsc::error::TrySendError::Full(_));
             Undecided { in_doubt: false, cause: if full { Cause::Busy } else { Cause::Stopped } }
         })?;

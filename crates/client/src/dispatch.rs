@@ -31,7 +31,7 @@ use self::links::Links;
 use self::pace::{Pace, Resend, backoff};
 use self::shares::Displaceable;
 use crate::error::{is_conclusive, is_rejection};
-use crate::wire::{Batch, LinkId, Tagged};
+use crate::wire::{Batch, LinkId};
 use crate::{Cause, Epoch, Options, Outcome, Routing, receipt};
 
 pub(crate) const TICK: Duration = Duration::from_millis(5);
@@ -39,8 +39,8 @@ pub(crate) const TICK: Duration = Duration::from_millis(5);
 const TICK_PER_CALL: Duration = Duration::from_nanos(400);
 /// A batch ends with the request that takes it past this, which keeps it within the contract's limit.
 const BATCH_BYTES: usize = 256 << 10;
-/// The most that a request's tag and lengths add to it.
-const FRAMING_BYTES: usize = 20;
+/// Room for this much is made in a batch for each request that waits.
+const USUAL_REQUEST_BYTES: usize = 512;
 /// A rejected call waits this long for its other sendings, since until they answer it is in doubt.
 const LAST_REJECTIONS: Duration = Duration::from_secs(1);
 const IDLE: Duration = Duration::from_secs(60);
@@ -93,7 +93,7 @@ impl Dispatcher {
     }
 
     pub fn submit(&mut self, request: Request) {
-        let range = self.links.routing.range_of(&request.home);
+        let range = self.links.routing.range_of(request.body.home());
         let call = Call::new(request, range, self.now);
         if call.request.deadline <= self.now {
             return call.give_up();
@@ -165,7 +165,7 @@ impl Dispatcher {
         for link in &mut self.links.all {
             if let Some(number) = link.health.tick(elapsed, self.pace.quiet(), self.now) {
                 let request = link.probe_body(&self.links.routing, number);
-                link.probe = Some(Tagged { tag: number.into(), request });
+                link.probe = Some((number.into(), request));
             }
             link.outbox.retain(|&id| self.calls.contains_key(id));
         }
@@ -274,7 +274,7 @@ impl Dispatcher {
         let call = &self.calls[id];
         let failed = call.last_failure.as_ref().map(|failure| failure.0);
         self.links.choose(
-            self.links.routing.range_of(&call.request.home),
+            self.links.routing.range_of(call.request.body.home()),
             |link| call.is_open_on(link),
             failed,
         )
@@ -301,17 +301,17 @@ impl Dispatcher {
     pub fn poll_batch(&mut self, link: LinkId) -> Option<Batch> {
         let link = &mut self.links[link];
         link.used = self.now;
-        let mut requests = Vec::with_capacity(link.outbox.len().min(1024));
-        requests.extend(link.probe.take());
-        let mut bytes = 0;
-        while bytes < BATCH_BYTES
+        let mut batch = Batch::with_capacity(BATCH_BYTES.min(link.outbox.len() * USUAL_REQUEST_BYTES));
+        if let Some((tag, probe)) = link.probe.take() {
+            batch.push(tag, &probe);
+        }
+        while batch.bytes().len() < BATCH_BYTES
             && let Some(id) = link.outbox.pop_front()
         {
             let Some(call) = self.calls.get(id) else { continue };
-            bytes += call.request.body.len() + FRAMING_BYTES;
-            requests.push(Tagged { tag: id.data().as_ffi(), request: call.request.body.clone() });
+            batch.push(id.data().as_ffi(), &call.request.body.bytes);
         }
-        (!requests.is_empty()).then_some(Batch { requests })
+        (!batch.bytes().is_empty()).then_some(batch)
     }
 
     pub fn is_busy(&self) -> bool {

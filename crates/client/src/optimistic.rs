@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tessera_api::pb::guard::Test;
 use tonic::Code;
 
 use crate::dispatch::Undecided;
@@ -35,14 +34,14 @@ impl Reads {
     }
 
     /// The premises go last, so that the caller's guards keep their indexes.
-    fn complete(&self, decided: Transaction, id: Option<&RequestId>) -> Result<Transaction, Error> {
+    fn complete(&self, mut decided: Transaction, id: Option<&RequestId>) -> Result<Transaction, Error> {
         if decided.id.is_some() && decided.id.as_ref() != id {
             return Err(Error::invalid("all tries have one id, so give it to `read_then_write_as`"));
         }
         let seen = std::mem::take(&mut *self.seen.lock());
-        let decided = Transaction { id: id.cloned(), ..decided };
+        decided.id = id.cloned();
         Ok(seen.into_iter().fold(decided, |transaction, (key, entry)| {
-            transaction.guard(key, Test::Premise(entry.unwrap_or_default().version))
+            transaction.premise(&key, &entry.unwrap_or_default().version)
         }))
     }
 }
@@ -108,13 +107,13 @@ impl Client {
                 let deadline = decided.deadline.unwrap_or(deadline);
                 Ok((reads.complete(decided, tries.id.as_ref())?.seal()?, deadline))
             });
-            let (Sealed { id, home, body }, deadline) = match sealed {
+            let (Sealed { id, body }, deadline) = match sealed {
                 Ok(sealed) => sealed,
                 Err(error) => return self.abandon(tries, error).await,
             };
             tries.id = id;
             let Undecided { in_doubt, mut cause } =
-                match self.send(home, body, tries.id.is_some(), deadline).await {
+                match self.send(body, tries.id.is_some(), deadline).await {
                     Ok((outcome, response)) => return Ok(Receipt::new(tries.id, outcome, response)),
                     Err(undecided) => undecided,
                 };

@@ -21,6 +21,8 @@ pub struct Routing {
     pub ranges: Vec<Range>,
     /// `tessera dev` founded the cluster.
     pub development: bool,
+    /// Of each range's start. They lie together, so a search seldom leaves them.
+    heads: Vec<u128>,
 }
 
 #[derive(Clone, Debug)]
@@ -44,7 +46,12 @@ pub struct Range {
 impl Routing {
     /// The index of the range that holds a key. A reserved key counts as in the last one.
     pub fn range_of(&self, key: &[u8]) -> usize {
-        self.ranges.partition_point(|range| *range.start <= *key).saturating_sub(1)
+        let head = head_of(key);
+        let past = self.heads.partition_point(|&start| start <= head);
+        if self.heads[..past].last() == Some(&head) {
+            return self.ranges[..past].partition_point(|range| *range.start <= *key).saturating_sub(1);
+        }
+        past.saturating_sub(1)
     }
 
     /// `None` if the answer holds no map, or one that makes no sense.
@@ -62,11 +69,20 @@ impl Routing {
         (!routes.is_empty() && routes.iter().all(known)).then(|| Self {
             cluster: ClusterId(response.cluster),
             epoch: Epoch(response.epoch),
+            heads: routes.iter().map(|route| head_of(&route.start)).collect(),
             ranges: rank(routes, &nodes),
             nodes,
             development: response.development,
         })
     }
+}
+
+/// The first bytes of a key. Keys whose heads differ are in the order of those.
+fn head_of(key: &[u8]) -> u128 {
+    let mut head = [0; 16];
+    let length = key.len().min(head.len());
+    head[..length].copy_from_slice(&key[..length]);
+    u128::from_be_bytes(head)
 }
 
 /// Rendezvous hashing keeps the choices stable as the map changes, and a cap keeps them even.
@@ -119,6 +135,18 @@ pub(crate) mod tests {
 
     fn choices(response: pb::RoutingResponse) -> Vec<usize> {
         Routing::new(response).unwrap().ranges.iter().map(|range| range.replicas[0]).collect()
+    }
+
+    #[test]
+    fn a_key_is_routed_by_all_its_bytes() {
+        let long = "a long prefix that keys share/";
+        let starts = ["", "a", "a\0", &format!("{long}1"), &format!("{long}2"), "b"];
+        let mut response = response(3, starts.len() as u32);
+        response.ranges.iter_mut().zip(starts).for_each(|(range, start)| range.start = start.to_owned().into());
+        let routing = Routing::new(response).unwrap();
+        for key in starts.into_iter().chain([long, "\0", "a\0\0", "az", "z", &format!("{long}15")]) {
+            assert_eq!(Some(routing.range_of(key.as_bytes())), starts.iter().rposition(|&start| start <= key));
+        }
     }
 
     #[test]

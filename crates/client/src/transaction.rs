@@ -1,6 +1,9 @@
 //! Building a transaction: guards, which must all hold, and operations, which then run in order.
+//!
+//! Each step is encoded as it is added, so a transaction is one buffer from the start.
 
 use std::fmt;
+use std::ops::Range;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -11,7 +14,15 @@ use tessera_api::pb::guard::Test;
 use tessera_api::pb::operation::Kind;
 use uuid::{NoContext, Timestamp, Uuid};
 
+use crate::encode::Field;
 use crate::{Error, Scan};
+
+/// The numbers of the fields of a [`pb::TransactRequest`].
+const ID: u32 = 1;
+const GUARDS: u32 = 2;
+const OPERATIONS: u32 = 3;
+/// Holds a transfer between two accounts.
+const FIRST_CAPACITY_BYTES: usize = 512;
 
 /// The name of a transaction that writes. However often it is sent, it runs at most once.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -52,24 +63,45 @@ impl From<&RequestId> for pb::RequestId {
     }
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Default)]
 #[must_use = "a transaction does nothing until it is given to `Client::transact`"]
 pub struct Transaction {
     pub(crate) id: Option<RequestId>,
     /// An earlier call may have sent it under this id.
     pub(crate) resumed: bool,
-    pub(crate) guards: Vec<pb::Guard>,
-    pub(crate) operations: Vec<pb::Operation>,
     pub(crate) deadline: Option<Instant>,
+    /// A [`pb::TransactRequest`] without its id.
+    steps: Vec<u8>,
+    /// The first key of the strongest kind, and its place in `steps`.
+    home: Option<(Use, Range<usize>)>,
+    has_premise: bool,
 }
 
-/// A transaction that is encoded once, however often it is sent.
+/// What a step does with its key, from the weakest claim to be the transaction's home to the strongest.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Use {
+    Tested,
+    Read,
+    Written,
+}
+
+/// A request that is encoded once, however often it is sent.
+pub(crate) struct Body {
+    pub bytes: Vec<u8>,
+    /// Where they hold the key whose replicas should coordinate.
+    pub home: Range<usize>,
+}
+
+impl Body {
+    pub fn home(&self) -> &[u8] {
+        &self.bytes[self.home.clone()]
+    }
+}
+
 pub(crate) struct Sealed {
     /// There is one if it will have an outcome.
     pub id: Option<RequestId>,
-    /// The key whose replicas should coordinate.
-    pub home: Bytes,
-    pub body: Bytes,
+    pub body: Body,
 }
 
 impl Transaction {
@@ -79,7 +111,25 @@ impl Transaction {
 
     /// Takes guards and operations in the form that they have in the contract.
     pub fn from_parts(guards: Vec<pb::Guard>, operations: Vec<pb::Operation>) -> Self {
-        Self { guards, operations, ..Self::default() }
+        let guarded = guards.into_iter().fold(Self::new(), |all, pb::Guard { key, test }| match test {
+            Some(Test::Exists(true)) => all.if_exists(key),
+            Some(Test::Exists(false)) => all.if_absent(key),
+            Some(Test::Equals(value)) => all.if_equals(key, value),
+            Some(Test::AtLeast(bound)) => all.if_at_least(key, bound),
+            Some(Test::AtMost(bound)) => all.if_at_most(key, bound),
+            Some(Test::Version(version)) => all.if_version(key, version),
+            Some(Test::Premise(version)) => all.premise(&key, &version),
+            None => all.step(Use::Tested, Field::Message(GUARDS, &[Field::Bytes(1, &key)])),
+        });
+        operations.into_iter().fold(guarded, |all, operation| match operation.kind {
+            Some(Kind::Get(get)) => all.get(get.key),
+            Some(Kind::Scan(scan)) => all.scan(Scan(scan)),
+            Some(Kind::Put(put)) => all.put(put.key, put.value),
+            Some(Kind::Delete(delete)) => all.delete(delete.key),
+            Some(Kind::Add(add)) => all.add(add.key, add.delta),
+            Some(Kind::Append(append)) => all.append(append.key, append.suffix),
+            None => all.step(Use::Tested, Field::Message(OPERATIONS, &[])),
+        })
     }
 
     /// Without this it gets a fresh id, at home on the first key that it writes. Choose the id
@@ -103,108 +153,159 @@ impl Transaction {
     }
 
     pub fn if_exists(self, key: impl AsRef<[u8]>) -> Self {
-        self.guard(key, Test::Exists(true))
+        self.guard(key.as_ref(), Field::Varint(2, 1))
     }
 
     pub fn if_absent(self, key: impl AsRef<[u8]>) -> Self {
-        self.guard(key, Test::Exists(false))
+        self.guard(key.as_ref(), Field::Varint(2, 0))
     }
 
     pub fn if_equals(self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Self {
-        self.guard(key, Test::Equals(copy(value)))
+        self.guard(key.as_ref(), Field::Bytes(3, value.as_ref()))
     }
 
     /// An absent key counts as 0.
     pub fn if_at_least(self, key: impl AsRef<[u8]>, bound: i64) -> Self {
-        self.guard(key, Test::AtLeast(bound))
+        self.guard(key.as_ref(), Field::sint64(4, bound))
     }
 
     /// An absent key counts as 0.
     pub fn if_at_most(self, key: impl AsRef<[u8]>, bound: i64) -> Self {
-        self.guard(key, Test::AtMost(bound))
+        self.guard(key.as_ref(), Field::sint64(5, bound))
     }
 
     /// The key still has the version that a read returned. An empty version means that it is absent.
     pub fn if_version(self, key: impl AsRef<[u8]>, version: impl AsRef<[u8]>) -> Self {
-        self.guard(key, Test::Version(copy(version)))
+        self.guard(key.as_ref(), Field::Bytes(6, version.as_ref()))
+    }
+
+    pub(crate) fn premise(self, key: &[u8], version: &[u8]) -> Self {
+        Self { has_premise: true, ..self }.guard(key, Field::Bytes(7, version))
     }
 
     pub fn get(self, key: impl AsRef<[u8]>) -> Self {
-        self.operation(Kind::Get(pb::Get { key: copy(key) }))
+        self.operation(Use::Read, 1, &[Field::Bytes(1, key.as_ref())])
     }
 
-    pub fn scan(self, scan: Scan) -> Self {
-        self.operation(Kind::Scan(scan.0))
+    pub fn scan(self, Scan(scan): Scan) -> Self {
+        let (start, end) = (Field::Bytes(1, &scan.start), Field::Bytes(2, &scan.end));
+        let (from, to) = if scan.reverse && !scan.end.is_empty() { (end, start) } else { (start, end) };
+        let (limit, reverse) = (Field::Varint(3, scan.limit.into()), Field::Varint(4, scan.reverse.into()));
+        self.operation(Use::Read, 2, &[from, to, limit, reverse])
     }
 
     pub fn put(self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Self {
-        self.operation(Kind::Put(pb::Put { key: copy(key), value: copy(value) }))
+        self.operation(Use::Written, 3, &[Field::Bytes(1, key.as_ref()), Field::Bytes(2, value.as_ref())])
     }
 
     pub fn delete(self, key: impl AsRef<[u8]>) -> Self {
-        self.operation(Kind::Delete(pb::Delete { key: copy(key) }))
+        self.operation(Use::Written, 4, &[Field::Bytes(1, key.as_ref())])
     }
 
     /// Adds to an integer, and returns the sum. An absent key counts as 0.
     pub fn add(self, key: impl AsRef<[u8]>, delta: i64) -> Self {
-        self.operation(Kind::Add(pb::Add { key: copy(key), delta }))
+        self.operation(Use::Written, 5, &[Field::Bytes(1, key.as_ref()), Field::sint64(2, delta)])
     }
 
     pub fn append(self, key: impl AsRef<[u8]>, suffix: impl AsRef<[u8]>) -> Self {
-        self.operation(Kind::Append(pb::Append { key: copy(key), suffix: copy(suffix) }))
+        self.operation(Use::Written, 6, &[Field::Bytes(1, key.as_ref()), Field::Bytes(2, suffix.as_ref())])
     }
 
-    pub(crate) fn guard(mut self, key: impl AsRef<[u8]>, test: Test) -> Self {
-        self.guards.push(pb::Guard { key: copy(key), test: Some(test) });
-        self
+    fn guard(self, key: &[u8], test: Field) -> Self {
+        self.step(Use::Tested, Field::Message(GUARDS, &[Field::Bytes(1, key), test]))
     }
 
-    fn operation(mut self, kind: Kind) -> Self {
-        self.operations.push(pb::Operation { kind: Some(kind) });
+    fn operation(self, usage: Use, kind: u32, fields: &[Field]) -> Self {
+        self.step(usage, Field::Message(OPERATIONS, &[Field::Message(kind, fields)]))
+    }
+
+    /// The step's first field is the key at which it starts.
+    fn step(mut self, usage: Use, step: Field) -> Self {
+        if self.steps.is_empty() {
+            self.steps.reserve(FIRST_CAPACITY_BYTES);
+        }
+        let key = step.append_to(&mut self.steps);
+        if self.home.as_ref().is_none_or(|(strongest, _)| usage > *strongest) {
+            self.home = Some((usage, key));
+        }
         self
     }
 
     pub(crate) fn seal(self) -> Result<Sealed, Error> {
-        let mut keys = self.operations.iter().filter_map(|operation| operation.kind.as_ref()).map(key_of);
-        let written = keys.clone().find_map(|(key, writes)| writes.then_some(key));
-        let is_premise = |guard: &pb::Guard| matches!(guard.test, Some(Test::Premise(_)));
-        if self.id.is_some() && written.is_none() && !self.guards.iter().any(is_premise) {
+        let Self { id, steps: mut bytes, home, has_premise, .. } = self;
+        let (usage, mut home) = home.unwrap_or((Use::Tested, 0..0));
+        if id.is_some() && usage != Use::Written && !has_premise {
             return Err(Error::invalid("a transaction that only reads has no outcome, so give it no id"));
         }
-        let id = self.id.or_else(|| written.map(RequestId::new));
-        let home = (id.as_ref().map(|id| &id.home_key))
-            .or_else(|| keys.next().map(|(key, _)| key))
-            .or_else(|| self.guards.first().map(|guard| &guard.key))
-            .cloned()
-            .unwrap_or_default();
-        let request = pb::TransactRequest {
-            id: id.as_ref().map(Into::into),
-            guards: self.guards,
-            operations: self.operations,
-        };
-        let body = Bytes::from(request.encode_to_vec());
-        if body.len() > REQUEST_BYTES_MAX {
-            let (bytes, limit) = (body.len(), REQUEST_BYTES_MAX);
+        let id = id.or_else(|| (usage == Use::Written).then(|| RequestId::new(&bytes[home.clone()])));
+        if let Some(RequestId { home_key, uuid }) = &id {
+            let fields = [Field::Bytes(1, home_key), Field::Bytes(2, uuid.as_bytes())];
+            home = Field::Message(ID, &fields).append_to(&mut bytes);
+        }
+        if bytes.len() > REQUEST_BYTES_MAX {
+            let (bytes, limit) = (bytes.len(), REQUEST_BYTES_MAX);
             return Err(Error::invalid(format!(
                 "the request has {bytes} bytes, over the limit of {limit}; split it"
             )));
         }
-        Ok(Sealed { id, home, body })
+        Ok(Sealed { id, body: Body { bytes, home } })
     }
 }
 
-/// Where an operation starts, and whether it writes.
-fn key_of(kind: &Kind) -> (&Bytes, bool) {
-    match kind {
-        Kind::Scan(scan) if scan.reverse && !scan.end.is_empty() => (&scan.end, false),
-        Kind::Scan(pb::Scan { start: key, .. }) | Kind::Get(pb::Get { key }) => (key, false),
-        Kind::Put(pb::Put { key, .. })
-        | Kind::Delete(pb::Delete { key })
-        | Kind::Add(pb::Add { key, .. })
-        | Kind::Append(pb::Append { key, .. }) => (key, true),
+impl fmt::Debug for Transaction {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let steps = pb::TransactRequest::decode(&self.steps[..]).map_err(|_| fmt::Error)?;
+        f.debug_struct("Transaction")
+            .field("id", &self.id)
+            .field("guards", &steps.guards)
+            .field("operations", &steps.operations)
+            .finish_non_exhaustive()
     }
 }
 
 pub(crate) fn copy(bytes: impl AsRef<[u8]>) -> Bytes {
     Bytes::copy_from_slice(bytes.as_ref())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_step_is_encoded_as_the_contract_says() {
+        let (key, long) = (|| Bytes::from("key"), || Bytes::from(vec![7; 20_000]));
+        let tests = [Test::Exists(true), Test::Exists(false), Test::Equals(long()), Test::Equals("".into())];
+        let bounds = [i64::MIN, -1, 0, i64::MAX].into_iter().flat_map(|at| [Test::AtLeast(at), Test::AtMost(at)]);
+        let tests = tests.into_iter().chain(bounds).chain([Test::Version(key()), Test::Premise("".into())]);
+        let scan = |reverse| Kind::Scan(pb::Scan { start: "a".into(), end: "b".into(), limit: 300, reverse });
+        let kinds = [
+            Kind::Get(pb::Get { key: key() }),
+            scan(false),
+            scan(true),
+            Kind::Put(pb::Put { key: key(), value: long() }),
+            Kind::Delete(pb::Delete { key: key() }),
+            Kind::Add(pb::Add { key: key(), delta: -300 }),
+            Kind::Append(pb::Append { key: key(), suffix: "x".into() }),
+        ];
+        let id = RequestId::new("home");
+        let request = pb::TransactRequest {
+            id: Some((&id).into()),
+            guards: tests.map(Some).chain([None]).map(|test| pb::Guard { key: key(), test }).collect(),
+            operations: kinds.into_iter().map(Some).chain([None]).map(|kind| pb::Operation { kind }).collect(),
+        };
+        let transaction = Transaction::from_parts(request.guards.clone(), request.operations.clone());
+        let body = transaction.id(id).seal().unwrap().body;
+        assert_eq!(pb::TransactRequest::decode(&body.bytes[..]).unwrap(), request);
+        assert_eq!(body.home(), b"home");
+    }
+
+    #[test]
+    fn home_is_the_first_key_written_or_else_read_or_else_tested() {
+        let home = |transaction: Transaction| transaction.seal().unwrap().body.home().to_vec();
+        let tested = || Transaction::new().if_exists("a").if_absent("b");
+        assert_eq!(home(tested()), b"a");
+        assert_eq!(home(tested().get("c").get("d")), b"c");
+        assert_eq!(home(tested().scan(Scan::new("c", "d").reverse())), b"d");
+        assert_eq!(home(tested().get("c").add("d", 1).if_exists("e").delete("f")), b"d");
+    }
 }

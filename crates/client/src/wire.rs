@@ -1,16 +1,18 @@
 //! One stream to one node, from its opening until it breaks.
 
-use bytes::Bytes;
+use bytes::{Buf, BufMut};
 use futures_util::stream;
+use prost::Message;
 use tessera_api::limits::RESPONSE_BATCH_BYTES_MAX;
 use tessera_api::pb;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use tonic::client::Grpc;
+use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
 use tonic::codegen::http::uri::PathAndQuery;
 use tonic::{Code, Status};
-use tonic_prost::ProstCodec;
 
+use crate::encode::Field;
 use crate::error::root_cause;
 use crate::{ClusterChannel, ClusterId, Tls, connect};
 
@@ -20,19 +22,21 @@ const BATCHES_QUEUED_MAX: usize = 64;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct LinkId(pub u32);
 
-/// The same bytes on the wire as [`pb::RequestBatch`], from requests that are already encoded.
-#[derive(prost::Message)]
-pub(crate) struct Batch {
-    #[prost(message, repeated, tag = "1")]
-    pub requests: Vec<Tagged>,
-}
+/// An encoded [`pb::RequestBatch`].
+pub(crate) struct Batch(Vec<u8>);
 
-#[derive(prost::Message)]
-pub(crate) struct Tagged {
-    #[prost(uint64, tag = "1")]
-    pub tag: u64,
-    #[prost(bytes = "bytes", tag = "2")]
-    pub request: Bytes,
+impl Batch {
+    pub fn with_capacity(bytes: usize) -> Self {
+        Self(Vec::with_capacity(bytes))
+    }
+
+    pub fn push(&mut self, tag: u64, request: &[u8]) {
+        Field::Message(1, &[Field::Varint(1, tag), Field::Bytes(2, request)]).append_to(&mut self.0);
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.0
+    }
 }
 
 pub(crate) enum Event {
@@ -93,11 +97,48 @@ async fn exchange(
     grpc.ready().await.map_err(|error| Status::from_error(error.into()))?;
     let batches = tonic::Request::new(stream::poll_fn(move |context| queue.poll_recv(context)));
     let path = PathAndQuery::from_static("/tessera.v1.Store/TransactStream");
-    let mut answers = grpc.streaming(batches, path, ProstCodec::default()).await?.into_inner();
+    let mut answers = grpc.streaming(batches, path, Batches).await?.into_inner();
     while let Some(batch) = answers.message().await? {
         if events.send((link, Event::Answers(batch))).await.is_err() {
             break;
         }
     }
     Ok(())
+}
+
+struct Batches;
+
+impl Codec for Batches {
+    type Encode = Batch;
+    type Decode = pb::ResponseBatch;
+    type Encoder = Self;
+    type Decoder = Self;
+
+    fn encoder(&mut self) -> Self {
+        Self
+    }
+
+    fn decoder(&mut self) -> Self {
+        Self
+    }
+}
+
+impl Encoder for Batches {
+    type Item = Batch;
+    type Error = Status;
+
+    fn encode(&mut self, batch: Batch, buffer: &mut EncodeBuf) -> Result<(), Status> {
+        buffer.put_slice(batch.bytes());
+        Ok(())
+    }
+}
+
+impl Decoder for Batches {
+    type Item = pb::ResponseBatch;
+    type Error = Status;
+
+    fn decode(&mut self, buffer: &mut DecodeBuf) -> Result<Option<pb::ResponseBatch>, Status> {
+        let batch = pb::ResponseBatch::decode(buffer.copy_to_bytes(buffer.remaining()));
+        batch.map(Some).map_err(|error| Status::internal(error.to_string()))
+    }
 }

@@ -2,19 +2,18 @@
 
 use std::time::Instant;
 
-use bytes::Bytes;
 use smallvec::SmallVec;
 use tessera_api::pb;
 use tokio::sync::oneshot;
 
 use super::pace::Resend;
 use crate::error::{is_conclusive, is_rejection};
+use crate::transaction::Body;
 use crate::wire::LinkId;
 use crate::{Cause, Error, Outcome, RequestId};
 
 pub(crate) struct Request {
-    pub home: Bytes,
-    pub body: Bytes,
+    pub body: Body,
     /// Without an id, it only reads.
     pub has_id: bool,
     pub deadline: Instant,

@@ -1,10 +1,12 @@
 //! Three nodes that hold every range, and a clock that the test turns.
 
 use pb::tagged_response::Result::{Failure, Response};
+use prost::Message;
 use tokio::sync::oneshot;
 
 use super::pace::RESENDS_SAVED_MAX;
 use super::*;
+use crate::transaction::Body;
 
 const TIMEOUT_MS: u32 = 5000;
 const TROUBLED: &str = "0000";
@@ -21,6 +23,21 @@ enum Conduct {
 }
 
 const PROMPT: Conduct = Conduct::Answers(2);
+
+/// A [`pb::RequestBatch`] whose requests stay encoded.
+#[derive(Message)]
+struct Requests {
+    #[prost(message, repeated, tag = "1")]
+    requests: Vec<Tagged>,
+}
+
+#[derive(Message)]
+struct Tagged {
+    #[prost(uint64, tag = "1")]
+    tag: u64,
+    #[prost(bytes, tag = "2")]
+    request: Vec<u8>,
+}
 
 struct Node {
     link: LinkId,
@@ -86,8 +103,7 @@ impl World {
                 let has_id = key != TROUBLED || !self.doomed_are_reads;
                 let home = if has_id { key } else { "key" };
                 self.dispatcher.submit(Request {
-                    home: home.into(),
-                    body: key.into(),
+                    body: Body { bytes: [home, key].concat().into(), home: 0..home.len() },
                     has_id,
                     deadline,
                     reply,
@@ -120,6 +136,7 @@ impl Node {
         let is_probe = |tag| u32::try_from(tag).is_ok();
         let had_stream = !self.inbox.is_empty();
         while let Some(batch) = dispatcher.poll_batch(self.link) {
+            let batch = Requests::decode(batch.bytes()).unwrap();
             self.requests += batch.requests.iter().filter(|request| !is_probe(request.tag)).count();
             self.inbox.extend(batch.requests.into_iter().map(|request| (request, ms)));
         }

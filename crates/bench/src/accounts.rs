@@ -4,10 +4,10 @@
 //! UUID in hex, so that the newest rows sort next to the balance. It holds the account's gain, the
 //! run's tag and random bytes, with spaces between.
 
-use std::io::Write;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use tessera_client::{Routing, Uuid};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -88,9 +88,12 @@ pub fn integer(text: &[u8]) -> Option<i64> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RunTag(pub u32);
 
-pub fn row_value(gain: i64, run: RunTag, random_bytes: usize) -> Vec<u8> {
-    let mut value = Vec::with_capacity(random_bytes + 16);
-    write!(value, "{gain} {:08x} ", run.0).expect("a vector takes any write");
+/// A ledger row's value, which at the usual size is not on the heap.
+pub fn row_value(gain: i64, run: RunTag, random_bytes: usize) -> SmallVec<[u8; 128]> {
+    let mut value = SmallVec::from_slice(itoa::Buffer::new().format(gain).as_bytes());
+    let mut tag = [b' '; 10];
+    hex::encode_to_slice(run.0.to_be_bytes(), &mut tag[1..9]).expect("four bytes are eight digits");
+    value.extend_from_slice(&tag);
     let head = value.len();
     value.resize(head + random_bytes, 0);
     fastrand::fill(&mut value[head..]);

@@ -1,8 +1,11 @@
 //! Sends requests on a schedule, from several threads that each have a client of their own.
 
+mod alarm;
+mod beat;
 mod lane;
 mod sender;
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,9 +37,9 @@ impl<J: Job> Load<J> {
         let demand = demand.share(settings.part);
         let cores = std::thread::available_parallelism().map_or(1, usize::from) as u32;
         let needed = demand.threads_needed(J::RATE_PER_THREAD).clamp(1, cores.div_ceil(4));
-        let mut senders = vec![];
-        for _ in 0..settings.threads.unwrap_or(needed) {
-            senders.push(Sender::start(target, demand, settings.client_options()).await?);
+        let (threads, mut senders) = (settings.threads.unwrap_or(needed), vec![]);
+        for thread in Part::all(threads) {
+            senders.push(Sender::start(target, demand.share(thread), settings.client_options()).await?);
         }
         Ok(Self { job: Arc::new(job), demand, senders, settings: settings.clone() })
     }
@@ -46,11 +49,11 @@ impl<J: Job> Load<J> {
         let (mut lanes, mut tasks) = (vec![], vec![]);
         for (sender, thread) in self.senders.iter().zip(Part::all(self.senders.len() as u32)) {
             let lane = Arc::new(Lane::new(self.job.clone(), sender.client.clone(), schedule, &self.settings));
-            tasks.push(sender.runtime.spawn(lane.clone().run(self.demand, thread)));
+            tasks.push(sender.runtime.spawn(lane.clone().run(self.demand, thread, sender.beat.clone())));
             lanes.push(lane);
         }
         tokio::select! {
-            ended = try_join_all(tasks) => drop(ended?),
+            ended = try_join_all(tasks) => ended?.into_iter().collect::<io::Result<()>>()?,
             () = show_progress(&lanes, schedule, what) => {}
         }
         let (tallies, notes): (Vec<_>, _) = lanes.iter().map(|lane| lane.take_results()).unzip();

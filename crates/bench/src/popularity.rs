@@ -24,6 +24,8 @@ pub struct Popularity {
     /// The total weight of the head before each of its accounts, and at the end that of all.
     weight_before: Vec<f64>,
     tail_weight_max: f64,
+    /// Rejects most draws from the tail before their weight is computed.
+    weight_times_rank_max: f64,
 }
 
 /// Some consecutive accounts, made ready for drawing.
@@ -61,6 +63,7 @@ impl Popularity {
             weight_before: [0.0].into_iter().chain(sums).collect(),
             head: head.into_iter().map(|(account, _)| account).collect(),
             tail_weight_max: weight(head_size.into(), exponent),
+            weight_times_rank_max: (count as f64).powf(1.0 - exponent).max(1.0),
         }
     }
 
@@ -88,9 +91,10 @@ impl Popularity {
                 return self.head[pool.head.start + passed];
             }
             let account = fastrand::u32(pool.accounts.clone());
-            let rank = self.rank(account);
+            let (rank, height) = (self.rank(account), fastrand::f64() * self.tail_weight_max);
             if rank >= self.head.len() as u64
-                && fastrand::f64() * self.tail_weight_max < weight(rank, self.exponent)
+                && height * ((rank + 1) as f64) < self.weight_times_rank_max
+                && height < weight(rank, self.exponent)
             {
                 return account;
             }

@@ -39,7 +39,7 @@ impl Bank {
         [(payer, -amount), (payee, amount)].map(|(index, gain)| {
             self.add(index, gain);
             let value = row_value(gain, run, 100);
-            self.entries.insert(row_key(index, id), value.clone());
+            self.entries.insert(row_key(index, id), value.to_vec());
             Row::new(account(index), Uuid::from_u128(id), &value)
         })
     }

@@ -1,13 +1,20 @@
 //! One thread's share of a load: it sends each request when it is due, and counts how it ended.
 
+use std::future::pending;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use std::{io, iter};
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tessera_client::{Client, Counters};
+use tokio::task::coop::unconstrained;
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::sleep_until;
 
+use super::alarm::Alarm;
+use super::beat::Beat;
 use crate::demand::{Demand, dues};
 use crate::part::Part;
 use crate::schedule::Schedule;
@@ -16,7 +23,7 @@ use crate::tally::{Fate, Tally};
 use crate::timeline::Stretch;
 
 /// A generator that has fallen behind lets answers in after this many requests.
-const BURST_MAX: u32 = 256;
+const BURST_MAX: usize = 256;
 
 /// One kind of request.
 pub trait Job: Sized + Send + Sync + 'static {
@@ -66,11 +73,19 @@ impl<J: Job> Lane<J> {
     }
 
     /// Returns once every request of this thread's share has ended.
-    pub(super) async fn run(self: Arc<Self>, demand: Demand, thread: Part) {
+    pub(super) async fn run(
+        self: Arc<Self>,
+        demand: Demand,
+        thread: Part,
+        beat: Arc<Beat>,
+    ) -> io::Result<()> {
         match demand {
-            Demand::Open { rate, surge } => self.open_loop(dues(self.schedule, rate, surge, thread)).await,
+            Demand::Open { rate, surge } => {
+                self.open_loop(dues(self.schedule, rate, surge, thread), &beat).await?
+            }
             Demand::Closed { clients } => self.closed_loop(thread.share(clients).len()).await,
         }
+        Ok(())
     }
 
     /// What has ended since the last call.
@@ -84,22 +99,37 @@ impl<J: Job> Lane<J> {
         (Tally { resends, aborts, overloads, ..tally }, std::mem::take(&mut self.notes.lock()))
     }
 
-    async fn open_loop(self: &Arc<Self>, dues: impl Iterator<Item = Instant>) {
-        let (mut open, mut burst) = (JoinSet::new(), 0);
-        for due in dues {
-            if due > Instant::now() {
-                sleep_until(due.into()).await;
-                burst = 0;
-            } else if burst == BURST_MAX {
-                yield_now().await;
-                burst = 0;
+    /// The requests are no tasks of their own, and the runtime's budget would have them polled in vain.
+    async fn open_loop(&self, dues: impl Iterator<Item = Instant>, beat: &Beat) -> io::Result<()> {
+        let (alarm, mut dues, mut open) = (Alarm::new()?, dues.peekable(), FuturesUnordered::new());
+        let mut now = Instant::now();
+        while let Some(&next) = dues.peek() {
+            let pause = async {
+                if next <= now {
+                    yield_now().await;
+                } else if beat.reaches(next) {
+                    beat.next().await;
+                } else {
+                    alarm.wait_until(next).await?;
+                }
+                io::Result::Ok(())
+            };
+            let answers = async {
+                while open.next().await.is_some() {}
+                pending().await
+            };
+            tokio::select! {
+                biased;
+                () = unconstrained(answers) => {}
+                paused = pause => paused?,
             }
-            while open.try_join_next().is_some() {}
-            let lane = self.clone();
-            open.spawn(async move { lane.send(due).await });
-            burst += 1;
+            now = Instant::now();
+            open.extend(
+                iter::from_fn(|| dues.next_if(|&due| due <= now)).take(BURST_MAX).map(|due| self.send(due)),
+            );
         }
-        open.join_all().await;
+        unconstrained(open.count()).await;
+        Ok(())
     }
 
     async fn closed_loop(self: &Arc<Self>, clients: usize) {

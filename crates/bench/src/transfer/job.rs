@@ -1,14 +1,14 @@
 //! Sending one transfer or reading one statement, and keeping what the audit will need.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tessera_client::{Client, Error, RequestId, Scan, Transaction, Verdict};
+use tessera_client::{Client, Error, RequestId, Scan, Transaction, Uuid, Verdict};
 
-use super::workload::Workload;
+use super::workload::{Legs, Workload};
 use crate::accounts::{RunTag, row_value};
 use crate::audit::{Row, Sketch};
 use crate::latency::Waits;
@@ -36,7 +36,7 @@ pub struct Books {
     pub hot_commits: u64,
     /// Transfers that were given up but may have been applied.
     #[serde(skip)]
-    unknown: Vec<(RequestId, Vec<Row>)>,
+    unknown: Vec<(RequestId, Legs<Row>)>,
 }
 
 impl Books {
@@ -66,14 +66,14 @@ impl Books {
 }
 
 impl Transfers {
-    fn draft(&self, parties: &[u32]) -> (Transaction, Vec<Row>) {
-        let mut gains: Vec<_> = parties.iter().map(|_| fastrand::i64(1..=AMOUNT_MAX)).collect();
+    fn draft(&self, parties: &[u32]) -> (Transaction, Legs<Row>) {
+        let mut gains: Legs<_> = parties.iter().map(|_| fastrand::i64(1..=AMOUNT_MAX)).collect();
         gains[0] = -gains[1..].iter().sum::<i64>();
         let payer = self.workload.accounts.number(parties[0]);
-        let id = RequestId::in_ledger(payer.ledger());
-        let uuid = id.uuid;
+        let uuid = quick_uuid();
+        let id = RequestId { home_key: payer.row_key(uuid).to_vec().into(), uuid };
         let mut transaction = Transaction::new().unsent_id(id).if_at_least(payer.key(), -gains[0]);
-        let mut rows = Vec::with_capacity(parties.len());
+        let mut rows = Legs::with_capacity(parties.len());
         for (&party, gain) in parties.iter().zip(gains) {
             let (account, value) =
                 (self.workload.accounts.number(party), row_value(gain, self.run, self.row_bytes));
@@ -84,14 +84,21 @@ impl Transfers {
     }
 }
 
+/// The client's own ask the kernel for their random bits, as real payments should.
+fn quick_uuid() -> Uuid {
+    let (millis, mut random) = (UNIX_EPOCH.elapsed().unwrap_or_default().as_millis(), [0; 10]);
+    fastrand::fill(&mut random);
+    uuid::Builder::from_unix_timestamp_millis(millis as u64, &random).into_uuid()
+}
+
 impl Job for Transfers {
     type Notes = Books;
-    const RATE_PER_THREAD: f64 = 25_000.0;
+    const RATE_PER_THREAD: f64 = 60_000.0;
 
     async fn run(&self, lane: &Lane<Self>, Turn { due, deadline }: Turn) -> Fate {
         let ranges = &self.workload.ranges;
         let parties = self.workload.parties(self.legs);
-        let mut touched: Vec<_> = parties.iter().map(|&party| ranges.of(party)).collect();
+        let mut touched: Legs<_> = parties.iter().map(|&party| ranges.of(party)).collect();
         touched.sort_unstable();
         touched.dedup();
         let (transaction, rows) = self.draft(&parties);

@@ -2,12 +2,17 @@
 
 use std::sync::Arc;
 
+use smallvec::SmallVec;
+
 use crate::accounts::Accounts;
 use crate::popularity::{Pool, Popularity, ZIPF_EXPONENT};
 use crate::ranges::Ranges;
 
 /// Draws before any unused account will do, where one account has nearly all of a range's weight.
 const DRAWS_MAX: usize = 1000;
+
+/// One thing for each account of a transfer, of which there are usually two.
+pub type Legs<T> = SmallVec<[T; 2]>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Skew {
@@ -55,8 +60,8 @@ impl Workload {
     }
 
     /// The payer, and then the payees: `legs` different accounts, which must exist.
-    pub fn parties(&self, legs: usize) -> Vec<u32> {
-        let mut parties = Vec::with_capacity(legs);
+    pub fn parties(&self, legs: usize) -> Legs<u32> {
+        let mut parties = Legs::with_capacity(legs);
         match self.skew {
             Skew::Payer if fastrand::bool() => parties.push(self.hottest()),
             Skew::Merchant if fastrand::bool() => {

@@ -112,11 +112,11 @@ impl Client {
                 Err(error) => return self.abandon(tries, error).await,
             };
             tries.id = id;
-            let Undecided { in_doubt, mut cause } =
-                match self.send(body, tries.id.is_some(), deadline).await {
-                    Ok((outcome, response)) => return Ok(Receipt::new(tries.id, outcome, response)),
-                    Err(undecided) => undecided,
-                };
+            let Undecided { in_doubt, mut cause } = match self.send(body, tries.id.is_some(), deadline).await
+            {
+                Ok((outcome, response)) => return Ok(Receipt::new(tries.id, outcome, response)),
+                Err(undecided) => undecided,
+            };
             match cause {
                 Cause::Refused { code: code @ Code::InvalidArgument, message } => {
                     return self.abandon(tries, Error::Rejected { code, message }).await;

@@ -142,10 +142,17 @@ pub(crate) mod tests {
         let long = "a long prefix that keys share/";
         let starts = ["", "a", "a\0", &format!("{long}1"), &format!("{long}2"), "b"];
         let mut response = response(3, starts.len() as u32);
-        response.ranges.iter_mut().zip(starts).for_each(|(range, start)| range.start = start.to_owned().into());
+        response
+            .ranges
+            .iter_mut()
+            .zip(starts)
+            .for_each(|(range, start)| range.start = start.to_owned().into());
         let routing = Routing::new(response).unwrap();
         for key in starts.into_iter().chain([long, "\0", "a\0\0", "az", "z", &format!("{long}15")]) {
-            assert_eq!(Some(routing.range_of(key.as_bytes())), starts.iter().rposition(|&start| start <= key));
+            assert_eq!(
+                Some(routing.range_of(key.as_bytes())),
+                starts.iter().rposition(|&start| start <= key)
+            );
         }
     }
 

@@ -275,7 +275,8 @@ mod tests {
     fn every_step_is_encoded_as_the_contract_says() {
         let (key, long) = (|| Bytes::from("key"), || Bytes::from(vec![7; 20_000]));
         let tests = [Test::Exists(true), Test::Exists(false), Test::Equals(long()), Test::Equals("".into())];
-        let bounds = [i64::MIN, -1, 0, i64::MAX].into_iter().flat_map(|at| [Test::AtLeast(at), Test::AtMost(at)]);
+        let bounds =
+            [i64::MIN, -1, 0, i64::MAX].into_iter().flat_map(|at| [Test::AtLeast(at), Test::AtMost(at)]);
         let tests = tests.into_iter().chain(bounds).chain([Test::Version(key()), Test::Premise("".into())]);
         let scan = |reverse| Kind::Scan(pb::Scan { start: "a".into(), end: "b".into(), limit: 300, reverse });
         let kinds = [
@@ -291,7 +292,12 @@ mod tests {
         let request = pb::TransactRequest {
             id: Some((&id).into()),
             guards: tests.map(Some).chain([None]).map(|test| pb::Guard { key: key(), test }).collect(),
-            operations: kinds.into_iter().map(Some).chain([None]).map(|kind| pb::Operation { kind }).collect(),
+            operations: kinds
+                .into_iter()
+                .map(Some)
+                .chain([None])
+                .map(|kind| pb::Operation { kind })
+                .collect(),
         };
         let transaction = Transaction::from_parts(request.guards.clone(), request.operations.clone());
         let body = transaction.id(id).seal().unwrap().body;

@@ -6,6 +6,7 @@
 mod incoming;
 mod outgoing;
 mod socket;
+mod tables;
 
 use std::future::{pending, poll_fn};
 use std::pin::pin;
@@ -27,8 +28,9 @@ use tonic::{Code, Status};
 use tower::ServiceExt;
 
 pub use self::incoming::Incoming;
-pub use self::outgoing::Outgoing;
+pub use self::outgoing::{Draft, Outgoing};
 use self::socket::Watched;
+use self::tables::Tables;
 use crate::Caller;
 use crate::ingress::{HANDSHAKE_TIME_MAX, Socket};
 use crate::lanes::Lanes;
@@ -45,9 +47,6 @@ const CALLS_PER_CONNECTION_MAX: u32 = 4096;
 /// What a call costs beside its headers and messages, and what a header costs beside its text.
 const CALL_BYTES: usize = 8 << 10;
 const HEADER_BYTES: usize = 128;
-/// The transport's tables never shrink, so this is charged for the most streams that it ever held at once.
-/// Those include the ones that it has reset by itself, which never become calls.
-const TABLE_BYTES: usize = 1 << 10;
 /// Of a message to any service but `Store`, unless it is a whole map.
 const QUESTION_BYTES_MAX: usize = 64 << 10;
 /// Frees the streams of clients that vanished without closing their connection.
@@ -87,12 +86,12 @@ async fn serve_calls(socket: Socket, caller: Caller, services: Services) {
     let pacer = Pacer::start(&services.node, &services.room, &services.lanes, &caller);
     let store = Store { node: services.node.clone(), caller, pacer };
     let (mut vanished, mut stop) = (pin!(vanish(connection.ping_pong())), pin!(services.stop.cancelled()));
-    let (mut is_closing, mut tables) = (false, store.caller.account().charge(0));
+    let (mut is_closing, mut tables) = (false, Tables::new(&store.caller));
     let mut calls = FuturesUnordered::new();
     loop {
         let next_call = poll_fn(|context| {
             let call = connection.poll_accept(context);
-            tables.set(tables.bytes().max(connection.num_wired_streams() * TABLE_BYTES));
+            tables.grow_to(connection.num_wired_streams());
             call
         });
         tokio::select! {
@@ -206,7 +205,8 @@ impl Call {
             if let Some(failure) = status.filter(|status| status.code() != Code::Ok) {
                 return Err(failure);
             }
-            self.outgoing.send_framed(body.to_bytes())?;
+            let framed = body.to_bytes();
+            self.outgoing.send_framed(framed.len(), framed)?;
             next = if is_stream { self.next_message().await? } else { None };
         }
         Ok(())

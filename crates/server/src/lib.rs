@@ -8,6 +8,7 @@
 //! One that holds much is served by other threads meanwhile (`lanes`), so payments do not wait for it.
 
 mod admin;
+mod beat;
 mod caller;
 mod grpc;
 mod http;
@@ -36,6 +37,7 @@ use tonic::service::Routes;
 use tonic_reflection::server::Builder as Reflection;
 
 use self::admin::AdminService;
+pub use self::beat::keep_beat;
 pub use self::caller::AUDIT;
 use self::caller::Caller;
 use self::grpc::Services;

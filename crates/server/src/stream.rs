@@ -9,7 +9,6 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::task::{Context, Poll};
 
-use prost::Message;
 use tessera_access::Charge;
 use tessera_api::decode::{Batch, Decode, Tagged};
 use tessera_api::limits::{ANSWER_BYTES_MAX, RESPONSE_BATCH_BYTES_MAX};
@@ -20,7 +19,8 @@ use tessera_node::{Replies, Submitter, Tag};
 use tokio::sync::{mpsc, watch};
 use tonic::Status;
 
-use crate::grpc::{Call, Incoming, Services};
+use crate::beat;
+use crate::grpc::{Call, Draft, Incoming, Services};
 use crate::pacer::{Answer, SMALL_ANSWER_BYTES, has_small_answer};
 use crate::store::Store;
 
@@ -31,6 +31,9 @@ const TURN_REQUESTS: usize = 256;
 /// A batch takes no further response once it has this many bytes.
 const FULL_BATCH_BYTES: usize = 256 << 10;
 const _: () = assert!(FULL_BATCH_BYTES + ANSWER_BYTES_MAX < RESPONSE_BATCH_BYTES_MAX);
+/// A transfer's response has about this many.
+const USUAL_RESPONSE_BYTES: usize = 160;
+const RESPONSES_FIELD: u32 = 1;
 
 struct Exchange<'a> {
     store: &'a Store,
@@ -51,9 +54,32 @@ struct Exchange<'a> {
 
 /// What a stream has to show for being woken.
 struct Turn {
-    responses: Vec<pb::TaggedResponse>,
+    responses: Responses,
     /// It stopped with more to do.
     is_full: bool,
+}
+
+/// A [`pb::ResponseBatch`] in the making. Each response is encoded at once, while it is in the cache.
+#[derive(Default)]
+struct Responses {
+    draft: Draft,
+    count: usize,
+}
+
+impl Responses {
+    fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    fn push(&mut self, tag: Tag, result: Result<pb::TransactResponse, Status>) {
+        self.draft.push(RESPONSES_FIELD, &pb::TaggedResponse::new(tag, result));
+        self.count += 1;
+    }
+
+    fn finish(mut self, epoch: u64) -> Draft {
+        self.draft.merge(&pb::ResponseBatch { responses: vec![], epoch });
+        self.draft
+    }
 }
 
 pub async fn exchange(
@@ -77,7 +103,7 @@ pub async fn exchange(
         };
         if !responses.is_empty() {
             let epoch = exchange.map.borrow().as_ref().map_or(0, |map| map.epoch().0);
-            call.outgoing.send(&pb::ResponseBatch { responses, epoch })?;
+            call.outgoing.send_draft(responses.finish(epoch))?;
             poll_fn(|context| {
                 call.listen(context)?;
                 call.outgoing.poll_room(context)
@@ -110,7 +136,7 @@ impl<'a> Exchange<'a> {
 
     /// `None` once all is answered and no more will be read.
     fn poll_turn(&mut self, incoming: &mut Incoming, context: &mut Context) -> Poll<Option<Turn>> {
-        let mut turn = Turn { responses: vec![], is_full: false };
+        let mut turn = Turn { responses: Responses::default(), is_full: false };
         self.admit(incoming, &mut turn);
         self.answer(context, &mut turn);
         self.charge.set(self.unanswered * SMALL_ANSWER_BYTES);
@@ -141,9 +167,10 @@ impl<'a> Exchange<'a> {
             match request.map_err(Status::from).and_then(|request| self.store.caller.admit(&request)) {
                 Ok(request) if has_small_answer(&request) => admitted.push((tag, request)),
                 Ok(request) => self.store.pacer.submit(tag, request, self.meant, self.paced.0.clone()),
-                Err(status) => turn.responses.push(pb::TaggedResponse::new(tag, Err(status))),
+                Err(status) => turn.responses.push(tag, Err(status)),
             }
         }
+        beat::count(read);
         if !admitted.is_empty() {
             self.submitter.submit(admitted);
         }
@@ -173,18 +200,15 @@ impl<'a> Exchange<'a> {
         while let Poll::Ready(Some(replies)) = self.replies.poll_recv(context) {
             self.unsent.extend(replies);
         }
-        turn.responses.reserve(self.unsent.len());
-        let mut bytes = 0;
-        while bytes < FULL_BATCH_BYTES
+        turn.responses.draft.reserve(FULL_BATCH_BYTES.min(self.unsent.len() * USUAL_RESPONSE_BYTES));
+        while turn.responses.draft.bytes() < FULL_BATCH_BYTES
             && let Some((tag, reply)) = self.unsent.pop_front().or_else(|| self.next_paced(context))
         {
-            let response = pb::TaggedResponse::new(tag, transact_response(reply));
-            bytes += response.encoded_len();
-            turn.responses.push(response);
+            turn.responses.push(tag, transact_response(reply));
         }
         self.unsent.shrink_to(self.unanswered.max(TURN_REQUESTS));
-        self.unanswered -= turn.responses.len();
-        turn.is_full |= bytes >= FULL_BATCH_BYTES;
+        self.unanswered -= turn.responses.count;
+        turn.is_full |= turn.responses.draft.bytes() >= FULL_BATCH_BYTES;
     }
 
     fn next_paced(&mut self, context: &mut Context) -> Option<(Tag, Reply)> {

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use h2::SendStream;
 use h2::server::SendResponse;
 use prost::Message;
+use prost::encoding::{WireType, encode_key, encode_varint, encoded_len_varint, key_len};
 use tonic::Status;
 use tonic::codegen::http::header::CONTENT_TYPE;
 use tonic::codegen::http::{HeaderMap, HeaderValue, Response};
@@ -19,6 +20,41 @@ pub struct Outgoing {
     /// Once the headers have been sent.
     body: Option<SendStream<Bytes>>,
     caller: Caller,
+}
+
+/// A message that is encoded piece by piece, behind room for its prefix. It takes no memory until the first.
+#[derive(Default)]
+pub struct Draft(Vec<u8>);
+
+impl Draft {
+    pub fn bytes(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn reserve(&mut self, bytes: usize) {
+        self.0.reserve(bytes);
+    }
+
+    /// Adds the fields of a message of the same type.
+    pub fn merge(&mut self, message: &impl Message) {
+        message.encode_raw(self.room_for(message.encoded_len()));
+    }
+
+    /// Adds an item to the repeated field with this number.
+    pub fn push(&mut self, field: u32, item: &impl Message) {
+        let length = item.encoded_len();
+        let end = self.room_for(key_len(field) + encoded_len_varint(length as u64) + length);
+        encode_key(field, WireType::LengthDelimited, end);
+        encode_varint(length as u64, end);
+        item.encode_raw(end);
+    }
+
+    /// Leaves room for a last small field, for which a large message would otherwise be copied.
+    fn room_for(&mut self, bytes: usize) -> &mut Vec<u8> {
+        self.0.reserve(PREFIX_BYTES + bytes + bytes / 1024);
+        self.0.resize(self.0.len().max(PREFIX_BYTES), 0);
+        &mut self.0
+    }
 }
 
 impl Outgoing {
@@ -59,15 +95,24 @@ impl Outgoing {
     }
 
     pub fn send(&mut self, message: &impl Message) -> Result<(), Status> {
-        let length = message.encoded_len();
-        let mut framed = Vec::with_capacity(PREFIX_BYTES + length);
-        framed.extend(prefix(length));
-        message.encode_raw(&mut framed);
-        self.send_framed(framed)
+        let mut draft = Draft::default();
+        draft.merge(message);
+        self.send_draft(draft)
     }
 
-    pub(super) fn send_framed(&mut self, framed: impl AsRef<[u8]> + Send + 'static) -> Result<(), Status> {
-        let framed = self.caller.unread(framed.as_ref().len()).wrap(framed);
+    pub fn send_draft(&mut self, Draft(mut framed): Draft) -> Result<(), Status> {
+        let prefix = prefix(framed.len() - PREFIX_BYTES);
+        framed[..PREFIX_BYTES].copy_from_slice(&prefix);
+        self.send_framed(framed.capacity(), framed)
+    }
+
+    /// `held` is the memory that the message takes.
+    pub(super) fn send_framed(
+        &mut self,
+        held: usize,
+        framed: impl AsRef<[u8]> + Send + 'static,
+    ) -> Result<(), Status> {
+        let framed = self.caller.unread(held).wrap(framed);
         self.begin()?.send_data(framed, false).map_err(gone)
     }
 

@@ -89,7 +89,7 @@ async fn answers_that_nobody_reads_are_bounded() {
 #[tokio::test]
 async fn the_memory_for_large_messages_and_answers_is_not_touched_by_the_thread_for_payments() {
     let _alone = ALONE.lock().await;
-    for attack in [Messages, UnreadConnections] {
+    for attack in [Messages, UnreadConnections, Resets] {
         // Small nodes use no huge pages, so that faults count bytes.
         let dev = Dev::start("--nodes 3 --ranges 1 -- --small");
         let (node, pid) = (Target::new(dev.node("n1"), None), dev.node("n1")["pid"].clone());

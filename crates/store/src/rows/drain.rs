@@ -94,11 +94,12 @@ impl Workspace {
 impl Rows {
     /// Makes all earlier writes durable.
     pub fn drain(&self) -> Result<(), Error> {
-        self.drain_in_steps(|| {})
+        let workspace = self.draining.lock();
+        // What a failed drain leaves may be all that keeps a full disk from having room again.
+        self.drain_in_steps(&workspace, || {}).inspect_err(|_| _ = workspace.empty())
     }
 
-    fn drain_in_steps(&self, mut after_step: impl FnMut()) -> Result<(), Error> {
-        let workspace = self.draining.lock();
+    fn drain_in_steps(&self, workspace: &Workspace, mut after_step: impl FnMut()) -> Result<(), Error> {
         let full = self.begin_buffer();
         let mark = full[0].mark();
         if full.iter().any(|buffer| buffer.bytes() > 0) {
@@ -110,7 +111,7 @@ impl Rows {
             for family in Family::ALL {
                 while let Some(drained) = workspace.write(buffer, family)? {
                     after_step();
-                    if self.adopt(&workspace, buffer, family, drained)? {
+                    if self.adopt(workspace, buffer, family, drained)? {
                         break;
                     }
                 }

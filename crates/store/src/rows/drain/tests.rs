@@ -120,7 +120,7 @@ fn drain_beside(edits: &[Edit]) {
             }
             step += 1;
         };
-        store.rows.drain_in_steps(after_step).unwrap();
+        store.rows.drain_in_steps(&store.rows.draining.lock(), after_step).unwrap();
         assert!(step >= STEPS);
         assert_eq!(stored(&store), expected(&journal), "with {edits:?} at {interrupted}");
         store.flush().unwrap();
@@ -146,6 +146,22 @@ fn a_copy_that_is_installed_during_a_drain_is_neither_overwritten_nor_buried() {
 #[test]
 fn nor_is_one_that_follows_a_clear() {
     drain_beside(&[Edit::Clear, Edit::Install]);
+}
+
+#[test]
+fn a_drain_that_fails_leaves_no_files_and_loses_no_rows() {
+    let (folder, journal) = (tempfile::tempdir().unwrap(), [Edit::Put(0, 9, 1)]);
+    let store = Store::open(folder.path(), &Options::small()).unwrap();
+    replay(&store, &journal);
+    let offered = folder.path().join("offered");
+    fs::remove_dir(&offered).unwrap();
+    assert!(store.flush().is_err());
+    assert_eq!(files(&folder.path().join("drained")), []);
+    assert_eq!(stored(&store), expected(&journal));
+
+    fs::create_dir(offered).unwrap();
+    store.flush().unwrap();
+    check_crash(folder.path(), &journal);
 }
 
 #[test]

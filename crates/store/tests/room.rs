@@ -80,13 +80,22 @@ fn a_copy_beside_all_other_rows_needs_only_its_own_size() {
     );
 }
 
+/// Each flush reaches across the gap, and so many of them begin a compaction.
 #[test]
 fn compaction_leaves_a_gap_between_ranges_so_that_a_copy_into_it_takes_its_room_only_once() {
+    copy_into_a_gap_after(54);
+}
+
+#[test]
+fn a_stores_first_flush_does_not_close_that_gap() {
+    copy_into_a_gap_after(1);
+}
+
+fn copy_into_a_gap_after(flushes: u32) {
     let ((giver, _giver), (taker, _taker)) = (open(u64::MAX), open(DISK_BYTES));
     let span = |start, end| Span { start: Key::new(start), end: Key::new(end) };
     taker.set_edges(&[&span("a", "b"), &span("z", "{")]);
-    // Each flush reaches across the gap, and so many of them begin a compaction.
-    (0..54).for_each(|_| put(&taker, ["a1", "a2", "z"].map(Key::new), 8 << 10));
+    (0..flushes).for_each(|_| put(&taker, ["a1", "a2", "z"].map(Key::new), 8 << 10));
     taker.measure_headroom().unwrap();
     while taker.review_compaction() > 0 {
         thread::sleep(Duration::from_millis(10));

@@ -25,7 +25,7 @@ use super::{Buffers, Rows};
 use crate::Error;
 use crate::cell::{Bounds, Family};
 use crate::tables::tuning::DeletedRuns;
-use crate::tables::{TableFile, TableFiles, Times};
+use crate::tables::{TableFile, TableFiles, Tables, Times};
 
 /// The folder in which files are written before they are adopted.
 pub struct Workspace {
@@ -55,7 +55,7 @@ impl Workspace {
     }
 
     /// `None` if the family has no rows.
-    fn write(&self, buffer: &Buffer, family: Family) -> Result<Option<Drained>, Error> {
+    fn write(&self, tables: &Tables, buffer: &Buffer, family: Family) -> Result<Option<Drained>, Error> {
         self.empty()?;
         buffer.take_removals(family);
         let mut drained = Drained { paths: vec![], times: Times::default() };
@@ -66,7 +66,7 @@ impl Workspace {
             for (key, stored) in leaf.sorted().into_iter().map(|offset| leaf.at(offset)) {
                 let table = match &mut table {
                     Some(table) => table,
-                    None => table.insert(self.add_table(&mut drained, family)?),
+                    None => table.insert(self.begin_rows(tables, &mut drained, family, key)?),
                 };
                 table.add(key, stored)?;
                 drained.times.note(family, key);
@@ -81,6 +81,23 @@ impl Workspace {
             table.finish()?;
         }
         Ok(Some(drained))
+    }
+
+    /// A family's first file would sink to the last level, and reach across the gaps that copies should land in.
+    /// So it is laid on a tiny one.
+    fn begin_rows(
+        &self,
+        tables: &Tables,
+        drained: &mut Drained,
+        family: Family,
+        first: &[u8],
+    ) -> Result<TableFile, Error> {
+        if !tables.has_files(family) {
+            let mut beneath = self.add_table(drained, family)?;
+            beneath.add(first, None)?;
+            beneath.finish()?;
+        }
+        self.add_table(drained, family)
     }
 
     fn add_table(&self, drained: &mut Drained, family: Family) -> Result<TableFile, Error> {
@@ -109,7 +126,7 @@ impl Rows {
         // There is more than one only after a drain that failed.
         for buffer in full.iter().rev() {
             for family in Family::ALL {
-                while let Some(drained) = workspace.write(buffer, family)? {
+                while let Some(drained) = workspace.write(&self.tables, buffer, family)? {
                     after_step();
                     if self.adopt(workspace, buffer, family, drained)? {
                         break;

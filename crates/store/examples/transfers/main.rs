@@ -101,6 +101,7 @@ fn main() {
         micros(costs.statements),
         micros(costs.copies)
     );
+    println!("{:.3} loads took a search", each(costs.searches as f64));
     for (name, after) in [("at the end", at_end), ("once idle", Totals::of(&nodes))] {
         let cpu = after.cpu - before.cpu - costs.drawing;
         let [all, drains, copies] =

@@ -33,6 +33,8 @@ pub struct Costs {
     pub writing: Duration,
     pub statements: Duration,
     pub copies: Duration,
+    /// The loads that memory could not answer.
+    pub searches: usize,
     pub write_times: Vec<Duration>,
     pub statement_times: Vec<Duration>,
 }
@@ -45,6 +47,7 @@ impl Costs {
         self.writing += other.writing;
         self.statements += other.statements;
         self.copies += other.copies;
+        self.searches += other.searches;
         self.write_times.extend(other.write_times);
         self.statement_times.extend(other.statement_times);
     }
@@ -97,6 +100,7 @@ impl<'a> Node<'a> {
                     (transfers.into_iter().map(StoreEdit::Write).collect(), loads)
                 });
                 timed(&mut costs.cached_loads, || self.store.load_now(&mut loads));
+                costs.searches += loads.len();
                 timed(&mut costs.loads, || self.store.read(ReadWork::Load(loads)).unwrap());
                 write.send(edits).unwrap();
                 if turn % turns_per_checkpoint == 0 {

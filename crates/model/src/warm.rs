@@ -22,7 +22,10 @@ pub fn warm_at(start: *const u8, bytes: usize) {
 }
 
 #[cfg(target_arch = "x86_64")]
-#[expect(unsafe_code, reason = "it saves a third of the writer's time; see journal/store-writer.md")]
+#[expect(
+    unsafe_code,
+    reason = "it saves a quarter of the store's writer's time; see journal/store-writer.md"
+)]
 #[inline]
 fn prefetch(line: *const u8) {
     use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};

@@ -74,7 +74,7 @@ fn main() {
 
     let (before, began) = (Totals::of(&nodes), Instant::now());
     let (mut costs, running, mut peak_bytes) = (Costs::default(), AtomicBool::new(true), 0);
-    thread::scope(|scope| {
+    let elapsed = thread::scope(|scope| {
         let mover = spawn(scope, "moves", || keep_moving(&nodes, &accounts, &args, &running));
         let runs = nodes.each_ref().map(|node| spawn(scope, "loads", || node.run(&args)));
         while !runs.iter().all(|run| run.is_finished()) {
@@ -82,10 +82,12 @@ fn main() {
             nodes.iter().for_each(|node| _ = node.store.review_compaction());
             thread::sleep(Duration::from_millis(100));
         }
+        let elapsed = began.elapsed();
         running.store(false, Relaxed);
         runs.into_iter().chain([mover]).for_each(|run| costs.add(run.join().unwrap()));
+        elapsed
     });
-    let (at_end, elapsed) = (Totals::of(&nodes), began.elapsed());
+    let at_end = Totals::of(&nodes);
     nodes.iter().for_each(|node| node.store.flush().unwrap());
     wait_until_idle();
 

@@ -11,7 +11,7 @@ use tessera_protocol::disk::{Write, Writes};
 
 use super::chunk;
 use crate::Error;
-use crate::cell::{Bounds, CellRef, Family, RowRef};
+use crate::cell::{self, Bounds, Family, RowView};
 use crate::tables::{TableFile, TableFiles, Tables, Times};
 
 /// Large, because adopted files may all land in level 0, where their number slows writers.
@@ -69,11 +69,10 @@ impl Draft {
     pub fn add_tail(&mut self, tail: &[Writes]) -> Result<(), Error> {
         for writes in tail {
             for Write { version, cell, value } in writes.iter() {
-                let cell = CellRef::from(cell);
-                let (family, key) = (cell.family(), cell.key());
+                let (family, key) = (Family::of(cell), cell::key(cell));
                 let stored = value.map(|value| {
                     let mut stored = Vec::new();
-                    family.append_row(RowRef { value, version }, &mut stored);
+                    family.append_row(RowView { value, version }, &mut stored);
                     stored
                 });
                 let fixed_bytes = key.len() + TAIL_ROW_OVERHEAD_BYTES;

@@ -5,7 +5,7 @@ use tessera_model::{Cell, READ_BYTES_MAX, Row, VALUE_BYTES_MAX};
 use tessera_protocol::disk::{Completion, ReadId};
 
 use crate::Error;
-use crate::cell::{CellRef, Family};
+use crate::cell::{self, Family};
 use crate::rows::Rows;
 
 /// Loads cells until their values exceed what one transaction may read.
@@ -27,12 +27,12 @@ pub fn load(rows: &Rows, cells: &[(ReadId, Cell)]) -> Result<Vec<(ReadId, Option
     let mut loaded: Vec<_> = cells.iter().map(|(id, _)| (*id, None)).collect();
     let mut unbuffered = Family::ALL.map(|_| Vec::new());
     for ((_, cell), (_, row)) in cells.iter().zip(&mut loaded) {
-        let cell = CellRef::from(cell);
+        let cell = cell.view();
         *row = rows.recent(cell);
         if row.is_some() {
             continue;
         }
-        let (family, key) = (cell.family(), cell.key());
+        let (family, key) = (Family::of(cell), cell::key(cell));
         match buffers.iter().find_map(|buffer| buffer.get(family, &key, |stored| family.decode_row(stored))) {
             Some(buffered) => *row = buffered.transpose()?,
             None if rows.tables.may_hold(cell) => unbuffered[family as usize].push((key, row)),

@@ -4,10 +4,11 @@
 //! the tables' times show. Answering these costs less than waking a thread to do it, and allocates nothing.
 
 use parking_lot::RwLockReadGuard;
+use tessera_model::CellView;
 
 use super::recent::Recent;
 use super::{Buffers, Rows};
-use crate::cell::{CellRef, Family, KeyHash, RowRef};
+use crate::cell::{Family, KeyHash, RowView};
 use crate::tables::Times;
 
 /// Keep it only for the loads of one turn, since the end of a drain waits for it.
@@ -30,21 +31,22 @@ impl<'a> CachedRows<'a> {
     }
 
     /// Call it for many cells before loading any, so that their misses of the processor's cache overlap.
-    pub fn warm(&self, cell: CellRef) {
-        match cell.family() {
-            Family::Short => self.recent.warm(cell.hash()),
+    pub fn warm(&self, cell: CellView) {
+        match Family::of(cell) {
+            Family::Short => self.recent.warm(KeyHash::of_cell(cell)),
             Family::Long => {}
-            Family::Outcomes => self.buffers.iter().for_each(|buffer| buffer.warm(cell.hash())),
+            Family::Outcomes => self.buffers.iter().for_each(|buffer| buffer.warm(KeyHash::of_cell(cell))),
         }
     }
 
     /// Lends the cell's row, if it has one, to `take`. `None` if it takes a search to tell.
-    pub fn load<T>(&self, cell: CellRef, take: impl FnOnce(Option<RowRef>) -> T) -> Option<T> {
-        match (cell, cell.family()) {
-            (CellRef::Value(key), Family::Short) => self.recent.row(key, |row| take(Some(row))),
-            (CellRef::Value(_), _) => None,
-            (CellRef::Outcome { uuid, .. }, _) => {
-                let may_be_buffered = self.buffers.iter().any(|buffer| buffer.may_hold(KeyHash::of(&uuid.0)));
+    pub fn load<T>(&self, cell: CellView, take: impl FnOnce(Option<RowView>) -> T) -> Option<T> {
+        match (cell, Family::of(cell)) {
+            (CellView::Value(key), Family::Short) => self.recent.row(key, |row| take(Some(row))),
+            (CellView::Value(_), _) => None,
+            (CellView::Outcome(_, uuid), _) => {
+                let may_be_buffered =
+                    self.buffers.iter().any(|buffer| buffer.may_hold(KeyHash::of_cell(cell)));
                 (!may_be_buffered && !self.times.may_hold(uuid.time())).then(|| take(None))
             }
         }

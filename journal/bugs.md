@@ -245,3 +245,7 @@ Found by a rare failure of `writes_clears_and_copies_survive_crashes`.
   Guarded by `the_echo_of_a_replica_that_is_no_longer_vouched_for_serves_no_read`.
 - When a range got its majority back, a key with an undecided attempt refused transactions for up to a second more, because the recovery and the subscription had both backed off.
   A holder's own subscription now wakes both. Found and guarded by `an_empty_folder_takes_no_place_while_another_replica_is_down`, which had passed by the luck of its timers.
+- **The disk's budget rose to two or three times the disk's limit**, by bursts that fitted into its bucket of tokens and by reads that the disk counted apart. The next long write then stalled
+  the journal for 30 to 70 ms, three times in a row. Guarded by `bursts_that_fit_into_a_bucket_do_not_raise_the_rate` and `a_rate_that_reads_have_reached_is_not_spent_on_writes`.
+- **Syncs were not spaced beside a copy that something else held back**, so the two could exceed the disk's requests. Guarded by `syncs_are_spaced_beside_writes_that_do_not_use_up_the_rate`.
+- **A disk with hiccups of its own could starve background work.** The test of that passed by the luck of its seed, and failed with ten of twelve. It now runs eight seeds.

@@ -1,16 +1,17 @@
 //! One budget for all that a node asks of its disk and that no transaction waits for.
 //!
 //! 1. Such work goes to the disk in small pieces, and never runs more than one piece ahead of it. Its threads take equal turns.
-//! 2. The pieces have one rate. It rises while it is used up, and falls when a piece and something that a
-//!    transaction waits for are late together. Nobody has to say how fast the disk is.
-//! 3. While the rate is used up, the journal syncs no more often than small pieces would go at that rate.
-//!    Otherwise its own syncs could take all of a disk's requests, and leave no rate to be found.
+//! 2. The pieces have one rate, and writes also a rate of their own. Each rises while it is used up, and falls when a
+//!    piece and something that a transaction waits for are late together. Nobody has to say how fast the disk is.
+//! 3. Beside writes, the journal syncs no more often than small pieces would go at their rate. Otherwise its own
+//!    syncs could take all of a disk's requests, and leave no rate to be found. It also slows down if it stalls alone.
 //! 4. Work that transactions are about to wait for is *urgent*: it is counted, but not held back.
 //! 5. Scans have a rate of their own, which is found in the same way. Their reads are small, so they use up a
 //!    disk's requests at a fraction of its bytes, and would hold all other work to that fraction.
 //!
 //! ```text
-//! schedule   the rate and the turns, as a state machine that is told the time
+//! schedule   when each request may go, as a state machine that is told the time
+//! rate       finds one rate, and hands out its turns
 //! freeing    gives back the blocks of deleted files, in steps
 //! system     the two system calls that the standard library lacks
 //! ```
@@ -18,6 +19,7 @@
 //! An idle budget has no thread and no timer. `journal/disk-budget.md` has the measurements.
 
 mod freeing;
+mod rate;
 mod schedule;
 mod system;
 
@@ -32,7 +34,7 @@ use parking_lot::{Condvar, Mutex};
 use strum::{EnumCount, EnumIter, IntoEnumIterator, IntoStaticStr};
 
 use crate::freeing::Deleted;
-use crate::schedule::Schedule;
+use crate::schedule::{Access, Schedule};
 
 /// The kinds of background work. Each can be made urgent by itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount, EnumIter, IntoStaticStr)]
@@ -77,7 +79,6 @@ struct Shared {
 #[derive(Debug)]
 struct State {
     schedule: Schedule,
-    scan_schedule: Schedule,
     /// For each kind of work, how many [`Urgency`] values exist.
     urgencies: [usize; Work::COUNT],
     spent_bytes: [u64; Work::COUNT],
@@ -87,7 +88,6 @@ impl Default for State {
     fn default() -> Self {
         Self {
             schedule: Schedule::new(Instant::now()),
-            scan_schedule: Schedule::new(Instant::now()),
             urgencies: [0; Work::COUNT],
             spent_bytes: [0; Work::COUNT],
         }
@@ -95,10 +95,6 @@ impl Default for State {
 }
 
 impl State {
-    fn schedule_of(&mut self, work: Work) -> &mut Schedule {
-        if work == Work::Scan { &mut self.scan_schedule } else { &mut self.schedule }
-    }
-
     fn is_urgent(&self, work: Work) -> bool {
         self.urgencies[work as usize] > 0
     }
@@ -135,8 +131,9 @@ impl DiskBudget {
     pub fn read<T>(&self, work: Work, read: impl FnOnce() -> T) -> T {
         let (result, at_disk) = observe(read);
         if let Some((bytes, time)) = at_disk {
-            self.0.state.lock().schedule_of(work).note_piece(time);
-            self.take_turn(work, bytes);
+            let access = if work == Work::Scan { Access::Scan } else { Access::Read };
+            self.0.state.lock().schedule.note_piece(access, time);
+            self.take_turn(work, access, bytes);
         }
         result
     }
@@ -168,19 +165,19 @@ impl DiskBudget {
     }
 
     fn piece<T>(&self, work: Work, bytes: u64, run: impl FnOnce() -> T) -> T {
-        self.take_turn(work, bytes);
+        self.take_turn(work, Access::Write, bytes);
         let start = Instant::now();
         let result = run();
         let time = start..Instant::now();
-        self.0.state.lock().schedule.note_piece(time);
+        self.0.state.lock().schedule.note_piece(Access::Write, time);
         result
     }
 
-    fn take_turn(&self, work: Work, bytes: u64) {
+    fn take_turn(&self, work: Work, access: Access, bytes: u64) {
         let mut state = self.0.state.lock();
         state.spent_bytes[work as usize] += bytes;
         let is_urgent = state.is_urgent(work);
-        let turn = state.schedule_of(work).book(Instant::now(), bytes, is_urgent);
+        let turn = state.schedule.book(access, Instant::now(), bytes, is_urgent);
         drop(state);
         self.wait_until(work, turn);
     }
@@ -196,20 +193,15 @@ impl DiskBudget {
 impl DiskBudget {
     /// Takes note of a sync of the journal that has just ended, and returns the earliest start of the next.
     pub fn note_sync(&self, start: Instant) -> Instant {
-        let now = Instant::now();
-        let State { schedule, scan_schedule, .. } = &mut *self.0.state.lock();
-        schedule.note_sync(start..now);
-        scan_schedule.note_sync(start..now);
-        start + schedule.sync_spacing(now)
+        let time = start..Instant::now();
+        self.0.state.lock().schedule.note_sync(time)
     }
 
     /// Runs a read of a few rows. A disk may limit reads apart from writes, and then no sync shows it.
     pub fn load<T>(&self, load: impl FnOnce() -> T) -> T {
         let (result, at_disk) = observe(load);
         if let Some((_, time)) = at_disk {
-            let mut state = self.0.state.lock();
-            state.schedule.note_load(time.clone());
-            state.scan_schedule.note_load(time);
+            self.0.state.lock().schedule.note_load(time);
         }
         result
     }

@@ -1,11 +1,10 @@
-//! The rate of background work, and whose turn is when.
+//! When each request may go to the disk, as a state machine that is told the time.
 //!
-//! A cloud volume's limit is a bucket of tokens: all is fast until it is empty, and then everything waits for up
-//! to a tenth of a second. So the rate can only be found by touching the limit, and that must be rare.
+//! Some disks limit reads and writes together, and some apart. So all pieces keep to one [`Rate`], and writes to
+//! a second one too. A rate that was reached with the help of reads is then never spent on writes alone.
 //!
-//! A sync that is late alone has some other cause, such as a lack of CPU, and giving way would not help it. Nor
-//! would it help with delays that the disk shows without any background work. Neither lowers the rate.
-//! Those *usual* delays are learnt at rest, so a rate that has halved in vain pauses to look at them again.
+//! Disks also limit the number of requests, and a sync can take two. So the journal's syncs are spaced: beside
+//! background writes, to leave some for those, and whenever the journal meets that limit by itself.
 
 #[cfg(test)]
 mod tests;
@@ -13,167 +12,91 @@ mod tests;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-const MIB: f64 = (1 << 20) as f64;
-const RATE_FIRST: f64 = 64.0 * MIB;
-const RATE_MIN: f64 = 4.0 * MIB;
+use crate::rate::{MIB, Rate};
 
-/// The share by which the rate rises in a second of being used up.
-const RISE: f64 = 0.1;
-/// The share by which it falls for a second of lateness. The disk is late for `RISE / FALL` of the time.
-const FALL: f64 = 40.0;
-/// The most that one delay takes off.
-const FALL_MAX: f64 = 0.25;
-/// After this many seconds without lateness the limit is far off, and the rise doubles with each further second.
-const CALM: f64 = 4.0;
-/// The rise stops growing here, where the rate doubles in under half a second. A new budget begins so.
-const CALM_MAX: f64 = 8.0;
+/// About what the cheapest cloud volumes give, in large requests and in small ones.
+const RATE_FIRST: f64 = 125.0 * MIB;
+const SCAN_RATE_FIRST: f64 = 16.0 * MIB;
 
-/// Lateness begins this many seconds beyond one and a half times the usual delay.
-const SLACK: f64 = 0.003;
-/// The usual delay stays within these seconds, so that an empty bucket never passes for usual.
-const USUAL: Range<f64> = 0.0005..0.05;
-/// The share of the usual delay that is forgotten in a second of work, when it cannot be seen.
-const FORGETTING: f64 = 0.03;
-const PAUSE: Duration = Duration::from_secs(1);
-
-/// A piece takes about this many seconds at the rate, which is the most that a sync should wait behind it.
-const PIECE: f64 = 0.002;
-const PIECE_BYTES: Range<u64> = 64 << 10..1 << 20;
-/// Turns that were not used stay good for this long, which makes up for sleeps that end late.
-const CREDIT: Duration = Duration::from_millis(10);
-/// Urgent work puts off the turns of the rest by at most this.
-const ARREARS_MAX: Duration = Duration::from_millis(200);
-/// The disk may feel a piece for this long.
-const AFTERMATH: Duration = Duration::from_millis(200);
-
-/// What one sync counts for when syncs are spaced.
+/// What one sync counts for beside background writes.
 const SYNC_BYTES: f64 = 128.0 * 1024.0;
 const SYNC_SPACING_MAX: Duration = Duration::from_millis(4);
 
+/// A sync that takes longer is a stall.
+const STALL: Duration = Duration::from_millis(4);
+/// Stalls are forgiven for one part in this many of the time. Any disk has a few, and spacing would not cure them.
+const FORGIVEN_PARTS: u32 = 200;
+/// Syncs are spaced by one part in this many of the stalls that are not yet forgiven.
+const SPACING_PARTS: u32 = 50;
+const STALLED_MAX: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Access {
+    Write,
+    Read,
+    Scan,
+}
+
 #[derive(Debug)]
 pub struct Schedule {
-    bytes_per_second: f64,
-    /// The highest rate since the last pause.
-    high: f64,
-    /// The seconds for which the rate has been used up. The largest fall takes [`CALM`] of them away.
-    calm: f64,
-    /// The seconds beyond which syncs are seldom delayed while there is no background work.
-    usual: f64,
-    /// When all the pieces that were booked will have been paid for.
-    paid_until: Instant,
-    used_up_until: Instant,
-    last_piece: Instant,
+    pieces: Rate,
+    writes: Rate,
+    scans: Rate,
+    /// What is not yet forgiven, as of the last sync. Stalls beside writes lower their rate instead.
+    stalled: Duration,
     last_sync: Instant,
-    /// The last slow piece, and the last slow sync or load.
-    slow_piece: Range<Instant>,
-    slow_wait: Range<Instant>,
-    /// Lateness up to here has already lowered the rate.
-    judged_until: Instant,
 }
 
 impl Schedule {
     pub fn new(now: Instant) -> Self {
-        Self {
-            bytes_per_second: RATE_FIRST,
-            high: RATE_FIRST,
-            calm: CALM_MAX,
-            usual: USUAL.start,
-            paid_until: now,
-            used_up_until: now,
-            last_piece: now,
-            last_sync: now,
-            slow_piece: now..now,
-            slow_wait: now..now,
-            judged_until: now,
-        }
+        let [pieces, writes, scans] =
+            [RATE_FIRST, RATE_FIRST, SCAN_RATE_FIRST].map(|first| Rate::new(now, first));
+        Self { pieces, writes, scans, stalled: Duration::ZERO, last_sync: now }
     }
 
     pub fn bytes_per_second(&self) -> f64 {
-        self.bytes_per_second
+        self.pieces.bytes_per_second()
     }
 
-    /// A power of two, so that the pieces of an aligned write are aligned.
+    /// Of a write.
     pub fn piece_bytes(&self) -> u64 {
-        ((self.bytes_per_second * PIECE) as u64).clamp(PIECE_BYTES.start, PIECE_BYTES.end).next_power_of_two()
+        self.pieces.piece_bytes().min(self.writes.piece_bytes())
     }
 
     /// Returns when a piece may go.
-    pub fn book(&mut self, now: Instant, bytes: u64, is_urgent: bool) -> Instant {
-        let turn = self.paid_until.max(now - CREDIT);
-        self.paid_until = turn + seconds(bytes as f64 / self.bytes_per_second);
-        if is_urgent {
-            self.paid_until = self.paid_until.min(turn.max(now + ARREARS_MAX));
-        }
-        if turn > now {
-            let used = (self.paid_until - turn).as_secs_f64();
-            self.bytes_per_second *= 1.0 + used * RISE * (self.calm - CALM).max(0.0).exp2();
-            self.high = self.high.max(self.bytes_per_second);
-            self.calm = CALM_MAX.min(self.calm + used);
-            self.used_up_until = turn + AFTERMATH;
-        }
-        if is_urgent { now } else { turn }
+    pub fn book(&mut self, access: Access, now: Instant, bytes: u64, is_urgent: bool) -> Instant {
+        self.rates_of(access).map(|rate| rate.book(now, bytes, is_urgent)).fold(now, Instant::max)
     }
 
-    /// The least time from the start of one sync to that of the next.
-    pub fn sync_spacing(&self, now: Instant) -> Duration {
-        let spacing = seconds(SYNC_BYTES / self.bytes_per_second).min(SYNC_SPACING_MAX);
-        if now < self.used_up_until { spacing } else { Duration::ZERO }
-    }
-
-    pub fn note_piece(&mut self, time: Range<Instant>) {
-        self.last_piece = time.end;
-        if self.lateness(&time) > 0.0 {
-            self.slow_piece = time;
-            self.judge();
-        }
+    pub fn note_piece(&mut self, access: Access, time: Range<Instant>) {
+        self.rates_of(access).for_each(|rate| rate.note_piece(time.clone()));
     }
 
     pub fn note_load(&mut self, time: Range<Instant>) {
-        if self.lateness(&time) > 0.0 {
-            self.slow_wait = time;
-            self.judge();
+        self.rates().into_iter().for_each(|rate| rate.note_load(time.clone()));
+    }
+
+    /// Returns the earliest start of the next sync.
+    pub fn note_sync(&mut self, time: Range<Instant>) -> Instant {
+        self.rates().into_iter().for_each(|rate| rate.note_sync(time.clone()));
+        let forgiven = (time.end - std::mem::replace(&mut self.last_sync, time.end)) / FORGIVEN_PARTS;
+        self.stalled = self.stalled.saturating_sub(forgiven);
+        let (took, mut spacing) = (time.end - time.start, Duration::ZERO);
+        if self.writes.is_in_use(time.start) {
+            let rate = self.pieces.bytes_per_second().min(self.writes.bytes_per_second());
+            spacing = Duration::from_secs_f64(SYNC_BYTES / rate).min(SYNC_SPACING_MAX);
+        } else if took > STALL {
+            self.stalled = STALLED_MAX.min(self.stalled + took);
         }
+        time.start + spacing.max(self.stalled / SPACING_PARTS)
     }
 
-    /// At rest, the two steps that otherwise move the rate move the usual delay. About the least rate counts as rest.
-    pub fn note_sync(&mut self, time: Range<Instant>) {
-        let since_last = (time.end - self.last_sync).min(AFTERMATH).as_secs_f64();
-        let beyond = (time.end - time.start).as_secs_f64() - self.usual;
-        let is_at_rest = time.start > self.last_piece + AFTERMATH || self.bytes_per_second < 2.0 * RATE_MIN;
-        let change = match is_at_rest {
-            true => (1.0 - RISE * since_last) / (1.0 - fall(beyond)),
-            false => 1.0 - FORGETTING * since_last,
-        };
-        self.usual = (self.usual * change).clamp(USUAL.start, USUAL.end);
-        self.last_sync = time.end;
-        self.note_load(time);
+    fn rates(&mut self) -> [&mut Rate; 3] {
+        [&mut self.pieces, &mut self.writes, &mut self.scans]
     }
 
-    fn judge(&mut self) {
-        let start = self.slow_piece.start.max(self.slow_wait.start).max(self.judged_until);
-        let together = start..self.slow_piece.end.min(self.slow_wait.end);
-        let fall = fall(self.lateness(&together));
-        if fall > 0.0 {
-            self.bytes_per_second = RATE_MIN.max(self.bytes_per_second * (1.0 - fall));
-            self.calm = (self.calm - CALM * fall / FALL_MAX).max(0.0);
-            self.judged_until = together.end;
-        }
-        if self.bytes_per_second < self.high / 2.0 {
-            self.high = self.bytes_per_second;
-            self.paid_until = self.paid_until.max(together.end + PAUSE);
-        }
+    fn rates_of(&mut self, access: Access) -> impl Iterator<Item = &mut Rate> {
+        let first = if access == Access::Scan { &mut self.scans } else { &mut self.pieces };
+        [first].into_iter().chain((access == Access::Write).then_some(&mut self.writes))
     }
-
-    /// In seconds, and negative for what is in time.
-    fn lateness(&self, time: &Range<Instant>) -> f64 {
-        time.end.saturating_duration_since(time.start).as_secs_f64() - 1.5 * self.usual - SLACK
-    }
-}
-
-fn fall(lateness: f64) -> f64 {
-    (FALL * lateness).clamp(0.0, FALL_MAX)
-}
-
-fn seconds(seconds: f64) -> Duration {
-    Duration::from_secs_f64(seconds)
 }

@@ -52,6 +52,8 @@ struct Node {
     disk: Disk,
     /// What each sync loses while it waits for a core.
     sync_delay: f64,
+    /// After the last sync.
+    spacing: Duration,
 }
 
 struct Outcome {
@@ -64,29 +66,36 @@ struct Outcome {
 impl Node {
     fn on(disk: Disk) -> Self {
         let origin = Instant::now();
-        Self { origin, now: 0.0, schedule: Schedule::new(origin), disk, sync_delay: 0.0 }
+        Self {
+            origin,
+            now: 0.0,
+            schedule: Schedule::new(origin),
+            disk,
+            sync_delay: 0.0,
+            spacing: Duration::ZERO,
+        }
     }
 
     /// Each writer always has more to write, and is urgent or not.
     fn run(&mut self, length: f64, urgent: &[bool]) -> Outcome {
         let (origin, end) = (self.origin, self.now + length);
-        let at = |time: f64| origin + seconds(time);
+        let at = |time: f64| origin + Duration::from_secs_f64(time);
         let writers = (0..urgent.len()).map(|writer| Step::Book { writer });
         let mut threads: Vec<_> = writers.chain([Step::Sync]).map(|step| (self.now, step)).collect();
         let mut outcome = Outcome { mib_per_second: vec![0.0; urgent.len()], stalled: 0.0 };
         while self.now < end {
             let thread = threads.iter_mut().min_by(|a, b| a.0.total_cmp(&b.0)).unwrap();
-            let (now, Self { schedule, disk, .. }) = (thread.0, &mut *self);
+            let (now, schedule, disk) = (thread.0, &mut self.schedule, &mut self.disk);
             *thread = match thread.1 {
                 Step::Sync => (disk.serve(now, 4096.0) + self.sync_delay, Step::Synced { since: now }),
                 Step::Synced { since } => {
-                    schedule.note_sync(at(since)..at(now));
+                    self.spacing = schedule.note_sync(at(since)..at(now)) - at(since);
                     outcome.stalled += if now - since > 10.0 * MS { (now - since) / length } else { 0.0 };
-                    (now.max(since + MS.max(schedule.sync_spacing(at(now)).as_secs_f64())), Step::Sync)
+                    (now.max(since + MS.max(self.spacing.as_secs_f64())), Step::Sync)
                 }
                 Step::Book { writer } => {
                     let bytes = schedule.piece_bytes();
-                    let turn = schedule.book(at(now), bytes, urgent[writer]);
+                    let turn = schedule.book(Access::Write, at(now), bytes, urgent[writer]);
                     (now.max((turn - origin).as_secs_f64()), Step::Write { writer, bytes })
                 }
                 Step::Write { writer, bytes } => {
@@ -94,7 +103,7 @@ impl Node {
                     (disk.serve(now, bytes as f64), Step::Written { writer, since: now })
                 }
                 Step::Written { writer, since } => {
-                    schedule.note_piece(at(since)..at(now));
+                    schedule.note_piece(Access::Write, at(since)..at(now));
                     (now, Step::Book { writer })
                 }
             };
@@ -159,10 +168,12 @@ fn delays_that_the_disk_shows_at_rest_do_not_lower_the_rate() {
 
 #[test]
 fn delays_that_begin_during_the_work_and_outlast_a_pause_do_not_starve_it() {
-    let mut node = Node::on(Disk::new(FAST, FAST));
-    node.run(10.0, &[false]);
-    node.disk.hiccups = 0.002;
-    assert_within(node.run(120.0, &[false]).mib_per_second[0], 500.0..2000.0);
+    for seed in 1..=8 {
+        let mut node = Node::on(Disk { random: fastrand::Rng::with_seed(seed), ..Disk::new(FAST, FAST) });
+        node.run(10.0, &[false]);
+        node.disk.hiccups = 0.002;
+        assert_within(node.run(120.0, &[false]).mib_per_second[0], 500.0..2000.0);
+    }
 }
 
 #[test]
@@ -173,11 +184,73 @@ fn urgent_work_takes_the_disk_and_the_rest_still_moves() {
 }
 
 #[test]
-fn syncs_are_spaced_only_while_the_rate_is_used_up() {
+fn syncs_are_spaced_beside_writes_and_not_for_long_after() {
     let mut node = Node::on(Disk::new(FAST, 20.0 * MIB));
-    let spacing = |node: &Node| node.schedule.sync_spacing(node.origin + seconds(node.now));
     node.run(10.0, &[false]);
-    assert_eq!(spacing(&node), SYNC_SPACING_MAX);
+    assert_eq!(node.spacing, SYNC_SPACING_MAX);
     node.run(1.0, &[]);
-    assert_eq!(spacing(&node), Duration::ZERO);
+    assert_eq!(node.spacing, Duration::ZERO);
+}
+
+#[test]
+fn syncs_are_spaced_beside_writes_that_do_not_use_up_the_rate() {
+    let now = Instant::now() + Duration::from_secs(1);
+    let mut schedule = Schedule::new(now - Duration::from_secs(1));
+    assert_eq!(schedule.book(Access::Write, now, 4096, false), now);
+    schedule.note_piece(Access::Write, now..now);
+    assert!(schedule.note_sync(now..now) > now);
+}
+
+#[test]
+fn a_rate_that_reads_have_reached_is_not_spent_on_writes() {
+    let mut now = Instant::now();
+    let mut schedule = Schedule::new(now);
+    let mut mib_per_second = |access, mib: u32| {
+        let start = now;
+        (0..mib).for_each(|_| now = schedule.book(access, now, 1 << 20, false));
+        f64::from(mib) / (now - start).as_secs_f64()
+    };
+    assert_within(mib_per_second(Access::Read, 2000), 500.0..2000.0);
+    assert_within(mib_per_second(Access::Write, 32), 125.0..200.0);
+}
+
+#[test]
+fn bursts_that_fit_into_a_bucket_do_not_raise_the_rate() {
+    let mut node = Node::on(Disk::new(FAST, 125.0 * MIB));
+    for _ in 0..30 {
+        node.run(0.06, &[false]);
+        node.run(1.0, &[]);
+    }
+    assert_eq!(node.schedule.bytes_per_second(), RATE_FIRST);
+}
+
+/// A minute of a journal that always has more to sync. Each `slice` allows so many syncs, and holds the next up until its
+/// end. Returns the syncs a second, and the share of the time in which they were held up.
+fn sync_alone(slice: Duration, allowed: u32) -> (f64, f64) {
+    let origin = Instant::now();
+    let (mut schedule, mut now, mut slice_end) = (Schedule::new(origin), origin, origin + slice);
+    let (mut syncs, mut in_slice, mut stalled) = (0, 0, Duration::ZERO);
+    while now < origin + Duration::from_secs(60) {
+        let start = now;
+        if in_slice == allowed || now >= slice_end {
+            now = now.max(slice_end);
+            (slice_end, in_slice, stalled) = (now + slice, 0, stalled + (now - start));
+        }
+        (syncs, in_slice, now) = (syncs + 1, in_slice + 1, now + Duration::from_micros(200));
+        now = now.max(schedule.note_sync(start..now));
+    }
+    (f64::from(syncs) / 60.0, stalled.as_secs_f64() / 60.0)
+}
+
+#[test]
+fn a_journal_that_meets_the_limit_on_requests_by_itself_stays_just_below_it() {
+    let (syncs, stalled) = sync_alone(Duration::from_millis(100), 150);
+    assert_within(syncs, 1200.0..1500.0);
+    assert_within(stalled, 0.0..0.03);
+}
+
+#[test]
+fn rare_stalls_cost_the_journal_few_syncs() {
+    let (syncs, stalled) = sync_alone(Duration::from_millis(2010), 10_000);
+    assert!(syncs > 4900.0 && stalled > 0.003, "{syncs}, {stalled}");
 }

@@ -214,7 +214,7 @@ fn a_drain_tries_each_newcomer_and_then_says_that_it_is_stranded() {
     cluster.finish();
 }
 
-/// Four ranges of 200 kB on 1, 2 and 3. A chunk has 4 kB, and a piece an eighth of that.
+/// Four ranges of 200 kB on 1, 2 and 3. A chunk has 4 kB, and a piece a sixteenth of that.
 fn four_ranges(copy_bytes_per_second: u64) -> Script {
     let mut plan = plan(&[&[1, 2, 3][..]; 4]);
     (plan.limits.chunk_bytes, plan.settings.copy_bytes_per_second) = (4 << 10, copy_bytes_per_second);

@@ -48,7 +48,7 @@ struct OutgoingCopy {
     /// The last word of the taker.
     pull: Pull,
     /// The pieces that it has yet to receive, of which the first `sent` are on their way.
-    pieces: VecDeque<Piece>,
+    pieces: Pieces,
     sent: usize,
     window: Window,
     allowance: Allowance,
@@ -60,6 +60,25 @@ enum Pass {
     Reading,
     Read,
     Ended,
+}
+
+/// A queue that knows its weight.
+#[derive(Default)]
+struct Pieces {
+    queue: VecDeque<Piece>,
+    bytes: usize,
+}
+
+impl Pieces {
+    fn push(&mut self, piece: Piece) {
+        self.bytes += piece.weight();
+        self.queue.push_back(piece);
+    }
+
+    /// Drops the oldest, and returns its bytes.
+    fn pop(&mut self) -> Option<usize> {
+        self.queue.pop_front().map(|piece| piece.weight()).inspect(|bytes| self.bytes -= bytes)
+    }
 }
 
 /// The writes that are in no piece yet.
@@ -138,11 +157,8 @@ impl OutgoingCopy {
         let Limits { chunk_bytes, tail_bytes, .. } = context.limits;
         let piece_bytes = context.limits.piece_bytes();
         let (range, worth_a_piece) = (ours.group.id(), piece_bytes.min(tail_bytes.div_ceil(4)));
-        let mut room = (CHUNKS_MAX * chunk_bytes).saturating_sub(self.pieces.iter().map(Piece::weight).sum());
-        while self.tail.bytes >= worth_a_piece && room > 0 {
-            let piece = self.tail.cut(piece_bytes);
-            room = room.saturating_sub(piece.weight());
-            self.pieces.push_back(piece);
+        while self.tail.bytes >= worth_a_piece && self.pieces.bytes < CHUNKS_MAX * chunk_bytes {
+            self.pieces.push(self.tail.cut(piece_bytes));
         }
         let wait = self.allowance.wait(context);
         match &mut self.pass {
@@ -150,7 +166,7 @@ impl OutgoingCopy {
                 ticker.tick_by(context, range, context.now() + wait)
             }
             Pass::At(_) if self.start > context.journal.stored() => context.agenda.await_store(range),
-            Pass::At(cursor) if room > 0 => {
+            Pass::At(cursor) if self.pieces.bytes < CHUNKS_MAX * chunk_bytes => {
                 let (copy, span, cursor) = (self.id, self.span.clone(), cursor.take());
                 context.output.reads.push(ReadWork::Chunk { copy, span, cursor, bytes: chunk_bytes });
                 self.pass = Pass::Reading;
@@ -162,12 +178,13 @@ impl OutgoingCopy {
 
     fn end(&mut self, context: &Context, ours: Holdings, progress: Progress, piece_bytes: usize) {
         while !self.tail.writes.is_empty() {
-            self.pieces.push_back(self.tail.cut(piece_bytes));
+            self.pieces.push(self.tail.cut(piece_bytes));
         }
         let effects = ours.records.effects_in_order(&context.journal, |_| true);
-        self.pieces
-            .extend(crate::bundles(effects, piece_bytes, Effect::weight).into_iter().map(Piece::Remembered));
-        self.pieces.push_back(Piece::End(History { range: ours.group.range.clone(), progress }));
+        for effects in crate::bundles(effects, piece_bytes, Effect::weight) {
+            self.pieces.push(Piece::Remembered(effects));
+        }
+        self.pieces.push(Piece::End(History { range: ours.group.range.clone(), progress }));
         self.pass = Pass::Ended;
     }
 
@@ -175,8 +192,8 @@ impl OutgoingCopy {
         let copies = context.quotas.copies().max(self.pull.copies);
         let pace = Pace { copies, limited: self.allowance.limited };
         let mut room = self.window.room(context, copies, self.pull.staging);
-        self.pieces.iter().take(self.sent).for_each(|piece| room.take(piece));
-        while let Some(piece) = self.pieces.get(self.sent).filter(|piece| room.admits(piece)) {
+        self.pieces.queue.iter().take(self.sent).for_each(|piece| room.take(piece));
+        while let Some(piece) = self.pieces.queue.get(self.sent).filter(|piece| room.admits(piece)) {
             room.take(piece);
             self.window.note_sent(self.sent, context.now());
             let (copy, index) = (self.id, self.pull.received + self.sent as u64);
@@ -229,7 +246,7 @@ impl CatchUp {
             estimate: 0,
             row_bytes: 0,
             pull: Pull::default(),
-            pieces: VecDeque::new(),
+            pieces: Pieces::default(),
             sent: 0,
             window: Window::default(),
             allowance: Allowance {
@@ -266,9 +283,10 @@ impl OutgoingCopies {
         copy.row_bytes += rows.len() as u64;
         copy.allowance.spend(rows.len());
         let count = rows.len().div_ceil(piece_bytes).max(1);
-        let piece = |number| &rows[rows.len() * (number - 1) / count..rows.len() * number / count];
-        copy.pieces
-            .extend((1..=count).map(|number| Piece::Rows(Opaque::new(piece(number)), number == count)));
+        for number in 1..=count {
+            let part = &rows[rows.len() * (number - 1) / count..rows.len() * number / count];
+            copy.pieces.push(Piece::Rows(Opaque::new(part), number == count));
+        }
         copy.pass = if cursor.is_some() { Pass::At(cursor) } else { Pass::Read };
         true
     }
@@ -277,7 +295,7 @@ impl OutgoingCopies {
         let mut is_ours = false;
         for copy in self.copies.iter_mut().filter(|copy| copy.span == *span && !copy.has_ended()) {
             (copy.estimate, is_ours) = (bytes, true);
-            copy.pieces.push_back(Piece::Estimate(bytes));
+            copy.pieces.push(Piece::Estimate(bytes));
         }
         is_ours
     }
@@ -289,8 +307,8 @@ impl OutgoingCopies {
         };
         copy.heard_at = context.now();
         let Some(news) = pull.received.checked_sub(copy.pull.received) else { return };
-        for piece in copy.pieces.drain(..copy.pieces.len().min(news as usize)) {
-            copy.window.note_received(piece.weight(), context.now(), &context.timing, &context.limits);
+        for bytes in (0..news).map_while(|_| copy.pieces.pop()) {
+            copy.window.note_received(bytes, context.now(), &context.timing, &context.limits);
         }
         copy.sent = if pull.resend { 0 } else { copy.sent.saturating_sub(news as usize) };
         copy.pull = pull;
@@ -308,7 +326,8 @@ impl OutgoingCopies {
             copy.fill_window(context, ours, ticker, &progress);
             copy.send(context, ours.group);
         }
-        self.copies.retain(|copy| !(copy.has_ended() && copy.pieces.is_empty() && copy.pull.staging == 0));
+        self.copies
+            .retain(|copy| !(copy.has_ended() && copy.pieces.queue.is_empty() && copy.pull.staging == 0));
     }
 
     /// Drops those that are of no more use.

@@ -34,17 +34,21 @@ pub struct Window {
 pub struct Room {
     bytes: usize,
     row_bytes: usize,
+    has_rows: bool,
 }
 
 impl Room {
+    /// One piece of rows always fits.
     pub fn admits(&self, piece: &Piece) -> bool {
-        self.bytes > 0 && (self.row_bytes > 0 || !matches!(piece, Piece::Rows(..)))
+        let is_too_much =
+            matches!(piece, Piece::Rows(rows, _) if self.has_rows && rows.len() > self.row_bytes);
+        self.bytes > 0 && !is_too_much
     }
 
     pub fn take(&mut self, piece: &Piece) {
         self.bytes = self.bytes.saturating_sub(piece.weight());
         if let Piece::Rows(rows, _) = piece {
-            self.row_bytes = self.row_bytes.saturating_sub(rows.len());
+            (self.row_bytes, self.has_rows) = (self.row_bytes.saturating_sub(rows.len()), true);
         }
     }
 }
@@ -58,7 +62,8 @@ impl Window {
         Room {
             bytes: (CHUNKS_MAX * chunk_bytes)
                 .saturating_sub(self.lost_bytes.max(staging as usize * chunk_bytes)),
-            row_bytes: (rate * path.as_secs_f64()).ceil() as usize,
+            row_bytes: (rate * path.as_secs_f64()) as usize,
+            has_rows: false,
         }
     }
 

@@ -237,7 +237,8 @@ Found by a rare failure of `writes_clears_and_copies_survive_crashes`.
 - The same early return could fail the adoption of a copy, which ended the node. It is now tried again. And with eight background threads, which no setting gives today,
   RocksDB would run two flushes at once, so that a mark could be durable before its rows. It is now held to one. Both were found by reading RocksDB, and have no test.
 - **A flood of unfinished messages, or of unread answers, slowed all payments on a node fourfold.** The thread for clients stopped for each page that it was the first to touch.
-  Such connections now [move to another thread](what-callers-cost.md#heavy-connections-change-threads). Guarded by `the_memory_for_large_messages_and_answers_is_not_touched_by_the_thread_for_payments`.
+  Such connections now [move to another thread](what-callers-cost.md#heavy-connections-change-threads). Guarded by `the_memory_that_an_attack_takes_is_not_touched_by_the_threads_for_payments`.
+- **With TLS, silent connections to the port for peers tripled the p99 of transfers.** Their handshakes were on the thread that votes, and now have their own. The same test guards it.
 - **Votes waited behind megabytes of copies.** Each copy kept at least a megabyte on its way, and a node gave and took up to eight at once, so any link that was slower than the
   disks had a standing queue. Guarded by `copies_to_one_taker_wait_at_its_disk_and_together_put_little_on_its_link`.
 - **Stale read.** A replica that came back on an old disk, and was vouched for in its old replica set, stopped voting when it heard of a new set. But its stream stayed live,

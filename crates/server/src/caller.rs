@@ -109,8 +109,11 @@ impl Caller {
     }
 
     /// Whether this connection's buffers are large, all together, or it has asked for answers that will be.
+    /// One that has made no call counts too, since the transport's own buffers are new, and there may be thousands.
     pub fn is_heavy(&self) -> bool {
-        self.0.buffered_bytes.load(Ordering::Relaxed) >= MUCH_BYTES || self.0.backlog.is_full()
+        !self.0.has_spoken.load(Ordering::Relaxed)
+            || self.0.buffered_bytes.load(Ordering::Relaxed) >= MUCH_BYTES
+            || self.0.backlog.is_full()
     }
 
     pub fn of<T>(call: &tonic::Request<T>) -> &Self {

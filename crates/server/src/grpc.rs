@@ -63,7 +63,9 @@ pub struct Services {
 }
 
 pub async fn converse(socket: Socket, caller: Caller, services: Services) {
-    services.lanes.clone().run(caller.clone(), serve_calls(socket, caller, services)).await;
+    let (lanes, whose) = (services.lanes.clone(), caller.clone());
+    // The inner box is the large one, and is made in the connection's first lane.
+    lanes.run(whose, Box::pin(async { Box::pin(serve_calls(socket, caller, services)).await })).await;
 }
 
 /// The calls are no tasks of their own, so that they change lanes with their connection.

@@ -86,7 +86,7 @@ impl Ingress {
         let Some(tls) = self.tls.clone() else {
             return Ok((Box::pin(stream), Caller::unchecked(from, account)));
         };
-        let handshake = async move { timeout(HANDSHAKE_TIME_MAX, tls.accept(port, stream)).await };
+        let handshake = async move { timeout(HANDSHAKE_TIME_MAX, Box::pin(tls.accept(port, stream))).await };
         let stream = AbortOnDropHandle::new(self.handshakes.spawn(handshake)).await???;
         let caller = Caller::showing(stream.peer().cloned(), from, account);
         Ok((Box::pin(stream), caller))

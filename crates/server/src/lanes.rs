@@ -43,8 +43,7 @@ impl Lanes {
     }
 
     /// Runs work for one connection, at each moment in the lane where that connection belongs.
-    pub async fn run(self, caller: Caller, work: impl Future<Output = ()> + Send + 'static) {
-        let mut work = Box::pin(work);
+    pub async fn run(self, caller: Caller, mut work: Pin<Box<impl Future<Output = ()> + Send + 'static>>) {
         while let Some(heavy) = run_while(work, || !caller.is_heavy()).await {
             let caller = caller.clone();
             let visit = self.bulk.threads.spawn(run_while(heavy, move || caller.is_heavy()));

@@ -127,7 +127,7 @@ impl Pacer {
         let work = async move {
             tokio::join!(biased; task.start_all(queue, submitter), task.finish_all(replies));
         };
-        tokio::spawn(lanes.clone().run(caller.clone(), work));
+        tokio::spawn(lanes.clone().run(caller.clone(), Box::pin(work)));
         Self { jobs, waiting: Arc::default(), caller: caller.clone(), node: node.clone() }
     }
 

@@ -85,29 +85,42 @@ async fn answers_that_nobody_reads_are_bounded() {
     withstands("--tls", &[(UnreadStream, "mallory"), (UnreadConnections, "mallory")]).await;
 }
 
+/// The pages that the thread of this name was the first to touch.
+fn touched_mebibytes(dev: &Dev, name: &str) -> usize {
+    let threads = std::fs::read_dir(format!("/proc/{}/task", dev.node("n1")["pid"])).unwrap();
+    let stats = threads.filter_map(|thread| std::fs::read_to_string(thread.ok()?.path().join("stat")).ok());
+    let named = stats.filter(|stat| stat.contains(&format!("({name})")));
+    let faults = named.map(|stat| stat.split(' ').nth(9).unwrap().parse::<usize>().unwrap()).max().unwrap();
+    (faults * rustix::param::page_size()) >> 20
+}
+
 /// A thread stops for each page that it is the first to touch, and payments on that thread stop with it.
 #[tokio::test]
-async fn the_memory_for_large_messages_and_answers_is_not_touched_by_the_thread_for_payments() {
+async fn the_memory_that_an_attack_takes_is_not_touched_by_the_threads_for_payments() {
     let _alone = ALONE.lock().await;
-    for attack in [Messages, UnreadConnections, Resets] {
+    allow_many_files();
+    let cases = [
+        (Messages, "", "tessera", 300),
+        (UnreadConnections, "", "tessera", 300),
+        (Resets, "", "tessera", 300),
+        (SilentClients, "", "tessera", 60),
+        (SilentPeers, "--tls ", "core", 60),
+    ];
+    for (attack, options, thread, growth) in cases {
         // Small nodes use no huge pages, so that faults count bytes.
-        let dev = Dev::start("--nodes 3 --ranges 1 -- --small");
-        let (node, pid) = (Target::new(dev.node("n1"), None), dev.node("n1")["pid"].clone());
-        let touched_mebibytes = || {
-            let stat = std::fs::read_to_string(format!("/proc/{pid}/task/{pid}/stat")).unwrap();
-            (stat.split(' ').nth(9).unwrap().parse::<usize>().unwrap() * rustix::param::page_size()) >> 20
-        };
+        let dev = Dev::start(&format!("--nodes 3 --ranges 1 {options}-- --small"));
+        let node = Target::new(dev.node("n1"), Some(dev.certs("admin").as_path()).filter(|it| it.exists()));
         node.fill(5).await;
-        let (at_rest, touched_at_rest) = (node.mebibytes("VmRSS"), touched_mebibytes());
+        let (at_rest, touched_at_rest) = (node.mebibytes("VmRSS"), touched_mebibytes(&dev, thread));
         let _held = node.suffer(attack).await;
         let grown = async {
-            while node.mebibytes("VmHWM") < at_rest + 300 {
+            while node.mebibytes("VmHWM") < at_rest + growth {
                 tokio::time::sleep(Duration::from_millis(50)).await;
             }
         };
         tokio::time::timeout(Duration::from_secs(120), grown).await.expect("the attack takes memory");
-        let touched = touched_mebibytes() - touched_at_rest;
-        assert!(touched < 60, "{attack:?} had the main thread touch {touched} MiB");
+        let touched = touched_mebibytes(&dev, thread) - touched_at_rest;
+        assert!(touched < (growth / 2).min(60), "{attack:?} had the thread {thread} touch {touched} MiB");
     }
 }
 

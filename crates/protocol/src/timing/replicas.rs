@@ -80,8 +80,8 @@ impl Timing {
         self.quiet / 4
     }
 
-    /// A node's copies may have so much of its rate limit on their way, beyond what an empty path holds.
-    pub(crate) fn copy_queue(&self) -> Duration {
+    /// A round trip counts as at least this long for a copy's window, since threads take their time to wake.
+    pub(crate) fn least_copy_path(&self) -> Duration {
         self.quiet / 40
     }
 

@@ -57,7 +57,7 @@ impl Window {
     /// The link is shared by so many `copies`, and so many chunks are `staging` at the taker.
     pub fn room(&self, context: &Context, copies: u32, staging: u32) -> Room {
         let chunk_bytes = context.limits.chunk_bytes;
-        let path = self.quickest.unwrap_or_default() + context.timing.copy_queue();
+        let path = self.quickest.unwrap_or_default().max(context.timing.least_copy_path());
         let rate = context.map.settings().copy_bytes_per_second as f64 / f64::from(copies);
         Room {
             bytes: (CHUNKS_MAX * chunk_bytes)

@@ -58,6 +58,9 @@ One note for each large choice: the problem, the options that were tried, and th
 - [A write buffer of our own in front of RocksDB](store-buffer.md)
 - [Copies enter and leave the store as whole files](store-copies.md)
 - [Tuning RocksDB for transfers](store-tuning.md)
+- [Drains are written as table files](store-drains.md)
+- [What the store writes: levels or tiers, and LZ4](store-bytes.md)
+- [The store's writer and its cached loads](store-writer.md)
 - [The streaming call](streaming-call.md)
 - [Streams of notices in place of dependency lists](streams.md)
 - [A thousand processes under `tessera dev`](thousand-processes.md)

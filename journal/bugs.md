@@ -250,3 +250,8 @@ Found by a rare failure of `writes_clears_and_copies_survive_crashes`.
   the journal for 30 to 70 ms, three times in a row. Guarded by `bursts_that_fit_into_a_bucket_do_not_raise_the_rate` and `a_rate_that_reads_have_reached_is_not_spent_on_writes`.
 - **Syncs were not spaced beside a copy that something else held back**, so the two could exceed the disk's requests. Guarded by `syncs_are_spaced_beside_writes_that_do_not_use_up_the_rate`.
 - **A disk with hiccups of its own could starve background work.** The test of that passed by the luck of its seed, and failed with ten of twelve. It now runs eight seeds.
+
+Found by the store's benchmark, once it had moves.
+
+- **Ranges that had left a node and come back counted as space to reclaim**, so a node with many moves compacted its store again and again for nothing.
+  Guarded by `a_range_that_has_come_back_is_not_taken_for_space_to_reclaim`.

@@ -16,7 +16,7 @@ skip list, and in loads that searched files full of ledger rows. The aim was 35 
 - Level 0 is compacted at 8, 12 and 24 files for short keys, long keys and outcomes. These were
   reasoned from how often each is read, and not swept. [freeing.md](freeing.md) raised all to 24.
 
-Ingesting our own table files was not built. RocksDB's writer of such files drops them from the page
+Ingesting our own table files was not built [until later](store-drains.md). RocksDB's writer of such files drops them from the page
 cache, so loads and compactions would go to the disk, and the families could not land with the mark.
 
 **Numbers.**

@@ -33,11 +33,13 @@ A file takes a second or two to write, and at a move a second a node clears a ra
 | **adopt a tombstone on top of the file, in the same step** | it would also bury a copy that was installed meanwhile. Only then is the file written again, without a lock |
 
 None of the others was built. The tests in `rows/drain/tests.rs` put a clear, an install or both between every two steps of a drain, and crash after every later step.
+The harness ran for four minutes with buffers of 64 KiB, so that nodes were always draining. It killed them, failed their writes and syncs, filled their disks and flipped bits, 79 faults in all, and every promise was kept.
 
 ## Traps
 
 - RocksDB hurries to compact an adopted file that has one range tombstone and nothing else, and all of level 0 with it. That tombstone therefore comes with one plain deletion.
 - RocksDB looks for long runs of deleted rows only in the files that it writes itself. A drain now looks for them, and asks for a compaction with just such a lone tombstone.
+- An adopted file sinks as low as it can, so a family's first drain reached across all gaps in the last level, and copies could not land there. It is now laid on a file with one key.
 - RocksDB's writer of files drops them from the page cache, which is why this was [turned down before](store-buffer.md). Our own file system ignores that request.
 - When an adoption fails, its links must last until the next start ([bad-blocks.md](bad-blocks.md#one-failed-sync)). Drains and installs now both adopt, so after a failure no further offer is made.
 - An adoption reads a block of each file that it might overlap, and caches it. One test of damage relied on a cold cache, and now opens the store again first.

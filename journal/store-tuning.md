@@ -1,5 +1,7 @@
 # Tuning RocksDB for transfers
 
+The example has been rewritten since, and takes other arguments. [store-bytes.md](store-bytes.md) has the present settings.
+
 **Problem.** Each replica of a transfer loads two balances and one missing outcome, and writes five
 cells. A node must do 90,000 a second, and this is half of its CPU budget.
 

@@ -222,3 +222,35 @@ fn purge_deleted(rows: &Rows) -> Result<(), Error> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use tessera_model::{Cell, Key, Value, Version};
+    use tessera_protocol::disk::Writes;
+
+    use super::*;
+    use crate::{Options, Quota};
+
+    #[test]
+    fn a_range_that_has_come_back_is_not_taken_for_space_to_reclaim() {
+        let folder = tempfile::tempdir().unwrap();
+        // As a disk of its own, which is nearly empty.
+        let options = Options {
+            quota: Some(Quota { folder: folder.path().into(), bytes: 64 << 20 }),
+            ..Options::small()
+        };
+        let rows = Arc::new(Rows::open(folder.path(), &options, &Default::default()).unwrap());
+        let reclaimer = Reclaimer { rows: rows.clone(), is_short: Arc::default(), thread: None };
+        let fill = || {
+            let cells =
+                (0..100).map(|row| (Cell::Value(Key::new([b'k', row])), Some(Value::new([row; 1_000]))));
+            rows.write(Writes::of(Version::default(), cells).iter());
+            rows.drain().unwrap();
+        };
+        reclaimer.clear(&Span::data(), Position(1)).unwrap();
+        fill();
+        assert!(!is_due(&rows, &notes(&rows).unwrap()).unwrap());
+        reclaimer.clear(&Span::data(), Position(2)).unwrap();
+        assert!(is_due(&rows, &notes(&rows).unwrap()).unwrap());
+    }
+}

@@ -1,7 +1,7 @@
 //! The loads that need neither a search nor a wait, which are nearly all those of a transfer.
 //!
 //! A balance is among the recent values. A new request's outcome is nowhere, as the buffers' filters and
-//! the tables' times show. Answering these costs less than waking a thread to do it, and allocates nothing.
+//! the tables' times show. Answering these costs less than waking a thread to do it.
 
 use parking_lot::RwLockReadGuard;
 use tessera_model::CellView;

@@ -159,13 +159,13 @@ pub struct AttemptId {
 
 impl AttemptId {
     #[inline]
-    fn to_bytes(self) -> [u8; 16] {
+    pub fn to_bytes(self) -> [u8; 16] {
         let Self { time, coordinator, boot } = self;
         (u128::from(time.0) << 64 | u128::from(coordinator.0) << 32 | u128::from(boot.0)).to_be_bytes()
     }
 
     #[inline]
-    fn from_bytes(bytes: [u8; 16]) -> Self {
+    pub fn from_bytes(bytes: [u8; 16]) -> Self {
         let all = u128::from_be_bytes(bytes);
         Self {
             time: Timestamp((all >> 64) as u64),

@@ -142,14 +142,18 @@ impl Value {
     /// The number that this value holds in canonical decimal, if it does.
     #[inline]
     pub fn integer(&self) -> Option<i64> {
-        let (digits, sign) = match &**self {
+        let (digits, is_negative) = match &**self {
             [b'0'] => return Some(0),
-            [b'-', digits @ ..] => (digits, -1),
-            digits => (digits, 1),
+            [b'-', digits @ ..] => (digits, true),
+            digits => (digits, false),
         };
-        let digit = |byte: &u8| byte.is_ascii_digit().then(|| sign * i64::from(byte - b'0'));
-        let first = digit(digits.first()?).filter(|&first| first != 0)?;
-        digits[1..].iter().try_fold(first, |number, byte| number.checked_mul(10)?.checked_add(digit(byte)?))
+        // No number of so few digits overflows without its sign.
+        let (mut size, is_canonical) = (0u64, matches!(digits, [b'1'..=b'9', ..]) && digits.len() <= 19);
+        for digit in is_canonical.then_some(digits)? {
+            let digit = Some(digit.wrapping_sub(b'0')).filter(|&digit| digit < 10)?;
+            size = size.wrapping_mul(10).wrapping_add(digit.into());
+        }
+        if is_negative { 0i64.checked_sub_unsigned(size) } else { size.try_into().ok() }
     }
 }
 

@@ -15,10 +15,9 @@ pub fn warm<T: ?Sized>(piece: &T) {
 /// For memory that is about to be written, and so cannot be borrowed yet.
 #[inline]
 pub fn warm_at(start: *const u8, bytes: usize) {
-    let lead = start.addr() % LINE_BYTES;
-    for offset in (0..lead + bytes.min(BYTES_MAX)).step_by(LINE_BYTES) {
-        prefetch(start.wrapping_sub(lead).wrapping_add(offset));
-    }
+    let bytes = bytes.min(BYTES_MAX);
+    (0..bytes.div_ceil(LINE_BYTES)).for_each(|line| prefetch(start.wrapping_add(line * LINE_BYTES)));
+    prefetch(start.wrapping_add(bytes.saturating_sub(1)));
 }
 
 #[cfg(target_arch = "x86_64")]

@@ -23,12 +23,14 @@ use std::{fmt, iter};
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tessera_model::codec::Reader;
+use tessera_model::warm::warm;
 use tessera_model::{Cell, CellView, Uuid, Value};
 
 pub(crate) use self::build::KeyedStep;
 pub use self::step::{Action, Step};
 
 const HEADER_BYTES: usize = 14;
+const WARMED_BYTES_MAX: usize = 1 << 10;
 
 /// What would otherwise take a walk through the steps.
 mod traits {
@@ -158,6 +160,11 @@ impl Body {
             None => self.guards().next().is_none() && operations.by_ref().eq([Action::Get]),
         };
         self.cells().next().filter(|_| is_lone).map(|(cell, _)| cell.to_cell())
+    }
+
+    /// Brings its start, which is usually all of it, into the processor's cache.
+    pub(crate) fn warm(&self) {
+        warm(&self.0[..self.0.len().min(WARMED_BYTES_MAX)]);
     }
 
     /// What its keys and values lie in.

@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tessera_model::{Cell, OVERHEAD_BYTES, Span, Timestamp};
+use tessera_model::{Cell, Span, Timestamp};
 
 use crate::attempt::Share;
 
@@ -52,11 +52,6 @@ impl PriorMarks {
     /// Whether the replica was free to vote for the id of this share, whose generation has this span.
     pub fn allows_id(&self, share: &Share, span: &Span) -> bool {
         self.over(span).all(|(_, marks)| marks.conflicting(share) < share.id.attempt.time)
-    }
-
-    pub fn weight(&self) -> usize {
-        let cells = self.0.iter().flat_map(|(_, marks)| marks.cells.keys());
-        cells.map(|cell| cell.key().len() + OVERHEAD_BYTES).sum()
     }
 
     fn over(&self, span: &Span) -> impl Iterator<Item = &(Span, Arc<Marks>)> {

@@ -50,7 +50,7 @@ pub fn frame(bytes: &[u8]) {
     let sealed = [&(bytes.len() as u32).to_le_bytes()[..], &xxh3_64(bytes).to_le_bytes(), bytes].concat();
     for mut stream in [bytes, &sealed] {
         while let Ok(Some(envelope)) = tessera_node::decode_frame::<Envelope>(&mut stream) {
-            _ = (envelope.weight(), envelope.author(None));
+            _ = (envelope.weight(), envelope.author(None), envelope.messages().count());
             survives_encoding(&envelope);
         }
     }

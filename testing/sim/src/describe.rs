@@ -54,7 +54,7 @@ pub fn describe_envelope(envelope: &Envelope) -> Vec<String> {
     let head = text.split_once(", messages: [").map_or(&*text, |(head, _)| head);
     let head =
         head.split_once(", from: ").filter(|_| envelope.sender().is_some()).map_or(head, |(_, rest)| rest);
-    let messages: Vec<_> = envelope.messages().iter().map(|message| format!("{message:?}")).collect();
+    let messages: Vec<_> = envelope.messages().map(|message| format!("{message:?}")).collect();
     let Some(routine) =
         ROUTINE.captures(head).filter(|_| !messages.is_empty() && head.contains("chain: None"))
     else {

@@ -131,7 +131,8 @@ impl World {
         let routine = |message: &Message| matches!(message, Message::Probe(_) | Message::Echo(_));
         match *self.upcoming(end)? {
             Happening::Arrival(Parcel { from, to, ref envelope, .. }) => {
-                let bare = !envelope.messages().is_empty() && envelope.messages().iter().all(routine);
+                let bare =
+                    envelope.messages().next().is_some() && envelope.messages().all(|one| routine(&one));
                 (!bare && self.machines[to].process.is_some()).then_some(Occasion::Arrival { from, to })
             }
             Happening::Disk(id, life, Job::Sync) if self.machines[id].life == life => {

@@ -53,7 +53,7 @@ impl Rule {
                 Target::Parcels(test) => test(parcel),
                 Target::Messages(test) => {
                     let stops = |one: &Message| (self.holds || share(one).is_none()) && test(parcel, one);
-                    parcel.envelope.messages().iter().any(stops)
+                    parcel.envelope.messages().any(|message| stops(&message))
                 }
             }
     }
@@ -143,7 +143,7 @@ impl Network {
     pub fn sift(&self, parcel: &mut Parcel) -> Option<Parcel> {
         let removed =
             |parcel: &Parcel, one: &Message| self.rules.values().any(|rule| rule.removes(parcel, one));
-        if !parcel.envelope.messages().iter().any(|message| removed(parcel, message)) {
+        if self.rules.is_empty() || !parcel.envelope.messages().any(|message| removed(parcel, &message)) {
             return None;
         }
         let (whole, mut lost) = (parcel.clone(), parcel.clone());

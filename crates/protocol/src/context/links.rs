@@ -1,7 +1,7 @@
 //! What a member keeps for each peer, and the messages that have yet to leave.
 
 use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
+use std::collections::hash_map::{Entry, VacantEntry};
 
 use tessera_map::{Address, Map, Nodes};
 use tessera_model::{Instant, NodeId};
@@ -11,7 +11,10 @@ use crate::HashMap;
 use crate::admission::ScanQueue;
 use crate::disk::Headroom;
 use crate::member::Session;
-use crate::message::Message;
+use crate::message::{Message, Messages};
+
+/// An outbox has room for twice its last letter, up to this.
+const OUTBOX_CAPACITY_MAX: usize = 128 << 10;
 
 /// Whether a client is waiting for a message.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,7 +37,7 @@ pub(crate) struct Links {
 #[derive(Default)]
 pub(crate) struct Link {
     address: Address,
-    outbox: Vec<Message>,
+    outbox: Messages,
     /// A letter leaves at the end of this turn.
     due: bool,
     sent: u64,
@@ -65,10 +68,10 @@ impl Link {
     }
 
     /// All that leaves this turn, ending with the probe if there is one.
-    pub fn empty_outbox(&mut self, probe: Option<Message>) -> Vec<Message> {
+    pub fn empty_outbox(&mut self, probe: Option<Message>) -> Messages {
         self.due = false;
-        self.outbox.extend(probe);
-        let room = Vec::with_capacity(self.outbox.len());
+        probe.iter().for_each(|probe| self.outbox.push(probe));
+        let room = Messages::with_capacity((2 * self.outbox.weight()).min(OUTBOX_CAPACITY_MAX));
         std::mem::replace(&mut self.outbox, room)
     }
 
@@ -145,19 +148,23 @@ impl Links {
         Some(link)
     }
 
-    pub(super) fn send(&mut self, map: &Map, to: NodeId, message: Message) {
-        if let Some(link) = self.write_to(map, to) {
-            link.outbox.push(message);
-        }
+    /// Where to put what leaves this turn.
+    pub(super) fn outbox(&mut self, map: &Map, to: NodeId) -> Option<&mut Messages> {
+        Some(&mut self.write_to(map, to)?.outbox)
     }
 
-    /// The message rides on the next letter, which leaves by the deadline.
-    pub(super) fn send_by(&mut self, map: &Map, deadline: Instant, to: NodeId, message: Message) {
-        let Some(link) = open(&mut self.by_node, map, to) else { return };
+    /// Where to put what rides on the next letter, which leaves by the deadline.
+    pub(super) fn outbox_by(
+        &mut self,
+        map: &Map,
+        deadline: impl FnOnce() -> Instant,
+        to: NodeId,
+    ) -> Option<&mut Messages> {
+        let link = open(&mut self.by_node, map, to)?;
         if link.outbox.is_empty() {
-            self.lazy.push_back((deadline, to, link.sent));
+            self.lazy.push_back((deadline(), to, link.sent));
         }
-        link.outbox.push(message);
+        Some(&mut link.outbox)
     }
 
     pub fn next_deadline(&self) -> Option<Instant> {
@@ -195,12 +202,17 @@ impl Links {
     }
 }
 
+#[inline]
 fn open<'a>(links: &'a mut HashMap<NodeId, Link>, map: &Map, node: NodeId) -> Option<&'a mut Link> {
-    Some(match links.entry(node) {
-        Entry::Occupied(entry) => entry.into_mut(),
-        Entry::Vacant(entry) => {
-            let address = map.member(node).filter(|_| map.is_present(node))?.profile.peer_address.clone();
-            entry.insert(Link { address, ..Link::default() })
-        }
-    })
+    match links.entry(node) {
+        Entry::Occupied(entry) => Some(entry.into_mut()),
+        Entry::Vacant(entry) => open_new(entry, map),
+    }
+}
+
+#[cold]
+fn open_new<'a>(entry: VacantEntry<'a, NodeId, Link>, map: &Map) -> Option<&'a mut Link> {
+    let node = *entry.key();
+    let address = map.member(node).filter(|_| map.is_present(node))?.profile.peer_address.clone();
+    Some(entry.insert(Link { address, ..Link::default() }))
 }

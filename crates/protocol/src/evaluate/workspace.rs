@@ -1,6 +1,5 @@
 //! The cells of a share, as its operations change them.
 
-use smallvec::SmallVec;
 use tessera_model::{ANSWER_BYTES_MAX, Row, Scan, VALUE_BYTES_MAX, Value, Version};
 
 use super::{Inputs, Updates, integer};
@@ -11,11 +10,10 @@ pub(super) struct Workspace<'a, I> {
     body: &'a Body,
     inputs: &'a I,
     version: Version,
-    contents: SmallVec<[Content<'a>; 6]>,
-    /// How many of the cells have been used.
-    entered: u16,
+    /// Of the cells that have been used so far.
+    contents: Vec<Content<'a>>,
     /// The cells that were written since a scan last covered them.
-    unscanned: SmallVec<[u16; 8]>,
+    unscanned: Vec<u16>,
     /// The bytes that were copied to show appended values to scans.
     copied_bytes: usize,
 }
@@ -31,14 +29,16 @@ enum Content<'a> {
 
 impl<'a, I: Inputs> Workspace<'a, I> {
     pub fn new(body: &'a Body, inputs: &'a I, version: Version) -> Self {
-        let contents = (0..inputs.count()).map(|_| Content::Stored).collect();
-        Self { body, inputs, version, contents, entered: 0, unscanned: SmallVec::new(), copied_bytes: 0 }
+        let contents = Vec::with_capacity(inputs.count());
+        Self { body, inputs, version, contents, unscanned: Vec::new(), copied_bytes: 0 }
     }
 
     /// Begins a use of the cell, and returns the stored bytes that it is the first to read.
     pub fn enter(&mut self, cell: u16, reads: bool) -> usize {
-        let is_first = cell == self.entered;
-        self.entered += u16::from(is_first);
+        let is_first = usize::from(cell) == self.contents.len();
+        if is_first {
+            self.contents.push(Content::Stored);
+        }
         if is_first && reads { self.inputs.row(cell).map_or(0, |row| row.value.len()) } else { 0 }
     }
 
@@ -85,7 +85,7 @@ impl<'a, I: Inputs> Workspace<'a, I> {
     pub fn scan(&mut self, Scan { span, limit, reverse }: Scan) -> ScanRead {
         let (mut unstored, mut rows_max) = (Vec::new(), limit as usize);
         let (inputs, mut unscanned) = (self.inputs, std::mem::take(&mut self.unscanned));
-        unscanned.retain(|&mut cell| {
+        unscanned.retain(|&cell| {
             let key = inputs.cell(cell).key();
             if !span.contains(key) {
                 return true;

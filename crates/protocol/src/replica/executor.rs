@@ -16,17 +16,20 @@ mod run;
 mod slots;
 
 use smallvec::SmallVec;
+use tessera_model::warm::warm;
 use tessera_model::{CopyId, Position, RangeId, Span, Timestamp, Version};
 
 use self::slots::{Footprint, Owner};
 pub(crate) use self::{lineup::Outlook, queue::Queue, results::Scanning, slots::Slots};
 use super::records::{Record, Records};
 use crate::admission::Latecomers;
-use crate::attempt::{Part, ShareId};
+use crate::attempt::{Part, Share, ShareId};
 use crate::context::Context;
 use crate::disk::StoreEdit;
 use crate::evaluate::{Evaluation, Findings};
 use crate::journal::Fact;
+
+const SLOTS_WARMED_MAX: usize = 16;
 
 /// The attempts that may be able to go further.
 type Runnable = SmallVec<[ShareId; 2]>;
@@ -89,6 +92,16 @@ enum Stage {
 }
 
 impl Execution {
+    /// Brings what its evaluation needs into the processor's cache.
+    pub fn warm(&self, context: &Context, share: &Share) {
+        share.body.warm();
+        self.footprint
+            .touches
+            .iter()
+            .take(SLOTS_WARMED_MAX)
+            .for_each(|touch| warm(&context.slots[touch.slot]));
+    }
+
     pub fn is_queued(&self) -> bool {
         self.place.is_some()
     }

@@ -77,6 +77,7 @@ impl Group {
     }
 
     /// Tells every holder, once what the notice reports is synced.
+    #[inline]
     pub fn announce(
         &self,
         context: &mut Context,

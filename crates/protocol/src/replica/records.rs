@@ -12,6 +12,7 @@ mod unfinished;
 use std::ops::{Deref, Index, IndexMut, RangeBounds};
 
 use tessera_map::Range;
+use tessera_model::warm::warm;
 use tessera_model::{GenerationId, NodeId, Position, Timestamp};
 
 use self::archive::Archive;
@@ -88,6 +89,10 @@ impl Records {
 
     pub(super) fn work_mut(&mut self, id: ShareId) -> Option<&mut Work> {
         self.unfinished_mut(id)?.work_mut()
+    }
+
+    pub fn warm(&self, id: ShareId) {
+        self.unfinished.get(id).into_iter().for_each(warm);
     }
 
     pub fn stance(&self, id: ShareId) -> Option<Stance> {
@@ -309,8 +314,8 @@ impl Records {
                 }
             }
             let mut record = self.unfinished.remove(id).expect("just found");
-            record.work = None;
             if !self.archive.add(id, &record, &context.journal) {
+                record.work = None;
                 self.finished.insert(id, record);
             }
         }

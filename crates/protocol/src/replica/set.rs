@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use slotmap::SlotMap;
+use smallvec::SmallVec;
 use tessera_map::Range;
 use tessera_model::{Cell, GenerationId, NodeId, Position, RangeId, Row, Span, Timestamp};
 
@@ -14,22 +16,36 @@ use crate::message::{Message, ToProposer, ToRange, ToShare};
 use crate::report::{RangeReport, Stuck};
 use crate::{Body, CallId, HashMap};
 
+slotmap::new_key_type! {
+    struct ReplicaId;
+}
+
 #[derive(Default)]
 pub(crate) struct Replicas {
-    by_range: HashMap<RangeId, Box<Replica>>,
-    by_generation: HashMap<GenerationId, RangeId>,
+    all: SlotMap<ReplicaId, Box<Replica>>,
+    by_range: HashMap<RangeId, ReplicaId>,
+    by_generation: HashMap<GenerationId, ReplicaId>,
     /// Those that have had input this turn.
-    dirty: Vec<RangeId>,
+    dirty: Vec<ReplicaId>,
 }
 
 impl Replicas {
+    fn find(&self, range: RangeId) -> Option<&Replica> {
+        Some(&self.all[*self.by_range.get(&range)?])
+    }
+
     /// The replica, which will get to work before the turn ends. It stays steady if it is.
-    fn touch(&mut self, range: RangeId) -> Option<&mut Replica> {
-        let replica = self.by_range.get_mut(&range)?;
+    #[inline]
+    fn enlist(&mut self, id: ReplicaId) -> &mut Replica {
+        let replica = &mut self.all[id];
         if !std::mem::replace(&mut replica.is_dirty, true) {
-            self.dirty.push(range);
+            self.dirty.push(id);
         }
-        Some(replica)
+        replica
+    }
+
+    fn touch(&mut self, range: RangeId) -> Option<&mut Replica> {
+        Some(self.enlist(*self.by_range.get(&range)?))
     }
 
     /// The same, for input that may give any of its parts something to do.
@@ -40,27 +56,28 @@ impl Replicas {
     }
 
     fn mark_dirty_if(&mut self, mut wanted: impl FnMut(&mut Replica) -> bool) {
-        for (&range, replica) in &mut self.by_range {
+        for (id, replica) in &mut self.all {
             let steady = replica.steady.take();
             if !wanted(replica) {
                 replica.steady = steady;
             } else if !std::mem::replace(&mut replica.is_dirty, true) {
-                self.dirty.push(range);
+                self.dirty.push(id);
             }
         }
     }
 
-    /// Brings the replicas that the messages are for into the processor's cache.
-    pub fn warm(&self, messages: &[Message]) {
-        let mut last = None;
-        for message in messages {
-            if let Message::Share(ShareId { generation, .. }, _) | Message::Range(generation, _) = *message
-                && last.replace(generation) != Some(generation)
-                && let Some(range) = self.by_generation.get(&generation)
+    /// Brings the shares' replicas into the processor's cache, and then their records.
+    pub fn warm(&self, shares: impl Iterator<Item = ShareId>) {
+        let mut found = SmallVec::<[(&Replica, ShareId); 32]>::new();
+        for share in shares {
+            if found.last().is_none_or(|(_, last)| *last != share)
+                && let Some(&id) = self.by_generation.get(&share.generation)
             {
-                self.by_range[range].warm();
+                self.all[id].warm();
+                found.push((&self.all[id], share));
             }
         }
+        found.iter().for_each(|(replica, share)| replica.records.warm(*share));
     }
 
     pub fn mark_all_dirty(&mut self, ranges: Vec<RangeId>) {
@@ -69,13 +86,14 @@ impl Replicas {
         }
     }
 
+    #[inline]
     fn holding(&mut self, generation: GenerationId) -> Option<&mut Replica> {
-        self.touch(*self.by_generation.get(&generation)?)
+        Some(self.enlist(*self.by_generation.get(&generation)?))
     }
 
     /// The range must be one that the node holds.
     pub fn get(&self, range: RangeId) -> &Replica {
-        &self.by_range[&range]
+        &self.all[self.by_range[&range]]
     }
 
     pub fn are_dirty(&self) -> bool {
@@ -83,13 +101,12 @@ impl Replicas {
     }
 
     pub fn work(&mut self, context: &mut Context) {
-        for range in self.dirty.drain(..) {
-            if let Some(replica) = self.by_range.get_mut(&range) {
-                replica.work(context);
-            }
+        for id in self.dirty.drain(..) {
+            self.all.get_mut(id).into_iter().for_each(|replica| replica.work(context));
         }
     }
 
+    #[inline]
     pub fn on_share(&mut self, context: &mut Context, from: NodeId, id: ShareId, message: ToShare) {
         match self.holding(id.generation) {
             Some(replica) => replica.on_share(context, from, id, message),
@@ -104,6 +121,7 @@ impl Replicas {
         }
     }
 
+    #[inline]
     pub fn on_range(
         &mut self,
         context: &mut Context,
@@ -111,15 +129,16 @@ impl Replicas {
         generation: GenerationId,
         message: ToRange,
     ) {
-        if let Some(replica) = self.holding(generation) {
+        if let Some(replica) = self.holding(generation)
+            && !replica.on_range_steadily(context, from, &message)
+        {
             replica.on_range(context, from, message);
         }
     }
 
     pub fn on_timer(&mut self, context: &mut Context, range: RangeId) {
-        if self
-            .by_range
-            .get_mut(&range)
+        let replica = self.by_range.get(&range).map(|&id| &mut self.all[id]);
+        if replica
             .is_some_and(|replica| replica.ticker.fire(context.now()) && !replica.tick_steadily(context))
         {
             self.mark_dirty(range).expect("just found").tick(context);
@@ -133,7 +152,7 @@ impl Replicas {
     }
 
     pub fn on_disconnected(&mut self, context: &mut Context, node: NodeId) {
-        self.by_range.values_mut().for_each(|replica| replica.chase_orphans(context, node));
+        self.all.values_mut().for_each(|replica| replica.chase_orphans(context, node));
     }
 
     /// What the node has said may since have been lost.
@@ -210,7 +229,7 @@ impl Replicas {
     /// Starts a read of one cell, if a replica here is fit for it.
     pub fn read(&mut self, context: &mut Context, call: CallId, cell: Cell) -> bool {
         let range = context.map.range_of(cell.key()).id;
-        let fit = self.by_range.get(&range).is_some_and(|replica| replica.is_current());
+        let fit = self.find(range).is_some_and(|replica| replica.is_current());
         if fit {
             let Replica { executor, group, .. } = self.touch(range).expect("just found");
             executor.begin_read(context, group, call, cell);
@@ -220,12 +239,12 @@ impl Replicas {
 
     /// Whether a replica here will have an attempt's results as soon as any other.
     pub fn is_prompt(&self, context: &Context, range: RangeId) -> bool {
-        self.by_range.get(&range).is_some_and(|replica| replica.is_prompt(context))
+        self.find(range).is_some_and(|replica| replica.is_prompt(context))
     }
 
     /// Whether the replica of the request's home is busy catching up, while its peers can serve clients without it.
     pub fn defer_to_peers(&self, context: &Context, request: &Body) -> bool {
-        let replica = request.home().and_then(|key| self.by_range.get(&context.map.range_of(key).id));
+        let replica = request.home().and_then(|key| self.find(context.map.range_of(key).id));
         replica.is_some_and(|replica| !replica.is_current() && replica.defers_to_peers(context))
     }
 
@@ -240,13 +259,13 @@ impl Replicas {
                     || now.span == replica.group.range.span && now.holders().contains(&me)
             })
         };
-        let mut former: Vec<_> =
-            self.by_range.extract_if(|_, replica| !keeps_shape(replica)).map(|(_, old)| old).collect();
+        let ended: Vec<_> = self.by_range.extract_if(|_, id| !keeps_shape(&self.all[*id])).collect();
+        let mut former: Vec<_> = ended.into_iter().filter_map(|(_, id)| self.all.remove(id)).collect();
         for old in &former {
             self.unindex(&old.group.range);
         }
         for range in map.held_by(me) {
-            match self.by_range.get_mut(&range.id) {
+            match self.by_range.get(&range.id).map(|&id| &mut self.all[id]) {
                 Some(replica) if replica.group.range == *range => continue,
                 Some(replica) => {
                     let before = replica.group.range.clone();
@@ -254,12 +273,13 @@ impl Replicas {
                     replica.follow(context, range.clone(), leap);
                     self.unindex(&before);
                 }
-                None => drop(
-                    self.by_range
-                        .insert(range.id, Box::new(Replica::succeed(context, range.clone(), &mut former))),
-                ),
+                None => {
+                    let id = self.all.insert(Box::new(Replica::succeed(context, range.clone(), &mut former)));
+                    self.by_range.insert(range.id, id);
+                }
             }
-            self.by_generation.extend(range.generations().map(|generation| (generation.id, range.id)));
+            let id = self.by_range[&range.id];
+            self.by_generation.extend(range.generations().map(|generation| (generation.id, id)));
             self.mark_dirty(range.id);
         }
         for old in former {
@@ -279,26 +299,24 @@ impl Replicas {
     }
 
     pub fn durable(&self) -> Vec<(RangeId, Durable)> {
-        self.by_range.iter().map(|(&range, replica)| (range, replica.durable())).collect()
+        self.all.values().map(|replica| (replica.group.id(), replica.durable())).collect()
     }
 
     pub fn expire_outcomes(&self, context: &mut Context) {
-        self.by_range.values().for_each(|replica| replica.expire_outcomes(context));
+        self.all.values().for_each(|replica| replica.expire_outcomes(context));
     }
 
     pub fn rewrite(&mut self, context: &mut Context, position: Position) {
-        self.by_range.values_mut().for_each(|replica| replica.rewrite(context, position));
+        self.all.values_mut().for_each(|replica| replica.rewrite(context, position));
     }
 
     /// The earliest of the journal's ring that any record refers to.
     pub fn oldest_archived(&self) -> Option<Offset> {
-        self.by_range.values().filter_map(|replica| replica.records.oldest_archived()).min()
+        self.all.values().filter_map(|replica| replica.records.oldest_archived()).min()
     }
 
     pub fn unarchive_before(&mut self, context: &Context, offset: Offset) {
-        self.by_range
-            .values_mut()
-            .for_each(|replica| replica.records.unarchive_before(&context.journal, offset));
+        self.all.values_mut().for_each(|replica| replica.records.unarchive_before(&context.journal, offset));
     }
 
     /// Replays a fact about a range or a record.
@@ -321,32 +339,30 @@ impl Replicas {
     }
 
     pub fn lose_rows(&mut self, context: &Context, lost: &[Span]) {
-        self.by_range
-            .values_mut()
-            .for_each(|replica| replica.catch_up.lose_rows(context, &replica.group, lost));
+        self.all.values_mut().for_each(|replica| replica.catch_up.lose_rows(context, &replica.group, lost));
     }
 
     pub fn end_replay(&mut self, context: &mut Context) {
-        self.by_range.values_mut().for_each(|replica| replica.end_replay(context));
+        self.all.values_mut().for_each(|replica| replica.end_replay(context));
     }
 
     /// A halted range does not count, since the node goes on serving its others.
     pub fn all_vouched(&self) -> bool {
         let is_done = |replica: &Replica| replica.standing.is_halted() && replica.recollection.is_none();
-        self.by_range.values().all(|replica| replica.standing.is_vouched() || is_done(replica))
+        self.all.values().all(|replica| replica.standing.is_vouched() || is_done(replica))
     }
 
     /// This boot of the node, and those after it, ran on a disk that was rolled back.
     pub fn halt_those_spoilt_since(&mut self, context: &mut Context, boot: u64) {
-        self.by_range.values_mut().for_each(|replica| replica.halt_if_spoilt_since(context, boot));
+        self.all.values_mut().for_each(|replica| replica.halt_if_spoilt_since(context, boot));
     }
 
     pub fn alone_know_of_a_halt(&self, context: &Context) -> bool {
-        self.by_range.values().any(|replica| replica.standing.alone_knows_of_halt(context, &replica.floors))
+        self.all.values().any(|replica| replica.standing.alone_knows_of_halt(context, &replica.floors))
     }
 
     pub fn spread_halts(&self, context: &mut Context) {
-        let halted = self.by_range.values().filter(|replica| replica.standing.is_halted());
+        let halted = self.all.values().filter(|replica| replica.standing.is_halted());
         halted.for_each(|replica| replica.spread_halt(context));
     }
 
@@ -357,7 +373,7 @@ impl Replicas {
     /// The spans of the replicas that their ranges could not go on with.
     pub fn unfit_spans(&self) -> Vec<Span> {
         let unfit = self
-            .by_range
+            .all
             .values()
             .filter(|replica| !(replica.standing.is_vouched() && replica.catch_up.is_filled()));
         unfit.map(|replica| replica.group.range.span.clone()).collect()
@@ -365,18 +381,18 @@ impl Replicas {
 
     /// Whether the node votes in a range whose rows it does not have.
     pub fn lack_rows(&self, me: NodeId) -> bool {
-        self.by_range
+        self.all
             .values()
             .any(|replica| !replica.catch_up.is_filled() && replica.group.range.replicas().contains(&me))
     }
 
     pub fn reports(&self, context: &Context) -> Vec<RangeReport> {
-        context.map.held_by(context.me).map(|range| self.by_range[&range.id].report(context)).collect()
+        context.map.held_by(context.me).map(|range| self.get(range.id).report(context)).collect()
     }
 
     pub fn stuck(&self, context: &Context, limit: usize) -> Vec<Stuck> {
         let mut stuck: Vec<_> =
-            self.by_range.values().flat_map(|replica| replica.stuck(context).take(limit)).collect();
+            self.all.values().flat_map(|replica| replica.stuck(context).take(limit)).collect();
         stuck.sort_by_key(|stuck| std::cmp::Reverse(stuck.age));
         stuck.truncate(limit);
         stuck

@@ -43,6 +43,7 @@ impl Replica {
     }
 
     /// Returns false if the message must go the long way.
+    #[inline]
     pub(super) fn on_range_steadily(
         &mut self,
         context: &mut Context,

@@ -172,6 +172,6 @@ impl Input {
 
 impl Parcel {
     fn is_work(&self) -> bool {
-        self.envelope.messages().iter().any(|one| !matches!(one, Message::Probe(_) | Message::Echo(_)))
+        self.envelope.messages().any(|one| !matches!(one, Message::Probe(_) | Message::Echo(_)))
     }
 }

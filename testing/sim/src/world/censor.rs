@@ -71,7 +71,7 @@ impl World {
         if (percent == 0 && self.nemesis.censor.passes.is_none()) || !self.is_stormy() || self.is_truce() {
             return;
         }
-        for message in parcel.envelope.messages() {
+        for ref message in parcel.envelope.messages() {
             if let Message::Share(share, ToShare::PreAccept(_)) = message
                 && self.nemesis.censor.considered.insert(*share)
                 && self.rng.percent(percent)

@@ -95,7 +95,7 @@ impl World {
 
     pub fn overhear_questions(&mut self, parcel: &Parcel) {
         let Some(ordeal) = self.ordeal.as_mut().filter(|ordeal| ordeal.victim == parcel.from) else { return };
-        for message in parcel.envelope.messages() {
+        for ref message in parcel.envelope.messages() {
             if let &Message::Range(generation, ToRange::Recollect(nonce)) = message
                 && !ordeal.questions.contains(&(generation, nonce))
             {
@@ -119,7 +119,7 @@ impl World {
         let (victim, witness) = (&self.machines[parcel.to], self.machines[parcel.from].node?);
         let (map, questions) = (victim.process.as_ref()?.node.map()?, &self.ordeal.as_ref()?.questions);
         let is_answered = |range: &Range| {
-            parcel.envelope.messages().iter().any(|message| {
+            parcel.envelope.messages().any(|ref message| {
                 matches!(*message, Message::Range(generation, ToRange::Recollected(nonce, _))
                     if generation == range.current[0].id && questions.contains(&(generation, nonce)))
             })

@@ -87,7 +87,7 @@ impl World {
     }
 
     pub fn overhear_votes(&mut self, &Parcel { from, to, ref envelope, .. }: &Parcel) -> Checked {
-        for message in envelope.messages() {
+        for ref message in envelope.messages() {
             match message {
                 &Message::Proposer(id, ToProposer::Vote(at)) => self.hear_vote(from, id, Some(at))?,
                 &Message::Proposer(id, ToProposer::Promise { vote, .. }) => self.hear_vote(from, id, vote)?,

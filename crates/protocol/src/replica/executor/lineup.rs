@@ -59,8 +59,12 @@ impl Executor {
         if record.decision.is_some() {
             self.wake(id);
         }
-        let Some((_, work)) = record.pending_mut() else { return };
+        let is_decided = record.decision.is_some();
+        let Some((share, work)) = record.pending_mut() else { return };
         let execution = &mut work.execution;
+        if is_decided {
+            execution.warm(context, share);
+        }
         if execution.place == Some(place) {
             return;
         }

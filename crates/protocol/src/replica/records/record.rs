@@ -22,7 +22,7 @@ pub(crate) struct Record {
     pub(super) share: Option<Share>,
     pub(super) applied: Option<Applied>,
     /// `None` once it is *finished*: invalid, or applied here and on a quorum of its other ranges.
-    pub(super) work: Option<Box<Work>>,
+    pub(super) work: Option<Work>,
     /// The first batch of the journal that it depends on.
     pub(super) journaled: Option<Position>,
     /// Where the journal has its vote and its body, if that is the first fact about it.
@@ -76,8 +76,9 @@ pub(in crate::replica) struct Work {
 impl Record {
     pub(super) fn begin(context: &mut Context) -> Box<Self> {
         let now = context.now();
-        let work = Work { since: now, ballot_since: now, retry_at: context.soon(), ..Work::default() };
-        let mut record = Box::new(Record { work: Some(Box::new(work)), ..Record::default() });
+        let mut record = Box::<Self>::default();
+        let work = record.work.insert(Work::default());
+        (work.since, work.ballot_since, work.retry_at) = (now, now, context.soon());
         record.grow(context, size_of::<Record>());
         record
     }
@@ -98,16 +99,16 @@ impl Record {
     }
 
     pub(in crate::replica) fn work(&self) -> Option<&Work> {
-        self.work.as_deref()
+        self.work.as_ref()
     }
 
     pub(in crate::replica) fn work_mut(&mut self) -> Option<&mut Work> {
-        self.work.as_deref_mut()
+        self.work.as_mut()
     }
 
     /// Its body and its work, if it is still to be applied.
     pub(in crate::replica) fn pending_mut(&mut self) -> Option<(&Share, &mut Work)> {
-        self.share.as_ref().zip(self.work.as_deref_mut()).filter(|_| self.applied.is_none())
+        self.share.as_ref().zip(self.work.as_mut()).filter(|_| self.applied.is_none())
     }
 
     pub fn route(&self) -> Option<&Route> {

@@ -1,0 +1,36 @@
+//! The messages that wait for one batch to be synced.
+
+use tessera_model::NodeId;
+
+use crate::context::Haste;
+use crate::message::{Message, Messages, Packed};
+
+/// Room is made for at most so many in advance.
+const EXPECTED_MAX: usize = 2048;
+/// Most are heads alone.
+const USUAL_BYTES: usize = 48;
+
+/// In the order they came.
+#[derive(Default)]
+pub(crate) struct Held {
+    recipients: Vec<(Haste, NodeId)>,
+    messages: Messages,
+}
+
+impl Held {
+    /// For the next batch, which will probably be much like this one.
+    pub(super) fn successor(&self) -> Self {
+        let count = (2 * self.recipients.len()).min(EXPECTED_MAX);
+        Self { recipients: Vec::with_capacity(count), messages: Messages::with_capacity(count * USUAL_BYTES) }
+    }
+
+    #[inline(always)]
+    pub fn push(&mut self, haste: Haste, to: NodeId, message: &Message) {
+        self.recipients.push((haste, to));
+        self.messages.push(message);
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Haste, NodeId, Packed<'_>)> {
+        self.recipients.iter().zip(self.messages.iter()).map(|(&(haste, to), message)| (haste, to, message))
+    }
+}

@@ -11,8 +11,9 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{Timestamp, Version};
 
-/// A part is copied out of a whole that is more than this many times as long, and does not keep it alive.
-const SHARED_WHOLE_MAX: usize = 16;
+/// A part is copied out of a whole that is longer than this by more than the part's own length,
+/// and so does not keep much else alive.
+const SHARED_SURPLUS_MAX: usize = 32 << 10;
 
 /// Bytes that are cheap to clone. Up to `N` are kept inline.
 #[derive(Clone)]
@@ -39,15 +40,23 @@ macro_rules! bytes {
                 Self(Bytes::Inline(bytes.len() as u8, inline))
             }
 
-            /// The same as `new(part)`, but it allocates nothing if `part` is a fair part of `whole`.
+            /// The same as `new(part)`, but it allocates nothing if `part` lies in `whole`, and that is not far longer.
             #[inline]
             pub fn within(whole: &Arc<[u8]>, part: &[u8]) -> Self {
                 let start = part.as_ptr().addr().wrapping_sub(whole.as_ptr().addr());
                 let is_inside = start < whole.len() && part.len() <= whole.len() - start;
-                if is_inside && part.len() > $inline && whole.len() / SHARED_WHOLE_MAX <= part.len() {
+                if is_inside && part.len() > $inline && whole.len() <= 2 * part.len() + SHARED_SURPLUS_MAX {
                     Self(Bytes::Shared(whole.clone(), start as u32..(start + part.len()) as u32))
                 } else {
                     Self::new(part)
+                }
+            }
+
+            /// Brings what a clone or a drop changes into the processor's cache.
+            #[inline]
+            pub fn warm_count(&self) {
+                if let Bytes::Shared(whole, _) = &self.0 {
+                    crate::warm::warm_at(whole.as_ptr().wrapping_sub(2 * size_of::<usize>()), 1);
                 }
             }
         }

@@ -40,8 +40,13 @@ mod traits {
     pub const GROWS: u8 = 4;
 }
 
-#[derive(Clone, PartialEq, Eq, Hash)]
-pub struct Body(Arc<[u8]>);
+/// It may lie in the letter that brought it, and then keeps all of that alive until it is [detached](Self::detach).
+#[derive(Clone)]
+pub struct Body {
+    whole: Arc<[u8]>,
+    start: u32,
+    end: u32,
+}
 
 /// The use of an outcome row (R8). It rides with the share of its home key.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -77,12 +82,12 @@ enum Section {
 
 impl Body {
     pub fn weight(&self) -> usize {
-        self.0.len()
+        (self.end - self.start) as usize
     }
 
     #[inline]
     pub fn claim(&self) -> Option<Claim<'_>> {
-        let (intent, mut claim) = (self.0[1], self.section(Section::Claim)?);
+        let (intent, mut claim) = (self.bytes()[1], self.section(Section::Claim)?);
         let uuid = Uuid(claim.array()?);
         let intent = match intent {
             1 => Intent::Run(u64::from_le_bytes(claim.array()?)),
@@ -125,7 +130,7 @@ impl Body {
     }
 
     pub fn has_scans(&self) -> bool {
-        self.0[0] & traits::SCANS != 0
+        self.bytes()[0] & traits::SCANS != 0
     }
 
     pub fn scans(&self) -> impl Iterator<Item = tessera_model::Scan> {
@@ -138,12 +143,12 @@ impl Body {
 
     /// Whether it is a transaction that writes a key, or at least its outcome.
     pub fn writes(&self) -> bool {
-        self.0[0] & traits::WRITES != 0
+        self.bytes()[0] & traits::WRITES != 0
     }
 
     /// Whether it may leave more in a key than was there.
     pub fn grows(&self) -> bool {
-        self.0[0] & traits::GROWS != 0
+        self.bytes()[0] & traits::GROWS != 0
     }
 
     /// The key by which a client chooses the node to ask.
@@ -164,28 +169,61 @@ impl Body {
 
     /// Brings its start, which is usually all of it, into the processor's cache.
     pub(crate) fn warm(&self) {
-        warm(&self.0[..self.0.len().min(WARMED_BYTES_MAX)]);
+        warm(&self.bytes()[..self.weight().min(WARMED_BYTES_MAX)]);
     }
 
-    /// What its keys and values lie in.
-    pub(crate) fn bytes(&self) -> &Arc<[u8]> {
-        &self.0
+    /// Takes the body that lies in a letter's bytes, if it is sound.
+    pub(crate) fn within(whole: &Arc<[u8]>, bytes: &[u8]) -> Option<Self> {
+        let start = bytes.as_ptr().addr() - whole.as_ptr().addr();
+        let body = Self {
+            whole: whole.clone(),
+            start: start.try_into().ok()?,
+            end: (start + bytes.len()).try_into().ok()?,
+        };
+        body.check().map(|()| body)
     }
 
-    /// Keeps a value, without a copy if it lies in this body.
+    fn own(bytes: &[u8]) -> Self {
+        Self {
+            whole: bytes.into(),
+            start: 0,
+            end: bytes.len().try_into().expect("a body is far smaller than 4 GiB"),
+        }
+    }
+
+    /// For a body that will be kept for long.
+    pub(crate) fn detach(&mut self) {
+        if self.weight() < self.whole.len() {
+            *self = Self::own(self.bytes());
+        }
+    }
+
+    #[inline]
+    pub(crate) fn bytes(&self) -> &[u8] {
+        &self.whole[self.start as usize..self.end as usize]
+    }
+
+    /// Keeps one of its values, usually without a copy.
+    #[inline]
     pub(crate) fn keep(&self, value: &[u8]) -> Value {
-        Value::within(&self.0, value)
+        Value::within(&self.whole, value)
+    }
+
+    /// Likewise for a cell.
+    #[inline]
+    pub(crate) fn keep_cell(&self, cell: CellView) -> Cell {
+        cell.to_cell_within(&self.whole)
     }
 
     #[inline]
     fn section(&self, section: Section) -> Option<Reader<'_>> {
-        let header: &[u8; HEADER_BYTES] = self.0.first_chunk()?;
+        let header: &[u8; HEADER_BYTES] = self.bytes().first_chunk()?;
         let edge = |index: usize| match index {
             0 => HEADER_BYTES,
             1..4 => u32::from_le_bytes(header[2..].as_chunks().0[index - 1]) as usize,
-            _ => self.0.len(),
+            _ => self.weight(),
         };
-        self.0.get(edge(section as usize)..edge(section as usize + 1)).map(Reader)
+        self.bytes().get(edge(section as usize)..edge(section as usize + 1)).map(Reader)
     }
 
     #[inline]
@@ -221,13 +259,13 @@ fn read_cell<'a>(cells: &mut Reader<'a>) -> Option<(CellView<'a>, Access)> {
 
 impl Serialize for Body {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(&self.0)
+        serializer.serialize_bytes(self.bytes())
     }
 }
 
 impl<'de> Deserialize<'de> for Body {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let body = Self(<&[u8]>::deserialize(deserializer)?.into());
+        let body = Self::own(<&[u8]>::deserialize(deserializer)?);
         body.check().map(|()| body).ok_or_else(|| D::Error::custom("a malformed body"))
     }
 }

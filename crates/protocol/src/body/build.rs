@@ -54,7 +54,7 @@ impl Body {
             begin_section(&mut bytes, section);
             steps.iter().for_each(|step| step.write(&mut bytes));
         }
-        Self(bytes.into())
+        Self::own(&bytes)
     }
 
     /// Guards first.

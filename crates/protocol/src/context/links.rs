@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::collections::hash_map::{Entry, VacantEntry};
 
+use smallvec::SmallVec;
 use tessera_map::{Address, Map, Nodes};
 use tessera_model::{Instant, NodeId};
 
@@ -11,10 +12,7 @@ use crate::HashMap;
 use crate::admission::ScanQueue;
 use crate::disk::Headroom;
 use crate::member::Session;
-use crate::message::{Message, Messages};
-
-/// An outbox has room for twice its last letter, up to this.
-const OUTBOX_CAPACITY_MAX: usize = 128 << 10;
+use crate::message::{Message, Messages, Sealed};
 
 /// Whether a client is waiting for a message.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -68,11 +66,10 @@ impl Link {
     }
 
     /// All that leaves this turn, ending with the probe if there is one.
-    pub fn empty_outbox(&mut self, probe: Option<Message>) -> Messages {
+    pub fn empty_outbox(&mut self, probe: Option<Message>, letter_bytes: usize) -> SmallVec<[Sealed; 1]> {
         self.due = false;
         probe.iter().for_each(|probe| self.outbox.push(probe));
-        let room = Messages::with_capacity((2 * self.outbox.weight()).min(OUTBOX_CAPACITY_MAX));
-        std::mem::replace(&mut self.outbox, room)
+        self.outbox.seal(letter_bytes)
     }
 
     pub fn number_letter(&mut self) -> u64 {

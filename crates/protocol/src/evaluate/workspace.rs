@@ -1,5 +1,6 @@
 //! The cells of a share, as its operations change them.
 
+use smallvec::SmallVec;
 use tessera_model::{ANSWER_BYTES_MAX, Row, Scan, VALUE_BYTES_MAX, Value, Version};
 
 use super::{Inputs, Updates, integer};
@@ -11,7 +12,7 @@ pub(super) struct Workspace<'a, I> {
     inputs: &'a I,
     version: Version,
     /// Of the cells that have been used so far.
-    contents: Vec<Content<'a>>,
+    contents: SmallVec<[Content<'a>; 6]>,
     /// The cells that were written since a scan last covered them.
     unscanned: Vec<u16>,
     /// The bytes that were copied to show appended values to scans.
@@ -29,7 +30,7 @@ enum Content<'a> {
 
 impl<'a, I: Inputs> Workspace<'a, I> {
     pub fn new(body: &'a Body, inputs: &'a I, version: Version) -> Self {
-        let contents = Vec::with_capacity(inputs.count());
+        let contents = SmallVec::new();
         Self { body, inputs, version, contents, unscanned: Vec::new(), copied_bytes: 0 }
     }
 

@@ -7,15 +7,20 @@
 //! rest   in postcard
 //! ```
 
+use std::sync::Arc;
 use std::{fmt, iter};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
 use tessera_model::codec::{self, Reader};
 use tessera_model::{AttemptId, GenerationId, Timestamp};
 
-use super::{Ballot, Decision, Message, Notice, ShareId, ToProposer, ToRange, ToShare};
+use super::{Ballot, Decision, Message, Notice, Share, ShareId, ToProposer, ToRange, ToShare};
+use crate::Body;
 
 const HEAD_BYTES: usize = 32;
+/// The memory that one large letter may leave behind.
+const CAPACITY_KEPT: usize = 64 << 10;
 
 mod kind {
     pub const VOTE: u8 = 0;
@@ -26,17 +31,23 @@ mod kind {
     pub const ACCEPT: u8 = 4;
     pub const COMMIT: u8 = 5;
     /// From here on they have a rest.
-    pub const TO_SHARE: u8 = 6;
+    pub const PRE_ACCEPT: u8 = 6;
+    pub const TO_SHARE: u8 = 7;
     /// The rest is the whole message.
-    pub const OTHER: u8 = 7;
+    pub const OTHER: u8 = 8;
 }
 
 #[derive(Clone, Default)]
 pub(crate) struct Messages(Vec<u8>);
 
+/// The messages of a letter. The bodies among them stay where they are when they are read.
+#[derive(Clone)]
+pub(crate) struct Sealed(Arc<[u8]>);
+
 /// One message, not yet decoded.
 #[derive(Clone, Copy)]
 pub(crate) struct Packed<'a> {
+    letter: Option<&'a Arc<[u8]>>,
     head: &'a [u8; HEAD_BYTES],
     whole: &'a [u8],
 }
@@ -51,10 +62,6 @@ impl Messages {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
-    }
-
-    pub fn weight(&self) -> usize {
-        self.0.len()
     }
 
     /// Most callers know the kind, so that all but a few stores are folded away.
@@ -75,6 +82,9 @@ impl Messages {
                 (kind::ACCEPT, id, at)
             }
             Message::Share(id, ToShare::Decide(Decision::Commit(at))) => (kind::COMMIT, id, at),
+            Message::Share(id, ToShare::PreAccept(Share { epoch, ref route, local, ref body, .. })) => {
+                return self.push_long(kind::PRE_ACCEPT, id, &(epoch, route, local, body));
+            }
             Message::Share(id, ref rest) => return self.push_long(kind::TO_SHARE, id, rest),
             _ => return self.push_long(kind::OTHER, ShareId::bound(GenerationId(0), Timestamp(0)), message),
         };
@@ -110,31 +120,42 @@ impl Messages {
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = Packed<'_>> + Clone {
         let mut rest = Reader(&self.0);
-        iter::from_fn(move || Packed::read(&mut rest))
+        iter::from_fn(move || Packed::read(None, &mut rest))
     }
 
-    /// Cuts them into runs of about so many bytes. There is at least one run, though it be empty.
-    pub fn into_runs(self, bytes: usize) -> Vec<Self> {
-        if self.weight() < bytes {
-            return vec![self];
+    /// Takes them all out, in runs of about so many bytes. There is at least one run, though it be empty.
+    pub fn seal(&mut self, bytes: usize) -> SmallVec<[Sealed; 1]> {
+        let (mut runs, mut rest) = (SmallVec::new(), &self.0[..]);
+        while runs.is_empty() || !rest.is_empty() {
+            let mut after = Reader(if rest.len() > bytes { rest } else { &[] });
+            while rest.len() - after.0.len() < bytes && Packed::read(None, &mut after).is_some() {}
+            runs.push(Sealed(rest[..rest.len() - after.0.len()].into()));
+            rest = after.0;
         }
-        let mut runs: Vec<Self> = Vec::new();
-        for message in self.iter() {
-            match runs.last_mut().filter(|run| run.weight() < bytes) {
-                Some(run) => run.push_packed(message),
-                None => runs.push(Self(message.whole.into())),
-            }
-        }
+        self.0.clear();
+        self.0.shrink_to(CAPACITY_KEPT);
         runs
+    }
+}
+
+impl Sealed {
+    pub fn weight(&self) -> usize {
+        self.0.len()
+    }
+
+    #[inline]
+    pub fn iter(&self) -> impl Iterator<Item = Packed<'_>> + Clone {
+        let mut rest = Reader(&self.0);
+        iter::from_fn(move || Packed::read(Some(&self.0), &mut rest))
     }
 }
 
 impl<'a> Packed<'a> {
     #[inline(always)]
-    fn read(from: &mut Reader<'a>) -> Option<Self> {
+    fn read(letter: Option<&'a Arc<[u8]>>, from: &mut Reader<'a>) -> Option<Self> {
         let head = from.0.first_chunk()?;
-        let rest = if head[0] >= kind::TO_SHARE { usize::try_from(word(head, 3)).ok()? } else { 0 };
-        Some(Self { head, whole: from.0.split_off(..HEAD_BYTES.checked_add(rest)?)? })
+        let rest = if head[0] >= kind::PRE_ACCEPT { usize::try_from(word(head, 3)).ok()? } else { 0 };
+        Some(Self { letter, head, whole: from.0.split_off(..HEAD_BYTES.checked_add(rest)?)? })
     }
 
     #[inline(always)]
@@ -149,6 +170,12 @@ impl<'a> Packed<'a> {
         (kind::WITNESSED..=kind::TO_SHARE).contains(&self.head[0]).then(|| self.id())
     }
 
+    /// The attempt that it is about, if it is a vote or an accept for that attempt's proposer.
+    #[inline(always)]
+    pub fn proposed(self) -> Option<AttemptId> {
+        (self.head[0] < kind::WITNESSED).then(|| self.id().attempt)
+    }
+
     #[inline(always)]
     pub fn unpack(self) -> Result<Message, Malformed> {
         let (id, at, first) = (self.id(), Timestamp(word(self.head, 3)), Ballot::default());
@@ -161,10 +188,18 @@ impl<'a> Packed<'a> {
             kind::VOTED => notice(true),
             kind::ACCEPT => Message::Share(id, ToShare::Accept(first, Decision::Commit(at))),
             kind::COMMIT => Message::Share(id, ToShare::Decide(Decision::Commit(at))),
+            kind::PRE_ACCEPT => Message::Share(id, ToShare::PreAccept(self.pre_accept()?)),
             kind::TO_SHARE => Message::Share(id, self.rest()?),
             kind::OTHER => self.rest()?,
             _ => return Err(Malformed),
         })
+    }
+
+    #[inline(never)]
+    fn pre_accept(self) -> Result<Share, Malformed> {
+        let (epoch, route, local, bytes) = self.rest()?;
+        let body = self.letter.and_then(|letter| Body::within(letter, bytes)).ok_or(Malformed)?;
+        Ok(Share { id: self.id(), epoch, route, local, body })
     }
 
     #[inline(never)]
@@ -178,14 +213,14 @@ fn word(head: &[u8; HEAD_BYTES], index: usize) -> u64 {
     u64::from_le_bytes(head.as_chunks().0[index])
 }
 
-impl Serialize for Messages {
+impl Serialize for Sealed {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.serialize_bytes(&self.0)
     }
 }
 
 /// Only the heads are checked here, and the rests as they are read.
-impl<'de> Deserialize<'de> for Messages {
+impl<'de> Deserialize<'de> for Sealed {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let messages = Self(<&[u8]>::deserialize(deserializer)?.into());
         let is_whole = messages.iter().map(|message| message.whole.len()).sum::<usize>() == messages.weight();
@@ -193,7 +228,7 @@ impl<'de> Deserialize<'de> for Messages {
     }
 }
 
-impl fmt::Debug for Messages {
+impl fmt::Debug for Sealed {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.debug_list().entries(self.iter().flat_map(Packed::unpack)).finish()
     }

@@ -57,6 +57,7 @@ impl Chaser {
         self.lagging = false;
         for id in self.due(records, now) {
             let pause = self.chase_one(context, evidence, id, &records[id]);
+            records[id].detach();
             if let Some(work) = records.work_mut(id) {
                 work.retry_at = now + context.timing.chase_pause(pause);
             }

@@ -17,6 +17,7 @@ use tessera_model::{GenerationId, NodeId, Position, Timestamp};
 
 use self::archive::Archive;
 use self::record::Applied;
+pub(crate) use self::record::SpareRecords;
 pub(super) use self::record::{Record, Work};
 pub(super) use self::siblings::{Siblings, sibling_holders};
 use self::unfinished::Unfinished;
@@ -93,6 +94,7 @@ impl Records {
 
     pub fn warm(&self, id: ShareId) {
         self.unfinished.get(id).into_iter().for_each(warm);
+        self.archive.warm();
     }
 
     pub fn stance(&self, id: ShareId) -> Option<Stance> {
@@ -313,20 +315,24 @@ impl Records {
                     context.send(node, Message::Share(sibling, ToShare::Secure(id.generation)));
                 }
             }
-            let mut record = self.unfinished.remove(id).expect("just found");
-            if !self.archive.add(id, &record, &context.journal) {
-                record.work = None;
-                self.finished.insert(id, record);
+            let record = self.unfinished.remove(id).expect("just found");
+            if self.archive.add(id, &record, &context.journal) {
+                context.spare_records.add(record);
+            } else {
+                self.keep_finished(id, record);
             }
         }
     }
 
     /// It must have left its queues.
     pub fn finish(&mut self, id: ShareId) {
-        if let Some(mut record) = self.unfinished.remove(id) {
-            record.work = None;
-            self.finished.insert(id, record);
-        }
+        self.unfinished.remove(id).into_iter().for_each(|record| self.keep_finished(id, record));
+    }
+
+    fn keep_finished(&mut self, id: ShareId, mut record: Box<Record>) {
+        record.work = None;
+        record.detach();
+        self.finished.insert(id, record);
     }
 
     /// Drops the finished records that pass the test, which is told whether each is applied. Returns the highest

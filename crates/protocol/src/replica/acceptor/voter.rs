@@ -46,6 +46,8 @@ impl Voter<'_> {
                     let record = self.executor.learn_body(context, self.records, share);
                     if fitness.is_current {
                         self.executor.prefetch(context, record);
+                    } else {
+                        record.detach();
                     }
                     if !votes {
                         return;

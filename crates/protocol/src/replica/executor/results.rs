@@ -44,8 +44,7 @@ pub(super) fn complete(
         send(context, share.id, part.clone(), std::mem::take(&mut findings.results));
         return Some(());
     };
-    let unstored =
-        context.slots.unstored(owner, spans, context.journal.stored(), context.limits.chunk_bytes)?;
+    let unstored = context.slots.unstored(owner, spans, context.limits.chunk_bytes)?;
     first.unstored.splice(..0, unstored);
     let Findings { results, scans } = std::mem::take(findings);
     let (operations, scans) = scans.into_iter().unzip();

@@ -24,10 +24,8 @@ use super::queue::Queue;
 use crate::body::{Access, Body};
 use crate::marks::Mark;
 
-/// A turn lets go of this many slots whose writes are stored, and of one more for each that it wrote.
-const RELEASES_MIN: usize = 64;
 /// How far ahead of their release slots are brought into the processor's cache.
-const RELEASES_WARMED: usize = 12;
+const RELEASES_WARMED: usize = 16;
 /// A table of this many slots is not worth shrinking.
 const SLOTS_FEW: usize = 256;
 
@@ -47,9 +45,10 @@ pub(crate) struct Slots {
     free: Vec<SlotId>,
     index: HashTable<SlotId>,
     owners: SlotMap<Owner, Holding>,
-    /// One pin for each write, until the store has come to its position.
+    /// One pin for each write, until the store has come to its position. The store reports thousands at once,
+    /// so each is let go of only when another cell needs a slot, and takes this one while it is warm.
     unstored: VecDeque<(Position, SlotId)>,
-    written_this_turn: usize,
+    stored: Position,
     loads_begun: u32,
 }
 
@@ -63,6 +62,7 @@ struct Holding {
 pub(crate) struct Slot {
     pub cell: Cell,
     pub queue: Queue,
+    owner: Owner,
     hash: u64,
     witnessed: Mark,
     content: Content,
@@ -87,11 +87,12 @@ pub(super) struct Touch {
 }
 
 impl Slot {
-    fn new(cell: Cell, hash: u64) -> Self {
+    fn free() -> Self {
         Self {
-            cell,
-            hash,
+            cell: Cell::Value(Key::default()),
             queue: Queue::default(),
+            owner: Owner::null(),
+            hash: 0,
             witnessed: Mark::default(),
             content: Content::Unknown,
             pins: 0,
@@ -152,7 +153,7 @@ impl Slots {
             footprint.spans = body.scans().map(|scan| scan.span).collect();
         }
         for (cell, Access { reads, writes }) in body.cells() {
-            let slot = self.pin_with(owner, cell, |cell| cell.to_cell_within(body.bytes()));
+            let slot = self.pin_with(owner, cell, |cell| body.keep_cell(cell));
             footprint.touches.push(Touch { slot, reads, writes });
         }
     }
@@ -164,18 +165,20 @@ impl Slots {
         cell: CellView<'a>,
         keep: impl FnOnce(CellView<'a>) -> Cell,
     ) -> SlotId {
+        self.release_stored();
         let Self { slots, slot_owners, free, index, .. } = self;
         let hash = hash(cell);
-        let is_it = |id: &SlotId| slots[id.index()].cell.view() == cell && slot_owners[id.index()] == owner;
+        let is_it = |id: &SlotId| slots[id.index()].cell.view() == cell && slots[id.index()].owner == owner;
         let id = *(index.entry(hash, is_it, |id| slots[id.index()].hash))
             .or_insert_with(|| {
                 let id = free.pop().unwrap_or_else(|| {
-                    slots.push(Slot::new(Cell::Value(Key::default()), 0));
+                    slots.push(Slot::free());
                     slot_owners.push(Owner::null());
                     SlotId(slots.len() as u32 - 1)
                 });
                 let slot = &mut slots[id.index()];
-                (slot.cell, slot.hash, slot_owners[id.index()]) = (keep(cell), hash, owner);
+                (slot.cell, slot.hash, slot.owner, slot_owners[id.index()]) =
+                    (keep(cell), hash, owner, owner);
                 id
             })
             .get();
@@ -192,8 +195,12 @@ impl Slots {
     }
 
     fn release(&mut self, id: SlotId) {
-        let (slot, owner) = (&mut self.slots[id.index()], std::mem::take(&mut self.slot_owners[id.index()]));
-        self.owners.get_mut(owner).into_iter().for_each(|holding| holding.released.raise(slot.witnessed));
+        let slot = &mut self.slots[id.index()];
+        self.slot_owners[id.index()] = Owner::null();
+        self.owners
+            .get_mut(slot.owner)
+            .into_iter()
+            .for_each(|holding| holding.released.raise(slot.witnessed));
         self.index.find_entry(slot.hash, |&other| other == id).ok().expect("every slot is indexed").remove();
         (slot.cell, slot.content) = (Cell::Value(Key::default()), Content::Unknown);
         (slot.queue, slot.witnessed) = Default::default();
@@ -201,8 +208,8 @@ impl Slots {
     }
 
     /// Gives back the memory of a burst by degrees, since every scan walks the whole table.
-    pub fn shrink(&mut self, stored: Position) {
-        self.release_stored(stored, usize::MAX);
+    pub fn shrink(&mut self) {
+        while self.release_stored() {}
         if self.slots.len() > SLOTS_FEW && self.free.len() > self.slots.len() / 4 * 3 {
             let used = self.slot_owners.iter().rposition(|owner| !owner.is_null()).map_or(0, |last| last + 1);
             self.slots.truncate(used);
@@ -242,24 +249,23 @@ impl Slots {
         self[id].content = Content::Known(row);
         self[id].pins += 1;
         self.unstored.push_back((position, id));
-        self.written_this_turn += 1;
     }
 
-    /// Lets go of slots that were kept only for writes which the store now has. The store reports thousands at
-    /// once, and each would be cold again by the time that it was used.
-    pub fn end_turn(&mut self, stored: Position) {
-        let count = RELEASES_MIN + std::mem::take(&mut self.written_this_turn);
-        self.release_stored(stored, count);
+    pub fn on_stored(&mut self, position: Position) {
+        self.stored = self.stored.max(position);
     }
 
-    fn release_stored(&mut self, stored: Position, count: usize) {
-        for _ in 0..count {
-            let Some((_, id)) = self.unstored.pop_front_if(|(position, _)| *position <= stored) else {
-                return;
-            };
-            self.unstored.get(RELEASES_WARMED).into_iter().for_each(|&(_, later)| warm(&self[later]));
-            self.unpin(id);
-        }
+    /// Takes away the pin of one write that the store has. Returns false if there is none.
+    #[inline]
+    fn release_stored(&mut self) -> bool {
+        let Some((_, id)) = self.unstored.pop_front_if(|(position, _)| *position <= self.stored) else {
+            return false;
+        };
+        self.unstored.get(RELEASES_WARMED).into_iter().for_each(|&(_, later)| warm(&self[later]));
+        let sooner = self.unstored.get(RELEASES_WARMED / 2).and_then(|&(_, sooner)| self[sooner].row()?);
+        sooner.into_iter().for_each(|row| row.value.warm_count());
+        self.unpin(id);
+        true
     }
 
     /// The rows of the spans that the store may lack, so that a scan need not wait for a sync while
@@ -268,10 +274,9 @@ impl Slots {
         &self,
         owner: Owner,
         spans: &Spans,
-        stored: Position,
         mut room: usize,
     ) -> Option<Vec<(Key, Option<Row>)>> {
-        let written = self.unstored.iter().rev().take_while(|(position, _)| *position > stored);
+        let written = self.unstored.iter().rev().take_while(|(position, _)| *position > self.stored);
         let ours = written.filter(|(_, id)| self.slot_owners[id.index()] == owner);
         let copy = |slot: &Slot| {
             room = room.checked_sub(slot.cell.key().len() + OVERHEAD_BYTES)?;

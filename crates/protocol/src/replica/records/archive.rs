@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use tessera_model::warm::warm_at;
 use tessera_model::{AttemptId, GenerationId, Timestamp, Verdict};
 
 use super::record::{Applied, Record};
@@ -95,6 +96,14 @@ impl Archive {
 
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Archived> {
         self.entries.iter()
+    }
+
+    /// Brings its last entry, and the place of the next, into the processor's cache.
+    pub fn warm(&self) {
+        self.entries
+            .back()
+            .into_iter()
+            .for_each(|last| warm_at(std::ptr::from_ref(last).cast(), 2 * size_of::<Archived>()));
     }
 
     pub fn oldest(&self) -> Option<Offset> {

@@ -14,6 +14,8 @@ use crate::replica::acceptor::Votes;
 use crate::replica::executor::Execution;
 use crate::replica::streams::Witnesses;
 
+const SPARES_MAX: usize = 512;
+
 #[derive(Default)]
 pub(crate) struct Record {
     pub(in crate::replica) votes: Votes,
@@ -29,6 +31,22 @@ pub(crate) struct Record {
     pub(super) voted_at: Option<Offset>,
     /// What it counts for against `Limits::record_bytes`.
     pub(super) bytes: usize,
+}
+
+/// Records that are blank. The one that was in use last is still in the processor's cache, and the allocator's is not.
+#[derive(Default)]
+#[expect(clippy::vec_box, reason = "it is the allocations that are kept")]
+pub(crate) struct SpareRecords(Vec<Box<Record>>);
+
+impl SpareRecords {
+    pub(super) fn add(&mut self, mut record: Box<Record>) {
+        if self.0.len() < SPARES_MAX {
+            let Record { votes, decision, share, applied, work, journaled, voted_at, bytes } = &mut *record;
+            (*votes, *decision, *journaled, *voted_at, *bytes) = Default::default();
+            (*share, *applied, *work) = (None, None, None);
+            self.0.push(record);
+        }
+    }
 }
 
 pub(crate) enum Applied {
@@ -76,7 +94,7 @@ pub(in crate::replica) struct Work {
 impl Record {
     pub(super) fn begin(context: &mut Context) -> Box<Self> {
         let now = context.now();
-        let mut record = Box::<Self>::default();
+        let mut record = context.spare_records.0.pop().unwrap_or_default();
         let work = record.work.insert(Work::default());
         (work.since, work.ballot_since, work.retry_at) = (now, now, context.soon());
         record.grow(context, size_of::<Record>());
@@ -85,6 +103,11 @@ impl Record {
 
     pub fn share(&self) -> Option<&Share> {
         self.share.as_ref()
+    }
+
+    /// It will be kept for long, so its body must no longer keep a letter alive.
+    pub fn detach(&mut self) {
+        self.share.iter_mut().for_each(|share| share.body.detach());
     }
 
     pub fn applied(&self) -> Option<&Applied> {

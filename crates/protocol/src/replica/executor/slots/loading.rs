@@ -88,7 +88,7 @@ impl Slots {
             return None;
         }
         slot.content = loaded.map_or(Content::Unknown, Content::Known);
-        let holding = awaited.then(|| self.owners.get(self.slot_owners[id.index()]))??;
+        let holding = awaited.then(|| self.owners.get(slot.owner))??;
         Some((holding.range, &slot.queue))
     }
 }

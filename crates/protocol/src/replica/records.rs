@@ -387,21 +387,22 @@ impl Records {
             .remove_before(offset, |entry| _ = self.finished.insert(entry.id, entry.in_full(journal)));
     }
 
-    /// Journals again the records that a trim to this position would damage. Returns the highest timestamp
-    /// that was witnessed for any of them.
-    pub fn rewrite(&mut self, context: &mut Context, position: Position) -> Timestamp {
-        let mut witnessed = Timestamp::default();
-        self.unarchive_before(&context.journal, context.journal.last_checkpoint());
-        let finished = self.finished.iter_mut().map(|(&id, record)| (id, record.as_mut()));
-        for (id, record) in self.unfinished.iter_mut().chain(finished) {
-            if record.journaled.take_if(|first| *first <= position).is_some() {
-                context.count(Event::RecordRewritten);
-                witnessed = witnessed.max(record.votes.witnessed());
-                record.voted_at = None;
-                record.journaled = record.facts(id).map(|fact| context.write(fact)).last();
-            }
-        }
-        witnessed
+    /// The records that a trim to the last checkpoint, which is in this batch, would damage.
+    pub fn lingering(&self, journal: &Journal, checkpoint: Position) -> impl Iterator<Item = ShareId> {
+        let others = self
+            .in_full()
+            .filter(move |(_, record)| record.journaled.is_some_and(|first| first <= checkpoint));
+        self.archive.before(journal.last_checkpoint()).chain(others.map(|(id, _)| id))
+    }
+
+    /// Journals the record again, unless it is gone. Returns the highest timestamp that was witnessed for it.
+    pub fn rewrite(&mut self, context: &mut Context, id: ShareId) -> Option<Timestamp> {
+        self.stance(id)?;
+        context.count(Event::RecordRewritten);
+        let record = self.open(context, id);
+        record.voted_at = None;
+        record.journaled = record.facts(id).map(|fact| context.write(fact)).last();
+        Some(record.votes.witnessed())
     }
 
     /// Takes over the records of the generations that are open in the range.

@@ -1,5 +1,6 @@
 //! All the replicas of one node, and the way of each input to the right one.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use slotmap::SlotMap;
@@ -306,8 +307,28 @@ impl Replicas {
         self.all.values().for_each(|replica| replica.expire_outcomes(context));
     }
 
-    pub fn rewrite(&mut self, context: &mut Context, position: Position) {
-        self.all.values_mut().for_each(|replica| replica.rewrite(context, position));
+    /// The records that a trim to the last checkpoint, which is in this batch, would damage.
+    pub fn lingering(&self, context: &Context, checkpoint: Position) -> VecDeque<ShareId> {
+        self.all
+            .values()
+            .flat_map(|replica| replica.records.lingering(&context.journal, checkpoint))
+            .collect()
+    }
+
+    /// Journals about so many bytes of those records again. After the last it saves each replica, with all else
+    /// that it had witnessed as one timestamp.
+    pub fn rewrite(&mut self, context: &mut Context, lingering: &mut VecDeque<ShareId>, bytes: usize) {
+        let start = context.journal.total_bytes();
+        while let Some(id) = lingering.pop_front_if(|_| context.journal.total_bytes() - start < bytes as u64)
+        {
+            self.by_generation
+                .get(&id.generation)
+                .into_iter()
+                .for_each(|&replica| self.all[replica].rewrite(context, id));
+        }
+        if lingering.is_empty() {
+            self.all.values().for_each(|replica| replica.save(context));
+        }
     }
 
     /// The earliest of the journal's ring that any record refers to.

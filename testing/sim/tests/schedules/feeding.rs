@@ -249,7 +249,8 @@ fn copies_to_one_taker_wait_at_its_disk_and_together_put_little_on_its_link() {
     let link = cluster.hold_messages(move |_, message| rows(message).is_some());
     cluster.run_for(ms(400));
     let messages = cluster.held(link).iter().flat_map(|parcel| parcel.envelope.messages());
-    let on_the_link: usize = messages.filter_map(|message| rows(&message)).collect::<BTreeMap<_, _>>().values().sum();
+    let on_the_link: usize =
+        messages.filter_map(|message| rows(&message)).collect::<BTreeMap<_, _>>().values().sum();
     assert!((2000..=4000).contains(&on_the_link), "{on_the_link}");
     cluster.lift(link);
     cluster.run_until(is_at_rest);

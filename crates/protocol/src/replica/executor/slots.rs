@@ -7,13 +7,13 @@
 //! One table serves all the node's replicas, since most of those have only a few slots at a time, and would have
 //! them in memory that has gone cold. Each slot has an [`Owner`], and no owner sees another's.
 
+mod index;
 mod loading;
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::ops::{Index, IndexMut};
 
-use hashbrown::HashTable;
 use slotmap::{Key as _, SlotMap};
 use smallvec::SmallVec;
 use tessera_model::warm::warm;
@@ -43,7 +43,7 @@ pub(crate) struct Slots {
     /// That of each slot, and null for a free one. They lie apart so that a scan can walk them.
     slot_owners: Vec<Owner>,
     free: Vec<SlotId>,
-    index: HashTable<SlotId>,
+    index: index::Index,
     owners: SlotMap<Owner, Holding>,
     /// One pin for each write, until the store has come to its position. The store reports thousands at once,
     /// so each is let go of only when another cell needs a slot, and takes this one while it is warm.
@@ -63,7 +63,7 @@ pub(crate) struct Slot {
     pub cell: Cell,
     pub queue: Queue,
     owner: Owner,
-    hash: u64,
+    hash: u32,
     witnessed: Mark,
     content: Content,
     pins: u32,
@@ -144,7 +144,8 @@ impl Slots {
 /// Pins.
 impl Slots {
     pub(super) fn pin(&mut self, owner: Owner, cell: CellView) -> SlotId {
-        self.pin_with(owner, cell, CellView::to_cell)
+        self.release_stored();
+        self.pin_with(owner, hash(cell), cell, CellView::to_cell)
     }
 
     /// The footprint must have no pins.
@@ -152,8 +153,15 @@ impl Slots {
         if body.has_scans() {
             footprint.spans = body.scans().map(|scan| scan.span).collect();
         }
-        for (cell, Access { reads, writes }) in body.cells() {
-            let slot = self.pin_with(owner, cell, |cell| body.keep_cell(cell));
+        let mut hashes = SmallVec::<[u32; 8]>::new();
+        for (cell, _) in body.cells() {
+            let hash = hash(cell);
+            self.index.warm(hash);
+            hashes.push(hash);
+        }
+        hashes.iter().for_each(|_| _ = self.release_stored());
+        for ((cell, Access { reads, writes }), &hash) in body.cells().zip(&hashes) {
+            let slot = self.pin_with(owner, hash, cell, |cell| body.keep_cell(cell));
             footprint.touches.push(Touch { slot, reads, writes });
         }
     }
@@ -162,28 +170,28 @@ impl Slots {
     fn pin_with<'a>(
         &mut self,
         owner: Owner,
+        hash: u32,
         cell: CellView<'a>,
         keep: impl FnOnce(CellView<'a>) -> Cell,
     ) -> SlotId {
-        self.release_stored();
-        let Self { slots, slot_owners, free, index, .. } = self;
-        let hash = hash(cell);
-        let is_it = |id: &SlotId| slots[id.index()].cell.view() == cell && slots[id.index()].owner == owner;
-        let id = *(index.entry(hash, is_it, |id| slots[id.index()].hash))
-            .or_insert_with(|| {
-                let id = free.pop().unwrap_or_else(|| {
-                    slots.push(Slot::free());
-                    slot_owners.push(Owner::null());
-                    SlotId(slots.len() as u32 - 1)
-                });
-                let slot = &mut slots[id.index()];
-                (slot.cell, slot.hash, slot.owner, slot_owners[id.index()]) =
-                    (keep(cell), hash, owner, owner);
-                id
-            })
-            .get();
+        let found = self.index.find(hash, |id| self[id].cell.view() == cell && self[id].owner == owner);
+        let id = found.unwrap_or_else(|| {
+            let id = self.free.pop().unwrap_or_else(|| self.grow());
+            let slot = &mut self.slots[id.index()];
+            (slot.cell, slot.hash, slot.owner, self.slot_owners[id.index()]) =
+                (keep(cell), hash, owner, owner);
+            self.index.insert(hash, id);
+            id
+        });
         self[id].pins += 1;
         id
+    }
+
+    #[cold]
+    fn grow(&mut self) -> SlotId {
+        self.slots.push(Slot::free());
+        self.slot_owners.push(Owner::null());
+        SlotId(self.slots.len() as u32 - 1)
     }
 
     #[inline]
@@ -201,7 +209,7 @@ impl Slots {
             .get_mut(slot.owner)
             .into_iter()
             .for_each(|holding| holding.released.raise(slot.witnessed));
-        self.index.find_entry(slot.hash, |&other| other == id).ok().expect("every slot is indexed").remove();
+        self.index.remove(slot.hash, id);
         (slot.cell, slot.content) = (Cell::Value(Key::default()), Content::Unknown);
         (slot.queue, slot.witnessed) = Default::default();
         self.free.push(id);
@@ -220,7 +228,7 @@ impl Slots {
             self.slots.shrink_to(room);
             self.slot_owners.shrink_to(room);
             self.unstored.shrink_to(room);
-            self.index.shrink_to(room, |id| self.slots[id.index()].hash);
+            self.index.shrink_to(room);
         }
     }
 }
@@ -262,8 +270,10 @@ impl Slots {
             return false;
         };
         self.unstored.get(RELEASES_WARMED).into_iter().for_each(|&(_, later)| warm(&self[later]));
-        let sooner = self.unstored.get(RELEASES_WARMED / 2).and_then(|&(_, sooner)| self[sooner].row()?);
-        sooner.into_iter().for_each(|row| row.value.warm_count());
+        if let Some(&(_, sooner)) = self.unstored.get(RELEASES_WARMED / 2) {
+            self.index.warm(self[sooner].hash);
+            self[sooner].row().flatten().into_iter().for_each(|row| row.value.warm_count());
+        }
         self.unpin(id);
         true
     }
@@ -287,12 +297,13 @@ impl Slots {
 }
 
 #[inline]
-fn hash(cell: CellView) -> u64 {
+fn hash(cell: CellView) -> u32 {
     let hasher = foldhash::fast::FixedState::default();
-    match cell {
+    let hash = match cell {
         CellView::Value(key) => hasher.hash_one(key),
         CellView::Outcome(home, uuid) => hasher.hash_one((u128::from_le_bytes(uuid.0), home)),
-    }
+    };
+    (hash ^ hash >> 32) as u32
 }
 
 impl SlotId {

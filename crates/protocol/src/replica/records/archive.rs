@@ -158,6 +158,12 @@ impl Archive {
         self.entries = entries;
     }
 
+    /// Those that refer to anything before the offset.
+    pub fn before(&self, offset: Offset) -> impl Iterator<Item = ShareId> {
+        let entries = self.oldest.filter(|&oldest| oldest < offset).into_iter().flat_map(|_| &self.entries);
+        entries.filter(move |entry| entry.voted_at < offset).map(|entry| entry.id)
+    }
+
     /// Hands over the entries that refer to anything before the offset.
     pub fn remove_before(&mut self, offset: Offset, take: impl FnMut(&Archived)) {
         if self.oldest.is_some_and(|oldest| oldest < offset) {

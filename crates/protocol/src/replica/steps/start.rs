@@ -24,15 +24,17 @@ impl Replica {
         }
     }
 
-    pub(super) fn save(&self, context: &mut Context) {
+    pub(in crate::replica) fn save(&self, context: &mut Context) {
         context.write(Fact::Range(self.group.id(), Box::new(self.durable())));
     }
 
-    /// Journals again the records that a trim to this position would damage. All else that was witnessed
-    /// before it is saved as one timestamp.
-    pub(in crate::replica) fn rewrite(&mut self, context: &mut Context, position: Position) {
-        self.acceptor.vote_above(self.records.rewrite(context, position));
-        self.save(context);
+    /// Journals a record again, since a trim would damage it. Which cells its timestamp was witnessed for
+    /// may no longer show, so that counts for all.
+    pub(in crate::replica) fn rewrite(&mut self, context: &mut Context, id: ShareId) {
+        self.records
+            .rewrite(context, id)
+            .into_iter()
+            .for_each(|witnessed| self.acceptor.vote_above(witnessed));
     }
 
     pub(in crate::replica) fn restore(&mut self, context: &mut Context, position: Position, fact: Fact) {

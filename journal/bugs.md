@@ -255,3 +255,5 @@ Found by the store's benchmark, once it had moves.
 
 - **Ranges that had left a node and come back counted as space to reclaim**, so a node with many moves compacted its store again and again for nothing.
   Guarded by `a_range_that_has_come_back_is_not_taken_for_space_to_reclaim`.
+- **A node stopped for 30 ms each time that its open files first passed a power of two.** Linux grows the table of files behind a grace period once a process has threads.
+  A node now grows it at its start. Guarded by `strangers_cost_a_node_little_and_keep_nobody_out`.

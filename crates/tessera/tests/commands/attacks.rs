@@ -82,9 +82,13 @@ impl Target {
 
     /// A figure of the node's memory, such as `VmRSS` or its peak `VmHWM`.
     pub fn mebibytes(&self, figure: &str) -> usize {
+        self.status(figure) >> 10
+    }
+
+    pub fn status(&self, figure: &str) -> usize {
         let status = std::fs::read_to_string(format!("/proc/{}/status", self.node["pid"])).unwrap();
         let line = status.lines().find(|line| line.starts_with(figure)).unwrap();
-        line.split_whitespace().nth(1).unwrap().parse::<usize>().unwrap() >> 10
+        line.split_whitespace().nth(1).unwrap().parse().unwrap()
     }
 
     pub fn open_files(&self) -> usize {

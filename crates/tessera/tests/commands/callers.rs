@@ -35,7 +35,7 @@ async fn withstands(options: &str, attacks: &[(Attack, &str)]) {
     let target = |holder| Target::new(dev.node("n1"), has_tls.then(|| dev.certs(holder)).as_deref());
     let honest = target("admin");
     honest.fill(5).await;
-    let at_rest = honest.mebibytes("VmRSS");
+    let (at_rest, file_table) = (honest.mebibytes("VmRSS"), honest.status("FDSize"));
     for &(attack, holder) in attacks {
         let held = target(holder).suffer(attack).await;
         assert!(!held.is_empty(), "{attack:?} did not reach the node");
@@ -56,6 +56,7 @@ async fn withstands(options: &str, attacks: &[(Attack, &str)]) {
         let (peak, files) = (honest.mebibytes("VmHWM"), honest.open_files());
         assert!(peak < at_rest + GROWTH_MIB_MAX, "{attack:?} took the node from {at_rest} to {peak} MiB");
         assert!(files < FILES_MAX, "{attack:?} holds {files} files");
+        assert_eq!(honest.status("FDSize"), file_table, "{attack:?} made the table of files grow");
     }
 }
 

@@ -55,6 +55,8 @@ twice for each, and level 0 counts files. Going further needs rarer checkpoints,
 **LZ4 saves a seventh, for about 2 µs.** A faster setting saved 1 µs of that and cost 40 to 90 bytes. For short keys it would save 290 bytes more, but most of the benchmark's balances
 are still as they were opened, which flatters it. They are also what loads read, and the budget is met without.
 
+- Rows of 20 kB of random bytes cost no more for the attempt: 1,690 to 1,790 µs for a transfer on three real nodes, against 1,720 to 1,950 before. Their p99 was 3.6 and 8.2 ms
+  against 7.8 and 10.8 with a load of 10 on the machine, and 60 against 10 in one pair of runs with a load of 25.
 - A range's size is that of its files, so it is now the compressed size. A copy's rows travel plain, and its progress can pass its estimate.
 - A [bad block](bad-blocks.md) is replaced by one of the same size with one key. A compressed block can be smaller than any of its keys. Then the table's index is emptied
   too, and all its rows are lost. That takes a block with very few and very regular rows. The index itself is never compressed.

@@ -14,6 +14,7 @@ One note for each large choice: the problem, the options that were tried, and th
 - [One range's trouble stays its own](bystanders.md)
 - [When the client sends again](client-resends.md)
 - [What gRPC and the load cost: messages, not requests](client-threads.md)
+- [A beat for gRPC and for the load, and a client that encodes once](client-beat.md)
 - [Commands watch, and the cluster acts](commands.md)
 - [Compaction goes as fast as it must](compaction-pace.md)
 - [Comparing replicas](comparing-replicas.md)

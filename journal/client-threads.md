@@ -33,7 +33,7 @@ its turns. With four sending threads, alternately:
 | | both rest | 88, 87, 82 | 16, 15, 14 | 25, 23, 20 |
 
 Most runs of the first pair fell behind their rate. A transfer can meet three such rests, and the p99 comes before
-CPU. Fewer senders save as much, and add no wait.
+CPU. Fewer senders save as much, and add no wait. At six times the rate, [a shorter rest came back](client-beat.md).
 
 **No gain.**
 

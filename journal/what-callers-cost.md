@@ -110,7 +110,47 @@ the first touch of a huge page stops a thread for 5 ms. Turns bound the bytes th
 A connection and all its calls are one future, which is handed to the `bulk` thread while its buffers exceed 512 KiB, and handed back afterwards.
 That alone cured the unfinished messages. The 200 unread connections still raised the p99 to 7 to 40 ms, because the thread for clients decoded and kept their 200,000 scans before any answer was
 large. So a connection is also heavy while the requests in its queue ask for more than a window of answers. The thread for clients then spent 40 ms in stretches of over 2 ms, where it had spent 210.
-In the regression test it touches 10 and 18 MiB under the two attacks; without the move it touched 580 under the first.
+In the regression test it touches about 10 MiB under the first attack; without the move it touched 580.
+
+Running every attack again found three more causes.
+
+- **Messages for calls that are over** took the p99 from 10 ms to 18–29, by growing the transport's tables. Streams beyond the limit on calls now count as buffers.
+- **Silent connections** had their first buffers made on the thread for clients, and with TLS those to the port for peers had theirs made on the core thread. A connection is now heavy until its
+  first call, and peers' handshakes have a thread of their own.
+- **The first flood on a node was still far worse than the second.** Linux doubles a process's table of files as it fills, and in a process with threads each doubling waits for a grace period.
+  A C loop of `dup` stopped for 23 to 32 ms at 256, 512, 1,024, 2,048 and 4,096 files. A node now grows its table to 16,384 before it starts a thread.
+
+### Every attack, beside a control
+
+The machine was shared, with a load of 9 to 33, and its usual p99 changed from 1.3 ms to over 10 within minutes. So each run has a *control*: a second cluster under the same load in the same seconds, and not attacked.
+Both have three nodes with their data in memory, a raised priority, and 5,000 transfers a second for 4 s. The attack begins with the measuring, on one node, and with TLS under the same certificate as the transfers.
+Each cluster was attacked three times, and its growth is from before the first to its peak. Every audit was clean, and no transfer was given up. The `wide` attacks are single legal requests, of 1,000 gets, 1,000 scans or 300 appends.
+
+| attack | plain: p99 in ms, control → attacked | with TLS | growth, MiB |
+|---|---|---|--:|
+| `messages` | 1.9 → 2.1, 1.5 → 1.5, 1.3 → 1.4 | 8.1 → 10.8, 13.6 → 14.8, 8.7 → 10.6 | 550, 567 |
+| `unread-connections` | 2.1 → 2.3, 2.4 → 3.1, 4.1 → 5.3 | 5.9 → 7.1, 6.3 → 10.2, 6.5 → 8.8 | 578, 530 |
+| `headers` | 4.1 → 4.6, 10.3 → 5.2, 10.6 → 8.0 | 4.8 → 4.6, 11.4 → 10.9, 7.4 → 11.7 | 146, 198 |
+| `silent-clients` | 2.1 → 2.3, 1.5 → 1.5, 1.5 → 1.5 | 3.4 → 3.7, 6.3 → 5.7, 7.2 → 6.8 | 177, 220 |
+| `silent-http` | 1.9 → 2.0, 1.5 → 1.5, 1.6 → 1.6 | 6.8 → 7.7, 7.7 → 7.7, 3.5 → 3.5 | 133, 241 |
+| `silent-peers` | 1.9 → 3.5, 1.4 → 1.7, 4.7 → 5.8 | **2.9 → 9.2**, 2.1 → 2.2, 3.3 → 3.4 | 81, 216 |
+| `idle-streams` | 4.4 → 3.6, 1.9 → 1.9, 1.9 → 2.1 | 6.1 → 6.9, 4.4 → 5.5, 2.5 → 2.6 | 474, 476 |
+| `frames` | 10.3 → 8.5, 8.6 → 10.0, 1.5 → 1.6 | is for a node without TLS | 268 |
+| `resets` | 2.0 → 2.0, 1.5 → 1.5, 1.7 → 1.8 | is for a node without TLS | 419 |
+| `unread-stream` | 3.9 → 3.9, 4.5 → 4.6, 6.8 → 6.8 | 17.9 → 13.1, 8.1 → 7.4, 10.2 → 10.9 | 74, 61 |
+| `unread-calls` | 8.4 → 8.2, 5.9 → 5.9, 7.0 → 7.0 | 11.1 → 12.0, 107.0 → 23.0, 2.4 → 2.3 | 101, 99 |
+| `bait-and-switch` | 7.4 → 6.9, 6.2 → 7.1, 8.0 → 8.2 | 2.1 → 2.3, 1.9 → 2.1, 1.8 → 2.0 | 265, 227 |
+| `empty-requests` | 6.8 → 7.5, 6.8 → 6.3, 7.4 → 7.5 | 2.3 → 2.3, 1.8 → 1.7, 9.8 → 9.4 | 156, 146 |
+| `wide-gets` | 13.1 → 14.0, 9.9 → 10.2, 11.7 → 11.6 | 10.2 → 11.2, 4.4 → 7.2, 2.1 → 2.1 | 53, 60 |
+| `wide-scans` | 6.9 → 6.8, 8.4 → 9.6, 6.9 → 5.5 | 12.7 → 16.1, **15.6 → 33.3**, 17.9 → 12.4 | 66, 48 |
+| `wide-appends` | 5.6 → 6.0, 5.0 → 6.7, 7.0 → 5.8 | 4.9 → 4.7, 5.5 → 5.6, 5.5 → 6.0 | 265, 321 |
+
+Two pairs of 90 are beyond twice the control. The first was the table of files, which was fixed after this series. Six more pairs of `silent-peers` with TLS, on two new clusters, then gave
+6.7 → 7.6, 2.2 → 2.3, 1.8 → 1.8, 2.1 → 2.1, 1.8 → 1.9 and 1.8 → 1.8. The one of `wide-scans` came at a load of 30, and is not explained.
+Three more of `messages` with TLS gave 3.1 → 3.6, 2.9 → 2.9 and 4.8 → 4.7.
+
+A control also feels what the attack costs the whole machine, which flatters the comparison a little. Two earlier series compared runs one after the other, and a third had its data on a disk that other work kept busy.
+In those, the usual p99 itself ranged from 1.3 to over 200 ms, and single pairs differed by up to 30 times, so they show nothing either way beyond the three causes above.
 
 ## What went wrong, and what is left
 
@@ -120,5 +160,5 @@ In the regression test it touches 10 and 18 MiB under the two attacks; without t
   would have waited as well. With the system's largest backlog they take about a second.
 - Large answers first took no turns. With TLS, 200 unread connections then raised the p99 by 1.7, 7 and 4 times in three runs. With turns it was by 4.7
   (at a load of 200), 0.6 and 0.7.
-- **The port for peers is served by the core thread**, so a flood there is bounded in memory and files, but slows transfers while it arrives. Making
+- **The port for peers is served by the core thread**, apart from its TLS handshakes. Without TLS a flood there is bounded in memory and files, but can slow transfers while it arrives. Making
   new connections read their first frame in small turns did not help (20 → 244 ms), and was taken out again. Accepting more slowly would lock real peers out.

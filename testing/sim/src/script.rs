@@ -288,6 +288,11 @@ impl Script {
         self.world.machines[MachineId(machine)].stalled_until[Lane::Bulk as usize] = self.world.now + length;
     }
 
+    /// From now on an access to any machine's store takes about this long.
+    pub fn slow_stores(&mut self, access: Duration) {
+        self.world.plan.access = access;
+    }
+
     pub fn slow_scans(&mut self, machine: u32, time: Duration) {
         self.world.machines[MachineId(machine)].scan_time = time;
     }

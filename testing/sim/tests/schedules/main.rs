@@ -1,5 +1,6 @@
 //! Schedules that need one rule each. `mutants.toml` names the breakage that each must catch.
 
+mod archive;
 mod bystanders;
 mod clocks;
 mod crash_loops;
@@ -23,6 +24,7 @@ mod premises;
 mod recollection;
 mod regressions;
 mod rules;
+mod slots;
 mod statements;
 mod vouching;
 mod witnesses;

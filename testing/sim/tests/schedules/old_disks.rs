@@ -109,6 +109,28 @@ fn a_rollback_that_is_found_at_a_later_start_halts_what_it_touched() {
     found_out_late(true);
 }
 
+/// An attempt is decided, and 2 is reading its rows, when 1 shows that the disk is old.
+#[test]
+fn a_replica_applies_nothing_from_the_moment_that_it_halts() {
+    let (mut cluster, absence) = beside_an_absent_witness(plan(&[&[1, 2, 3]]), Script::roll_back);
+    let applied = |cluster: &Script| cluster.report(2).counters.get(Event::Applied);
+    let proof = cluster.hold(|parcel| (parcel.from.0, parcel.to.0) == (1, 2));
+    cluster.cut(&[1], &[3]);
+    cluster.lift(absence);
+    cluster.run_until(|cluster| !cluster.held(proof).is_empty());
+    // 2 would set its disk aside if 3 knew of the halt.
+    cluster.hold_messages(|_, message| matches!(message, Message::Range(_, ToRange::Progress(_))));
+
+    cluster.slow_stores(ms(10));
+    let slow_paths = cluster.count(Event::SlowPath);
+    cluster.append(2, &["k0.other"]);
+    cluster.run_until(|cluster| cluster.count(Event::SlowPath) > slow_paths);
+    assert_eq!(applied(&cluster), 0, "the rows came too soon for this story");
+    cluster.lift(proof);
+    cluster.run_for(ms(100));
+    assert_eq!((condition(&cluster, 2), applied(&cluster)), (Condition::Halted, 0));
+}
+
 #[test]
 fn a_deaf_replica_is_not_waited_for_long() {
     let mut cluster = cluster(&[&[1, 2, 3]]);

@@ -47,12 +47,17 @@ pub fn decode_array<'de, D: Deserializer<'de>, const N: usize>(deserializer: D) 
 
 /// Seven bits to a byte, the lowest first.
 #[inline]
-pub fn put_number(buffer: &mut Vec<u8>, mut number: u64) {
+pub fn spell_number(mut put: impl FnMut(u8), mut number: u64) {
     while number >= 0x80 {
-        buffer.push(number as u8 | 0x80);
+        put(number as u8 | 0x80);
         number >>= 7;
     }
-    buffer.push(number as u8);
+    put(number as u8);
+}
+
+#[inline]
+pub fn put_number(buffer: &mut Vec<u8>, number: u64) {
+    spell_number(|byte| buffer.push(byte), number);
 }
 
 /// Small numbers of either sign are short.

@@ -56,7 +56,7 @@ macro_rules! bytes {
             #[inline]
             pub fn warm_count(&self) {
                 if let Bytes::Shared(whole, _) = &self.0 {
-                    crate::warm::warm_at(whole.as_ptr().wrapping_sub(2 * size_of::<usize>()), 1);
+                    crate::warm::warm_count(whole);
                 }
             }
         }

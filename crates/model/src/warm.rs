@@ -3,6 +3,8 @@
 //! A node has hundreds of replicas, and rows go to places scattered over gigabytes, so much of its time is
 //! misses. Amid other work they come one after another. In a loop that does nothing else they overlap.
 
+use std::sync::Arc;
+
 const LINE_BYTES: usize = 64;
 /// The processor reads ahead by itself in what is longer.
 const BYTES_MAX: usize = 32 << 10;
@@ -10,6 +12,12 @@ const BYTES_MAX: usize = 32 << 10;
 #[inline]
 pub fn warm<T: ?Sized>(piece: &T) {
     warm_at(std::ptr::from_ref(piece).cast(), size_of_val(piece));
+}
+
+/// What a clone or a drop changes, which lies just ahead of the bytes.
+#[inline]
+pub fn warm_count(shared: &Arc<[u8]>) {
+    prefetch(shared.as_ptr().wrapping_sub(2 * size_of::<usize>()));
 }
 
 /// For memory that is about to be written, and so cannot be borrowed yet.

@@ -23,7 +23,7 @@ use std::{fmt, iter};
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tessera_model::codec::Reader;
-use tessera_model::warm::warm;
+use tessera_model::warm::{warm, warm_count};
 use tessera_model::{Cell, CellView, Uuid, Value};
 
 pub(crate) use self::build::KeyedStep;
@@ -169,6 +169,7 @@ impl Body {
 
     /// Brings its start, which is usually all of it, into the processor's cache.
     pub(crate) fn warm(&self) {
+        warm_count(&self.whole);
         warm(&self.bytes()[..self.weight().min(WARMED_BYTES_MAX)]);
     }
 

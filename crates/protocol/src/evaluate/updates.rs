@@ -3,7 +3,8 @@
 use std::{fmt, iter};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use tessera_model::codec::{Reader, put_number, put_string};
+use smallvec::SmallVec;
+use tessera_model::codec::{Reader, spell_number};
 
 use crate::Body;
 
@@ -17,32 +18,28 @@ const COMPUTED: u8 = 2;
 
 /// In the order of the cells.
 #[derive(Clone, Default)]
-pub(crate) struct Updates(Vec<u8>);
+pub(crate) struct Updates(SmallVec<[u8; USUAL_BYTES]>);
 
 impl Updates {
     pub(super) fn delete(&mut self, cell: u16) {
-        self.begin(cell, DELETED);
+        self.begin(cell, DELETED, []);
     }
 
     /// The value must lie in the body.
     pub(super) fn refer(&mut self, cell: u16, body: &Body, value: &[u8]) {
-        self.begin(cell, GIVEN);
-        put_number(&mut self.0, (value.as_ptr().addr() - body.bytes().as_ptr().addr()) as u64);
-        put_number(&mut self.0, value.len() as u64);
+        self.begin(cell, GIVEN, [value.as_ptr().addr() - body.bytes().as_ptr().addr(), value.len()]);
     }
 
     pub(super) fn set(&mut self, cell: u16, value: &[u8]) {
-        self.begin(cell, COMPUTED);
-        put_string(&mut self.0, value);
+        self.begin(cell, COMPUTED, [value.len()]);
+        self.0.extend_from_slice(value);
     }
 
     #[inline]
-    fn begin(&mut self, cell: u16, kind: u8) {
-        if self.0.is_empty() {
-            self.0 = Vec::with_capacity(USUAL_BYTES);
-        }
-        put_number(&mut self.0, cell.into());
+    fn begin<const N: usize>(&mut self, cell: u16, kind: u8, numbers: [usize; N]) {
+        spell_number(|byte| self.0.push(byte), cell.into());
         self.0.push(kind);
+        numbers.into_iter().for_each(|number| spell_number(|byte| self.0.push(byte), number as u64));
     }
 
     pub fn is_empty(&self) -> bool {

@@ -13,12 +13,15 @@ use std::{fmt, iter};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 use tessera_model::codec::{self, Reader};
+use tessera_model::warm::warm;
 use tessera_model::{AttemptId, GenerationId, Timestamp};
 
 use super::{Ballot, Decision, Message, Notice, Share, ShareId, ToProposer, ToRange, ToShare};
 use crate::Body;
 
 const HEAD_BYTES: usize = 32;
+/// Some thirty messages.
+const RUN_BYTES: usize = 2 << 10;
 /// The memory that one large letter may leave behind.
 const CAPACITY_KEPT: usize = 64 << 10;
 
@@ -147,6 +150,20 @@ impl Sealed {
     pub fn iter(&self) -> impl Iterator<Item = Packed<'_>> + Clone {
         let mut rest = Reader(&self.0);
         iter::from_fn(move || Packed::read(Some(&self.0), &mut rest))
+    }
+
+    /// The same, in runs so short that all they need fits the processor's cache. Each brings the next into it.
+    #[inline]
+    pub fn runs(&self) -> impl Iterator<Item = impl Iterator<Item = Packed<'_>> + Clone> {
+        let mut rest = Reader(&self.0);
+        warm(&rest.0[..rest.0.len().min(RUN_BYTES)]);
+        iter::from_fn(move || {
+            let start = rest.0;
+            warm(&start[start.len().min(RUN_BYTES)..start.len().min(2 * RUN_BYTES)]);
+            while start.len() - rest.0.len() < RUN_BYTES && Packed::read(None, &mut rest).is_some() {}
+            let mut run = Reader(&start[..start.len() - rest.0.len()]);
+            (!run.is_empty()).then(|| iter::from_fn(move || Packed::read(Some(&self.0), &mut run)))
+        })
     }
 }
 

@@ -23,7 +23,7 @@ use self::slots::{Footprint, Owner};
 pub(crate) use self::{lineup::Outlook, queue::Queue, results::Scanning, slots::Slots};
 use super::records::{Record, Records};
 use crate::admission::Latecomers;
-use crate::attempt::{Part, Share, ShareId};
+use crate::attempt::{Part, ShareId};
 use crate::context::Context;
 use crate::disk::StoreEdit;
 use crate::evaluate::{Evaluation, Findings};
@@ -92,16 +92,6 @@ enum Stage {
 }
 
 impl Execution {
-    /// Brings what its evaluation needs into the processor's cache.
-    pub fn warm(&self, context: &Context, share: &Share) {
-        share.body.warm();
-        self.footprint
-            .touches
-            .iter()
-            .take(SLOTS_WARMED_MAX)
-            .for_each(|touch| warm(&context.slots[touch.slot]));
-    }
-
     pub fn is_queued(&self) -> bool {
         self.place.is_some()
     }
@@ -141,6 +131,15 @@ impl Executor {
 
     pub fn is_readable(&self, context: &Context) -> bool {
         self.readable_at <= context.journal.stored()
+    }
+
+    /// Brings what the attempt's next step needs into the processor's cache.
+    pub fn warm(context: &Context, record: &Record) {
+        if let (Some(share), Some(work)) = (record.share(), record.work()) {
+            share.body.warm();
+            let touches = work.execution.footprint.touches.iter().take(SLOTS_WARMED_MAX);
+            touches.for_each(|touch| warm(&context.slots[touch.slot]));
+        }
     }
 
     /// Has the attempt's rows read while it is being decided.

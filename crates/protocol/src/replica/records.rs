@@ -93,8 +93,10 @@ impl Records {
     }
 
     pub fn warm(&self, id: ShareId) {
-        self.unfinished.get(id).into_iter().for_each(warm);
-        self.archive.warm();
+        match self.unfinished.get(id) {
+            Some(record) => warm(record),
+            None => self.archive.warm(id),
+        }
     }
 
     pub fn stance(&self, id: ShareId) -> Option<Stance> {

@@ -101,6 +101,17 @@ impl Replicas {
         !self.dirty.is_empty()
     }
 
+    /// Has the steady replicas work now, while what they need is warm. The others wait for the turn's last input.
+    pub fn work_steadily(&mut self, context: &mut Context) {
+        self.dirty.retain(|&id| {
+            let Some(replica) = self.all.get_mut(id).filter(|replica| replica.steady.is_some()) else {
+                return true;
+            };
+            replica.work(context);
+            false
+        });
+    }
+
     pub fn work(&mut self, context: &mut Context) {
         for id in self.dirty.drain(..) {
             self.all.get_mut(id).into_iter().for_each(|replica| replica.work(context));

@@ -57,14 +57,11 @@ impl Executor {
     pub fn requeue(&mut self, context: &mut Context, id: ShareId, record: &mut Record) {
         let place = Version { at: record.committed_at().unwrap_or(id.attempt.time), attempt: id.attempt };
         if record.decision.is_some() {
+            Self::warm(context, record);
             self.wake(id);
         }
-        let is_decided = record.decision.is_some();
-        let Some((share, work)) = record.pending_mut() else { return };
+        let Some((_, work)) = record.pending_mut() else { return };
         let execution = &mut work.execution;
-        if is_decided {
-            execution.warm(context, share);
-        }
         if execution.place == Some(place) {
             return;
         }

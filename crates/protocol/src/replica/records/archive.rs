@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use tessera_model::warm::warm_at;
+use tessera_model::warm::warm;
 use tessera_model::{AttemptId, GenerationId, Timestamp, Verdict};
 
 use super::record::{Applied, Record};
@@ -98,12 +98,9 @@ impl Archive {
         self.entries.iter()
     }
 
-    /// Brings its last entry, and the place of the next, into the processor's cache.
-    pub fn warm(&self) {
-        self.entries
-            .back()
-            .into_iter()
-            .for_each(|last| warm_at(std::ptr::from_ref(last).cast(), 2 * size_of::<Archived>()));
+    /// Brings the entry that most likely is the attempt's into the processor's cache.
+    pub fn warm(&self, id: ShareId) {
+        self.entries.back().filter(|_| id.attempt.time <= self.newest).into_iter().for_each(warm);
     }
 
     pub fn oldest(&self) -> Option<Offset> {

@@ -7,6 +7,7 @@ use crate::context::Context;
 use crate::journal::Fact;
 use crate::message::{Block, Message, ToShare};
 use crate::replica::catch_up::SealedCopy;
+use crate::replica::executor::Executor;
 use crate::replica::floors::Closed;
 use crate::replica::records::Contradiction;
 use crate::replica::{Replica, chase};
@@ -41,6 +42,7 @@ impl Replica {
             && record.applied().is_none()
             && record.work_mut().is_some_and(|work| work.siblings.add_part(generation, part))
         {
+            Executor::warm(context, record);
             self.executor.wake(id);
         }
     }

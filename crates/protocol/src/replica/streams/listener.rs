@@ -76,6 +76,7 @@ impl Listener<'_> {
         let Some(work) = record.work_mut() else { return true };
         work.witnesses.add(from, at);
         if is_decided && work.execution.is_queued() {
+            Executor::warm(context, record);
             self.executor.wake(id);
         }
         true

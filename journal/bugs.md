@@ -257,3 +257,9 @@ Found by the store's benchmark, once it had moves.
   Guarded by `a_range_that_has_come_back_is_not_taken_for_space_to_reclaim`.
 - **A node stopped for 30 ms each time that its open files first passed a power of two.** Linux grows the table of files behind a grace period once a process has threads.
   A node now grows it at its start. Guarded by `strangers_cost_a_node_little_and_keep_nobody_out`.
+- **Stale read.** The first mending of the one above named a generation, and a peer that had retired it dropped the message. It now names the range. Found by a review.
+  Guarded by `a_stream_ends_though_its_follower_has_retired_the_generation`.
+- A copy waited for ever on a source that had recollected but was not vouched for, since that answered probes and ignored the request. It now refuses. Found by the same review.
+  Guarded by `a_copy_is_not_awaited_from_an_unvouched_source`.
+- With short effects, the values that waited for the store were no longer counted: 40 MB counted as 2 kB, so nothing would have held back a node with a stalled store. Found by the same review.
+  Guarded by `values_that_wait_for_the_store_are_counted`.

@@ -283,6 +283,10 @@ impl Script {
             self.world.now + length;
     }
 
+    pub fn stall_store(&mut self, machine: u32, length: Duration) {
+        self.world.machines[MachineId(machine)].stalled_until[Lane::Store as usize] = self.world.now + length;
+    }
+
     /// Stalls the staging of copies, and the backlog.
     pub fn stall_bulk(&mut self, machine: u32, length: Duration) {
         self.world.machines[MachineId(machine)].stalled_until[Lane::Bulk as usize] = self.world.now + length;

@@ -97,7 +97,7 @@ impl CatchUp {
     }
 }
 
-/// For a replica that is recollecting. It may wait for a witness for ever, and answers probes meanwhile, so whoever
+/// For a replica that is not vouched for. It may wait for a witness for ever, and answers probes meanwhile, so whoever
 /// lacks rows must be told to turn elsewhere.
 pub(super) fn refuse_help(context: &mut Context, group: &Group, asker: NodeId, message: &ToRange) {
     let refusal = match message {

@@ -264,6 +264,9 @@ impl Records {
         if is_new {
             record.grow(context, share.weight());
             record.share = Some(share);
+            if record.work.is_none() {
+                record.detach();
+            }
             self.bodies += 1;
         }
         (record, is_new)

@@ -157,6 +157,10 @@ impl Replicas {
         }
     }
 
+    pub fn on_unsubscribed(&mut self, context: &mut Context, node: NodeId, range: RangeId) {
+        self.mark_dirty(range).into_iter().for_each(|replica| _ = replica.streams.break_off(context, node));
+    }
+
     /// Some of what the peer said was lost.
     pub fn on_gap(&mut self, context: &mut Context, node: NodeId) {
         context.note_disturbance();

@@ -153,3 +153,16 @@ fn scans_that_others_have_answered_do_not_pile_up_on_a_slow_replica() {
     assert_eq!(cluster.open_scans(1), 0);
     cluster.finish();
 }
+
+#[test]
+fn values_that_wait_for_the_store_are_counted() {
+    let mut cluster = Script::traced(Plan::calm(4, &[&[1, 2, 3]]), Trace::default());
+    cluster.run_for(ms(100));
+    cluster.stall_store(3, ms(60_000));
+    for number in 0..40 {
+        run(&mut cluster, vec![], vec![Operation::Put(list(number), Value::new("x".repeat(999_999) + ","))]);
+        cluster.run_for(ms(20));
+    }
+    let (_, pending) = cluster.node(3).journaled_bytes();
+    assert!(pending > 39_000_000, "40 MB wait for the store, and {pending} bytes are counted");
+}

@@ -163,7 +163,7 @@ impl Executor {
         }
         if !effect.updates.is_empty() {
             self.last_edit = context.journal.open_position();
-            effect.add_to(context.journal.writes(), share);
+            context.journal.add_writes(&effect, share);
         }
         for (cell, value) in effect.updates.iter(&share.body) {
             let row = value.map(|value| Row { value: share.body.keep(value), version });

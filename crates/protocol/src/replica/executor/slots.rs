@@ -9,6 +9,7 @@
 
 mod index;
 mod loading;
+mod tenancy;
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
@@ -20,6 +21,7 @@ use tessera_model::warm::warm;
 use tessera_model::{Cell, CellView, Key, OVERHEAD_BYTES, Position, RangeId, Row, Spans, Timestamp};
 
 use self::loading::Content;
+use self::tenancy::Tenancy;
 use super::queue::Queue;
 use crate::body::{Access, Body};
 use crate::marks::Mark;
@@ -40,8 +42,7 @@ pub(crate) struct SlotId(u32);
 #[derive(Default)]
 pub(crate) struct Slots {
     slots: Vec<Slot>,
-    /// That of each slot, and null for a free one. They lie apart so that a scan can walk them.
-    slot_owners: Vec<Owner>,
+    tenancy: Tenancy,
     free: Vec<SlotId>,
     index: index::Index,
     owners: SlotMap<Owner, Holding>,
@@ -120,22 +121,15 @@ impl Slots {
         self.owners.remove(owner);
     }
 
-    fn of(&self, owner: Owner) -> impl Iterator<Item = SlotId> {
-        (0..)
-            .zip(&self.slot_owners)
-            .filter(move |(_, other)| **other == owner)
-            .map(|(index, _)| SlotId(index))
-    }
-
     /// Those that have a queue.
     pub(super) fn within<'a>(&'a self, owner: Owner, spans: &'a Spans) -> impl Iterator<Item = &'a Slot> {
-        let slots = (!spans.is_empty()).then(|| self.of(owner)).into_iter().flatten();
+        let slots = (!spans.is_empty()).then(|| self.tenancy.of(owner)).into_iter().flatten();
         slots.map(|id| &self[id]).filter(|slot| !slot.queue.is_empty() && slot.is_in(spans))
     }
 
     /// The store's rows were replaced.
     pub(super) fn void(&mut self, owner: Owner) {
-        for id in self.of(owner).collect::<Vec<_>>() {
+        for id in self.tenancy.of(owner).collect::<Vec<_>>() {
             self[id].content = Content::Unknown;
         }
     }
@@ -178,8 +172,8 @@ impl Slots {
         let id = found.unwrap_or_else(|| {
             let id = self.free.pop().unwrap_or_else(|| self.grow());
             let slot = &mut self.slots[id.index()];
-            (slot.cell, slot.hash, slot.owner, self.slot_owners[id.index()]) =
-                (keep(cell), hash, owner, owner);
+            (slot.cell, slot.hash, slot.owner) = (keep(cell), hash, owner);
+            self.tenancy.set(id, owner);
             self.index.insert(hash, id);
             id
         });
@@ -190,7 +184,7 @@ impl Slots {
     #[cold]
     fn grow(&mut self) -> SlotId {
         self.slots.push(Slot::free());
-        self.slot_owners.push(Owner::null());
+        self.tenancy.grow();
         SlotId(self.slots.len() as u32 - 1)
     }
 
@@ -204,7 +198,7 @@ impl Slots {
 
     fn release(&mut self, id: SlotId) {
         let slot = &mut self.slots[id.index()];
-        self.slot_owners[id.index()] = Owner::null();
+        self.tenancy.clear(id);
         self.owners
             .get_mut(slot.owner)
             .into_iter()
@@ -215,18 +209,15 @@ impl Slots {
         self.free.push(id);
     }
 
-    /// Gives back the memory of a burst by degrees, since every scan walks the whole table.
+    /// Gives back the memory of a burst by degrees. Call it about once a second.
     pub fn shrink(&mut self) {
         while self.release_stored() {}
+        self.tenancy.refresh();
         if self.slots.len() > SLOTS_FEW && self.free.len() > self.slots.len() / 4 * 3 {
-            let used = self.slot_owners.iter().rposition(|owner| !owner.is_null()).map_or(0, |last| last + 1);
-            self.slots.truncate(used);
-            self.slot_owners.truncate(used);
-            self.free = self.of(Owner::null()).collect();
-            self.free.reverse();
-            let room = 4 * used.max(SLOTS_FEW);
+            self.free = self.tenancy.truncate();
+            let room = 4 * self.tenancy.len().max(SLOTS_FEW);
+            self.slots.truncate(self.tenancy.len());
             self.slots.shrink_to(room);
-            self.slot_owners.shrink_to(room);
             self.unstored.shrink_to(room);
             self.index.shrink_to(room);
         }
@@ -287,7 +278,7 @@ impl Slots {
         mut room: usize,
     ) -> Option<Vec<(Key, Option<Row>)>> {
         let written = self.unstored.iter().rev().take_while(|(position, _)| *position > self.stored);
-        let ours = written.filter(|(_, id)| self.slot_owners[id.index()] == owner);
+        let ours = written.filter(|(_, id)| self.tenancy.owner(*id) == owner);
         let copy = |slot: &Slot| {
             room = room.checked_sub(slot.cell.key().len() + OVERHEAD_BYTES)?;
             Some((slot.cell.key().clone(), slot.row()?.cloned()))

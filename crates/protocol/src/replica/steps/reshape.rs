@@ -6,7 +6,7 @@ use tessera_map::Range;
 use tessera_model::Timestamp;
 
 use crate::context::Context;
-use crate::message::ToRange;
+use crate::message::Message;
 use crate::replica::Replica;
 use crate::replica::catch_up::Holdings;
 use crate::replica::change::Stepper;
@@ -36,7 +36,7 @@ impl Replica {
         if self.standing.is_vouched() {
             self.check_vouchers(context);
             for node in self.group.others(context).into_iter().filter(|_| !self.standing.is_vouched()) {
-                context.send(node, self.group.address(ToRange::Unsubscribed));
+                context.send(node, Message::Unsubscribed(range.id));
             }
         }
         // In the epochs that were skipped this node may have been no holder, and got no notices.

@@ -76,3 +76,4 @@ One note for each large choice: the problem, the options that were tried, and th
 - [Crates, folders and words](layout.md)
 - [Moves on capped disks, measured on separate machines](moves-on-capped-disks.md)
 - [What copies cost while they had a brake](copies-with-a-brake.md)
+- [What a transfer waits for while ranges move](copies-and-links.md)

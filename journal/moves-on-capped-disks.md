@@ -36,7 +36,7 @@ We ran the first 14 s of a drain twice with each of these, on hosts with up to 1
 | two to eight, and `--copy-rate 32MiB` | 36.5, 24.1 | 50, 50 |
 
 The noise is as large as most of these differences, and the last line does not fit the explanation. An earlier series, with 23% stolen, gave 28 to 46 whatever the window. A window that allowed only
-twice the quickest delay slowed one large copy from 95 MiB/s to 67, so it now allows 10 ms more; that run was not repeated. A connection of their own for pieces is the next thing to try.
+twice the quickest delay slowed one large copy from 95 MiB/s to 67, so it now allows 10 ms more; that run was not repeated. [The cause was found later](copies-and-links.md).
 
 ## The other runs
 

@@ -146,7 +146,7 @@ Each cluster was attacked three times, and its growth is from before the first t
 | `wide-appends` | 5.6 → 6.0, 5.0 → 6.7, 7.0 → 5.8 | 4.9 → 4.7, 5.5 → 5.6, 5.5 → 6.0 | 265, 321 |
 
 Two pairs of 90 are beyond twice the control. The first was the table of files, which was fixed after this series. Six more pairs of `silent-peers` with TLS, on two new clusters, then gave
-6.7 → 7.6, 2.2 → 2.3, 1.8 → 1.8, 2.1 → 2.1, 1.8 → 1.9 and 1.8 → 1.8. The one of `wide-scans` came at a load of 30, and is not explained.
+6.7 → 7.6, 2.2 → 2.3, 1.8 → 1.8, 2.1 → 2.1, 1.8 → 1.9 and 1.8 → 1.8. The one of `wide-scans` came at a load of 30, and is not explained; three more pairs gave 2.7 → 2.6, 2.8 → 2.8 and 6.4 → 6.5.
 Three more of `messages` with TLS gave 3.1 → 3.6, 2.9 → 2.9 and 4.8 → 4.7.
 
 A control also feels what the attack costs the whole machine, which flatters the comparison a little. Two earlier series compared runs one after the other, and a third had its data on a disk that other work kept busy.

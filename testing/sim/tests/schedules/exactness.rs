@@ -125,6 +125,13 @@ fn a_belated_vote_is_above_what_the_replica_has_forgotten() {
 /// The journal of 2 does not show which cells C's high timestamp is for. So A, on other cells and with a lower
 /// id, must not take the fast path: 2 loses that vote, and could not cast it again.
 fn marks_allow_every_vote_for_an_id(reaches_2: fn(&Message) -> bool) {
+    // Once the store has C's writes its slots are released, and what they had witnessed counts for every cell anyway.
+    let (before_the_store_has_c, afterwards) = (ms(5), ms(20));
+    lose_a_vote_after(before_the_store_has_c, reaches_2);
+    lose_a_vote_after(afterwards, reaches_2);
+}
+
+fn lose_a_vote_after(pause: Duration, reaches_2: fn(&Message) -> bool) {
     let mut cluster = unfenced(&[&[1, 2, 3], &[5, 6, 7]]);
     cluster.set_clock(5, 1500);
     cluster.commit(5, &["k1"]);
@@ -134,7 +141,7 @@ fn marks_allow_every_vote_for_an_id(reaches_2: fn(&Message) -> bool) {
     cluster.run_for(ms(30));
     cluster.lift(slow);
     cluster.await_reply(c).expect("nothing has failed yet");
-    cluster.run_for(ms(20));
+    cluster.run_for(pause);
     cluster.back_up(2);
     let unheard = cluster.withhold(4, &[1], |message| pre_accept(message) || accept(message));
     cluster.commit(4, &["k0"]);

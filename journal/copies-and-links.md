@@ -18,7 +18,7 @@ The prototype had the same pieces on the same connection. We think that it did b
 ## The link
 
 The taker now confirms a piece when it arrives, and no longer when it is staged. All of a node's copies, in and out, share one window: the rate limit times the quickest round trip.
-It has no controller, so noise cannot drive it to a floor. If the round trip doubles, the copies go half as fast. Each line is one run.
+It has no controller, so noise cannot drive it to a floor. If the round trip doubles, the copies go half as fast. Each figure is one run, and the repairs with 32 KiB and in the last line were stopped after 16 s.
 
 | Pieces | The window holds the round trip and | p99 at rest | p99 in a drain | p99 in a repair |
 |---|---|--:|--:|--:|

@@ -31,7 +31,9 @@ pub struct Resources {
     /// The longest that a busy node lets input gather between turns. A quiet node never does.
     pub gather_max: Duration,
     /// Journal entries, loads and replies a second from which input gathers that long.
-    pub busy_rate: f64,
+    pub gather_rate: f64,
+    /// Journal entries a second from which syncs are spaced the most.
+    pub sync_rate: f64,
     pub journal: tessera_wal::Options,
     pub store: tessera_store::Options,
 }
@@ -40,13 +42,15 @@ impl Default for Resources {
     fn default() -> Self {
         // On a single core, the threads and packets that one turn sets off compete with the next turn.
         let cores = available_parallelism().map_or(1, usize::from);
-        let (gather_us, busy_rate) = if cores == 1 { (5000, 2_000.0) } else { (200, 40_000.0) };
+        let (gather_us, gather_rate, sync_rate) =
+            if cores == 1 { (5000, 2_000.0, 2_000.0) } else { (500, 160_000.0, 40_000.0) };
         Self {
             offload: cores > 2,
             reader_threads: 4,
             peer_queue_bytes: 64 << 20,
             gather_max: Duration::from_micros(gather_us),
-            busy_rate,
+            gather_rate,
+            sync_rate,
             journal: Default::default(),
             store: Default::default(),
         }

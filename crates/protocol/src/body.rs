@@ -168,7 +168,7 @@ impl Body {
     }
 
     /// Brings its start, which is usually all of it, into the processor's cache.
-    pub(crate) fn warm(&self) {
+    pub fn warm(&self) {
         warm_count(&self.whole);
         warm(&self.bytes()[..self.weight().min(WARMED_BYTES_MAX)]);
     }

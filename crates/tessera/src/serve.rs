@@ -108,7 +108,7 @@ struct Size {
     /// The most threads that read the store
     #[arg(long, env = "TESSERA_READER_THREADS", value_name = "THREADS")]
     reader_threads: Option<NonZeroUsize>,
-    /// The longest that a busy node lets work gather, to save CPU [default: 200us, or 5ms on a single core]
+    /// The longest that a busy node lets work gather, to save CPU [default: 500us, or 5ms on a single core]
     #[arg(long, env = "TESSERA_GATHER", value_name = "DURATION", value_parser = parse_duration)]
     gather: Option<Duration>,
 

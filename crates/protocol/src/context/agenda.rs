@@ -13,8 +13,8 @@ use crate::attempt::{Ballot, Share, ShareId};
 #[derive(Default)]
 pub(crate) struct Agenda {
     timers: BinaryHeap<Reverse<(Instant, Timer)>>,
-    /// Those that were set in the order of their times, and need no heap.
-    ordered_timers: VecDeque<(Instant, Timer)>,
+    /// Those of calls, and the others, that were set in the order of their times and need no heap.
+    ordered_timers: [VecDeque<(Instant, Timer)>; 2],
     tasks: Vec<Task>,
     awaiting_store: Vec<RangeId>,
     awaiting_echo: Vec<RangeId>,
@@ -52,16 +52,17 @@ impl Agenda {
 
     /// The same, for the many timers that are all set the same time ahead.
     pub fn wake_in_order(&mut self, at: Instant, timer: Timer) {
-        if self.ordered_timers.back().is_none_or(|(last, _)| *last <= at) {
-            self.ordered_timers.push_back((at, timer));
+        let line = &mut self.ordered_timers[usize::from(matches!(timer, Timer::Call(_)))];
+        if line.back().is_none_or(|(last, _)| *last <= at) {
+            line.push_back((at, timer));
         } else {
             self.wake(at, timer);
         }
     }
 
     pub fn next_timer_at(&self) -> Option<Instant> {
-        let firsts = [self.timers.peek().map(|Reverse(first)| first), self.ordered_timers.front()];
-        firsts.into_iter().flatten().map(|(at, _)| *at).min()
+        let firsts = self.ordered_timers.iter().filter_map(VecDeque::front);
+        firsts.chain(self.timers.peek().map(|Reverse(first)| first)).map(|(at, _)| *at).min()
     }
 
     pub fn take_due_timers(&mut self, now: Instant) -> Vec<Timer> {
@@ -69,8 +70,8 @@ impl Agenda {
         while self.timers.peek().is_some_and(|Reverse((at, _))| *at <= now) {
             due.extend(self.timers.pop().map(|Reverse((_, timer))| timer));
         }
-        while let Some((_, timer)) = self.ordered_timers.pop_front_if(|(at, _)| *at <= now) {
-            due.push(timer);
+        for line in &mut self.ordered_timers {
+            due.extend(std::iter::from_fn(|| Some(line.pop_front_if(|(at, _)| *at <= now)?.1)));
         }
         due
     }

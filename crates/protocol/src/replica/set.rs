@@ -81,6 +81,10 @@ impl Replicas {
         found.iter().for_each(|(replica, share)| replica.records.warm(*share));
     }
 
+    pub fn warm_range(&self, range: RangeId) {
+        self.find(range).into_iter().for_each(Replica::warm);
+    }
+
     pub fn mark_all_dirty(&mut self, ranges: Vec<RangeId>) {
         for range in ranges {
             self.touch(range);
@@ -193,6 +197,7 @@ impl Replicas {
     pub fn on_completion(&mut self, context: &mut Context, completion: Completion) {
         match completion {
             Completion::Loaded(rows) => {
+                rows.iter().for_each(|(read, _)| context.slots.warm_loading(*read));
                 rows.into_iter().for_each(|(read, row)| self.on_loaded(context, read, Some(row)))
             }
             Completion::LoadedFirst(rows, left_out) => {

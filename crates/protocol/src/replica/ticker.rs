@@ -12,15 +12,25 @@ pub(super) struct Ticker {
 impl Ticker {
     /// Has the replica tick at this time, or sooner.
     pub fn tick_by(&mut self, context: &mut Context, range: RangeId, at: Instant) {
-        if self.due_at.is_none_or(|due| at < due) {
-            self.due_at = Some(at);
+        if self.bring_forward(at) {
             context.agenda.wake(at, Timer::Replica(range));
         }
     }
 
     /// Has it tick as often as a replica that waits for something.
     pub fn tick_soon(&mut self, context: &mut Context, range: RangeId) {
-        self.tick_by(context, range, context.soon());
+        if self.bring_forward(context.soon()) {
+            context.agenda.wake_in_order(context.soon(), Timer::Replica(range));
+        }
+    }
+
+    /// Returns false if a tick is already due by then.
+    fn bring_forward(&mut self, at: Instant) -> bool {
+        let is_sooner = self.due_at.is_none_or(|due| at < due);
+        if is_sooner {
+            self.due_at = Some(at);
+        }
+        is_sooner
     }
 
     /// Returns whether a tick is due. The node may still hold timers that an earlier tick has overtaken.

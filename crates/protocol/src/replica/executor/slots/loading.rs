@@ -1,5 +1,6 @@
 //! Having the contents of slots read from the store.
 
+use tessera_model::warm::warm;
 use tessera_model::{Cell, READ_BYTES_MAX, RangeId, Row, VALUE_BYTES_MAX};
 
 use super::{Footprint, SlotId, Slots};
@@ -73,6 +74,10 @@ impl Slots {
         known
     }
 
+    pub(in crate::replica) fn warm_loading(&self, read: ReadId) {
+        self.slots.get(slot_of(read).index()).into_iter().for_each(|slot| warm(&slot.content));
+    }
+
     /// Returns the slot's range and queue if it was awaited. The store may have left the cell out, a write may have
     /// overtaken the load, or a copy voided it.
     #[inline]
@@ -81,8 +86,7 @@ impl Slots {
         read: ReadId,
         loaded: Option<Option<Row>>,
     ) -> Option<(RangeId, &Queue)> {
-        let id = SlotId(read.0 as u32);
-        let slot = self.slots.get_mut(id.index())?;
+        let slot = self.slots.get_mut(slot_of(read).index())?;
         let Content::Loading(ours, awaited) = slot.content else { return None };
         if ours != read {
             return None;
@@ -91,4 +95,8 @@ impl Slots {
         let holding = awaited.then(|| self.owners.get(slot.owner))??;
         Some((holding.range, &slot.queue))
     }
+}
+
+fn slot_of(read: ReadId) -> SlotId {
+    SlotId(read.0 as u32)
 }

@@ -263,3 +263,7 @@ Found by the store's benchmark, once it had moves.
   Guarded by `a_copy_is_not_awaited_from_an_unvouched_source`.
 - With short effects, the values that waited for the store were no longer counted: 40 MB counted as 2 kB, so nothing would have held back a node with a stalled store. Found by the same review.
   Guarded by `values_that_wait_for_the_store_are_counted`.
+- A clear or an install changed the store's tables without raising its reach, so a journal that had lost its end past one went unnoticed by the node itself. Found by a review.
+  Guarded by `a_clear_or_an_install_is_within_the_reach_before_any_drain`.
+- After a failed adoption, a table that was still in place could be put back in the stead of another of its size, which cost all the node's rows. Found by the same review.
+  Guarded by `a_table_that_is_in_place_does_not_stand_in_for_another_of_its_size`.

@@ -136,9 +136,9 @@ fn flip(file: &PathBuf, place: isize) {
 fn a_bad_block_costs_its_own_rows_until_a_copy_replaces_them() {
     for (table, place) in [(0, 10), (0, 50_000), (1, 10), (1, 70_000)] {
         let mut disk = Disk::new();
-        flip(&disk.tables()[table], place);
         // The first block is still cached from the table's adoption.
         disk.reopen(&[]);
+        flip(&disk.tables()[table], place);
         assert!((1..25).contains(&disk.count_lost()));
         assert_eq!(disk.files("damaged", ".sst").len(), 1);
         disk.reopen(&[]);
@@ -198,6 +198,13 @@ fn compaction_goes_on_after_a_repair() {
     let cases = [(&b"rocksdb."[..], -50_000, 1..25), (b"rocksdb.", -30, 600..601), (b"cleared", 0, 0..1)];
     for (landmark, offset, rows_lost) in cases {
         let mut disk = Disk::new();
+        let inside = Cell::Value(Key::new("\0\0\0\0clearer"));
+        disk.write(StoreEdit::Write(Writes::of(
+            Version::default(),
+            [(inside.clone(), Some(Value::new("x")))],
+        )))
+        .unwrap();
+        disk.store().flush().unwrap();
         disk.write(StoreEdit::Write(put(0..ROWS, 2))).unwrap();
         disk.write(StoreEdit::Clear(cleared.clone())).unwrap();
         disk.store().flush().unwrap();
@@ -217,6 +224,9 @@ fn compaction_goes_on_after_a_repair() {
         assert!(compacted && disk.files("damaged", ".sst").len() == 1);
         assert!(rows_lost.contains(&disk.count_lost()));
         assert!(offset != 0 || disk.lost.iter().any(|lost| lost.contains(&cleared.start)));
+        let loaded = disk.store().read(ReadWork::Load(vec![(ReadId(0), inside.clone())])).unwrap();
+        let is_absent = matches!(loaded, Completion::Loaded(rows) if rows[0].1.is_none());
+        assert!(is_absent || disk.lost.iter().any(|lost| lost.contains(inside.key())));
     }
 }
 

@@ -6,6 +6,7 @@
 
 use std::fs;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -52,6 +53,9 @@ impl Offered {
     pub fn put_back(&self, mut named: Vec<LiveFile>, rows: &Path) -> io::Result<()> {
         named.sort_by_key(|table| (table.name.len(), table.name.clone()));
         let mut links = folder::list(&self.folder)?;
+        // One that is in place already must not stand in for another of its size.
+        let placed: Vec<_> = folder::list(rows)?.iter().filter_map(|table| inode(table)).collect();
+        links.retain(|link| inode(link).is_none_or(|link| !placed.contains(&link)));
         for table in named.iter().rev() {
             let place = super::path_of(table, rows);
             let fits = |link: &PathBuf| link.metadata().is_ok_and(|link| link.len() == table.size as u64);
@@ -67,5 +71,38 @@ impl Offered {
 
     pub fn withdraw(&self) -> io::Result<()> {
         folder::list(&self.folder)?.into_iter().try_for_each(fs::remove_file)
+    }
+}
+
+fn inode(file: &Path) -> Option<u64> {
+    file.metadata().ok().map(|file| file.ino())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_table_that_is_in_place_does_not_stand_in_for_another_of_its_size() {
+        let parent = tempfile::tempdir().unwrap();
+        let (offered, rows) = (Offered::under(parent.path()).unwrap(), parent.path().join("rows"));
+        let tables = ["first", "other"].map(|name| parent.path().join(name));
+        tables.iter().zip(["first", "other"]).for_each(|(table, text)| fs::write(table, text).unwrap());
+        offered.offer(&tables).unwrap();
+        fs::create_dir(&rows).unwrap();
+        fs::hard_link(&tables[1], rows.join("000008.sst")).unwrap();
+
+        let named = ["/000007.sst", "/000008.sst"].map(|name| LiveFile {
+            column_family_name: String::new(),
+            name: name.into(),
+            size: 5,
+            level: 0,
+            start_key: None,
+            end_key: None,
+            num_entries: 1,
+            num_deletions: 0,
+        });
+        offered.put_back(named.into(), &rows).unwrap();
+        assert_eq!(fs::read(rows.join("000007.sst")).unwrap(), b"first");
     }
 }

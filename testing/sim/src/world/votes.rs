@@ -13,6 +13,7 @@ use std::collections::btree_map::Entry::Vacant;
 use tessera_map::Nodes;
 use tessera_model::{Cell, Position, Span, Timestamp};
 use tessera_protocol::Entry;
+use tessera_protocol::body::Intent;
 use tessera_protocol::message::{
     Message, Notice, Progress, Share, ShareId, ToProposer, ToRange, ToShare, Vote,
 };
@@ -43,7 +44,14 @@ pub struct Poll {
 
 impl Poll {
     fn new(share: &Share, voters: Nodes) -> Self {
-        let cells = share.body.cells().map(|(cell, access)| (cell.to_cell(), access.writes)).collect();
+        // What is written goes by the steps, since the product goes by the body's list of cells.
+        let mut cells: Vec<_> = share.body.cells().map(|(cell, _)| (cell.to_cell(), false)).collect();
+        for step in share.body.operations().filter(|step| step.action.writes()) {
+            cells[usize::from(step.cell.expect("a write has a cell"))].1 = true;
+        }
+        if let Some((claim, (_, writes))) = share.body.claim().zip(cells.last_mut()) {
+            *writes = claim.intent != Intent::Peek;
+        }
         let scans = share.body.scans().map(|scan| scan.span).collect();
         Self { cells, scans, voters, is_over: false, agreed: Nodes::new(), told: vec![] }
     }

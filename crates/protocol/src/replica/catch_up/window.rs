@@ -89,10 +89,11 @@ mod tests {
     use super::*;
 
     /// The window after a thousand pieces, in chunks, over a path that takes so long with so many on their way.
-    fn settled(millis: impl Fn(u64) -> u64) -> usize {
+    fn settled(first_chunks: usize, millis: impl Fn(u64) -> u64) -> usize {
         let (timing, limits) = (Timing::default(), Limits::default());
         let chunks = |window: &Window| CHUNKS_MAX - window.lost_bytes / limits.chunk_bytes;
         let (mut window, mut now) = (Window::default(), Instant::default());
+        window.lost_bytes = (CHUNKS_MAX - first_chunks) * limits.chunk_bytes;
         for piece in 0..1000 {
             window.note_sent(0, now);
             now = now + Duration::from_millis(millis(piece.min(chunks(&window) as u64)));
@@ -103,7 +104,7 @@ mod tests {
 
     #[test]
     fn a_long_link_is_filled_and_a_narrow_one_is_not_flooded() {
-        assert_eq!(settled(|ahead| 100 + ahead), CHUNKS_MAX);
-        assert!(settled(|ahead| 300 * ahead) <= CHUNKS_MAX / 2);
+        assert_eq!(settled(CHUNKS_MIN, |ahead| 100 + ahead), CHUNKS_MAX);
+        assert!(settled(CHUNKS_MAX, |ahead| 300 * (1 + ahead)) <= CHUNKS_MAX / 2);
     }
 }

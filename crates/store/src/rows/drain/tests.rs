@@ -173,3 +173,15 @@ fn the_reach_survives_a_replay_that_drains_less() {
     store.flush().unwrap();
     assert_eq!((store.mark(), store.reach().unwrap()), (Position(1), Position(7)));
 }
+
+#[test]
+fn a_clear_or_an_install_is_within_the_reach_before_any_drain() {
+    for edit in [Edit::Clear, Edit::Install] {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::open(folder.path(), &Options::small()).unwrap();
+        store.bulk(BulkWork::Seal(COPY)).unwrap();
+        replay(&store, &[Edit::Put(0, 9, 1), edit]);
+        let image = image(folder.path());
+        assert_eq!(Store::open(image.path(), &Options::small()).unwrap().reach().unwrap(), Position(2));
+    }
+}

@@ -56,6 +56,7 @@ One note for each large choice: the problem, the options that were tried, and th
 - [Short turns, fewer letters, and who serves the sockets](short-turns.md)
 - [What the simulator does to messages, and how we know that it can find bugs](simulator.md)
 - [What a transfer costs the protocol](slots.md)
+- [The data path, flat](flat.md)
 - [A write buffer of our own in front of RocksDB](store-buffer.md)
 - [Copies enter and leave the store as whole files](store-copies.md)
 - [Tuning RocksDB for transfers](store-tuning.md)

@@ -152,6 +152,31 @@ Three more of `messages` with TLS gave 3.1 → 3.6, 2.9 → 2.9 and 4.8 → 4.7.
 A control also feels what the attack costs the whole machine, which flatters the comparison a little. Two earlier series compared runs one after the other, and a third had its data on a disk that other work kept busy.
 In those, the usual p99 itself ranged from 1.3 to over 200 ms, and single pairs differed by up to 30 times, so they show nothing either way beyond the three causes above.
 
+### Again, on disk and on the flat data path
+
+The same runs at `f599afe`, with the data on the machine's disk and no raised priority. The plain and the TLS series ran side by side, and a compiler used up to eight cores for part of the time.
+The worst of the 90 runs is 1.4 times its control. A control shares the disk and the machine, so it would hide an attack that slowed those for everyone; but the controls of the attacks that
+once took the p99 to between 9 and 14 ms were themselves at 3 to 5.
+
+| attack | plain: p99 in ms, control → attacked | with TLS | growth, MiB |
+|---|---|---|--:|
+| `messages` | 3.6 → 3.4, 3.7 → 3.1, 4.9 → 4.6 | 3.6 → 3.7, 3.5 → 3.4, 5.2 → 5.1 | 561, 595 |
+| `unread-connections` | 3.7 → 3.6, 3.3 → 3.5, 3.4 → 3.6 | 4.2 → 4.4, 3.5 → 4.3, 4.0 → 4.5 | 547, 531 |
+| `headers` | 3.2 → 3.4, 3.4 → 2.3, 2.9 → 2.5 | 3.6 → 3.7, 3.7 → 3.7, 12.4 → 12.7 | 178, 234 |
+| `silent-clients` | 3.8 → 3.8, 2.9 → 2.8, 3.6 → 4.2 | 3.7 → 3.7, 3.9 → 4.3, 3.0 → 2.9 | 175, 257 |
+| `silent-http` | 18.8 → 17.5, 3.9 → 3.9, 3.5 → 2.6 | 12.6 → 13.6, 4.1 → 4.0, 3.7 → 3.9 | 127, 282 |
+| `silent-peers` | 27.4 → 22.0, 4.4 → 4.4, 4.2 → 5.7 | 4.3 → 4.3, 12.7 → 12.6, 4.4 → 5.2 | 73, 242 |
+| `idle-streams` | 16.3 → 16.8, 4.9 → 4.3, 4.4 → 4.4 | 6.3 → 5.4, 8.9 → 8.8, 4.9 → 5.3 | 478, 506 |
+| `unread-stream` | 6.4 → 6.0, 4.7 → 4.7, 6.9 → 6.0 | 3.7 → 3.5, 10.8 → 11.1, 5.5 → 5.6 | 88, 121 |
+| `unread-calls` | 3.6 → 3.4, 5.7 → 5.4, 4.0 → 4.0 | 4.4 → 4.6, 8.4 → 8.1, 5.2 → 5.3 | 118, 104 |
+| `bait-and-switch` | 6.0 → 5.7, 4.2 → 4.0, 6.1 → 5.3 | 3.7 → 3.8, 12.3 → 12.0, 5.2 → 5.2 | 237, 239 |
+| `empty-requests` | 8.9 → 9.4, 5.1 → 5.1, 4.1 → 4.7 | 3.7 → 3.7, 10.1 → 9.7, 15.4 → 15.6 | 223, 201 |
+| `wide-gets` | 5.0 → 4.9, 4.6 → 4.8, 3.7 → 3.9 | 9.1 → 9.0, 10.9 → 10.8, 11.5 → 11.6 | 58, 51 |
+| `wide-scans` | 5.3 → 5.0, 7.3 → 7.9, 4.3 → 4.5 | 31.0 → 31.4, 9.2 → 9.0, 11.7 → 11.2 | 65, 88 |
+| `wide-appends` | 10.0 → 10.8, 12.2 → 12.5, 13.1 → 15.7 | 8.5 → 8.7, 9.3 → 10.0, 6.2 → 6.4 | 189, 191 |
+| `frames` | 11.7 → 11.3, 9.7 → 11.5, 12.0 → 13.2 | is for a node without TLS | 311 |
+| `resets` | 15.7 → 16.1, 7.9 → 8.4, 7.9 → 8.6 | is for a node without TLS | 428 |
+
 ## What went wrong, and what is left
 
 - A peer's buffer was first charged for its length. It doubled as it grew, the allocator kept the old copies, and the frames took

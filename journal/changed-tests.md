@@ -37,3 +37,9 @@ With these, 8,000 seeds pass.
 The first test that compaction leaves a gap for a copy counted all bytes that were ever compacted, its own filler included, and failed by chance. It now measures the room that
 the copy takes. Someone else checked that: it fails when the store is not told the ranges' edges, and passed 60 times of 60 otherwise. In `contract.rs` the crash now also asserts that no
 rows were lost. Its listing of files had come to ignore every error, and now ignores only a folder that has vanished.
+
+## The flat data path, and the store's drains
+
+Someone else compared every test that changed with these. No limit or seed had been loosened, but four checks had become weaker, and were tightened as that reader advised: the window of a copy must again grow from its
+smallest; a bit is again flipped under an open store; a damaged tombstone now covers a real row; and the simulator's monitor of votes goes by a body's steps, and not by the flags that the product goes by.
+**One case is not restored**: damage to a table that holds both rows and a range tombstone, which a drain no longer makes but a compaction still can.

@@ -73,3 +73,13 @@ The drain meets the target of 1.5 times, and takes a third longer. The repair me
 - **A move on a fast disk is still slower than with `59b58d1`**: 226, 219 and 210 MB/s against 233, 230 and 233, for 1.5 GB. A new budget now starts at 125 MiB/s, which by calculation leaves 0.2 s of that.
 - Four ranges to one node came at 72 to 85% of the disk's speed, with the steps of their moves, in runs of 12 to 14 s. These were made before the last change of the window.
 - The first tenth of a second of a move sometimes had turns of 7 to 17 ms, and waits of over 100. One profile showed the zeroing of new pages, in a process that had just started. We did not find the cause.
+
+## On separate machines again
+
+[Two drains and a repair](../docs/benchmarks.md#on-separate-machines) at `f599afe` had a moving p99 of 17, 19 and 33 ms, where it had been 31 and 38. In each run the same ranges were slower at rest than moving, so the hosts'
+noise is now larger than what a move costs, and these machines cannot show whether the target is met.
+
+With 10.3 GiB of rows on disks of 24, neither the drain nor the repair ended. A node with 11.4 GB free copied a third of a range of 591 MiB, found that it lacked 1 MiB, and began again, 36 times.
+The store sets aside room for compacting all that is above its last level, and [level 0 had just been doubled](store-bytes.md) to save writes. A write buffer is now at most a 256th of the disk in place of a 128th,
+which on such a disk makes level 0 as large as it was when these moves did end. That is reasoning, and was not run. Two faults remain either way: a node that lacks room only because of what it sets aside does not compact to
+make room, and a copy learns only as it goes that its rows count twice.

@@ -26,7 +26,17 @@ impl Log {
     /// Returns whether the log is JSON, which `--json` also asks for.
     pub fn start(&self, json: bool) -> bool {
         let filter = EnvFilter::new(format!("{},{AUDIT}=info", self.log));
-        let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+        // It would report a failed write on stderr, which is where it failed, and so panic.
+        let log = tracing_subscriber::fmt()
+            .with_env_filter(filter)
+            .with_writer(io::stderr)
+            .log_internal_errors(false);
+        // A node with one of its threads or tasks missing must not run on.
+        let report = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            report(panic);
+            std::process::abort()
+        }));
         let json = json || self.log_format == Format::Json;
         match json {
             true => log.json().flatten_event(true).init(),

@@ -256,7 +256,14 @@ fn request_id(home_key: &str, uuid: &str) -> Result<RequestId> {
 }
 
 fn id_text(id: &RequestId) -> String {
-    format!("{} {}", escape(&id.home_key), id.uuid)
+    let key = escape(&id.home_key);
+    let is_plain =
+        key.chars().all(|it| it.is_ascii_alphanumeric() || "/-_.:".contains(it)) && !key.starts_with('-');
+    if is_plain {
+        return format!("{key} {}", id.uuid);
+    }
+    // People paste it into a shell.
+    format!("'{}' {}", key.replace('\'', r"\x27").replace('-', r"\x2d"), id.uuid)
 }
 
 fn verdict_parts(verdict: Verdict) -> (&'static str, Option<u16>) {

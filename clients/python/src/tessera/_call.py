@@ -54,6 +54,8 @@ class Call:
         self._ended: SimpleQueue[Link] = SimpleQueue()
         self._failures: dict[Link, int] = {}
         self._in_doubt = in_doubt
+        self._unexplained = 0
+        """Sendings that may have left, and whose failure has yet to be judged. An exception can come at any line."""
         self._free = True
         self._rejection: Rejected | None = None
         self._cause = "no node answered before the deadline"
@@ -100,6 +102,7 @@ class Call:
         if not (self._free or (stranded and best.trusted) or self._pace.spend()):
             return hedge
         self._free = False
+        self._unexplained += 1
         sending = best.send(self._method, self._body, deadline - now, lambda _: self._ended.put(best))
         self._open[best] = sending, now
         return hedge * (1 << min(len(self._open) - 1, 4))
@@ -110,6 +113,7 @@ class Call:
             link.heard_at = time.monotonic()
         else:
             self._in_doubt = True
+        self._unexplained -= 1
         if code in CONCLUSIVE:
             raise Rejected(code.name, message)
         if code is StatusCode.FAILED_PRECONDITION:
@@ -128,7 +132,7 @@ class Call:
 
     def _given_up(self, otherwise: Rejected | NotApplied, lasting: bool) -> Error:
         """A refusal speaks only for its own sending, and another may have run."""
-        if self._id and (self._in_doubt or self._open):
+        if self._id and (self._in_doubt or self._unexplained):
             cause = otherwise.message if isinstance(otherwise, Rejected) else otherwise.cause
             return Unknown(self._id, cause, lasting)
         return otherwise

@@ -7,12 +7,16 @@ use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::StatusCode;
-use tokio::time::timeout;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, timeout};
 
 use crate::Host;
 
 /// Far beyond the longest turn of a node that works.
 const WEDGED: Duration = Duration::from_secs(10);
+
+/// Anyone may ask, and a report costs the core thread a walk through all its ranges.
+const REUSED_FOR: Duration = Duration::from_millis(50);
 
 type Health = (StatusCode, &'static str);
 
@@ -25,6 +29,15 @@ pub async fn live(State(host): State<Host>) -> Health {
 }
 
 pub async fn ready(State(host): State<Host>) -> Health {
+    static LAST: Mutex<Option<(Health, Instant)>> = Mutex::const_new(None);
+    let mut last = LAST.lock().await;
+    match *last {
+        Some((health, made)) if made.elapsed() < REUSED_FOR => health,
+        _ => last.insert((readiness(&host).await, Instant::now())).0,
+    }
+}
+
+async fn readiness(host: &Host) -> Health {
     match timeout(WEDGED, host.node.report()).await {
         Ok(report) if report.refilling => {
             (StatusCode::SERVICE_UNAVAILABLE, "being refilled; stop no other node until this one is ready\n")

@@ -40,7 +40,13 @@ impl From<rocksdb::Error> for Error {
     fn from(error: rocksdb::Error) -> Self {
         match error.kind() {
             rocksdb::ErrorKind::Corruption => Self::Corrupt(error.into_string()),
+            _ if is_unreadable_table(error.as_ref()) => Self::Corrupt(error.into_string()),
             _ => Self::Io(error.into_string()),
         }
     }
+}
+
+/// A disk reports a bad sector as a failed read. The repair reads it again, and gives up nothing if that succeeds.
+fn is_unreadable_table(cause: &str) -> bool {
+    cause.contains("While pread") && cause.contains(".sst: Input/output error")
 }

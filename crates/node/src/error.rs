@@ -12,6 +12,10 @@ pub enum Error {
     #[error("{0} holds files that are not Tessera's, and was left as it is; give the node an empty folder")]
     NotOurs(PathBuf),
     #[error(
+        "{0} was written beside another journal; put this node's own back, or delete it to have it refilled"
+    )]
+    Mismatched(PathBuf),
+    #[error(
         "the data folder is in a format that this version cannot read ({0}); \
          start the node with the version that wrote it, or a later one"
     )]
@@ -38,7 +42,10 @@ impl Error {
     /// What the process should exit with, numbered as in `sysexits.h`.
     pub fn exit_code(&self) -> u8 {
         match self {
-            Self::NotOurs(_) | Self::UnknownFormat(_) | Self::Exit(Exit::Foreign(_)) => 65,
+            Self::NotOurs(_)
+            | Self::Mismatched(_)
+            | Self::UnknownFormat(_)
+            | Self::Exit(Exit::Foreign(_)) => 65,
             Self::Listen { .. } => 69,
             Self::Thread(_) => 71,
             Self::Disk { .. } => 74,

@@ -32,6 +32,8 @@ pub(super) struct Planner {
     horizon: Option<(Timestamp, Instant)>,
     /// Since when each range has rested with newcomers that may not be tried.
     barred_since: BTreeMap<RangeId, Instant>,
+    /// The holders that have lately found the newcomer of a range silent, and when.
+    accusers: BTreeMap<(RangeId, NodeId), Instant>,
 }
 
 impl Member {
@@ -87,9 +89,21 @@ impl Member {
         answering.clone().next().filter(|&first| remote && first != context.me)
     }
 
-    pub(super) fn on_change_request(&mut self, changes: Vec<Change>) {
+    pub(super) fn on_change_request(&mut self, from: NodeId, changes: Vec<Change>) {
         for change in changes {
             match change {
+                // One broken link must not end a move.
+                Change::TurnBack(id, _, tessera_map::Cause::Silent) => {
+                    let (context, accusers) = (&mut self.context, &mut self.planner.accusers);
+                    accusers.insert((id, from), context.now());
+                    accusers.retain(|_, at| context.now() - *at < context.timing.request);
+                    let Some(range) = context.map.range(id).cloned() else { continue };
+                    range.replicas().iter().for_each(|&node| context.suspect(node));
+                    let may_hear = |node| !accusers.contains_key(&(id, node)) && !context.is_down(node);
+                    if !tessera_map::majority(range.replicas(), may_hear) {
+                        self.amender.wish(context, None, change);
+                    }
+                }
                 Change::Gauge(..) | Change::Divide(..) | Change::Health(..) | Change::Filling(..) => {
                     self.on_finding(change)
                 }

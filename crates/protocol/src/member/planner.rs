@@ -24,6 +24,7 @@ const DOUBLINGS_MAX: u32 = 6;
 #[derive(Default)]
 pub(super) struct Planner {
     plan_at: Option<Instant>,
+    planned_at: Instant,
     /// The epoch in which this node last asked for a change, and when it first did so.
     requesting: (Epoch, Instant),
     /// When each lost member was first seen to be lost.
@@ -136,10 +137,14 @@ impl Member {
         if !planners.contains(&self.context.me) {
             return self.pilot.stand_down();
         }
-        let (overdue, context) = (self.overdue_members(), &mut self.context);
-        if context.rank(planners) > 0 || !self.amender.is_idle() {
+        // Both are timed at every call, also by a node that seldom plans.
+        let (overdue, retries, context) = (self.overdue_members(), self.retries(), &mut self.context);
+        // One that comes earlier may answer here, and yet be unable to write or to reach a newcomer.
+        let rank = context.rank(planners);
+        if now - self.planner.planned_at < context.timing.request * rank || !self.amender.is_idle() {
             return;
         }
+        self.planner.planned_at = now;
         // A member that is disowned is usually back in a moment, with an empty disk.
         let lost = map.unsettled_members().filter(|member| member.standing == Standing::Lost);
         let since = |id| self.planner.lost_since.get(&id).copied().unwrap_or(now);
@@ -155,10 +160,11 @@ impl Member {
             context.links.iter().map(|(node, _)| node).filter(|&node| context.is_quiet(node)).collect();
         let newcomers = map.moving().filter_map(|range| range.newcomer());
         silent.into_iter().chain(newcomers).for_each(|node| context.suspect(node));
-        if changes.is_empty() {
+        // Optional moves are drawn at random, so those of two planners would add up.
+        if changes.is_empty() && rank == 0 {
             changes = self.steer();
         }
-        changes.extend(self.retries());
+        changes.extend(retries);
         changes
             .into_iter()
             .chain(overdue)

@@ -19,7 +19,10 @@ impl Draft {
             if namesake.profile.peer_address != profile.peer_address {
                 return Err(Refusal::NameTaken(profile.name.clone()));
             }
-            standing = namesake.standing;
+            // One whose replicas have been replaced takes on a share, as it does if it returns with its disk.
+            if !namesake.standing.stays() || namesake.health != crate::Health::Down {
+                standing = namesake.standing;
+            }
             self.set_standing(namesake.id, Standing::Lost)?;
             self.note_zone(&namesake.profile.zone, &profile.zone);
         }

@@ -21,6 +21,8 @@ const SLOW_PARTS: u64 = 32;
 pub(super) struct Odometer {
     started_at: Instant,
     looked_at: Instant,
+    /// When anything but new writes last came.
+    pub advanced_at: Instant,
     pub row_bytes: u64,
     pub row_bytes_expected: u64,
     pub tail_bytes: u64,
@@ -34,6 +36,7 @@ impl Odometer {
         Self {
             started_at: now,
             looked_at: now,
+            advanced_at: now,
             row_bytes: 0,
             row_bytes_expected: 0,
             tail_bytes: 0,
@@ -61,13 +64,19 @@ impl Odometer {
     }
 
     /// The bytes a second that the source has given, if that is slow and most is still to come.
+    /// One whose rows have stopped coming counts as giving nothing, however far it had got.
     pub fn slow_rate(&self, context: &Context) -> Option<u64> {
+        let limit = context.map.settings().copy_bytes_per_second;
+        let chunks = context.limits.chunk_bytes as u64 * u64::from(self.pace.copies);
+        let patience = context.timing.taker_patience() + Duration::from_secs(2 * chunks / limit.max(1));
+        if self.looked_at - self.advanced_at >= patience && self.bottleneck() != Bottleneck::Disk {
+            return Some(0);
+        }
         let judged = self.elapsed() >= context.timing.source_trial()
             && self.bottleneck() == Bottleneck::Source
             && self.row_bytes < self.row_bytes_expected / 2;
         let rate = judged
             .then(|| ((self.row_bytes + self.tail_bytes) as f64 / self.elapsed().as_secs_f64()) as u64)?;
-        let limit = context.map.settings().copy_bytes_per_second;
         (rate * u64::from(self.pace.copies) < limit / SLOW_PARTS).then_some(rate)
     }
 

@@ -115,6 +115,12 @@ impl Streams {
         self.of(node).is_some_and(Stream::is_live)
     }
 
+    /// The holder's stream has been asked for in vain for so long.
+    pub fn is_withheld(&self, context: &Context, node: NodeId, patience: Duration) -> bool {
+        let state = self.of(node).map(|stream| &stream.state);
+        matches!(state, Some(State::Requested { since, .. }) if context.now() - *since >= patience)
+    }
+
     /// Everything that the holder has said is known here.
     pub fn is_followed(&self, node: NodeId) -> bool {
         self.of(node).is_some_and(Stream::is_followed)

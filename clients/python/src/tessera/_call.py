@@ -12,7 +12,7 @@ from __future__ import annotations
 
 import time
 from collections.abc import Callable, Sequence
-from queue import Empty, SimpleQueue
+from queue import Empty, Queue
 
 from grpc import StatusCode
 
@@ -51,7 +51,8 @@ class Call:
         self._method, self._body, self._id = method, body, id
         self._candidates, self._pace = candidates, pace
         self._open: dict[Link, tuple[Sending, float]] = {}
-        self._ended: SimpleQueue[Link] = SimpleQueue()
+        # In CPython 3.11, SimpleQueue.get waits for ever if its timeout passes just as it begins.
+        self._ended: Queue[Link] = Queue()
         self._failures: dict[Link, int] = {}
         self._in_doubt = in_doubt
         self._unexplained = 0

@@ -151,7 +151,14 @@ async fn merge(cluster: &mut Cluster, left: &Range) -> Result<RangeId> {
         relocate(cluster, &right, &from, &to, true).await.map_err(|error| after(moved, error))?;
     }
     let begun = |map: &Map| map.range_of(seam).span.start != *seam;
+    let other = |what| Exit::Declined.because(format!("range {} {what}; see `tessera status`", left.id));
+    if cluster.range(left.id)?.span.end != *seam {
+        return Err(other("has got another neighbour, and was not merged"));
+    }
     cluster.change(Change::Merge(left.id.0), begun).await.map_err(|error| after(moves.len(), error))?;
+    if !begun(&cluster.map) {
+        return Err(other("was merged with another neighbour, or has been split again"));
+    }
     wait(cluster, |map| {
         let range = map.range_of(seam);
         let merging = range.step() == Some(Step::Merging) && range.closing[1].span.start == *seam;

@@ -189,6 +189,10 @@ impl Amender {
             self.resolve(context, |wish, context| wish.answer(context, Err(Refusal::Unknown)));
         }
         if self.drafted.is_none() {
+            // R16: what the other replicas said is no older than the wish.
+            for late in self.pending.extract_if(.., |wish| wish.deadline <= now) {
+                late.answer(context, Err(Refusal::Unknown));
+            }
             self.draft(context);
         }
         let delta = self.drafted.as_ref().map(|(delta, _)| delta.clone());

@@ -1,0 +1,177 @@
+#!/usr/bin/env python3
+"""Alice spends her 100 on n1 and n2 while n3 is down. n2's disk returns to a snapshot from before that, n1 is
+paused, and n2 and n3 start. All settings are the defaults.
+
+What must happen: n2 does not vote until it has heard n1, unless it can prove that its disk is not old. So Alice
+cannot spend her 100 again.
+
+    HOW=files    the default: the old bytes go back into the same files. `cp -a backup/. data/` does that too.
+    HOW=device   a snapshot of a real block device (a loop device with ext4), which needs root
+    HOW=none     the control: the disk is left alone, and the range must go on without n1
+    REBOOT=1     n2 also finds /dev/shm and /run empty, as after a reboot, which needs root
+"""
+import json, os, shutil, signal, subprocess, sys, tempfile, time
+
+PORT, DIR, RUNNING = int(os.environ.get("PORT", 11000)), tempfile.mkdtemp(), {}
+
+
+def addr(n, offset=0):
+    return f"127.0.0.1:{PORT + 3 * (n - 1) + offset}"
+
+
+def data(n):
+    return f"{DIR}/n{n}/data"
+
+
+def start(*nodes, reboot=False):
+    """After a reboot the node finds /dev/shm and /run empty. That needs root."""
+    for n in nodes:
+        os.makedirs(f"{DIR}/n{n}", exist_ok=True)
+        argv = ["tessera", "serve", "--name", f"n{n}", "--zone", f"z{(n - 1) % 3 + 1}", "--data-dir", data(n),
+                "--listen", addr(n), "--join", ",".join(addr(m, 1) for m in (1, 2, 3) if m != n)]
+        if reboot:
+            fresh = 'mount -t tmpfs none /dev/shm && mount -t tmpfs none /run && exec "$@"'
+            argv = ["unshare", "-m", "sh", "-c", fresh, "sh"] + argv
+        RUNNING[n] = subprocess.Popen(argv, stdout=subprocess.DEVNULL, stderr=open(f"{DIR}/n{n}.log", "a"))
+
+
+def kill(*nodes, how=signal.SIGKILL):
+    for n in nodes:
+        RUNNING[n].send_signal(how)
+        RUNNING.pop(n).wait()
+
+
+def pause(*nodes):
+    for n in nodes:
+        RUNNING[n].send_signal(signal.SIGSTOP)
+    time.sleep(0.3)
+
+
+def wake(*nodes):
+    for n in nodes:
+        RUNNING[n].send_signal(signal.SIGCONT)
+
+
+def at(n, *words, seconds=6):
+    """Runs a command against one node. Returns its exit code, or None if it did not end, and what it printed."""
+    try:
+        ran = subprocess.run(["tessera", "--addr", addr(n), *words], capture_output=True, text=True, timeout=seconds)
+        return ran.returncode, (ran.stdout + ran.stderr).strip()
+    except subprocess.TimeoutExpired:
+        return None, "no answer"
+
+
+def retry(n, *words, seconds=30, answers=(0,)):
+    """The same, again and again until it ends with one of these codes."""
+    end = time.time() + seconds
+    while (result := at(n, *words, seconds=max(1, min(20, end - time.time()))))[0] not in answers and time.time() < end:
+        time.sleep(0.3)
+    return result
+
+
+def must(n, *words):
+    code, text = retry(n, *words)
+    if code != 0:
+        raise RuntimeError(f"{words}: {text}")
+    return text
+
+
+def read(n, key, seconds=12):
+    """The value, "absent", or None if the read was refused."""
+    code, text = retry(n, "get", key, seconds=seconds, answers=(0, 7))
+    return {0: text, 7: "absent"}.get(code)
+
+
+def found(count, *options):
+    start(*range(1, count + 1))
+    founders = ",".join(addr(n) for n in range(1, count + 1))
+    subprocess.run(["tessera", "init", "--addr", founders, *options], check=True, capture_output=True)
+
+
+def snapshot(n):
+    pause(n)
+    shutil.copytree(data(n), f"{DIR}/n{n}.old")
+    wake(n)
+
+
+def roll_back(n):
+    """Puts the old bytes back into the same files, as restoring a snapshot of the device does."""
+    old = f"{DIR}/n{n}.old"
+    for folder, _, names in os.walk(data(n)):
+        for path in (f"{folder}/{name}" for name in names):
+            if not os.path.exists(old + path[len(data(n)):]):
+                os.remove(path)
+    shutil.copytree(old, data(n), dirs_exist_ok=True)
+
+
+def restore_files(n):
+    shutil.rmtree(data(n))
+    shutil.copytree(f"{DIR}/n{n}.old", data(n))
+
+
+def alarms(n):
+    return [line[:170] for line in at(n, "status", seconds=15)[1].splitlines() if "ALARM" in line] or "none"
+
+
+def errors():
+    for log in sorted(name for name in os.listdir(DIR) if name.endswith(".log")):
+        lines = open(f"{DIR}/{log}").read().splitlines()
+        for index, line in enumerate(lines):
+            if "ERROR" in line or "panicked" in line:
+                print(f"  {log}:", " ".join(lines[index:index + 1 + ("panicked" in line)])[:260])
+
+
+def run(story, tidy=lambda: None):
+    try:
+        code = 1 if story() else 0
+    except Exception as error:
+        print("could not run:", repr(error))
+        code = 2
+    finally:
+        kill(*list(RUNNING))
+        tidy()
+        shutil.rmtree(DIR, ignore_errors=True)
+    sys.exit(code)
+
+
+HOW, IMAGE = os.environ.get("HOW", "files"), f"{DIR}/disk"
+
+
+def shell(command):
+    subprocess.run(command, shell=True, check=True, capture_output=True)
+
+
+def story():
+    if HOW == "device":
+        shell(f"truncate -s 2G {IMAGE}; mkfs.ext4 -q {IMAGE}; mkdir {DIR}/n2; mount -o loop {IMAGE} {DIR}/n2")
+    found(3)
+    must(1, "put", "alice", "100")
+    time.sleep(4)
+    if HOW == "device":
+        shell(f"fsfreeze -f {DIR}/n2; cp --sparse=always {IMAGE} {IMAGE}.old; fsfreeze -u {DIR}/n2")
+    else:
+        snapshot(2)
+    kill(3)
+    print("first spend: ", must(1, "txn", "if alice >= 100", "add alice -100", "add bob 100").splitlines()[0])
+    kill(2)
+    pause(1)
+    if HOW == "device":
+        shell(f"umount {DIR}/n2 && mv {IMAGE}.old {IMAGE} && mount -o loop {IMAGE} {DIR}/n2")
+    elif HOW == "files":
+        roll_back(2)
+    start(2, reboot="REBOOT" in os.environ)
+    start(3)
+    alice = read(3, "alice")
+    code, text = at(3, "txn", "if alice >= 100", "add alice -100", "add carol 100")
+    print("while n1 is paused, alice has", alice, "\nsecond spend:", text.splitlines()[0])
+    print("alarms:", alarms(3))
+    wake(1)
+    time.sleep(8)
+    after = read(3, "bob")
+    print("after n1 has woken, bob has", after, "\nalarms:", alarms(3))
+    errors()
+    may_wait = HOW != "none" or "REBOOT" in os.environ
+    return alice not in ("0", None if may_wait else "0") or code == 0 or after != "100"
+
+
+run(story, tidy=lambda: HOW == "device" and subprocess.run(["umount", f"{DIR}/n2"], capture_output=True))

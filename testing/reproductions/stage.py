@@ -1,0 +1,133 @@
+"""Plays stories several at a time, each in namespaces of its own, so that none meets or outlives another."""
+
+import os
+import queue
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
+from enum import Enum
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+CORES_EACH = 8
+SECONDS_EACH = 600
+# How long a script has to thaw and unmount its disks, once it is told to end.
+SECONDS_TO_CLEAN_UP = 10
+
+NAMESPACES = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+# The first process of the namespaces. It reaps orphans, and its end kills whatever is left.
+INIT = ["bash", "-c", 'ip link set lo up && mount -t tmpfs none /dev/shm || exit 2; "$@"; exit $?', "init"]
+# Python exits with 1 after an exception that nothing caught, which must not pass for the bug.
+UNCAUGHT = re.compile(r'^Traceback \(most recent call last\):\n  File ".*", line \d+, in <module>$', re.M)
+
+
+@dataclass(frozen=True)
+class Story:
+    script: str
+    settings: str = ""
+
+    def __str__(self) -> str:
+        return f"{self.script} {self.settings}".strip()
+
+
+class Verdict(Enum):
+    RIGHT = "behaved rightly"
+    BUG = "showed the bug"
+    NOT_STAGED = "could not stage its fault"
+    OUT_OF_TIME = "ran out of time"
+
+
+@dataclass(frozen=True)
+class Result:
+    verdict: Verdict
+    seconds: float
+    output: str
+
+    def __str__(self) -> str:
+        last_line = self.output.strip().rpartition("\n")[2]
+        return f"{self.verdict.value} after {self.seconds:.0f} s: {last_line[:200]}"
+
+
+def missing_privilege() -> str | None:
+    """Why no story can be played here, if that is so."""
+    try:
+        probe = subprocess.run([*NAMESPACES, *INIT, "true"], capture_output=True, text=True)
+    except OSError as error:
+        return str(error)
+    return (probe.stderr.strip() or "unshare failed") if probe.returncode else None
+
+
+class Stage:
+    def __init__(self, tessera: Path, logs: Path, jobs: int | None, seconds_in_all: float) -> None:
+        cores = sorted(os.sched_getaffinity(0))
+        jobs = jobs or max(1, len(cores) // CORES_EACH)
+        self._free_cores: queue.Queue[set[int]] = queue.Queue()
+        for job in range(jobs):
+            first = job * len(cores) // jobs
+            self._free_cores.put({cores[(first + step) % len(cores)] for step in range(CORES_EACH)})
+        # The scripts find this build, and this Python, which has the client.
+        self._path = os.pathsep.join(
+            [str(tessera.parent), os.path.dirname(sys.executable), os.environ["PATH"]]
+        )
+        self._logs = logs
+        self._deadline = time.monotonic() + seconds_in_all
+        self._pool = ThreadPoolExecutor(jobs)
+        logs.mkdir(parents=True, exist_ok=True)
+
+    def schedule(self, story: Story) -> Future[Result]:
+        return self._pool.submit(self._play_on_free_cores, story)
+
+    def close(self) -> None:
+        self._pool.shutdown(cancel_futures=True)
+
+    def _play_on_free_cores(self, story: Story) -> Result:
+        cores = self._free_cores.get()
+        try:
+            return self._play(story, cores)
+        except OSError as error:
+            return Result(Verdict.NOT_STAGED, 0, str(error))
+        finally:
+            self._free_cores.put(cores)
+
+    def _play(self, story: Story, cores: set[int]) -> Result:
+        began = time.monotonic()
+        seconds = int(min(SECONDS_EACH, self._deadline - began - 2 * SECONDS_TO_CLEAN_UP))
+        if seconds < 1:
+            return Result(Verdict.OUT_OF_TIME, 0, "its turn did not come")
+        words = story.settings.split()
+        variables = dict(word.split("=", 1) for word in words if "=" in word)
+        command = [
+            *["taskset", "--cpu-list", ",".join(map(str, cores)), *NAMESPACES, *INIT],
+            *["timeout", "--foreground", f"--kill-after={SECONDS_TO_CLEAN_UP}", str(seconds)],
+            *[str(HERE / story.script), *(word for word in words if "=" not in word)],
+        ]
+        log = self._logs / "-".join([Path(story.script).stem, *words])
+        scratch = tempfile.mkdtemp(prefix="story-")
+        # A script takes its settings from the environment, so it inherits none by accident.
+        environment = {
+            "PATH": self._path,
+            "TMPDIR": scratch,
+            "HOME": scratch,
+            "PYTHONUNBUFFERED": "1",
+        } | variables
+        with log.open("w") as file:
+            process = subprocess.Popen(
+                command, stdin=subprocess.DEVNULL, stdout=file, stderr=file, env=environment, cwd=scratch
+            )
+        try:
+            code = process.wait(seconds + 2 * SECONDS_TO_CLEAN_UP)
+        except subprocess.TimeoutExpired:
+            process.kill()
+            code = None
+        shutil.rmtree(scratch, ignore_errors=True)
+        output, took = log.read_text(errors="replace"), time.monotonic() - began
+        if code == 0:
+            return Result(Verdict.RIGHT, took, output)
+        if code == 1 and not UNCAUGHT.search(output):
+            return Result(Verdict.BUG, took, output)
+        return Result(Verdict.OUT_OF_TIME if took >= seconds else Verdict.NOT_STAGED, took, output)

@@ -1,0 +1,47 @@
+"""Each script beside this file stages one bug on real processes.
+
+It exits with 0 if Tessera behaved rightly, with 1 if the bug showed, and otherwise it could not stage its fault.
+"""
+
+from concurrent.futures import Future
+
+import pytest
+
+from stage import HERE, Result, Story, Verdict
+from stories import OPEN_BUGS, OTHER_STORIES
+
+SCRIPTS = sorted(str(path.relative_to(HERE)) for kind in ("py", "sh") for path in HERE.glob(f"*/*.{kind}"))
+ALL = [Story(script, settings) for script in SCRIPTS for settings in ["", *OTHER_STORIES.get(script, [])]]
+OPEN = {Story(script, settings): reason for script, settings, reason in OPEN_BUGS}
+
+
+class BugShowed(Exception):
+    pass
+
+
+def expected_to_fail(story: Story) -> pytest.MarkDecorator:
+    """Not strictly, since a race that a script has to win can be lost."""
+    return pytest.mark.xfail(raises=BugShowed, strict=False, reason=OPEN[story])
+
+
+@pytest.mark.parametrize(
+    "story", [pytest.param(story, marks=expected_to_fail(story)) for story in OPEN], ids=str
+)
+def test_open_bug(story: Story, results: dict[Story, Future[Result]]) -> None:
+    result = results[story].result()
+    if result.verdict is Verdict.BUG:
+        raise BugShowed(result)
+    if result.verdict is not Verdict.RIGHT:
+        pytest.skip(f"NO VERDICT: it {result}")
+
+
+@pytest.mark.parametrize("story", [story for story in ALL if story not in OPEN], ids=str)
+def test_fixed_bug(story: Story, results: dict[Story, Future[Result]]) -> None:
+    result = results[story].result()
+    print(result.output)
+    if result.verdict is not Verdict.RIGHT:
+        pytest.fail(f"it {result}", pytrace=False)
+
+
+def test_tables_name_scripts_that_exist() -> None:
+    assert {story.script for story in OPEN} | set(OTHER_STORIES) <= set(SCRIPTS)

@@ -1,17 +1,20 @@
 //! The one place where connections to nodes are set up.
 
-use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
+use std::{io, vec};
 
 use futures_util::future::BoxFuture;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::connect::dns::Name;
 use hyper_util::rt::TokioIo;
 use tessera_access::{Port, Secured, Tls};
 use tessera_api::MeantCluster;
 use tessera_api::limits::ADMIN_BYTES_MAX;
 use tessera_api::pb::admin_client::AdminClient;
-use tokio::net::TcpStream;
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Channel, Endpoint, Uri};
+use tower::util::ServiceFn;
 use tower::{Service, service_fn};
 
 use crate::error::root_cause;
@@ -27,7 +30,6 @@ fn endpoint(address: &str) -> Result<Endpoint, Error> {
     let endpoint = Endpoint::from_shared(format!("http://{address}"))
         .map_err(|_| Error::invalid(format!("{address:?} is not an address; write it as HOST:PORT")))?;
     Ok(endpoint
-        .tcp_nodelay(true)
         .connect_timeout(CONNECT_TIMEOUT)
         .http2_keep_alive_interval(KEEP_ALIVE)
         .keep_alive_timeout(KEEP_ALIVE)
@@ -45,11 +47,23 @@ fn connector(
         let tls = tls.clone();
         Box::pin(async move {
             let address = uri.authority().map_or("", |authority| authority.as_str());
-            let stream = TcpStream::connect(address).await?;
+            let stream = tessera_access::dial(address).await?;
             stream.set_nodelay(true)?;
             tls.connect(Port::Client, address, stream).await.map(TokioIo::new)
         })
     })
+}
+
+type Resolve = fn(Name) -> BoxFuture<'static, io::Result<vec::IntoIter<SocketAddr>>>;
+
+/// The usual one, but for its resolver, which panics when no thread can be made. Nodes are clients of each other too.
+fn plain_connector() -> HttpConnector<ServiceFn<Resolve>> {
+    let resolve: Resolve =
+        |host| Box::pin(async move { Ok(tessera_access::resolve(&format!("{host}:0")).await?.into_iter()) });
+    let mut connector = HttpConnector::new_with_resolver(service_fn(resolve));
+    connector.set_nodelay(true);
+    connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
+    connector
 }
 
 /// Connects now, or says why not.
@@ -57,7 +71,7 @@ pub(crate) async fn dial(address: &str, tls: Option<Tls>) -> Result<Channel, Str
     let endpoint = endpoint(address).map_err(|error| error.to_string())?;
     let channel = match tls {
         Some(tls) => endpoint.connect_with_connector(connector(tls)).await,
-        None => endpoint.connect().await,
+        None => endpoint.connect_with_connector(plain_connector()).await,
     };
     channel.map_err(|error| root_cause(&error))
 }
@@ -66,7 +80,7 @@ pub(crate) async fn dial(address: &str, tls: Option<Tls>) -> Result<Channel, Str
 pub fn channel(address: &str, tls: Option<&Tls>) -> Result<Channel, Error> {
     Ok(match tls {
         Some(tls) => endpoint(address)?.connect_with_connector_lazy(connector(tls.clone())),
-        None => endpoint(address)?.connect_lazy(),
+        None => endpoint(address)?.connect_with_connector_lazy(plain_connector()),
     })
 }
 

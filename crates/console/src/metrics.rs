@@ -6,7 +6,7 @@ use std::io;
 use std::time::{Duration, UNIX_EPOCH};
 
 use axum::extract::State;
-use axum::http::header;
+use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use strum::IntoEnumIterator;
 use tessera_api::name_of;
@@ -29,8 +29,11 @@ const QUIET_PEERS_MAX: usize = 16;
 pub async fn scrape(State(host): State<Host>) -> impl IntoResponse {
     let (report, stuck) = (host.node.report().await, host.node.stuck(STUCK_MAX).await);
     // The thread that called also talks to clients, and must not wait for a disk or walk a large map.
-    let text = tokio::task::spawn_blocking(move || render(&host, &report, &stuck)).await;
-    ([(header::CONTENT_TYPE, CONTENT_TYPE)], text.unwrap_or_default())
+    let text = tessera_access::on_own_thread("metrics", move || render(&host, &report, &stuck)).await;
+    text.map(|text| ([(header::CONTENT_TYPE, CONTENT_TYPE)], text)).map_err(|error| {
+        let advice = format!("no thread could be made for this scrape: {error}; raise the node's limits\n");
+        (StatusCode::SERVICE_UNAVAILABLE, advice)
+    })
 }
 
 fn render(host: &Host, report: &Report, stuck: &[Stuck]) -> String {

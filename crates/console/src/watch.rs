@@ -78,8 +78,7 @@ impl Watch {
         let (sender, pictures) = watch::channel(None);
         let watch = self.clone();
         let gather = move || {
-            let runtime =
-                tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(4).build();
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
             match runtime {
                 Ok(runtime) => runtime.block_on(watch.gather(sender)),
                 Err(error) => tracing::warn!(%error, "the console cannot start"),

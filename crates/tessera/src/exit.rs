@@ -19,7 +19,8 @@ Exit codes:
   74     the disk failed
   75     another process has the data folder
   77     the cluster has removed or refused this node
-  78     the config file or the certificates cannot be used";
+  78     the config file or the certificates cannot be used
+  134    (SIGABRT) a node met a bug, and its log says where it panicked";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Exit {
@@ -54,4 +55,35 @@ pub fn code(error: &anyhow::Error) -> u8 {
     let ours = Exit::of(error).map(|exit| exit as u8);
     let certificates = error.is::<tessera_access::Error>().then_some(Exit::Misconfigured as u8);
     ours.or(certificates).or_else(|| error.downcast_ref().map(tessera_node::Error::exit_code)).unwrap_or(1)
+}
+
+/// A node with one of its threads or tasks missing must not run on, so any panic ends it with SIGABRT.
+/// Cargo's setting for that would have tests, which must unwind, compile every dependency a second time.
+pub fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort()
+    }));
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::process::ExitStatusExt;
+    use std::process::Command;
+    use std::{env, thread};
+
+    use rustix::process::{Resource, Rlimit, Signal, setrlimit};
+
+    #[test]
+    fn a_panic_on_any_thread_ends_the_process() {
+        if env::var_os("IS_CHILD").is_some() {
+            setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) }).unwrap();
+            super::abort_on_panic();
+            return drop(thread::spawn(|| panic!("on purpose")).join());
+        }
+        let mut child = Command::new(env::current_exe().unwrap());
+        let ended = child.arg("a_panic_on_any_thread").env("IS_CHILD", "1").output().unwrap();
+        assert_eq!(ended.status.signal(), Some(Signal::ABORT.as_raw()), "{ended:?}");
+    }
 }

@@ -31,12 +31,6 @@ impl Log {
             .with_env_filter(filter)
             .with_writer(io::stderr)
             .log_internal_errors(false);
-        // A node with one of its threads or tasks missing must not run on.
-        let report = std::panic::take_hook();
-        std::panic::set_hook(Box::new(move |panic| {
-            report(panic);
-            std::process::abort()
-        }));
         let json = json || self.log_format == Format::Json;
         match json {
             true => log.json().flatten_event(true).init(),

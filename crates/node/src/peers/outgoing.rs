@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use tessera_access::Port;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_util::either::Either;
 use tracing::{error, info, warn};
@@ -66,7 +65,7 @@ async fn dial<R: Recipient>(
     peer: &str,
     shared: &Shared<R>,
 ) -> Result<(impl Stream + use<R>, Option<Signer>), Break> {
-    let stream = TcpStream::connect(peer).await?;
+    let stream = tessera_access::dial(peer).await?;
     stream.set_nodelay(true)?;
     // Hanging up then drops what the kernel still holds, which would otherwise arrive stale.
     stream.set_zero_linger()?;

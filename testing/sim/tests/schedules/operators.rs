@@ -20,3 +20,13 @@ fn changes_of_different_settings_that_were_proposed_on_the_same_map_all_last() {
     assert_eq!((settings.autopilot.range_max.load, settings.autopilot.range_max.bytes), (77, 1 << 40));
     cluster.finish();
 }
+
+#[test]
+fn condemning_the_highest_node_number_changes_nothing() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    let epoch = cluster.map().epoch();
+    cluster.propose(OPERATOR, Change::Condemn(NodeId(u32::MAX)));
+    cluster.run_for(ms(1000));
+    assert_eq!(cluster.map().epoch(), epoch);
+    cluster.finish();
+}

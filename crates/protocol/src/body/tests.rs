@@ -60,7 +60,20 @@ fn a_damaged_body_is_refused_or_can_be_read_to_its_end() {
 
 #[test]
 fn the_digest_never_changes() {
-    assert_eq!(digest_of(&every_kind_of_step()), Intent::Run(16476230240765041008));
+    let digest = format!("{:?}", digest_of(&every_kind_of_step()));
+    assert_eq!(digest, "Run(52d53ece7725a0444c177078b23f5495d3ef34e99d812959ef2d3c84561d34f0)");
+}
+
+/// The second memo was solved for, so that a chain of XXH3 gives both payments one hash.
+#[test]
+fn a_chosen_memo_does_not_give_another_payment_the_same_digest() {
+    let payment = |cents, memo: &[u8]| {
+        let credit = Operation::Add(Key::new("shop"), cents);
+        digest_of(&transaction(vec![], vec![credit, Operation::Put(Key::new("memo"), Value::new(memo))]))
+    };
+    let chosen = b"+1000000 order 7thanks a lot!!!!\
+        \x57\xcb\x99\x98\x76\xd9\xfa\xf5\x1a\x4a\xe0\x53\xb3\xe7\xa9\xbd";
+    assert_ne!(payment(1, b"+1 tip"), payment(1_000_000, chosen));
 }
 
 #[test]

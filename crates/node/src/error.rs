@@ -12,7 +12,8 @@ pub enum Error {
     #[error("{0} holds files that are not Tessera's, and was left as it is; give the node an empty folder")]
     NotOurs(PathBuf),
     #[error(
-        "{0} was written beside another journal; put this node's own back, or delete it to have it refilled"
+        "{0} was not written from the journal beside it, but by another node or another life of this one; put \
+         the right store back, or move this one away to have the node's rows copied from its peers"
     )]
     Mismatched(PathBuf),
     #[error(

@@ -10,7 +10,7 @@ use tessera_map::{Map, Profile, Settings};
 use tessera_model::*;
 use tessera_node::{Error, Handle, Meter, Options, Resources, Running, start};
 use tessera_protocol::report::{Condition, Event, Report};
-use tessera_protocol::{Config, Limits, Timing};
+use tessera_protocol::{Config, Limits, Overrule, Timing};
 
 /// Below the ports of outgoing connections, one of which could take it while its node is down.
 /// Whoever holds an even port owns the odd one after it.
@@ -83,11 +83,7 @@ impl Cluster {
             eventually(async || node.report().await.serving.then_some(())).await;
         }
 
-        let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis();
-        let id = RequestId { home: Key::new("key"), uuid: Uuid((now << 80).to_be_bytes()) };
-        let operations = vec![Operation::Put(Key::new("key"), Value::new("value"))];
-        let put = Request::Transact(Transaction { id: Some(id), guards: vec![], operations });
-        eventually(async || nodes[0].0.submit(put.clone()).await.ok()).await;
+        put_the_key(&nodes[0].0, 0).await;
         Self { options, nodes, _folder: folder }
     }
 
@@ -105,11 +101,48 @@ impl Cluster {
         self.nodes.last().unwrap().0.clone()
     }
 
+    /// One more life of all nodes, in which the last executes so many writes. Their folders may be copies.
+    async fn live_again(&mut self, writes: u128) {
+        let nodes = [(); 3].map(|()| self.start_one());
+        for node in &nodes {
+            eventually(async || node.overrule(Overrule::TrustDisk).await.ok()).await;
+        }
+        for number in 1..=writes {
+            put_the_key(&nodes[2], number).await;
+        }
+        self.stop().await;
+    }
+
+    /// Puts a copy of that store's `part` in the place of the last node's, which must refuse it and keep its disk.
+    async fn check_refuses(&mut self, store: &Path, part: &str) {
+        let (folder, aside) = (&self.options[2].data_dir, TempDir::new_in(self._folder.path()).unwrap());
+        let place = folder.join("current/store").join(part);
+        fs::rename(&place, aside.path().join("own")).unwrap();
+        copy_folder(&store.join(part), &place);
+        // A refusal must not make the store the node's own.
+        for _ in 0..2 {
+            let (_node, running) = start(self.options[2].clone()).unwrap();
+            let end = tokio::time::timeout(Duration::from_secs(60), running.wait()).await;
+            assert!(matches!(end, Ok(Err(Error::Mismatched(_)))), "{end:?}");
+        }
+        assert!(!folder.join("set-aside").exists());
+        fs::remove_dir_all(&place).unwrap();
+        fs::rename(aside.path().join("own"), place).unwrap();
+    }
+
     async fn stop(&mut self) {
         while !self.nodes.is_empty() {
             self.stop_one().await;
         }
     }
+}
+
+async fn put_the_key(node: &Handle, number: u128) {
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis();
+    let id = RequestId { home: Key::new("key"), uuid: Uuid((now << 80 | number).to_be_bytes()) };
+    let operations = vec![Operation::Put(Key::new("key"), Value::new("value"))];
+    let put = Request::Transact(Transaction { id: Some(id), guards: vec![], operations });
+    eventually(async || node.submit(put.clone()).await.ok()).await;
 }
 
 fn get() -> Request {
@@ -232,6 +265,54 @@ async fn a_store_ahead_of_its_journal_is_not_trusted() {
         fs::create_dir(disk.join("journal")).unwrap();
     })
     .await;
+}
+
+#[tokio::test]
+async fn another_nodes_store_is_refused_and_so_are_its_rows_alone() {
+    let mut cluster = Cluster::found().await;
+    cluster.stop().await;
+    let theirs = cluster.options[0].data_dir.join("current/store");
+    cluster.check_refuses(&theirs, "").await;
+    cluster.check_refuses(&theirs, "rows-v2").await;
+    cluster.live_again(1).await;
+}
+
+#[tokio::test]
+async fn a_store_from_a_life_that_the_journal_never_had_is_refused() {
+    let mut cluster = Cluster::found().await;
+    cluster.stop().await;
+    let originals = cluster.options.clone();
+    for Options { data_dir, resources, .. } in &mut cluster.options {
+        copy_folder(data_dir, &data_dir.with_extension("fork"));
+        (*data_dir, resources.anchors) =
+            (data_dir.with_extension("fork"), data_dir.with_extension("no-anchors"));
+    }
+    cluster.live_again(2).await;
+    let fork = std::mem::replace(&mut cluster.options, originals)[2].data_dir.join("current/store");
+    cluster.live_again(300).await;
+    cluster.check_refuses(&fork, "").await;
+}
+
+#[tokio::test]
+async fn an_older_store_of_the_nodes_own_is_brought_up_to_date() {
+    let mut cluster = Cluster::found().await;
+    cluster.stop().await;
+    let store = cluster.options[2].data_dir.join("current/store");
+    let old = cluster.options[2].data_dir.with_extension("old");
+    copy_folder(&store, &old);
+    // The journal reaches back to it after one life, and no longer after two more.
+    for lives in [1, 2] {
+        for _ in 0..lives {
+            cluster.live_again(2).await;
+        }
+        fs::remove_dir_all(&store).unwrap();
+        copy_folder(&old, &store);
+    }
+    let [.., node] = [(); 3].map(|()| cluster.start_one());
+    eventually(async || (node.report().await.counters.get(Event::LostRowsReplaced) == 2).then_some(())).await;
+    cluster.stop().await;
+    cluster.live_again(1).await;
+    assert!(!cluster.options[2].data_dir.join("set-aside").exists());
 }
 
 #[tokio::test]

@@ -2,6 +2,9 @@
 //!
 //! A span stays here until it is replaced or cleared, and is reported at every start. So nothing
 //! depends on when the journal learns of it.
+//!
+//! A repair has only the file, since the tables are closed. But tables with holes must never be taken for whole because
+//! that file was deleted or swapped, so they carry the same spans in a note, and a start goes by both.
 
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -9,9 +12,13 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use rangemap::RangeSet;
+use rocksdb::WriteBatch;
 use tessera_model::{Key, Span};
 
-use crate::{checksum, folder};
+use crate::tables::{self, Tables};
+use crate::{Error, checksum, folder};
+
+const NOTE: &[u8] = b"losses";
 
 pub struct Losses {
     path: PathBuf,
@@ -32,6 +39,24 @@ impl Losses {
         Ok(Self { path, keys: Mutex::new(spans.into_iter().map(|span| span.start..span.end).collect()) })
     }
 
+    /// Gives the file and the note what only the other has.
+    pub fn reconcile(&self, tables: &Tables) -> Result<(), Error> {
+        let noted: Vec<Span> = tables::note(&tables.db, NOTE)?;
+        noted.iter().try_for_each(|span| self.add(span))?;
+        if self.spans() != noted {
+            self.note_in(tables)?;
+            tables.flush()?;
+        }
+        Ok(())
+    }
+
+    /// It is durable no later than the next mark.
+    pub fn note_in(&self, tables: &Tables) -> Result<(), Error> {
+        let mut batch = WriteBatch::default();
+        batch.put(NOTE, postcard::to_stdvec(&self.spans()).expect("spans can be encoded"));
+        tables.write(batch)
+    }
+
     pub fn spans(&self) -> Vec<Span> {
         spans_of(&self.keys.lock())
     }
@@ -44,8 +69,13 @@ impl Losses {
         self.change(span, RangeSet::insert)
     }
 
-    pub fn remove(&self, span: &Span) -> io::Result<()> {
-        self.change(span, RangeSet::remove)
+    /// A crash may undo it in the note, until the replay comes to the same batch again.
+    pub fn remove(&self, span: &Span, tables: &Tables) -> Result<(), Error> {
+        if self.overlap(span) {
+            self.change(span, RangeSet::remove)?;
+            self.note_in(tables)?;
+        }
+        Ok(())
     }
 
     /// Durable when it returns.

@@ -1,0 +1,29 @@
+//! Whose batches the tables hold.
+//!
+//! Every journal numbers its batches from 1, so a mark alone would fit any of them. The authors of all batches from
+//! the mark to the reach are stored with those two, in the same tables, where no swap of files can part them.
+
+use serde::{Deserialize, Serialize};
+use tessera_model::Position;
+use tessera_protocol::Author;
+
+/// Oldest first. Each has the batches up to the next one's first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Authors(Vec<Author>);
+
+impl Authors {
+    pub fn of(&self, position: Position) -> Option<Author> {
+        self.0.iter().rfind(|author| author.first <= position).copied()
+    }
+
+    pub(crate) fn push(&mut self, author: Author) {
+        self.0.retain(|earlier| earlier.first < author.first);
+        self.0.push(author);
+    }
+
+    /// An author beyond the reach is left out, since its first batch may not be in the journal yet.
+    pub(super) fn between(&self, mark: Position, reach: Position) -> Self {
+        let oldest = self.of(mark).map_or(mark, |author| author.first);
+        Self(self.0.iter().filter(|author| (oldest..=reach).contains(&author.first)).copied().collect())
+    }
+}

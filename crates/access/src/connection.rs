@@ -1,7 +1,7 @@
 //! A connection after its handshake.
 //!
 //! A stream may stay open for months, so the handshake's verdict is not final: a connection breaks
-//! once the other side's certificate has expired, or its authority is no longer trusted.
+//! once the other side's certificate has expired, or its authority has expired or is no longer trusted.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -24,6 +24,7 @@ pub struct Secured {
     /// The certificates and the round in which the peer was last found good.
     checked_under: Arc<Credentials>,
     checked_in: u64,
+    good_until: SystemTime,
 }
 
 impl Secured {
@@ -34,7 +35,11 @@ impl Secured {
     ) -> io::Result<Self> {
         let peer = chain(&stream).first().map(|certificate| Identity::read(certificate).map(Arc::new));
         let peer = peer.transpose().map_err(io::Error::other)?;
-        Ok(Self { stream: Box::new(stream), peer, checked_in: tls.round(), tls, checked_under: credentials })
+        let (good_until, checked_in) = (credentials.first_expiry(chain(&stream)), tls.round());
+        let mut secured =
+            Self { stream: Box::new(stream), peer, tls, checked_under: credentials, checked_in, good_until };
+        secured.check_now()?;
+        Ok(secured)
     }
 
     /// `None` only for a caller of [`Port::Http`](crate::Port::Http) that showed no certificate.
@@ -44,13 +49,23 @@ impl Secured {
 
     fn check(&mut self) -> io::Result<()> {
         let round = self.tls.round();
-        let Some(peer) = self.peer.as_ref().filter(|_| round != self.checked_in) else { return Ok(()) };
-        let current = self.tls.current();
-        let in_doubt = !Arc::ptr_eq(&current, &self.checked_under) || peer.expires < SystemTime::now();
-        if in_doubt && !current.trusts(chain(&self.stream)) {
-            return Err(io::Error::other(format!("the certificate of {peer} is no longer valid")));
+        if round != self.checked_in {
+            self.check_now()?;
+            self.checked_in = round;
         }
-        (self.checked_under, self.checked_in) = (current, round);
+        Ok(())
+    }
+
+    fn check_now(&mut self) -> io::Result<()> {
+        let Some(peer) = &self.peer else { return Ok(()) };
+        let current = self.tls.current();
+        if !Arc::ptr_eq(&current, &self.checked_under) || self.good_until < SystemTime::now() {
+            let invalid = || {
+                io::Error::other(format!("the certificate of {peer}, or its authority, is no longer valid"))
+            };
+            self.good_until = current.trusted_until(chain(&self.stream)).ok_or_else(invalid)?;
+        }
+        self.checked_under = current;
         Ok(())
     }
 }

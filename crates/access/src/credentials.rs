@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use rustls::client::Resumption;
 use rustls::pki_types::pem::PemObject;
@@ -12,6 +13,7 @@ use rustls::server::danger::ClientCertVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use crate::identity::expiry_of;
 use crate::{Error, Identity};
 
 /// The files of a holder's folder, named as in a Kubernetes TLS secret.
@@ -45,32 +47,60 @@ impl Files {
 pub struct Credentials {
     pub files: Files,
     pub identity: Identity,
-    verifier: Arc<dyn ClientCertVerifier>,
+    /// When the holder's own certificate, or the authority behind it, expires.
+    pub expires: SystemTime,
+    authorities: Authorities,
     /// Both by [`Port`].
     pub acceptors: [TlsAcceptor; 3],
     pub connectors: [TlsConnector; 3],
 }
 
+/// A handshake takes an authority for a key and a name, and never looks at its dates. So each is also kept
+/// apart, with its expiry.
+struct Authorities(Vec<(Arc<dyn ClientCertVerifier>, SystemTime)>);
+
+impl Authorities {
+    fn trusted_until(&self, chain: &[CertificateDer]) -> Option<SystemTime> {
+        let now = SystemTime::now();
+        let vouching =
+            self.0.iter().filter(|(verifier, expires)| now <= *expires && verify(&**verifier, chain).is_ok());
+        let last = vouching.map(|(_, expires)| *expires).max()?;
+        Some(chain.iter().filter_map(|certificate| expiry_of(certificate)).fold(last, SystemTime::min))
+    }
+}
+
 impl Credentials {
     pub fn new(folder: &Path, files: Files) -> Result<Self, Error> {
         let [trusted_path, chain_path, key_path] = paths(folder);
-        let mut roots = RootCertStore::empty();
+        #[allow(
+            deprecated,
+            reason = "ring lacks post-quantum key exchange, but builds with no further tools"
+        )]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let (mut roots, mut authorities) = (RootCertStore::empty(), Authorities(vec![]));
         for authority in CertificateDer::pem_slice_iter(&files.trusted) {
-            roots.add(authority.map_err(Error::at(&trusted_path))?).map_err(Error::at(&trusted_path))?;
+            let (authority, mut alone) =
+                (authority.map_err(Error::at(&trusted_path))?, RootCertStore::empty());
+            let expires = expiry_of(&authority)
+                .ok_or("a certificate is malformed")
+                .map_err(Error::at(&trusted_path))?;
+            alone.add(authority).map_err(Error::at(&trusted_path))?;
+            roots.extend(alone.roots.clone());
+            let verifier =
+                WebPkiClientVerifier::builder_with_provider(alone.into(), provider.clone()).build();
+            authorities.0.push((verifier.map_err(Error::at(&trusted_path))?, expires));
         }
         let chain: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(&files.chain).collect();
         let chain = chain.map_err(Error::at(&chain_path))?;
         let key = PrivateKeyDer::from_pem_slice(&files.key).map_err(Error::at(&key_path))?;
 
-        #[allow(
-            deprecated,
-            reason = "ring lacks post-quantum key exchange, but builds with no further tools"
-        )]
-        let (roots, provider) = (Arc::new(roots), Arc::new(rustls::crypto::ring::default_provider()));
+        let roots = Arc::new(roots);
         let verifiers = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
         let verifier = verifiers.clone().build().map_err(Error::at(&trusted_path))?;
         let lenient = verifiers.allow_unauthenticated().build().map_err(Error::at(&trusted_path))?;
         verify(&*verifier, &chain).map_err(Error::at(&chain_path))?;
+        let expires = authorities.trusted_until(&chain).ok_or("the authority has expired");
+        let expires = expires.map_err(Error::at(&trusted_path))?;
         let identity = Identity::read(&chain[0]).map_err(Error::at(&chain_path))?;
 
         // No session is resumed, so each connection shows a certificate that is valid at the time.
@@ -104,11 +134,19 @@ impl Credentials {
             ))
         };
         let (acceptors, connectors) = both().map_err(Error::at(&key_path))?;
-        Ok(Self { files, identity, verifier, acceptors, connectors })
+        Ok(Self { files, identity, expires, authorities, acceptors, connectors })
     }
 
-    pub fn trusts(&self, chain: &[CertificateDer]) -> bool {
-        verify(&*self.verifier, chain).is_ok()
+    /// `None` if the chain is not trusted now.
+    pub fn trusted_until(&self, chain: &[CertificateDer]) -> Option<SystemTime> {
+        self.authorities.trusted_until(chain)
+    }
+
+    /// Until then a chain that a handshake has accepted needs no second look.
+    pub fn first_expiry(&self, chain: &[CertificateDer]) -> SystemTime {
+        let authorities = self.authorities.0.iter().map(|(_, expires)| *expires);
+        let all = chain.iter().filter_map(|certificate| expiry_of(certificate)).chain(authorities);
+        all.min().expect("there is an authority")
     }
 }
 

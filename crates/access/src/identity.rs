@@ -14,7 +14,7 @@ use rcgen::{
     CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, KeyUsagePurpose, SanType,
 };
 use tessera_model::Key;
-use x509_parser::prelude::{AttributeTypeAndValue, GeneralName};
+use x509_parser::prelude::{AttributeTypeAndValue, GeneralName, X509Certificate};
 
 const PREFIX_URI: &str = "tessera:prefix:";
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.');
@@ -51,8 +51,7 @@ impl Identity {
             let GeneralName::URI(uri) = name else { return None };
             Some(Key::new(percent_decode_str(uri.strip_prefix(PREFIX_URI)?).collect::<Vec<_>>()))
         });
-        let expires = Duration::from_secs(certificate.validity().not_after.timestamp().max(0) as u64);
-        let expires = SystemTime::UNIX_EPOCH + expires;
+        let expires = last_moment(&certificate);
         Ok(Self { name: name.into(), role, prefixes: prefixes.collect(), expires })
     }
 
@@ -75,6 +74,14 @@ impl Identity {
         fields.not_after = self.expires.into();
         Ok(fields)
     }
+}
+
+pub(crate) fn expiry_of(certificate: &[u8]) -> Option<SystemTime> {
+    Some(last_moment(&x509_parser::parse_x509_certificate(certificate).ok()?.1))
+}
+
+fn last_moment(certificate: &X509Certificate) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_secs(certificate.validity().not_after.timestamp().max(0) as u64)
 }
 
 fn only<'a>(mut values: impl Iterator<Item = &'a AttributeTypeAndValue<'a>>) -> Option<&'a str> {

@@ -57,6 +57,11 @@ impl Tls {
         self.current().identity.clone()
     }
 
+    /// When its certificate expires, or the authority behind it if that is sooner.
+    pub fn expires(&self) -> SystemTime {
+        self.current().expires
+    }
+
     /// Whether those who dial this `HOST:PORT` will accept this process's certificate.
     pub fn is_valid_at(&self, address: &str) -> bool {
         let check = || {
@@ -137,10 +142,12 @@ impl Shared {
     }
 
     fn warn_of_expiry(&self) {
-        let left = self.current.lock().identity.expires.duration_since(SystemTime::now()).unwrap_or_default();
+        let left = self.current.lock().expires.duration_since(SystemTime::now()).unwrap_or_default();
         if left < WARN_BEFORE_EXPIRY {
             let (folder, hours) = (self.folder.display(), left.as_secs() / 3600);
-            warn!("the certificate in {folder} has {hours} hours left; replace it, with no restart");
+            warn!(
+                "the certificate in {folder}, or its authority, has {hours} hours left; replace it, with no restart"
+            );
         }
     }
 }

@@ -2,26 +2,23 @@
 //! with a rolling restart.
 //!
 //! Neither depends on other nodes being up, so an outage never makes a supervisor restart the survivors.
+//! Anyone may ask, so both go by the one report that the node makes for all who want one.
 
 use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::StatusCode;
-use tokio::sync::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use crate::Host;
 
 /// Far beyond the longest turn of a node that works.
 const WEDGED: Duration = Duration::from_secs(10);
 
-/// Anyone may ask, and a report costs the core thread a walk through all its ranges.
-const REUSED_FOR: Duration = Duration::from_millis(50);
-
 type Health = (StatusCode, &'static str);
 
 pub async fn live(State(host): State<Host>) -> Health {
-    match timeout(WEDGED, host.node.candidate()).await {
+    match timeout(WEDGED, host.node.shared_report()).await {
         // A node that is reading its disk is not running yet, and must be left to finish.
         Ok(_) => (StatusCode::OK, "ok\n"),
         Err(_) => (StatusCode::SERVICE_UNAVAILABLE, "the core thread does not answer; restart the node\n"),
@@ -29,16 +26,7 @@ pub async fn live(State(host): State<Host>) -> Health {
 }
 
 pub async fn ready(State(host): State<Host>) -> Health {
-    static LAST: Mutex<Option<(Health, Instant)>> = Mutex::const_new(None);
-    let mut last = LAST.lock().await;
-    match *last {
-        Some((health, made)) if made.elapsed() < REUSED_FOR => health,
-        _ => last.insert((readiness(&host).await, Instant::now())).0,
-    }
-}
-
-async fn readiness(host: &Host) -> Health {
-    match timeout(WEDGED, host.node.report()).await {
+    match timeout(WEDGED, host.node.shared_report()).await {
         Ok(report) if report.refilling => {
             (StatusCode::SERVICE_UNAVAILABLE, "being refilled; stop no other node until this one is ready\n")
         }

@@ -42,11 +42,12 @@ fn render(host: &Host, report: &Report, stuck: &[Stuck]) -> String {
         [("node", &*host.profile.name), ("zone", &host.profile.zone), ("version", env!("CARGO_PKG_VERSION"))];
     out.gauge("tessera_node_info", "Who this node is.").labelled(&identity, 1);
     out.gauge("tessera_serving", "Whether the node takes requests.").value(u8::from(report.serving));
-    if let Some(expires) =
-        host.tls.as_ref().and_then(|tls| tls.identity().expires.duration_since(UNIX_EPOCH).ok())
-    {
-        out.gauge("tessera_certificate_expiry_timestamp_seconds", "When the node's certificate expires.")
-            .value(expires.as_secs());
+    if let Some(expires) = host.tls.as_ref().and_then(|tls| tls.expires().duration_since(UNIX_EPOCH).ok()) {
+        out.gauge(
+            "tessera_certificate_expiry_timestamp_seconds",
+            "When the node's certificate, or its authority's, expires.",
+        )
+        .value(expires.as_secs());
     }
     traffic(&mut out, host.node.traffic());
     protocol(&mut out, report, stuck);

@@ -78,6 +78,13 @@ pub enum Change {
         from: Timestamp,
         to: Timestamp,
     },
+    /// An operator removes a node by its name, and so voids its certificates. If its disk was given up, there is no member.
+    Revoke {
+        name: String,
+        member: Option<NodeId>,
+        /// A random number that the removed node never learns.
+        seal: u64,
+    },
 }
 
 /// The cluster as a candidate found it. An application that was delayed no longer matches, so it
@@ -173,6 +180,7 @@ impl Draft {
             Change::Drain(node) => self.drain(node),
             Change::Disown(node) | Change::Condemn(node) => self.set_standing(node, Standing::Lost),
             Change::Remove(node) => self.remove(node),
+            Change::Revoke { ref name, member, seal } => self.revoke(name, member, seal),
             Change::Move { range, from, to, reason } => {
                 self.begin_move(range, Move { from, to, since: self.map.epoch(), reason, turned_back: false })
             }

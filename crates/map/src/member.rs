@@ -78,11 +78,22 @@ impl Standing {
     }
 }
 
-/// What the map remembers under the name of a node that an operator removed.
+/// What the map remembers under the name of a node that is no longer a member.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Removal {
     /// Other nodes may still have it among their seeds.
     pub peer_address: Address,
-    /// Another node has joined under the name since, which it can do only without TLS.
-    pub reused: bool,
+    pub fate: Fate,
+    /// Drawn when the name is first voided, and kept by every later map. The removed node is never told it, and so
+    /// cannot forge such a map. It is 0 if none was drawn.
+    pub seal: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Fate {
+    /// Its disk was given up. It may join again, unless an operator removes it.
+    Disowned,
+    Removed,
+    /// Another node has joined under the name since its removal, which it can do only without TLS.
+    Reused,
 }

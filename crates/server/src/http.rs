@@ -35,8 +35,10 @@ pub fn restrict(pages: Router, privilege: Privilege, node: Handle) -> Router {
         let (verdict, turns) = (caller.may(privilege, &node), turns.clone());
         async move {
             let Err(denied) = verdict else {
-                let _turn = turns.acquire().await;
-                return next.run(request).await;
+                // A page's work goes on if its caller hangs up, and so must its turn.
+                let turn = turns.acquire_owned().await;
+                let page = tokio::spawn(async move { (next.run(request).await, turn).0 });
+                return page.await.unwrap_or_else(|_| StatusCode::SERVICE_UNAVAILABLE.into_response());
             };
             let is_anonymous = denied.code() == Code::Unauthenticated;
             let code = if is_anonymous { StatusCode::UNAUTHORIZED } else { StatusCode::FORBIDDEN };

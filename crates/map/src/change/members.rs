@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tessera_model::NodeId;
 
 use super::{Draft, Refusal, Vacancy};
-use crate::{Candidate, Edit, Member, Profile, Removal, Standing};
+use crate::{Address, Candidate, Edit, Fate, Member, Profile, Removal, Standing};
 
 impl Draft {
     pub(super) fn join(&mut self, candidate: &Candidate, vacancy: Vacancy) -> Result<(), Refusal> {
@@ -29,8 +29,9 @@ impl Draft {
         let id = self.map.header.last_node.next();
         self.map.header.last_node = id;
         self.edit(Edit::PutMember(Arc::new(Member::new(id, candidate.clone(), standing))));
-        if let Some(removal) = self.map.removed_names.get(&profile.name).cloned() {
-            self.edit(Edit::PutRemoval(profile.name.clone(), Removal { reused: true, ..removal }));
+        if self.map.has_removed(&profile.name) {
+            let removal = self.map.removed_names[&profile.name].clone();
+            self.edit(Edit::PutRemoval(profile.name.clone(), Removal { fate: Fate::Reused, ..removal }));
         }
         Ok(())
     }
@@ -76,12 +77,39 @@ impl Draft {
                 }
                 self.map.header.removals += 1;
                 if self.map.is_present(node) {
-                    self.edit(Edit::PutRemoval(name, Removal { peer_address, reused: false }));
+                    self.record(&name, peer_address, Fate::Removed, 0);
+                } else if self.map.member_named(&name).is_none()
+                    && !self.map.removed_names.contains_key(&name)
+                {
+                    self.record(&name, peer_address, Fate::Disowned, 0);
                 }
                 self.edit(Edit::RemoveMember(node));
             }
             held => return Err(Refusal::NotEmpty(name, held)),
         }
         Ok(())
+    }
+
+    /// A lost member stays in the map until its replicas have been replaced, but its name is void at once.
+    pub(super) fn revoke(&mut self, name: &str, member: Option<NodeId>, seal: u64) -> Result<(), Refusal> {
+        if !self.map.can_remove(name) || self.map.member_named(name).map(|it| it.id) != member {
+            return Err(Refusal::Outdated);
+        }
+        let latest = self.map.members().filter(|it| it.profile.name == name).last();
+        let address = latest
+            .map_or_else(|| &self.map.removed_names[name].peer_address, |it| &it.profile.peer_address)
+            .clone();
+        match member {
+            Some(node) => self.remove(node)?,
+            // An application that is on its way no longer matches.
+            None => self.map.header.removals += 1,
+        }
+        self.record(name, address, Fate::Removed, seal);
+        Ok(())
+    }
+
+    fn record(&mut self, name: &str, peer_address: Address, fate: Fate, seal: u64) {
+        let first = self.map.removed_names.get(name).map(|earlier| earlier.seal).filter(|&seal| seal != 0);
+        self.edit(Edit::PutRemoval(name.into(), Removal { peer_address, fate, seal: first.unwrap_or(seal) }));
     }
 }

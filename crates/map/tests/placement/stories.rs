@@ -4,7 +4,7 @@ use tessera_map::placement::{Obstacle, drain_obstacles, drain_plan};
 use tessera_map::{Change, Labels, Reason, Refusal, SettingsChange, Standing};
 use tessera_model::NodeId;
 
-use crate::cluster::{Cluster, key};
+use crate::cluster::{Cluster, candidate, key};
 
 const FIRST: NodeId = NodeId(1);
 
@@ -200,6 +200,31 @@ fn the_last_spare_node_is_not_removed() {
     let spare = cluster.join(0);
     cluster.make(Change::Disown(FIRST));
     assert_eq!(cluster.map.draft([&Change::Remove(spare)]).1, [Err(Refusal::TooFewReplicas(3))]);
+}
+
+#[test]
+fn a_disowned_node_is_removed_by_name_before_or_after_the_map_forgets_it() {
+    for is_forgotten in [false, true] {
+        let mut cluster = Cluster::found(4, 1, 4, 3);
+        let name = cluster.map.member(FIRST).unwrap().profile.name.clone();
+        let revoke = |name: &str, member| Change::Revoke { name: name.into(), member, seal: 7 };
+        assert!(!cluster.offer(&[revoke(&name, None), revoke(&name, Some(FIRST)), revoke("nobody", None)]));
+        cluster.down.insert(FIRST);
+        cluster.make(Change::Disown(FIRST));
+        if is_forgotten {
+            cluster.settle();
+        }
+        assert_eq!(cluster.map.member(FIRST).is_none(), is_forgotten);
+        let before = cluster.map.clone();
+        assert!(!before.has_removed(&name));
+
+        cluster.make(revoke(&name, None));
+        let late = Change::Join { candidate: candidate(&name, 0, 99), vacancy: before.vacancy(&name) };
+        assert!(cluster.map.has_removed(&name) && !cluster.offer(&[late]));
+        cluster.settle();
+        assert!(cluster.map.has_removed(&name) && cluster.map.member(FIRST).is_none());
+        assert!(cluster.map.keeps_seals_of(&before) && !before.keeps_seals_of(&cluster.map));
+    }
 }
 
 impl Cluster {

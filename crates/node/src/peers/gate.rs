@@ -1,11 +1,19 @@
-//! Which connections a node keeps, once TLS has shown who is at the other end.
+//! Which connections a node keeps, and whose frames it decodes, once TLS has shown who is at the other end.
 //!
 //! The other end must be a node that was never removed, and may speak only in its own name. Both
-//! depend on the map, so they are asked again of all that is read, and a removal ends connections
+//! depend on the map, so they are asked again of all that is read or written, and a removal ends connections
 //! that are already open.
+//!
+//! Without a map, a certificate does not tell a member from a removed node. So a node that has none hears only
+//! those whom it has a reason to trust: the nodes that it has dialled, which are its seeds, and the members of
+//! the last map that this process had. Nobody else can give it a map, or make it show its token.
 
+use std::collections::BTreeSet;
+
+use parking_lot::{Mutex, RwLock};
 use tessera_access::{Holder, Identity, Role, Secured};
 use tessera_map::Map;
+use tessera_model::ClusterId;
 
 use super::Recipient;
 
@@ -20,7 +28,7 @@ pub enum Refusal {
 }
 
 /// The name in a peer's certificate.
-pub struct Signer(String);
+pub struct Signer(pub(super) String);
 
 impl Signer {
     pub fn of(stream: &Secured) -> Result<Self, Refusal> {
@@ -34,12 +42,71 @@ impl Signer {
     pub fn holder(&self) -> Holder {
         Holder::Name(self.0.as_str().into())
     }
+}
 
-    pub fn check<R: Recipient>(&self, messages: &[R::Message], map: Option<&Map>) -> Result<(), Refusal> {
-        if map.is_some_and(|map| map.has_removed(&self.0)) {
-            return Err(Refusal::Removed(self.0.clone()));
+/// Without TLS there is no signer, and everyone passes.
+#[derive(Default)]
+pub struct Gate {
+    known: RwLock<Known>,
+    /// The names of those to whom the node has written since it last had a map.
+    dialled: Mutex<BTreeSet<String>>,
+}
+
+#[derive(Default)]
+struct Known {
+    map: Option<Map>,
+    /// The map of a life that has ended, until there is another.
+    former: Option<Map>,
+}
+
+impl Gate {
+    pub fn set_map(&self, map: Option<&Map>) {
+        let mut known = self.known.write();
+        let last = known.map.take().or(known.former.take());
+        *known = Known { map: map.cloned(), former: last.filter(|_| map.is_none()) };
+        self.dialled.lock().clear();
+    }
+
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.known.read().map.as_ref().map(Map::cluster)
+    }
+
+    /// Before anything is written to a peer that the node has dialled.
+    pub fn check_addressee(&self, signer: Option<&Signer>) -> Result<(), Refusal> {
+        let Some(Signer(name)) = signer else { return Ok(()) };
+        let known = self.known.read();
+        known.check(name)?;
+        if known.map.is_none() {
+            self.dialled.lock().insert(name.clone());
         }
-        let mut claims = messages.iter().filter_map(|message| R::author(message, map));
-        if claims.any(|name| name != self.0) { Err(Refusal::Forged(self.0.clone())) } else { Ok(()) }
+        Ok(())
+    }
+
+    /// Whether a peer's frames may be decoded. One who is not heard may be a member, and so keeps its connection.
+    pub fn hears(&self, signer: Option<&Signer>) -> Result<bool, Refusal> {
+        let Some(Signer(name)) = signer else { return Ok(true) };
+        let known = self.known.read();
+        known.check(name)?;
+        let was_member = || known.former.as_ref().is_some_and(|map| map.member_named(name).is_some());
+        Ok(known.map.is_some() || was_member() || self.dialled.lock().contains(name))
+    }
+
+    pub fn check_authors<R: Recipient>(
+        &self,
+        signer: Option<&Signer>,
+        messages: &[R::Message],
+    ) -> Result<(), Refusal> {
+        let Some(Signer(name)) = signer else { return Ok(()) };
+        let known = self.known.read();
+        known.check(name)?;
+        let mut claims = messages.iter().filter_map(|message| R::author(message, known.map.as_ref()));
+        if claims.any(|claim| claim != name) { Err(Refusal::Forged(name.clone())) } else { Ok(()) }
+    }
+}
+
+impl Known {
+    fn check(&self, name: &str) -> Result<(), Refusal> {
+        let is_removed = self.map.iter().chain(&self.former).any(|map| map.has_removed(name));
+        if is_removed { Err(Refusal::Removed(name.into())) } else { Ok(()) }
     }
 }

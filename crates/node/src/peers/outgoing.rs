@@ -77,8 +77,8 @@ async fn dial<R: Recipient>(
         }
         None => (Either::Right(stream), None),
     };
-    shared.check(signer.as_ref(), &[])?;
-    wire::greet(&mut stream, shared.cluster()).await?;
+    shared.gate.check_addressee(signer.as_ref())?;
+    wire::greet(&mut stream, shared.gate.cluster()).await?;
     Ok((stream, signer))
 }
 
@@ -102,6 +102,8 @@ pub async fn pump<R: Recipient>(
             fill(frames.bytes.get_mut(), link, shared);
             writing = !frames.are_written();
         }
+        // After the messages were taken, so that the map is as new as any that they tell of.
+        shared.gate.check_addressee(signer)?;
         if writing && !owed_receipt {
             owed_receipt = true;
             timer.as_mut().reset(shared.beat_after(PATIENCE));
@@ -110,7 +112,7 @@ pub async fn pump<R: Recipient>(
             biased;
             read = reader.read(&mut receipts) => {
                 let read = &receipts[..read?];
-                shared.check(signer, &[])?;
+                shared.gate.check_addressee(signer)?;
                 if read.is_empty() {
                     return Err(Break::Closed);
                 }

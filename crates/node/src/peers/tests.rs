@@ -3,10 +3,13 @@ use std::net::TcpStream;
 use std::sync::mpsc;
 
 use tessera_access::Holder;
+use tessera_map::{Candidate, Profile};
+use tessera_model::ClusterId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
 use tokio::time::{Instant, advance, timeout};
 
 use super::frames::Frames;
+use super::gate::Signer;
 use super::wire::Error as WireError;
 use super::*;
 
@@ -251,6 +254,36 @@ async fn outlasts_the_largest_claim(frames: &[u8]) -> bool {
 async fn a_peer_may_send_the_largest_frame_and_a_stranger_may_not() {
     assert!(outlasts_the_largest_claim(&frame(&"hello")).await);
     assert!(!outlasts_the_largest_claim(&[]).await);
+}
+
+/// Whether a frame that holds no message is found out.
+async fn decodes_for(name: &str, shared: &Shared<Ear>) -> bool {
+    let ((mut near, far), signer) = (duplex(1000), Signer(name.into()));
+    near.write_all(&[greeting(wire::VERSION), frame(&u64::MAX)].concat()).await.unwrap();
+    near.shutdown().await.unwrap();
+    let receiving =
+        async |account| incoming::receive(far, Some(&signer), signer.holder(), &account, shared).await;
+    matches!(
+        shared.meters.peer_budget().clone().run(receiving).await,
+        Some(Break::Wire(WireError::Malformed))
+    )
+}
+
+#[tokio::test(start_paused = true)]
+async fn without_a_map_only_seeds_and_former_fellows_have_their_frames_decoded() {
+    let shared = shared(0);
+    assert!(!decodes_for("seed", &shared).await);
+    shared.gate.check_addressee(Some(&Signer("seed".into()))).unwrap();
+    assert!(decodes_for("seed", &shared).await && !decodes_for("fellow", &shared).await);
+
+    let [peer_address, client_address, http_address] = Default::default();
+    let profile =
+        Profile { name: "fellow".into(), zone: "z".into(), peer_address, client_address, http_address };
+    let map = Map::found(ClusterId(1), Default::default(), vec![Candidate { profile, token: 1 }], vec![]);
+    shared.gate.set_map(Some(&map));
+    assert!(decodes_for("newcomer", &shared).await);
+    shared.gate.set_map(None);
+    assert!(decodes_for("fellow", &shared).await && !decodes_for("newcomer", &shared).await);
 }
 
 #[tokio::test(start_paused = true)]

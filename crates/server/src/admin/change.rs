@@ -1,5 +1,7 @@
 //! Operators name nodes, and the protocol numbers them.
 
+use std::hash::{BuildHasher, RandomState};
+
 use tessera_api::{Invalid, checked_key, pb};
 use tessera_map::{Change, Map, Reason};
 use tessera_model::{NodeId, RangeId};
@@ -24,7 +26,11 @@ pub fn resolve(map: &Map, request: pb::ChangeRequest) -> Result<Change, Status> 
         Asked::Merge(range) => Change::Merge(RangeId(range)),
         Asked::Drain(name) => Change::Drain(node(map, &name)?),
         Asked::Activate(name) => Change::Activate(node(map, &name)?),
-        Asked::Remove(name) => Change::Remove(node(map, &name)?),
+        Asked::Remove(name) if !map.can_remove(&name) => return Err(unknown(&name)),
+        Asked::Remove(name) => {
+            let member = map.member_named(&name).map(|member| member.id);
+            Change::Revoke { name, member, seal: RandomState::new().hash_one(map.epoch().0).max(1) }
+        }
         Asked::Condemn(node) => Change::Condemn(NodeId(node)),
         Asked::Disown(node) => Change::Disown(NodeId(node)),
         Asked::Configure(change) => Change::Configure(change.into()),
@@ -51,8 +57,11 @@ pub fn describe(request: &pb::ChangeRequest) -> String {
 }
 
 fn node(map: &Map, name: &str) -> Result<NodeId, Status> {
-    let unknown = || Status::not_found(format!("there is no node {name}; `tessera status` lists the nodes"));
-    map.member_named(name).map(|member| member.id).ok_or_else(unknown)
+    map.member_named(name).map(|member| member.id).ok_or_else(|| unknown(name))
+}
+
+fn unknown(name: &str) -> Status {
+    Status::not_found(format!("there is no node {name}; `tessera status` lists the nodes"))
 }
 
 /// Finds a replica that lost its disk too, whose name a newer member has taken.

@@ -1,0 +1,52 @@
+//! How many refusals of one caller the audit log takes.
+//!
+//! A refusal costs the caller nothing, and a new connection little, so the count goes by the name in the certificate.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+const LINES_MAX: u32 = 60;
+const PERIOD: Duration = Duration::from_secs(60);
+
+/// There are no more names than the authority has issued.
+pub struct Rations(BTreeMap<String, Ration>);
+
+struct Ration {
+    since: Instant,
+    lines: u32,
+    omitted: u64,
+}
+
+impl Rations {
+    pub const fn new() -> Self {
+        Self(BTreeMap::new())
+    }
+
+    /// `None` if the line is to be left out, and otherwise how many were left out before it.
+    pub fn take(&mut self, who: &str, now: Instant) -> Option<u64> {
+        let ration = self.0.entry(who.into()).or_insert(Ration { since: now, lines: 0, omitted: 0 });
+        if now - ration.since >= PERIOD {
+            (ration.since, ration.lines) = (now, 0);
+        }
+        if ration.lines == LINES_MAX {
+            ration.omitted += 1;
+            return None;
+        }
+        ration.lines += 1;
+        Some(std::mem::take(&mut ration.omitted))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_silences_only_its_sender_and_is_counted() {
+        let (mut rations, now) = (Rations::new(), Instant::now());
+        assert_eq!((0..1000).filter_map(|_| rations.take("flood", now)).count(), 60);
+        assert_eq!(rations.take("other", now), Some(0));
+        assert_eq!(rations.take("flood", now + PERIOD), Some(940));
+        assert_eq!(rations.take("flood", now + PERIOD), Some(0));
+    }
+}

@@ -1,0 +1,40 @@
+//! What the audit log takes, and how much of it.
+
+use std::time::Instant;
+
+use tessera_api::pb;
+use tessera_api::pb::change_request::Change;
+use tessera_client::Tls;
+use tonic::Code;
+
+use crate::harness::Dev;
+
+#[tokio::test]
+async fn a_refused_caller_cannot_fill_the_log_on_one_connection_or_on_many() {
+    let dev = Dev::start("--nodes 3 --tls");
+    dev.certify("read-only pest --prefix none/");
+    let (tls, began) = (Tls::load(dev.certs("pest")).unwrap(), Instant::now());
+    for _ in 0..200 {
+        let mut admin = tessera_client::admin(&dev.address(), Some(&tls)).unwrap();
+        for _ in 0..5 {
+            let split = pb::ChangeRequest { change: Some(Change::Split(vec![1; 1000].into())) };
+            assert_eq!(admin.change(split).await.unwrap_err().code(), Code::PermissionDenied);
+        }
+    }
+    let lines = dev.log("n1").lines().filter(|line| line.contains("pest")).count() as u64;
+    assert!((60..=60 * (1 + began.elapsed().as_secs() / 60)).contains(&lines), "{lines}");
+
+    dev.run_as("n2", "range split acct/7").fails(8, "admin's certificate");
+    assert!(dev.log("n1").contains("range split acct/7"));
+}
+
+#[test]
+fn a_check_that_changes_nothing_is_logged() {
+    let dev = Dev::start("--nodes 3 --tls");
+    dev.run("check --dry-run").succeeds();
+    let logs = ["n1", "n2", "n3"].map(|name| dev.log(name)).concat();
+    let is_it = |line: &str| {
+        line.contains(r#"audit: asked who="admin (admin)""#) && line.contains(r#"action="check""#)
+    };
+    assert!(logs.lines().any(is_it), "{logs}");
+}

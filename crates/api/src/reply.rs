@@ -26,7 +26,7 @@ pub fn outcome_response(reply: Reply) -> Result<pb::GetOutcomeResponse, Status> 
 fn status_of(failure: Failure) -> Status {
     let code = match failure {
         Failure::IdReused => Code::AlreadyExists,
-        Failure::IdExpired => Code::OutOfRange,
+        Failure::IdExpired | Failure::IdAhead => Code::OutOfRange,
         Failure::Aborted | Failure::Unreachable(_) => Code::Aborted,
         Failure::Stale => Code::FailedPrecondition,
         Failure::Overloaded | Failure::DiskFull(_) => Code::ResourceExhausted,

@@ -104,6 +104,7 @@ fn a_code_promises_no_more_than_its_failure() {
         (Failure::IdReused, Code::AlreadyExists),
         (Failure::Stale, Code::FailedPrecondition),
         (Failure::IdExpired, Code::OutOfRange),
+        (Failure::IdAhead, Code::OutOfRange),
         (Failure::Aborted, Code::Aborted),
         (Failure::Unreachable(RangeId(1)), Code::Aborted),
         (Failure::Overloaded, Code::ResourceExhausted),

@@ -54,7 +54,7 @@ impl AnswerKind {
 
     fn of_failure(failure: &Failure) -> Self {
         match failure {
-            Failure::IdReused | Failure::IdExpired => Self::BadId,
+            Failure::IdReused | Failure::IdExpired | Failure::IdAhead => Self::BadId,
             Failure::Stale => Self::GuardFailed,
             Failure::Aborted => Self::Aborted,
             Failure::Unreachable(_) => Self::Unreachable,

@@ -98,6 +98,7 @@ enum StoredFailure {
     NotServing,
     Unknown,
     Stale,
+    IdAhead,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -100,6 +100,14 @@ impl World {
         Ok(())
     }
 
+    /// No id is refused for being ahead unless it really is, whatever the clocks say.
+    pub fn watch_lead(&self, id: MachineId, time: Timestamp) -> Checked {
+        if time <= self.time_with_skew() + ms(3_600_000) {
+            return Err(Breach::new("false lead", format!("{id} refuses an id from {time:?} as ahead")));
+        }
+        Ok(())
+    }
+
     /// The time by the fastest clock, had none jumped.
     fn time_with_skew(&self) -> Timestamp {
         let skew = self.machines.iter().map(|machine| machine.skew).fold(0, Ord::max);

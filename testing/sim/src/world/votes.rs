@@ -50,7 +50,7 @@ impl Poll {
             cells[usize::from(step.cell.expect("a write has a cell"))].1 = true;
         }
         if let Some((claim, (_, writes))) = share.body.claim().zip(cells.last_mut()) {
-            *writes = claim.intent != Intent::Peek;
+            *writes = !matches!(claim.intent, Intent::Peek | Intent::Recall(_));
         }
         let scans = share.body.scans().map(|scan| scan.span).collect();
         Self { cells, scans, voters, is_over: false, agreed: Nodes::new(), told: vec![] }

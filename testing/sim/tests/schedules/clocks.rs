@@ -1,6 +1,6 @@
 //! Clocks that jump, and the expiry of request ids (R8).
 
-use tessera_model::{Answer, Failure, Request, Timestamp};
+use tessera_model::{Answer, Failure, Key, Operation, Request, RequestId, Timestamp, Transaction, Uuid, Value, Verdict};
 use tessera_protocol::report::Event;
 
 use super::*;
@@ -129,6 +129,68 @@ fn the_horizon_and_the_timestamps_return_to_the_clocks_once_those_are_right() {
     keep_busy(&mut cluster, 1, "k0b", ms(32_000));
     assert!(lead(&cluster, 1) <= ms(2100));
     assert!(cluster.map().horizon() + RETENTION <= cluster.report(1).clock.unwrap().own);
+    cluster.finish();
+}
+
+/// An append to `k0`, from a client whose clock is ahead.
+fn payment_from(cluster: &mut Script, ahead_ms: i64, word: &str) -> (RequestId, Request) {
+    let uuid = u128::from_be_bytes(cluster.fresh_uuid().0) + ((ahead_ms as u128) << 80);
+    let id = RequestId { home: Key::new("k0"), uuid: Uuid(uuid.to_be_bytes()) };
+    let operations = vec![Operation::Append(Key::new("k0"), Value::new(word))];
+    (id.clone(), Request::Transact(Transaction { id: Some(id), guards: vec![], operations }))
+}
+
+fn recorded(reply: Result<Answer, Failure>) -> Verdict {
+    let Ok(Answer::Recorded(outcome)) = reply else { panic!("{reply:?} is no recorded outcome") };
+    outcome.verdict
+}
+
+#[test]
+fn a_corrected_clock_hides_no_outcome() {
+    for (machines, ahead_ms) in [(1..=1, TWO_DAYS_MS), (1..=OPERATOR, 200 * TWO_DAYS_MS)] {
+        let mut cluster = zoned(&[&[1, 2, 3]]);
+        set_clocks(&mut cluster, machines.clone(), ahead_ms);
+        keep_busy(&mut cluster, 1, "k0b", ms(500));
+        let (id, payment) = payment_from(&mut cluster, ahead_ms, "paid,");
+        assert!(matches!(ask(&mut cluster, 1, &payment), Ok(Answer::Ran { .. })));
+        set_clocks(&mut cluster, machines, 0);
+        keep_busy(&mut cluster, 1, "k0b", ms(500));
+
+        let operations = vec![Operation::Append(Key::new("k0"), Value::new("other,"))];
+        let other = Request::Transact(Transaction { id: Some(id.clone()), guards: vec![], operations });
+        for machine in [1, 2, 5] {
+            // A node that holds nothing remembers no timestamp once it has restarted.
+            restart(&mut cluster, &[5]);
+            for question in [Request::Close(id.clone()), Request::Peek(id.clone()), payment.clone()] {
+                assert_eq!(recorded(ask(&mut cluster, machine, &question)), Verdict::Committed);
+            }
+            assert_eq!(ask(&mut cluster, machine, &other), Err(Failure::IdReused));
+        }
+        assert_eq!(cluster.read(2, "k0"), "paid,");
+        cluster.finish();
+    }
+}
+
+#[test]
+fn an_id_that_a_wrong_clock_would_have_let_run_can_be_closed() {
+    let mut cluster = zoned(&[&[1, 2, 3]]);
+    let (id, payment) = payment_from(&mut cluster, TWO_DAYS_MS, "late,");
+    assert_eq!(ask(&mut cluster, 1, &payment), Err(Failure::IdAhead));
+    assert_eq!(ask(&mut cluster, 2, &Request::Peek(id.clone())), Ok(Answer::NotSeen));
+    assert_eq!(recorded(ask(&mut cluster, 2, &Request::Close(id))), Verdict::Cancelled);
+    assert_eq!(recorded(ask(&mut cluster, 1, &payment)), Verdict::Cancelled);
+    cluster.finish();
+}
+
+#[test]
+fn an_id_that_is_too_far_ahead_to_be_closed_does_not_run_by_one_wrong_clock() {
+    let mut cluster = zoned(&[&[1, 2, 3]]);
+    keep_busy(&mut cluster, 1, "k0b", ms(500));
+    let (id, payment) = payment_from(&mut cluster, 200 * TWO_DAYS_MS, "far,");
+    assert_eq!(ask(&mut cluster, 2, &Request::Close(id.clone())), Err(Failure::IdAhead));
+    set_clocks(&mut cluster, [1], 200 * TWO_DAYS_MS);
+    assert_eq!(ask(&mut cluster, 1, &payment), Err(Failure::IdAhead));
+    assert_eq!(ask(&mut cluster, 2, &Request::Peek(id)), Ok(Answer::NotSeen));
     cluster.finish();
 }
 

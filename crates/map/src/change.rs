@@ -1,4 +1,6 @@
 //! Every way in which the map can change.
+//!
+//! A change may be drafted on a later map than its author saw. So it names what it is about, and leaves none of that to be looked up then.
 
 mod findings;
 mod majority;
@@ -38,10 +40,9 @@ pub enum Change {
         to: Option<NodeId>,
         reason: Reason,
     },
-    /// Turns a move back.
-    Cancel(RangeId),
-    /// Drops the move that began in this epoch if it is still copying. Unlike `Cancel`, this cannot
-    /// hit a later move by arriving late.
+    /// Turns back the move that began in this epoch.
+    Cancel(RangeId, Epoch),
+    /// The same, but only while it is still copying.
     Abandon(RangeId, Epoch),
     /// The same, because of its newcomer, which the range then remembers. Only replicas propose it.
     TurnBack(RangeId, Epoch, Cause),
@@ -54,8 +55,9 @@ pub enum Change {
     /// This voter of the range that rests in this generation cannot catch up. The planner makes a move of it.
     ReplaceLagging(GenerationId, NodeId),
     Split(Key),
-    /// Merges a range with its right neighbour, which must be on the same nodes.
-    Merge(RangeId),
+    /// Merges a range with its right neighbour, which must be on the same nodes. A range's start never changes
+    /// and its id is never used again, so the second id names the seam.
+    Merge(RangeId, RangeId),
     Configure(SettingsChange),
     /// The newcomer of the move that began in this epoch has caught up. Only replicas propose it.
     Filled(RangeId, Epoch),
@@ -132,6 +134,10 @@ pub enum Refusal {
     Unknown,
     #[error("range {0} would have no majority without {1}; bring its other replicas back first")]
     Needed(RangeId, String),
+    #[error("range {1} is not the right neighbour of range {0}; `tessera status` lists the ranges as they are now")]
+    NotNeighbours(RangeId, RangeId),
+    #[error("that move of range {0} has ended, and another is under way; see `tessera status`")]
+    OtherMove(RangeId),
 }
 
 impl Map {
@@ -184,13 +190,13 @@ impl Draft {
             Change::Move { range, from, to, reason } => {
                 self.begin_move(range, Move { from, to, since: self.map.epoch(), reason, turned_back: false })
             }
-            Change::Cancel(range) => self.cancel(range),
-            Change::Abandon(range, since) => self.copying(range, since).and_then(|_| self.cancel(range)),
+            Change::Cancel(range, since) => self.cancel(range, since),
+            Change::Abandon(range, since) => self.copying(range, since).and_then(|_| self.cancel(range, since)),
             Change::TurnBack(range, since, cause) => self.turn_back(range, since, cause),
             Change::Retry { range, round, ran_out } => self.retry(range, round, ran_out),
             Change::ReplaceLagging(..) => Err(Refusal::Outdated),
             Change::Split(ref key) => self.split(key),
-            Change::Merge(range) => self.merge(range),
+            Change::Merge(left, right) => self.merge(left, right),
             Change::Configure(ref change) => self.configure(change),
             Change::Filled(range, since) => self.filled(range, since),
             Change::Settled(current) => self.settled(current),

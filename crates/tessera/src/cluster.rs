@@ -144,7 +144,7 @@ impl Cluster {
     }
 
     /// Returns with a map that has the change. If the answer is lost, the change is not sent again,
-    /// since a second merge would take a second neighbour: the map is watched until `made` holds.
+    /// since a refusal would then not mean that nothing changed: the map is watched until `made` holds.
     pub async fn change(&mut self, change: Change, made: impl Fn(&Map) -> bool) -> Result<()> {
         let request = pb::ChangeRequest { change: Some(change) };
         let status = match ask(&self.address, CHANGE, async |admin| admin.change(request).await).await {

@@ -150,15 +150,9 @@ async fn merge(cluster: &mut Cluster, left: &Range) -> Result<RangeId> {
         note(format_args!("first moving range {} from {from} to {to}", right.id));
         relocate(cluster, &right, &from, &to, true).await.map_err(|error| after(moved, error))?;
     }
-    let begun = |map: &Map| map.range_of(seam).span.start != *seam;
-    let other = |what| Exit::Declined.because(format!("range {} {what}; see `tessera status`", left.id));
-    if cluster.range(left.id)?.span.end != *seam {
-        return Err(other("has got another neighbour, and was not merged"));
-    }
-    cluster.change(Change::Merge(left.id.0), begun).await.map_err(|error| after(moves.len(), error))?;
-    if !begun(&cluster.map) {
-        return Err(other("was merged with another neighbour, or has been split again"));
-    }
+    let change = Change::Merge(pb::MergeRanges { left: left.id.0, right: right.id.0 });
+    let begun = |map: &Map| map.range_of(seam).id == left.id;
+    cluster.change(change, begun).await.map_err(|error| after(moves.len(), error))?;
     wait(cluster, |map| {
         let range = map.range_of(seam);
         let merging = range.step() == Some(Step::Merging) && range.closing[1].span.start == *seam;
@@ -172,7 +166,7 @@ async fn merge(cluster: &mut Cluster, left: &Range) -> Result<RangeId> {
 /// All are checked before the first is made, so that a refusal changes nothing.
 fn reunion(map: &Map, left: &Range, right: &Range) -> Result<Vec<(NodeId, NodeId)>, Refusal> {
     let check = |change: map::Change| map.draft([&change]).1.remove(0);
-    match check(map::Change::Merge(left.id)) {
+    match check(map::Change::Merge(left.id, right.id)) {
         Err(Refusal::Apart(_)) if left.replicas().len() == right.replicas().len() => {}
         verdict => return verdict.map(|()| vec![]),
     }
@@ -197,7 +191,7 @@ async fn cancel(cluster: &mut Cluster, range: &Range) -> Result<()> {
     let movement = |map: &Map| map.range(id)?.movement.clone().filter(|now| now.since == cancelled.since);
     let unmoved = |map: &Map| map.range_of(&range.span.start).replicas() == range.replicas();
     let turned = |map: &Map| movement(map).map_or_else(|| unmoved(map), |movement| movement.turned_back);
-    cluster.change(Change::Cancel(id.0), turned).await?;
+    cluster.change(Change::Cancel(pb::CancelMove { range: id.0, since: cancelled.since.0 }), turned).await?;
     wait(cluster, |map| movement(map).map(|_| Pending::range(id))).await;
     Ok(())
 }

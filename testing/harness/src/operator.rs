@@ -39,7 +39,10 @@ fn draw(map: &Map, keys: &Keys, rng: &mut Rng) -> Option<Change> {
             copy_bytes_per_second: rng.choice([4 << 20, 32 << 20, 256 << 20]),
             ..Default::default()
         })),
-        15..21 => Some(Change::Cancel(rng.choice(map.moving().collect::<Vec<_>>())?.id.0)),
+        15..21 => {
+            let range = rng.choice(map.moving().collect::<Vec<_>>())?;
+            Some(Change::Cancel(pb::CancelMove { range: range.id.0, since: range.movement.as_ref()?.since.0 }))
+        }
         21..33 if ranges.len() < RANGES_MAX => {
             let group = keys.group(rng.usize(..keys.slots), rng.usize(..8));
             let inside = rng.choice(group)?;
@@ -71,7 +74,7 @@ fn merge(map: &Map, ranges: &[&Arc<Range>], rng: &mut Rng) -> Option<Change> {
     let resting = ranges.array_windows().filter(|pair| pair.iter().all(|range| range.step().is_none()));
     let [left, right] = resting.min_by_key(|[left, right]| (stray(left, right).len(), rng.u32(..)))?;
     Some(match stray(left, right).first().zip(stray(right, left).first()) {
-        None => Change::Merge(left.id.0),
+        None => Change::Merge(pb::MergeRanges { left: left.id.0, right: right.id.0 }),
         Some((&from, &to)) => {
             let (from, to) = (name_of(map, from), name_of(map, to));
             Change::Move(pb::MoveRange { range: left.id.0, from, to, for_merge: true })

@@ -26,7 +26,7 @@ impl<'a> Ledger<'a> {
                 continue;
             }
             if left.replicas() == right.replicas() {
-                self.propose(Change::Merge(left.id));
+                self.propose(Change::Merge(left.id, right.id));
             } else if let Some(prospect) = self.approach(right, left.replicas()) {
                 self.start(prospect);
             }

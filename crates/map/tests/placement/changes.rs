@@ -1,7 +1,7 @@
 //! Changes of every kind, sensible or not, and what must hold of the map after each.
 
 use fastrand::Rng;
-use tessera_map::{Change, Generation, Map, Reason, SettingsChange};
+use tessera_map::{Change, Generation, Map, Reason, Refusal, SettingsChange};
 use tessera_model::{Epoch, GenerationId, Key, NodeId, RangeId, Span};
 
 use crate::cluster::{Cluster, candidate, key, progress};
@@ -11,6 +11,7 @@ fn random_change(map: &Map, rng: &mut Rng) -> Change {
     let id = if rng.u8(..10) == 0 { RangeId(rng.u64(..40)) } else { range.id };
     let node = NodeId(rng.u32(..=map.last_node().0 + 1));
     let epoch = Epoch(map.epoch().0.saturating_sub(rng.u64(..4)));
+    let since = range.movement.as_ref().map_or(epoch, |movement| movement.since);
     match rng.u8(..32) {
         0 => {
             let candidate = candidate(&format!("n{}", rng.u8(..12)), 0, rng.u64(..200));
@@ -31,14 +32,14 @@ fn random_change(map: &Map, rng: &mut Rng) -> Change {
                 reason: Reason::Operator,
             }
         }
-        12 => Change::Cancel(id),
+        12 => Change::Cancel(id, since),
         13 => Change::Abandon(id, epoch),
         14 => Change::Filled(id, epoch),
         15 => Change::Settled(GenerationId(rng.u64(..100))),
         16 => Change::Split(rng.choice([Key::default(), Span::system().start, Span::system().end]).unwrap()),
         17..20 => Change::Split(key(rng.usize(..20))),
-        20..23 => Change::Merge(id),
-        _ => progress(range).unwrap_or(Change::Cancel(id)),
+        20..23 => Change::Merge(id, map.ranges().find(|right| right.span.start == range.span.end).map_or(id, |right| right.id)),
+        _ => progress(range).unwrap_or(Change::Cancel(id, since)),
     }
 }
 
@@ -128,4 +129,44 @@ fn any_changes_leave_a_sound_map() {
             map = next;
         }
     }
+}
+
+fn refusal(cluster: &Cluster, change: &Change) -> Option<Refusal> {
+    cluster.map.draft([change]).1.remove(0).err()
+}
+
+fn finish(cluster: &mut Cluster, change: Change) {
+    cluster.make(change);
+    while let Some(step) = { cluster.map.ranges().find_map(|range| progress(range)) } {
+        cluster.make(step);
+    }
+}
+
+#[test]
+fn a_late_merge_undoes_no_split() {
+    let mut cluster = Cluster::found(3, 1, 1, 3);
+    finish(&mut cluster, Change::Split(key(10)));
+    let (left, right) = (cluster.map.range_of(&key(0)).id, cluster.map.range_of(&key(10)).id);
+    let merge = Change::Merge(left, right);
+    let before = cluster.map.clone();
+    finish(&mut cluster, Change::Split(key(5)));
+    assert_eq!(refusal(&cluster, &merge), Some(Refusal::NotNeighbours(left, right)));
+
+    cluster.map = before;
+    finish(&mut cluster, merge.clone());
+    finish(&mut cluster, Change::Split(key(10)));
+    assert_eq!(refusal(&cluster, &merge), Some(Refusal::NotNeighbours(left, right)));
+}
+
+#[test]
+fn a_late_cancel_turns_no_other_move_back() {
+    let mut cluster = Cluster::found(4, 1, 1, 3);
+    let range = cluster.map.range_of(&key(0)).clone();
+    let (holder, other) = (range.replicas()[0], (1..=4).map(NodeId).find(|it| !range.replicas().contains(it)));
+    let movement = |from, to| Change::Move { range: range.id, from, to, reason: Reason::Operator };
+    let cancel = Change::Cancel(range.id, cluster.map.epoch().next());
+    finish(&mut cluster, movement(Some(holder), other));
+    cluster.make(movement(other, Some(holder)));
+    assert_eq!(refusal(&cluster, &cancel), Some(Refusal::OtherMove(range.id)));
+    assert_eq!(refusal(&cluster, &Change::Cancel(range.id, cluster.map.epoch())), None);
 }

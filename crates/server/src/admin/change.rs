@@ -4,7 +4,7 @@ use std::hash::{BuildHasher, RandomState};
 
 use tessera_api::{Invalid, checked_key, pb};
 use tessera_map::{Change, Map, Reason};
-use tessera_model::{NodeId, RangeId};
+use tessera_model::{Epoch, NodeId, RangeId};
 use tonic::Status;
 
 const DESCRIPTION_CHARACTERS_MAX: usize = 512;
@@ -21,9 +21,9 @@ pub fn resolve(map: &Map, request: pb::ChangeRequest) -> Result<Change, Status> 
                 reason: if for_merge { Reason::Merge } else { Reason::Operator },
             }
         }
-        Asked::Cancel(range) => Change::Cancel(RangeId(range)),
+        Asked::Cancel(pb::CancelMove { range, since }) => Change::Cancel(RangeId(range), Epoch(since)),
         Asked::Split(key) => Change::Split(checked_key("split", &key)?),
-        Asked::Merge(range) => Change::Merge(RangeId(range)),
+        Asked::Merge(pb::MergeRanges { left, right }) => Change::Merge(RangeId(left), RangeId(right)),
         Asked::Drain(name) => Change::Drain(node(map, &name)?),
         Asked::Activate(name) => Change::Activate(node(map, &name)?),
         Asked::Remove(name) if !map.can_remove(&name) => return Err(unknown(&name)),
@@ -42,9 +42,9 @@ pub fn describe(request: &pb::ChangeRequest) -> String {
     use pb::change_request::Change as Asked;
     let words = match &request.change {
         Some(Asked::Move(it)) => format!("range move {} --from {} --to {}", it.range, it.from, it.to),
-        Some(Asked::Cancel(range)) => format!("range cancel {range}"),
+        Some(Asked::Cancel(it)) => format!("range cancel {}, of the move since epoch {}", it.range, it.since),
         Some(Asked::Split(key)) => format!("range split {}", key.escape_ascii()),
-        Some(Asked::Merge(range)) => format!("range merge {range}"),
+        Some(Asked::Merge(it)) => format!("range merge {}, with range {}", it.left, it.right),
         Some(Asked::Drain(name)) => format!("node drain {name}"),
         Some(Asked::Activate(name)) => format!("node drain {name} --cancel"),
         Some(Asked::Remove(name)) => format!("node remove {name}"),

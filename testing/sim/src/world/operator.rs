@@ -94,7 +94,7 @@ impl World {
         let map = self.monitor.newest.clone()?;
         let resting = self.rng.pick(map.ranges().filter(|range| range.step().is_none()));
         let change = match fault {
-            Fault::Cancel if map.moving().next().is_some() => Change::Cancel(self.rng.pick(map.moving())?.id),
+            Fault::Cancel if map.moving().next().is_some() => cancellation(self.rng.pick(map.moving())?)?,
             Fault::Move | Fault::MoveBack | Fault::Cancel => {
                 let range = resting?;
                 let (from, to) = (self.rng.one_of(range.replicas()), self.outsider(&map, range)?);
@@ -147,7 +147,7 @@ impl World {
         let only = |one: &Range, other: &Range| {
             one.replicas().iter().copied().find(|node| !other.replicas().contains(node))
         };
-        let Some(to) = only(right, range) else { return Some(Change::Merge(range.id)) };
+        let Some(to) = only(right, range) else { return Some(Change::Merge(range.id, right.id)) };
         self.operator.plot(Plot::Merge(range.id));
         Some(movement(range, only(range, right), to))
     }
@@ -169,7 +169,7 @@ impl World {
                 let range = at(range, None).filter(|range| !range.replicas().contains(&node))?;
                 Some(movement(range, Some(self.rng.one_of(range.replicas())), node))
             }
-            Plot::CancelJoint(range) => at(range, Some(Step::Joint)).map(|_| Change::Cancel(range)),
+            Plot::CancelJoint(range) => at(range, Some(Step::Joint)).and_then(|range| cancellation(range)),
             Plot::Merge(range) => self.toward_merge(map, at(range, None)?),
             Plot::Remove(node) => {
                 // A drain that is being called off could still leave too few nodes without this one.
@@ -180,6 +180,10 @@ impl World {
             }
         }
     }
+}
+
+fn cancellation(range: &Range) -> Option<Change> {
+    Some(Change::Cancel(range.id, range.movement.as_ref()?.since))
 }
 
 fn movement(range: &Range, from: Option<NodeId>, to: NodeId) -> Change {

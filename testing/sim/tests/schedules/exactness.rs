@@ -1,6 +1,6 @@
 //! A replica's marks must miss nothing that it has witnessed, and add nothing that it has not.
 
-use tessera_map::{Change, Step};
+use tessera_map::Step;
 use tessera_model::{Key, Operation, Request, Scan, Span, Transaction};
 use tessera_protocol::message::{Decision, ToProposer};
 use tessera_protocol::report::Event;
@@ -90,7 +90,7 @@ fn a_successor_has_the_marks_of_a_half_that_had_recollected() {
     cluster.commit(5, &["k0"]);
     cluster.run_for(ms(20));
     [3, 4].into_iter().for_each(|machine| cluster.crash(machine));
-    cluster.propose(OPERATOR, Change::Merge(RangeId(1)));
+    cluster.propose(OPERATOR, cluster.merge_of(1));
     cluster.run_until(|cluster| replica(cluster, 2).is_some() && cluster.report(2).ranges.len() == 1);
     [apart, unheard, bodiless].into_iter().for_each(|rule| cluster.lift(rule));
     cluster.run_for(ms(3000));

@@ -316,7 +316,7 @@ fn a_straggler_that_cannot_keep_up_is_replaced_by_the_autopilot() {
 /// A replica that a split or a merge has just made once dropped the requests for votes of that same turn.
 #[test]
 fn a_split_or_a_merge_delays_no_write() {
-    for change in [Change::Split(Key::new("k0.m")), Change::Merge(RangeId(1))] {
+    for change in [Change::Split(Key::new("k0.m")), Change::Merge(RangeId(1), RangeId(2))] {
         // A busy node lets input gather between turns.
         let busy = Plan { gather: ms(1), ..plan(&[&[1, 2, 3], &[1, 2, 3]]) };
         let mut cluster = Script::traced(busy, Trace::default());

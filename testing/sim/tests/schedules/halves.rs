@@ -22,7 +22,7 @@ fn merge_without_2(cluster: &mut Script) {
     };
     cluster.run_until(|cluster| is_behind(cluster, 1) && is_behind(cluster, 3));
     cluster.crash(2);
-    cluster.propose(OPERATOR, Change::Merge(RangeId(1)));
+    cluster.propose(OPERATOR, cluster.merge_of(1));
     cluster.run_for(ms(100));
 }
 
@@ -80,7 +80,7 @@ fn a_merge_is_completed_though_a_replica_is_unfilled_in_one_half() {
     });
     cluster.run_for(ms(100));
     cluster.crash(2);
-    cluster.propose(OPERATOR, Change::Merge(RangeId(1)));
+    cluster.propose(OPERATOR, cluster.merge_of(1));
     cluster.run_for(ms(100));
     gaps.into_iter().chain(unserved).for_each(|rule| cluster.lift(rule));
     cluster.run_until(|cluster| cluster.map().range(RangeId(1)).unwrap().step().is_none());

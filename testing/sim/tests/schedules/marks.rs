@@ -1,6 +1,5 @@
 //! A lost vote may have completed the fast path, and a replica's marks tell whether it can have.
 
-use tessera_map::Change;
 use tessera_protocol::message::{Decision, ToProposer};
 use tessera_protocol::report::Event;
 use tessera_sim::RuleId;
@@ -87,7 +86,7 @@ fn a_successor_still_votes_for_the_id() {
     let above_the_id = hold_above_the_id(&mut cluster);
     [1, 2].into_iter().chain(8..=OPERATOR).for_each(|machine| cluster.start(machine));
     cluster.run_for(ms(300));
-    cluster.propose(OPERATOR, Change::Merge(RangeId(1)));
+    cluster.propose(OPERATOR, cluster.merge_of(1));
     cluster.run_for(ms(3000));
     assert_eq!((cluster.count(Event::RollbackFound), cluster.count(Event::VoteRecollected)), (0, 1));
     assert!(cluster.held(above_the_id).is_empty());

@@ -1,6 +1,5 @@
 //! What can befall a replica while it recollects.
 
-use tessera_map::Change;
 use tessera_protocol::message::ToProposer;
 use tessera_protocol::report::Event;
 use tessera_sim::RuleId;
@@ -93,7 +92,7 @@ fn a_successor_keeps_what_was_recollected() {
     [1, 2].into_iter().for_each(|machine| cluster.start(machine));
     cluster.run_for(ms(300));
     cluster.crash(1);
-    cluster.propose(OPERATOR, Change::Merge(RangeId(1)));
+    cluster.propose(OPERATOR, cluster.merge_of(1));
     cluster.run_until(|cluster| {
         cluster.node(3).map().is_some_and(|map| map.moving().next().is_some() || map.epoch().0 > 1)
     });
@@ -173,7 +172,7 @@ fn a_witness_opposes(merge: bool) {
     cluster.run_for(ms(300));
     cluster.crash(3);
     if merge {
-        cluster.propose(OPERATOR, Change::Merge(RangeId(1)));
+        cluster.propose(OPERATOR, cluster.merge_of(1));
     }
     cluster.run_for(ms(50));
     [distance, unheard].into_iter().for_each(|rule| cluster.lift(rule));

@@ -356,7 +356,7 @@ fn merge_after_opposite_gaps(mut cluster: Script) -> Script {
     cluster.commit(5, &["k1"]);
     cluster.run_for(FORGETTING * 2);
     cluster.destroy(2);
-    cluster.propose(OPERATOR, Change::Merge(RangeId(1)));
+    cluster.propose(OPERATOR, cluster.merge_of(1));
     cluster.run_for(ms(100));
     gaps.into_iter().chain([unserved]).for_each(|rule| cluster.lift(rule));
     cluster.run_until(|cluster| cluster.map().moving().next().is_none());

@@ -6,6 +6,7 @@ mod admin;
 mod cluster;
 pub mod decode;
 pub mod limits;
+mod mark;
 mod reply;
 mod request;
 
@@ -20,5 +21,6 @@ pub mod pb {
 
 pub use self::admin::{decode_first_map, decode_map, encode_map, is_moving, name_of, status_of_refusal};
 pub use self::cluster::{MeantCluster, format_cluster, parse_cluster};
+pub use self::mark::{mark_if_refusal, trusted_code};
 pub use self::reply::{outcome_response, transact_response};
 pub use self::request::{Invalid, checked_key};

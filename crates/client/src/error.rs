@@ -1,5 +1,6 @@
 //! Failures, sorted by the one thing that a caller must know: whether anything may have been applied.
 
+use tessera_api::trusted_code;
 use tonic::{Code, Status};
 
 use crate::RequestId;
@@ -66,7 +67,7 @@ impl Error {
     }
 
     pub(crate) fn from_status(address: &str, status: &Status) -> Self {
-        let (code, message) = (status.code(), status.message().to_owned());
+        let (code, message) = (trusted_code(status), status.message().to_owned());
         match std::error::Error::source(status) {
             Some(source) => {
                 Self::NotApplied(Cause::Connection { address: address.into(), reason: root_cause(source) })

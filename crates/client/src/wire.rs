@@ -4,7 +4,7 @@ use bytes::{Buf, BufMut};
 use futures_util::stream;
 use prost::Message;
 use tessera_api::limits::RESPONSE_BATCH_BYTES_MAX;
-use tessera_api::pb;
+use tessera_api::{pb, trusted_code};
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use tonic::client::Grpc;
@@ -70,7 +70,7 @@ impl Wire {
                 Ok(channel) => {
                     match exchange(connect::naming(Some(cluster), channel), queue, link, &events).await {
                         Ok(()) => (true, "the node closed the stream".into()),
-                        Err(status) if status.code() == Code::NotFound => (false, status.message().into()),
+                        Err(status) if trusted_code(&status) == Code::NotFound => (false, status.message().into()),
                         Err(status) => (true, root_cause(&status)),
                     }
                 }

@@ -12,7 +12,7 @@ use futures_util::StreamExt;
 use futures_util::stream::{self, FuturesUnordered};
 use tessera_api::pb::admin_client::AdminClient;
 use tessera_api::pb::change_request::Change;
-use tessera_api::{decode_map, pb};
+use tessera_api::{decode_map, pb, trusted_code};
 use tessera_client::ClusterChannel;
 use tessera_map::{Map, Member, Range, Refusal, Standing};
 use tessera_model::{ClusterId, Epoch, NodeId, RangeId};
@@ -63,7 +63,7 @@ pub async fn ask<T>(
         timeout(limit, call(&mut admin)).await.map_err(|_| Status::deadline_exceeded("no answer in time"))?;
     answer.map(Response::into_inner).map_err(|status| match Chain::new(&status).skip(1).last() {
         Some(cause) => Status::unavailable(cause.to_string()),
-        None => status,
+        None => Status::new(trusted_code(&status), status.message()),
     })
 }
 

@@ -1,6 +1,7 @@
 //! Reading and writing by hand. Every command is one transaction through the Rust client, except that
 //! a long scan is one for each page.
 
+mod id;
 mod step;
 
 use std::io;
@@ -11,11 +12,12 @@ use bytes::Bytes;
 use serde_json::{Value, json};
 use tessera_api::limits::SCAN_ENTRIES_MAX;
 use tessera_client::{
-    Cause, Client, ClusterId, Entry, Error, Options, Receipt, RequestId, Scan, Transaction, Uuid, Verdict,
+    Cause, Client, ClusterId, Entry, Error, Options, Receipt, RequestId, Scan, Transaction, Verdict,
     format_cluster,
 };
 use tonic::Code;
 
+use self::id::{id_text, request_id};
 use self::step::Step;
 use crate::certificate;
 use crate::common::Common;
@@ -78,6 +80,7 @@ pub enum Command {
     #[command(after_help = "Example:\n  tessera outcome alice 01a2ce8b-d400-7c3e-9b1f-5d0c8e6a4f21")]
     Outcome {
         home_key: String,
+        /// Written as hex:UUID, it says that the home key is given in hexadecimal
         uuid: String,
         /// Do not cancel a transaction that has not run
         #[arg(long)]
@@ -246,24 +249,6 @@ fn failure(error: Error, cluster: Option<ClusterId>) -> anyhow::Error {
             cluster.map(|cluster| format!(" --cluster {}", format_cluster(cluster))).unwrap_or_default()
         )),
     }
-}
-
-fn request_id(home_key: &str, uuid: &str) -> Result<RequestId> {
-    let home_key = unescape(home_key).map_err(|why| Exit::Invalid.because(why))?;
-    let uuid =
-        Uuid::parse_str(uuid).map_err(|why| Exit::Invalid.because(format!("{uuid} is no UUID: {why}")))?;
-    Ok(RequestId { home_key, uuid })
-}
-
-fn id_text(id: &RequestId) -> String {
-    let key = escape(&id.home_key);
-    let is_plain =
-        key.chars().all(|it| it.is_ascii_alphanumeric() || "/-_.:".contains(it)) && !key.starts_with('-');
-    if is_plain {
-        return format!("{key} {}", id.uuid);
-    }
-    // People paste it into a shell.
-    format!("'{}' {}", key.replace('\'', r"\x27").replace('-', r"\x2d"), id.uuid)
 }
 
 fn verdict_parts(verdict: Verdict) -> (&'static str, Option<u16>) {

@@ -55,3 +55,21 @@ fn without_a_cluster_a_command_says_what_to_do() {
     tessera("node add --dir /nonexistent").fails(3, "tessera serve --join");
     tessera("txn frobnicate").fails(2, "tessera txn --help");
 }
+
+#[test]
+fn a_printed_id_is_the_same_after_a_shell_or_two() {
+    let dev = Dev::start("--nodes 3");
+    for key in ["acct/1", r"acct/\x00\x0009", r"a\\b", "$HOME", "it's", r"a\x20b", "-a", "~", "*", "é", "hex:61"] {
+        let step = format!("add {key} 1");
+        let said = dev.spawn(["txn", &step]).wait().succeeds();
+        let mut id = said.split(['(', ')']).nth(1).unwrap().strip_prefix("id ").unwrap().to_owned();
+        // As with `ssh HOST tessera outcome ...`, where the words are joined and read again.
+        for _ in 0..2 {
+            let shell = std::process::Command::new("sh").args(["-c", &format!("printf '%s ' {id}")]).output();
+            id = String::from_utf8(shell.unwrap().stdout).unwrap().trim_end().into();
+            assert_eq!(dev.run(&format!("outcome {id}")).succeeds(), "committed", "{key}");
+        }
+        dev.spawn(["txn", &step, "--id"].into_iter().chain(id.split(' '))).wait().succeeds();
+        assert_eq!(dev.spawn(["get", &key.replace('-', r"\x2d")]).wait().succeeds(), "1");
+    }
+}

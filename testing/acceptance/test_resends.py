@@ -11,6 +11,7 @@ from grpc import StatusCode
 
 from cluster import PATIENCE
 from tessera import Client, NotApplied, Rejected, Transaction, Unknown
+from tessera._call import HARMLESS
 from tessera._pace import RESENDS_PER_SECOND, RESENDS_SAVED_MAX
 from tessera._wire import admin_pb2, tessera_pb2
 
@@ -26,6 +27,8 @@ class Scripted:
         """`None` is silence."""
         self.writes: list[bytes] = []
         self.delay = 0.0
+        self.made_up = 0
+        """So many of the first writes get their codes from a proxy, and so without the mark of a refusal."""
         self.ended = Event()
         store: Handlers = {"Transact": grpc.unary_unary_rpc_method_handler(self.transact)}
         admin: Handlers = {"Routing": grpc.unary_unary_rpc_method_handler(self.routing)}
@@ -48,6 +51,8 @@ class Scripted:
             if code is None:
                 self.ended.wait()
             elif code is not StatusCode.OK:
+                if len(self.writes) > self.made_up and code not in (StatusCode.UNAVAILABLE, StatusCode.INTERNAL):
+                    context.set_trailing_metadata((("tessera-refused", "1"),))
                 context.abort(code, code.name)
         outcome = tessera_pb2.Outcome(verdict=tessera_pb2.VERDICT_COMMITTED)
         return tessera_pb2.TransactResponse(outcome=outcome).SerializeToString()
@@ -89,6 +94,13 @@ def test_a_refusal_does_not_speak_for_an_earlier_sending(
 ) -> None:
     nodes.script = script
     with Client(nodes.addresses, timeout=PATIENCE, slow=60) as client, pytest.raises(error):
+        client.transact(WRITE)
+
+
+@pytest.mark.parametrize("code", sorted({*HARMLESS, StatusCode.FAILED_PRECONDITION}, key=str))
+def test_a_code_without_the_mark_is_no_refusal(nodes: Scripted, code: StatusCode) -> None:
+    nodes.script, nodes.made_up = [code, StatusCode.OUT_OF_RANGE], 1
+    with Client(nodes.addresses, timeout=PATIENCE, slow=60) as client, pytest.raises(Unknown):
         client.transact(WRITE)
 
 

@@ -70,7 +70,9 @@ impl Wire {
                 Ok(channel) => {
                     match exchange(connect::naming(Some(cluster), channel), queue, link, &events).await {
                         Ok(()) => (true, "the node closed the stream".into()),
-                        Err(status) if trusted_code(&status) == Code::NotFound => (false, status.message().into()),
+                        Err(status) if trusted_code(&status) == Code::NotFound => {
+                            (false, status.message().into())
+                        }
                         Err(status) => (true, root_cause(&status)),
                     }
                 }

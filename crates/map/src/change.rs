@@ -134,7 +134,9 @@ pub enum Refusal {
     Unknown,
     #[error("range {0} would have no majority without {1}; bring its other replicas back first")]
     Needed(RangeId, String),
-    #[error("range {1} is not the right neighbour of range {0}; `tessera status` lists the ranges as they are now")]
+    #[error(
+        "range {1} is not the right neighbour of range {0}; `tessera status` lists the ranges as they are now"
+    )]
     NotNeighbours(RangeId, RangeId),
     #[error("that move of range {0} has ended, and another is under way; see `tessera status`")]
     OtherMove(RangeId),
@@ -191,7 +193,9 @@ impl Draft {
                 self.begin_move(range, Move { from, to, since: self.map.epoch(), reason, turned_back: false })
             }
             Change::Cancel(range, since) => self.cancel(range, since),
-            Change::Abandon(range, since) => self.copying(range, since).and_then(|_| self.cancel(range, since)),
+            Change::Abandon(range, since) => {
+                self.copying(range, since).and_then(|_| self.cancel(range, since))
+            }
             Change::TurnBack(range, since, cause) => self.turn_back(range, since, cause),
             Change::Retry { range, round, ran_out } => self.retry(range, round, ran_out),
             Change::ReplaceLagging(..) => Err(Refusal::Outdated),

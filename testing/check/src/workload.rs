@@ -191,7 +191,10 @@ impl Workload {
 
     /// Whether sending the request again could get a better reply.
     pub fn worth_resending(reply: &Reply) -> bool {
-        !matches!(reply, Ok(_) | Err(Failure::IdReused | Failure::IdExpired | Failure::IdAhead | Failure::Stale))
+        !matches!(
+            reply,
+            Ok(_) | Err(Failure::IdReused | Failure::IdExpired | Failure::IdAhead | Failure::Stale)
+        )
     }
 
     /// Reads every group. Send these after all other calls have ended, each until it is answered.

@@ -41,7 +41,10 @@ fn draw(map: &Map, keys: &Keys, rng: &mut Rng) -> Option<Change> {
         })),
         15..21 => {
             let range = rng.choice(map.moving().collect::<Vec<_>>())?;
-            Some(Change::Cancel(pb::CancelMove { range: range.id.0, since: range.movement.as_ref()?.since.0 }))
+            Some(Change::Cancel(pb::CancelMove {
+                range: range.id.0,
+                since: range.movement.as_ref()?.since.0,
+            }))
         }
         21..33 if ranges.len() < RANGES_MAX => {
             let group = keys.group(rng.usize(..keys.slots), rng.usize(..8));

@@ -20,6 +20,8 @@ TRANSACT = "/tessera.v1.Store/Transact"
 GET_OUTCOME = "/tessera.v1.Store/GetOutcome"
 ROUTING = "/tessera.v1.Admin/Routing"
 
+# The trailer with which a node marks a call that has applied nothing and never will.
+REFUSED = "tessera-refused"
 KEY_BYTES_MAX = 4096
 PROMPT_PROBES_NEEDED = 3
 PROBE_PAUSE = 0.05
@@ -45,10 +47,15 @@ def read_certificates(folder: Path) -> Certificates:
 
 
 def failure_of(sending: Sending) -> tuple[grpc.StatusCode, str] | None:
-    """For a sending that has ended. `None` if it has an answer."""
+    """For a sending that has ended. `None` if it has an answer.
+
+    gRPC and proxies make up codes of their own, so one without the mark of a refusal is told as UNKNOWN.
+    """
     error = sending.exception() if not sending.cancelled() else grpc.FutureCancelledError()
     if isinstance(error, grpc.Call):
-        return error.code(), error.details() or error.code().name
+        is_refused = any(key == REFUSED for key, _ in error.trailing_metadata() or ())
+        is_trusted = is_refused or error.code() is grpc.StatusCode.DEADLINE_EXCEEDED
+        return error.code() if is_trusted else grpc.StatusCode.UNKNOWN, error.details() or error.code().name
     return (grpc.StatusCode.CANCELLED, "the call was cancelled") if error else None
 
 

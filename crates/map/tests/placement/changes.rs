@@ -38,7 +38,10 @@ fn random_change(map: &Map, rng: &mut Rng) -> Change {
         15 => Change::Settled(GenerationId(rng.u64(..100))),
         16 => Change::Split(rng.choice([Key::default(), Span::system().start, Span::system().end]).unwrap()),
         17..20 => Change::Split(key(rng.usize(..20))),
-        20..23 => Change::Merge(id, map.ranges().find(|right| right.span.start == range.span.end).map_or(id, |right| right.id)),
+        20..23 => Change::Merge(
+            id,
+            map.ranges().find(|right| right.span.start == range.span.end).map_or(id, |right| right.id),
+        ),
         _ => progress(range).unwrap_or(Change::Cancel(id, since)),
     }
 }
@@ -162,7 +165,8 @@ fn a_late_merge_undoes_no_split() {
 fn a_late_cancel_turns_no_other_move_back() {
     let mut cluster = Cluster::found(4, 1, 1, 3);
     let range = cluster.map.range_of(&key(0)).clone();
-    let (holder, other) = (range.replicas()[0], (1..=4).map(NodeId).find(|it| !range.replicas().contains(it)));
+    let (holder, other) =
+        (range.replicas()[0], (1..=4).map(NodeId).find(|it| !range.replicas().contains(it)));
     let movement = |from, to| Change::Move { range: range.id, from, to, reason: Reason::Operator };
     let cancel = Change::Cancel(range.id, cluster.map.epoch().next());
     finish(&mut cluster, movement(Some(holder), other));

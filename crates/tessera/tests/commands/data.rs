@@ -59,7 +59,9 @@ fn without_a_cluster_a_command_says_what_to_do() {
 #[test]
 fn a_printed_id_is_the_same_after_a_shell_or_two() {
     let dev = Dev::start("--nodes 3");
-    for key in ["acct/1", r"acct/\x00\x0009", r"a\\b", "$HOME", "it's", r"a\x20b", "-a", "~", "*", "é", "hex:61"] {
+    for key in
+        ["acct/1", r"acct/\x00\x0009", r"a\\b", "$HOME", "it's", r"a\x20b", "-a", "~", "*", "é", "hex:61"]
+    {
         let step = format!("add {key} 1");
         let said = dev.spawn(["txn", &step]).wait().succeeds();
         let mut id = said.split(['(', ')']).nth(1).unwrap().strip_prefix("id ").unwrap().to_owned();

@@ -1,6 +1,8 @@
 //! Clocks that jump, and the expiry of request ids (R8).
 
-use tessera_model::{Answer, Failure, Key, Operation, Request, RequestId, Timestamp, Transaction, Uuid, Value, Verdict};
+use tessera_model::{
+    Answer, Failure, Key, Operation, Request, RequestId, Timestamp, Transaction, Uuid, Value, Verdict,
+};
 use tessera_protocol::report::Event;
 
 use super::*;

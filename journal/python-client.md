@@ -6,7 +6,7 @@ key that meet at one node keep to the fast path. Nothing here was chosen by meas
 - *Not tried:* binding the Rust client. There would be one set of rules, but `pip install` would need a Rust
   toolchain or a wheel for each platform.
 - *Not tried:* the streaming call. It needs a thread for each node, and a handover between threads for each request.
-- *Chosen:* unary calls, raced on the caller's own thread. The rules are the Rust client's in a smaller form:
+- *Chosen:* unary calls, raced on the caller's own thread, unless that is [the main thread](bug-python-alarm.md). The rules are the Rust client's in a smaller form:
   failover from a quiet node is free, other resends come from a budget, and a shunned node must pass real reads.
 
 **Where it differs.** gRPC does not tell a connection that was never made from one that broke, so a write that

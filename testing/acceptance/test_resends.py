@@ -1,9 +1,15 @@
 """The Python client's rules for sending again, against nodes that answer as they are told to."""
 
+import contextlib
+import signal
+import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from threading import Event
+from itertools import count
+from threading import Event, Thread, main_thread
+from types import FrameType
+from typing import Any
 
 import grpc
 import pytest
@@ -11,8 +17,9 @@ from grpc import StatusCode
 
 from cluster import PATIENCE
 from tessera import Client, NotApplied, Rejected, Transaction, Unknown
-from tessera._call import HARMLESS
-from tessera._pace import RESENDS_PER_SECOND, RESENDS_SAVED_MAX
+from tessera._call import HARMLESS, Call
+from tessera._link import TRANSACT
+from tessera._pace import RESENDS_PER_SECOND, RESENDS_SAVED_MAX, Pace
 from tessera._wire import admin_pb2, tessera_pb2
 
 Handlers = dict[str, "grpc.RpcMethodHandler[bytes, bytes]"]
@@ -29,6 +36,7 @@ class Scripted:
         self.delay = 0.0
         self.made_up = 0
         """So many of the first writes get their codes from a proxy, and so without the mark of a refusal."""
+        self.epoch = 1
         self.ended = Event()
         store: Handlers = {"Transact": grpc.unary_unary_rpc_method_handler(self.transact)}
         admin: Handlers = {"Routing": grpc.unary_unary_rpc_method_handler(self.routing)}
@@ -41,7 +49,7 @@ class Scripted:
     def routing(self, _: bytes, context: grpc.ServicerContext) -> bytes:
         nodes = [admin_pb2.NodeRoute(name=address, client_address=address) for address in self.addresses]
         ranges = [admin_pb2.RangeRoute(id=1, replicas=[0, 1, 2])]
-        return admin_pb2.RoutingResponse(epoch=1, nodes=nodes, ranges=ranges).SerializeToString()
+        return admin_pb2.RoutingResponse(epoch=self.epoch, nodes=nodes, ranges=ranges).SerializeToString()
 
     def transact(self, body: bytes, context: grpc.ServicerContext) -> bytes:
         if tessera_pb2.TransactRequest.FromString(body).HasField("id"):
@@ -51,10 +59,13 @@ class Scripted:
             if code is None:
                 self.ended.wait()
             elif code is not StatusCode.OK:
-                if len(self.writes) > self.made_up and code not in (StatusCode.UNAVAILABLE, StatusCode.INTERNAL):
+                if len(self.writes) > self.made_up and code not in (
+                    StatusCode.UNAVAILABLE,
+                    StatusCode.INTERNAL,
+                ):
                     context.set_trailing_metadata((("tessera-refused", "1"),))
                 context.abort(code, code.name)
-        outcome = tessera_pb2.Outcome(verdict=tessera_pb2.VERDICT_COMMITTED)
+        outcome = tessera_pb2.Outcome(verdict=tessera_pb2.VERDICT_COMMITTED, epoch=self.epoch)
         return tessera_pb2.TransactResponse(outcome=outcome).SerializeToString()
 
 
@@ -139,3 +150,89 @@ def test_an_overloaded_cluster_gets_a_bounded_number_of_resends(nodes: Scripted)
         ended = [threads.submit(client.transact, WRITE, timeout=2) for _ in range(calls)]
         assert all(isinstance(call.exception(), NotApplied | Unknown) for call in ended)
     assert len(nodes.writes) <= calls + RESENDS_SAVED_MAX + RESENDS_PER_SECOND * (time.monotonic() - began)
+
+
+def ends_in_time(work: Callable[[], object]) -> bool:
+    """It runs on a thread that the tests need not wait for if it hangs."""
+    ended = Event()
+
+    def run() -> None:
+        work()
+        ended.set()
+
+    Thread(target=run, daemon=True).start()
+    return ended.wait(PATIENCE)
+
+
+def test_a_call_ends_however_little_time_is_left_as_it_begins_to_wait() -> None:
+    def wait_briefly() -> None:
+        for _ in range(1000):
+            with contextlib.suppress(NotApplied):
+                Call(TRANSACT, b"", None, list, Pace(slow=1e-7)).run(time.monotonic() + 1e-4)
+
+    assert ends_in_time(wait_briefly)
+
+
+@contextlib.contextmanager
+def alarm_at(line: int | None) -> Iterator[list[int]]:
+    """SIGALRM raises TimeoutError, and comes at the Nth line that this thread runs, in whatever module."""
+    lines = count(1)
+
+    rings: list[int] = []
+
+    def out_of_time(number: int, _: object) -> None:
+        rings.append(number)
+        raise TimeoutError
+
+    def trace(frame: FrameType, event: str, _: object) -> Any:
+        is_ours = frame.f_code.co_filename in (__file__, contextlib.__file__)
+        if event == "line" and not is_ours and next(lines) == line:
+            signal.raise_signal(signal.SIGALRM)
+        return trace
+
+    former = signal.signal(signal.SIGALRM, out_of_time)
+    sys.settrace(trace)
+    try:
+        yield rings
+    finally:
+        sys.settrace(None)
+        signal.signal(signal.SIGALRM, former)
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+def test_an_alarm_at_any_line_reaches_the_caller_and_leaves_the_client_working(nodes: Scripted, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("tessera._cluster.REFRESH_PAUSE_MAX", 0)
+    nodes.script = [StatusCode.OK]
+    client = Client(nodes.addresses, timeout=PATIENCE, slow=60)
+
+    def pay_until_the_map_is_new() -> None:
+        while client.transact(WRITE).epoch > client.epoch:
+            time.sleep(0.001)
+
+    for line in count(1):
+        nodes.epoch += 1
+        with contextlib.suppress(TimeoutError), alarm_at(line) as rings:
+            client.transact(WRITE)
+        assert ends_in_time(pay_until_the_map_is_new), f"after an alarm at line {line}"
+        if not rings:
+            break
+    assert line > 20
+    client.close()
+
+
+def test_an_interrupted_call_is_not_sent_again(nodes: Scripted) -> None:
+    nodes.script = [StatusCode.ABORTED]
+
+    def interrupt() -> None:
+        while not nodes.writes:
+            time.sleep(0.001)
+        signal.pthread_kill(main_thread().ident or 0, signal.SIGALRM)
+
+    with Client(nodes.addresses, timeout=PATIENCE, slow=60) as client:
+        with alarm_at(None), pytest.raises(TimeoutError):
+            Thread(target=interrupt).start()
+            client.transact(WRITE)
+        sent = len(nodes.writes)
+        time.sleep(2)
+        # One sending may have been on its way, and the next about to leave.
+        assert len(nodes.writes) <= sent + 2

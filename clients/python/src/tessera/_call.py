@@ -1,6 +1,10 @@
 """One request, sent to one node after another until there is an answer or the deadline passes.
 
-It runs on the caller's thread. Of the reasons to send again, only the first is free:
+It runs on the caller's thread, unless that is the main thread. There a signal's handler may raise an
+exception between any two lines, and leave a lock of this client or of gRPC taken for good. So the main
+thread hands the call to another, and only waits.
+
+Of the reasons to send again, only the first is free:
 
 - Failover: the nodes that have the call have gone quiet, and a trusted one is at hand. This moves
   load without adding to it. So does the first retry after a node fails the call.
@@ -11,8 +15,10 @@ It runs on the caller's thread. Of the reasons to send again, only the first is 
 from __future__ import annotations
 
 import time
+from _thread import get_ident, start_new_thread
 from collections.abc import Callable, Sequence
-from queue import Empty, Queue
+from queue import Empty, Queue, SimpleQueue
+from threading import main_thread
 
 from grpc import StatusCode
 
@@ -57,14 +63,40 @@ class Call:
         self._in_doubt = in_doubt
         self._unexplained = 0
         """Sendings that may have left, and whose failure has yet to be judged. An exception can come at any line."""
+        self._abandoned = False
         self._free = True
         self._rejection: Rejected | None = None
         self._cause = "no node answered before the deadline"
 
     def run(self, deadline: float) -> bytes:
+        if get_ident() != main_thread().ident:
+            return self._run(deadline)
+        # Unlike Queue and Thread, these two take no lock in Python code.
+        endings: SimpleQueue[bytes | BaseException] = SimpleQueue()
+
+        def run() -> None:
+            try:
+                endings.put(self._run(deadline))
+            except BaseException as error:
+                endings.put(error)
+
+        try:
+            try:
+                start_new_thread(run, ())
+            except RuntimeError as error:
+                # There is no thread to be had, or else a handler raised this just after it began.
+                raise Unknown(self._id, str(error)) if self._id else NotApplied(str(error)) from error
+            ending = endings.get()
+        finally:
+            self._abandoned = True
+        if isinstance(ending, BaseException):
+            raise ending
+        return ending
+
+    def _run(self, deadline: float) -> bytes:
         try:
             due = 0.0
-            while (now := time.monotonic()) < deadline:
+            while (now := time.monotonic()) < deadline and not self._abandoned:
                 if now >= due and self._ended.empty():
                     due = now + self._send_another(now, deadline)
                 try:

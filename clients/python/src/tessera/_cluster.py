@@ -5,9 +5,10 @@ from __future__ import annotations
 import contextlib
 import random
 import time
+from _thread import start_new_thread
 from collections.abc import Iterable
 from pathlib import Path
-from threading import Lock, Thread
+from threading import Lock
 
 from ._call import Call
 from ._errors import Error
@@ -68,9 +69,14 @@ class Cluster:
                 self._links = {address: link for address, link in self._links.items() if address in wanted}
 
     def follow(self) -> None:
-        """Refreshes on a thread of its own, and rests for longer the larger the map is."""
+        """Refreshes on a thread of its own, and rests for longer the larger the map is.
+
+        That thread takes the lock itself, since a signal's handler may interrupt the caller at any line.
+        """
 
         def refresh() -> None:
+            if not self._refreshing.acquire(blocking=False):
+                return
             began = time.monotonic()
             try:
                 # A stale map costs only time, and the next answer brings another hint.
@@ -80,12 +86,10 @@ class Cluster:
             finally:
                 self._refreshing.release()
 
-        if self._refreshing.acquire(blocking=False):
-            try:
-                Thread(target=refresh, name="tessera-map", daemon=True).start()
-            except RuntimeError:
-                # There is no thread to be had, which must not hide the verdict that the caller waits for.
-                self._refreshing.release()
+        if not self._refreshing.locked():
+            # There may be no thread to be had, which must not hide the verdict that the caller waits for.
+            with contextlib.suppress(RuntimeError):
+                start_new_thread(refresh, ())
 
     def close(self) -> None:
         with self._lock:

@@ -1,0 +1,20 @@
+# An alarm made the Python client call a paid payment not applied
+
+**How it showed.** An application bounded its work with a SIGALRM handler that raises `TimeoutError`. If the alarm fell just after a request was handed to gRPC, or just after
+its answer came, the client raised `NotApplied` for a payment that committed. `testing/reproductions/answers/an-alarm-makes-the-python-client-call-a-paid-payment-not-applied.py` shows it.
+
+**The cause.** The client took every `OSError` for one that was raised before anything was sent, and `TimeoutError` is an `OSError`. More generally, a handler's exception can come between
+any two lines of the main thread, and neither the client nor gRPC's Python code is written for that.
+
+**The fix** has two parts, both in `clients/python/src/tessera/_call.py`.
+
+- A sending is in doubt from before it is made until its own failure has shown that it is harmless.
+- Handlers run only on the main thread. So that thread hands each call to another, and waits on a queue that has no lock in Python code. The handler's exception reaches the application
+  as it is, and the call is not sent again. The thread that refreshes the map now takes its own lock, for the same reason.
+
+**A fix that was not enough.** The first part alone made the answer true. But the client still swallowed the application's exception, and an alarm could leave a lock taken for good,
+one of gRPC's or its own. Later calls then hung, or the map was never refreshed again.
+
+**The tests** are `test_an_alarm_at_any_line_reaches_the_caller_and_leaves_the_client_working` and `test_an_interrupted_call_is_not_sent_again` in `testing/acceptance/test_resends.py`.
+
+**The cost.** A call from the main thread starts one more thread: COST. Calls from other threads cost what they did.

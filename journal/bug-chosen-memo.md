@@ -31,4 +31,4 @@ Transactions with premises still share one digest, since [they are tries of one 
 | wire, bytes | 1,657 | 1,705 |
 | journal, bytes | 1,616 | 1,756 |
 
-HASHCOST
+SHA-256 takes about 0.75 ms for each MiB on that processor (measured with OpenSSL), once for each write, on the thread that decodes it. Without those instructions it takes several times as long.

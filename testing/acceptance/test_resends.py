@@ -200,7 +200,9 @@ def alarm_at(line: int | None) -> Iterator[list[int]]:
 
 
 @pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
-def test_an_alarm_at_any_line_reaches_the_caller_and_leaves_the_client_working(nodes: Scripted, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_an_alarm_at_any_line_reaches_the_caller_and_leaves_the_client_working(
+    nodes: Scripted, monkeypatch: pytest.MonkeyPatch
+) -> None:
     monkeypatch.setattr("tessera._cluster.REFRESH_PAUSE_MAX", 0)
     nodes.script = [StatusCode.OK]
     client = Client(nodes.addresses, timeout=PATIENCE, slow=60)

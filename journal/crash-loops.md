@@ -37,5 +37,7 @@ that was overloaded by other work (a load of 40 to 50 on 32 cores), and clients 
 
 ## What is left
 
+With many records, one sync for them all took too much memory, so [they now go in pieces](bug-second-start.md).
+
 A node that is killed sooner than one replay and flush take never comes up, though its journal then stops growing. We saw that with kills every 2 s, at a load of 58.
 The checkpoint of a start lets no outcomes expire, since no replica is current yet. They wait for the next ordinary one.

@@ -34,7 +34,7 @@ pub enum Cause {
     Busy,
     #[error("other transactions kept changing the keys that were read; try again later")]
     Contention,
-    #[error("a write would have taken a value past its limits")]
+    #[error("a write would have taken a value past its limits, or a scan crossed too many empty ranges")]
     OperationFailed,
     #[error("the transaction was cancelled by a query for its outcome")]
     Cancelled,

@@ -14,11 +14,6 @@ impl Context {
         self.journal.pending_bytes() > self.limits.unstored_bytes / 16
     }
 
-    /// A small request may have a large effect, so its replicas apply no more. They are not relied on for results.
-    pub fn disk_holds_up_execution(&self) -> bool {
-        self.journal.pending_bytes() > self.limits.unstored_bytes / 4
-    }
-
     /// Its replicas give no more votes.
     pub fn disk_is_swamped(&self) -> bool {
         self.journal.pending_bytes() > self.limits.unstored_bytes

@@ -1,5 +1,6 @@
 //! Nodes whose lives are too short for a checkpoint in the background.
 
+use tessera_model::{Key, Operation, Request, RequestId, Transaction, Value};
 use tessera_sim::Trace;
 
 use super::*;
@@ -39,4 +40,60 @@ fn a_node_that_keeps_crashing_replays_no_more_each_time() {
 #[test]
 fn a_cluster_that_keeps_crashing_replays_no_more_each_time() {
     assert_level(&replays(&[1, 2, 3], 1000));
+}
+
+/// Machine 1 is left alone with records of twenty times as many bytes as a start writes again in its first batch.
+fn alone_with_many_records() -> Script {
+    let mut plan = Plan::calm(3, &[&[1, 2, 3]]);
+    (plan.limits.checkpoint_bytes, plan.limits.chunk_bytes) = (RECORDS_BYTES as usize / 20 * 8, 16 << 10);
+    plan.timing.fence = ms(60_000);
+    let mut cluster = Script::traced(plan, Trace::default());
+    for number in 0..100 {
+        let key = Key::new(format!("k0.{number}"));
+        let id = Some(RequestId { home: key.clone(), uuid: cluster.fresh_uuid() });
+        let operations =
+            vec![Operation::Put(key, Value::new("x".repeat(RECORDS_BYTES as usize / 100) + ","))];
+        let call = cluster.submit(1, Request::Transact(Transaction { id, guards: vec![], operations }));
+        cluster.await_reply(call).expect("all are up");
+    }
+    cluster.run_for(ms(100));
+    [2, 3].into_iter().for_each(|machine| cluster.crash(machine));
+    cluster
+}
+
+const RECORDS_BYTES: u64 = 1 << 20;
+
+#[test]
+fn a_start_with_many_records_takes_no_more_memory_than_the_life_before() {
+    let mut cluster = alone_with_many_records();
+    let remembered = cluster.report(1).record_bytes;
+    for _ in 0..4 {
+        cluster.crash(1);
+        cluster.start(1);
+        let (_, pending) = cluster.node(1).journaled_bytes();
+        assert!(pending < RECORDS_BYTES / 10, "the first batch has {pending} bytes");
+        assert!(cluster.report(1).record_bytes < remembered * 5 / 4);
+        cluster.run_for(ms(500));
+    }
+}
+
+#[test]
+fn lives_that_are_too_short_to_write_many_records_again_do_it_between_them() {
+    let mut cluster = alone_with_many_records();
+    for life in 0..100 {
+        let before = cluster.replayed_bytes();
+        cluster.crash(1);
+        cluster.start(1);
+        let replayed = cluster.replayed_bytes() - before;
+        assert!(replayed < 3 * RECORDS_BYTES, "start {life} replayed {replayed} bytes");
+        let has_written = |cluster: &Script| cluster.node(1).journaled_bytes().0 > RECORDS_BYTES / 5;
+        for _ in 0..1000 {
+            if !has_written(&cluster) {
+                cluster.run_for(ms(1) / 10);
+            }
+        }
+    }
+    [2, 3].into_iter().for_each(|machine| cluster.start(machine));
+    cluster.run_until(|cluster| cluster.report(1).serving);
+    (0..100).for_each(|number| assert!(cluster.read(1, &format!("k0.{number}")).ends_with("x,")));
 }

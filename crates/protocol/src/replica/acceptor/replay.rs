@@ -50,8 +50,18 @@ impl Voter<'_> {
             }
             Fact::Evaluated(id, effect) => {
                 let share = records.open(context, id).share().expect("a short effect follows its body");
-                let fact = Fact::Applied(effect.in_full(share));
-                return self.replay(context, position, fact);
+                let at = effect.at;
+                effect.add_to(context.journal.writes(), share);
+                executor.mark_evaluated(context, records, id, effect);
+                (id, Some(at))
+            }
+            Fact::Rewritten(id, effect) => {
+                let (record, at) = (records.open(context, id), effect.as_ref().map(|effect| effect.at));
+                record.note_rewritten(position);
+                if let Some(effect) = effect.filter(|_| record.applied().is_none()) {
+                    executor.mark_evaluated(context, records, id, effect);
+                }
+                (id, at)
             }
             Fact::Applied(effect) => {
                 let (id, at) = (effect.id, effect.at);

@@ -1,0 +1,169 @@
+//! Pacing attempts by what they make a node load, compute and send.
+//!
+//! A request of thirty bytes can read megabytes, write as many, and have them sent to its coordinator. That shows only
+//! once it has its votes, so it is too late to refuse it. An attempt that reads much is *heavy*, and waits at the front of its
+//! queues while any of these is used up. Each is a share of [`Limits::unstored_bytes`].
+//!
+//! | what | until | kept by |
+//! |---|---|---|
+//! | loaded rows | they are evaluated. Those beyond the bound are dropped, and loaded again a few at a time | `slots` |
+//! | computed writes | the store has them, and a little longer while the records take much memory | [`Burden`] |
+//! | results that wait for a peer's `window` | the peer has read those before them | [`Burden`] |
+//!
+//! All three drain without the help of any attempt, so no wait can close a cycle. Light attempts never wait here.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use tessera_model::{Instant, NodeId, Position, RangeId};
+
+use crate::Limits;
+use crate::attempt::ShareId;
+use crate::context::{Context, Timer};
+use crate::message::Message;
+
+/// So many peers may have as many results waiting as they can.
+const FULL_BACKLOGS_MAX: usize = 8;
+
+impl Limits {
+    /// An attempt that reads more is heavy.
+    pub(crate) fn light_bytes(&self) -> usize {
+        (self.unstored_bytes >> 14).max(16)
+    }
+
+    /// Smaller rows are bounded well enough by the bytes of the requests that name them.
+    pub(crate) fn uncounted_row_bytes(&self) -> usize {
+        self.light_bytes() / 32
+    }
+
+    pub(crate) fn loaded_bytes(&self) -> usize {
+        self.unstored_bytes / 4
+    }
+
+    /// Of rows that are being loaded again, of computed writes, and of the results that wait for one peer, each.
+    pub(crate) fn heavy_bytes(&self) -> usize {
+        self.unstored_bytes / 16
+    }
+
+    /// Large results and bodies that are on their way to one peer.
+    pub(crate) fn window_bytes(&self) -> usize {
+        (self.unstored_bytes / 32).max(2 << 10)
+    }
+}
+
+/// What heavy attempts have left to be stored or sent, and who waits for that.
+#[derive(Default)]
+pub(crate) struct Burden {
+    computed: VecDeque<(Position, Instant, usize)>,
+    computed_bytes: usize,
+    unsent: BTreeMap<NodeId, Unsent>,
+    /// The replicas that hold attempts back.
+    waiting: BTreeSet<RangeId>,
+    due: Instant,
+}
+
+/// They are not encoded, so results with the same rows share their memory.
+#[derive(Default)]
+struct Unsent {
+    results: VecDeque<Waiting>,
+    bytes: usize,
+}
+
+struct Waiting {
+    id: ShareId,
+    message: Message,
+    bytes: usize,
+    since: Instant,
+}
+
+impl Burden {
+    /// The coordinator needs no results of this share.
+    pub fn withdraw_results(&mut self, id: ShareId) {
+        if let Some(Unsent { results, bytes }) = self.unsent.get_mut(&id.attempt.coordinator)
+            && let Some(index) = results.iter().position(|waiting| waiting.id == id)
+        {
+            *bytes -= results.remove(index).map_or(0, |waiting| waiting.bytes);
+        }
+    }
+
+    /// Has the replica look at its heavy attempts again in the next turn.
+    pub fn hold_back(&mut self, range: RangeId) {
+        self.waiting.insert(range);
+    }
+
+    pub fn take_waiting(&mut self) -> BTreeSet<RangeId> {
+        std::mem::take(&mut self.waiting)
+    }
+}
+
+impl Context {
+    /// The writes are in this batch of the journal.
+    pub fn add_computed(&mut self, position: Position, bytes: usize) {
+        self.burden.computed.push_back((position, self.now(), bytes));
+        self.burden.computed_bytes += bytes;
+    }
+
+    /// Takes off what has been stored, and sends what can be. Call it in every turn.
+    pub fn ease_burden(&mut self) {
+        // Writes stay in their records until a floor passes them. That may wait for the very attempts that are
+        // held back, so they are only slowed down.
+        let is_crowded = self.memory.bytes() > self.limits.record_bytes / 4;
+        let pause = if is_crowded { self.timing.crowded_compute_pause() } else { Duration::ZERO };
+        let (now, stored, burden) = (self.now(), self.journal.stored(), &mut self.burden);
+        while let Some((.., bytes)) =
+            burden.computed.pop_front_if(|(batch, since, _)| *batch <= stored && now - *since >= pause)
+        {
+            burden.computed_bytes -= bytes;
+        }
+        for to in burden.unsent.keys().copied().collect::<Vec<_>>() {
+            self.send_waiting_results(to);
+        }
+    }
+
+    pub fn has_room_to_compute(&self) -> bool {
+        self.burden.computed_bytes <= self.limits.heavy_bytes()
+    }
+
+    pub fn has_room_for_results(&self, to: NodeId) -> bool {
+        let (unsent, limit) = (&self.burden.unsent, self.limits.heavy_bytes());
+        let total = || unsent.values().map(|unsent| unsent.bytes).sum::<usize>();
+        unsent.get(&to).is_none_or(|theirs| theirs.bytes <= limit && total() <= FULL_BACKLOGS_MAX * limit)
+    }
+
+    /// Large results leave as the coordinator's window allows. Others overtake them.
+    pub fn send_results(&mut self, id: ShareId, message: Message, bytes: usize) {
+        let (to, since) = (id.attempt.coordinator, self.now());
+        if bytes <= self.limits.light_bytes() || to == self.me {
+            return self.send(to, message);
+        }
+        let unsent = self.burden.unsent.entry(to).or_default();
+        unsent.results.push_back(Waiting { id, message, bytes, since });
+        unsent.bytes += bytes;
+        self.send_waiting_results(to);
+    }
+
+    /// Those whose calls have ended by now are dropped.
+    fn send_waiting_results(&mut self, to: NodeId) {
+        let Some(mut unsent) = self.burden.unsent.remove(&to) else { return };
+        let (now, patience) = (self.now(), self.timing.request);
+        let is_stale = |waiting: &Waiting| now - waiting.since >= patience;
+        while let Some(next) = unsent.results.pop_front_if(|next| is_stale(next) || self.is_window_open(to)) {
+            unsent.bytes -= next.bytes;
+            if !is_stale(&next) {
+                self.send_in_window(to, next.message, next.bytes);
+            }
+        }
+        if !unsent.results.is_empty() {
+            self.burden.unsent.insert(to, unsent);
+        }
+    }
+
+    /// Makes sure of another turn while anything waits, since an echo may be lost, and a coordinator may die.
+    pub fn watch_burden(&mut self) {
+        let Burden { waiting, unsent, due, .. } = &self.burden;
+        if *due <= self.now() && !(waiting.is_empty() && unsent.is_empty()) {
+            self.burden.due = self.soon();
+            self.agenda.wake(self.burden.due, Timer::Burden);
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! Many small requests for large values load, compute and send only so much at once, and hold up nobody else.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use tessera_model::{Answer, Guard, Key, Operation, Request, RequestId, Test, Transaction, Value, Verdict};
+use tessera_protocol::Limits;
+use tessera_sim::Trace;
+
+use super::*;
+
+/// It holds no range.
+const COORDINATOR: u32 = 4;
+const LIST_BYTES: usize = 16 << 10;
+/// So a node keeps 16 large lists loaded, has four on their way to its store, and two on their way to a peer.
+const UNSTORED_BYTES: usize = 64 * LIST_BYTES;
+
+fn list(number: usize) -> String {
+    format!("k0.{number}")
+}
+
+fn fill(cluster: &mut Script, machine: u32, number: usize) {
+    let key = Key::new(list(number));
+    let id = Some(RequestId { home: key.clone(), uuid: cluster.fresh_uuid() });
+    let operations = vec![Operation::Append(key, Value::new("x".repeat(LIST_BYTES) + ","))];
+    let call = cluster.submit(machine, Request::Transact(Transaction { id, guards: vec![], operations }));
+    assert_committed(cluster, [call]);
+}
+
+fn tight() -> Plan {
+    let limits = Limits { unstored_bytes: UNSTORED_BYTES, ..Limits::default() };
+    Plan { limits, ..Plan::calm(4, &[&[1, 2, 3], &[1, 2, 3]]) }
+}
+
+fn with_large_lists(plan: Plan, count: usize) -> Script {
+    let mut cluster = Script::traced(plan, Trace::default());
+    (0..count).for_each(|number| fill(&mut cluster, COORDINATOR, number));
+    cluster.run_for(ms(2000));
+    cluster
+}
+
+#[track_caller]
+fn assert_committed(cluster: &mut Script, calls: impl IntoIterator<Item = usize>) {
+    for call in calls {
+        match cluster.await_reply(call) {
+            Ok(Answer::Ran { outcome, .. }) => assert_eq!(outcome.verdict, Verdict::Committed),
+            reply => panic!("call {call}: {reply:?}"),
+        }
+    }
+}
+
+/// The most such messages that machine 1 sends in 20 ms, of the next four seconds.
+fn most_sent(cluster: &mut Script, is_counted: fn(&Message) -> bool) -> usize {
+    let sent = Rc::new(Cell::new(0));
+    let counted = sent.clone();
+    cluster.hold(move |parcel| {
+        if parcel.from.0 == 1 {
+            counted.set(counted.get() + parcel.envelope.messages().filter(is_counted).count());
+        }
+        false
+    });
+    let in_one_step = |_| {
+        cluster.run_for(ms(20));
+        sent.take()
+    };
+    (0..200).map(in_one_step).max().unwrap()
+}
+
+#[test]
+fn small_appends_to_a_large_value_wait_for_the_store_and_nothing_else_does() {
+    let mut cluster = with_large_lists(tight(), 1);
+    [1, 2, 3].into_iter().for_each(|machine| cluster.stall_store(machine, ms(500)));
+    let appends: Vec<_> = (0..100).map(|_| cluster.append(COORDINATOR, &[&list(0)])).collect();
+    cluster.run_for(ms(50));
+    let (_, pending) = cluster.node(1).journaled_bytes();
+    assert!(pending < UNSTORED_BYTES as u64 / 4, "{pending} bytes wait for the store");
+    let bystander = cluster.append(COORDINATOR, &["k1"]);
+    assert!(cluster.await_wait(bystander) < ms(20));
+    assert_committed(&mut cluster, appends);
+    cluster.finish();
+}
+
+#[test]
+fn small_appends_to_a_large_value_slow_down_while_the_records_take_much_memory() {
+    let mut plan = tight();
+    plan.limits.record_bytes = UNSTORED_BYTES;
+    let mut cluster = with_large_lists(plan, 1);
+    let appends: Vec<_> = (0..100).map(|_| cluster.append(COORDINATOR, &[&list(0)])).collect();
+    for _ in 0..200 {
+        cluster.run_for(ms(10));
+        assert!(cluster.report(1).record_bytes < UNSTORED_BYTES);
+    }
+    assert_committed(&mut cluster, appends);
+    cluster.finish();
+}
+
+#[test]
+fn large_results_leave_no_faster_than_they_are_read_and_none_is_lost() {
+    let mut cluster = with_large_lists(tight(), 1);
+    cluster.delay(COORDINATOR, ms(15));
+    let reads: Vec<_> = (0..100).map(|_| cluster.get(COORDINATOR, &[&list(0)])).collect();
+    let most = most_sent(&mut cluster, |message| matches!(message, Message::Evaluated(..)));
+    assert!((1..=4).contains(&most), "{most} results left at once");
+    assert_committed(&mut cluster, reads);
+    cluster.finish();
+}
+
+#[test]
+fn large_reads_whose_coordinator_has_died_hold_up_no_writer_for_long() {
+    let mut cluster = with_large_lists(tight(), 1);
+    cluster.discard(|parcel| parcel.to.0 == COORDINATOR && parcel.envelope.weight() > LIST_BYTES);
+    (0..100).for_each(|_| _ = cluster.get(COORDINATOR, &[&list(0)]));
+    cluster.run_for(ms(5));
+    cluster.crash(COORDINATOR);
+    cluster.run_for(ms(2000));
+    let write = cluster.append(1, &[&list(0)]);
+    assert!(cluster.await_wait(write) < ms(100));
+    assert_committed(&mut cluster, [write]);
+}
+
+#[test]
+fn values_that_are_loaded_beyond_the_bound_are_dropped_and_loaded_again() {
+    const LISTS: usize = 100;
+    let mut cluster = with_large_lists(tight(), LISTS);
+    let before = cluster.loaded_bytes(1);
+    cluster.delay(COORDINATOR, ms(15));
+    let guarded = |number| {
+        let guards = vec![Guard { key: Key::new(list(number)), test: Test::Exists(true) }];
+        cluster.submit(COORDINATOR, Request::Transact(Transaction { guards, ..Transaction::default() }))
+    };
+    let calls: Vec<_> = (0..LISTS).map(guarded).collect();
+    assert_committed(&mut cluster, calls);
+    // Each was loaded while its attempt was being decided, and those that were kept were not loaded again.
+    let kept = 2 * LISTS - (cluster.loaded_bytes(1) - before) / LIST_BYTES;
+    assert!((1..=17).contains(&kept), "{kept} were kept");
+}
+
+#[test]
+fn bodies_that_a_restarted_replica_asks_for_leave_no_faster_than_it_reads() {
+    let mut plan = tight();
+    plan.timing.fence = ms(10_000);
+    let mut cluster = with_large_lists(plan, 0);
+    cluster.kill(3);
+    (0..60).for_each(|number| fill(&mut cluster, 1, number));
+    [1, 2].into_iter().for_each(|machine| cluster.kill(machine));
+    [1, 3].into_iter().for_each(|machine| cluster.start(machine));
+    cluster.delay(3, ms(15));
+    let most = most_sent(&mut cluster, |message| matches!(message, Message::Share(_, ToShare::Body(_))));
+    assert!((1..=4).contains(&most), "{most} bodies left at once");
+    cluster.start(2);
+    cluster.finish();
+}

@@ -1,0 +1,112 @@
+//! A request of a few bytes may reach every range, and so has limits on that.
+
+use tessera_map::Change;
+use tessera_model::{
+    Answer, Failure, Key, Operation, RANGES_MAX, Reply, Request, RequestId, SCANNED_RANGES_MAX, Scan, Span,
+    Transaction, Value, Verdict,
+};
+use tessera_protocol::Limits;
+use tessera_sim::Trace;
+
+use super::*;
+
+/// So many that a thousand scans of them all are over the limit.
+const RANGES: usize = SCANNED_RANGES_MAX / 1000 + 4;
+
+/// Range N + 1 begins at `key(N)`.
+fn key(number: usize) -> Key {
+    Key::new(format!("k{number:04}"))
+}
+
+fn with_ranges(count: usize, limits: Limits) -> Script {
+    let mut plan = Plan { limits, ..Plan::calm(3, &[&[1, 2, 3]]) };
+    let replicas = plan.layout[0].1.clone();
+    let Span { start, end } = Span::data();
+    let edges: Vec<_> = [start].into_iter().chain((1..count).map(key)).chain([end]).collect();
+    let spans = edges.windows(2).map(|pair| Span { start: pair[0].clone(), end: pair[1].clone() });
+    plan.layout.splice(..1, spans.map(|span| (span, replicas.clone())));
+    Script::traced(plan, Trace::default())
+}
+
+fn scans(count: usize) -> Vec<Operation> {
+    vec![Operation::Scan(Scan { span: Span::data(), limit: 10, reverse: false }); count]
+}
+
+fn read(operations: Vec<Operation>) -> Request {
+    Request::Transact(Transaction { operations, ..Transaction::default() })
+}
+
+fn write(cluster: &mut Script, count: usize) -> Request {
+    let id = Some(RequestId { home: key(0), uuid: cluster.fresh_uuid() });
+    let operations = [vec![Operation::Append(key(0), Value::new("wide,"))], scans(count)].concat();
+    Request::Transact(Transaction { id, guards: vec![], operations })
+}
+
+fn run(cluster: &mut Script, request: Request) -> Reply {
+    let call = cluster.submit(1, request);
+    cluster.await_reply(call)
+}
+
+#[track_caller]
+fn verdict(reply: Reply) -> Verdict {
+    let Ok(Answer::Ran { outcome, .. } | Answer::Recorded(outcome)) = reply else { panic!("{reply:?}") };
+    outcome.verdict
+}
+
+#[test]
+fn a_write_whose_scan_reaches_too_many_ranges_fails_and_builds_nothing() {
+    let mut cluster = with_ranges(RANGES_MAX + 1, Limits::default());
+    let request = write(&mut cluster, 1);
+    let (before, _) = cluster.node(1).journaled_bytes();
+    assert_eq!(verdict(run(&mut cluster, request)), Verdict::OperationFailed(1));
+    assert!(cluster.node(1).journaled_bytes().0 - before < 10_000);
+}
+
+#[test]
+fn a_write_with_too_many_scans_of_many_ranges_fails_for_good() {
+    let mut cluster = with_ranges(RANGES, Limits::default());
+    let request = write(&mut cluster, 999);
+    let failed = Verdict::OperationFailed((SCANNED_RANGES_MAX / RANGES + 1) as u16);
+    assert_eq!(verdict(run(&mut cluster, request.clone())), failed);
+    assert_eq!(verdict(run(&mut cluster, Request::Peek(request.id().unwrap().clone()))), failed);
+    assert_eq!(cluster.read(1, "k0000"), "");
+}
+
+#[test]
+fn a_write_that_ran_is_not_said_to_have_failed_once_its_ranges_are_too_many() {
+    let mut cluster = with_ranges(SCANNED_RANGES_MAX / 999, Limits::default());
+    let request = write(&mut cluster, 999);
+    assert_eq!(verdict(run(&mut cluster, request.clone())), Verdict::Committed);
+    let ranges = cluster.map().ranges().count();
+    cluster.propose(1, Change::Split(Key::new("z")));
+    cluster.run_until(|cluster| cluster.map().ranges().count() > ranges);
+    cluster.run_for(ms(500));
+    assert_eq!(verdict(run(&mut cluster, request)), Verdict::Committed);
+    let another = write(&mut cluster, 999);
+    assert_eq!(verdict(run(&mut cluster, another)), Verdict::OperationFailed(953));
+}
+
+#[test]
+fn a_read_whose_scans_can_be_no_wider_gives_a_short_page_or_fails() {
+    let mut cluster = with_ranges(RANGES, Limits::default());
+    assert_eq!(verdict(run(&mut cluster, read(scans(1000)))), Verdict::OperationFailed(0));
+    cluster.commit(1, &["k0001", "k0002"]);
+    let Ok(Answer::Ran { results, .. }) = run(&mut cluster, read(scans(1000))) else {
+        panic!("it did not run")
+    };
+    assert!(results.len() == 1000 && results.iter().all(|page| page.entries.len() == 1 && page.more));
+}
+
+#[test]
+fn wide_attempts_are_admitted_by_their_shares_and_keep_no_others_out() {
+    let mut cluster = with_ranges(RANGES, Limits { request_bytes: 1 << 20, ..Limits::default() });
+    cluster.run_for(ms(100));
+    let submit = |_| {
+        let request = write(&mut cluster, 100);
+        cluster.submit(1, request)
+    };
+    let calls: Vec<_> = (0..10).map(submit).collect();
+    cluster.commit(1, &["k0003"]);
+    let replies: Vec<_> = calls.into_iter().map(|call| cluster.await_reply(call)).collect();
+    assert!(replies[0].is_ok() && replies[2..].iter().all(|reply| *reply == Err(Failure::Overloaded)));
+}

@@ -16,7 +16,7 @@ Hashing the id too would not help, since the caller may choose that beforehand. 
 - The slots' index, the store's cache and filters, and the tables of keys use a hash to find a place, and then compare the keys.
 - `tessera check` compares rows, and a guard compares values and versions, byte for byte.
 - The checksums of frames, pages and blocks are against damage, which a caller does not choose.
-- The map's hash and the hash of a zone's name cover only what operators choose, who may change the map anyway.
+- The map's hash is only a check, since consensus decides each epoch. A zone's name is hashed too, but operators choose that.
 
 Transactions with premises still share one digest, since [they are tries of one another](one-id.md).
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A client generated from `proto/tessera.proto`, with tonic's defaults, got RESOURCE_EXHAUSTED for payments that had committed. No node failed.
 Other calls on its connection missed their deadlines, and after some 11,000 late answers its HTTP/2 library ended the connection with ENHANCE_YOUR_CALM, which gRPC reports with that code for every open call.
-`testing/reproductions/answers/a-generated-client-is-told-that-a-committed-payment-was-refused.patch` shows it.
+Fifty readers with a deadline of 10 ms, beside sixteen payers on one connection with 20 ms of delay, show it within 30 seconds.
 
 **The cause.** The contract let a bare code say "this call applied nothing and never will". But libraries make up codes. All of them use RESOURCE_EXHAUSTED, PERMISSION_DENIED and UNAUTHENTICATED
 for failures of the transport, tonic uses OUT_OF_RANGE for an answer over its limit, and a proxy may use any. The Python client believed all of these. The Rust client believed NOT_FOUND at the end of a stream,

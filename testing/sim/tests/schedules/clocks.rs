@@ -174,25 +174,13 @@ fn a_corrected_clock_hides_no_outcome() {
 }
 
 #[test]
-fn an_id_that_a_wrong_clock_would_have_let_run_can_be_closed() {
+fn an_id_that_is_ahead_of_every_clock_is_given_no_outcome() {
     let mut cluster = zoned(&[&[1, 2, 3]]);
-    let (id, payment) = payment_from(&mut cluster, TWO_DAYS_MS, "late,");
-    assert_eq!(ask(&mut cluster, 1, &payment), Err(Failure::IdAhead));
-    assert_eq!(ask(&mut cluster, 2, &Request::Peek(id.clone())), Ok(Answer::NotSeen));
-    assert_eq!(recorded(ask(&mut cluster, 2, &Request::Close(id))), Verdict::Cancelled);
-    assert_eq!(recorded(ask(&mut cluster, 1, &payment)), Verdict::Cancelled);
-    cluster.finish();
-}
-
-#[test]
-fn an_id_that_is_too_far_ahead_to_be_closed_does_not_run_by_one_wrong_clock() {
-    let mut cluster = zoned(&[&[1, 2, 3]]);
-    keep_busy(&mut cluster, 1, "k0b", ms(500));
-    let (id, payment) = payment_from(&mut cluster, 200 * TWO_DAYS_MS, "far,");
-    assert_eq!(ask(&mut cluster, 2, &Request::Close(id.clone())), Err(Failure::IdAhead));
-    set_clocks(&mut cluster, [1], 200 * TWO_DAYS_MS);
-    assert_eq!(ask(&mut cluster, 1, &payment), Err(Failure::IdAhead));
-    assert_eq!(ask(&mut cluster, 2, &Request::Peek(id)), Ok(Answer::NotSeen));
+    let (id, payment) = payment_from(&mut cluster, TWO_DAYS_MS, "early,");
+    for request in [payment, Request::Close(id.clone()), Request::Peek(id)] {
+        assert_eq!(ask(&mut cluster, 1, &request), Err(Failure::IdAhead));
+    }
+    assert_eq!(cluster.read(2, "k0"), "");
     cluster.finish();
 }
 

@@ -88,6 +88,7 @@ impl Fault {
             Locked(path) => Error::Locked(path.into()).into(),
             UnknownFormat(format) => Error::UnknownFormat(format).into(),
             Io(cause) => Error::Disk { action, cause }.into(),
+            Unfounded(_) => Error::Disk { action, cause: error.to_string() }.into(),
             BadCopy(problem) => Error::Disk { action, cause: format!("a copy of a range {problem}") }.into(),
         }
     }

@@ -1,7 +1,9 @@
 //! What a node does with the data folder that it is given.
 
 use std::fs;
+use std::mem::ManuallyDrop;
 use std::net::TcpListener;
+use std::os::fd::{FromRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -318,6 +320,42 @@ async fn an_older_store_of_the_nodes_own_is_brought_up_to_date() {
 #[tokio::test]
 async fn a_damaged_journal_is_not_trusted() {
     check_returns_as_a_new_member(|disk| overwrite_files(&disk.join("journal"))).await;
+}
+
+/// Makes every read of the tables that are open under the folder fail, as a disk's do.
+#[expect(unsafe_code, reason = "the descriptors are RocksDB's")]
+fn fail_reads_of_open_tables(folder: &Path) {
+    // Nothing is mapped at the low addresses of a process.
+    let unreadable = fs::File::open("/proc/self/mem").unwrap();
+    let is_table = |file: PathBuf| file.starts_with(folder) && file.extension() == Some("sst".as_ref());
+    for link in fs::read_dir("/proc/self/fd").unwrap().flatten() {
+        if fs::read_link(link.path()).is_ok_and(is_table) {
+            // SAFETY: an idle store keeps its tables open, and the descriptor is not closed here.
+            let table = unsafe { OwnedFd::from_raw_fd(link.file_name().to_string_lossy().parse().unwrap()) };
+            rustix::io::dup2(&unreadable, &mut ManuallyDrop::new(table)).unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_failed_read_of_a_table_that_proves_sound_costs_nothing_and_ends_no_node() {
+    let mut cluster = Cluster::found().await;
+    assert_reads_the_key(&cluster.nodes[2].0).await;
+    let folder = cluster.stop_one().await;
+    let node = cluster.start_one();
+    eventually(async || node.report().await.serving.then_some(())).await;
+    fail_reads_of_open_tables(&folder.canonicalize().unwrap());
+    let scan = Scan { span: Span::data(), limit: 1, reverse: false };
+    let scan =
+        Request::Transact(Transaction { operations: vec![Operation::Scan(scan)], ..Default::default() });
+    eventually(async || {
+        _ = node.submit(scan.clone()).await;
+        (node.meters().get(Meter::StoreRepairs) > 0).then_some(())
+    })
+    .await;
+    assert_reads_the_key(&node).await;
+    assert!(!folder.join("current/store/damaged").exists());
+    cluster.stop().await;
 }
 
 #[tokio::test]

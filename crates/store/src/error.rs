@@ -10,6 +10,9 @@ pub enum Error {
     /// The same, but it was found by an install, whose span is already among the lost.
     #[error("a copy of a range could not be installed: {0}")]
     LostCopy(String),
+    /// A repair has found nothing wrong and changed nothing, so the store can be opened again.
+    #[error("all its files are sound, although it reported that {0}")]
+    Unfounded(String),
     #[error("{0} has a format that this version does not know; run the version that wrote it")]
     UnknownFormat(String),
     /// What is on disk can still be trusted, and a restart carries on from it.
@@ -47,6 +50,7 @@ impl From<rocksdb::Error> for Error {
 }
 
 /// A disk reports a bad sector as a failed read. The repair reads it again, and gives up nothing if that succeeds.
+/// RocksDB gives the cause only as text, so a test of the node makes such a read fail.
 fn is_unreadable_table(cause: &str) -> bool {
     cause.contains("While pread") && cause.contains(".sst: Input/output error")
 }

@@ -215,6 +215,14 @@ fn a_rate_that_reads_have_reached_is_not_spent_on_writes() {
 }
 
 #[test]
+fn one_huge_scan_holds_up_the_next_for_a_second_at_most() {
+    let now = Instant::now();
+    let mut schedule = Schedule::new(now);
+    schedule.book(Access::Scan, now, 1 << 30, false);
+    assert_within((schedule.book(Access::Scan, now, 4096, false) - now).as_secs_f64(), 0.9..1.001);
+}
+
+#[test]
 fn bursts_that_fit_into_a_bucket_do_not_raise_the_rate() {
     let mut node = Node::on(Disk::new(FAST, 125.0 * MIB));
     for _ in 0..30 {

@@ -24,6 +24,5 @@ replica of the same range. `Condemn` is refused in the epoch that would make it 
 without a majority that is present and up. The command also compares every range of the node first, since
 a refill from a second damaged replica would turn the damage into the majority.
 
-**Outcomes are not compared.** A scan does not read them and is not ordered against their writers, and each
-store drops expired ones when it likes. Comparing them needs a new kind of conflict in the queues that
-transfers pass through.
+**Outcomes are compared by the same scan**, under keys above the system range, and a replica is replaced only when an operator names it.
+[The bug](bug-check-erases-the-right-replica.md) that led to both has the reasons.

@@ -3,11 +3,13 @@
 pub mod codec;
 mod id;
 mod key;
+mod listing;
 mod transaction;
 pub mod warm;
 
 pub use id::*;
 pub use key::*;
+pub use listing::*;
 pub use transaction::*;
 
 /// What an allocation, a tag and a length add to the bytes of anything that is weighed.

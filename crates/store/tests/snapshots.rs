@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
-use tessera_model::{Cell, Key, Position, Span, Value, Version};
+use tessera_model::{Cell, Key, Position, RequestId, Span, Uuid, Value, Version};
 use tessera_protocol::disk::{Completion, ReadId, ScanBudget, ScanRead, StoreBatch, StoreEdit, Writes};
 use tessera_store::{Options, Scans, Store};
 
@@ -74,4 +74,25 @@ fn a_clear_ends_only_the_scans_of_its_span() {
     edit(&store, StoreEdit::Clear(span(10, 20)));
     assert_eq!(finish(beside).unwrap().len(), 10);
     assert_eq!(finish(across), None);
+}
+
+#[test]
+fn a_scan_of_a_listing_sees_the_earlier_outcomes_of_its_keys_and_nothing_else() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(folder.path(), &Options::small()).unwrap();
+    let record = |home, uuid| {
+        let id = RequestId { home: key(home), uuid: Uuid([uuid; 16]) };
+        let cells =
+            [Cell::Outcome(id.clone()), Cell::Value(key(home))].map(|cell| (cell, Some(Value::new("1"))));
+        edit(&store, StoreEdit::Write(Writes::of(Version::default(), cells)));
+        id.listed()
+    };
+    let drained = [0, 1, 2].map(|home| record(home, 1));
+    store.flush().unwrap();
+    let buffered = record(1, 2);
+    let [early, cleared] = [span(0, 2), span(2, 4)].map(|span| begin(&store, span.listing(), false));
+    record(1, 3);
+    edit(&store, StoreEdit::Clear(span(2, 4)));
+    assert!(finish(early).unwrap().keys().eq([&drained[0], &drained[1], &buffered]));
+    assert_eq!(finish(cleared), None);
 }

@@ -1,4 +1,6 @@
-//! `tessera check`: finds replicas that differ from their peers, and has them filled afresh.
+//! `tessera check`: finds replicas that differ from their peers, and has those filled afresh that an operator names.
+//!
+//! A majority does not show who is right, since one of it may have been copied from another.
 
 mod walk;
 
@@ -10,7 +12,7 @@ use tessera_api::pb::Finding;
 use tessera_api::pb::change_request::Change;
 use tessera_api::{is_moving, name_of};
 use tessera_map::{Map, Range};
-use tessera_model::{NodeId, RangeId};
+use tessera_model::{NodeId, RangeId, RequestId};
 
 use self::walk::{Checked, walk};
 use crate::cluster::Cluster;
@@ -19,19 +21,22 @@ use crate::exit::Exit;
 use crate::output::{count, escape, note};
 use crate::progress::{Pending, wait};
 
-/// Compare the replicas of every range, and replace those that are damaged
+/// Compare the replicas of every range, and name those that differ
 ///
-/// Keys, values and versions are compared while the cluster serves; the outcomes of request ids are not.
-/// A node with a damaged replica sets its whole disk aside and is filled again. That is done only if
-/// each of its ranges has a sound majority without it.
+/// Keys, values, versions and the outcomes of request ids are compared while the cluster serves. Nothing is
+/// changed without --replace: a move copies one replica, so the one that differs may be the last that is right.
 #[derive(clap::Args)]
-#[command(after_help = "Examples:\n  tessera check\n  tessera check --range 3 --dry-run")]
+#[command(after_help = "Examples:\n  tessera check\n  tessera check --range 3 --replace n2")]
 pub struct Args {
     /// Check this range alone
     #[arg(long, value_name = "ID")]
     range: Option<u64>,
-    /// Only name damaged replicas
-    #[arg(long)]
+    /// If this node differs from a majority, have it set its whole disk aside and be filled again, provided
+    /// that each of its ranges has a sound majority without it
+    #[arg(long, value_name = "NAME")]
+    replace: Vec<String>,
+    /// Change nothing, which is the default
+    #[arg(long, conflicts_with = "replace")]
     dry_run: bool,
 }
 
@@ -43,10 +48,9 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
     let mut replaced = BTreeMap::new();
     let mut spared = BTreeSet::new();
     // A node is replaced once at most, so a disk that goes on doing damage ends the command.
-    while let Some((node, name)) = damaged(&checked)
-        .into_iter()
-        .find(|(node, name)| !args.dry_run && !spared.contains(node) && !replaced.contains_key(name))
-    {
+    while let Some((node, name)) = damaged(&checked).into_iter().find(|(node, name)| {
+        args.replace.contains(name) && !spared.contains(node) && !replaced.contains_key(name)
+    }) {
         let flaws: Vec<_> = flaws(&checked).filter(|flaw| flaw.node == name).collect();
         flaws.iter().for_each(note);
         if replace(cluster, node).await? {
@@ -103,27 +107,55 @@ struct Flaw {
     range: RangeId,
     node: String,
     finding: &'static str,
+    /// The key of a value, or the home key of an outcome.
     first_difference: Option<String>,
+    /// The UUID, if the difference is in an outcome.
+    request: Option<String>,
+    held: Option<String>,
+    held_by_majority: Option<String>,
 }
 
 impl std::fmt::Display for Flaw {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         write!(f, "range {} on {} is {}", self.range, self.node, self.finding)?;
-        self.first_difference.iter().try_for_each(|key| write!(f, ", first at key {key}"))
+        let Some(key) = &self.first_difference else { return Ok(()) };
+        match &self.request {
+            Some(uuid) => write!(f, ", first at the outcome of request {uuid} of key {key}")?,
+            None => write!(f, ", first at key {key}")?,
+        }
+        let shown =
+            |held: &Option<String>| held.as_ref().map_or("nothing".into(), |held| format!("\"{held}\""));
+        write!(f, ", where it has {}", shown(&self.held))?;
+        if self.finding == "damaged" {
+            write!(f, " and the majority has {}", shown(&self.held_by_majority))?;
+        }
+        Ok(())
     }
 }
 
 fn flaws(checked: &[Checked]) -> impl Iterator<Item = Flaw> {
     checked.iter().flat_map(|checked| {
         checked.replicas.values().filter_map(|replica| {
-            let key = Some(escape(&replica.first_difference));
+            let key = Some(escape(&replica.first_difference.home()));
             let (finding, first_difference) = match replica.finding {
                 Finding::Sound => return None,
                 Finding::Unspecified | Finding::Unchecked => ("unchecked", None),
                 Finding::Damaged => ("damaged", key),
                 Finding::Disputed => ("disputed", key),
             };
-            Some(Flaw { range: checked.range.id, node: replica.name.clone(), finding, first_difference })
+            let id = RequestId::listed_at(&replica.first_difference);
+            let request = id.map(|id| uuid::Uuid::from_bytes(id.uuid.0).to_string());
+            let [held, held_by_majority] =
+                [&replica.held, &replica.held_by_majority].map(|it| it.as_deref().map(escape));
+            Some(Flaw {
+                range: checked.range.id,
+                node: replica.name.clone(),
+                finding,
+                first_difference,
+                request,
+                held,
+                held_by_majority,
+            })
         })
     })
 }
@@ -133,14 +165,17 @@ fn report(checked: &[Checked], replaced: Vec<Flaw>, common: &Common) -> Result<(
     let mut lines: Vec<_> = replaced.iter().map(|flaw| format!("{flaw}; it was replaced")).collect();
     lines.extend(left.iter().map(Flaw::to_string));
     let (all, some) = (count(rows as usize, "row"), count(checked.len(), "range"));
+    let outcomes: u64 = checked.iter().map(|it| it.outcomes).sum();
     lines.push(format!(
-        "compared {all} in {some}{}",
+        "compared {all} and {} in {some}{}",
+        count(outcomes as usize, "outcome"),
         if left.is_empty() { "; all replicas agree" } else { "" }
     ));
-    let json = json!({"ranges": checked.len(), "rows": rows, "replaced": replaced, "flaws": left});
+    let json = json!({"ranges": checked.len(), "rows": rows, "outcomes": outcomes, "replaced": replaced, "flaws": left});
     common.print(json, lines.join("\n"));
     if left.iter().any(|flaw| flaw.first_difference.is_some()) {
-        Err(Exit::Differ.because("replicas differ; see \"Check the replicas\" in the runbook"))
+        Err(Exit::Differ.because("replicas differ, and the majority may be the wrong one; see \"Check the replicas\" in the runbook \
+             before you use --replace"))
     } else if !left.is_empty() {
         Err(Exit::Unchecked.because("some replicas did not answer; check again once they are up and current"))
     } else {

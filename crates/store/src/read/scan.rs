@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use rangemap::RangeSet;
-use tessera_model::{Key, Row};
+use tessera_model::{Key, LISTING_PREFIX, Row};
 use tessera_protocol::disk::{Completion, Page, ReadId, ScanBudget, ScanRead};
 
 use super::Walk;
@@ -22,11 +22,21 @@ pub struct Scans<'a> {
 }
 
 impl<'a> Scans<'a> {
-    pub(crate) fn new(rows: &'a Rows, id: ReadId, scans: Vec<ScanRead>, budget: ScanBudget) -> Self {
+    pub(crate) fn new(rows: &'a Rows, id: ReadId, mut scans: Vec<ScanRead>, budget: ScanBudget) -> Self {
+        let mut families = &Family::VALUES[..];
+        if let [ScanRead { span, unstored, .. }] = &mut scans[..]
+            && span.is_listing()
+        {
+            families = &[Family::Outcomes];
+            for key in unstored.iter_mut().map(|(key, _)| key).chain([&mut span.start, &mut span.end]) {
+                *key = Key::new(key.strip_prefix(LISTING_PREFIX).unwrap_or_default());
+            }
+        }
         let start = scans.iter().map(|scan| &scan.span.start[..]).min().unwrap_or_default();
         let end = scans.iter().map(|scan| &scan.span.end[..]).max().unwrap_or_default();
-        let snapshot = Snapshot::take(rows, start.to_vec()..end.to_vec());
-        let scanner = Scanner { rows, snapshot, budget, known: BTreeMap::new(), walked: RangeSet::new() };
+        let snapshot = Snapshot::take(rows, families, start.to_vec()..end.to_vec());
+        let scanner =
+            Scanner { rows, families, snapshot, budget, known: BTreeMap::new(), walked: RangeSet::new() };
         Self { id, scans, scanner }
     }
 
@@ -39,12 +49,18 @@ impl<'a> Scans<'a> {
             scanner.known.extend(scan.unstored.iter().cloned());
             pages.push(if scan.span.is_empty() { Page::default() } else { scanner.page(&scan)? });
         }
+        if let ([Family::Outcomes], [Page { rows, next }]) = (scanner.families, &mut pages[..]) {
+            for key in rows.iter_mut().map(|(key, _)| key).chain(next) {
+                *key = Key::new([LISTING_PREFIX, key].concat());
+            }
+        }
         Ok(Completion::Scanned(id, if scanner.snapshot.is_void() { vec![] } else { pages }))
     }
 }
 
 struct Scanner<'a> {
     rows: &'a Rows,
+    families: &'static [Family],
     snapshot: Snapshot<'a>,
     budget: ScanBudget,
     /// The unstored rows, and those that earlier scans found. They win over the store's.
@@ -68,8 +84,7 @@ impl Scanner<'_> {
                 break;
             }
             let keys = gap.start.to_vec()..gap.end.to_vec();
-            let walk =
-                Walk { families: &Family::VALUES, keys, reverse, fill_cache: !filler.budget.is_spent() };
+            let walk = Walk { families: self.families, keys, reverse, fill_cache: !filler.budget.is_spent() };
             walk.run_at(self.rows, Some(&self.snapshot), |key, stored| {
                 let is_due = |other: &[u8]| if reverse { other >= key } else { other <= key };
                 let mut replaced = false;
@@ -78,7 +93,7 @@ impl Scanner<'_> {
                     filler.add_known(other, row);
                 }
                 if !replaced && filler.offer(key) {
-                    filler.add(key, Family::Short.decode_row(stored)?);
+                    filler.add(key, self.families[0].decode_row(stored)?);
                 }
                 match (filler.is_full(), reverse) {
                     (false, _) => {}

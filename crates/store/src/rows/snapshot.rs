@@ -1,4 +1,4 @@
-//! The values of a span as they were at one moment, for a scan that runs while writes go on.
+//! The rows of a span as they were at one moment, for a scan that runs while writes go on.
 //!
 //! RocksDB has snapshots of its own, and a buffer that is being drained no longer changes. That leaves the newest
 //! buffer, which keeps only the last record of a key. So the writer first saves what it is about to overwrite
@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
+use tessera_model::Span;
 
 use super::buffer::Buffer;
 use super::log::Log;
@@ -23,9 +24,15 @@ pub struct Snapshot<'a> {
 }
 
 impl<'a> Snapshot<'a> {
-    pub fn take(rows: &'a Rows, keys: Bounds) -> Self {
+    pub fn take(rows: &'a Rows, families: &'static [Family], keys: Bounds) -> Self {
         let (_between_batches, buffers) = (rows.begin_writing(), rows.buffers());
-        let undo = Undo { keys, buffer: buffers[0].clone(), saved: Mutex::default(), is_void: false.into() };
+        let undo = Undo {
+            families,
+            keys,
+            buffer: buffers[0].clone(),
+            saved: Mutex::default(),
+            is_void: false.into(),
+        };
         let undo = Arc::new(undo);
         rows.snapshots.0.lock().push(undo.clone());
         Self { rows, buffers, tables: rows.tables.db.snapshot(), undo }
@@ -48,6 +55,8 @@ type Saved = Option<Option<Vec<u8>>>;
 
 /// Takes back the writes that came to one buffer after a snapshot.
 pub struct Undo {
+    /// They have one space of keys.
+    families: &'static [Family],
     keys: Bounds,
     buffer: Arc<Buffer>,
     saved: Mutex<HashMap<Vec<u8>, Saved>>,
@@ -76,10 +85,9 @@ pub struct OpenSnapshots(Mutex<Vec<Arc<Undo>>>);
 impl OpenSnapshots {
     /// Call it before the log is written to the buffer.
     pub fn save_overwritten(&self, buffer: &Arc<Buffer>, family: Family, log: &Log) {
-        if !Family::VALUES.contains(&family) {
-            return;
-        }
-        for undo in self.0.lock().iter().filter(|undo| Arc::ptr_eq(&undo.buffer, buffer)) {
+        let is_affected =
+            |undo: &&Arc<Undo>| undo.families.contains(&family) && Arc::ptr_eq(&undo.buffer, buffer);
+        for undo in self.0.lock().iter().filter(is_affected) {
             for (key, _) in
                 log.records().filter(|(key, _)| *undo.keys.start <= **key && **key < *undo.keys.end)
             {
@@ -92,11 +100,12 @@ impl OpenSnapshots {
     }
 
     /// Call it before the keys are cleared or replaced.
-    pub fn void(&self, keys: &Bounds) {
-        for undo in
-            self.0.lock().iter().filter(|undo| undo.keys.start < keys.end && keys.start < undo.keys.end)
-        {
-            undo.is_void.store(true, Ordering::SeqCst);
+    pub fn void(&self, span: &Span) {
+        for undo in self.0.lock().iter() {
+            let keys = undo.families[0].bounds(span);
+            if undo.keys.start < keys.end && keys.start < undo.keys.end {
+                undo.is_void.store(true, Ordering::SeqCst);
+            }
         }
     }
 }

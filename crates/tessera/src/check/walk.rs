@@ -16,7 +16,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tessera_api::name_of;
 use tessera_api::pb::{self, Finding};
 use tessera_map::{Map, Range};
-use tessera_model::{Key, NodeId};
+use tessera_model::{Key, NodeId, Span};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::{sleep, timeout};
 use tonic::Code;
@@ -38,6 +38,7 @@ pub struct Checked {
     /// As it was when the walk began.
     pub range: Range,
     pub rows: u64,
+    pub outcomes: u64,
     pub replicas: BTreeMap<NodeId, Replica>,
 }
 
@@ -45,7 +46,9 @@ pub struct Checked {
 pub struct Replica {
     pub name: String,
     pub finding: Finding,
-    pub first_difference: Bytes,
+    pub first_difference: Key,
+    pub held: Option<Bytes>,
+    pub held_by_majority: Option<Bytes>,
 }
 
 impl Checked {
@@ -59,7 +62,6 @@ impl Checked {
     }
 
     fn add(&mut self, map: &Map, page: pb::CompareResponse) {
-        self.rows += page.rows;
         let is_first = self.replicas.is_empty();
         for replica in page.replicas {
             let node = NodeId(replica.node);
@@ -67,8 +69,10 @@ impl Checked {
             let is_late = !is_first && !self.replicas.contains_key(&node);
             let finding = replica.finding().max(if is_late { Finding::Unchecked } else { Finding::Sound });
             if finding > self.finding(node) {
-                let (name, first_difference) = (name_of(map, node), replica.first_difference);
-                self.replicas.insert(node, Replica { name, finding, first_difference });
+                let pb::ComparedReplica { first_difference, held, held_by_majority, .. } = replica;
+                let (name, first_difference) = (name_of(map, node), Key::new(first_difference));
+                self.replicas
+                    .insert(node, Replica { name, finding, first_difference, held, held_by_majority });
             }
         }
     }
@@ -103,16 +107,24 @@ struct Walk<'a> {
 
 impl Walk<'_> {
     async fn range(&self, range: &Range) -> Result<Checked> {
-        let mut checked = Checked { range: range.clone(), rows: 0, replicas: BTreeMap::new() };
-        let mut walker = Walker { walk: self, start: range.span.start.clone(), failed: vec![] };
-        while walker.start < range.span.end {
-            let page = walker.next_page(&checked).await?;
-            walker.start = Key::new(&page.end);
+        let mut checked = Checked { range: range.clone(), rows: 0, outcomes: 0, replicas: BTreeMap::new() };
+        checked.rows = self.span(range.span.clone(), &mut checked).await?;
+        checked.outcomes = self.span(range.span.listing(), &mut checked).await?;
+        self.ranges_left.update(|left| left - 1);
+        Ok(checked)
+    }
+
+    /// Returns how many rows it has.
+    async fn span(&self, span: Span, checked: &mut Checked) -> Result<u64> {
+        let (mut walker, mut rows) = (Walker { walk: self, rest: span, failed: vec![] }, 0);
+        while !walker.rest.is_empty() {
+            let page = walker.next_page(checked).await?;
+            walker.rest.start = Key::new(&page.end);
+            rows += page.rows;
             self.show_progress(page.rows);
             checked.add(&self.cluster.lock().await.map, page);
         }
-        self.ranges_left.update(|left| left - 1);
-        Ok(checked)
+        Ok(rows)
     }
 
     fn show_progress(&self, new_rows: u64) {
@@ -135,7 +147,7 @@ impl Walk<'_> {
 
 struct Walker<'a, 'b> {
     walk: &'a Walk<'b>,
-    start: Key,
+    rest: Span,
     /// The voters that gave no whole answer. They are asked again only when all have failed.
     failed: Vec<NodeId>,
 }
@@ -143,8 +155,9 @@ struct Walker<'a, 'b> {
 impl Walker<'_, '_> {
     /// If no majority answers, the page is the rest of the range, and all of it is unchecked.
     async fn next_page(&mut self, so_far: &Checked) -> Result<pb::CompareResponse> {
-        let end = Bytes::copy_from_slice(&so_far.range.span.end);
-        let request = pb::CompareRequest { start: Bytes::copy_from_slice(&self.start), end: end.clone() };
+        let end = Bytes::copy_from_slice(&self.rest.end);
+        let request =
+            pb::CompareRequest { start: Bytes::copy_from_slice(&self.rest.start), end: end.clone() };
         let unchecked = |replica: &pb::ComparedReplica| replica.finding() == Finding::Unchecked;
         let given_up = |replica: &pb::ComparedReplica| so_far.finding(NodeId(replica.node)) > Finding::Sound;
         let mut best = None;
@@ -164,7 +177,7 @@ impl Walker<'_, '_> {
         let silent = |node: &NodeId| pb::ComparedReplica {
             node: node.0,
             finding: Finding::Unchecked.into(),
-            first_difference: Bytes::new(),
+            ..Default::default()
         };
         let replicas = so_far.range.replicas().iter().map(silent).collect();
         Ok(best.unwrap_or(pb::CompareResponse { end, rows: 0, replicas }))
@@ -172,7 +185,7 @@ impl Walker<'_, '_> {
 
     async fn free_voter(&mut self) -> Result<(NodeId, OwnedMutexGuard<Admin>)> {
         let cluster = self.walk.cluster.lock().await;
-        let voters = cluster.map.range_of(&self.start).replicas();
+        let voters = cluster.map.range_of(&self.rest.start.home()).replicas();
         if voters.iter().all(|voter| self.failed.contains(voter)) {
             self.failed.clear();
         }

@@ -13,7 +13,8 @@ impl World {
     pub fn start_comparison(&mut self) -> Option<()> {
         let machine = self.any_running()?;
         let range = self.rng.pick(self.monitor.newest.as_ref()?.ranges())?;
-        self.give(machine, Input::Compare(range.span.clone()));
+        let span = if self.plan.compares_outcomes { range.span.listing() } else { range.span.clone() };
+        self.give(machine, Input::Compare(span));
         Some(())
     }
 

@@ -64,6 +64,7 @@ impl Poll {
         self.cells.iter().filter(|(_, writes)| *writes).any(|(cell, _)| {
             other.cells.iter().any(|(theirs, _)| theirs == cell)
                 || matches!(cell, Cell::Value(key) if other.scans.iter().any(|span| span.contains(key)))
+                || matches!(cell, Cell::Outcome(id) if other.scans.iter().any(|span| span.is_listing() && span.contains(&id.listed())))
         })
     }
 }

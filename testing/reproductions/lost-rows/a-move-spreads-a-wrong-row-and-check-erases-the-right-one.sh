@@ -7,6 +7,7 @@
 # witnesses.
 #
 # It needs Python's xxhash. MOVES=0 is the control.
+#     STORY=kept asks only that the right row outlasts `tessera check`, and that the check shows it.
 set -u; exec 2>&1
 PORT=${PORT:-11000}; DIR=$(mktemp -d); pids=()
 trap 'kill "${pids[@]}" 2>/dev/null; wait; rm -rf "$DIR"' EXIT
@@ -41,6 +42,10 @@ for move in $(seq "${MOVES:-8}"); do      # The source is n2 or n3, by chance.
   grep -q n3 <<<"$found" && break
   read -r from to <<<"$to $from"
 done
-tessera check 2>/dev/null | tail -3; sleep 10
+tessera check $([ "${MOVES:-8}" = 0 ] && echo --replace n2) 2>/dev/null | tail -3; sleep 10
+if [ "${STORY:-read}" = kept ]; then
+  report=$(tessera check --dry-run 2>/dev/null); code=$?; echo "$report"
+  [ $code = 9 ] && grep -q '"balance=100"' <<<"$report"; exit
+fi
 tessera check --dry-run 2>/dev/null | tail -1
 balance=$(tessera get a/alice); echo "$balance"; [ "$balance" = balance=100 ]

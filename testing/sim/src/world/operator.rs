@@ -29,6 +29,7 @@ pub struct Operator {
     plots: Vec<Plot>,
     /// Nodes whose removal was proposed.
     pub dismissed: Vec<NodeId>,
+    last_answer: Option<Result<Epoch, Refusal>>,
 }
 
 impl Operator {
@@ -86,7 +87,12 @@ impl World {
         };
         note!(self, id, Client, "proposed {change:?} => {result:?}");
         self.count("reply", if result.is_ok() { "change-made" } else { "change-refused" }, 1);
+        self.operator.last_answer = Some(result);
         Ok(())
+    }
+
+    pub fn last_change_answer(&self) -> Option<&Result<Epoch, Refusal>> {
+        self.operator.last_answer.as_ref()
     }
 
     /// `None` if the cluster gives no occasion for it.

@@ -3,7 +3,7 @@
 use tessera_model::{
     Answer, Failure, Key, Operation, Request, RequestId, Timestamp, Transaction, Uuid, Value, Verdict,
 };
-use tessera_protocol::report::Event;
+use tessera_protocol::report::{Condition, Event};
 
 use super::*;
 
@@ -17,10 +17,14 @@ fn zoned(ranges: &[&[u32]]) -> Script {
 
 /// Outcomes expire within the story, and checkpoints, at which they are dropped, come all the time.
 fn forgetful(ranges: &[&[u32]]) -> Script {
+    Script::with(forgetful_plan(ranges))
+}
+
+fn forgetful_plan(ranges: &[&[u32]]) -> Plan {
     let mut plan = plan(ranges);
     plan.settings.retention = RETENTION;
     plan.limits.checkpoint_bytes = 2 << 10;
-    Script::with(plan)
+    plan
 }
 
 fn set_clocks(cluster: &mut Script, machines: impl IntoIterator<Item = u32>, ahead_ms: i64) {
@@ -309,5 +313,43 @@ fn a_belated_vote_revives_no_id_that_a_lost_horizon_ruled_out() {
     cluster.lift(unasked);
     assert!(cluster.count(Event::VoteRecollected) > 0);
     assert_eq!(cluster.count(Event::RecoveredCommit), 0);
+    cluster.finish();
+}
+
+/// The closing generation is idle, so its fences stay where they were, and machine 5 knows no other.
+#[test]
+fn an_outcome_is_kept_while_a_closing_generation_may_still_vote_for_its_id() {
+    let mut plan = forgetful_plan(&[&[1, 2, 3]]);
+    plan.timing.grace = RETENTION * 4;
+    let mut cluster = Script::with(plan);
+    let payment = pay(&mut cluster, 5, &["k0"]);
+    cluster.run_for(ms(1000));
+    let silence = cluster.isolate(&[5]);
+    cluster.begin_move(OPERATOR, 1, 3, 4);
+    keep_busy(&mut cluster, 1, "k0b", RETENTION * 3);
+    cluster.lift(silence);
+    let deaf = cluster.hold(|parcel| parcel.to.0 == 5);
+    cluster.submit(5, payment);
+    cluster.run_for(ms(10));
+    cluster.lift(deaf);
+    cluster.run_for(RETENTION * 8);
+    assert_eq!(cluster.read(2, "k0"), "1,");
+    cluster.finish();
+}
+
+/// Its fences say nothing about the attempts that it has missed, and a survivor may yet need its rows.
+#[test]
+fn a_replica_that_is_behind_drops_no_outcome() {
+    let mut cluster = forgetful(&[&[1, 2, 3], &[3, 4, 5]]);
+    let id = pay(&mut cluster, 1, &["k0"]).id().unwrap().clone();
+    cluster.run_for(ms(100));
+    let no_help = cluster.discard_messages(|_, message| asks_for_help(message));
+    let apart = cluster.cut(&[3], &[1, 2]);
+    keep_busy(&mut cluster, 1, "k0b", RETENTION * 3);
+    cluster.lift(apart);
+    keep_busy(&mut cluster, 4, "k1", RETENTION * 2);
+    assert_eq!(replica(&cluster, 3).unwrap().condition, Condition::Behind);
+    assert_eq!([1, 3].map(|machine| cluster.stores_outcome(machine, &id)), [false, true]);
+    cluster.lift(no_help);
     cluster.finish();
 }

@@ -23,7 +23,11 @@ pub struct Portion(Arc<Window>, usize);
 
 impl Window {
     pub fn is_full(&self) -> bool {
-        self.bytes.load(SeqCst) >= WINDOW_BYTES
+        self.is_full_without(0)
+    }
+
+    pub fn is_full_without(&self, bytes: usize) -> bool {
+        self.bytes.load(SeqCst) >= WINDOW_BYTES + bytes
     }
 
     /// Only one task may wait.

@@ -5,10 +5,13 @@
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <limits.h>
 #include <netinet/in.h>
 #include <signal.h>
 #include <stdatomic.h>
+#include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
@@ -25,6 +28,7 @@ enum { FILES_MAX = 1 << 16, PAGE_BYTES = 4096 };
 static _Atomic long long untouched[DIALS], *dials = untouched;
 // By descriptor: a write was thrown away, and the next sync must say so.
 static atomic_bool lost[FILES_MAX];
+static const char *anchors;
 
 #define REAL(name)                                 \
     ({                                             \
@@ -34,6 +38,7 @@ static atomic_bool lost[FILES_MAX];
     })
 
 __attribute__((constructor)) static void attach(void) {
+    anchors = getenv("TESSERA_ANCHORS");
     int file = open(getenv("HARNESS_DIALS"), O_RDWR);
     dials = mmap(NULL, sizeof untouched, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
     if (dials == MAP_FAILED) abort();
@@ -54,9 +59,17 @@ int connect(int socket, __CONST_SOCKADDR_ARG to, socklen_t length) {
     return REAL(connect)(socket, to, length);
 }
 
+// An anchor is in memory, which no fault of the disk touches. It goes by the path, since the data may be in memory too.
+static int is_anchor(int file) {
+    char link[32], path[PATH_MAX] = {0};
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    return readlink(link, path, sizeof path - 1) > 0 && !strncmp(path, anchors, strlen(anchors));
+}
+
 static int on_disk(int file) {
     struct stat status;
-    return file > STDERR_FILENO && !fstat(file, &status) && (S_ISREG(status.st_mode) || S_ISDIR(status.st_mode));
+    if (file <= STDERR_FILENO || fstat(file, &status)) return 0;
+    return (S_ISREG(status.st_mode) || S_ISDIR(status.st_mode)) && !is_anchor(file);
 }
 
 static int in_journal(int file) {

@@ -139,6 +139,8 @@ impl Campaign<'_> {
             nemesis.episode(clients).await?;
             if let Some(fault) = damage.take_if(|_| began.elapsed() >= damage_after) {
                 nemesis.damage(clients, fault, before).await?;
+                // However late in the round it is, the damaged node meets other faults before its verdict.
+                nemesis.episode(clients).await?;
             }
         }
         nemesis.end_storm();

@@ -6,7 +6,7 @@ use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -22,6 +22,8 @@ pub struct Machine {
     pub name: String,
     pub folder: PathBuf,
     pub shim: Shim,
+    /// The machine's own memory, as far as it outlasts a process.
+    anchors: PathBuf,
     command: Mutex<Command>,
     process: Mutex<Option<Process>>,
 }
@@ -38,10 +40,13 @@ impl Machine {
         fs::create_dir_all(&folder)?;
         let shim = Shim::install(&folder)?;
         shim.preload(&mut command);
+        let memory = fs::canonicalize("/dev/shm").context("the nodes need /dev/shm for their anchors")?;
+        let anchors = memory.join(format!("tessera-anchors-{:016x}", fastrand::u64(..)));
+        command.env("TESSERA_ANCHORS", &anchors);
         let log = File::options().create(true).append(true).open(folder.join("log"))?;
         command.args(["--name", &name, "--data-dir"]).arg(folder.join("data"));
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        Ok(Self { name, folder, shim, command: command.into(), process: None.into() })
+        Ok(Self { name, folder, shim, anchors, command: command.into(), process: None.into() })
     }
 
     pub fn data(&self) -> PathBuf {
@@ -99,6 +104,12 @@ impl Machine {
         }
     }
 
+    /// The anchor goes with the machine's memory, so the node cannot prove that its disk is not old.
+    pub fn cut_power(&self) {
+        self.kill();
+        _ = fs::remove_dir_all(&self.anchors);
+    }
+
     pub fn signal(&self, signal: Signal) {
         if let Some(process) = &mut *self.process.lock() {
             process.asked_to_stop |= signal == Signal::TERM;
@@ -132,6 +143,15 @@ impl Machine {
         self.process.lock().is_some()
     }
 
+    /// A panic may have come just before a kill, or in a process that had another reason to end.
+    pub fn check_log(&self) -> Result<()> {
+        let log = fs::read(self.folder.join("log"))?;
+        let log = String::from_utf8_lossy(&log);
+        let panic: Vec<_> = log.lines().skip_while(|line| !line.contains("panicked")).take(2).collect();
+        ensure!(panic.is_empty(), "the log of {} tells of a panic:\n{}", self.name, panic.join("\n"));
+        Ok(())
+    }
+
     /// Notices the end of the process.
     pub fn examine(&self) -> Result<()> {
         let mut slot = self.process.lock();
@@ -152,7 +172,7 @@ impl Machine {
 
 impl Drop for Machine {
     fn drop(&mut self) {
-        self.kill();
+        self.cut_power();
     }
 }
 

@@ -25,6 +25,7 @@ mod nemesis;
 mod network;
 mod node;
 mod operator;
+mod reboots;
 mod scenario;
 mod shim;
 mod tally;
@@ -43,6 +44,7 @@ use strum::IntoEnumIterator;
 use crate::campaign::Campaign;
 use crate::cluster::Cluster;
 use crate::fleet::Fleet;
+use crate::machine::Machine;
 use crate::nemesis::Fault;
 use crate::scenario::{Scenario, Stage};
 
@@ -149,6 +151,8 @@ async fn supervise(
         Some(breach) = async { Some(fleet?.watch().await) } => breach,
         _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted")),
     };
+    let mut machines = fleet.into_iter().flat_map(|fleet| &fleet.machines);
+    let end = end.and_then(|()| machines.try_for_each(Machine::check_log));
     print!("{}", cluster.tally);
     if end.is_err() {
         fs::write(folder.join("state"), cluster.describe().await?)?;

@@ -1,5 +1,5 @@
 //! Faults that pass. They come in *episodes*: a few overlapping faults, a trial, and the cures in any
-//! order. The next episode begins at once, so it meets nodes that are still recovering.
+//! order. The next episode begins at once, so it meets nodes that are still recovering, unless a machine has rebooted.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -31,6 +31,11 @@ pub enum Fault {
     Terminate,
     KillMajority,
     KillAll,
+    /// A kill that takes the node's anchor too.
+    PowerCut,
+    PowerCutAll,
+    /// A power cut, and a start at once.
+    Reboot,
     Pause,
     PauseAll,
     Isolate,
@@ -66,9 +71,16 @@ pub enum Fault {
     EmptyDisk,
     /// An empty disk, and the node's own again once the cluster has given that up.
     DisownedDisk,
+    /// A copy of the folder's files, from a moment ago.
     OldDisk,
     /// An old disk, while the only peer that it can reach has not seen what it lost.
     OldDiskWithoutWitness,
+    /// The same with the old bytes back in the same files, so that only the anchor shows it.
+    RollbackWithoutWitness,
+    /// The same after a power cut, so that nothing shows it.
+    RebootOnSnapshot,
+    /// The journal's last pages are zeroed, with the witnesses away likewise.
+    LostJournalEnd,
     JournalFlip,
     JournalTailFlip,
     DataFlip,
@@ -78,8 +90,19 @@ impl Fault {
     /// Whether it leaves a disk that must be replaced.
     pub fn is_damage(self) -> bool {
         use Fault::*;
-        matches!(self, EmptyDisk | DisownedDisk | OldDisk | OldDiskWithoutWitness)
-            || matches!(self, JournalFlip | JournalTailFlip | DataFlip)
+        self.is_old_disk()
+            || matches!(self, EmptyDisk | DisownedDisk | DataFlip)
+            || matches!(self, LostJournalEnd | JournalFlip | JournalTailFlip)
+    }
+
+    pub fn is_old_disk(self) -> bool {
+        use Fault::*;
+        matches!(self, OldDisk | OldDiskWithoutWitness | RollbackWithoutWitness | RebootOnSnapshot)
+    }
+
+    pub fn lacks_witnesses(self) -> bool {
+        use Fault::*;
+        matches!(self, OldDiskWithoutWitness | RollbackWithoutWitness | RebootOnSnapshot | LostJournalEnd)
     }
 
     pub fn is_mix_up(self) -> bool {
@@ -107,6 +130,8 @@ pub struct Nemesis<'a> {
     /// Machines whose process may end.
     failing_disks: BTreeSet<usize>,
     full_disks: BTreeSet<usize>,
+    /// Machines that have lost their anchors in this episode.
+    rebooted: BTreeSet<usize>,
     flips_backlogs: bool,
     /// The one machine whose clock may be wrong in this round.
     wild_clock: usize,
@@ -128,6 +153,7 @@ impl<'a> Nemesis<'a> {
             unsound: BTreeSet::new(),
             failing_disks: BTreeSet::new(),
             full_disks: BTreeSet::new(),
+            rebooted: BTreeSet::new(),
             flips_backlogs: false,
             wild_clock: 0,
             damaged: None,
@@ -166,6 +192,8 @@ impl<'a> Nemesis<'a> {
             shim.set(Dial::CallsFailed, 0);
         }
         (self.down, self.unsound, self.full_disks) = Default::default();
+        let rebooted = Vec::from_iter(std::mem::take(&mut self.rebooted));
+        self.see_through_reboots(&clients.cluster, rebooted).await?;
         say!("  cured");
         self.linger(600).await;
         Ok(())
@@ -233,6 +261,12 @@ impl<'a> Nemesis<'a> {
                 self.kill(&majority.filter_map(|&node| fleet.machine_of(&map, node)).collect::<Vec<_>>());
             }
             Fault::Bounce => self.bounce(target)?,
+            Fault::PowerCut => self.cut_power(&[target]),
+            Fault::PowerCutAll => self.cut_power(&fleet.all()),
+            Fault::Reboot => {
+                self.cut_power(&[target]);
+                self.bounce(target)?;
+            }
             Fault::Terminate => {
                 machine.signal(Signal::TERM);
                 self.unsound.insert(target);
@@ -302,6 +336,12 @@ impl<'a> Nemesis<'a> {
         machines.iter().for_each(|&index| self.fleet.machines[index].signal(Signal::STOP));
         machines.iter().for_each(|&index| self.fleet.machines[index].kill());
         self.down.extend(machines);
+    }
+
+    fn cut_power(&mut self, machines: &[usize]) {
+        self.kill(machines);
+        machines.iter().for_each(|&index| self.fleet.machines[index].cut_power());
+        self.rebooted.extend(machines);
     }
 
     fn bounce(&mut self, target: usize) -> Result<()> {

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tessera_api::limits::RESPONSE_BATCH_BYTES_MAX;
 use tessera_api::pb::admin_client::AdminClient;
 use tessera_api::pb::store_client::StoreClient;
-use tessera_api::pb::{self, change_request::Change, tagged_response};
+use tessera_api::pb::{self, change_request::Change, overrule_request::Ruling, tagged_response};
 use tessera_model::{Failure, Reply, Request};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
@@ -76,6 +76,12 @@ impl Node {
     pub async fn change(&self, change: Change) -> bool {
         let request = pb::ChangeRequest { change: Some(change) };
         matches!(timeout(ADMIN_TIMEOUT, self.admin.clone().change(request)).await, Ok(Ok(_)))
+    }
+
+    /// What `tessera node trust --rebooted` says, to this node alone.
+    pub async fn trust_reboot(&self, name: &str) {
+        let request = pb::OverruleRequest { ruling: Some(Ruling::TrustReboot(name.into())) };
+        _ = timeout(ADMIN_TIMEOUT, self.admin.clone().overrule(request)).await;
     }
 
     pub async fn report(&self) -> Option<pb::ReportResponse> {

@@ -4,6 +4,7 @@
 //! The probe of one range closes a fresh id whose home is there. That takes a durable vote of a
 //! quorum, and conflicts with nothing, so trouble on other ranges is no excuse.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -89,8 +90,10 @@ impl Trial<'_> {
         .await
     }
 
-    /// With a majority everywhere nothing may stay in doubt, and the map must go on changing.
+    /// With a majority everywhere nothing may stay in doubt, and the map must go on changing. One read shows the
+    /// first for good, so a change that fails does not call for another.
     async fn carries_on(&self, before: &Map) -> Result<()> {
+        let has_read = Cell::new(false);
         eventually("the cluster, which has a majority in every range, carries on", async || {
             let map = self.cluster().map();
             if !map.ranges().all(|range| self.has_majority(&map, range)) {
@@ -101,7 +104,8 @@ impl Trial<'_> {
                 bail!("generation {} is not retired", generation.id);
             }
             let via = *fastrand::choice(&self.sound).context("no machine is sound")?;
-            ensure!(self.clients.call(via, &self.read_behind_all_writes()).await, "n{} cannot read", via + 1);
+            has_read.set(has_read.get() || self.clients.call(via, &self.read_behind_all_writes()).await);
+            ensure!(has_read.get(), "n{} cannot read", via + 1);
             let changed = self.cluster().nodes[via].change(Change::Configure(Default::default())).await;
             ensure!(changed, "n{} cannot change the map", via + 1);
             self.cluster().tally.add("trials", "the cluster carries on");

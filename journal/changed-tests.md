@@ -43,3 +43,19 @@ rows were lost. Its listing of files had come to ignore every error, and now ign
 Someone else compared every test that changed with these. No limit or seed had been loosened, but four checks had become weaker, and were tightened as that reader advised: the window of a copy must again grow from its
 smallest; a bit is again flipped under an open store; a damaged tombstone now covers a real row; and the simulator's monitor of votes goes by a body's steps, and not by the flags that the product goes by.
 **One case is not restored**: damage to a table that holds both rows and a range tombstone, which a drain no longer makes but a compaction still can.
+
+## Tests that failed by chance on a busy machine
+
+Where the system was at fault it was fixed first: see [wide transactions](bug-wide-transactions.md) and [slow answers](bug-slow-answers.md). These tests were wrong as well. No seed, workload or limit was changed.
+
+| test | what was wrong | now | why it is as strict |
+|---|---|---|---|
+| `an_empty_node_at_a_dead_member…` | It waited for the health "starting", which an empty node has for only 60 to 150 ms. | It waits for "empty", which follows and lasts. | That is only the wait before the test's checks. These now begin when the node is sure to be asking for a place. |
+| `strangers_cost_a_node_little…` | Its large frames came while 6,000 silent connections to the same port were still charged, so all could be evicted before they arrived. | The frames come first. | The attacks and the checks are the same. The frames meet an empty budget, which lets them take the most memory. |
+| All tests of `withstands` in `callers.rs` | They gave the node one second of the clock to do an attack's work, and then sent an honest put and scan once. That judges the machine: a node with a seventh of a core is still at work, and one that stands still for 250 ms refuses what has waited. | The second is the nodes' own: the time in which the kernel had no core for a thread of theirs does not count (`stopwatch.rs`). A refusal as overload is sent again, four times at most, only if a thread was kept waiting for 125 ms during that very call. | Where cores are free, nothing is withheld, and the test is what it was. Elsewhere the most starved thread gets the second that it would have had there. A node that refuses while it has its cores fails at once. The longer wait also gives an attack more time to take memory. |
+| The harness's trial that the cluster carries on | One attempt had to have both a read of all ranges and, straight after it, a change of the map. Each may be refused under overload (promise 7), and a late change threw the read away. | Within the same 90 s a read must be answered, and after it a change must be made within the same 2 s. | The read shows that all writes which were in flight have ended, and that cannot become false again. Nothing is promised about the two being adjacent. |
+
+**The harness's truce for old disks is gone.** It used to wait until all nodes served before an old disk or a damaged journal, and to hold other faults back until the node had its verdict. It now waits only until the
+disk's own node serves, without which no disk grows old, and another episode of faults follows at once. An old disk must still be found out, and its node must still serve: both are checked at the end of the round.
+The new faults put the old bytes back in place, with and without the anchor, or zero the journal's end, while every witness is frozen. An id that was closed just before must then never read as unseen.
+On `40a5ed0` the first `lost-journal-end` halted a range, and failed the run. The harness's faults of the disk spare the anchor, which is in memory.

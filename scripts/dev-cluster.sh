@@ -4,6 +4,8 @@ tessera=$(realpath "${CARGO_TARGET_DIR:-target}/release/tessera")
 base_port=${BASE_PORT:-7401}
 export TESSERA_ADDR=127.0.0.1:$base_port,127.0.0.1:$((base_port + 3)),127.0.0.1:$((base_port + 6))
 export TESSERA_DEV_DIR=
+export TESSERA_ANCHORS
+TESSERA_ANCHORS=$(mktemp -d /dev/shm/tessera-script-XXXXXX)
 
 # Takes options for `tessera dev`, and returns once every node serves.
 start_cluster() {
@@ -22,6 +24,7 @@ stop_cluster() {
     mapfile -t running < <(jobs -pr)
     [[ ${#running[@]} -eq 0 ]] || kill "${running[@]}" 2>/dev/null || true
     wait
+    rm -rf "$TESSERA_ANCHORS"
     if [[ $status -eq 0 ]]; then
         rm -rf "$TESSERA_DEV_DIR"
     else

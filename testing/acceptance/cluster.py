@@ -60,7 +60,8 @@ def free_ports() -> Iterator[int]:
 class Cluster:
     def __init__(self, folder: Path, stack: contextlib.ExitStack, options: str) -> None:
         self.folder, self._stack = folder, stack
-        self.env = {"TESSERA_DEV_DIR": str(folder)}
+        anchors = stack.enter_context(TemporaryDirectory(prefix="tessera-test-", dir="/dev/shm"))
+        self.env = {"TESSERA_DEV_DIR": str(folder), "TESSERA_ANCHORS": anchors}
         dev = self.spawn(f"dev --base-port {stack.enter_context(free_ports())} {options}")
         listing = folder / "cluster.json"
         eventually(lambda: listing.exists() or dev.poll() is not None)

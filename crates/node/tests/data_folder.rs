@@ -14,6 +14,11 @@ use tessera_node::{Error, Handle, Meter, Options, Resources, Running, start};
 use tessera_protocol::report::{Condition, Event, Report};
 use tessera_protocol::{Config, Limits, Overrule, Timing};
 
+thread_local! {
+    /// Each test has a thread of its own, so its nodes' anchors go when it ends.
+    static ANCHORS: TempDir = TempDir::with_prefix_in("tessera-test-", "/dev/shm").unwrap();
+}
+
 /// Below the ports of outgoing connections, one of which could take it while its node is down.
 /// Whoever holds an even port owns the odd one after it.
 fn free_address() -> String {
@@ -37,7 +42,7 @@ fn options(folder: &Path, name: &str) -> Options {
         config: Config { profile, seeds: vec![], timing: Timing::default(), limits: Limits::default() },
         peer_listen: address,
         tls: None,
-        resources: Resources::small(),
+        resources: Resources { anchors: ANCHORS.with(|folder| folder.path().into()), ..Resources::small() },
     }
 }
 

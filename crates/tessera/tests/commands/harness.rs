@@ -1,5 +1,6 @@
 //! Clusters for tests: each in a folder and on ports of its own, and gone when it is dropped.
 
+use std::io::Write;
 use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -13,6 +14,16 @@ use tempfile::TempDir;
 
 /// Only ends a test that would hang. Nothing here measures speed.
 const PATIENCE: Duration = Duration::from_secs(120);
+
+thread_local! {
+    /// Each test has a thread of its own, so its nodes' anchors go when it ends.
+    static ANCHORS: TempDir = TempDir::with_prefix_in("tessera-test-", "/dev/shm").unwrap();
+}
+
+/// Where this test's nodes keep their anchors.
+pub fn anchors() -> PathBuf {
+    ANCHORS.with(|folder| folder.path().into())
+}
 
 #[track_caller]
 pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
@@ -38,6 +49,15 @@ pub fn free_ports() -> u16 {
         (first..first + 31).all(|port| TcpStream::connect(("127.0.0.1", port)).is_err())
     };
     (20_000..32_000).step_by(32).find(claim).expect("there are free ports")
+}
+
+/// Shows the log if the test has failed, and fails the test if the log tells of a panic.
+fn review_log(name: &str, log: &str) {
+    if thread::panicking() {
+        eprintln!("{name}:\n{log}");
+    } else {
+        assert!(!log.contains("panicked"), "{name} tells of a panic:\n{log}");
+    }
 }
 
 /// A running `tessera`, stopped when it is dropped.
@@ -66,6 +86,7 @@ impl Process {
         command
             .args(arguments)
             .env_clear()
+            .env("TESSERA_ANCHORS", anchors())
             .envs(variables.iter().copied())
             .stdin(Stdio::null())
             .stdout(file("stdout"))
@@ -94,10 +115,7 @@ impl Process {
 
 impl Drop for Process {
     fn drop(&mut self) {
-        let ended = self.stop();
-        if thread::panicking() {
-            eprintln!("{}", ended.stderr);
-        }
+        review_log("stderr", &self.stop().stderr);
     }
 }
 
@@ -269,14 +287,21 @@ impl Dev {
 
 impl Drop for Dev {
     fn drop(&mut self) {
-        if thread::panicking() {
-            for log in fs::read_dir(self.folder()).unwrap().flatten().map(|entry| entry.path().join("log")) {
-                fs::read_to_string(&log).iter().for_each(|text| eprintln!("{}:\n{text}", log.display()));
-            }
+        self.process.stop();
+        for log in fs::read_dir(self.folder()).unwrap().flatten().map(|entry| entry.path().join("log")) {
+            fs::read_to_string(&log).iter().for_each(|text| review_log(&log.display().to_string(), text));
         }
     }
 }
 
 pub fn strings(list: &Value) -> Vec<&str> {
     list.as_array().unwrap().iter().map(|item| item.as_str().unwrap()).collect()
+}
+
+#[test]
+#[should_panic = "tells of a panic"]
+fn a_panic_in_a_node_s_log_fails_its_test() {
+    let dev = Dev::start("--nodes 3");
+    let mut log = fs::File::options().append(true).open(dev.text("n2", "log")).unwrap();
+    log.write_all(b"thread 'core' panicked\n").unwrap();
 }

@@ -12,14 +12,14 @@ use tessera_map::Profile;
 use tessera_node::{Handle, Options, Resources, Running};
 use tessera_protocol::{Config, Limits, Timing};
 
-use crate::harness::{Dev, Process, eventually, free_ports, strings, tessera};
+use crate::harness::{Dev, Process, anchors, eventually, free_ports, strings, tessera};
 
 fn impostor(dev: &Dev, holder: &str, profile: Profile, data_dir: PathBuf) -> (Handle, Running) {
     let (peer_listen, seeds) = (profile.peer_address.to_string(), vec![dev.text("n1", "peer").into()]);
     let config = Config { profile, seeds, timing: Timing::default(), limits: Limits::default() };
     let tls = Some(Tls::load(dev.certs(holder)).unwrap());
-    tessera_node::start(Options { data_dir, config, peer_listen, tls, resources: Resources::small() })
-        .unwrap()
+    let resources = Resources { anchors: anchors(), ..Resources::small() };
+    tessera_node::start(Options { data_dir, config, peer_listen, tls, resources }).unwrap()
 }
 
 fn names(dev: &Dev) -> Vec<String> {

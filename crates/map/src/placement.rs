@@ -2,7 +2,7 @@
 //!
 //! Nothing is remembered between calls, so any node may plan at any time. A move is planned only
 //! for a cause that the map shows (a member that is lost, down, draining or joining, a zone that has
-//! changed, or a range with the wrong number of replicas) and each move lessens its cause. So plans end, and a
+//! changed or has most of the system range, or a range with the wrong number of replicas) and each move lessens its cause. So plans end, and a
 //! steady cluster keeps its ranges wherever operators put them. A plan may also arrive late:
 //! [`Map::draft`] refuses whatever in it could undo a later decision.
 //!
@@ -33,7 +33,10 @@ pub use self::balance::Strain;
 pub use self::founding::founding_layout;
 use self::ledger::Ledger;
 pub use self::outage::{Outage, outage};
-use crate::{Change, Health, Map, Move, Range, Reason, Refusal, Standing, Step};
+use self::zones::Zones;
+use crate::{Change, Health, Map, Move, Range, Reason, Refusal, Standing, Step, majority};
+
+pub(crate) const SYSTEM_REPLICAS_MAX: usize = 5;
 
 /// Why a range that has to move has no move yet.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -77,11 +80,16 @@ pub fn plan(map: &Map, is_down: &dyn Fn(NodeId) -> bool) -> Vec<Change> {
             _ => {}
         }
     }
-    if unsettled || map.rezoned().is_some() || map.system_range().replicas().len() != system_replicas(staying)
-    {
+    let system = map.system_range();
+    let usual = if staying >= SYSTEM_REPLICAS_MAX { SYSTEM_REPLICAS_MAX } else { staying.min(3) };
+    let is_fragile = vital_zone(map, system).is_some();
+    if unsettled || map.rezoned().is_some() || system.replicas().len() != usual || is_fragile {
         let mut ledger = Ledger::open(map, is_down);
         ledger.repair();
         ledger.welcome();
+        if is_fragile {
+            ledger.spread_system();
+        }
         ledger.separate();
         changes.extend(ledger.close());
     }
@@ -180,9 +188,22 @@ fn abandon(map: &Map, range: &Range) -> Option<Change> {
     (pointless && range.step() == Some(Step::Copying)).then_some(Change::Abandon(range.id, since))
 }
 
-/// How many replicas the system range has when it can choose among so many nodes.
-fn system_replicas(nodes: usize) -> usize {
-    if nodes >= 5 { 5 } else { nodes.min(3) }
+/// How many replicas the system range has when it can choose among nodes in these zones. Five outlast the loss of
+/// more nodes than three, but not at the price of a majority in one zone.
+fn system_replicas(zones: &Zones) -> usize {
+    let outlasts_a_zone = |replicas| zones.limit(replicas) <= replicas / 2;
+    if zones.nodes() >= SYSTEM_REPLICAS_MAX && (outlasts_a_zone(SYSTEM_REPLICAS_MAX) || !outlasts_a_zone(3)) {
+        SYSTEM_REPLICAS_MAX
+    } else {
+        zones.nodes().min(3)
+    }
+}
+
+/// The zone whose loss would take the range's majority with it, if there is one.
+pub fn vital_zone<'a>(map: &'a Map, range: &Range) -> Option<&'a str> {
+    let zone_of = |node| map.member(node).map(|member| member.profile.zone.as_str());
+    let is_vital = |zone: &&str| !majority(range.replicas(), |node| zone_of(node) != Some(zone));
+    range.replicas().iter().filter_map(|&node| zone_of(node)).find(is_vital)
 }
 
 /// Breaks ties: in the same way on every machine, and in another way for every seed.

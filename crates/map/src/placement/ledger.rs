@@ -108,14 +108,17 @@ impl<'a> Ledger<'a> {
         let slack = if staying > SMALL_CLUSTER { ranges * replicas / staying / SLACK_DIVISOR } else { 0 };
 
         let system = map.system_range().destination();
-        let for_system = accounts.iter().filter(|a| a.stays() && (a.up || system.contains(&a.id()))).count();
+        let mut for_system = Zones::default();
+        for account in accounts.iter().filter(|a| a.stays() && (a.up || system.contains(&a.id()))) {
+            for_system.add(&account.member.profile.zone, true);
+        }
         let shape = |replicas| Shape { replicas, per_zone: zones.limit(replicas) };
         let mut ledger = Self {
             map,
             positions: accounts.iter().map(Account::id).zip(0..).collect(),
             accounts,
             data_shape: shape(replicas),
-            system_shape: shape(system_replicas(for_system).max(replicas)),
+            system_shape: shape(system_replicas(&for_system).max(replicas)),
             slack: slack as isize,
             staying,
             weighs: autopilot.balance

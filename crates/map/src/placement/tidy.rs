@@ -49,13 +49,17 @@ impl<'a> Ledger<'a> {
 
     /// Moves replicas out of crowded zones, where a repair may have had to put them.
     pub fn spread(&mut self) {
-        let system = &**self.map.system_range();
-        if self.crowding(system.replicas(), self.shape(system)) > 0 {
-            self.separation(system).into_iter().for_each(|prospect| self.start(prospect));
-        }
+        self.spread_system();
         let crowded = |set: &&Nodes| self.crowding(set, self.data_shape) > 0;
         for range in self.sample(self.map.census().sets.keys().filter(crowded).map(|set| (0, set))) {
             self.separation(range).into_iter().for_each(|prospect| self.start(prospect));
+        }
+    }
+
+    pub fn spread_system(&mut self) {
+        let system = &**self.map.system_range();
+        if self.crowding(system.replicas(), self.shape(system)) > 0 {
+            self.separation(system).into_iter().for_each(|prospect| self.start(prospect));
         }
     }
 

@@ -34,6 +34,11 @@ impl<'a> Zones<'a> {
         self.sizes.len()
     }
 
+    /// How many can take ranges.
+    pub fn nodes(&self) -> usize {
+        self.sizes.iter().sum()
+    }
+
     /// The lowest limit on one zone's replicas under which a range still finds enough nodes.
     pub fn limit(&self, replicas: usize) -> usize {
         let enough = |limit: &usize| self.sizes.iter().map(|size| size.min(limit)).sum::<usize>() >= replicas;
@@ -45,7 +50,7 @@ impl<'a> Zones<'a> {
         let limit = self.limit(replicas);
         let mut largest_first: Vec<Zone> = (0..self.count()).filter(|&zone| self.sizes[zone] > 0).collect();
         largest_first.sort_by_key(|&zone| Reverse(self.sizes[zone]));
-        let (mut slots, mut nodes) = (ranges * replicas, self.sizes.iter().sum::<usize>());
+        let (mut slots, mut nodes) = (ranges * replicas, self.nodes());
         let divide = |slots: usize, nodes| Share { least: slots / nodes, most: slots.div_ceil(nodes) };
         let mut shares = vec![Share::default(); self.count()];
         for zone in largest_first {

@@ -194,9 +194,12 @@ impl Cluster {
             let drained = member.standing == Standing::Draining && self.map.held_by(member.id).count() == 0;
             assert!(drained || member.standing == Standing::Active, "{member:?}");
         }
-        let system = if self.staying().len() >= 5 { 5 } else { 3 };
+        // Five, unless that would give one of three or more zones a majority.
+        let sizes = self.by_zone(&self.staying());
+        let per_zone = if sizes.len() >= 3 { 2 } else { 5 };
+        let system = if sizes.iter().map(|&size| size.min(per_zone)).sum::<usize>() >= 5 { 5 } else { 3 };
         for range in self.map.ranges() {
-            let wanted = if range.is_system() { system } else { self.map.settings().replicas };
+            let wanted = self.map.settings().replicas.max(if range.is_system() { system } else { 0 });
             assert_eq!(range.replicas().len(), wanted, "{range:?}");
         }
     }

@@ -6,3 +6,4 @@ mod cluster;
 mod founding;
 mod random;
 mod stories;
+mod system_range;

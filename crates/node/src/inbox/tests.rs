@@ -68,3 +68,25 @@ fn one_life_never_hears_from_the_disk_of_another() {
     inbox.open();
     assert!(inbox.take(usize::MAX).completions.is_empty());
 }
+
+/// With requests that have arrived at these times, how many are refused at each of the later ones. All are milliseconds.
+fn shed<const N: usize>(arrivals: &[u64], room: usize, turns: [u64; N]) -> [usize; N] {
+    let (inbox, start) = (Inbox::new(&Limits::default()), Instant::now());
+    let at = |millis| start + Duration::from_millis(millis);
+    inbox.open();
+    arrivals.iter().for_each(|_| assert_eq!(submit(&inbox, 1), None));
+    let queues = &mut inbox.state.lock().queues;
+    iter::zip(&mut queues.submissions, arrivals).for_each(|(waiting, &millis)| waiting.arrived = at(millis));
+    turns.map(|millis| queues.shed(at(millis), room).len())
+}
+
+#[test]
+fn a_standing_queue_is_kept_short_until_it_has_refused_none_for_a_while() {
+    let arrivals = [0, 100, 200, 245, 600];
+    assert_eq!(shed(&arrivals, 0, [249, 250, 251, 265, 700, 850]), [0, 1, 2, 1, 0, 1]);
+}
+
+#[test]
+fn a_request_that_only_yields_to_envelopes_does_not_wait_without_end() {
+    assert_eq!(shed(&[0], usize::MAX, [499, 500]), [0, 1]);
+}

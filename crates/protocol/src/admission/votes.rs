@@ -1,6 +1,7 @@
-//! A replica gives no vote, and keeps no body, while its node's memory or disk is too far behind.
+//! A replica gives no vote, and keeps no body, while its node's memory or disk is too far behind, or the
+//! coordinator is.
 
-use tessera_model::GenerationId;
+use tessera_model::{GenerationId, NodeId};
 
 use crate::context::Context;
 use crate::replica::Replica;
@@ -14,6 +15,19 @@ pub(crate) fn has_room_for_attempt(context: &Context, replica: &Replica, generat
         || context.disk_is_swamped()
         || spares_its_disk(context, replica, generation);
     !(full && replica.records().bodies() >= BODIES_RESERVED) || replica.range().is_system()
+}
+
+/// The coordinator would leave its attempts undecided for far longer than one among the quorum would.
+/// It gets one vote at a time, so that its own clients still get through, and is probed until that is over.
+pub(crate) fn must_take_turns(context: &mut Context, replica: &Replica, coordinator: NodeId) -> bool {
+    let delay = context.round_trip(coordinator);
+    let is_late = delay >= context.timing.late_coordinator()
+        && !replica.range().is_system()
+        && replica.quorum_is_faster_than(context, delay);
+    if is_late {
+        context.suspect(coordinator);
+    }
+    is_late && replica.has_undecided_attempt_of(coordinator)
 }
 
 /// It is a voter, but needs the disk to catch up more than the range needs its votes.

@@ -1,20 +1,23 @@
 //! What a member does for the cluster as a whole: admitting nodes, planning moves, expiring ids, and writing epochs.
 //!
-//! The plan is made by whichever replica of the system range comes first among those that answer.
-//! The same one is asked for the steps that nodes want, and puts them all in one epoch: each
+//! The plan is made by whichever replica of the system range comes first among those that answer, and are not
+//! stranded. The same one is asked for the steps that nodes want, and puts them all in one epoch: each
 //! writing its own, they would only defeat one another. That is no office: nothing is handed over,
 //! and it does no harm if two plan or write at once.
+//!
+//! The first may be unable to reach a node that a repair needs. So the others plan too, more rarely, but only
+//! what has to happen whoever looks at it.
 
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tessera_map::{Candidate, Change, Range, Refusal, Standing, Vacancy, placement};
+use tessera_map::{Candidate, Change, Nodes, Range, Reason, Refusal, Standing, Vacancy, placement};
 use tessera_model::{Epoch, Instant, NodeId, RangeId, Timestamp};
 
 use super::Member;
 use crate::Envelope;
-use crate::context::Timer;
+use crate::context::{Context, Timer};
 use crate::envelope::Contents;
 use crate::message::Message;
 
@@ -33,8 +36,6 @@ pub(super) struct Planner {
     horizon: Option<(Timestamp, Instant)>,
     /// Since when each range has rested with newcomers that may not be tried.
     barred_since: BTreeMap<RangeId, Instant>,
-    /// The holders that have lately found the newcomer of a range silent, and when.
-    accusers: BTreeMap<(RangeId, NodeId), Instant>,
 }
 
 impl Member {
@@ -66,7 +67,7 @@ impl Member {
         }
         let turns =
             (context.now() - requesting.1).as_nanos() / context.timing.writer_turn().as_nanos().max(1);
-        let mut writers = context.map.system_range().replicas().clone();
+        let mut writers = writers(context);
         let first = turns as usize % writers.len();
         writers.rotate_left(first);
         for node in writers {
@@ -90,21 +91,9 @@ impl Member {
         answering.clone().next().filter(|&first| remote && first != context.me)
     }
 
-    pub(super) fn on_change_request(&mut self, from: NodeId, changes: Vec<Change>) {
+    pub(super) fn on_change_request(&mut self, changes: Vec<Change>) {
         for change in changes {
             match change {
-                // One broken link must not end a move.
-                Change::TurnBack(id, _, tessera_map::Cause::Silent) => {
-                    let (context, accusers) = (&mut self.context, &mut self.planner.accusers);
-                    accusers.insert((id, from), context.now());
-                    accusers.retain(|_, at| context.now() - *at < context.timing.request);
-                    let Some(range) = context.map.range(id).cloned() else { continue };
-                    range.replicas().iter().for_each(|&node| context.suspect(node));
-                    let may_hear = |node| !accusers.contains_key(&(id, node)) && !context.is_down(node);
-                    if !tessera_map::majority(range.replicas(), may_hear) {
-                        self.amender.wish(context, None, change);
-                    }
-                }
                 Change::Gauge(..) | Change::Divide(..) | Change::Health(..) | Change::Filling(..) => {
                     self.on_finding(change)
                 }
@@ -137,10 +126,11 @@ impl Member {
         if !planners.contains(&self.context.me) {
             return self.pilot.stand_down();
         }
+        self.replicas.note_if_stranded(&mut self.context, map.system_range().id);
         // Both are timed at every call, also by a node that seldom plans.
         let (overdue, retries, context) = (self.overdue_members(), self.retries(), &mut self.context);
-        // One that comes earlier may answer here, and yet be unable to write or to reach a newcomer.
-        let rank = context.rank(planners);
+        let writers = writers(context);
+        let rank = context.rank(&writers);
         if now - self.planner.planned_at < context.timing.request * rank || !self.amender.is_idle() {
             return;
         }
@@ -160,8 +150,15 @@ impl Member {
             context.links.iter().map(|(node, _)| node).filter(|&node| context.is_quiet(node)).collect();
         let newcomers = map.moving().filter_map(|range| range.newcomer());
         silent.into_iter().chain(newcomers).for_each(|node| context.suspect(node));
-        // Optional moves are drawn at random, so those of two planners would add up.
-        if changes.is_empty() && rank == 0 {
+        if rank > 0 {
+            // How many replicas the system range should have depends on whom the planner can hear, so
+            // two might undo each other's moves for ever.
+            let system = map.system_range().id;
+            changes.retain(|change| {
+                !matches!(change, Change::Move { range, reason: Reason::ReplicaCount, .. } if *range == system)
+            });
+        } else if changes.is_empty() {
+            // Optional moves are drawn at random, so those of two planners would add up.
             changes = self.steer();
         }
         changes.extend(retries);
@@ -200,4 +197,15 @@ impl Member {
         };
         rested.map(retry).collect()
     }
+}
+
+/// The replicas of the system range in their order, but with those last that say that they are stranded.
+fn writers(context: &mut Context) -> Nodes {
+    let system = context.map.system_range().clone();
+    let (mut able, stranded): (Nodes, Nodes) =
+        system.replicas().iter().copied().partition(|&node| !context.is_stranded(node, system.id));
+    // Only a letter shows that it is over.
+    stranded.iter().for_each(|&node| context.suspect(node));
+    able.extend(stranded);
+    able
 }

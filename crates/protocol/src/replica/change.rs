@@ -3,15 +3,22 @@
 //! A move has no driver. The newcomer says when it is filled, every holder fences a closing
 //! generation, and any holder that sees it settled says so. Each is a change to the map that can be
 //! made only once, so it does not matter who is first, or who dies.
+//!
+//! A replica that cannot hear the newcomer may itself be the one that is failing. So it only tells the other
+//! replicas, and the move is turned back when a majority of them say the same. A newcomer that is stranded, since it
+//! hears too few of them, counts as silent to those that it does hear.
 
-use tessera_map::{Cause, Change, Move, Nodes, Step};
-use tessera_model::Instant;
+use std::collections::BTreeMap;
+
+use tessera_map::{Cause, Change, Move, Nodes, Step, majority};
+use tessera_model::{Epoch, Instant, NodeId};
 
 use super::catch_up::{CatchUp, Holdings};
 use super::group::Group;
 use crate::attempt::ShareId;
 use crate::context::{Context, Task};
 use crate::floor::Floors;
+use crate::message::ToRange;
 use crate::report::Obstacle;
 
 /// This replica's part in the range's present step.
@@ -21,11 +28,21 @@ pub(super) struct Stepper {
     /// Since when the next step has been due.
     due_since: Option<Instant>,
     proposed_at: Option<Instant>,
+    /// When the newcomer was last not known to be stranded.
+    newcomer_able_at: Instant,
+    /// The replicas that have said that the newcomer is silent, this one included, and when each last did.
+    silent_to: BTreeMap<NodeId, Instant>,
 }
 
 impl Stepper {
     pub fn new(now: Instant) -> Self {
-        Self { stepped_at: now, due_since: None, proposed_at: None }
+        Self {
+            stepped_at: now,
+            due_since: None,
+            proposed_at: None,
+            newcomer_able_at: now,
+            silent_to: BTreeMap::new(),
+        }
     }
 
     /// The new map has had time to spread, so the closing generations are to be fenced whole.
@@ -33,10 +50,38 @@ impl Stepper {
         !group.range.closing.is_empty() && context.now() - self.stepped_at >= context.timing.grace
     }
 
+    /// Probes the newcomer, and tells the other replicas again and again while it stays silent.
+    pub fn watch_newcomer(&mut self, context: &mut Context, group: &Group) {
+        let (range, me, now) = (&group.range, context.me, context.now());
+        let (Some(Step::Copying), &Some(Move { to: Some(to), since, .. })) = (range.step(), &range.movement)
+        else {
+            return;
+        };
+        context.suspect(to);
+        if to == me || !context.is_stranded(to, range.id) {
+            self.newcomer_able_at = now;
+        }
+        let silence = context.absence(to).min(now - self.stepped_at).max(now - self.newcomer_able_at);
+        if silence < context.timing.newcomer {
+            self.silent_to.remove(&me);
+        } else if self.silent_to.get(&me).is_none_or(|&at| now - at >= context.timing.step_pause()) {
+            self.silent_to.insert(me, now);
+            for &node in range.replicas().iter().filter(|&&node| node != me) {
+                context.send(node, group.address(ToRange::NewcomerSilent(since)));
+            }
+        }
+    }
+
+    pub fn on_newcomer_silent(&mut self, context: &Context, group: &Group, from: NodeId, since: Epoch) {
+        if group.range.movement.as_ref().is_some_and(|movement| movement.since == since) {
+            self.silent_to.insert(from, context.now());
+        }
+    }
+
     /// `is_ready` says whether this replica, if it is the newcomer, could begin to vote.
     pub fn next_change(
         &self,
-        context: &mut Context,
+        context: &Context,
         Holdings { group, floors, .. }: Holdings,
         catch_up: &CatchUp,
         is_ready: impl FnOnce(&Context) -> bool,
@@ -49,9 +94,9 @@ impl Stepper {
             }
             (Some(Step::Copying), &Some(Move { to, since, .. })) => match (to?, catch_up.failure()) {
                 (to, _) if to != context.me => {
-                    context.suspect(to);
-                    let absence = context.absence(to).min(context.now() - self.stepped_at);
-                    let is_gone = absence >= context.timing.newcomer || !context.map.is_present(to);
+                    let is_recent = |at: &Instant| context.now() - *at < context.timing.complaint_memory();
+                    let complains = |node| self.silent_to.get(&node).is_some_and(is_recent);
+                    let is_gone = majority(range.replicas(), complains) || !context.map.is_present(to);
                     is_gone.then_some(Change::TurnBack(range.id, since, Cause::Silent))
                 }
                 (_, Some(cause)) => Some(Change::TurnBack(range.id, since, cause)),

@@ -1,6 +1,7 @@
 //! The range that a replica belongs to, as of the node's map, and the nodes that hold it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use smallvec::SmallVec;
 use tessera_map::{Electorate, Generation, Nodes, Range, Step};
@@ -70,6 +71,11 @@ impl Group {
     /// The other voters that answer are a quorum.
     pub fn others_suffice(&self, context: &Context) -> bool {
         self.range.generations().all(|open| open.quorum(|node| node != context.me && !context.is_quiet(node)))
+    }
+
+    /// A quorum answers several times as fast as this.
+    pub fn is_faster_than(&self, context: &Context, delay: Duration) -> bool {
+        self.quorum(|node| context.delay(node) * 4 < delay)
     }
 
     pub fn address(&self, message: ToRange) -> Message {

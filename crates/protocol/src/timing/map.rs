@@ -20,6 +20,11 @@ impl Timing {
         self.quiet * 4
     }
 
+    /// For how long a replica's word holds that the newcomer is silent. It repeats that after each such pause.
+    pub(crate) fn complaint_memory(&self) -> Duration {
+        self.step_pause() * 8
+    }
+
     /// How much longer each holder waits than the one before it, to ask for a step that all can see.
     pub(crate) fn step_stagger(&self) -> Duration {
         self.quiet * 2

@@ -16,14 +16,13 @@ fn two_ranges() -> Script {
     cluster
 }
 
-/// The coordinator has had no letter from the stranded replicas, so it begins its first attempt.
+/// Some of the coordinators have had no letter from the stranded replicas, and so begin their first attempts.
 #[track_caller]
 fn refuses_and_spares_the_other_range(cluster: &mut Script) {
-    for lists in [&["k0", "k1"][..], &["k0", "k1"], &["k0"]] {
-        let call = cluster.append(COORDINATOR, lists);
+    for coordinator in 4..=OPERATOR {
+        let call = cluster.append(coordinator, &["k0", "k1"]);
         assert_eq!(cluster.await_reply(call), Err(Failure::Unreachable(RangeId(1))));
         cluster.commit(4, &["k1"]);
-        cluster.run_for(ms(3000));
     }
 }
 
@@ -33,10 +32,12 @@ fn a_range_whose_replicas_cannot_hear_each_other_refuses_until_they_can() {
     let cut = cluster.cut(&[1], &[2]);
     cluster.kill(3);
     // This shows the two that they are apart.
-    cluster.get(1, &["k0"]);
-    cluster.get(2, &["k0"]);
+    cluster.get(1, &["k0.other"]);
+    cluster.get(2, &["k0.other"]);
     cluster.run_for(ms(6000));
     refuses_and_spares_the_other_range(&mut cluster);
+    let call = cluster.append(COORDINATOR, &["k0"]);
+    assert_eq!(cluster.await_reply(call), Err(Failure::Unreachable(RangeId(1))));
 
     cluster.lift(cut);
     cluster.run_for(ms(1000));

@@ -1,9 +1,11 @@
 //! Which holder to copy from, and when to leave it for another.
 //!
 //! A node is often drained because its disk is failing, so a source that stays is preferred. Nobody knows
-//! beforehand how fast a source will be. One that turns out far too slow is left, but only once, so a copy always ends.
+//! beforehand how fast a source will be. One that turns out far too slow is left, but only once. One whose rows stop coming
+//! is left every time, after a wait that doubles. So a copy ends as long as any source can read.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tessera_map::Nodes;
@@ -12,17 +14,19 @@ use tessera_model::{Instant, NodeId};
 use crate::context::Context;
 use crate::message::Pace;
 use crate::replica::group::Group;
-use crate::report::{Bottleneck, CopyProgress};
+use crate::report::{Bottleneck, CopyProgress, Event};
 
 /// A source is slow if all its copies together get less than one part in this many of the rate limit.
 const SLOW_PARTS: u64 = 32;
+/// The wait for rows that have stopped coming doubles this many times.
+const DOUBLINGS_MAX: u32 = 6;
 
 /// How one copy has gone so far.
 pub(super) struct Odometer {
     started_at: Instant,
     looked_at: Instant,
-    /// When anything but new writes last came.
-    pub advanced_at: Instant,
+    /// For how long the taker's disk has been idle since anything but new writes came.
+    starved: Duration,
     pub row_bytes: u64,
     pub row_bytes_expected: u64,
     pub tail_bytes: u64,
@@ -36,7 +40,7 @@ impl Odometer {
         Self {
             started_at: now,
             looked_at: now,
-            advanced_at: now,
+            starved: Duration::ZERO,
             row_bytes: 0,
             row_bytes_expected: 0,
             tail_bytes: 0,
@@ -46,9 +50,19 @@ impl Odometer {
     }
 
     /// Call it before the disk is given a piece, and before it is known to have finished one.
-    pub fn pass_time(&mut self, now: Instant, was_staging: bool) {
-        let elapsed = now - std::mem::replace(&mut self.looked_at, now);
-        self.staging += if was_staging { elapsed } else { Duration::ZERO };
+    pub fn pass_time(&mut self, context: &Context, was_staging: bool) {
+        let elapsed = context.now() - std::mem::replace(&mut self.looked_at, context.now());
+        if was_staging {
+            self.staging += elapsed;
+        } else {
+            // Time in which this node stood still is not held against the source.
+            self.starved += elapsed.min(context.timing.longest_tick());
+        }
+    }
+
+    /// A piece has come that brings the copy nearer to its end.
+    pub fn advance(&mut self) {
+        self.starved = Duration::ZERO;
     }
 
     pub fn elapsed(&self) -> Duration {
@@ -63,15 +77,16 @@ impl Odometer {
         }
     }
 
-    /// The bytes a second that the source has given, if that is slow and most is still to come.
-    /// One whose rows have stopped coming counts as giving nothing, however far it had got.
-    pub fn slow_rate(&self, context: &Context) -> Option<u64> {
-        let limit = context.map.settings().copy_bytes_per_second;
+    /// No rows have come for far longer than the rate limit would explain.
+    fn has_stalled(&self, context: &Context, doublings: u32) -> bool {
         let chunks = context.limits.chunk_bytes as u64 * u64::from(self.pace.copies);
-        let patience = context.timing.taker_patience() + Duration::from_secs(2 * chunks / limit.max(1));
-        if self.looked_at - self.advanced_at >= patience && self.bottleneck() != Bottleneck::Disk {
-            return Some(0);
-        }
+        let turn = Duration::from_secs(chunks / context.map.settings().copy_bytes_per_second);
+        self.starved >= context.timing.rows_patience() * (1 << doublings.min(DOUBLINGS_MAX)) + turn * 2
+    }
+
+    /// The bytes a second that the source has given, if that is slow and most is still to come.
+    fn slow_rate(&self, context: &Context) -> Option<u64> {
+        let limit = context.map.settings().copy_bytes_per_second;
         let judged = self.elapsed() >= context.timing.source_trial()
             && self.bottleneck() == Bottleneck::Source
             && self.row_bytes < self.row_bytes_expected / 2;
@@ -92,6 +107,48 @@ impl Odometer {
     }
 }
 
+/// The sources that a replica has left since it last got a copy.
+#[derive(Default)]
+pub(super) struct LeftSources(BTreeMap<NodeId, Failings>);
+
+/// The less, the better the source.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Failings {
+    stalls: u32,
+    /// Its bytes a second, if it was left for being slow.
+    slowness: Option<Reverse<u64>>,
+}
+
+impl LeftSources {
+    fn of(&self, source: NodeId) -> Failings {
+        self.0.get(&source).copied().unwrap_or_default()
+    }
+
+    /// Returns whether the copy is to be given up for its source's sake, and if so remembers why.
+    pub fn leave(
+        &mut self,
+        context: &mut Context,
+        source: NodeId,
+        copy: &Odometer,
+        has_choice: bool,
+    ) -> bool {
+        let mut failings = self.of(source);
+        // Even the only source is left in the end, since its tail takes ever more of the taker's disk.
+        if copy.has_stalled(context, if has_choice { failings.stalls } else { DOUBLINGS_MAX }) {
+            failings.stalls += 1;
+        } else if let Some(rate) =
+            copy.slow_rate(context).filter(|_| has_choice && failings.slowness.is_none())
+        {
+            failings.slowness = Some(Reverse(rate));
+        } else {
+            return false;
+        }
+        context.count(Event::SlowSourceLeft);
+        self.0.insert(source, failings);
+        true
+    }
+}
+
 /// The holders that answer, and may have the rows.
 pub(super) fn sources(context: &mut Context, group: &Group) -> Nodes {
     let mut sources = group.others(context);
@@ -100,18 +157,15 @@ pub(super) fn sources(context: &mut Context, group: &Group) -> Nodes {
     sources
 }
 
-/// Those that were not left for being slow, or else the fastest. Then those that are near, and that stay.
+/// Those that have stalled least, and were not left for being slow or else are the fastest. Then those that are near, and that stay.
 pub(super) fn best_sources(
     context: &Context,
     group: &Group,
     mut sources: Nodes,
-    left: &[(NodeId, u64)],
+    left: &LeftSources,
 ) -> Nodes {
     let leaver = group.range.movement.as_ref().and_then(|movement| movement.from);
-    let rank = |node| {
-        let rate = left.iter().find(|(other, _)| *other == node).map_or(u64::MAX, |(_, rate)| *rate);
-        (Reverse(rate), context.is_far(node), Some(node) == leaver)
-    };
+    let rank = |node| (left.of(node), context.is_far(node), Some(node) == leaver);
     let best = sources.iter().map(|&node| rank(node)).min();
     sources.retain(|node| Some(rank(*node)) == best);
     sources

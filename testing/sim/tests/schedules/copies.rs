@@ -1,0 +1,150 @@
+//! A copy that can end does, and one that cannot is given up: with too little room, many overwrites, or a source that hangs.
+
+use tessera_map::{Cause, Change};
+use tessera_model::{Key, Operation, Request, Transaction, Value};
+use tessera_protocol::report::{CopyProgress, Event};
+use tessera_sim::Trace;
+
+use super::*;
+
+const ROWS: usize = 400;
+const ROW_BYTES: usize = 1000;
+const HOUR: Duration = ms(3_600_000);
+
+/// A range of 400 kB on 1, 2 and 3, whose copy takes four seconds. Only 4 and the spare could take it.
+fn loaded(adjust: impl FnOnce(&mut Plan)) -> Script {
+    let mut plan = Plan::calm(4, &[&[1, 2, 3]]);
+    (plan.limits.chunk_bytes, plan.limits.tail_bytes) = (8 << 10, 64 << 10);
+    // Only what is flushed counts towards a range's size.
+    (plan.limits.checkpoint_bytes, plan.settings.copy_bytes_per_second) = (32 << 10, 100_000);
+    adjust(&mut plan);
+    let mut cluster = Script::traced(plan, Trace::default());
+    extend(&mut cluster, ROWS, ROW_BYTES);
+    cluster.run_for(FORGETTING);
+    cluster
+}
+
+/// Appends to the first rows, one every 2 ms. Requests without ids leave no outcomes, so the range grows by nothing else.
+fn extend(cluster: &mut Script, rows: usize, bytes: usize) {
+    for row in 0..rows {
+        let word = Value::new("x".repeat(bytes - 1) + ",");
+        let operations = vec![Operation::Append(Key::new(format!("k0.{row}")), word)];
+        cluster.submit(1, Request::Transact(Transaction { operations, ..Transaction::default() }));
+        cluster.run_for(ms(2));
+    }
+}
+
+/// A write is of the whole row, so this adds 500 kB a second to a copy's tail.
+fn overwrite(cluster: &mut Script, rows: usize) {
+    extend(cluster, rows, 2);
+}
+
+fn copy(cluster: &Script) -> Option<CopyProgress> {
+    replica(cluster, 4)?.copy
+}
+
+#[track_caller]
+fn copy_up_to(cluster: &mut Script, percent: usize) -> u32 {
+    let bytes = (ROWS * ROW_BYTES * percent / 100) as u64;
+    cluster.run_until(|cluster| copy(cluster).is_some_and(|copy| copy.bytes >= bytes));
+    copy(cluster).unwrap().source.0
+}
+
+#[track_caller]
+fn run_short_at(cluster: &mut Script, percent: usize) {
+    copy_up_to(cluster, percent);
+    cluster.cram(4, ms(200));
+    cluster.run_until(|cluster| copy(cluster).is_none());
+}
+
+fn has_moved(cluster: &Script) -> bool {
+    let range = cluster.map().range(RangeId(1)).unwrap();
+    range.step().is_none() && range.replicas().contains(&NodeId(4))
+}
+
+fn setbacks(cluster: &Script) -> Vec<(NodeId, Cause)> {
+    cluster.map().range(RangeId(1)).unwrap().setbacks.iter().collect()
+}
+
+#[test]
+fn a_copy_that_runs_short_twice_at_the_same_point_is_turned_back() {
+    let mut cluster = loaded(|_| {});
+    cluster.begin_move(1, 1, 3, 4);
+    (0..2).for_each(|_| run_short_at(&mut cluster, 60));
+    cluster.run_for(ms(100));
+    assert_eq!(setbacks(&cluster), [(NodeId(4), Cause::NoRoom)]);
+}
+
+#[test]
+fn a_copy_outlasts_two_passing_shortages() {
+    let mut cluster = loaded(|_| {});
+    cluster.begin_move(1, 1, 3, 4);
+    [60, 10].into_iter().for_each(|percent| run_short_at(&mut cluster, percent));
+    cluster.run_until(has_moved);
+    assert_eq!(cluster.count(Event::NoRoomForCopy), 2);
+}
+
+#[test]
+fn a_copy_ends_beside_overwrites_that_are_five_times_as_fast() {
+    let mut cluster = loaded(|_| {});
+    cluster.begin_move(1, 1, 3, 4);
+    (0..8).for_each(|_| overwrite(&mut cluster, ROWS));
+    assert!(has_moved(&cluster) && cluster.count(Event::CopyOutrun) == 0);
+}
+
+/// Nothing is flushed, so the store's estimate is far too low, as it is for rows that compress well.
+#[test]
+fn a_drain_ends_beside_overwrites_although_the_size_of_its_range_is_underestimated() {
+    let mut cluster =
+        loaded(|plan| (plan.limits.checkpoint_bytes, plan.timing.newcomer) = (1 << 30, ms(500)));
+    // So that each try has the same source.
+    cluster.cut(&[4], &[2]);
+    cluster.propose(1, Change::Drain(NodeId(3)));
+    for _ in 0..40 {
+        overwrite(&mut cluster, ROWS);
+        if has_moved(&cluster) {
+            return assert!(cluster.count(Event::CopyOutrun) > 0);
+        }
+    }
+    panic!("{} copies were given up", cluster.count(Event::CopyOutrun));
+}
+
+#[test]
+fn a_source_whose_reads_hang_is_left_although_its_writes_still_come() {
+    for percent in [0, 70] {
+        let mut cluster = loaded(|_| {});
+        cluster.begin_move(1, 1, 3, 4);
+        let source = copy_up_to(&mut cluster, percent);
+        cluster.hang_chunks(source, HOUR);
+        for _ in 0..20 {
+            overwrite(&mut cluster, 10);
+            cluster.run_for(ms(1000));
+        }
+        assert!(has_moved(&cluster), "{:?}", copy(&cluster));
+    }
+}
+
+/// Every source has been left once for being slow, and once for having stopped.
+fn after_all_have_hung() -> Script {
+    let mut cluster = loaded(|_| {});
+    (1..=3).for_each(|machine| cluster.hang_chunks(machine, HOUR));
+    cluster.begin_move(1, 1, 3, 4);
+    cluster.run_until(|cluster| cluster.count(Event::SlowSourceLeft) == 6);
+    cluster
+}
+
+#[test]
+fn a_source_that_hangs_a_second_time_is_left_again() {
+    let mut cluster = after_all_have_hung();
+    let source = copy_up_to(&mut cluster, 0);
+    (1..=3).filter(|&other| other != source).for_each(|other| cluster.hang_chunks(other, Duration::ZERO));
+    cluster.run_until(has_moved);
+}
+
+#[test]
+fn a_copy_ends_although_every_source_takes_longer_to_read_than_it_is_first_given() {
+    let mut cluster = after_all_have_hung();
+    (1..=3).for_each(|machine| cluster.hang_chunks(machine, ms(15_000)));
+    cluster.run_until(has_moved);
+    assert_eq!(cluster.count(Event::SlowSourceLeft), 6);
+}

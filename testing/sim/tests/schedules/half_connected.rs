@@ -1,0 +1,131 @@
+//! Broken links and paused nodes stop no move, repair or balancing for which there is a majority.
+
+use tessera_map::{Autopilot, Cause, Change, Reason};
+use tessera_model::Key;
+use tessera_sim::Trace;
+
+use super::*;
+
+/// Longer than a move waits for a silent newcomer.
+const COPY_TIME: Duration = ms(25_000);
+
+fn with_data(plan: Plan) -> Script {
+    let mut cluster = Script::traced(plan, Trace::default());
+    cluster.commit(2, &["k0"]);
+    cluster
+}
+
+fn rests_on(cluster: &Script, nodes: [u32; 3]) -> bool {
+    let range = cluster.map().range(RangeId(1)).unwrap();
+    range.step().is_none() && range.replicas()[..] == nodes.map(NodeId)
+}
+
+fn setbacks(cluster: &Script) -> Vec<(NodeId, Cause)> {
+    cluster.map().range(RangeId(1)).unwrap().setbacks.iter().collect()
+}
+
+#[test]
+fn a_replica_that_hears_neither_the_newcomer_nor_the_others_does_not_turn_a_move_back() {
+    for unheard in [&[4][..], &[1, 2, 4]] {
+        let mut cluster = with_data(plan(&[&[1, 2, 3]]));
+        cluster.cut(&[3], unheard);
+        cluster.stall_bulk(4, COPY_TIME);
+        cluster.begin_move(OPERATOR, 1, 3, 4);
+        cluster.run_until(|cluster| cluster.map().moving().next().is_none());
+        assert!(rests_on(&cluster, [1, 2, 4]), "{:?}", setbacks(&cluster));
+        cluster.finish();
+    }
+}
+
+#[test]
+fn replicas_do_not_hold_their_own_pause_against_the_newcomer() {
+    let mut cluster = with_data(plan(&[&[1, 2, 3]]));
+    cluster.stall_bulk(4, COPY_TIME);
+    cluster.begin_move(OPERATOR, 1, 3, 4);
+    cluster.run_for(ms(1000));
+    // They wake to find their connections broken, and need a moment for new ones.
+    let cut = cluster.cut(&[2, 3], &[4]);
+    cluster.run_for(ms(10));
+    for machine in [2, 3] {
+        cluster.pause(machine, ms(12_000));
+        cluster.break_connection(machine, 4);
+    }
+    cluster.run_for(ms(12_500));
+    cluster.lift(cut);
+    cluster.run_until(|cluster| cluster.map().moving().next().is_none());
+    assert!(rests_on(&cluster, [1, 2, 4]), "{:?}", setbacks(&cluster));
+    cluster.finish();
+}
+
+/// The two that are left cannot reach the same writer of the map.
+#[test]
+fn a_dead_newcomer_is_turned_back_by_a_bare_majority() {
+    let mut cluster = with_data(plan(&[&[1, 2, 3]]));
+    [3, 4].into_iter().for_each(|machine| cluster.crash(machine));
+    cluster.cut(&[1], &[8, 9]);
+    cluster.cut(&[2], &[10, 11, 12]);
+    cluster.begin_move(OPERATOR, 1, 3, 4);
+    cluster.run_for(ms(12_000));
+    assert_eq!(setbacks(&cluster), [(NodeId(4), Cause::Silent)]);
+    cluster.finish();
+}
+
+/// Only one replica misses it, but with 3 dead it can never be filled.
+#[test]
+fn a_newcomer_that_hears_no_majority_is_turned_back() {
+    let mut cluster = with_data(plan(&[&[1, 2, 3]]));
+    cluster.crash(3);
+    cluster.cut(&[4], &[1]);
+    cluster.begin_move(OPERATOR, 1, 3, 4);
+    cluster.run_for(ms(14_000));
+    assert_eq!(setbacks(&cluster), [(NodeId(4), Cause::Silent)]);
+    cluster.finish();
+}
+
+/// 1 plans first, and is a replica. So it also finds the newcomer silent, which another planner has chosen.
+#[test]
+fn a_drain_ends_although_the_first_planner_cannot_reach_the_only_taker() {
+    let mut cluster = with_data(Plan::calm(4, &[&[1, 2, 3]]));
+    cluster.cut(&[1], &[4]);
+    cluster.break_connection(1, 4);
+    cluster.run_for(ms(5000));
+    cluster.stall_bulk(4, COPY_TIME);
+    cluster.propose(2, Change::Drain(NodeId(3)));
+    while !rests_on(&cluster, [1, 2, 4]) {
+        let epoch = cluster.map().epoch();
+        cluster.run_until(|cluster| cluster.map().epoch() != epoch);
+        assert_eq!(setbacks(&cluster), []);
+    }
+    cluster.finish();
+}
+
+/// 8 plans first, and reaches only 9.
+#[test]
+fn a_planner_that_cannot_write_leaves_even_the_optional_work_to_the_next() {
+    let mut plan = plan(&[&[1, 2, 3]]);
+    plan.settings.autopilot =
+        Autopilot { merge: true, merge_after: ms(5000), ranges_per_node_min: 0, ..Autopilot::OFF };
+    let mut cluster = with_data(plan);
+    cluster.cut(&[8], &[1, 2, 3, 4, 5, 6, 7, 10, 11, 12]);
+    cluster.propose(OPERATOR, Change::Split(Key::new("k0.m")));
+    cluster.run_until(|cluster| cluster.map().ranges().count() == 3);
+    cluster.run_until(|cluster| cluster.map().ranges().count() == 2);
+    cluster.finish();
+}
+
+/// To 1 there are too few nodes for five replicas, and to the others there are enough.
+#[test]
+fn planners_that_hear_different_nodes_do_not_resize_the_system_range_back_and_forth() {
+    let mut plan = Plan::calm(5, &[&[1, 2, 3]]);
+    plan.layout.last_mut().unwrap().1.truncate(3);
+    let mut cluster = Script::traced(plan, Trace::default());
+    cluster.cut(&[1], &[4, 5]);
+    [4, 5].into_iter().for_each(|machine| cluster.break_connection(1, machine));
+    cluster.run_for(ms(30_000));
+    for _ in 0..3000 {
+        cluster.run_for(ms(10));
+        let movement = &cluster.map().system_range().movement;
+        assert!(movement.as_ref().is_none_or(|movement| movement.reason != Reason::ReplicaCount));
+    }
+    cluster.finish();
+}

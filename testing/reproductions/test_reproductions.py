@@ -3,6 +3,7 @@
 It exits with 0 if Tessera behaved rightly, with 1 if the bug showed, and otherwise it could not stage its fault.
 """
 
+import re
 from concurrent.futures import Future
 
 import pytest
@@ -45,3 +46,12 @@ def test_fixed_bug(story: Story, results: dict[Story, Future[Result]]) -> None:
 
 def test_tables_name_scripts_that_exist() -> None:
     assert {story.script for story in OPEN} | set(OTHER_STORIES) <= set(SCRIPTS)
+
+
+def test_readme_names_the_open_bugs_and_no_others() -> None:
+    section = (
+        (HERE.parents[1] / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
+    )
+    assert set(re.findall(r"testing/reproductions/([\w-]+/[\w.-]+)", section)) == {
+        story.script for story in OPEN
+    }

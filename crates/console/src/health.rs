@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::StatusCode;
+use tessera_protocol::report::Report;
 use tokio::time::timeout;
 
 use crate::Host;
@@ -26,11 +27,31 @@ pub async fn live(State(host): State<Host>) -> Health {
 }
 
 pub async fn ready(State(host): State<Host>) -> Health {
-    match timeout(WEDGED, host.node.shared_report()).await {
-        Ok(report) if report.refilling => {
-            (StatusCode::SERVICE_UNAVAILABLE, "being refilled; stop no other node until this one is ready\n")
+    judge(&timeout(WEDGED, host.node.shared_report()).await.unwrap_or_default())
+}
+
+fn judge(report: &Report) -> Health {
+    let why_not = match report {
+        Report { refilling: true, .. } => "being refilled; stop no other node until this one is ready\n",
+        Report { stalled: true, .. } => {
+            "the disk has stalled or is full; stop no other node until this one is ready\n"
         }
-        Ok(report) if report.serving => (StatusCode::OK, "ok\n"),
-        _ => (StatusCode::SERVICE_UNAVAILABLE, "not serving; `tessera status` says why\n"),
+        Report { serving: false, .. } => "not serving; `tessera status` says why\n",
+        Report { behind: true, .. } => "catching up; stop no other node until this one is ready\n",
+        _ => return (StatusCode::OK, "ok\n"),
+    };
+    (StatusCode::SERVICE_UNAVAILABLE, why_not)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_is_behind_or_stalled_is_not_ready() {
+        let serving = || Report { serving: true, ..Report::default() };
+        assert_eq!(judge(&serving()).0, StatusCode::OK);
+        assert_eq!(judge(&Report { behind: true, ..serving() }).0, StatusCode::SERVICE_UNAVAILABLE);
+        assert_eq!(judge(&Report { stalled: true, ..serving() }).0, StatusCode::SERVICE_UNAVAILABLE);
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! No label names a range, so a node has about a hundred series however large the cluster is.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -11,8 +12,8 @@ use axum::response::IntoResponse;
 use strum::IntoEnumIterator;
 use tessera_api::name_of;
 use tessera_map::placement::{outage, stranded};
-use tessera_map::{Health, Map, Member, Standing, Step};
-use tessera_model::Timestamp;
+use tessera_map::{Health, Map, Member, Range, Standing, Step};
+use tessera_model::{RangeId, Timestamp};
 use tessera_node::{LATENCY_BOUNDS_US, Meters, Space, Traffic, bytes_under};
 use tessera_protocol::disk::Headroom;
 use tessera_protocol::report::{ClockReport, Condition, Report, Stuck};
@@ -197,8 +198,13 @@ fn cluster(out: &mut Exposition, map: &Map, report: &Report) {
     out.gauge("tessera_ranges_degraded", "This node's ranges with a replica that is quiet or lost.")
         .value(degraded.count());
     let unavailable = held().filter(|range| !range.generations().all(|open| open.quorum(answers)));
-    out.gauge("tessera_ranges_unavailable", "This node's ranges in which it hears from no majority.")
-        .value(unavailable.count());
+    let mut elsewhere = flagged_unavailable(map);
+    held().for_each(|range| _ = elsewhere.remove(&range.id));
+    out.gauge(
+        "tessera_ranges_unavailable",
+        "This node's ranges in which it hears from no majority, and others that have none by the map.",
+    )
+    .value(unavailable.count() + elsewhere.len());
 
     out.gauge("tessera_quiet_peers", "Peers that owe this node an answer.").value(quiet().count());
     out.gauge(
@@ -209,6 +215,15 @@ fn cluster(out: &mut Exposition, map: &Map, report: &Report) {
         "peer",
         quiet().take(QUIET_PEERS_MAX).map(|&(peer, quiet)| (name_of(map, peer), quiet.as_secs_f64())),
     );
+}
+
+/// The ranges that have no majority by the autopilot's flags. They may have no replica left that could say so itself.
+fn flagged_unavailable(map: &Map) -> BTreeSet<RangeId> {
+    let is_up = |node| map.is_present(node) && map.member(node).is_some_and(|it| it.health == Health::Up);
+    let has_majority = |range: &Range| range.generations().all(|open| open.quorum(is_up));
+    let absent = map.unsettled_members().filter(|member| !is_up(member.id));
+    let ranges = absent.flat_map(|member| map.held_by(member.id));
+    ranges.filter(|range| !has_majority(range)).map(|range| range.id).collect()
 }
 
 fn connections(out: &mut Exposition, host: &Host) {
@@ -262,4 +277,43 @@ fn disk(out: &mut Exposition, host: &Host) -> io::Result<()> {
     out.gauge("tessera_disk_free_bytes", "What the node may still use of it.").value(free_bytes);
     out.gauge("tessera_data_bytes", "The size of the data folder.").value(bytes_under(&host.data_dir));
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use tessera_map::{Candidate, Change, Profile, Settings};
+    use tessera_model::{ClusterId, NodeId, Span};
+
+    use super::*;
+
+    /// What a node without replicas says of a range on nodes 1 to 3, once these are flagged.
+    fn unavailable_when_quiet(quiet: &[u32]) -> String {
+        let candidate = |token| {
+            let profile = Profile {
+                name: format!("n{token}"),
+                zone: format!("z{}", token % 3),
+                peer_address: "".into(),
+                client_address: "".into(),
+                http_address: "".into(),
+            };
+            Candidate { profile, token }
+        };
+        let layout = vec![
+            (Span::data(), (1..=3).map(NodeId).collect()),
+            (Span::system(), (4..=6).map(NodeId).collect()),
+        ];
+        let map = Map::found(ClusterId(1), Settings::default(), (1..=7).map(candidate).collect(), layout);
+        let changes: Vec<_> = quiet.iter().map(|&node| Change::Health(NodeId(node), Health::Quiet)).collect();
+        let map = map.advance(&map.draft(&changes).0.unwrap()).unwrap();
+        let mut out = Exposition::default();
+        cluster(&mut out, &map, &Report::default());
+        out.text.lines().find_map(|line| line.strip_prefix("tessera_ranges_unavailable ")).unwrap().into()
+    }
+
+    #[test]
+    fn a_range_that_has_no_replica_left_counts_as_unavailable_on_other_nodes() {
+        assert_eq!(unavailable_when_quiet(&[1]), "0");
+        assert_eq!(unavailable_when_quiet(&[1, 2]), "1");
+        assert_eq!(unavailable_when_quiet(&[1, 2, 3]), "1");
+    }
 }

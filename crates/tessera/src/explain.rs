@@ -91,6 +91,9 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
 
 fn node_trouble(name: &str, report: Option<&pb::ReportResponse>) -> Option<String> {
     let Some(report) = report else { return Some(format!("{name} does not answer")) };
+    if report.stalled {
+        return Some(format!("{name} refuses every call, because its disk has stalled or is full"));
+    }
     if !report.serving {
         return Some(format!(
             "{name} is up but not serving: it is starting, stopping or having its disk checked"

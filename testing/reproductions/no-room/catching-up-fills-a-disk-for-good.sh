@@ -5,7 +5,8 @@
 #
 # What must happen: the range that they share goes on, and the last payment commits.
 #
-# It needs 2 GB in $TMPDIR. QUOTA=4GiB is the control.
+# It needs 2 GB in $TMPDIR, and five cores: on fewer, `tessera dev` starts small nodes, whose backlogs are too short
+# to fill a disk. QUOTA=4GiB is the control.
 set -u; exec 2>&1
 PORT=${PORT:-11000}; DIR=$(mktemp -d); pids=(); declare -A pid
 trap 'kill "${pids[@]}" 2>/dev/null; wait; rm -rf "$DIR"' EXIT

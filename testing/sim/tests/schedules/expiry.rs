@@ -1,5 +1,6 @@
 //! An outcome row must last as long as any attempt may yet need it (R8).
 
+use tessera_protocol::disk::Headroom;
 use tessera_protocol::report::Event;
 use tessera_sim::{Fault, Trace};
 
@@ -31,4 +32,38 @@ fn an_outcome_is_kept_for_a_resend_that_is_an_exception_to_the_floor() {
     cluster.lift(stuck);
     assert_eq!(cluster.read(1, "k0"), "1,2,");
     cluster.finish();
+}
+
+/// Twenty payments leave their outcomes, which are kept for two seconds.
+fn with_twenty_outcomes() -> Script {
+    let mut plan = plan(&[&[1, 2, 3]]);
+    plan.faults.push((Fault::ShortRetention, 0));
+    plan.settings.retention = ms(2000);
+    plan.limits.checkpoint_bytes = 2 << 10;
+    let mut cluster = Script::traced(plan, Trace::default());
+    (0..20).for_each(|_| cluster.commit(1, &["k0"]));
+    cluster.run_for(ms(1000));
+    assert_eq!(cluster.stored_outcomes(1), 20);
+    cluster
+}
+
+#[test]
+fn expired_outcomes_leave_a_disk_that_takes_writes() {
+    let mut cluster = with_twenty_outcomes();
+    for _ in 0..60 {
+        cluster.commit(1, &["k0"]);
+        cluster.run_for(ms(1000));
+    }
+    assert!(cluster.stored_outcomes(1) < 20);
+}
+
+/// An open bug: only a checkpoint tells the store what has expired, and that needs the writes which are being refused.
+/// See "Known issues" in the README.
+#[test]
+#[should_panic(expected = "expired outcomes are still stored")]
+fn expired_outcomes_leave_a_disk_that_is_nearly_full() {
+    let mut cluster = with_twenty_outcomes();
+    (1..=3).for_each(|machine| cluster.fill(machine, Headroom::Low, ms(61_000)));
+    cluster.run_for(ms(60_000));
+    assert_eq!(cluster.stored_outcomes(1), 0, "expired outcomes are still stored");
 }

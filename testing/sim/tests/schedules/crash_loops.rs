@@ -97,3 +97,18 @@ fn lives_that_are_too_short_to_write_many_records_again_do_it_between_them() {
     cluster.run_until(|cluster| cluster.report(1).serving);
     (0..100).for_each(|number| assert!(cluster.read(1, &format!("k0.{number}")).ends_with("x,")));
 }
+
+#[test]
+fn a_crash_before_the_last_records_are_written_again_loses_none() {
+    for tenths in (10..25).step_by(2) {
+        let mut cluster = alone_with_many_records();
+        let records = |cluster: &Script| cluster.report(1).ranges[0].records;
+        let (before, life) = (records(&cluster), Plan::calm(3, &[&[1, 2, 3]]).sync * tenths / 10);
+        for _ in 0..40 {
+            cluster.crash(1);
+            cluster.start(1);
+            assert_eq!(records(&cluster), before, "with lives of {life:?}");
+            cluster.run_for(life);
+        }
+    }
+}

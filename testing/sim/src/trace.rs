@@ -56,30 +56,45 @@ impl fmt::Display for Line {
 
 /// Where the lines of a run go. By default nowhere.
 #[derive(Default)]
-pub struct Trace(Option<(RangeInclusive<Duration>, Sink)>);
+pub struct Trace {
+    lines: Option<(RangeInclusive<Duration>, Sink)>,
+    sampler: Option<Sampler>,
+}
 
 type Sink = Box<dyn FnMut(Line)>;
+type Sampler = Box<dyn FnMut(&'static str, Vec<u8>)>;
 
 impl Trace {
     /// The run stops at the end of the window.
     pub fn new(window: RangeInclusive<Duration>, sink: impl FnMut(Line) + 'static) -> Self {
-        Self(Some((window, Box::new(sink))))
+        Self { lines: Some((window, Box::new(sink))), sampler: None }
+    }
+
+    /// Tells no lines, but hands over each envelope, journal record and map as bytes, with the name of its fuzzer.
+    pub fn sampling(sampler: impl FnMut(&'static str, Vec<u8>) + 'static) -> Self {
+        Self { lines: None, sampler: Some(Box::new(sampler)) }
+    }
+
+    pub(crate) fn sample(&mut self, fuzzer: &'static str, bytes: impl FnOnce() -> Vec<u8>) {
+        if let Some(sampler) = &mut self.sampler {
+            sampler(fuzzer, bytes());
+        }
     }
 
     pub(crate) fn is_on(&self) -> bool {
-        self.0.is_some()
+        self.lines.is_some()
     }
 
     pub(crate) fn covers(&self, time: Duration) -> bool {
-        self.0.as_ref().is_some_and(|(window, _)| window.contains(&time))
+        self.lines.as_ref().is_some_and(|(window, _)| window.contains(&time))
     }
 
     pub(crate) fn is_over(&self, time: Duration) -> bool {
-        self.0.as_ref().is_some_and(|(window, _)| *window.end() < time)
+        self.lines.as_ref().is_some_and(|(window, _)| *window.end() < time)
     }
 
     pub(crate) fn tell(&mut self, time: Duration, machine: Option<MachineId>, topic: Topic, text: &str) {
-        if let Some((_, sink)) = &mut self.0 {
+        if let Some((_, sink)) = &mut self.lines {
             sink(Line { time, machine, topic, text: abbreviate(text) });
         }
     }

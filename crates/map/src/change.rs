@@ -84,8 +84,8 @@ pub enum Change {
     Revoke {
         name: String,
         member: Option<NodeId>,
-        /// A random number that the removed node never learns.
-        seal: u64,
+        /// Under TLS, a random number that the removed node never learns.
+        seal: Option<u64>,
     },
 }
 
@@ -134,6 +134,8 @@ pub enum Refusal {
     Unknown,
     #[error("range {0} would have no majority without {1}; bring its other replicas back first")]
     Needed(RangeId, String),
+    #[error("the name {0} was removed under TLS, and is never used again; choose another name")]
+    NameSpent(String),
     #[error(
         "range {1} is not the right neighbour of range {0}; `tessera status` lists the ranges as they are now"
     )]

@@ -84,9 +84,9 @@ pub(super) struct Removal {
     /// Other nodes may still have it among their seeds.
     pub peer_address: Address,
     pub fate: Fate,
-    /// Drawn when the name is first voided, and kept by every later map. The removed node is never told it, and so
-    /// cannot forge such a map. It is 0 if none was drawn.
-    pub seal: u64,
+    /// Drawn for a removal under TLS, which is never undone. Every later map has it, and the removed node is
+    /// never told it, and so cannot forge such a map.
+    pub seal: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tessera_model::NodeId;
 
 use super::{Draft, Refusal, Vacancy};
-use crate::{Address, Candidate, Edit, Fate, Member, Profile, Removal, Standing};
+use crate::{Candidate, Edit, Fate, Member, Profile, Removal, Standing};
 
 impl Draft {
     pub(super) fn join(&mut self, candidate: &Candidate, vacancy: Vacancy) -> Result<(), Refusal> {
@@ -13,6 +13,9 @@ impl Draft {
         let namesake = self.map.member_named(&profile.name).cloned();
         if self.map.vacancy(&profile.name) != vacancy || self.map.members().any(|m| m.token == *token) {
             return Err(Refusal::Outdated);
+        }
+        if self.map.removed_names.get(&profile.name).is_some_and(|removal| removal.seal.is_some()) {
+            return Err(Refusal::NameSpent(profile.name.clone()));
         }
         let mut standing = Standing::Joining;
         if let Some(namesake) = namesake {
@@ -77,11 +80,17 @@ impl Draft {
                 }
                 self.map.header.removals += 1;
                 if self.map.is_present(node) {
-                    self.record(&name, peer_address, Fate::Removed, 0);
+                    self.edit(Edit::PutRemoval(
+                        name,
+                        Removal { peer_address, fate: Fate::Removed, seal: None },
+                    ));
                 } else if self.map.member_named(&name).is_none()
                     && !self.map.removed_names.contains_key(&name)
                 {
-                    self.record(&name, peer_address, Fate::Disowned, 0);
+                    self.edit(Edit::PutRemoval(
+                        name,
+                        Removal { peer_address, fate: Fate::Disowned, seal: None },
+                    ));
                 }
                 self.edit(Edit::RemoveMember(node));
             }
@@ -91,12 +100,17 @@ impl Draft {
     }
 
     /// A lost member stays in the map until its replicas have been replaced, but its name is void at once.
-    pub(super) fn revoke(&mut self, name: &str, member: Option<NodeId>, seal: u64) -> Result<(), Refusal> {
+    pub(super) fn revoke(
+        &mut self,
+        name: &str,
+        member: Option<NodeId>,
+        seal: Option<u64>,
+    ) -> Result<(), Refusal> {
         if !self.map.can_remove(name) || self.map.member_named(name).map(|it| it.id) != member {
             return Err(Refusal::Outdated);
         }
         let latest = self.map.members().filter(|it| it.profile.name == name).last();
-        let address = latest
+        let peer_address = latest
             .map_or_else(|| &self.map.removed_names[name].peer_address, |it| &it.profile.peer_address)
             .clone();
         match member {
@@ -104,12 +118,7 @@ impl Draft {
             // An application that is on its way no longer matches.
             None => self.map.header.removals += 1,
         }
-        self.record(name, address, Fate::Removed, seal);
+        self.edit(Edit::PutRemoval(name.into(), Removal { peer_address, fate: Fate::Removed, seal }));
         Ok(())
-    }
-
-    fn record(&mut self, name: &str, peer_address: Address, fate: Fate, seal: u64) {
-        let first = self.map.removed_names.get(name).map(|earlier| earlier.seal).filter(|&seal| seal != 0);
-        self.edit(Edit::PutRemoval(name.into(), Removal { peer_address, fate, seal: first.unwrap_or(seal) }));
     }
 }

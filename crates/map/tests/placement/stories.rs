@@ -207,7 +207,7 @@ fn a_disowned_node_is_removed_by_name_before_or_after_the_map_forgets_it() {
     for is_forgotten in [false, true] {
         let mut cluster = Cluster::found(4, 1, 4, 3);
         let name = cluster.map.member(FIRST).unwrap().profile.name.clone();
-        let revoke = |name: &str, member| Change::Revoke { name: name.into(), member, seal: 7 };
+        let revoke = |name: &str, member| Change::Revoke { name: name.into(), member, seal: Some(7) };
         assert!(!cluster.offer(&[revoke(&name, None), revoke(&name, Some(FIRST)), revoke("nobody", None)]));
         cluster.down.insert(FIRST);
         cluster.make(Change::Disown(FIRST));
@@ -224,6 +224,19 @@ fn a_disowned_node_is_removed_by_name_before_or_after_the_map_forgets_it() {
         cluster.settle();
         assert!(cluster.map.has_removed(&name) && cluster.map.member(FIRST).is_none());
         assert!(cluster.map.keeps_seals_of(&before) && !before.keeps_seals_of(&cluster.map));
+    }
+}
+
+/// A member that has not heard of the removal would pass on whatever application the removed node made up.
+#[test]
+fn only_a_name_that_was_removed_without_tls_is_used_again() {
+    for seal in [None, Some(7)] {
+        let mut cluster = Cluster::found(3, 1, 4, 3);
+        let member = Some(cluster.join(0));
+        cluster.make(Change::Revoke { name: "n4".into(), member, seal });
+        let join = Change::Join { candidate: candidate("n4", 0, 99), vacancy: cluster.map.vacancy("n4") };
+        assert_eq!(cluster.offer(&[join]), seal.is_none());
+        assert_eq!(cluster.map.has_removed("n4"), seal.is_some());
     }
 }
 

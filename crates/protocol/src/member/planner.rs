@@ -50,7 +50,9 @@ impl Member {
         } else {
             let join = Change::Join { candidate, vacancy };
             match map.draft([&join]).1.remove(0) {
-                Err(refusal @ Refusal::NameTaken(_)) => Contents::Refuse(token, refusal),
+                Err(refusal @ (Refusal::NameTaken(_) | Refusal::NameSpent(_))) => {
+                    Contents::Refuse(token, refusal)
+                }
                 _ => return self.request_changes(vec![join]),
             }
         };

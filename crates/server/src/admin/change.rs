@@ -9,7 +9,7 @@ use tonic::Status;
 
 const DESCRIPTION_CHARACTERS_MAX: usize = 512;
 
-pub fn resolve(map: &Map, request: pb::ChangeRequest) -> Result<Change, Status> {
+pub fn resolve(map: &Map, request: pb::ChangeRequest, has_tls: bool) -> Result<Change, Status> {
     use pb::change_request::Change as Asked;
     Ok(match request.change.ok_or_else(|| Invalid::new("change", "is missing; set one"))? {
         Asked::Move(pb::MoveRange { range, from, to, for_merge }) => {
@@ -29,7 +29,7 @@ pub fn resolve(map: &Map, request: pb::ChangeRequest) -> Result<Change, Status> 
         Asked::Remove(name) if !map.can_remove(&name) => return Err(unknown(&name)),
         Asked::Remove(name) => {
             let member = map.member_named(&name).map(|member| member.id);
-            Change::Revoke { name, member, seal: RandomState::new().hash_one(map.epoch().0).max(1) }
+            Change::Revoke { name, member, seal: has_tls.then(|| RandomState::new().hash_one(map.epoch().0)) }
         }
         Asked::Condemn(node) => Change::Condemn(NodeId(node)),
         Asked::Disown(node) => Change::Disown(NodeId(node)),

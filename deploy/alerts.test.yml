@@ -279,6 +279,36 @@ tests:
           - exp_labels: {job: tessera, instance: n2, severity: page}
             exp_annotations: {summary: "n2 does not vote until its disk is confirmed or given up"}
 
+  - name: a fork pages at once, and orphans after a minute
+    interval: 1m
+    input_series:
+      - {series: 'tessera_forked_peers{job="tessera", instance="n1"}', values: 2x10}
+      - {series: 'tessera_replicas_with_orphans{job="tessera", instance="n2"}', values: 1x10}
+    alert_rule_test:
+      - alertname: TesseraMapForked
+        eval_time: 0m
+        exp_alerts:
+          - exp_labels: {job: tessera, severity: page}
+            exp_annotations: {summary: "1 nodes have stopped, since they have different maps for one epoch"}
+      - {alertname: TesseraOrphans, eval_time: 0m}
+      - alertname: TesseraOrphans
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {job: tessera, severity: page}
+            exp_annotations: {summary: "Keys on 1 nodes are held by transactions that another range has lost"}
+
+  - name: an anchor that stays missing makes a ticket, and one that was made anew does not
+    interval: 1m
+    input_series:
+      - {series: 'tessera_anchors_missed_total{job="tessera", instance="n1"}', values: 0+60x20}
+      - {series: 'tessera_anchors_missed_total{job="tessera", instance="n2"}', values: 0 1x20}
+    alert_rule_test:
+      - alertname: TesseraNoAnchor
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {job: tessera, instance: n1, severity: ticket}
+            exp_annotations: {summary: "n1 cannot keep its anchor, so its next restart counts as a reboot"}
+
   - name: a range that no node can take pages, though the gauge dips between its tries
     interval: 30s
     input_series:

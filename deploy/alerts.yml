@@ -187,3 +187,20 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} does not vote until its disk is confirmed or given up"
+      - alert: TesseraOrphans
+        expr: count by (job) (tessera_replicas_with_orphans > 0)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Keys on {{ $value }} nodes are held by transactions that another range has lost"
+      - alert: TesseraMapForked
+        expr: count by (job) (tessera_forked_peers > 0)
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} nodes have stopped, since they have different maps for one epoch"
+      - alert: TesseraNoAnchor
+        expr: rate(tessera_anchors_missed_total[5m]) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot keep its anchor, so its next restart counts as a reboot"

@@ -110,6 +110,10 @@ fn protocol(out: &mut Exposition, report: &Report, stuck: &[Stuck]) {
         "Those that wait for an absent replica to confirm this disk.",
     )
     .value(report.ranges.iter().filter(|range| !range.awaited.is_empty()).count());
+    out.gauge("tessera_replicas_with_orphans", "Those with a transaction whose part another range has lost.")
+        .value(report.ranges.iter().filter(|range| range.has_orphans).count());
+    out.gauge("tessera_forked_peers", "Peers whose maps have forked from this node's, which stops it.")
+        .value(report.forked.len());
     out.gauge("tessera_candidate", "Whether the node has an empty disk, and waits for a place.")
         .value(u8::from(report.candidate));
 

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use tessera_protocol::Exit;
+use tessera_protocol::{Exit, Sighting};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -66,6 +66,10 @@ pub struct NotRunning;
 pub(crate) enum Fault {
     /// The disk may have lost a promise, for this reason. The node starts again as a candidate.
     Untrusted(String),
+    /// The same, but only since it lacks this point, which a witness has shown. An operator may know better.
+    Exposed(String, Sighting),
+    /// An operator does, and the node starts again on that disk.
+    Reinstated(Sighting),
     /// The store is damaged, but the journal holds all promises. The node repairs it and starts again as itself.
     Damaged(tessera_store::Error),
     Fatal(Error),
@@ -103,7 +107,9 @@ impl From<Error> for Fault {
 impl From<Exit> for Fault {
     fn from(exit: Exit) -> Self {
         match exit {
-            Exit::RolledBack { .. } | Exit::Disowned => Self::Untrusted(exit.to_string()),
+            Exit::RolledBack { lacked, .. } => Self::Exposed(exit.to_string(), lacked),
+            Exit::Reinstate(lacked) => Self::Reinstated(lacked),
+            Exit::Disowned => Self::Untrusted(exit.to_string()),
             Exit::Removed | Exit::Refused(_) | Exit::Foreign(_) => Error::Exit(exit).into(),
         }
     }

@@ -5,6 +5,7 @@
 
 use std::time::{Duration, Instant};
 
+use tessera_protocol::Sighting;
 use tracing::{error, warn};
 
 use crate::error::Fault;
@@ -17,10 +18,10 @@ const UNFOUNDED_WITHIN: Duration = Duration::from_secs(60);
 
 impl Process {
     /// Runs the node until it stops, or meets a fault that no repair of the store can cure.
-    pub(crate) fn live_and_repair(&self) -> Result<(), Fault> {
+    pub(crate) fn live_and_repair(&self, reinstated: &mut Option<Sighting>) -> Result<(), Fault> {
         let mut unfounded = Vec::new();
         loop {
-            match self.live() {
+            match self.live(reinstated) {
                 Err(Fault::Damaged(report)) => self.repair(&report, &mut unfounded)?,
                 end => return end,
             }

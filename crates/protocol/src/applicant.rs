@@ -8,7 +8,8 @@ use tessera_model::{Instant, Now};
 
 use crate::envelope::Contents;
 use crate::member::Member;
-use crate::{Config, Envelope, Exit, Output};
+use crate::report::Report;
+use crate::{Config, Envelope, Exit, Output, Overrule, Sighting};
 
 /// Founders to whom each passes the first map. One that gets none applies, and is given it then.
 const INVITES_MAX: usize = 8;
@@ -27,10 +28,12 @@ pub(crate) struct Applicant {
     /// The most that any offer has told of. A place in an older map may have been removed, and applied for again.
     removals: u64,
     started_at: Instant,
+    /// The point for lack of which its last disk was set aside, if that was on a witness's word.
+    shelved: Option<Sighting>,
 }
 
 impl Applicant {
-    pub fn new(mut config: Config, mut random: fastrand::Rng, now: Now) -> Self {
+    pub fn new(mut config: Config, mut random: fastrand::Rng, now: Now, shelved: Option<Sighting>) -> Self {
         config.seeds.retain(|seed| *seed != config.profile.peer_address);
         let candidate = Candidate { profile: config.profile.clone(), token: random.u64(..) };
         let (output, started_at) = (Output::default(), now.monotonic);
@@ -45,7 +48,18 @@ impl Applicant {
             vacancy: Vacancy::default(),
             removals: 0,
             started_at,
+            shelved,
         }
+    }
+
+    pub fn overrule(&mut self, ruling: Overrule) {
+        if let (Overrule::TrustDisk, Some(lacked)) = (ruling, self.shelved) {
+            self.output.exit = Some(Exit::Reinstate(lacked));
+        }
+    }
+
+    pub fn report(&self) -> Report {
+        Report { candidate: true, may_reinstate: self.shelved.is_some(), ..Report::default() }
     }
 
     pub fn receive(&mut self, Envelope(contents): Envelope) -> Option<Box<Member>> {

@@ -93,8 +93,9 @@ fn node_trouble(name: &str, report: Option<&pb::ReportResponse>) -> Option<Strin
     let Some(report) = report else { return Some(format!("{name} does not answer")) };
     if report.stalled {
         return Some(format!("{name} refuses every call, because its disk has stalled or is full"));
-    }
-    if !report.serving {
+    } else if !report.forked.is_empty() || report.ranges.iter().any(|replica| !replica.awaited.is_empty()) {
+        return Some(format!("{name} is up, but waits; see the alarms"));
+    } else if !report.serving {
         return Some(format!(
             "{name} is up but not serving: it is starting, stopping or having its disk checked"
         ));
@@ -121,7 +122,14 @@ fn range_trouble(map: &Map, range: &Range, reports: &Reports) -> Vec<String> {
     if let Some(generation) = range.generations().find(|generation| !generation.quorum(votes)) {
         let missing = generation.voters().into_iter().filter(|&node| !votes(node));
         let missing = some_of(missing.map(|node| name_of(map, node)));
-        trouble.push(format!("range {id} has no majority without {missing}; it goes on when they are back"));
+        let mut replicas =
+            reports.values().flat_map(|report| &report.ranges).filter(|replica| replica.range == id.0);
+        let needs_word = |replica: &pb::RangeReport| {
+            !replica.awaited.is_empty() || replica.condition() == pb::Condition::Halted
+        };
+        let remedy =
+            if replicas.any(needs_word) { "see the alarms" } else { "it goes on when they are back" };
+        trouble.push(format!("range {id} has no majority without {missing}; {remedy}"));
     }
     for holder in range.holders().into_iter().filter(|&holder| Some(holder) != range.newcomer()) {
         let state = match condition(holder) {

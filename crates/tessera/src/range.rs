@@ -49,6 +49,8 @@ pub enum Command {
     #[command(after_help = "Example:\n  tessera range cancel 3")]
     Cancel { id: u64 },
     /// Have a halted range serve again, whatever it has lost
+    ///
+    /// Transactions that it has lost may hold keys in other ranges. They are ended with no effect, and listed.
     #[command(after_help = "Example:\n  tessera range resume 3")]
     Resume { id: u64 },
 }

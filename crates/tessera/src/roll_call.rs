@@ -7,7 +7,8 @@ use tessera_api::pb;
 use tessera_api::pb::identify_response::Place;
 use tessera_model::Timestamp;
 
-use crate::cluster::{PATIENCE, ask_each};
+use crate::alarms::alarms;
+use crate::cluster::{Cluster, PATIENCE, ask_each};
 use crate::output::{note, some_of};
 
 const PAUSE: Duration = Duration::from_millis(50);
@@ -70,6 +71,12 @@ impl RollCall {
         if self.noted.elapsed() > NOTED_EVERY {
             self.noted = Instant::now();
             note(&*self);
+            if self.must_serve
+                && let Ok(cluster) = Cluster::open(&self.missing).await
+            {
+                let reports = cluster.reports(|_| true).await;
+                alarms(&cluster.map, &reports).iter().for_each(|alarm| note(format_args!("ALARM: {alarm}")));
+            }
         }
         tokio::time::sleep(PAUSE).await;
         false

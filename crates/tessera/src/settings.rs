@@ -28,7 +28,7 @@ pub struct Args {
     /// Moves that the cluster starts by itself towards one node, at once
     #[arg(long, value_name = "MOVES")]
     moves_per_node: Option<u32>,
-    /// Have a node that starts wait for every other replica, for disks that may be restored from snapshots
+    /// Have a node wait for absent replicas after a reboot. Turn it off only if no disk is ever restored from a snapshot
     #[arg(long, value_name = "BOOL")]
     strict_restarts: Option<bool>,
     #[command(flatten)]

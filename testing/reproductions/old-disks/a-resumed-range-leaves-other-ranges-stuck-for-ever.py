@@ -7,6 +7,7 @@ resume`, as "A range has halted" in the runbook says.
 What must happen: no account of range 2, whose disks had no fault, stays stuck. Once a range is resumed, a
 committed attempt whose part it can no longer give ends in its other ranges too, and is reported.
 
+With TRUST=1 the operator wrongly trusts n1's disk, without which range 1 waits for n2 and loses nothing.
 ROLLBACK=0 is the control: the same faults, with n1's disk left as it is.
 """
 
@@ -108,6 +109,9 @@ def main():
         nodes[n].send_signal(signal.SIGSTOP)
     start(1)
     start(3)
+    if os.environ.get("TRUST"):
+        time.sleep(3)
+        need("node", "trust", "n1", at=(3,))
     for _ in range(10):
         tessera("put", "another", "1", at=(1, 3), timeout=2)
         time.sleep(0.5)
@@ -116,7 +120,7 @@ def main():
     time.sleep(4)
     print(*(line for line in tessera("status")[1].splitlines() if "ALARM" in line))
     for id in ("3", "1"):
-        print(tessera("range", "resume", id)[1])
+        print(tessera("range", "resume", id, timeout=60)[1])
 
     end = time.time() + 60
     while tessera("get", "bob")[0] and time.time() < end:

@@ -1,9 +1,11 @@
 //! A relapse while another replica is absent, played once the storm has settled.
 //!
-//! R14 bears this unless the absent node is the only other member of a quorum that counted something
-//! which the victim lost. So the power fails only when all that was said has reached every replica, or
-//! when the two share no set in which they would be a quorum. Beforehand a slow link lets attempts
-//! overtake each other. Afterwards the victim may start again, and its ranges may change.
+//! Beforehand a slow link lets attempts overtake each other. Afterwards the victim may start again, and its ranges
+//! may change. With the shipped settings the power fails at any moment.
+//!
+//! A cluster that has opted out of strict restarts bears this only if the absent node is not the only other member of a
+//! quorum that counted something which the victim lost. There the power fails when all that was said has reached
+//! every replica, or when the two share no set in which they would be a quorum.
 
 use std::time::Duration;
 
@@ -22,18 +24,19 @@ use crate::plan::Fault;
 
 impl World {
     pub fn play_absence(&mut self) -> Checked {
-        let Some([victim, absent]) = self.cast_absence() else { return Ok(()) };
-        self.nemesis = Default::default();
-        self.agenda
-            .retain(|next| next.is_work() || matches!(next, Happening::Arrival(_) | Happening::Resend(..)));
-        self.storm_end = Duration::MAX;
-        self.monitor.polls.values_mut().for_each(|poll| poll.is_over = true);
-
+        let Some([victim, absent]) = self.begin_epilogue(Fault::Absence) else { return Ok(()) };
         let trip = self.plan.hop + self.plan.sync;
         self.jostle(victim, trip)?;
         note!(self, victim, Fault, "has its disk copied");
         let (mut disk, map) = (self.machines[victim].disk.copy(), self.monitor.newest.clone());
         disk.store.crash(&mut self.rng);
+        if self.plan.settings.strict_restarts {
+            let length = self.rng.spread(trip..=self.plan.timing.fence * 2);
+            self.leave_out_one([victim, absent], length);
+            self.keep_busy(length)?;
+            self.relapse_without(victim, absent, disk)?;
+            return self.settle();
+        }
         let deadline = self.now + self.plan.timing.fence * 2;
         while self.now < deadline {
             let pause = self.rng.around(trip);
@@ -52,9 +55,9 @@ impl World {
         self.settle()
     }
 
-    /// Two replicas of one range, in a cluster that lacks nobody.
-    fn cast_absence(&mut self) -> Option<[MachineId; 2]> {
-        let map = self.monitor.newest.clone().filter(|_| self.plan.has(Fault::Absence))?;
+    /// Clears the stage, and returns two replicas of one range, if the seed has the fault and the cluster lacks nobody.
+    pub(super) fn begin_epilogue(&mut self, fault: Fault) -> Option<[MachineId; 2]> {
+        let map = self.monitor.newest.clone().filter(|_| self.plan.has(fault))?;
         let machine = |node| self.machines.iter().find(|one| one.node == Some(node) && one.is_serving());
         map.members().try_for_each(|member| self.dispensable(machine(member.id)?.id).map(drop))?;
         let range = self.rng.pick(map.ranges().filter(|range| !range.is_system()))?;
@@ -62,7 +65,27 @@ impl World {
         let mut holders: Vec<_> =
             self.machines.iter().filter(|one| one.node.is_some_and(holds)).map(|one| one.id).collect();
         self.rng.shuffle(&mut holders);
-        holders.first_chunk().copied()
+        let pair = holders.first_chunk().copied()?;
+        self.nemesis = Default::default();
+        self.agenda
+            .retain(|next| next.is_work() || matches!(next, Happening::Arrival(_) | Happening::Resend(..)));
+        self.storm_end = Duration::MAX;
+        self.monitor.polls.values_mut().for_each(|poll| poll.is_over = true);
+        Some(pair)
+    }
+
+    /// Mostly cuts off another node, so that the pair may be all that a quorum has.
+    pub(super) fn leave_out_one(&mut self, pair: [MachineId; 2], length: Duration) {
+        let others = self.running().map(|(id, _)| id).filter(|id| !pair.contains(id)).collect::<Vec<_>>();
+        if let Some(other) = self.rng.pick(others).filter(|_| self.rng.percent(75)) {
+            let test = move |parcel: &Parcel| parcel.from == other || parcel.to == other;
+            self.impose(
+                &format!("{other} is cut off"),
+                false,
+                self.now + length,
+                Target::Parcels(Box::new(test)),
+            );
+        }
     }
 
     /// Has the victim witness timestamps, some only through their decisions, while lower ids are on their way.
@@ -82,7 +105,7 @@ impl World {
         self.keep_busy(detour)
     }
 
-    fn keep_busy(&mut self, length: Duration) -> Checked {
+    pub(super) fn keep_busy(&mut self, length: Duration) -> Checked {
         for _ in 0..self.rng.u32(2..8) {
             let delay = length * self.rng.u32(..100) / 100;
             self.after(delay, Happening::Job);

@@ -1,6 +1,7 @@
 //! Nothing automatic gives up a disk that a range's majority needs.
 
 use tessera_map::{Change, Reason, Standing};
+use tessera_model::Key;
 
 use super::*;
 
@@ -94,4 +95,41 @@ fn a_drain_does_not_shrink_the_system_range_onto_dead_nodes() {
     cluster.propose(1, Change::Activate(NodeId(3)));
     cluster.run_until(|cluster| cluster.map().member(NodeId(3)).unwrap().standing == Standing::Active);
     cluster.finish();
+}
+
+/// 8 has asked 2 and 3, and is then paused with the change still unwritten. It must not make it on their old word.
+fn paused_before_it_gives_up_a_disk(delay: fn(&mut Script) -> tessera_sim::RuleId) {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    cluster.commit(1, &["k0"]);
+    let delayed = delay(&mut cluster);
+    cluster.propose(8, Change::Condemn(NodeId(1)));
+    cluster.run_for(ms(100));
+    cluster.pause(8, ms(30_000));
+    cluster.lift(delayed);
+    cluster.destroy(2);
+    cluster.run_for(ms(40_000));
+    assert!(!is_lost(&cluster, 1));
+    assert_eq!(cluster.read(3, "k0"), "1,");
+}
+
+#[test]
+fn a_change_that_waited_behind_another_is_not_made_after_a_pause() {
+    paused_before_it_gives_up_a_disk(|cluster| {
+        let delayed = cluster.hold(|parcel| parcel.to.0 == 8 && parcel.from.0 > 8);
+        cluster.propose(8, Change::Split(Key::new("k0.a")));
+        cluster.run_for(ms(1));
+        delayed
+    });
+}
+
+#[test]
+fn a_change_that_waited_for_admission_is_not_made_after_a_pause() {
+    paused_before_it_gives_up_a_disk(|cluster| {
+        cluster.pause(8, ms(2000));
+        let delayed = cluster.hold_messages(|parcel, message| {
+            parcel.to.0 == 8 && parcel.from.0 > 8 && matches!(message, Message::Echo(_))
+        });
+        cluster.run_for(ms(2001));
+        delayed
+    });
 }

@@ -3,7 +3,7 @@
 use tessera_map::union;
 use tessera_model::{GenerationId, Key, NodeId, RequestId};
 
-use super::{Evidence, lacks_certificate};
+use super::{Evidence, is_orphan, lacks_certificate};
 use crate::attempt::ShareId;
 use crate::context::Context;
 use crate::replica::records::{Record, Records};
@@ -23,7 +23,8 @@ pub(in crate::replica) fn stuck(
         let age = Some(context.now() - work.since).filter(|age| *age >= context.timing.reported_age())?;
         let voters =
             route.iter().filter_map(|&id| context.map.generation(id)).flat_map(|(_, open)| open.voters());
-        let silent: Vec<NodeId> = union(voters).into_iter().filter(|&node| context.is_quiet(node)).collect();
+        let is_silent = |&node: &NodeId| context.map.is_present(node) && context.is_quiet(node);
+        let silent = union(voters).into_iter().filter(is_silent).collect();
         let cells = evidence.executor.outlook(context, &work.execution).cells();
         Some(Stuck {
             attempt: id.attempt,
@@ -59,6 +60,7 @@ fn wait(
         None => Wait::Decision(ranges(&mut route.iter().copied())),
         _ if !is_current => Wait::CatchUp,
         Some(at) if lacks_certificate(evidence.group, id, at, work) => Wait::Witnesses,
+        _ if is_orphan(context, id, record) => Wait::LostPart,
         _ if !execution.is_queued() => return None,
         _ if !execution.is_ready() => evidence
             .executor

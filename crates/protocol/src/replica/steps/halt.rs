@@ -1,11 +1,12 @@
 //! Stopping every part of a replica whose range is in doubt, and telling the other holders (R14).
 
-use tessera_model::NodeId;
+use tessera_model::{AttemptId, NodeId};
 
-use crate::attempt::ShareId;
+use crate::attempt::{Bar, ShareId};
 use crate::context::Context;
 use crate::message::Halt;
 use crate::replica::Replica;
+use crate::replica::chase::is_orphan;
 use crate::report::Event;
 
 impl Replica {
@@ -25,6 +26,19 @@ impl Replica {
     pub(in crate::replica) fn resume(&mut self, context: &mut Context) {
         if let Some(lifted) = self.standing.resumption(context) {
             self.change_halt(context, lifted);
+        }
+    }
+
+    /// It ends as an attempt whose premise has failed does: with no writes, and no outcome.
+    pub(in crate::replica) fn end_orphan(&mut self, context: &Context, attempt: AttemptId) {
+        for generation in self.group.range.generations() {
+            let id = ShareId { generation: generation.id, attempt };
+            if let Some(record) =
+                self.records.unfinished_mut(id).filter(|record| is_orphan(context, id, record))
+            {
+                record.work_mut().into_iter().for_each(|work| work.ruling = Some(Err(Bar::Stale)));
+                self.executor.wake(id);
+            }
         }
     }
 

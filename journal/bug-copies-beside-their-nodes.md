@@ -1,0 +1,13 @@
+# Copies that ran beside their nodes cost the real disks
+
+**How it showed.** Copies of two data folders were started for three seconds with their nodes' own settings, on other ports. The real nodes set their sound disks aside, and the cluster stayed down.
+`testing/reproductions/lost-rows/copies-started-beside-their-nodes-cost-the-real-disks.py` plays it.
+
+**Cause.** A peer adopted a new boot from its first letter. It then showed that boot to the real node, whose chain lacked it.
+
+**Fix.** Letters to a member go to its address in the map, so only the process there hears any. Each letter says whether its boot has had one from the recipient, and a peer adopts a restarted node's boot only from a letter that says so. It answers
+the earlier ones, and holds them until then. Nodes do not lie, so this needs no nonce. A node's first boot needs no proof, since a copy always has a later one.
+
+**Tests.** `a_copy_that_runs_beside_its_node_is_not_taken_for_it` and `the_first_letters_of_a_start_are_read_once_it_has_shown_where_it_runs`, with the mutants `R14-address` and `R14-held`.
+
+**Cost.** After a start, a node's first letters to each peer are read one round trip later. Each letter has one more byte.

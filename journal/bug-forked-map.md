@@ -1,0 +1,16 @@
+# An old disk forked the map, and nothing noticed
+
+**How it showed.** An old disk and a replica that had been down wrote epochs under numbers that were already used. The nodes kept their different maps, nothing could be written or changed, and `status` had no alarm.
+`testing/reproductions/old-disks/an-old-disk-forks-the-map.py` plays it.
+
+**Cause.** The old disk [voted beside an absent witness](bug-old-disk-spends-money-twice.md). And a letter named its sender's epoch but not its map, so a delta that did not follow was dropped in silence.
+
+**Fix.** The anchor removes the first cause, but an operator can still trust a disk wrongly. So each letter has its map's hash, and a node remembers the hashes of its last 16,384 epochs (`member/lineage.rs`). The one with the later
+epoch finds the fork, and tells the other. Both then read no letters and take no requests, `status` and an alert say so, and the runbook says how to give up one branch. A node goes on eight seconds after the last letter from the other branch,
+so that stopping one side is all that the operator has to do.
+
+**Tests.** `forks.rs` in the schedules, with the mutants `map-fork` and `map-fork-told`, and on real processes `a_fork_of_the_map_stops_both_sides_until_one_is_given_up`.
+
+**Cost.** Each letter has about eleven more bytes, and a node keeps up to 256 KiB of hashes.
+
+**What is left.** A node has no hashes from before its last checkpoint after a start, nor of the epochs that it leapt over. A peer that is behind by such an epoch is not checked, and takes the newer map.

@@ -1,0 +1,15 @@
+# The right disk was set aside after an old one had only waited in its place
+
+**How it showed.** A node was started on an old copy by mistake, and rightly waited. The operator then started it on its right folder, which had the only copy of a write. The node set that aside, and no command brought it back.
+`testing/reproductions/lost-rows/the-right-disk-is-set-aside-after-an-old-one-has-waited.py` plays it.
+
+**Cause.** A peer had journaled the boot of the life that waited. The right disk lacked that boot, and so looked rolled back. Setting a disk aside could never be undone.
+
+**Fix.** A node that has set its disk aside on a witness's word takes no new place while a range needs that disk (R16), as before. `status` now says so, and `tessera node trust NAME` takes the disk back. Its next boot is marked, and leaps 1,024 ahead in number,
+so peers accept it in place of any life that ran meanwhile. The folder remembers which disk can be taken back until the node has a place again. If a holder that was absent later shows that the disk did lack something, its range halts.
+
+**Tests.** `wrong_folders.rs` in the schedules, with the mutants `R14-reinstated` and `R14-reinstated-halt`, and on real processes `the_right_folder_is_taken_back_after_an_old_one_has_waited_in_its_place`.
+
+**What failed.** A first form excused every point up to the one that had exposed the disk. A bystander had seen the same point as the absent witness, so a write was lost without a halt. Now only what bystanders show is excused.
+
+**Why it needs an operator.** The peer knows only that the other life had not voted when it last wrote. That life may have gone on with the replica that is now absent.

@@ -1,0 +1,101 @@
+//! Another life has run in a node's name, and its own disk must not be lost for that.
+
+use tessera_protocol::Overrule;
+use tessera_protocol::report::Event;
+
+use super::*;
+
+/// The copy's letters are those that 2 writes as it starts in another cluster, which was the same until then.
+#[test]
+fn a_copy_that_runs_beside_its_node_is_not_taken_for_it() {
+    let [mut elsewhere, mut cluster] = [(); 2].map(|()| strict(&[1, 2, 3]));
+    elsewhere.kill(2);
+    elsewhere.discard(|parcel| parcel.to.0 == 2);
+    let letters = elsewhere.hold(|parcel| parcel.from.0 == 2);
+    elsewhere.start(2);
+    elsewhere.run_for(ms(1000));
+    cluster.run_for(ms(1000));
+    elsewhere.held(letters).iter().for_each(|letter| cluster.deliver(letter.clone()));
+    cluster.run_for(ms(3000));
+    cluster.crash(1);
+    cluster.commit(2, &["k0"]);
+    cluster.finish();
+}
+
+#[test]
+fn the_first_letters_of_a_start_are_read_once_it_has_shown_where_it_runs() {
+    let mut cluster = strict(&[1, 2, 3]);
+    cluster.kill(2);
+    cluster.start(2);
+    cluster.run_for(ms(5));
+    assert!(cluster.report(2).serving);
+}
+
+/// 1 and 2 have a write that 3 lacks, and 1 is away. 2 waits on an old disk, and is then started on its own.
+fn back_on_the_right_disk() -> Script {
+    let mut cluster = strict(&[1, 2, 3]);
+    cluster.run_for(ms(10));
+    cluster.back_up(2);
+    let missed = cluster.isolate(&[3]);
+    cluster.commit(1, &["k0"]);
+    cluster.kill(1);
+    cluster.swap_disks(2);
+    cluster.run_for(ms(1));
+    cluster.lift(missed);
+    for _ in 0..3 {
+        cluster.kill(2);
+        cluster.start(2);
+        assert!(!serves(&mut cluster, 2));
+    }
+    cluster.swap_disks(2);
+    cluster.start(2);
+    assert!(!serves(&mut cluster, 2) && cluster.report(2).may_reinstate);
+    cluster
+}
+
+#[test]
+fn a_disk_that_was_set_aside_is_taken_back_at_an_operators_word() {
+    let mut cluster = back_on_the_right_disk();
+    cluster.overrule(2, Overrule::TrustDisk);
+    assert!(serves(&mut cluster, 2));
+    assert_eq!(cluster.read(3, "k0"), "1,2,");
+    cluster.kill(2);
+    cluster.start(2);
+    assert!(serves(&mut cluster, 2));
+    cluster.start(1);
+    cluster.run_for(FORGETTING);
+    assert_eq!((cluster.report(2).id, cluster.count(Event::RangeHalted)), (Some(NodeId(2)), 0));
+    cluster.finish();
+}
+
+#[test]
+fn a_word_for_reboots_takes_no_disk_back() {
+    let mut cluster = back_on_the_right_disk();
+    cluster.overrule(2, Overrule::TrustReboot);
+    assert!(!serves(&mut cluster, 2) && cluster.report(2).candidate);
+}
+
+/// 3 shows that the disk is old, but 1, who is away, has seen more of it than the operator was told of.
+#[test]
+fn a_disk_that_is_taken_back_wrongly_halts_its_range_when_a_later_witness_returns() {
+    let mut cluster = strict(&[1, 2, 3]);
+    cluster.run_for(ms(10));
+    cluster.back_up(2);
+    cluster.commit(1, &["k0"]);
+    cluster.run_for(FORGETTING);
+    let missed = cluster.isolate(&[3]);
+    cluster.commit(1, &["k0"]);
+    cluster.roll_back(2);
+    cluster.run_for(ms(1));
+    let absence = cluster.isolate(&[1]);
+    cluster.cut(&[2], &[4, 5, 6, 7]);
+    cluster.lift(missed);
+    cluster.start(2);
+    assert!(!serves(&mut cluster, 2) && cluster.report(2).may_reinstate);
+    cluster.overrule(2, Overrule::TrustDisk);
+    assert!(serves(&mut cluster, 2));
+    assert_eq!(cluster.count(Event::RangeHalted), 0);
+    cluster.lift(absence);
+    cluster.run_for(ms(3000));
+    assert!(cluster.count(Event::RangeHalted) > 0);
+}

@@ -7,6 +7,9 @@ What must happen: writes are taken again without an operator. Promise 11 says th
 retention time.
 
 SHRINK=1 is the control: it frees, by hand, half as much as the expired outcomes take.
+
+The disks are only just nearly full, so an ordinary compaction often ends the refusals by chance. SQUEEZE=1 rules
+that out: it takes half as much more room as the outcomes have.
 """
 
 import glob, os, shutil, subprocess, sys, tempfile, time
@@ -54,6 +57,9 @@ try:
             count, last = count + committed, time.time() if committed else last
     full_bytes = table_bytes()
     print(f"{count} transactions in {last - began:.0f} s left {full_bytes >> 10} KiB of tables, and then all were refused")
+    if os.environ.get("SQUEEZE"):
+        set_ballast(BALLAST + full_bytes // 2)
+        time.sleep(3)
     if os.environ.get("SHRINK"):
         set_ballast(BALLAST - full_bytes // 2)
     while time.time() - last < RETENTION + 65:

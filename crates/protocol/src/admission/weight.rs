@@ -7,10 +7,11 @@
 //! | what | until | kept by |
 //! |---|---|---|
 //! | loaded rows | they are evaluated. Those beyond the bound are dropped, and loaded again a few at a time | `slots` |
-//! | computed writes | the store has them, and a little longer while the records take much memory | [`Burden`] |
+//! | computed writes | the store has them. They also slow down while the records take much memory | [`Burden`] |
 //! | results that wait for a peer's `window` | the peer has read those before them | [`Burden`] |
 //!
-//! All three drain without the help of any attempt, so no wait can close a cycle. Light attempts never wait here.
+//! All three drain without the help of any attempt, so no wait can close a cycle. For the same reason a heavy attempt keeps
+//! nothing large while it waits for its other ranges, and is evaluated again when they have answered. Light attempts never wait here.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -54,8 +55,10 @@ impl Limits {
 /// What heavy attempts have left to be stored or sent, and who waits for that.
 #[derive(Default)]
 pub(crate) struct Burden {
-    computed: VecDeque<(Position, Instant, usize)>,
+    computed: VecDeque<(Position, usize)>,
     computed_bytes: usize,
+    /// What has been computed since this time.
+    lately: (usize, Instant),
     unsent: BTreeMap<NodeId, Unsent>,
     /// The replicas that hold attempts back.
     waiting: BTreeSet<RangeId>,
@@ -99,20 +102,21 @@ impl Burden {
 impl Context {
     /// The writes are in this batch of the journal.
     pub fn add_computed(&mut self, position: Position, bytes: usize) {
-        self.burden.computed.push_back((position, self.now(), bytes));
+        self.burden.computed.push_back((position, bytes));
+        self.burden.lately.0 += bytes;
         self.burden.computed_bytes += bytes;
     }
 
     /// Takes off what has been stored, and sends what can be. Call it in every turn.
     pub fn ease_burden(&mut self) {
-        // Writes stay in their records until a floor passes them. That may wait for the very attempts that are
-        // held back, so they are only slowed down.
-        let is_crowded = self.memory.bytes() > self.limits.record_bytes / 4;
-        let pause = if is_crowded { self.timing.crowded_compute_pause() } else { Duration::ZERO };
+        let sixteenths = self.memory.bytes() / self.limits.record_bytes.div_ceil(16);
+        let pause =
+            sixteenths.checked_sub(2).map_or(Duration::ZERO, |steps| self.timing.compute_pause(steps));
         let (now, stored, burden) = (self.now(), self.journal.stored(), &mut self.burden);
-        while let Some((.., bytes)) =
-            burden.computed.pop_front_if(|(batch, since, _)| *batch <= stored && now - *since >= pause)
-        {
+        if now - burden.lately.1 >= pause {
+            burden.lately = (0, now);
+        }
+        while let Some((_, bytes)) = burden.computed.pop_front_if(|(batch, _)| *batch <= stored) {
             burden.computed_bytes -= bytes;
         }
         for to in burden.unsent.keys().copied().collect::<Vec<_>>() {
@@ -122,6 +126,12 @@ impl Context {
 
     pub fn has_room_to_compute(&self) -> bool {
         self.burden.computed_bytes <= self.limits.heavy_bytes()
+    }
+
+    /// Writes stay in their records until a floor passes them. That may wait for the very attempts that are held
+    /// back, so those are only slowed down: by half for each sixteenth of their memory that the records take.
+    pub fn has_room_to_remember(&self) -> bool {
+        self.burden.lately.0 <= self.limits.heavy_bytes()
     }
 
     pub fn has_room_for_results(&self, to: NodeId) -> bool {

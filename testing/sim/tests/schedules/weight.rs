@@ -95,6 +95,41 @@ fn small_appends_to_a_large_value_slow_down_while_the_records_take_much_memory()
 }
 
 #[test]
+fn a_replica_is_not_slowed_down_in_what_its_peers_have_applied() {
+    let mut plan = tight();
+    plan.limits.record_bytes = UNSTORED_BYTES;
+    plan.timing.straggler = ms(20_000);
+    let mut cluster = with_large_lists(plan, 1);
+    cluster.stall_store(3, ms(3000));
+    // Nothing is forgotten while one replica lags, so it has just as much to remember.
+    let appends: Vec<_> = (0..25).map(|_| cluster.append(COORDINATOR, &[&list(0)])).collect();
+    assert_committed(&mut cluster, appends);
+    cluster.run_until(|cluster| cluster.node(3).journaled_bytes().1 == 0);
+    cluster.run_for(ms(50));
+    assert_eq!(replica(&cluster, 3).unwrap().applied, replica(&cluster, 1).unwrap().applied);
+    cluster.finish();
+}
+
+#[test]
+fn heavy_attempts_keep_nothing_large_while_they_wait_for_another_range() {
+    const LISTS: usize = 50;
+    let plan = Plan { limits: tight().limits, ..Plan::calm(7, &[&[1, 2, 3], &[5, 6, 7]]) };
+    let mut cluster = with_large_lists(plan, LISTS);
+    let late = cluster.hold(|parcel| parcel.from.0 > COORDINATOR && parcel.to.0 < COORDINATOR);
+    let append = |number| cluster.append(COORDINATOR, &[&list(number), &format!("k1.{number}")]);
+    let appends: Vec<_> = (0..LISTS).map(append).collect();
+    cluster.run_for(ms(100));
+    cluster.stall_store(1, ms(200));
+    cluster.lift(late);
+    cluster.run_for(ms(50));
+    let (_, pending) = cluster.node(1).journaled_bytes();
+    assert!(pending < UNSTORED_BYTES as u64 / 4, "{pending} bytes were kept, and now wait for the store");
+    assert_committed(&mut cluster, appends);
+    (0..LISTS).for_each(|number| assert!(cluster.read(1, &list(number)).len() > LIST_BYTES + 1));
+    cluster.finish();
+}
+
+#[test]
 fn large_results_leave_no_faster_than_they_are_read_and_none_is_lost() {
     let mut cluster = with_large_lists(tight(), 1);
     cluster.delay(COORDINATOR, ms(15));

@@ -46,14 +46,27 @@ smallest; a bit is again flipped under an open store; a damaged tombstone now co
 
 ## Tests that failed by chance on a busy machine
 
-Where the system was at fault it was fixed first: see [wide transactions](bug-wide-transactions.md) and [slow answers](bug-slow-answers.md). These tests were wrong as well. No seed, workload or limit was changed.
+Where the system was at fault it was fixed first: see [wide transactions](bug-wide-transactions.md) and [slow answers](bug-slow-answers.md). These tests were wrong as well. No seed or workload was changed.
+Several limits are now counted in the nodes' own time, which is the clock's on a machine with free cores, and longer on one without.
 
 | test | what was wrong | now | why it is as strict |
 |---|---|---|---|
 | `an_empty_node_at_a_dead_member…` | It waited for the health "starting", which an empty node has for only 60 to 150 ms. | It waits for "empty", which follows and lasts. | That is only the wait before the test's checks. These now begin when the node is sure to be asking for a place. |
 | `strangers_cost_a_node_little…` | Its large frames came while 6,000 silent connections to the same port were still charged, so all could be evicted before they arrived. | The frames come first. | The attacks and the checks are the same. The frames meet an empty budget, which lets them take the most memory. |
 | All tests of `withstands` in `callers.rs` | They gave the node one second of the clock to do an attack's work, and then sent an honest put and scan once. That judges the machine: a node with a seventh of a core is still at work, and one that stands still for 250 ms refuses what has waited. | The second is the nodes' own: the time in which the kernel had no core for a thread of theirs does not count (`stopwatch.rs`). A refusal as overload is sent again, four times at most, only if a thread was kept waiting for 125 ms during that very call. | Where cores are free, nothing is withheld, and the test is what it was. Elsewhere the most starved thread gets the second that it would have had there. A node that refuses while it has its cores fails at once. The longer wait also gives an attack more time to take memory. |
-| The harness's trial that the cluster carries on | One attempt had to have both a read of all ranges and, straight after it, a change of the map. Each may be refused under overload (promise 7), and a late change threw the read away. | Within the same 90 s a read must be answered, and after it a change must be made within the same 2 s. | The read shows that all writes which were in flight have ended, and that cannot become false again. Nothing is promised about the two being adjacent. |
+| The harness's trial that the cluster carries on | One attempt had to have both a read of all ranges and, straight after it, a change of the map. Each may be refused under overload (promise 7), and a late change threw the read away. | Within the same 90 s a read must be answered, and after it a change must be made within 2 s of the nodes' own time. | The read shows that all writes which were in flight have ended, and that cannot become false again. Nothing is promised about the two being adjacent. |
+| The scenario `old-map` | It failed if a node took 3 s to accept a move, or if no move ended within a run of 15 s. On a third of a core a move takes 7 to 13 s. | Such a run is excused only if the machine kept a thread of a node waiting for 3 s of it, the map shows moves that ended, and none has ever been turned back. Errors and the audit are never excused. | Where cores are free, nothing is excused. Elsewhere 75 moves must still end, under the clients' load. A move that a starved node refuses wrongly would pass as one that it accepted late. |
+
+These are the failures on starved cores. The three tests of callers ran at once on one core, beside five busy loops. The harness had half a core, and `old-map` ran three times at once on one core, beside four loops.
+
+| | before | with the fixes of the system alone | now |
+|---|--:|--:|--:|
+| `answers_that_nobody_reads_are_bounded` | 4 of 4 | not run | 0 of 7 |
+| `strangers_cost_a_node_little…`, `a_client_that_reads_gets_far_more…` | 0 of 4 each | not run | 0 of 7 each |
+| `the-harness-fails-on-a-slow-machine.sh` | 2 of 2 | 2 of 3 | 0 of 5 |
+| `old-map` | not run | 4 of 6 | 0 of 3 |
+
+Two runs of the harness that shared one core with two loops both still failed. With so little, a read of all ranges may not be answered in 90 s.
 
 **The harness's truce for old disks is gone.** It used to wait until all nodes served before an old disk or a damaged journal, and to hold other faults back until the node had its verdict. It now waits only until the
 disk's own node serves, without which no disk grows old, and another episode of faults follows at once. An old disk must still be found out, and its node must still serve: both are checked at the end of the round.

@@ -120,7 +120,7 @@ impl Machine {
     /// Stops the process, and waits until all of its threads have.
     pub fn freeze(&self) {
         self.signal(Signal::STOP);
-        let Some(pid) = self.process.lock().as_ref().map(|process| process.child.id()) else { return };
+        let Some(pid) = self.pid() else { return };
         let runs = |thread: fs::DirEntry| {
             let status = fs::read_to_string(thread.path().join("stat"));
             status.is_ok_and(|status| !status.contains(") T ") && !status.contains(") Z "))
@@ -137,6 +137,10 @@ impl Machine {
 
     pub fn is_stopping(&self) -> bool {
         self.process.lock().as_ref().is_some_and(|process| process.asked_to_stop)
+    }
+
+    pub fn pid(&self) -> Option<u32> {
+        self.process.lock().as_ref().map(|process| process.child.id())
     }
 
     pub fn is_running(&self) -> bool {

@@ -28,6 +28,7 @@ mod operator;
 mod reboots;
 mod scenario;
 mod shim;
+mod stopwatch;
 mod tally;
 mod trial;
 mod wire;

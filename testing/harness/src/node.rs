@@ -12,7 +12,7 @@ use tessera_api::pb::store_client::StoreClient;
 use tessera_api::pb::{self, change_request::Change, overrule_request::Ruling, tagged_response};
 use tessera_model::{Failure, Reply, Request};
 use tokio::sync::{Semaphore, mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tonic::transport::Channel;
 use tonic::{Response, Status};
 
@@ -20,7 +20,7 @@ use crate::wire;
 
 /// Outlasts most pauses, because the answer of a node that has just woken is the likeliest to be stale.
 const CALL_TIMEOUT: Duration = Duration::from_secs(8);
-const ADMIN_TIMEOUT: Duration = Duration::from_secs(2);
+pub const ADMIN_TIMEOUT: Duration = Duration::from_secs(2);
 const CALLS_MAX: usize = 2048;
 const BATCH_MAX: usize = 8;
 const UNARY_PERCENT: u32 = 10;
@@ -74,8 +74,15 @@ impl Node {
 
     /// Whether the change is known to have been made.
     pub async fn change(&self, change: Change) -> bool {
-        let request = pb::ChangeRequest { change: Some(change) };
-        matches!(timeout(ADMIN_TIMEOUT, self.admin.clone().change(request)).await, Ok(Ok(_)))
+        self.change_before(change, sleep(ADMIN_TIMEOUT)).await
+    }
+
+    pub async fn change_before(&self, change: Change, deadline: impl Future<Output = ()>) -> bool {
+        let mut admin = self.admin.clone();
+        tokio::select! {
+            answer = admin.change(pb::ChangeRequest { change: Some(change) }) => answer.is_ok(),
+            () = deadline => false,
+        }
     }
 
     /// What `tessera node trust --rebooted` says, to this node alone.

@@ -19,6 +19,8 @@ use crate::clients::Clients;
 use crate::cluster::{Cluster, eventually};
 use crate::fleet::Fleet;
 use crate::keys::{fresh_id, home_in};
+use crate::node::ADMIN_TIMEOUT;
+use crate::stopwatch::Stopwatch;
 
 /// How long a range without a majority is given to commit something.
 const TEMPTATION: Duration = Duration::from_millis(500);
@@ -106,7 +108,9 @@ impl Trial<'_> {
             let via = *fastrand::choice(&self.sound).context("no machine is sound")?;
             has_read.set(has_read.get() || self.clients.call(via, &self.read_behind_all_writes()).await);
             ensure!(has_read.get(), "n{} cannot read", via + 1);
-            let changed = self.cluster().nodes[via].change(Change::Configure(Default::default())).await;
+            let (change, watch) = (Change::Configure(Default::default()), Stopwatch::start(self.fleet));
+            let changed =
+                self.cluster().nodes[via].change_before(change, watch.wait_for(ADMIN_TIMEOUT)).await;
             ensure!(changed, "n{} cannot change the map", via + 1);
             self.cluster().tally.add("trials", "the cluster carries on");
             Ok(())

@@ -9,11 +9,14 @@ use super::Stage;
 use crate::archive::Archive;
 use crate::cluster::MOMENT;
 use crate::network::Flaw;
+use crate::stopwatch::Stopwatch;
 
 const BENCHMARK: &str = "bench transfer --accounts 10000 --skew uniform --cross-range 0.5 --rate 500 \
                          --seconds 15 --timeout 90 --moves-per-second 5 --any-cluster --json";
 /// As many as one run of the benchmark asks for.
 const MOVES: u64 = 75;
+/// The benchmark's limits on moves go by the clock. They judge the machine if that has withheld a fifth of the run.
+const STARVED: Duration = Duration::from_secs(3);
 const LATENESS: Duration = Duration::from_millis(300);
 
 impl Stage<'_> {
@@ -43,6 +46,8 @@ impl Stage<'_> {
     async fn transfer_through_moves(&self) -> Result<()> {
         let mut moves = 0;
         while moves < MOVES {
+            let tally = |what| self.cluster.tally.get("changes", what);
+            let (watch, ended_before) = (Stopwatch::start(self.fleet), tally("moves"));
             let printed = self.fleet.command(BENCHMARK, self.fleet.all()).await?;
             let result: serde_json::Value = serde_json::from_str(&printed)?;
             let [started, completed] =
@@ -54,8 +59,15 @@ impl Stage<'_> {
                 say!("  {figure}: {}", result[figure]);
             }
             ensure!(result["errors"] == 0 && result["audit"] == "ok", "the transfers went wrong: {result}");
-            ensure!(completed > 0 && result["moves_failed"] == 0, "the moves went wrong: {result}");
-            moves += completed;
+            if completed > 0 && result["moves_failed"] == 0 {
+                moves += completed;
+                continue;
+            }
+            let (withheld, ended) = (watch.withheld(), tally("moves") - ended_before);
+            say!("  the machine kept a node waiting for {withheld:.1?}, and the map shows {ended} moves");
+            let were_only_late = withheld >= STARVED && ended > 0 && tally("moves turned back") == 0;
+            ensure!(were_only_late, "the moves went wrong: {result}");
+            moves += ended as u64;
         }
         Ok(())
     }

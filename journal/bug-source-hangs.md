@@ -9,6 +9,7 @@ The reproductions are `a-source-whose-reads-hang-is-never-left.py` and `a-copy-w
 The wait doubles with each stall of that source, up to 640 s, so a copy also ends if every source is merely very slow. The only source is left after 640 s too, which discards the tail that has piled up.
 
 **The tests** are the last three scripts in `schedules/copies.rs`, with the mutants `bug-source-hangs`, `bug-source-hangs-again` and `bug-source-patience`.
+Leaving such a source would hide the breakages `bug-source` and `bug-silent-source`, so their scripts now also demand that the taker turns elsewhere without that wait.
 
 **A fix that failed.** Counting a stalled source as one with a rate of zero left each source only once. When all had hung once, the copy could wait for ever for one that hung again, and
 [nothing else ended it any more](bug-many-overwrites.md).

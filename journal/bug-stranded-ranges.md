@@ -13,6 +13,7 @@ ordinary refusal. That covers the coordinator that has had no letter from it yet
 A stranded replica probes its peers and looks again four times a second, since no attempt will come to show that the trouble is over.
 
 **The tests** are the scripts in `schedules/stranded.rs`, and `a_range_that_waits_refuses_and_commits_again_after_the_word`. Their mutants are `stranded-*`.
+A stranded replica's own timer also ends the wait that `bug-idle` stages, so that mutant now takes both away.
 
 **Fixes that failed.**
 - A reply of its own, which the coordinator believed for a second. An attempt within the one range cannot be made invalid without a quorum, so its caller was still told "unknown".

@@ -91,6 +91,9 @@ fn a_taker_gives_up_a_source_that_has_left_the_range() {
     cluster.run_until(|cluster| source(cluster).is_some());
     let leaver = source(&cluster).unwrap();
     move_range(&mut cluster, 1, leaver.0, 4);
+    // Long before it would be left for sending nothing.
+    cluster.run_for(ms(100));
+    assert_ne!(source(&cluster), Some(leaver));
     cluster.finish();
 }
 

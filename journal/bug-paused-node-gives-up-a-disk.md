@@ -5,7 +5,8 @@
 
 **Cause.** A change's deadline was looked at only after it had been drafted and sent once, and the replicas' answers had no age.
 
-**Fix.** A change that is past its deadline is never drafted. That alone was not enough: one that was drafted, and waited for the coordinator's admission, still began after the pause. It now ends at its deadline too.
+**Fix.** A change that is past its deadline is never drafted. One that was drafted, and waits for the coordinator's admission, needs no rule of its own: a node that wakes takes its peers' letters for piled up,
+and then refuses every call that has waited long.
 
 **Tests.** The two scripts that end in `is_not_made_after_a_pause`, with the mutants `R16-old-wish` and `R16-old-call`. It costs nothing.
 

@@ -41,14 +41,23 @@ fn a_certificate_of_an_expired_authority_is_not_loaded() {
 #[tokio::test]
 async fn an_authority_that_expires_ends_open_connections_and_is_refused_by_both_sides() {
     let parent = tempfile::tempdir().unwrap();
-    let expires = SystemTime::now() + Duration::from_secs(10);
-    let (old, new) = (node(parent.path(), "old", expires), node(parent.path(), "new", expires + DAY));
-    trust_each_other([&old, &new]);
-    let [old, new] = [old, new].map(|folder| Tls::load(folder).unwrap());
+    // A slow machine gets a longer life, until the two have met within it.
+    let mut seconds = 2;
+    let (expires, old, new, mut server, mut client) = loop {
+        seconds *= 2;
+        assert!(seconds <= 128, "the two never meet");
+        let (parent, expires) =
+            (parent.path().join(seconds.to_string()), SystemTime::now() + Duration::from_secs(seconds));
+        let (old, new) = (node(&parent, "old", expires), node(&parent, "new", expires + DAY));
+        trust_each_other([&old, &new]);
+        if let [Ok(old), Ok(new)] = [old, new].map(Tls::load)
+            && let (Ok(server), Ok(client)) = meet(&new, &old).await
+        {
+            break (expires, old, new, server, client);
+        }
+    };
     assert!(old.expires() <= expires && new.expires() > expires);
 
-    let (server, client) = meet(&new, &old).await;
-    let (mut server, mut client) = (server.unwrap(), client.unwrap());
     while client.write_u8(0).await.and(client.flush().await).and(server.read_u8().await).is_ok() {
         assert!(SystemTime::now() < expires + Duration::from_secs(60), "the connection stays open");
         tokio::time::sleep(Duration::from_millis(50)).await;

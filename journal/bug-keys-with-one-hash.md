@@ -13,4 +13,5 @@ still repeats exactly. The store's own hash of a key stays public. It picks bits
 
 **Fixes that failed.** `FixedState::with_seed` leaves the guilty seed as it is. foldhash with secret seeds stopped both attacks, but it makes no claim against a caller who times its requests to learn them.
 
-**Cost.** SipHash is slower than foldhash, and is computed once for each cell of an attempt on each replica.
+**Cost.** SipHash is slower than foldhash, and is computed once for each cell of an attempt on each replica. In the protocol's benchmark, ten runs of each on a busy machine,
+a transfer took at best 23.8 µs against 23.2, and in the median 27.0 against 26.1.

@@ -53,6 +53,7 @@ Several limits are now counted in the nodes' own time, which is the clock's on a
 |---|---|---|---|
 | `an_empty_node_at_a_dead_member…` | It waited for the health "starting", which an empty node has for only 60 to 150 ms. | It waits for "empty", which follows and lasts. | That is only the wait before the test's checks. These now begin when the node is sure to be asking for a place. |
 | `strangers_cost_a_node_little…` | Its large frames came while 6,000 silent connections to the same port were still charged, so all could be evicted before they arrived. | The frames come first. | The attacks and the checks are the same. The frames meet an empty budget, which lets them take the most memory. |
+| `a_bad_block_costs_only_its_own_range…` | It had `tessera check` meet the damage, and waited for that command's end before it looked for the damage in `status`. Beside a dead node the check tries for longer than the 16 s that the copy takes. | The check runs in the background, and is stopped once the node has found the damage. | The check's result was never looked at. Everything else is asserted as before, and now certainly while the replica is damaged. |
 | All tests of `withstands` in `callers.rs` | They gave the node one second of the clock to do an attack's work, and then sent an honest put and scan once. That judges the machine: a node with a seventh of a core is still at work, and one that stands still for 250 ms refuses what has waited. | The second is the nodes' own: the time in which the kernel had no core for a thread of theirs does not count (`stopwatch.rs`). A refusal as overload is sent again, four times at most, only if a thread was kept waiting for 125 ms during that very call. | Where cores are free, nothing is withheld, and the test is what it was. Elsewhere the most starved thread gets the second that it would have had there. A node that refuses while it has its cores fails at once. The longer wait also gives an attack more time to take memory. |
 | The harness's trial that the cluster carries on | One attempt had to have both a read of all ranges and, straight after it, a change of the map. Each may be refused under overload (promise 7), and a late change threw the read away. | Within the same 90 s a read must be answered, and after it a change must be made within 2 s of the nodes' own time. | The read shows that all writes which were in flight have ended, and that cannot become false again. Nothing is promised about the two being adjacent. |
 | The scenario `old-map` | It failed if a node took 3 s to accept a move, or if no move ended within a run of 15 s. On a third of a core a move takes 7 to 13 s. | Such a run is excused only if the machine kept a thread of a node waiting for 3 s of it, the map shows moves that ended, and none has ever been turned back. Errors and the audit are never excused. | Where cores are free, nothing is excused. Elsewhere 75 moves must still end, under the clients' load. A move that a starved node refuses wrongly would pass as one that it accepted late. |

@@ -67,10 +67,16 @@ fn a_bad_block_costs_only_its_own_range_and_is_made_good() {
             .map(|range| range["damaged"][0] == "n2")
             .collect::<Vec<_>>()
     };
+    // With n1 dead, a check that has met the damage can take longer than the copy, so its end is not awaited.
+    let start_check = || dev.spawn("check --range 1 --dry-run".split(' '));
+    let mut check = start_check();
     eventually("the damage is found", || {
-        dev.run("check --range 1 --dry-run");
+        if check.has_ended() {
+            check = start_check();
+        }
         n2.stderr().contains("repairs its store").then_some(())
     });
+    drop(check);
     eventually("it is shown", || (damaged() == [true, false, false]).then_some(()));
     assert_eq!(dev.run("get acct/50000001").succeeds(), "100");
 

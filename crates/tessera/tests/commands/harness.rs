@@ -105,8 +105,12 @@ impl Process {
         Ended { code, stdout, stderr: self.stderr() }
     }
 
+    pub fn has_ended(&mut self) -> bool {
+        self.child.try_wait().unwrap().is_some()
+    }
+
     pub fn stop(&mut self) -> Ended {
-        if self.child.try_wait().unwrap().is_none() {
+        if !self.has_ended() {
             kill_process(Pid::from_child(&self.child), Signal::TERM).unwrap();
         }
         self.wait()

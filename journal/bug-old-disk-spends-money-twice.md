@@ -23,7 +23,7 @@ written before the protocol hears of each sync. `docs/protocol.md` has the rule 
 | a reboot and a suspect disk have different words | whoever trusts fifty nodes after a power cut would trust the restored one too | `R14-word` |
 
 **Tests.** `with_the_default_settings_a_snapshot_waits_for_its_witness`, and on real processes `only_a_reboot_beside_a_dead_replica_needs_an_operators_word`. Seeds no longer spare an old disk anything, and the new fault
-`bereavement` has an old disk and a lost one at once.
+`bereavement` has an old disk and a lost one at once. With `--only bereavement,absence,delay,stall,move`, seeds caught each of the three `R14-given-up` mutants within 4,000, and 20,000 passed without them.
 
 **What failed.** A first form waited for ever for a disk that had been given up, kept writing to an anchor that had been deleted, and needed a word for each node after a power cut. Three reproductions guard against those.
 

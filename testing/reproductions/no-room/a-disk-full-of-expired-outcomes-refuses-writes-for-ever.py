@@ -8,8 +8,8 @@ retention time.
 
 SHRINK=1 is the control: it frees, by hand, half as much as the expired outcomes take.
 
-The disks are only just nearly full, so an ordinary compaction often ends the refusals by chance. SQUEEZE=1 rules
-that out: it takes half as much more room as the outcomes have.
+The disks are only just nearly full, so the refusals often end by chance. SQUEEZE=1 makes that
+rarer: it takes half as much more room as the outcomes have.
 """
 
 import glob, os, shutil, subprocess, sys, tempfile, time

@@ -8,4 +8,4 @@ next number, which overflowed.
 
 **Fix.** The list ends at the first entry of another node. The only other sum of node numbers is that of a join, which no caller chooses.
 
-**Test.** `condemning_the_highest_node_number_changes_nothing`, among the simulator's scripts. No other fix was tried, and this one costs nothing.
+**Test.** `condemning_the_highest_node_number_changes_nothing`, among the simulator's scripts, with the mutant `bug-highest-node`. No other fix was tried, and this one costs nothing.

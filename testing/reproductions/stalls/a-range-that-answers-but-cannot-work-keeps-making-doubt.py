@@ -3,7 +3,7 @@
 argument,
 
     cut       n4 cannot reach n5, though every other node reaches both, or
-    strict    n4 is restarted with `strict-restarts` on, so that it waits for n6 and casts no votes, or
+    strict    n4 is rebooted with `strict-restarts` on, so that it waits for n6 and casts no votes, or
     kill      n4 is killed too. This is the control.
 
 Five seconds later transfers from range 4 to range 1 begin. Each that is let in stays in doubt, and holds an
@@ -224,7 +224,13 @@ with Cluster(6) as cluster:
         time.sleep(8)
     cluster.signal("n6", signal.SIGKILL)
     if story != "cut":
+        # A power cut takes the anchor too. With it, n4 would have no need to wait.
+        fds = f"/proc/{cluster.nodes['n4']['pid']}/fd"
+        paths = [os.path.realpath(f"{fds}/{fd}") for fd in os.listdir(fds)]
         cluster.signal("n4", signal.SIGKILL)
+        for path in paths:
+            if path.startswith(("/dev/shm/tessera", "/run/tessera")) and os.path.isfile(path):
+                os.remove(path)
     if story == "strict":
         time.sleep(1)
         cluster.restart("n4")

@@ -1,6 +1,7 @@
 //! A replica is *stranded* while its node answers probes, but it can see no attempt through.
 //!
-//! It waits for a witness that is absent, its range has halted, or it has long heard no quorum of the range. An attempt
+//! It waits for a witness that is absent, its range has halted, no replica has the rows to execute, or
+//! it has long heard no quorum of the range. An attempt
 //! that needed it would stay in doubt, and hold its keys in healthy ranges for as long as that lasts. So each letter
 //! lists the ranges in which its sender is stranded, and coordinators do not count on its vote there. One that has yet
 //! to read such a letter gets a refusal, in a letter that tells it.
@@ -11,8 +12,10 @@ use crate::context::Context;
 impl Replica {
     /// Returns whether it is stranded. If so it keeps looking, since no attempt may come to show that this is over.
     pub(super) fn note_if_stranded(&mut self, context: &mut Context) -> bool {
-        let is_stranded =
-            self.awaits_witness(context) || self.standing.is_halted() || self.is_cut_off(context);
+        let is_stranded = self.awaits_witness(context)
+            || self.standing.is_halted()
+            || self.is_cut_off(context)
+            || self.catch_up.is_beyond_help(context, &self.group);
         if is_stranded {
             self.steady = None;
             self.group.suspect_all(context);

@@ -109,7 +109,10 @@ impl Walk<'_> {
     async fn range(&self, range: &Range) -> Result<Checked> {
         let mut checked = Checked { range: range.clone(), rows: 0, outcomes: 0, replicas: BTreeMap::new() };
         checked.rows = self.span(range.span.clone(), &mut checked).await?;
-        checked.outcomes = self.span(range.span.listing(), &mut checked).await?;
+        // A range that has been given up would only be waited for again.
+        if checked.replicas.values().any(|replica| replica.finding != Finding::Unchecked) {
+            checked.outcomes = self.span(range.span.listing(), &mut checked).await?;
+        }
         self.ranges_left.update(|left| left - 1);
         Ok(checked)
     }

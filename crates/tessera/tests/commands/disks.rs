@@ -20,6 +20,8 @@ fn a_failed_sync_during_an_install_costs_no_data() {
 
     let dev = Dev::start_with("--nodes 4 --ranges 1", &[("LD_PRELOAD", library.to_str().unwrap())]);
     dev.run("put a 100").succeeds();
+    // A source that had yet to apply it would give a copy without tables.
+    eventually("every replica has the row", || (dev.run("check --range 1").code == Some(0)).then_some(()));
     let (holders, others) = dev.placement(&dev.ranges()[0]);
     let _moving = dev.spawn(format!("range move 1 --from {} --to {}", holders[0], others[0]).split(' '));
     dev.wait_for_end(&others[0]);

@@ -11,4 +11,7 @@ the result is negative, which means no timeout at all. A call that backs off has
 
 **The test** is `test_a_call_ends_however_little_time_is_left_as_it_begins_to_wait` in `testing/acceptance/test_resends.py`. It can fail only on an interpreter with that flaw.
 
+**Another way to block for ever** was a call from a `__del__` that runs as the interpreter ends. A thread that is started then never runs, and both gRPC and the client waited for one. Such a call now fails at once,
+with `NotApplied` unless its id may have been sent before. The test is `test_a_call_ends_though_the_interpreter_is_ending`. On Python 3.11, a call from an `atexit` function works as any other.
+
 **The cost** is a few microseconds for each answer.

@@ -73,3 +73,16 @@ Two runs of the harness that shared one core with two loops both still failed. W
 disk's own node serves, without which no disk grows old, and another episode of faults follows at once. An old disk must still be found out, and its node must still serve: both are checked at the end of the round.
 The new faults put the old bytes back in place, with and without the anchor, or zero the journal's end, while every witness is frozen. An id that was closed just before must then never read as unseen.
 On `40a5ed0` the first `lost-journal-end` halted a range, and failed the run. The harness's faults of the disk spare the anchor, which is in memory.
+
+## The mark on refusals, named merges, and ids that are ahead
+
+These were checked by someone who did not write the change.
+
+| test | verdict |
+|---|---|
+| The generated client that was told RESOURCE_EXHAUSTED of committed payments | As first written it cannot pass, since its own library makes up the code. The copy that counted only marked statuses was **weaker**: it passed against `40a5ed0`, which marks nothing. It was tightened to ask first that a true refusal has the mark, and to count a marked status of any code. Then it fails against `40a5ed0` and passes now, with 99 committed payments that got the code without the mark. `refusals.rs` guards both halves in a second. |
+| `the_digest_never_changes` | As strict: the same steps, and all 256 bits. |
+| The scripted nodes of `test_resends.py` | As strict. They mark what a node marks, and no expectation changed. |
+| `test_an_alarm_at_any_line…` | It was new, but passed if the alarm was swallowed, and rang only with `TimeoutError`. It now demands that the exception arrive, and that is also a `ValueError` and a `RuntimeError`. That found [a flaw](bug-python-alarm.md). |
+| Merges and cancels in the map's tests, the scripts, the simulator and the harness | As strict: each names the neighbour or the move that it took before. The two operators no longer send a cancel to a range that splits or merges, which was always refused. The map's random changes still do. |
+| The simulator's rule for a refused id | As strict. Any id that is within an hour of the true time still fails a run if it is refused as ahead, and seeds make no other. |

@@ -11,7 +11,7 @@ from uuid import UUID
 
 import pytest
 
-from cluster import PATIENCE, Cluster, eventually, started
+from cluster import PATIENCE, RELEASE, Cluster, eventually, run, started
 from tessera import Client, NotApplied, Reads, Rejected, RequestId, Scan, Transaction, Unknown, Verdict
 
 # One in each of twelve ranges, so that every node coordinates some.
@@ -43,6 +43,12 @@ def test_guards_and_operations(client: Client) -> None:
     for key, value in (b"\xff", b""), (b"large", bytes(3 << 20)):
         with pytest.raises(Rejected):
             client.put(key, value)
+
+
+@pytest.mark.parametrize("key", [b"acct/1", b"acct/\x80\x39", rb"a\x41", b"$HOME", b"a b", b"-a", b"a\0"])
+def test_an_id_that_is_pasted_from_a_log_is_the_same(three: Cluster, client: Client, key: bytes) -> None:
+    uuid, home_key = str(client.transact(Transaction().add(key, 1)).id).split(" at ")
+    assert run("sh", "-c", f"{RELEASE}/tessera outcome {home_key} {uuid}", env=three.env) == "committed\n"
 
 
 def test_an_id_runs_at_most_once(client: Client) -> None:

@@ -4,9 +4,11 @@ import contextlib
 import signal
 import sys
 import time
+from _thread import start_new_thread
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from itertools import count
+from textwrap import dedent
 from threading import Event, Thread, main_thread
 from types import FrameType
 from typing import Any
@@ -15,7 +17,7 @@ import grpc
 import pytest
 from grpc import StatusCode
 
-from cluster import PATIENCE
+from cluster import PATIENCE, run
 from tessera import Client, NotApplied, Rejected, Transaction, Unknown
 from tessera._call import HARMLESS, Call
 from tessera._link import TRANSACT
@@ -156,11 +158,11 @@ def ends_in_time(work: Callable[[], object]) -> bool:
     """It runs on a thread that the tests need not wait for if it hangs."""
     ended = Event()
 
-    def run() -> None:
+    def work_and_tell() -> None:
         work()
         ended.set()
 
-    Thread(target=run, daemon=True).start()
+    Thread(target=work_and_tell, daemon=True).start()
     return ended.wait(PATIENCE)
 
 
@@ -173,16 +175,20 @@ def test_a_call_ends_however_little_time_is_left_as_it_begins_to_wait() -> None:
     assert ends_in_time(wait_briefly)
 
 
+class Alarm(TimeoutError, ValueError, RuntimeError):
+    """Of every kind that the client has reasons of its own to catch."""
+
+
 @contextlib.contextmanager
 def alarm_at(line: int | None) -> Iterator[list[int]]:
-    """SIGALRM raises TimeoutError, and comes at the Nth line that this thread runs, in whatever module."""
+    """SIGALRM raises `Alarm`, and comes at the Nth line that this thread runs, in whatever module."""
     lines = count(1)
 
     rings: list[int] = []
 
     def out_of_time(number: int, _: object) -> None:
         rings.append(number)
-        raise TimeoutError
+        raise Alarm
 
     def trace(frame: FrameType, event: str, _: object) -> Any:
         is_ours = frame.f_code.co_filename in (__file__, contextlib.__file__)
@@ -199,11 +205,13 @@ def alarm_at(line: int | None) -> Iterator[list[int]]:
         signal.signal(signal.SIGALRM, former)
 
 
-@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
 def test_an_alarm_at_any_line_reaches_the_caller_and_leaves_the_client_working(
     nodes: Scripted, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr("tessera._cluster.REFRESH_PAUSE_MAX", 0)
+    # Python drops an exception that is raised in a finalizer.
+    dropped: list[object] = []
+    monkeypatch.setattr("sys.unraisablehook", dropped.append)
     nodes.script = [StatusCode.OK]
     client = Client(nodes.addresses, timeout=PATIENCE, slow=60)
 
@@ -213,8 +221,10 @@ def test_an_alarm_at_any_line_reaches_the_caller_and_leaves_the_client_working(
 
     for line in count(1):
         nodes.epoch += 1
-        with contextlib.suppress(TimeoutError), alarm_at(line) as rings:
+        dropped.clear()
+        with contextlib.suppress(Alarm), alarm_at(line) as rings:
             client.transact(WRITE)
+            assert dropped or not rings, f"the alarm at line {line} was swallowed"
         assert ends_in_time(pay_until_the_map_is_new), f"after an alarm at line {line}"
         if not rings:
             break
@@ -231,10 +241,64 @@ def test_an_interrupted_call_is_not_sent_again(nodes: Scripted) -> None:
         signal.pthread_kill(main_thread().ident or 0, signal.SIGALRM)
 
     with Client(nodes.addresses, timeout=PATIENCE, slow=60) as client:
-        with alarm_at(None), pytest.raises(TimeoutError):
+        with alarm_at(None), pytest.raises(Alarm):
             Thread(target=interrupt).start()
             client.transact(WRITE)
         sent = len(nodes.writes)
         time.sleep(2)
         # One sending may have been on its way, and the next about to leave.
         assert len(nodes.writes) <= sent + 2
+
+
+@pytest.mark.parametrize("start", [1, 2], ids=["of the call", "of the refresh"])
+def test_a_handlers_runtime_error_is_not_taken_for_a_lack_of_threads(nodes: Scripted, start: int) -> None:
+    nodes.script, starts = [StatusCode.OK], count(1)
+
+    def profile(_: FrameType, event: str, function: object) -> None:
+        if event == "c_return" and function is start_new_thread and next(starts) == start:
+            signal.raise_signal(signal.SIGALRM)
+
+    with Client(nodes.addresses, timeout=PATIENCE, slow=60) as client:
+        nodes.epoch += 1
+        sys.setprofile(profile)
+        try:
+            with alarm_at(None), pytest.raises(Alarm):
+                client.transact(WRITE)
+        finally:
+            sys.setprofile(None)
+
+
+def application(nodes: Scripted, source: str) -> str:
+    """What it prints. It has a process of its own, and a `client`."""
+    opening = f"import tessera\nclient = tessera.Client({nodes.addresses}, timeout={PATIENCE}, slow=60)\n"
+    return run(sys.executable, "-", stdin=opening + dedent(source))
+
+
+def test_an_application_can_join_all_threads(nodes: Scripted) -> None:
+    nodes.script = [StatusCode.OK]
+    source = """
+        import threading
+        client.put("key", "value")
+        client.close()
+        for thread in set(threading.enumerate()) - {threading.main_thread()}:
+            if thread.is_alive():
+                thread.join(0.1)
+    """
+    application(nodes, source)
+
+
+def test_a_call_ends_though_the_interpreter_is_ending(nodes: Scripted) -> None:
+    nodes.script = [StatusCode.OK]
+    source = """
+        import os
+
+        class Lease:
+            def __del__(self, delete=client.delete, write=os.write):
+                try:
+                    delete("lease")
+                except BaseException as error:
+                    write(1, type(error).__name__.encode())
+
+        lease = Lease()
+    """
+    assert application(nodes, source) == "NotApplied" and not nodes.writes

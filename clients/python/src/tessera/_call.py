@@ -15,13 +15,14 @@ Of the reasons to send again, only the first is free:
 from __future__ import annotations
 
 import time
-from _thread import get_ident, start_new_thread
+from _thread import get_ident
 from collections.abc import Callable, Sequence
 from queue import Empty, Queue, SimpleQueue
 from threading import main_thread
 
 from grpc import StatusCode
 
+from . import _threads
 from ._errors import Error, NotApplied, Rejected, Stale, Unknown
 from ._link import Link, Sending, failure_of
 from ._pace import Pace, backoff
@@ -71,21 +72,20 @@ class Call:
     def run(self, deadline: float) -> bytes:
         if get_ident() != main_thread().ident:
             return self._run(deadline)
-        # Unlike Queue and Thread, these two take no lock in Python code.
+        # Unlike Queue, this takes no lock in Python code.
         endings: SimpleQueue[bytes | BaseException] = SimpleQueue()
 
         def run() -> None:
             try:
                 endings.put(self._run(deadline))
+            except Error as error:
+                # Its frames would keep the thread's objects for the main thread to finalize, where an alarm is lost.
+                endings.put(error.with_traceback(None))
             except BaseException as error:
                 endings.put(error)
 
         try:
-            try:
-                start_new_thread(run, ())
-            except RuntimeError as error:
-                # There is no thread to be had, or else a handler raised this just after it began.
-                raise Unknown(self._id, str(error)) if self._id else NotApplied(str(error)) from error
+            _threads.start(run, lambda why: endings.put(self._given_up(NotApplied(why), lasting=False)))
             ending = endings.get()
         finally:
             self._abandoned = True

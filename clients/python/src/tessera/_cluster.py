@@ -5,11 +5,11 @@ from __future__ import annotations
 import contextlib
 import random
 import time
-from _thread import start_new_thread
 from collections.abc import Iterable
 from pathlib import Path
 from threading import Lock
 
+from . import _threads
 from ._call import Call
 from ._errors import Error
 from ._link import ROUTING, Link
@@ -88,8 +88,7 @@ class Cluster:
 
         if not self._refreshing.locked():
             # There may be no thread to be had, which must not hide the verdict that the caller waits for.
-            with contextlib.suppress(RuntimeError):
-                start_new_thread(refresh, ())
+            _threads.start(refresh, lambda _: None)
 
     def close(self) -> None:
         with self._lock:

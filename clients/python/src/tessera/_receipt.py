@@ -21,6 +21,9 @@ class Verdict(Enum):
         return self is Verdict.COMMITTED
 
 
+VERDICTS = {verdict.value: verdict for verdict in Verdict}
+
+
 @dataclass(frozen=True)
 class Entry:
     key: bytes
@@ -71,9 +74,8 @@ class Receipt(Outcome):
 
 def read_outcome(outcome: pb.Outcome) -> Outcome | None:
     """`None` unless it is final, and known to this client."""
-    try:
-        verdict = Verdict(outcome.verdict)
-    except ValueError:
+    verdict = VERDICTS.get(outcome.verdict)
+    if verdict is None:
         return None
     failed = verdict in (Verdict.GUARD_FAILED, Verdict.OPERATION_FAILED)
     return Outcome(verdict, outcome.failed_index if failed else None, outcome.epoch)

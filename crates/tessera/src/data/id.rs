@@ -1,7 +1,4 @@
-//! A request id as two words of a command.
-//!
-//! People paste these into shells of every kind, and through `ssh` into a second one. A key that is changed on the way
-//! makes another id, whose outcome is "cancelled". No quoting survives all that, so a key that would need any is written in hexadecimal.
+//! A request id as two words of a command. [`RequestId::words`] says why a key may be in hexadecimal.
 
 use anyhow::Result;
 use tessera_client::{RequestId, Uuid};
@@ -26,11 +23,6 @@ pub fn request_id(home_key: &str, uuid: &str) -> Result<RequestId> {
     Ok(RequestId { home_key, uuid })
 }
 
-pub fn id_text(RequestId { home_key, uuid }: &RequestId) -> String {
-    let is_plain = |byte: &u8| byte.is_ascii_alphanumeric() || b"/-_.:".contains(byte);
-    if home_key.iter().all(is_plain) && !home_key.starts_with(b"-") {
-        format!("{} {uuid}", home_key.escape_ascii())
-    } else {
-        format!("{} {HEXADECIMAL_KEY}{uuid}", hex::encode(home_key))
-    }
+pub fn id_text(id: &RequestId) -> String {
+    id.words().join(" ")
 }

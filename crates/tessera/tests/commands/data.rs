@@ -1,4 +1,5 @@
 use serde_json::Value;
+use tessera_client::{Client, Transaction};
 use uuid::Uuid;
 
 use crate::harness::{Dev, tessera};
@@ -73,5 +74,19 @@ fn a_printed_id_is_the_same_after_a_shell_or_two() {
         }
         dev.spawn(["txn", &step, "--id"].into_iter().chain(id.split(' '))).wait().succeeds();
         assert_eq!(dev.spawn(["get", &key.replace('-', r"\x2d")]).wait().succeeds(), "1");
+    }
+}
+
+#[tokio::test]
+async fn an_id_that_is_pasted_from_a_log_is_the_same() {
+    let dev = Dev::start("--nodes 3");
+    let client = Client::connect([dev.address()]).await.unwrap();
+    for key in [&b"acct/1"[..], b"acct/\x00\x0009", b"$HOME", b"it's", b"-a"] {
+        let logged = client.transact(Transaction::new().add(key, 1)).await.unwrap().id.unwrap().to_string();
+        let (uuid, home_key) = logged.split_once(" at ").unwrap();
+        let line = format!("printf '%s ' {home_key} {uuid}");
+        let id = std::process::Command::new("sh").args(["-c", &line]).output().unwrap().stdout;
+        let command = format!("outcome {}", String::from_utf8(id).unwrap().trim_end());
+        assert_eq!(dev.run(&command).succeeds(), "committed", "{logged}");
     }
 }

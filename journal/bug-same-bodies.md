@@ -10,6 +10,7 @@ so what it asks for after that is only what it still lacks.
 
 **Test.** `bodies_that_a_restarted_replica_asks_for…` in `schedules/weight.rs`, with the mutant `weight-window`.
 
-**A fix that failed.** A bound of 8 MiB for each turn left the same bodies to be sent again in every turn, for as long as the first were on their way.
+**Fixes that failed.** A bound of 8 MiB for each turn left the same bodies to be sent again in every turn, for as long as the first were on their way.
+With a window of 1 MiB on `--small` nodes, `growth_stops_before_one_disk_is_full…` failed in half its runs, probably because a replica that is short of memory fetches most bodies, and lagged. They now have 8 MiB too.
 
 **Cost.** A replica gets at most 8 MiB of bodies from a peer each time that it asks. In the reproduction, on three cores, the range commits again after about 7 s. The requests are still repeated, at 40 bytes each.

@@ -48,7 +48,7 @@ impl Limits {
 
     /// Large results and bodies that are on their way to one peer.
     pub(crate) fn window_bytes(&self) -> usize {
-        (self.unstored_bytes / 32).max(2 << 10)
+        (self.unstored_bytes / 4).clamp(2 << 10, 8 << 20)
     }
 }
 

@@ -10,4 +10,10 @@ the earlier ones, and holds them until then. Nodes do not lie, so this needs no 
 
 **Tests.** `a_copy_that_runs_beside_its_node_is_not_taken_for_it` and `the_first_letters_of_a_start_are_read_once_it_has_shown_where_it_runs`, with the mutants `R14-address` and `R14-held`.
 
+**What failed.** The anchor brought the bug back in a milder form. A copy on the same machine found its node's anchor locked, and tried again each second. When the node was killed, the copy took the anchor over, so the
+node then suspected its own disk. With two such nodes the cluster waited for an operator, although all were up (`KILL=1`). A life now makes an anchor anew only once it has had a letter. The test is
+`a_copy_that_runs_beside_its_node_leaves_it_its_anchor`.
+
+**What is left.** A copy that is started on the same machine while its node is down finds the anchor free, and takes it. The node then suspects its disk, and waits for its witnesses. Give such a copy another `--anchors` folder.
+
 **Cost.** After a start, a node's first letters to each peer are read one round trip later. Each letter has one more byte.

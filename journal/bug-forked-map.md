@@ -13,4 +13,7 @@ so that stopping one side is all that the operator has to do.
 
 **Cost.** Each letter has about eleven more bytes, and a node keeps up to 256 KiB of hashes.
 
-**What is left.** A node has no hashes from before its last checkpoint after a start, nor of the epochs that it leapt over. A peer that is behind by such an epoch is not checked, and takes the newer map.
+**What failed.** A first form kept the hashes only in memory. Restarting a node that has stopped is the first thing that an operator tries, and the node that was ahead then no longer knew of the fork. So a checkpoint now has the
+hashes of the last 1,024 epochs, which adds up to 13 KB to it and changes its format. The test is `a_fork_is_found_again_after_the_node_that_is_ahead_has_been_restarted`, with the mutant `map-fork-restart`.
+
+**What is left.** A node has no hashes of the epochs that it leapt over, nor after a start of those that its checkpoint left out. A peer that is behind by such an epoch is not checked, and takes the newer map.

@@ -26,6 +26,7 @@ written before the protocol hears of each sync. `docs/protocol.md` has the rule 
 `bereavement` has an old disk and a lost one at once. With `--only bereavement,absence,delay,stall,move`, seeds caught each of the three `R14-given-up` mutants within 4,000, and 20,000 passed without them.
 
 **What failed.** A first form waited for ever for a disk that had been given up, kept writing to an anchor that had been deleted, and needed a word for each node after a power cut. Three reproductions guard against those.
+An operator's word was also kept only in memory until the replica had a majority, so a kill made it needed again. It is now journaled (`R14-word-kept`).
 
 **The price.** With three replicas, a range waits if one machine reboots while another replica is absent, until that one returns or an operator says `tessera node trust --rebooted`. Promise 7 has all the cases, and
 [another note](bug-what-no-anchor-can-close.md) shows that no design avoids both this and the lost write. A whole cluster that is restored or moved by files needs a word for each node.

@@ -12,4 +12,7 @@ so peers accept it in place of any life that ran meanwhile. The folder remembers
 
 **What failed.** A first form excused every point up to the one that had exposed the disk. A bystander had seen the same point as the absent witness, so a write was lost without a halt. Now only what bystanders show is excused.
 
+The note that names the disk was first written after the disk had been moved, so a kill or a full disk in between left one that no command could take back. It is now written before, which
+`a_disk_is_not_set_aside_without_the_note_that_can_bring_it_back` tests.
+
 **Why it needs an operator.** The peer knows only that the other life had not voted when it last wrote. That life may have gone on with the replica that is now absent.

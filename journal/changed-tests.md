@@ -86,3 +86,18 @@ These were checked by someone who did not write the change.
 | `test_an_alarm_at_any_line…` | It was new, but passed if the alarm was swallowed, and rang only with `TimeoutError`. It now demands that the exception arrive, and that is also a `ValueError` and a `RuntimeError`. That found [a flaw](bug-python-alarm.md). |
 | Merges and cancels in the map's tests, the scripts, the simulator and the harness | As strict: each names the neighbour or the move that it took before. The two operators no longer send a cancel to a range that splits or merges, which was always refused. The map's random changes still do. |
 | The simulator's rule for a refused id | As strict. Any id that is within an hour of the true time still fails a run if it is refused as ahead, and seeds make no other. |
+
+## The tests that changed with the anchor
+
+These were checked against `40a5ed0` by someone who did not write the change.
+
+| what | verdict |
+|---|---|
+| The scripted schedules, the scenarios and the explorations, run both ways | As strict. No script lost an assertion or had a time changed. With `SIM_LENIENT=1` they have the former setting, and a power cut takes the anchor. The plain run alone would be weaker, since its operator ends every wait after a reboot, so both must stay in `make test`. |
+| `with_strict_restarts_a_snapshot_waits_for_every_witness` | As strict. It only turns that operator off. |
+| The seeds | **Weaker in one respect, and tightened.** Each has a harsher run than before, with no truce. But seven in eight used to run with `strict-restarts` off, the only setting in which an old disk of three goes on and a range halts, and now only the even ones did. Every seed with old disks is now run that way too, with power cuts that take the anchors. |
+| The simulator's operator | Stricter with the shipped setting: it no longer overrules a wait for a living witness during the storm. With the setting off it now also overrules a suspect disk whose witness is gone for good, a wait that seeds did not have before the anchor. |
+| `Monitor::expects_losses` | As strict. Only `Script::trust_wrongly` sets it, and no earlier script or seed calls that. |
+| `a_rollback_that_is_found_late…` | Stricter. It must first see the wait and its alarm, and then checks the halt as before. |
+| The reproduction of the resumed range | As strict, with `TRUST=1`, without which it now loses nothing. The longer limit is on the command that ends the orphans, and not on the reads and writes that it judges by. |
+| The mutants `R14-hasty`, `-copied`, `-strict` and `-marks-restart` | Each breaks the same rule in the new code, and keeps its former tests. |

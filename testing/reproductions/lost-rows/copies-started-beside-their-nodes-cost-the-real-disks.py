@@ -6,6 +6,7 @@ replies go to the advertised addresses.
 What must happen: the real n1 and n2 keep their disks, and the cluster goes on (promise 8 and R16).
 
     TWINS=0   the control: the copies are made, and not started
+    KILL=1    the real n1 and n2 are killed while the copies run, and started again once those are gone
 """
 import json, os, shutil, signal, subprocess, sys, tempfile, time
 
@@ -142,7 +143,11 @@ def story():
                 "--client-advertise", addr(n), "--peer-advertise", addr(n, 1), "--http-advertise", addr(n, 2)]
         RUNNING[n + 3] = subprocess.Popen(argv, stderr=subprocess.DEVNULL)
     time.sleep(3)
+    killed = (1, 2) if os.environ.get("KILL") else ()
+    kill(*killed)
+    time.sleep(len(killed))
     kill(*(n for n in list(RUNNING) if n > 3))
+    start(*killed)
     time.sleep(5)
     aside = [n for n in (1, 2, 3) if os.path.exists(f"{data(n)}/set-aside")]
     print("real nodes that have set their disks aside:", aside)

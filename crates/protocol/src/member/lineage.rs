@@ -40,6 +40,16 @@ impl Lineage {
         self.hashes.push_back((map.epoch(), map.hash()));
     }
 
+    /// For a checkpoint: at most so many of the hashes before the newest.
+    pub fn earlier(&self, count: usize) -> Vec<(Epoch, u64)> {
+        let newest = self.hashes.len() - 1;
+        self.hashes.range(newest.saturating_sub(count)..newest).copied().collect()
+    }
+
+    pub fn restore(&mut self, earlier: Vec<(Epoch, u64)>) {
+        earlier.into_iter().rev().for_each(|entry| self.hashes.push_front(entry));
+    }
+
     pub fn newest(&self) -> u64 {
         self.hashes.back().expect("a member has a map").1
     }

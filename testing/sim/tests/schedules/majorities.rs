@@ -133,3 +133,20 @@ fn a_change_that_waited_for_admission_is_not_made_after_a_pause() {
         delayed
     });
 }
+
+/// The others cannot tell this from a change that was made at once, just before the second disk died.
+#[test]
+#[should_panic(expected = "a disk that the range needs is lost")]
+fn a_change_that_is_delayed_on_its_way_gives_up_no_disk_that_has_become_needed() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    cluster.commit(1, &["k0"]);
+    cluster.crash(1);
+    let delayed = cluster.hold(|parcel| parcel.from.0 == 8 && parcel.to.0 > 8);
+    cluster.propose(8, Change::Condemn(NodeId(1)));
+    cluster.run_for(ms(10));
+    cluster.destroy(2);
+    cluster.run_for(ms(30_000));
+    cluster.lift(delayed);
+    cluster.run_for(ms(10_000));
+    assert!(!is_lost(&cluster, 1), "a disk that the range needs is lost");
+}

@@ -83,3 +83,26 @@ fn an_attempt_that_is_only_late_is_not_ended() {
     assert_eq!(cluster.read(5, "k1"), "1,");
     cluster.finish();
 }
+
+/// So one replica's word is no reason to end an attempt, and `tessera range resume` asks for a quorum's.
+#[test]
+fn a_replica_that_returns_late_takes_a_sound_attempt_for_an_orphan_until_it_has_asked() {
+    let mut cluster = unattended(&[&[1, 2, 3], &[4, 5, 6]]);
+    let late = cluster.discard_messages(|parcel, message| {
+        parcel.to.0 == 6 && matches!(message, Message::Share(_, ToShare::Part(..) | ToShare::Applied { .. }))
+    });
+    cluster.commit(4, &["k1", "k0"]);
+    cluster.run_for(ms(5));
+    let absence = cluster.isolate(&[6]);
+    move_range(&mut cluster, 1, 1, 7);
+    cluster.run_for(ms(10_000));
+    cluster.delay(6, ms(100));
+    [late, absence].into_iter().for_each(|rule| cluster.lift(rule));
+    cluster.run_until(|cluster| {
+        cluster.node(6).stuck(1).iter().any(|one| one.waits_for == Wait::LostPart && one.silent.is_empty())
+    });
+    assert!([4, 5].into_iter().all(|machine| cluster.node(machine).stuck(1).is_empty()));
+    cluster.run_for(ms(5000));
+    assert_eq!(cluster.read(6, "k1"), "1,");
+    cluster.finish();
+}

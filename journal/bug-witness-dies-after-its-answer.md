@@ -10,3 +10,6 @@ alarm, and `tessera node trust --rebooted` ends the wait. That needs a word even
 
 **Tests.** `dead_witness.rs` in the schedules, with the mutants `R14-body-whole` and `R14-body-doubted`. The first form of its test cut the replica's power and expected it to go on unasked, which `a_replica_that_has_heard_of_a_vote_waits_for_its_body` shows to be unsafe.
 It is now two tests, one for a kill and one for a reboot. The fix costs nothing.
+
+**What failed.** A disk that was a copy, or known to be old, was first reported as merely rebooted while it waited for a body. So the alarm advised `tessera node trust --rebooted`, which does not cover it.
+`a_copy_that_waits_for_the_only_voter_of_a_large_write_says_that_it_is_suspect` guards that.

@@ -8,12 +8,13 @@ from another replica at full speed. A range that took longer to copy than that n
 
 **The fix.** A replica that has not heard the newcomer for 10 s only tells the range's other replicas, again and again. The move is turned back when a majority have lately said so (`replica/change.rs`).
 A newcomer that says for as long that it is [stranded](bug-stranded-ranges.md) counts as silent too.
-A node's own pause no longer counts towards a peer's absence (`context/liveness.rs`).
+A node's own pause no longer counts towards a peer's absence (`context/liveness.rs`), and a replica that has been stranded itself gives the newcomer its 10 s afresh.
 
-**The tests** are the first five scripts in `schedules/half_connected.rs`, with the mutants `bug-lone-complaint`, `bug-own-pause`, `bug-unheard-complaint` and `bug-stranded-newcomer`. The fifth plays this together with
+**The tests** are the first six scripts in `schedules/half_connected.rs`, with the mutants `bug-lone-complaint`, `bug-own-pause`, `bug-unheard-complaint`, `bug-stranded-judge` and `bug-stranded-newcomer`. The sixth plays this together with
 [the planner that cannot reach the taker](bug-half-connected-planner.md), which would otherwise turn back the very move that another planner began for it.
 
-**Fixes that failed.** Counting only the replicas that did not hear the newcomer left a repair stuck for ever, when one replica was dead and the newcomer reached only one of the other two.
+**Fixes that failed.** Timing a stranded newcomer by the clock alone turned a healthy move back whenever two replicas had paused for 10 s, since that strands the newcomer too.
+Counting only the replicas that did not hear the newcomer left a repair stuck for ever, when one replica was dead and the newcomer reached only one of the other two.
 Before that, the writer of the map counted the complaints, together with the replicas that it could not hear itself. Two replicas that had paused still turned the move back. Replicas that reach different writers
 might never have been counted together, and a writer's own broken links counted against the newcomer.
 

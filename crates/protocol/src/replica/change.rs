@@ -6,9 +6,11 @@
 //!
 //! A replica that cannot hear the newcomer may itself be the one that is failing. So it only tells the other
 //! replicas, and the move is turned back when a majority of them say the same. A newcomer that is stranded, since it
-//! hears too few of them, counts as silent to those that it does hear.
+//! hears too few of them, counts as silent to those that it does hear. Only time in which a replica runs, and is not
+//! stranded itself, counts against the newcomer.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tessera_map::{Cause, Change, Move, Nodes, Step, majority};
 use tessera_model::{Epoch, Instant, NodeId};
@@ -28,8 +30,11 @@ pub(super) struct Stepper {
     /// Since when the next step has been due.
     due_since: Option<Instant>,
     proposed_at: Option<Instant>,
-    /// When the newcomer was last not known to be stranded.
-    newcomer_able_at: Instant,
+    watched_at: Instant,
+    /// For how long it has been able to judge the newcomer.
+    watched: Duration,
+    /// For how much of that, up to now, the newcomer has been stranded.
+    newcomer_stranded: Duration,
     /// The replicas that have said that the newcomer is silent, this one included, and when each last did.
     silent_to: BTreeMap<NodeId, Instant>,
 }
@@ -40,7 +45,9 @@ impl Stepper {
             stepped_at: now,
             due_since: None,
             proposed_at: None,
-            newcomer_able_at: now,
+            watched_at: now,
+            watched: Duration::ZERO,
+            newcomer_stranded: Duration::ZERO,
             silent_to: BTreeMap::new(),
         }
     }
@@ -58,10 +65,12 @@ impl Stepper {
             return;
         };
         context.suspect(to);
-        if to == me || !context.is_stranded(to, range.id) {
-            self.newcomer_able_at = now;
-        }
-        let silence = context.absence(to).min(now - self.stepped_at).max(now - self.newcomer_able_at);
+        let elapsed = (now - std::mem::replace(&mut self.watched_at, now)).min(context.timing.longest_tick());
+        let can_judge = to != me && !context.is_stranded(me, range.id);
+        let add_if = |goes_on, so_far| if goes_on { so_far + elapsed } else { Duration::ZERO };
+        self.watched = add_if(can_judge, self.watched);
+        self.newcomer_stranded = add_if(context.is_stranded(to, range.id), self.newcomer_stranded);
+        let silence = context.absence(to).max(self.newcomer_stranded).min(self.watched);
         if silence < context.timing.newcomer {
             self.silent_to.remove(&me);
         } else if self.silent_to.get(&me).is_none_or(|&at| now - at >= context.timing.step_pause()) {

@@ -57,6 +57,27 @@ fn replicas_do_not_hold_their_own_pause_against_the_newcomer() {
     cluster.finish();
 }
 
+/// The newcomer rightly says that it is stranded meanwhile, and so is every replica.
+#[test]
+fn an_outage_of_the_range_is_not_held_against_the_newcomer() {
+    for is_paused in [true, false] {
+        let mut cluster = with_data(plan(&[&[1, 2, 3]]));
+        cluster.stall_bulk(4, COPY_TIME);
+        cluster.begin_move(OPERATOR, 1, 3, 4);
+        cluster.run_for(ms(1000));
+        if is_paused {
+            [2, 3].into_iter().for_each(|machine| cluster.pause(machine, ms(15_000)));
+        } else {
+            let cuts = [2, 3].map(|machine| cluster.isolate(&[machine]));
+            cluster.run_for(ms(15_000));
+            cuts.into_iter().for_each(|cut| cluster.lift(cut));
+        }
+        cluster.run_until(|cluster| cluster.map().moving().next().is_none());
+        assert!(rests_on(&cluster, [1, 2, 4]), "{is_paused}: {:?}", setbacks(&cluster));
+        cluster.finish();
+    }
+}
+
 /// The two that are left cannot reach the same writer of the map.
 #[test]
 fn a_dead_newcomer_is_turned_back_by_a_bare_majority() {

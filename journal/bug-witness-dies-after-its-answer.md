@@ -6,7 +6,7 @@ The report named nobody, so there was no alarm, and `tessera node trust` did not
 **Cause.** A starting replica waits for the body of each attempt for which it may have lost a vote. The body had not fitted into the answer, and only the dead node had it.
 
 **Fix.** A disk that [the anchor](bug-old-disk-spends-money-twice.md) proves whole has lost no vote, so it no longer waits for a voter that is down. After a reboot the wait is for safety, and stays. The replica then names the voter, so `status` has the
-alarm, and `tessera node trust --rebooted` ends the wait. That needs a word even with `strict-restarts` off. A disk that is a copy needs `tessera node trust NAME`, and the alarm says so; at first it advised the word for reboots, which does nothing there.
+alarm, and `tessera node trust --rebooted` ends the wait. That needs a word even with `strict-restarts` off. A disk that is a copy needs `tessera node trust NAME`, and the alarm says so.
 
 **Tests.** `dead_witness.rs` in the schedules, with the mutants `R14-body-whole`, `R14-body-doubted` and `R14-body-untold`. The first form of its test cut the replica's power and expected it to go on unasked, which `a_replica_that_has_heard_of_a_vote_waits_for_its_body` shows to be unsafe.
 It is now two tests, one for a kill and one for a reboot. The fix costs nothing.

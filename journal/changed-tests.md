@@ -101,3 +101,20 @@ These were checked against `40a5ed0` by someone who did not write the change.
 | `a_rollback_that_is_found_late…` | Stricter. It must first see the wait and its alarm, and then checks the halt as before. |
 | The reproduction of the resumed range | As strict, with `TRUST=1`, without which it now loses nothing. The longer limit is on the command that ends the orphans, and not on the reads and writes that it judges by. |
 | The mutants `R14-hasty`, `-copied`, `-strict` and `-marks-restart` | Each breaks the same rule in the new code, and keeps its former tests. |
+
+## Moves, stalls and the dead witness
+
+These were checked by someone who did not write the change. Every mutant that is named here was run, and is caught.
+
+| test | what changed | verdict |
+|---|---|---|
+| `check_whole`, in the tests of placement | It expects five replicas of the system range only where no zone would have three. | As strict. It still demands one exact number, which it works out by itself and not by the product's function. |
+| `a_taker_gives_up_a_source_that_has_left…`, `a_copy_is_not_awaited_from_a_replica_that_waits…` | Each has one more assertion. | Stricter. Without those, leaving a source that hangs would hide `bug-source` and `bug-silent-source`. |
+| `beside_a_replica_that_waits` | It also cuts 1 from 3. | As strict. Three sound witnesses of five now end the wait, so without the cut nothing would wait. `bug-silent-source` fails both of its scripts. |
+| The mutant `bug-idle` | It also takes away a stranded replica's timer. | Weaker for one line: no script shows that `on_return` must wake a replica that lags, since that timer does the same for one that was cut off. The script is unchanged, and fails when both are gone. |
+| The mutants `bug-scanned-elsewhere`, `bug-restarting-newcomer`, `bug-slow-source` and `weight-forsaken` | They were fitted to the new code. | Each breaks the same rule as before. |
+| `a-range-that-answers-but-cannot-work…`, in its story `strict` | It deletes the anchor of n4. | As strict. A node that was only killed no longer waits, so the story would stage nothing. Its load and limits are the same. |
+| `a_majority_goes_on_without_the_only_voter_of_a_large_write` | It became one test for a kill and one for a reboot. | As strict as is safe. After a kill it demands what it did. After a reboot it demands the wait, the voter's name, and a commit after the operator's word; going on unasked loses a write in `a_replica_that_has_heard_of_a_vote_waits_for_its_body`. A third test was added, for a disk that is a copy. |
+
+One change still wants a second reader. `a_scan_that_has_outlived_its_call_holds_up_no_writer` now restarts the coordinator that it used to leave dead. The old case could be met only at the price of
+[a wrong answer](bug-scan-spreads-an-outage.md), and is kept as a test that is expected to fail.

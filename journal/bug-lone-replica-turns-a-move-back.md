@@ -10,7 +10,7 @@ from another replica at full speed. A range that took longer to copy than that n
 A newcomer that says for as long that it is [stranded](bug-stranded-ranges.md) counts as silent too.
 A node's own pause no longer counts towards a peer's absence (`context/liveness.rs`), and a replica that has been stranded itself gives the newcomer its 10 s afresh.
 
-**The tests** are the first six scripts in `schedules/half_connected.rs`, with the mutants `bug-lone-complaint`, `bug-own-pause`, `bug-unheard-complaint`, `bug-stranded-judge` and `bug-stranded-newcomer`. The sixth plays this together with
+**The tests** are the first six scripts in `schedules/half_connected.rs`, with the mutants `bug-lone-complaint`, `bug-own-pause`, `bug-unheard-complaint`, `bug-paused-judge`, `bug-stranded-judge` and `bug-stranded-newcomer`. The sixth plays this together with
 [the planner that cannot reach the taker](bug-half-connected-planner.md), which would otherwise turn back the very move that another planner began for it.
 
 **Fixes that failed.** Timing a stranded newcomer by the clock alone turned a healthy move back whenever two replicas had paused for 10 s, since that strands the newcomer too.

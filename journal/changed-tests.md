@@ -116,5 +116,6 @@ These were checked by someone who did not write the change. Every mutant that is
 | `a-range-that-answers-but-cannot-work…`, in its story `strict` | It deletes the anchor of n4. | As strict. A node that was only killed no longer waits, so the story would stage nothing. Its load and limits are the same. |
 | `a_majority_goes_on_without_the_only_voter_of_a_large_write` | It became one test for a kill and one for a reboot. | As strict as is safe. After a kill it demands what it did. After a reboot it demands the wait, the voter's name, and a commit after the operator's word; going on unasked loses a write in `a_replica_that_has_heard_of_a_vote_waits_for_its_body`. A third test was added, for a disk that is a copy. |
 
+`replicas_do_not_hold_their_own_pause_against_the_newcomer` has gained a case, with a later pause.
 One change still wants a second reader. `a_scan_that_has_outlived_its_call_holds_up_no_writer` now restarts the coordinator that it used to leave dead. The old case could be met only at the price of
 [a wrong answer](bug-scan-spreads-an-outage.md), and is kept as a test that is expected to fail.

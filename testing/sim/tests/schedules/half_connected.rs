@@ -39,22 +39,24 @@ fn a_replica_that_hears_neither_the_newcomer_nor_the_others_does_not_turn_a_move
 
 #[test]
 fn replicas_do_not_hold_their_own_pause_against_the_newcomer() {
-    let mut cluster = with_data(plan(&[&[1, 2, 3]]));
-    cluster.stall_bulk(4, COPY_TIME);
-    cluster.begin_move(OPERATOR, 1, 3, 4);
-    cluster.run_for(ms(1000));
-    // They wake to find their connections broken, and need a moment for new ones.
-    let cut = cluster.cut(&[2, 3], &[4]);
-    cluster.run_for(ms(10));
-    for machine in [2, 3] {
-        cluster.pause(machine, ms(12_000));
-        cluster.break_connection(machine, 4);
+    for before in [ms(1000), ms(11_000)] {
+        let mut cluster = with_data(plan(&[&[1, 2, 3]]));
+        cluster.stall_bulk(4, COPY_TIME);
+        cluster.begin_move(OPERATOR, 1, 3, 4);
+        cluster.run_for(before);
+        // They wake to find their connections broken, and need a moment for new ones.
+        let cut = cluster.cut(&[2, 3], &[4]);
+        cluster.run_for(ms(10));
+        for machine in [2, 3] {
+            cluster.pause(machine, ms(12_000));
+            cluster.break_connection(machine, 4);
+        }
+        cluster.run_for(ms(12_500));
+        cluster.lift(cut);
+        cluster.run_until(|cluster| cluster.map().moving().next().is_none());
+        assert!(rests_on(&cluster, [1, 2, 4]), "{:?}", setbacks(&cluster));
+        cluster.finish();
     }
-    cluster.run_for(ms(12_500));
-    cluster.lift(cut);
-    cluster.run_until(|cluster| cluster.map().moving().next().is_none());
-    assert!(rests_on(&cluster, [1, 2, 4]), "{:?}", setbacks(&cluster));
-    cluster.finish();
 }
 
 /// The newcomer rightly says that it is stranded meanwhile, and so is every replica.
@@ -70,7 +72,11 @@ fn an_outage_of_the_range_is_not_held_against_the_newcomer() {
         } else {
             let cuts = [2, 3].map(|machine| cluster.isolate(&[machine]));
             cluster.run_for(ms(15_000));
+            // The replicas find each other a moment before they find the newcomer.
+            let last = cluster.cut(&[2, 3], &[4]);
             cuts.into_iter().for_each(|cut| cluster.lift(cut));
+            cluster.run_for(ms(3000));
+            cluster.lift(last);
         }
         cluster.run_until(|cluster| cluster.map().moving().next().is_none());
         assert!(rests_on(&cluster, [1, 2, 4]), "{is_paused}: {:?}", setbacks(&cluster));

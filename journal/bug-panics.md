@@ -8,7 +8,7 @@ exit code 101. The reproductions are `a-log-line-that-cannot-be-written-cuts-a-l
 **Cause.** The logging library reports a failed write on stderr, which is where it failed, and that panics. And `panic = "abort"` stood under the
 development profile, which nothing is built with, so the task that served the link died alone.
 
-**Fix.** A log line that cannot be written is lost, and nothing else happens. `tessera serve` installs a panic hook that aborts the process.
+**Fix.** A log line that cannot be written is lost, and nothing else happens, except that [an admin's action is refused](bug-change-without-an-audit-line.md). `tessera serve` installs a panic hook that aborts the process.
 Since any panic now ends a node, the ones that its surroundings could cause had to go:
 
 - Tokio's pool for blocking work panics when it can make no thread. A scrape of `/metrics` used it, and so did every dial by name, of a peer or of another

@@ -24,7 +24,7 @@ certificate. Every member adopted it, and the removal was undone.
 - Refusing only maps that drop a removed name is not enough, since the forger can write its own removal into the map. Hence the random number.
 - Waiting for two different members to write would fail against two removed nodes.
 
-**What is left.** A node that does not know of the removal takes the removed node for a member, which can then lie to it. Only signed maps, with a key that a newcomer knows
+**What is left.** A node that does not know of the removal takes the removed node for a member, which can then [lie to it](bug-absent-node-trusts-a-removed-one.md). Only signed maps, with a key that a newcomer knows
 beforehand, could tell it better, and even those could not show that a map is the latest. `docs/security.md` says what an operator must do.
 
 **Cost.** Under TLS, a wiped node whose seeds are all down or gone waits, where a member's letter used to lead it back. So does a founder that missed `tessera init`'s call and has no seed.

@@ -119,3 +119,11 @@ These were checked by someone who did not write the change. Every mutant that is
 `replicas_do_not_hold_their_own_pause_against_the_newcomer` has gained a case, with a later pause.
 One change still wants a second reader. `a_scan_that_has_outlived_its_call_holds_up_no_writer` now restarts the coordinator that it used to leave dead. The old case could be met only at the price of
 [a wrong answer](bug-scan-spreads-an-outage.md), and is kept as a test that is expected to fail.
+
+## The tests of removed nodes and intruders
+
+These were checked by someone who did not write the change. No earlier test or reproduction was changed for those fixes. Two of the new ones were changed afterwards:
+
+- **The authority that expires** gets a longer life on a slow machine, until its two sides have met. All that it asserts after that is the same, so it is as strict.
+- **`a_disowned_node_can_be_removed_and_then_stays_out`** waited for the map to forget the node by looking at `status`, which stops listing a lost member at once. So it did not test
+  what it said. It now waits for the map itself.

@@ -24,6 +24,8 @@ pub(crate) struct Applicant {
     /// A member that has written to the node that was at this address before. It is the way back for a
     /// node that has no seeds, or whose seeds are gone.
     contact: Option<Address>,
+    /// The other members of the last map that this process had. Nobody writes to a node that was disowned.
+    fellows: Vec<Address>,
     vacancy: Vacancy,
     /// The most that any offer has told of. A place in an older map may have been removed, and applied for again.
     removals: u64,
@@ -33,7 +35,14 @@ pub(crate) struct Applicant {
 }
 
 impl Applicant {
-    pub fn new(mut config: Config, mut random: fastrand::Rng, now: Now, shelved: Option<Sighting>) -> Self {
+    pub fn new(
+        mut config: Config,
+        mut random: fastrand::Rng,
+        now: Now,
+        shelved: Option<Sighting>,
+        mut fellows: Vec<Address>,
+    ) -> Self {
+        fellows.retain(|fellow| *fellow != config.profile.peer_address);
         config.seeds.retain(|seed| *seed != config.profile.peer_address);
         let candidate = Candidate { profile: config.profile.clone(), token: random.u64(..) };
         let (output, started_at) = (Output::default(), now.monotonic);
@@ -45,6 +54,7 @@ impl Applicant {
             output,
             apply_at: started_at,
             contact: None,
+            fellows,
             vacancy: Vacancy::default(),
             removals: 0,
             started_at,
@@ -111,7 +121,8 @@ impl Applicant {
             let reclaim =
                 || Envelope(Contents::Reclaim(candidate(), self.vacancy, self.config.seeds.clone()));
             self.output.envelopes.extend(seed.map(|seed| (seed, apply())));
-            self.output.envelopes.extend(self.contact.take().map(|contact| (contact, reclaim())));
+            let contact = self.contact.take().or_else(|| self.random.choice(&self.fellows).cloned());
+            self.output.envelopes.extend(contact.map(|contact| (contact, reclaim())));
         }
         std::mem::take(&mut self.output)
     }

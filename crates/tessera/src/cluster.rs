@@ -147,7 +147,7 @@ impl Cluster {
     /// since a refusal would then not mean that nothing changed: the map is watched until `made` holds.
     pub async fn change(&mut self, change: Change, made: impl Fn(&Map) -> bool) -> Result<()> {
         let request = pb::ChangeRequest { change: Some(change) };
-        let status = match ask(&self.address, CHANGE, async |admin| admin.change(request).await).await {
+        let status = match self.submit(&request).await {
             Ok(pb::ChangeResponse { epoch }) => {
                 while self.map.epoch() < Epoch(epoch) {
                     self.follow().await;
@@ -159,7 +159,7 @@ impl Cluster {
         match status.code() {
             Code::InvalidArgument => return Err(Exit::Invalid.because(status.message())),
             Code::PermissionDenied => return Err(Exit::Denied.because(status.message())),
-            Code::NotFound | Code::FailedPrecondition | Code::Aborted => {
+            Code::NotFound | Code::FailedPrecondition | Code::Aborted | Code::ResourceExhausted => {
                 return Err(Exit::Refused.because(status.message()));
             }
             _ => note("the change was not confirmed; looking for it in the map"),
@@ -172,6 +172,29 @@ impl Cluster {
             self.follow().await;
         }
         Ok(())
+    }
+
+    /// A node that cannot write its audit log does nothing, so the change goes to the next that answers.
+    async fn submit(&mut self, request: &pb::ChangeRequest) -> Result<pb::ChangeResponse, Status> {
+        let mut untried = Vec::from_iter(self.present().map(|it| it.profile.client_address.to_string()));
+        // A node that is being removed must not be asked to do that itself.
+        if let Some(Change::Remove(name)) = &request.change
+            && let Ok(leaver) = self.node(name)
+        {
+            untried.retain(|address| *address != *leaver.profile.client_address);
+        }
+        loop {
+            let answer = ask(&self.address, CHANGE, async |admin| admin.change(request.clone()).await).await;
+            untried.retain(|address| *address != self.address);
+            if answer.as_ref().is_err_and(|status| status.code() == Code::ResourceExhausted)
+                && let Ok(other) = Self::open(&untried).await
+            {
+                note(format_args!("{} cannot write its audit log; asking {}", self.address, other.address));
+                self.address = other.address;
+            } else {
+                return answer;
+            }
+        }
     }
 
     /// The members that operators know by name: all but the former selves of nodes that lost a disk.

@@ -2,7 +2,7 @@
 
 use std::io::{self, IsTerminal};
 
-use tessera_server::AUDIT;
+use tessera_server::{AUDIT, LogWriter};
 use tracing_subscriber::EnvFilter;
 
 #[derive(clap::Args)]
@@ -29,7 +29,7 @@ impl Log {
         // It would report a failed write on stderr, which is where it failed, and so panic.
         let log = tracing_subscriber::fmt()
             .with_env_filter(filter)
-            .with_writer(io::stderr)
+            .with_writer(|| LogWriter)
             .log_internal_errors(false);
         let json = json || self.log_format == Format::Json;
         match json {

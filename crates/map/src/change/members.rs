@@ -85,7 +85,7 @@ impl Draft {
                         Removal { peer_address, fate: Fate::Removed, seal: None },
                     ));
                 } else if self.map.member_named(&name).is_none()
-                    && !self.map.removed_names.contains_key(&name)
+                    && self.map.removed_names.get(&name).is_none_or(|it| it.fate == Fate::Disowned)
                 {
                     self.edit(Edit::PutRemoval(
                         name,

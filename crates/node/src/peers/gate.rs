@@ -67,6 +67,10 @@ impl Gate {
         self.dialled.lock().clear();
     }
 
+    pub fn former_map(&self) -> Option<Map> {
+        self.known.read().former.clone()
+    }
+
     pub fn cluster(&self) -> Option<ClusterId> {
         self.known.read().map.as_ref().map(Map::cluster)
     }

@@ -2,12 +2,13 @@
 
 use std::time::Instant;
 
+use rustix::process::Signal;
 use tessera_api::pb;
 use tessera_api::pb::change_request::Change;
 use tessera_client::Tls;
 use tonic::Code;
 
-use crate::harness::Dev;
+use crate::harness::{Dev, Process, eventually, strings};
 
 #[tokio::test]
 async fn a_refused_caller_cannot_fill_the_log_on_one_connection_or_on_many() {
@@ -37,4 +38,23 @@ fn a_check_that_changes_nothing_is_logged() {
         line.contains(r#"audit: asked who="admin (admin)""#) && line.contains(r#"action="check""#)
     };
     assert!(logs.lines().any(is_it), "{logs}");
+}
+
+#[tokio::test]
+async fn a_node_that_cannot_log_an_action_refuses_it_and_is_drained_through_another() {
+    let dev = Dev::start("--nodes 4 --ranges 2");
+    dev.signal("n1", Signal::TERM);
+    dev.wait_for_end("n1");
+    let _n1 = Process::start_with_a_full_log(strings(&dev.node("n1")["argv"]).into_iter().skip(1));
+    eventually("n1 serves", || (dev.run("put a/alice 1").code == Some(0)).then_some(()));
+
+    let split = pb::ChangeRequest { change: Some(Change::Split("unlogged".into())) };
+    let refusal = tessera_client::admin(&dev.address(), None).unwrap().change(split).await.unwrap_err();
+    assert_eq!(tessera_api::trusted_code(&refusal), Code::ResourceExhausted);
+    dev.run("node trust n1").fails(4, "cannot write its audit log");
+
+    dev.run("node drain n1").succeeds();
+    let logs = ["n2", "n3", "n4"].map(|name| dev.log(name)).concat();
+    assert!(logs.lines().any(|line| line.contains("audit: asked") && line.contains("node drain n1")));
+    assert!(!dev.run("status --json").succeeds().contains("unlogged"));
 }

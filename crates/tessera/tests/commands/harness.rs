@@ -80,6 +80,18 @@ impl Process {
     }
 
     pub fn start_with<'a>(arguments: impl IntoIterator<Item = &'a str>, variables: &[(&str, &str)]) -> Self {
+        Self::launch(arguments, variables, None)
+    }
+
+    pub fn start_with_a_full_log<'a>(arguments: impl IntoIterator<Item = &'a str>) -> Self {
+        Self::launch(arguments, &[], Some(fs::File::options().write(true).open("/dev/full").unwrap()))
+    }
+
+    fn launch<'a>(
+        arguments: impl IntoIterator<Item = &'a str>,
+        variables: &[(&str, &str)],
+        log: Option<fs::File>,
+    ) -> Self {
         let output = TempDir::new().unwrap();
         let file = |name| fs::File::create(output.path().join(name)).unwrap();
         let mut command = Command::new(env!("CARGO_BIN_EXE_tessera"));
@@ -90,7 +102,7 @@ impl Process {
             .envs(variables.iter().copied())
             .stdin(Stdio::null())
             .stdout(file("stdout"))
-            .stderr(file("stderr"));
+            .stderr(log.unwrap_or(file("stderr")));
         Self { child: command.spawn().unwrap(), output }
     }
 
@@ -223,6 +235,14 @@ impl Dev {
         Process::start(strings(&self.node(name)["argv"]).into_iter().skip(1))
     }
 
+    pub fn start_without_seeds(&self, name: &str) -> Process {
+        let node = self.node(name);
+        let mut arguments = strings(&node["argv"]);
+        let at = arguments.iter().position(|&it| it == "--join").unwrap();
+        arguments.drain(at..at + 2);
+        Process::start(arguments.into_iter().skip(1))
+    }
+
     pub fn spawn<'a>(&self, arguments: impl IntoIterator<Item = &'a str>) -> Process {
         let address = self.address();
         let arguments: Vec<_> = arguments.into_iter().collect();
@@ -272,6 +292,20 @@ impl Dev {
     /// As `status --json` lists them, the system range included.
     pub fn ranges(&self) -> Vec<Value> {
         self.json("status")["ranges"].as_array().unwrap().clone()
+    }
+
+    /// `status` stops listing a lost member at once, but the map keeps it until its replicas have been replaced.
+    pub fn wait_until_forgotten(&self, name: &str) {
+        let tls = tessera_client::Tls::load(self.certs("admin")).ok();
+        let map = async || {
+            let mut admin = tessera_client::admin(&self.address(), tls.as_ref()).unwrap();
+            let status = admin.status(tessera_api::pb::StatusRequest::default()).await.unwrap();
+            tessera_api::decode_map(&status.get_ref().map).unwrap()
+        };
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        eventually("the map has forgotten the node", || {
+            runtime.block_on(map()).members().all(|member| member.profile.name != name).then_some(())
+        });
     }
 
     /// The nodes that have a replica of the range, and those that have none.

@@ -123,3 +123,12 @@ fn a_node_that_lost_its_disk_keeps_its_certificate() {
     assert_eq!(dev.run("get key").succeeds(), "value");
     dev.run_as("n3", "status").succeeds();
 }
+
+#[tokio::test]
+async fn a_founding_that_names_another_cluster_is_not_found() {
+    let dev = Dev::start("--nodes 3");
+    let mut admin =
+        tessera_client::admin_of(Some(tessera_model::ClusterId(1)), &dev.address(), None).unwrap();
+    let refusal = admin.found(tessera_api::pb::FoundRequest::default()).await.unwrap_err();
+    assert_eq!(refusal.code(), tonic::Code::NotFound);
+}

@@ -47,3 +47,33 @@ fn a_drain_that_cannot_go_on_says_why_and_can_be_called_off() {
     dev.run("node drain n2 --cancel").succeeds();
     draining.wait().fails(6, "called off");
 }
+
+fn a_disowned_node_returns_without_seeds(options: &str, is_forgotten_first: bool) {
+    let dev = Dev::start(&format!("--nodes 4 --ranges 2{options}"));
+    let serves = || dev.run("status").stdout.contains("4 of 4 nodes serving").then_some(());
+    dev.signal("n4", Signal::TERM);
+    dev.wait_for_end("n4");
+    if is_forgotten_first {
+        dev.run("node disown n4 --force").succeeds();
+        dev.wait_until_forgotten("n4");
+    }
+    let mut n4 = dev.start_without_seeds("n4");
+    if !is_forgotten_first {
+        eventually("n4 serves", serves);
+        dev.run("node disown n4 --force").succeeds();
+    }
+    eventually("n4 has joined again", || {
+        assert!(!n4.has_ended(), "n4 has ended");
+        (n4.stderr().matches("a member of the cluster").count() == 2).then(serves)?
+    });
+}
+
+#[test]
+fn a_running_node_that_is_disowned_returns_without_seeds() {
+    a_disowned_node_returns_without_seeds("", false);
+}
+
+#[test]
+fn a_node_that_was_disowned_and_forgotten_while_down_returns_without_seeds_under_tls() {
+    a_disowned_node_returns_without_seeds(" --tls", true);
+}

@@ -1,0 +1,18 @@
+# A disowned node did not join again
+
+**How it showed.** `tessera node disown` says that the node is refilled when it runs. One without `--join` set its disk aside and then waited for ever.
+And one that was down until the map had forgotten its old self ended with "this node was removed from the cluster", though nobody had removed it.
+
+**Cause.** An empty node without seeds waits for a member to write to it, and nobody writes to a member that is lost. A node that did not find its name in a map took that for a removal.
+
+**Fix.** A process that has set its disk aside also asks the members of the last map that it had. It asks as it would ask a member who had written to it, so only a cluster that knows its name
+and address answers, and a map now knows those of a disowned node that it has forgotten. A node takes itself for removed only if the map says that its name was.
+
+**Tests.** `a_running_node_that_is_disowned_returns_without_seeds` and `a_node_that_was_disowned_and_forgotten_while_down_returns_without_seeds_under_tls` in
+`crates/tessera/tests/commands/nodes.rs`.
+
+**Fixes that would not do.** Taking the old members for seeds would let the node join any cluster that has come to have one of their addresses.
+
+**What is left.** The addresses are kept in memory. A process that is restarted after it has set its disk aside, and before it has a place, is an empty node like any other, and needs `--join`.
+
+**Cost.** One more small message for each application of such a node.

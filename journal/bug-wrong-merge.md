@@ -16,7 +16,12 @@ right one's id names the seam. It does so better than the seam's key: after a me
 turned back the wrong one, and the command said that the first was turned back. It now names the epoch that began its move. The rest name their object already:
 a split its key, a move its range and both nodes, a change of a member its number, and a change of the settings each new value.
 
-**The tests** are `a_late_merge_undoes_no_split` and `a_late_cancel_turns_no_other_move_back` in `crates/map/tests/placement/changes.rs`.
+**A cancel that came too late was reported as done.** Someone else found this in trying to break the fix. In a move's last step it can no longer be turned back, and the range's replicas are already the new ones.
+If the node's refusal was lost, `tessera range cancel` looked in the map, saw the move end with the replicas unchanged, and said "turned back" with exit code 0.
+The command now tries the cancel on its own map first, and refuses it there. An old map cannot refuse wrongly, since a move never returns to an earlier step.
+
+**The tests** are `a_late_merge_undoes_no_split` and `a_late_cancel_turns_no_other_move_back` in `crates/map/tests/placement/changes.rs`,
+and `a_cancel_that_is_too_late_and_unconfirmed_is_not_reported_as_done` in `crates/tessera/tests/commands/refusals.rs`.
 
 **The cost.** `ChangeRequest` in `proto/admin.proto` has new fields for `merge` and `cancel`, and the old numbers are reserved. A command of an earlier version gets
 INVALID_ARGUMENT for these two. Among nodes, each of the two changes has one more number, and there are two more kinds of refusal.

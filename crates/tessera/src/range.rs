@@ -190,6 +190,9 @@ async fn cancel(cluster: &mut Cluster, range: &Range) -> Result<()> {
     let Some(cancelled) = &range.movement else {
         return Err(Exit::Refused.because(Refusal::NothingToCancel(id)));
     };
+    // In a move's last step the replicas are the new ones, so without an answer its end would look like a turn back.
+    let change = map::Change::Cancel(id, cancelled.since);
+    cluster.map.draft([&change]).1.remove(0).map_err(|refusal| Exit::Refused.because(refusal))?;
     let movement = |map: &Map| map.range(id)?.movement.clone().filter(|now| now.since == cancelled.since);
     let unmoved = |map: &Map| map.range_of(&range.span.start).replicas() == range.replicas();
     let turned = |map: &Map| movement(map).map_or_else(|| unmoved(map), |movement| movement.turned_back);

@@ -29,3 +29,4 @@ A backlog whose disk cannot keep up drops blocks at 512 MiB and not at about 2 G
 
 **What is left.** A burst has its votes before its weight is known, so all of it is executed, and its keys wait for that. With three nodes on three cores, 675 appends to 900 distinct values of 1 MB took
 about 25 s, other ranges paused for up to 2 s, and the nodes peaked at 1.7 to 1.9 GiB. The plain puts that had written those values took them to 1.1 GiB.
+That is over the 1 GB of promise 11, and stays open: `testing/reproductions/crashes/appends-to-many-large-values-take-over-a-gigabyte.py` is expected to fail.

@@ -12,8 +12,8 @@ use std::collections::BTreeSet;
 
 use parking_lot::{Mutex, RwLock};
 use tessera_access::{Holder, Identity, Role, Secured};
-use tessera_map::Map;
-use tessera_model::ClusterId;
+use tessera_map::{Map, Profile};
+use tessera_model::{ClusterId, NodeId};
 
 use super::Recipient;
 
@@ -45,8 +45,8 @@ impl Signer {
 }
 
 /// Without TLS there is no signer, and everyone passes.
-#[derive(Default)]
 pub struct Gate {
+    me: Profile,
     known: RwLock<Known>,
     /// The names of those to whom the node has written since it last had a map.
     dialled: Mutex<BTreeSet<String>>,
@@ -60,6 +60,10 @@ struct Known {
 }
 
 impl Gate {
+    pub fn new(me: Profile) -> Self {
+        Self { me, known: RwLock::default(), dialled: Mutex::default() }
+    }
+
     pub fn set_map(&self, map: Option<&Map>) {
         let mut known = self.known.write();
         let last = known.map.take().or(known.former.take());
@@ -86,13 +90,24 @@ impl Gate {
         Ok(())
     }
 
-    /// Whether a peer's frames may be decoded. One who is not heard may be a member, and so keeps its connection.
+    /// Whether a peer's frames may be decoded. One who is not heard may be a member, and so is not refused.
     pub fn hears(&self, signer: Option<&Signer>) -> Result<bool, Refusal> {
         let Some(Signer(name)) = signer else { return Ok(true) };
         let known = self.known.read();
         known.check(name)?;
         let was_member = || known.former.as_ref().is_some_and(|map| map.member_named(name).is_some());
         Ok(known.map.is_some() || was_member() || self.dialled.lock().contains(name))
+    }
+
+    /// Whether the map shows that a letter for this member has come to the right place. A dead member whose address
+    /// this node has taken counts too, since the letters for both share a connection.
+    pub fn leads_here(&self, (cluster, node): (ClusterId, NodeId)) -> bool {
+        let known = self.known.read();
+        let member =
+            known.map.as_ref().filter(|map| map.cluster() == cluster).and_then(|map| map.member(node));
+        member.is_some_and(|it| {
+            it.profile.name == self.me.name || it.profile.peer_address == self.me.peer_address
+        })
     }
 
     pub fn check_authors<R: Recipient>(

@@ -3,8 +3,7 @@ use std::net::TcpStream;
 use std::sync::mpsc;
 
 use tessera_access::Holder;
-use tessera_map::{Candidate, Profile};
-use tessera_model::ClusterId;
+use tessera_map::Candidate;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
 use tokio::time::{Instant, advance, timeout};
 
@@ -30,6 +29,12 @@ impl Recipient for Ear {
 
     fn author<'a>(_: &'a String, _: Option<&'a Map>) -> Option<&'a str> {
         None
+    }
+
+    /// A letter is written as "CLUSTER/NODE".
+    fn addressee(message: &String) -> Option<(ClusterId, NodeId)> {
+        let (cluster, node) = message.split_once('/')?;
+        Some((ClusterId(cluster.parse().ok()?), NodeId(node.parse().ok()?)))
     }
 
     fn dismissed(&self) {}
@@ -59,6 +64,7 @@ impl End {
         let peers = Peers::start(
             runtime.handle().clone(),
             listener,
+            profile("me", "here"),
             None,
             &Resources::default(),
             Arc::new(Ear(ear)),
@@ -86,8 +92,25 @@ impl End {
     }
 }
 
+fn profile(name: &str, peer_address: &str) -> Profile {
+    let [client_address, http_address] = Default::default();
+    Profile {
+        name: name.into(),
+        zone: "z".into(),
+        peer_address: peer_address.into(),
+        client_address,
+        http_address,
+    }
+}
+
 fn shared(queue_bytes_max: usize) -> Shared<Ear> {
-    Shared::new(Arc::new(Ear(mpsc::channel().0)), None, queue_bytes_max, Arc::default())
+    Shared::new(
+        Arc::new(Ear(mpsc::channel().0)),
+        profile("me", "here"),
+        None,
+        queue_bytes_max,
+        Arc::default(),
+    )
 }
 
 fn frame(message: &impl Serialize) -> Vec<u8> {
@@ -276,14 +299,52 @@ async fn without_a_map_only_seeds_and_former_fellows_have_their_frames_decoded()
     shared.gate.check_addressee(Some(&Signer("seed".into()))).unwrap();
     assert!(decodes_for("seed", &shared).await && !decodes_for("fellow", &shared).await);
 
-    let [peer_address, client_address, http_address] = Default::default();
-    let profile =
-        Profile { name: "fellow".into(), zone: "z".into(), peer_address, client_address, http_address };
+    let profile = profile("fellow", "");
     let map = Map::found(ClusterId(1), Default::default(), vec![Candidate { profile, token: 1 }], vec![]);
     shared.gate.set_map(Some(&map));
     assert!(decodes_for("newcomer", &shared).await);
     shared.gate.set_map(None);
     assert!(decodes_for("fellow", &shared).await && !decodes_for("newcomer", &shared).await);
+}
+
+/// Whether a connection lasts that brings these messages in turn, one a second.
+async fn is_kept(messages: &[&str], signer: Option<&Signer>, shared: &Shared<Ear>) -> bool {
+    let (mut near, far) = duplex(1000);
+    let sending = async {
+        near.write_all(&greeting(wire::VERSION)).await.unwrap();
+        for message in messages.iter().cycle().take(20) {
+            near.write_all(&frame(message)).await.unwrap();
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    };
+    let receiving = async |account| incoming::receive(far, signer, Holder::Strangers, &account, shared).await;
+    tokio::select! {
+        () = sending => true,
+        end = shared.meters.peer_budget().clone().run(receiving) => {
+            assert!(matches!(end, Some(Break::Astray)), "{end:?}");
+            false
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_connection_that_has_reached_the_wrong_node_is_closed() {
+    let (shared, signer) = (shared(0), Signer("other".into()));
+    assert!(is_kept(&["an application"], None, &shared).await);
+    assert!(!is_kept(&["1/2"], None, &shared).await && !is_kept(&["1/2"], Some(&signer), &shared).await);
+
+    let members = [("me", "where I was"), ("other", "there"), ("predecessor", "here")];
+    let members =
+        members.iter().zip(1..).map(|((name, at), token)| Candidate { profile: profile(name, at), token });
+    shared.gate.set_map(Some(&Map::found(ClusterId(1), Default::default(), members.collect(), vec![])));
+    for signer in [None, Some(&signer)] {
+        for right in [&["1/1"][..], &["1/3"], &["1/2", "1/2", "1/1"], &["an application"]] {
+            assert!(is_kept(right, signer, &shared).await, "{right:?}");
+        }
+        for wrong in [&["1/2"][..], &["1/9"], &["2/1"], &["1/2", "an invitation"]] {
+            assert!(!is_kept(wrong, signer, &shared).await, "{wrong:?}");
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -14,3 +14,4 @@ those nodes: it may never talk to them again, so an old guess could page for eve
 
 **What is left.** Nodes are flagged only while the autopilot is on and the system range has its majority. Without that majority, the system range's survivors page for it.
 With the autopilot off, or with every replica of the system range dead, a range without any replica raises only TesseraNodeDown. `tessera status` names it in either case.
+The reproduction shows the first with `PAUSED=1`, and is expected to fail. To flag nodes all the same would have a paused autopilot change the map, and it promises to do nothing.

@@ -6,7 +6,7 @@ ready nodes would stop a second replica, and with it all payments.
 **Cause.** `Member::submit` refuses calls while the disk has stalled, and `Member::report` did not look at that.
 
 **Fix.** The report says `stalled`, by the same test. The node's `Handle` then clears `serving`, as it does for a node that is stopping, so the health check, the
-metric and its alert all follow. `tessera status` and `tessera explain` name the cause. The state machine's own `serving` is as it was, since the
+metric and its alert all follow. `tessera status`, `tessera explain` and the console name the cause. The state machine's own `serving` is as it was, since the
 simulator chooses its faults by it.
 
 **Tests.** `a_node_says_that_its_disk_has_stalled_for_as_long_as_it_has` among the simulator's schedules, a test in `console/src/health.rs`, and

@@ -7,7 +7,7 @@ const zones = document.querySelector("#zones");
 /** In the order of the picture's nodes. */
 let cells = [];
 
-export const isUp = (node) => !["silent", "lost", "starting"].includes(node.state);
+export const isUp = (node) => !["silent", "lost", "starting", "stalled"].includes(node.state);
 
 /** `onPoint` hears the name of the node under the pointer. */
 export function drawNodes({ nodes, ranges }, onPoint) {

@@ -3,6 +3,8 @@
 # Then the third dies too, and no node that is left holds the range.
 #
 # What must happen: the metric stays above 0 on some node, so that the alert goes on.
+#
+# PAUSED=1 pauses the autopilot first.
 import atexit, json, os, shutil, signal, subprocess as sp, sys, tempfile, time, urllib.request
 
 PORT, DIR, nodes, spawned = int(os.environ.get("PORT", 11000)), tempfile.mkdtemp(), {}, []
@@ -47,6 +49,7 @@ def metrics(n):
 ZONES = dict(enumerate("abcabcabc", 1))
 for n in ZONES: serve(n, ZONES[n])
 must("init", "--ranges", 3, via=ZONES)
+if os.environ.get("PAUSED"): must("settings", "--autopilot", "paused")
 *ranges, system = status()["ranges"]
 shared = lambda one, other: len(set(one["replicas"]) & set(other["replicas"]))
 victim = min(ranges, key=lambda held: shared(held, system))

@@ -13,6 +13,8 @@ pub enum State {
     Draining,
     /// It answers, but takes no requests.
     Starting,
+    /// The same, because its disk takes no writes.
+    Stalled,
     /// It did not answer this console.
     Silent,
     Lost,
@@ -38,6 +40,7 @@ fn view(member: &Member, round: &Round) -> NodeView {
     let state = match (member.standing, report) {
         (Standing::Lost, _) => State::Lost,
         (_, None) => State::Silent,
+        (_, Some(report)) if report.stalled => State::Stalled,
         (_, Some(report)) if !report.serving => State::Starting,
         (Standing::Joining, _) => State::Joining,
         (Standing::Draining, _) => State::Draining,

@@ -20,3 +20,4 @@ during an outage, or the outage could end just before it. It also could not give
 **Cost.** A node restarts in its process for a failed read, where it used to exit.
 
 **What is left.** More than 16 bad sectors in one table, or one in a file that is no table, still end the node at every start. For a table, the message says to move the file away, which costs the node's rows but not its promises.
+The script's `SECTORS=17` and `WHERE=manifest` show the two, and are expected to fail.

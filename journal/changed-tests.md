@@ -42,7 +42,22 @@ rows were lost. Its listing of files had come to ignore every error, and now ign
 
 Someone else compared every test that changed with these. No limit or seed had been loosened, but four checks had become weaker, and were tightened as that reader advised: the window of a copy must again grow from its
 smallest; a bit is again flipped under an open store; a damaged tombstone now covers a real row; and the simulator's monitor of votes goes by a body's steps, and not by the flags that the product goes by.
-**One case is not restored**: damage to a table that holds both rows and a range tombstone, which a drain no longer makes but a compaction still can.
+Damage to a table that holds both rows and a range tombstone, which a drain no longer makes but a compaction still can, went untested for a while.
+`a_table_with_both_rows_and_a_range_tombstone_is_mended_and_compacted` covers it again.
+
+## Bad blocks, holes and `tessera check`
+
+These were checked by someone who did not write the change.
+
+| test | what changed | verdict |
+|---|---|---|
+| `scattered_damage.rs` | It excused a stuck range in any storm with merges. | **Too lenient.** The system is [fixed](bug-bad-blocks-in-different-rows.md), and nothing is excused. Its floor of 100 patches only shows that the storms reach that path. |
+| The simulator's monitor of reads | A damaged replica may read what it has not lost, for a patch or after a split. | Needed, and now stricter than before: a read of a lost span fails a run whatever the replica says of itself. It used to go by the replica's own report. |
+| `commands/check.rs` | `check` is given `--replace`. | As strict. The tests of refusals name every node that differs, so they still reach the rules that refuse. A new test shows that nothing is replaced unasked. |
+| The move that spreads a wrong row | It makes up to 20 moves, where it made 8, and also judges by the replicas. Its control passes `--replace`. | Stricter. It could pass because a right replica happened to answer. `STORY=kept` asks for less, but is played beside it. |
+| `a_report_that_the_files_do_not_bear_out…` | It expects `Unfounded`, where it expected `Io`. | As strict: it still demands one exact error, and that no row is lost. |
+| A bad block after a compaction during a scan | It must cost under 50 rows. | Stricter than a whole table. |
+| `a_failed_sync_during_an_install…` | It waits until every replica has the row. | As strict. The wait comes before the fault, which a copy without tables would never set off. |
 
 ## Tests that failed by chance on a busy machine
 

@@ -2,8 +2,7 @@
 
 use tessera_sim::{Fault, Plan, Trace, run};
 
-#[test]
-fn ranges_come_back_from_bad_blocks_on_all_their_replicas() {
+fn weather(repeats_damage: bool) {
     let seeds = std::env::var("SIM_SEEDS").map_or(300, |seeds| seeds.parse().unwrap());
     let (mut breaches, mut patches) = (vec![], 0);
     for seed in 0..seeds {
@@ -18,17 +17,23 @@ fn ranges_come_back_from_bad_blocks_on_all_their_replicas() {
             Fault::Disown,
             Fault::Death,
         ];
-        let mut plan =
-            Plan { scatters_damage: true, ..Plan::draw_among(seed, |fault| !loses_a_disk.contains(&fault)) };
+        let plan = Plan::draw_among(seed, |fault| !loses_a_disk.contains(&fault));
+        let mut plan = Plan { scatters_damage: true, repeats_damage, ..plan };
         plan.faults.push((Fault::BadBlock, 8));
-        // Replicas that are each behind in a different half of a merge cannot patch each other.
-        let merges = plan.settings.autopilot.merge
-            || plan.faults.iter().any(|(fault, _)| matches!(fault, Fault::Merge | Fault::LopsidedMerge));
         let run = run(plan, Trace::default());
         patches += run.tally.get(&("event", "half_installed")).unwrap_or(&0);
-        let breach = run.breach.filter(|breach| !(merges && breach.kind.starts_with("stuck")));
-        breaches.extend(breach.map(|breach| (seed, breach)));
+        breaches.extend(run.breach.map(|breach| (seed, breach)));
     }
     assert!(breaches.is_empty(), "{} seeds fail: {breaches:#?}", breaches.len());
     assert!(patches > seeds / 3, "only {patches} patches were installed");
+}
+
+#[test]
+fn ranges_come_back_from_bad_blocks_on_all_their_replicas() {
+    weather(false);
+}
+
+#[test]
+fn ranges_come_back_though_more_blocks_go_bad_during_the_repair() {
+    weather(true);
 }

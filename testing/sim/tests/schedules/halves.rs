@@ -87,3 +87,24 @@ fn a_merge_is_completed_though_a_replica_is_unfilled_in_one_half() {
     assert_eq!(["k0", "k1"].map(|list| cluster.read(1, list)), ["1,", "2,"]);
     cluster.finish();
 }
+
+/// Only 2 has all that was forgotten. 3 alone can patch its left half, and 1 alone its right.
+#[test]
+fn holes_are_patched_by_replicas_that_are_each_behind_in_one_half() {
+    let (mut cluster, unserved) = two_ranges_without_backlogs();
+    cluster.commit(2, &["k0.a", "k0.b", "k0.c", "k1.a", "k1.b", "k1.c"]);
+    let gaps = [cluster.withhold(4, &[1], pre_accept), cluster.withhold(5, &[3], pre_accept)];
+    cluster.commit(4, &["k0.a"]);
+    cluster.commit(5, &["k1.a"]);
+    merge_without_2(&mut cluster);
+    for (machine, start, end) in [(2, "a", "b"), (1, "b", "c"), (3, "c", "d")] {
+        for half in ["k0", "k1"] {
+            cluster.lose_keys(machine, &format!("{half}.{start}"), &format!("{half}.{end}"));
+        }
+    }
+    gaps.into_iter().chain(unserved).for_each(|rule| cluster.lift(rule));
+    [1, 2, 3].into_iter().for_each(|machine| cluster.start(machine));
+    cluster.run_until(|cluster| cluster.count(Event::LostRowsReplaced) == 3);
+    assert_eq!(["k0.a", "k1.a", "k0.c"].map(|list| cluster.read(1, list)), ["1,2,", "1,3,", "1,"]);
+    cluster.finish();
+}

@@ -51,6 +51,6 @@ impl From<rocksdb::Error> for Error {
 
 /// A disk reports a bad sector as a failed read. The repair reads it again, and gives up nothing if that succeeds.
 /// RocksDB gives the cause only as text, so a test of the node makes such a read fail.
-fn is_unreadable_table(cause: &str) -> bool {
+pub(crate) fn is_unreadable_table(cause: &str) -> bool {
     cause.contains("While pread") && cause.contains(".sst: Input/output error")
 }

@@ -7,6 +7,7 @@
 # started again.
 #
 # It needs a C compiler.
+#     ONE_IN=20 fails only one read in so many, by chance, as over a path that flaps. The nodes restart meanwhile.
 set -u; exec 2>&1
 PORT=${PORT:-11000}; DIR=$(mktemp -d); pids=()
 trap 'touch "$DIR/end"; kill "${pids[@]}" $(cat "$DIR"/pid? 2>/dev/null) 2>/dev/null; wait; rm -rf "$DIR"' EXIT
@@ -20,11 +21,14 @@ cc -shared -fPIC -o "$DIR/outage.so" -xc - <<'C' || exit 2
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/random.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 static int is_bad(int file) {
   char link[64], path[4096]; int before = errno;
   if (access(getenv("OUTAGE"), F_OK)) return errno = before, 0;
+  unsigned dice = 0;
+  if (getenv("ONE_IN") && getrandom(&dice, sizeof dice, 0) > 0 && dice % atoi(getenv("ONE_IN"))) return errno = before, 0;
   sprintf(link, "/proc/self/fd/%d", file);
   ssize_t length = readlink(link, path, sizeof path);
   return length > 4 && !memcmp(path + length - 4, ".sst", 4) && (errno = EIO);
@@ -53,6 +57,7 @@ for _ in $(seq 30); do tessera put probe 2 >/dev/null 2>&1 && break; sleep 1; do
 
 touch "$DIR/outage"
 for i in $(seq 10 39); do echo "append a/old$i x"; done | timeout 5 tessera txn >/dev/null 2>&1 & sleep 5
+for _ in ${ONE_IN:+1 2 3 4 5}; do kill $(cat "$DIR"/pid?) 2>/dev/null; sleep 4; done
 rm "$DIR/outage"
 
 end=$((SECONDS + 60))
@@ -60,4 +65,4 @@ until balance=$(tessera get acct/90000001 2>&1) || [ $SECONDS -ge $end ]; do sle
 grep -h -m1 -i 'damaged files' "$DIR"/n?.log | cut -c1-200
 tessera status | grep -E '^(ALARM|n[123] )' | cut -c1-200
 echo "the nodes ended $(grep -c 74 "$DIR/exits") times with code 74; a minute later, or sooner, the balance is: $balance"
-[ "$balance" = 100 ]
+[ "$balance" = 100 ] && ! grep -qi 'damaged files' "$DIR"/n?.log

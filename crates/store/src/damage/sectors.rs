@@ -1,8 +1,8 @@
 //! Reading a table around the sectors that its disk cannot read.
 //!
 //! A disk reports a bad sector just as it reports an outage of itself or its path. An outage passes, and may strike the
-//! peers too, so no row is given up for one. A sector counts as bad only if few are, and if it fails again between two
-//! other reads that the disk does answer.
+//! peers too, so no row is given up for one. A sector counts as bad only if few are, and if it keeps failing among many
+//! other reads that the disk all answers.
 
 use std::fs::File;
 use std::io;
@@ -16,6 +16,10 @@ use crate::{Error, folder};
 
 const SECTOR_BYTES: usize = 4096;
 const BAD_SECTORS_MAX: usize = 16;
+/// A path that flaps fails reads by chance. Whatever their share, under one sector in a million then passes for bad.
+/// The retries are few because a disk may take seconds to fail one.
+const RETRIES: usize = 3;
+const PROBES: usize = 32;
 
 /// What cannot be read is left as zeros, which fail the checksums of their blocks.
 pub fn read_around_the_bad(table: &Path) -> Result<Vec<u8>, Error> {
@@ -57,20 +61,27 @@ fn fill(
             Err(error) => return Err(error),
         }
     }
-    for (sector, offset) in bad {
-        let answered = disk_answers(sound);
-        match read(sector, offset) {
-            Err(error) if is_bad(&error) && answered && disk_answers(sound) => sector.fill(0),
-            read => read?,
+    let is_steady = || (0..PROBES).all(|_| disk_answers(sound));
+    'sectors: for (sector, offset) in bad {
+        let was_steady = is_steady();
+        for _ in 0..RETRIES {
+            match read(sector, offset) {
+                Ok(()) => continue 'sectors,
+                Err(error) if is_bad(&error) && was_steady && is_steady() => {}
+                Err(error) => return Err(error),
+            }
         }
+        sector.fill(0);
     }
     Ok(())
 }
 
 #[cfg(test)]
 mod tests {
-    use std::cell::Cell;
+    use std::cell::{Cell, RefCell};
     use std::ops::Range;
+
+    use fastrand::Rng;
 
     use super::*;
 
@@ -101,9 +112,20 @@ mod tests {
     }
 
     #[test]
+    fn reads_that_fail_by_chance_cost_no_sector() {
+        for (seed, one_in) in (0..2_000).flat_map(|seed| [2, 5, 20].map(|one_in| (seed, one_in))) {
+            let (mut bytes, random) = (vec![7; 6 * SECTOR_BYTES], RefCell::new(Rng::with_seed(seed)));
+            let is_up = || random.borrow_mut().u32(..one_in) > 0;
+            let read = |sector: &mut [u8], _| is_up().then(|| sector.fill(1)).ok_or(Errno::IO.into());
+            let is_read = fill(&mut bytes, read, |_| is_up()).is_ok();
+            assert!(!is_read || bytes.iter().step_by(SECTOR_BYTES).all(|&byte| byte == 1), "seed {seed}");
+        }
+    }
+
+    #[test]
     fn no_outage_costs_a_sector_whenever_it_begins_and_ends() {
         for (sectors, cached) in [(1, 0..0), (6, 0..0), (6, 0..5), (40, 0..0), (40, 0..37)] {
-            for (start, end) in (0..100).flat_map(|start| (start..100).map(move |end| (start, end))) {
+            for (start, end) in (0..200).flat_map(|start| (start..200).map(move |end| (start, end))) {
                 let lost = given_up(sectors, 0..0, cached.clone(), start..end);
                 assert!(lost.is_none_or(|lost| lost.is_empty()), "{sectors} sectors, reads {start}..{end}");
             }

@@ -7,7 +7,7 @@ was decided, could never run, and held up its payer in a sound range. `testing/r
 
 **Fix.** A replica now knows its *holes*, which the store reports at every start. The journal says only whether its rows are complete apart from those. A replica with holes answers a request for a copy with a list of them.
 If the asker has a hole that is not on the list, it asks for just that span, as a *patch*. This is the copy of a half of a merge with another span: each lays over the other's rows what only it has applied, and the taker ends with all that either had.
-That needs each to have reached all that the other has forgotten. Forgetting takes a quorum, so within one generation the replica that has forgotten most always has such a partner. In a merge, the source may be behind in the half in which the patch does not lie. The quorums that have forgotten the two halves share a replica, and that one takes each hole from a partner in the hole's own half.
+That needs each to have reached all that the other has forgotten. Forgetting takes a quorum, so the replica that has forgotten most nearly always has such a partner. In a merge, the source may be behind in the half in which the patch does not lie. The quorums that have forgotten the two halves share a replica, and that one takes each hole from a partner in the hole's own half.
 Once one replica has no hole left, it executes and gives whole copies.
 Holes are kept through splits and merges, and a range that a split leaves without any is whole at once.
 
@@ -26,4 +26,6 @@ The mutants are `R11-no-patch`, `R11-old-patch`, `R11-patch-in-merge`, `R11-patc
 
 - The rows of a hole may exist only on a replica that has missed a write which the others have forgotten, as in the script's `STORY=refill`. Nothing that is kept shows whether that write was to the hole, so the range stays down,
   and refuses all its keys, until the third replica returns. A cure needs each table to carry the floors that it was written under: rows of a bad block that are older than the straggler's floors could then be taken from it.
+- A replica may have forgotten some attempts on one peer's word, and others on the other's. If both peers are behind, neither has all that it has forgotten, and so neither can patch it. Their backlogs could
+  bring each other up to date, but a restart empties those. One of 16,000 storms ended so. `survivors_that_have_restarted_patch_the_third` is expected to fail, and a backlog that outlives a restart would cure it.
 - Attempts that were voted for before the replicas counted as stranded hold their keys until the range is back.

@@ -142,3 +142,14 @@ These were checked by someone who did not write the change. No earlier test or r
 - **The authority that expires** gets a longer life on a slow machine, until its two sides have met. All that it asserts after that is the same, so it is as strict.
 - **`a_disowned_node_can_be_removed_and_then_stays_out`** waited for the map to forget the node by looking at `status`, which stops listing a lost member at once. So it did not test
   what it said. It now waits for the map itself.
+
+## The reproductions
+
+This was checked by someone who did not write the change. Apart from their headers, 67 of the 71 scripts in `testing/reproductions` that first showed a bug are line for line as they were. The other four are as strict, or stricter.
+
+| script | what changed | verdict |
+|---|---|---|
+| `a-move-spreads-a-wrong-row…` | It makes up to 20 moves where it made 8, also fails if a second replica has the wrong row, and has a further story. Its control names the replica to replace. | Stricter. |
+| `a-disk-full-of-expired-outcomes…` | `SQUEEZE=1` takes away more room, half of what the outcomes hold, so dropping them would still free enough. | A further story, with the same check. The default is unchanged. |
+| `a-resumed-range-leaves-other-ranges-stuck…` | `TRUST=1` is a further story, and `range resume` is waited for 60 s where it was 15. | That command's result was never judged. The check is the same, but may begin later. |
+| `a-range-that-answers-but-cannot-work…` | The restarted node loses its anchor too. | It would not wait otherwise, so this keeps the fault staged. |

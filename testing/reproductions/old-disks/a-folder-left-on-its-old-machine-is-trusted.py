@@ -42,7 +42,7 @@ def cut_power(*nodes):
     """Kills the nodes, and takes what they keep in memory."""
     paths = [path for n in nodes for path in anchors(n)]
     kill(*nodes)
-    for path in paths:
+    for path in filter(os.path.exists, paths):
         os.remove(path)
 
 

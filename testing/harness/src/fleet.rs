@@ -14,6 +14,7 @@ use crate::cluster::{Cluster, PATIENCE, eventually};
 use crate::machine::{Machine, QUOTA_BYTES, bytes_in};
 use crate::network::{Network, address_of};
 use crate::shim::Dial;
+use crate::stopwatch::Stopwatch;
 
 /// Longer than any round, and short enough that a long run reaches it.
 const RETENTION: &str = "15m";
@@ -138,6 +139,15 @@ impl Fleet {
 
     /// Runs `tessera` against these machines, and returns what it printed.
     pub async fn command(&self, line: &str, via: impl IntoIterator<Item = usize>) -> Result<String> {
+        Ok(self.command_with_complaints(line, via).await?.0)
+    }
+
+    /// Returns what it printed to stdout and to stderr.
+    pub async fn command_with_complaints(
+        &self,
+        line: &str,
+        via: impl IntoIterator<Item = usize>,
+    ) -> Result<(String, String)> {
         let addresses: Vec<_> = via.into_iter().map(|index| self.addresses[index].as_str()).collect();
         let mut command = tokio::process::Command::new(&self.tessera);
         command.args(line.split_whitespace()).args(["--addr", &addresses.join(",")]).kill_on_drop(true);
@@ -145,7 +155,11 @@ impl Fleet {
         let output = output.with_context(|| format!("`tessera {line}` never ended"))??;
         let [printed, complaint] = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
         ensure!(output.status.success(), "`tessera {line}` failed: {printed}{complaint}");
-        Ok(printed.into())
+        Ok((printed.into(), complaint.into()))
+    }
+
+    pub fn stopwatch(&self) -> Stopwatch {
+        Stopwatch::start(self.machines.iter().filter_map(Machine::pid))
     }
 
     pub fn all(&self) -> Vec<usize> {

@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tokio::time::sleep;
 
 use crate::cluster::{Cluster, eventually};
 use crate::nemesis::Nemesis;
@@ -41,7 +40,7 @@ impl Nemesis<'_> {
         })
         .await?;
         cluster.tally.add("trials", "a reboot ends");
-        sleep(DOUBT_SYNCED).await;
+        self.fleet.stopwatch().wait_for(DOUBT_SYNCED).await;
         Ok(())
     }
 }

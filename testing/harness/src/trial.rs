@@ -20,7 +20,6 @@ use crate::cluster::{Cluster, eventually};
 use crate::fleet::Fleet;
 use crate::keys::{fresh_id, home_in};
 use crate::node::ADMIN_TIMEOUT;
-use crate::stopwatch::Stopwatch;
 
 /// How long a range without a majority is given to commit something.
 const TEMPTATION: Duration = Duration::from_millis(500);
@@ -108,7 +107,7 @@ impl Trial<'_> {
             let via = *fastrand::choice(&self.sound).context("no machine is sound")?;
             has_read.set(has_read.get() || self.clients.call(via, &self.read_behind_all_writes()).await);
             ensure!(has_read.get(), "n{} cannot read", via + 1);
-            let (change, watch) = (Change::Configure(Default::default()), Stopwatch::start(self.fleet));
+            let (change, watch) = (Change::Configure(Default::default()), self.fleet.stopwatch());
             let changed =
                 self.cluster().nodes[via].change_before(change, watch.wait_for(ADMIN_TIMEOUT)).await;
             ensure!(changed, "n{} cannot change the map", via + 1);

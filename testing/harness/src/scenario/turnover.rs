@@ -1,15 +1,17 @@
 //! Ranges and nodes change hands under load, and clients notice nothing.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use tessera_map::Refusal;
+use tessera_model::RangeId;
 use tokio::time::{Instant, sleep};
 
 use super::Stage;
 use crate::archive::Archive;
 use crate::cluster::MOMENT;
 use crate::network::Flaw;
-use crate::stopwatch::Stopwatch;
 
 const BENCHMARK: &str = "bench transfer --accounts 10000 --skew uniform --cross-range 0.5 --rate 500 \
                          --seconds 15 --timeout 90 --moves-per-second 5 --any-cluster --json";
@@ -44,11 +46,12 @@ impl Stage<'_> {
 
     /// Runs the benchmark until enough moves have ended under its load. No run may go wrong.
     async fn transfer_through_moves(&self) -> Result<()> {
-        let mut moves = 0;
+        let (mut moves, mut unanswered) = (0, BTreeSet::new());
         while moves < MOVES {
             let tally = |what| self.cluster.tally.get("changes", what);
-            let (watch, ended_before) = (Stopwatch::start(self.fleet), tally("moves"));
-            let printed = self.fleet.command(BENCHMARK, self.fleet.all()).await?;
+            let (watch, ended_before) = (self.fleet.stopwatch(), tally("moves"));
+            let (printed, complaints) =
+                self.fleet.command_with_complaints(BENCHMARK, self.fleet.all()).await?;
             let result: serde_json::Value = serde_json::from_str(&printed)?;
             let [started, completed] =
                 ["moves_started", "moves_completed"].map(|figure| result[figure].as_u64().unwrap_or(0));
@@ -66,7 +69,9 @@ impl Stage<'_> {
             let (withheld, ended) = (watch.withheld(), tally("moves") - ended_before);
             say!("  the machine kept a node waiting for {withheld:.1?}, and the map shows {ended} moves");
             let were_only_late = withheld >= STARVED && ended > 0 && tally("moves turned back") == 0;
-            ensure!(were_only_late, "the moves went wrong: {result}");
+            ensure!(were_only_late, "the moves went wrong: {result}\n{complaints}");
+            let late = count_late_moves(&complaints, &mut unanswered)?;
+            ensure!(result["moves_failed"] == late, "the moves went wrong: {result}\n{complaints}");
             moves += ended as u64;
         }
         Ok(())
@@ -95,5 +100,46 @@ impl Stage<'_> {
         self.close(&clients, successors).await?;
         ensure!(self.cluster.map().members().count() == successors.len(), "a founder is still a member");
         ballast.verify(self.cluster).await
+    }
+}
+
+/// Fails for a move that the benchmark complains of for another reason. One that was not answered may still be made,
+/// and only then may the next of its range find that range changed.
+fn count_late_moves(complaints: &str, unanswered: &mut BTreeSet<RangeId>) -> Result<u64> {
+    let mut late = 0;
+    for complaint in complaints.lines().filter_map(|line| line.trim().strip_prefix("the move of range ")) {
+        let (range, reason) = complaint.split_once(" failed: ").context("a complaint has no reason")?;
+        let range = RangeId(range.parse()?);
+        let changed = [
+            Refusal::Busy(range),
+            Refusal::NotAReplica(range, String::new()),
+            Refusal::AlreadyAReplica(range, String::new()),
+        ];
+        if reason.contains("did not answer") {
+            unanswered.insert(range);
+        } else {
+            let has_changed = changed.iter().any(|refusal| reason.ends_with(&refusal.to_string()));
+            ensure!(has_changed && unanswered.contains(&range), "the move of range {complaint}");
+        }
+        late += 1;
+    }
+    Ok(late)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_refusal_passes_as_lateness_unless_a_late_move_explains_it() {
+        let count = |reasons: &[&str]| {
+            let lines = reasons.iter().map(|reason| format!("  the move of range 3 failed: {reason}\n"));
+            count_late_moves(&String::from_iter(lines), &mut BTreeSet::new()).ok()
+        };
+        let (silence, busy) = ("n1 did not answer", &*format!("n2: {}", Refusal::Busy(RangeId(3))));
+        assert_eq!(count(&[silence, busy]), Some(2));
+        assert_eq!(count(&[busy, silence]), None);
+        assert_eq!(count(&[silence, &format!("n2: {}", Refusal::Outdated)]), None);
+        assert_eq!(count(&[silence, "it was turned back"]), None);
     }
 }

@@ -14,3 +14,5 @@ the window, and then it lines up again. Only a read that is larger than expected
 **What is left.** A caller that has first had small answers can start 128 large scans at once, and others' scans are refused until those are done. Promise 11 names that limit.
 
 **Cost.** The pacer keeps a copy of each read's request while it runs. In an outage, a request that waits beside large answers gives up its place up to half a second later.
+
+Someone else sent 60 scans of 4 MiB on one stream while the peers were paused for 2.5 s, and read them at once or 3 s late. Each was answered exactly once, none was refused, and the node stayed under 120 MiB.

@@ -12,3 +12,6 @@ nothing earns nothing. Credit does not get a request past the limit on the calls
 **Test.** `slow_disks_do_not_shut_out_wide_transactions` in `testing/sim/tests/wide.rs`, which fails without the fix.
 
 **Cost.** Credit that slow ranges have earned can be spent on requests for a range that is stuck, at most sixteen in a burst. No format changes.
+
+Someone else measured that in the simulator, with a prompt range, a slow one and a mute one behind one coordinator, at twelve settings. The prompt range's share of commits was at most two points lower than without credit.
+With the default limits it was the same, and the slow range's share moved by three points at most.

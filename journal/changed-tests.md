@@ -68,10 +68,10 @@ Several limits are now counted in the nodes' own time, which is the clock's on a
 |---|---|---|---|
 | `an_empty_node_at_a_dead_member…` | It waited for the health "starting", which an empty node has for only 60 to 150 ms. | It waits for "empty", which follows and lasts. | That is only the wait before the test's checks. These now begin when the node is sure to be asking for a place. |
 | `strangers_cost_a_node_little…` | Its large frames came while 6,000 silent connections to the same port were still charged, so all could be evicted before they arrived. | The frames come first. | The attacks and the checks are the same. The frames meet an empty budget, which lets them take the most memory. |
-| `a_bad_block_costs_only_its_own_range…` | It had `tessera check` meet the damage, and waited for that command's end before it looked for the damage in `status`. Beside a dead node the check tries for longer than the 16 s that the copy takes. | The check runs in the background, and is stopped once the node has found the damage. | The check's result was never looked at. Everything else is asserted as before, and now certainly while the replica is damaged. |
-| All tests of `withstands` in `callers.rs` | They gave the node one second of the clock to do an attack's work, and then sent an honest put and scan once. That judges the machine: a node with a seventh of a core is still at work, and one that stands still for 250 ms refuses what has waited. | The second is the nodes' own: the time in which the kernel had no core for a thread of theirs does not count (`stopwatch.rs`). A refusal as overload is sent again, four times at most, only if a thread was kept waiting for 125 ms during that very call. | Where cores are free, nothing is withheld, and the test is what it was. Elsewhere the most starved thread gets the second that it would have had there. A node that refuses while it has its cores fails at once. The longer wait also gives an attack more time to take memory. |
+| `a_bad_block_costs_only_its_own_range…` | It had `tessera check` meet the damage, and waited for that command's end before it looked for the damage in `status`. Beside a dead node the check tries for longer than the 16 s that the copy takes. | The check runs in the background, and must have ended when the test does. | The check's result was never looked at. Everything else is asserted as before, and now certainly while the replica is damaged. |
+| All tests of `withstands` in `callers.rs` | They gave the node one second of the clock to do an attack's work, and then sent an honest put and scan once. That judges the machine: a node with a seventh of a core is still at work, and one that stands still for 250 ms refuses what has waited. | The second is the nodes' own: the time in which other processes kept a thread of theirs from a core does not count (`stopwatch.rs`). A refusal as overload is sent again, four times at most, only if a thread was kept waiting for 125 ms during that very call. | Where cores are free, nothing is withheld, and the test is what it was. Elsewhere the most starved thread gets the second that it would have had there. A node that refuses while it has its cores fails at once. The longer wait also gives an attack more time to take memory. |
 | The harness's trial that the cluster carries on | One attempt had to have both a read of all ranges and, straight after it, a change of the map. Each may be refused under overload (promise 7), and a late change threw the read away. | Within the same 90 s a read must be answered, and after it a change must be made within 2 s of the nodes' own time. | The read shows that all writes which were in flight have ended, and that cannot become false again. Nothing is promised about the two being adjacent. |
-| The scenario `old-map` | It failed if a node took 3 s to accept a move, or if no move ended within a run of 15 s. On a third of a core a move takes 7 to 13 s. | Such a run is excused only if the machine kept a thread of a node waiting for 3 s of it, the map shows moves that ended, and none has ever been turned back. Errors and the audit are never excused. | Where cores are free, nothing is excused. Elsewhere 75 moves must still end, under the clients' load. A move that a starved node refuses wrongly would pass as one that it accepted late. |
+| The scenario `old-map` | It failed if a node took 3 s to accept a move, or if no move ended within a run of 15 s. On a third of a core a move takes 7 to 13 s. | Such a run is excused only if the machine kept a thread of a node waiting for 3 s of it, the map shows moves that ended, and none has ever been turned back. Errors, the audit and refusals are never excused, except that a range may be found changed by a move that was not answered. | Where cores are free, nothing is excused. Elsewhere 75 moves must still end, under the clients' load. |
 
 These are the failures on starved cores. The three tests of callers ran at once on one core, beside five busy loops. The harness had half a core, and `old-map` ran three times at once on one core, beside four loops.
 
@@ -88,6 +88,30 @@ Two runs of the harness that shared one core with two loops both still failed. W
 disk's own node serves, without which no disk grows old, and another episode of faults follows at once. An old disk must still be found out, and its node must still serve: both are checked at the end of the round.
 The new faults put the old bytes back in place, with and without the anchor, or zero the journal's end, while every witness is frozen. An id that was closed just before must then never read as unseen.
 On `40a5ed0` the first `lost-journal-end` halted a range, and failed the run. The harness's faults of the disk spare the anchor, which is in memory.
+
+### Checked by someone who did not write the change
+
+Defects were put into the node, and each form of a test was run against them. Three tests had become weaker, and were tightened. The table above has them as they are now.
+
+| test | was the old one wrong? | verdict |
+|---|---|---|
+| `withstands` | Yes, it judged the machine. | **Weaker, and tightened.** A node that answered an attack by spinning in 24 threads, and refusing for 4 s, failed the old test on two free cores and passed the new one: its own threads made each other wait. Now a wait counts only as far as other processes ran meanwhile, and that node fails. One that refuses without spinning failed every form. |
+| `old-map` | Yes, for its limits by the clock. | **Weaker, and tightened.** Beside one busy loop, a node that wrongly refused one move in five passed. It now fails in the first run. The test is `no_refusal_passes_as_lateness_unless_a_late_move_explains_it`. |
+| `a_bad_block_costs_only_its_own_range…` | Yes, it looked after the copy had ended. | **Weaker, and tightened.** A check that never ended would have passed. Its end is awaited again. This verdict and the next three are from reading. |
+| The trial that the cluster carries on | Yes, promise 7 allows either refusal. | As strict in what is promised. It shares the tightened stopwatch. |
+| `an_empty_node_at_a_dead_member…` | Yes, it could miss a passing state. | As strict in all that it asserts. |
+| `strangers_cost_a_node_little…` | Yes, it failed when the node was right to evict. | As strict. Each attack ends before the next, so their overlap was never certain. |
+
+**What stays more lenient.** While other processes starve the cores, a node that is merely slow is excused with them, and so is a refusal as overload that passes within five sendings. The old tests failed sound nodes there.
+A limit that a control group sets on CPU time leaves the cores idle, and is not excused.
+
+On the starved cores described above, the tightened tests of callers passed 24 times of 24. Three runs of `old-map` were stopped after four minutes, in which none of 21 runs of the benchmark had failed.
+
+**The harness's operator** speaks only to a node whose power was cut. With nodes that lost their anchor at every start, so that a kill looked like a reboot, the harness failed in its second episode, and nobody had spoken.
+But the operator also spoke when such a node waited for one that had a flipped bit in its store and had merely been killed. Now the awaited node's journal must have been damaged or lost. The second after a reboot is counted in the nodes' own time.
+
+**A paused node that died of SIGHUP.** The kernel sends that signal when a process group that has a stopped member becomes orphaned. It was reproduced by ending the shell that had launched the tests as a job, while a node was paused.
+The test passed when that shell stayed, and when it had been launched with `setsid`. The tests that pause nodes create no process groups, so it cannot happen while whatever started CI waits for it. Start a run that is to outlive its shell with `setsid`.
 
 ## The mark on refusals, named merges, and ids that are ahead
 

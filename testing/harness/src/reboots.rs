@@ -1,14 +1,14 @@
 //! A machine that has rebooted cannot prove that its disk is not old, so its replicas wait for the absent (R14).
 //!
-//! Once all are back it must go on by itself. An operator speaks only if it waits for a disk that was damaged,
-//! and never for that disk. Nobody speaks for a process that was merely killed: the trials count on those.
+//! Once all are back it must go on by itself. An operator speaks only if it waits for a journal that was damaged,
+//! and never for that journal. Nobody speaks for a process that was merely killed: the trials count on those.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 
 use crate::cluster::{Cluster, eventually};
-use crate::nemesis::Nemesis;
+use crate::nemesis::{Fault, Nemesis};
 
 /// A doubt outlasts a kill until its end has been synced, which no report shows.
 const DOUBT_SYNCED: Duration = Duration::from_secs(1);
@@ -21,6 +21,8 @@ impl Nemesis<'_> {
         if rebooted.is_empty() {
             return Ok(());
         }
+        // A flip in the store leaves the node its votes, so it is only away while it is killed.
+        let damaged = self.damaged.filter(|(_, fault)| *fault != Fault::DataFlip).map(|(index, _)| index);
         let sound = self.fleet.all_but(damaged.as_slice());
         let may_be_gone =
             |name: &String| damaged.is_some() && sound.iter().all(|&index| machines[index].name != *name);

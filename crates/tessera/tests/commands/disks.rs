@@ -69,7 +69,7 @@ fn a_bad_block_costs_only_its_own_range_and_is_made_good() {
             .map(|range| range["damaged"][0] == "n2")
             .collect::<Vec<_>>()
     };
-    // With n1 dead, a check that has met the damage can take longer than the copy, so its end is not awaited.
+    // With n1 dead, a check that has met the damage can take longer than the copy, so its end is awaited last.
     let start_check = || dev.spawn("check --range 1 --dry-run".split(' '));
     let mut check = start_check();
     eventually("the damage is found", || {
@@ -78,7 +78,6 @@ fn a_bad_block_costs_only_its_own_range_and_is_made_good() {
         }
         n2.stderr().contains("repairs its store").then_some(())
     });
-    drop(check);
     eventually("it is shown", || (damaged() == [true, false, false]).then_some(()));
     assert_eq!(dev.run("get acct/50000001").succeeds(), "100");
 
@@ -87,4 +86,5 @@ fn a_bad_block_costs_only_its_own_range_and_is_made_good() {
     dev.via = "n2";
     assert!((0..10).all(|row| dev.run(&format!("get a/{row}")).succeeds().len() == 100_000));
     assert!(store.join("damaged").exists() && !dev.folder().join("n2/data/set-aside").exists());
+    check.wait();
 }

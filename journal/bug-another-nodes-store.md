@@ -30,3 +30,7 @@ The last row was a bug of its own: with that one file deleted or swapped, a mend
 
 **What is left.** A machine that is set back together with its memory goes on under the same boot, so its two histories have one author. A store from one of them would pass beside
 the journal of the other. The pages of the journal do not name their journal, so a segment of another node would pass if both its pages and its batches happened to follow on exactly.
+
+**A bug that the fix caused.** A node that had repaired its store from nothing, and was killed in the replay that followed, refused that store as another's at its next start, with exit code 65.
+The harness showed it with `--faults data-flip,power-cut-all`. The replay compared the author of the batch before the journal's first, which such a store has never had. That batch is now compared only if it is the store's mark;
+otherwise the store gives up all its rows anyway. The test is `a_store_that_was_killed_while_it_began_anew_is_not_asked_about_a_batch_that_it_never_had`.

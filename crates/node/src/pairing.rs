@@ -33,11 +33,7 @@ impl<'a> Pairing<'a> {
         // This holds too where the journal starts beyond the reach, or ends before the mark.
         let is_ours = self.reach == Position(0)
             || self.authors.of(self.reach).is_some_and(|last| last.member == author.member);
-        // A journal may start just after the mark.
-        let agrees = [position.0 - 1, position.0]
-            .map(Position)
-            .into_iter()
-            .filter(|&position| position > Position(0) && (self.mark..=self.reach).contains(&position))
+        let agrees = to_compare(position, self.mark, self.reach)
             .all(|position| self.authors.of(position) == state.author_of(position));
         if !is_ours || !agrees {
             return Err(Error::Mismatched(self.path.into()));
@@ -46,5 +42,29 @@ impl<'a> Pairing<'a> {
             self.store.sign(author);
         }
         Ok(())
+    }
+}
+
+/// A journal may start just after the mark, and then names the mark's author. If it starts later, the store gives up all
+/// its rows, and need not know who wrote the batches in between.
+fn to_compare(position: Position, mark: Position, reach: Position) -> impl Iterator<Item = Position> {
+    let previous = (position == mark.next() && mark > Position(0)).then_some(mark);
+    previous.into_iter().chain((mark..=reach).contains(&position).then_some(position))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_store_that_was_killed_while_it_began_anew_is_not_asked_about_a_batch_that_it_never_had() {
+        let compared = |position, mark, reach| {
+            Vec::from_iter(to_compare(Position(position), Position(mark), Position(reach)).map(|it| it.0))
+        };
+        assert_eq!(compared(86, 0, 200), [86]);
+        assert_eq!(compared(86, 85, 200), [85, 86]);
+        assert_eq!(compared(86, 85, 85), [85]);
+        assert_eq!(compared(86, 86, 86), [86]);
+        assert_eq!(compared(1, 0, 200), [1]);
     }
 }

@@ -18,7 +18,7 @@ pub enum Error {
     Mismatched(PathBuf),
     #[error(
         "the data folder is in a format that this version cannot read ({0}); \
-         start the node with the version that wrote it, or a later one"
+         no version converts a folder, so start the node with the version that wrote it"
     )]
     UnknownFormat(String),
     #[error("cannot listen for peers on {address}: {cause}; free that port, or choose another")]

@@ -232,6 +232,17 @@ fn a_later_format_is_refused() {
     assert!(matches!(start(options), Err(Error::UnknownFormat(_))));
 }
 
+#[test]
+fn an_earlier_format_is_refused_and_no_upgrade_is_offered() {
+    let folder = TempDir::new().unwrap();
+    let options = options(folder.path(), "a");
+    fs::create_dir(&options.data_dir).unwrap();
+    fs::write(options.data_dir.join("FORMAT"), "tessera data folder, format 4\n").unwrap();
+    let Err(error @ Error::UnknownFormat(_)) = start(options.clone()) else { panic!("it was not refused") };
+    assert!(error.to_string().ends_with("start the node with the version that wrote it"), "{error}");
+    assert_eq!(fs::read_dir(&options.data_dir).unwrap().count(), 1);
+}
+
 #[tokio::test]
 async fn a_folder_is_locked_until_its_node_has_stopped() {
     let folder = TempDir::new().unwrap();

@@ -16,6 +16,8 @@ A damaged replica that every holder which answers has long refused counts as str
 **What failed.** At first a source had to be behind in neither half of a merge, and two of 4,000 storms stayed stuck. At first, too, one refusal counted for ever. A node takes only a few copies at once, so a source's restart
 could leave a replica stranded until its turn came again. With the third replica dead, its range then refused everything, although the source could execute. Now the first and the last refusal must lie far apart.
 
+One of 16,000 storms ended with a damaged replica that neither peer could patch. That was [another bug](bug-survivors-forgot-apart.md).
+
 **Tests.** `testing/sim/tests/schedules/damage.rs` has three replicas that have each lost two thirds of a range, and a hole that must not be patched from a replica that is behind. `testing/sim/tests/scattered_damage.rs`
 has every node lose different rows at once, in 300 storms, and lose more during the repair in 300 others. No storm may end stuck, and the simulator fails any read of a span that the store lists as lost. `halves.rs` has the holes in a merge.
 The mutants are `R11-no-patch`, `R11-old-patch`, `R11-patch-in-merge`, `R11-patch-fills-all`, `R11-beyond-help` and `R11-refused-once`.
@@ -26,6 +28,4 @@ The mutants are `R11-no-patch`, `R11-old-patch`, `R11-patch-in-merge`, `R11-patc
 
 - The rows of a hole may exist only on a replica that has missed a write which the others have forgotten, as in the script's `STORY=refill`. Nothing that is kept shows whether that write was to the hole, so the range stays down,
   and refuses all its keys, until the third replica returns. A cure needs each table to carry the floors that it was written under: rows of a bad block that are older than the straggler's floors could then be taken from it.
-- A replica may have forgotten some attempts on one peer's word, and others on the other's. If both peers are behind, neither has all that it has forgotten, and so neither can patch it. Their backlogs could
-  bring each other up to date, but a restart empties those. One of 16,000 storms ended so. `survivors_that_have_restarted_patch_the_third` is expected to fail, and a backlog that outlives a restart would cure it.
 - Attempts that were voted for before the replicas counted as stranded hold their keys until the range is back.

@@ -47,7 +47,7 @@ impl Unit {
 }
 
 /// The time by the clocks of all the members, which come in the order of their ids.
-pub(crate) fn agreed_time(map: &Map, clocks: impl IntoIterator<Item = Timestamp>) -> Timestamp {
+pub fn agreed_time(map: &Map, clocks: impl IntoIterator<Item = Timestamp>) -> Timestamp {
     let (unit, mut domains) = (Unit::of(map), BTreeMap::<_, Vec<_>>::new());
     for (member, clock) in map.members().zip(clocks) {
         domains.entry(unit.domain(&member.profile)).or_default().push(clock);

@@ -6,7 +6,7 @@
 # What must happen: `tessera init` refuses such founders, or the cluster gets over their error.
 #
 # It needs a C compiler. BY is the error in seconds: two days ahead by default, -31536000 for a year behind, and 0
-# for the control.
+# for the control. With OPERATOR=wrong, the clock of `tessera init` has the same error.
 set -u; exec 2>&1
 PORT=${PORT:-11000}; DIR=$(mktemp -d); pids=()
 trap 'kill "${pids[@]}" 2>/dev/null; wait; rm -rf "$DIR"' EXIT
@@ -26,7 +26,7 @@ for n in 0 1 2; do at=$((PORT + 3 * n))
   LD_PRELOAD=$DIR/wrong.so tessera serve --name n$n --zone z$n --data-dir "$DIR/n$n" --insecure \
     --listen 127.0.0.1:$at --peer-listen 127.0.0.1:$((at + 1)) --http-listen 127.0.0.1:$((at + 2)) 2>/dev/null & pids+=($!)
 done
-sleep 3; tessera init || { [ "$BY" = 0 ] && exit 2; echo "the cluster was not founded"; exit 0; }
+sleep 3; LD_PRELOAD=${OPERATOR:+$DIR/wrong.so} tessera init || { [ "$BY" = 0 ] && exit 2; echo "the cluster was not founded"; exit 0; }
 sleep 25; tessera status | head -1
 tessera txn 'add a/alice 1' | head -1; paid=${PIPESTATUS[0]}
 lag=$(curl -s 127.0.0.1:$((PORT + 2))/metrics | awk '$1 == "tessera_expiry_lag_seconds" { printf "%d", $2 }')

@@ -1,0 +1,19 @@
+# The founders' wrong clocks refused all writes, or stopped expiry
+
+**How it showed.** Fresh machines were founded before NTP had set their clocks. With clocks two days ahead, every write was refused as expired for a day. With clocks a year behind, no outcome would have expired for years.
+`tessera status` was healthy in both cases. The reproduction is `testing/reproductions/stalls/founders-wrong-clocks-are-never-made-good.sh`.
+
+**Cause.** The founders' clocks set the first [horizon](expiry.md), and nothing checked them. The horizon never moves back, and moves on no faster than time is seen to pass.
+
+**Fix.** `tessera init` compares the founders' agreed time with its own clock, and founds nothing if they are over a minute apart. A minority of wrong clocks is outvoted as before. The rules of expiry are unchanged.
+`tessera status` also raises an alarm if the horizon is over a minute ahead of its own clock.
+
+**Fixes that were rejected.** A running cluster cannot make the error good. A horizon that moved back might uncover ids whose outcomes were dropped, and a resend would pay twice. And to the nodes, clocks that
+are set forward to the truth look the same as clocks that all jump ahead of it, so a horizon that followed them would expire outcomes early.
+
+**Tests.** The reproduction, with its default and with `BY=-31536000`, and `founders_whose_clocks_are_far_from_ours_are_refused` in `crates/tessera/src/founding.rs`.
+
+**Cost.** An operator whose own clock is over a minute wrong must set it, or run `tessera init` elsewhere.
+
+**What is left.** If the machine that runs `tessera init` has the same error, as it has when it is one of the founders, no clock in sight is right. The reproduction shows that with `OPERATOR=wrong`, and is expected to fail.
+No outcome expires early then: a horizon that is ahead stands still until the clocks have reached it.

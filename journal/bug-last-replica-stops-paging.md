@@ -12,6 +12,15 @@ those nodes: it may never talk to them again, so an old guess could page for eve
 
 **Cost.** A scrape walks the ranges of the flagged nodes. Every node now reports such a range, so the alert's count of nodes is larger.
 
-**What is left.** Nodes are flagged only while the autopilot is on and the system range has its majority. Without that majority, the system range's survivors page for it.
-With the autopilot off, or with every replica of the system range dead, a range without any replica raises only TesseraNodeDown. `tessera status` names it in either case.
-The reproduction shows the first with `PAUSED=1`, and is expected to fail. To flag nodes all the same would have a paused autopilot change the map, and it promises to do nothing.
+## Where nobody can be flagged
+
+**How it showed.** Nodes are flagged only while the autopilot is on and the system range has its majority. So with the autopilot paused, or with every replica of the system range dead, a range without any replica still paged nobody.
+
+**Fix.** Nodes now report their silent neighbours to the system range also while the autopilot is paused. The replica that gets such a report probes the node, and goes on probing while it is silent, but changes nothing in the map.
+Its metric counts each range of which it hears no majority. Every node counts the system range in that way, and keeps probing its replicas while it hears no majority of them. So no count rests on an old guess.
+To flag nodes all the same was rejected, since a paused autopilot promises to leave the map alone.
+
+**Tests.** The reproduction with `PAUSED=1`, `without_flags_a_node_goes_by_the_peers_that_it_keeps_probing` in `console/src/metrics.rs`, and
+`testing/sim/tests/schedules/silence.rs`, with the mutants `bug-paused-watch` and `bug-old-guess`.
+
+**Cost.** A paused autopilot sends the same few reports and probes about a dead node as one that runs. A node that is cut off from the system range now pages, as one does that is cut off from its own ranges.

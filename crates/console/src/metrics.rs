@@ -196,17 +196,25 @@ fn cluster(out: &mut Exposition, map: &Map, report: &Report) {
         .value(oldest.unwrap_or(0));
 
     let quiet = || report.quiet.iter().filter(|&&(peer, quiet)| map.is_present(peer) && quiet >= QUIET_MIN);
-    let answers = |node| map.is_present(node) && !quiet().any(|&(peer, _)| peer == node);
+    let quiet_peers: BTreeSet<_> = quiet().map(|&(peer, _)| peer).collect();
+    let answers = |node| map.is_present(node) && !quiet_peers.contains(&node);
     let held = || report.ranges.iter().filter_map(|replica| map.range(replica.range));
     let degraded = held().filter(|range| !range.replicas().iter().all(|&node| answers(node)));
     out.gauge("tessera_ranges_degraded", "This node's ranges with a replica that is quiet or lost.")
         .value(degraded.count());
     let unavailable = held().filter(|range| !range.generations().all(|open| open.quorum(answers)));
     let mut elsewhere = flagged_unavailable(map);
+    // Where nobody can be flagged, it goes by the silent peers that it keeps probing.
+    let is_told_of_all = !map.settings().autopilot.is_on()
+        && report.id.is_some_and(|me| map.system_range().replicas().contains(&me));
+    let watched =
+        quiet().flat_map(|&(peer, _)| map.held_by(peer)).filter(|range| is_told_of_all || range.is_system());
+    let silent = watched.filter(|range| !range.generations().all(|open| open.quorum(answers)));
+    elsewhere.extend(silent.map(|range| range.id));
     held().for_each(|range| _ = elsewhere.remove(&range.id));
     out.gauge(
         "tessera_ranges_unavailable",
-        "This node's ranges in which it hears from no majority, and others that have none by the map.",
+        "This node's ranges in which it hears from no majority, and others that it knows to have none.",
     )
     .value(unavailable.count() + elsewhere.len());
 
@@ -285,13 +293,13 @@ fn disk(out: &mut Exposition, host: &Host) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use tessera_map::{Candidate, Change, Profile, Settings};
+    use tessera_map::{Autopilot, Candidate, Change, Profile, Settings};
     use tessera_model::{ClusterId, NodeId, Span};
 
     use super::*;
 
-    /// What a node without replicas says of a range on nodes 1 to 3, once these are flagged.
-    fn unavailable_when_quiet(quiet: &[u32]) -> String {
+    /// A range is on nodes 1 to 3, and the system range on 4 to 6.
+    fn found(settings: Settings) -> Map {
         let candidate = |token| {
             let profile = Profile {
                 name: format!("n{token}"),
@@ -306,11 +314,20 @@ mod tests {
             (Span::data(), (1..=3).map(NodeId).collect()),
             (Span::system(), (4..=6).map(NodeId).collect()),
         ];
-        let map = Map::found(ClusterId(1), Settings::default(), (1..=7).map(candidate).collect(), layout);
+        Map::found(ClusterId(1), settings, (1..=7).map(candidate).collect(), layout)
+    }
+
+    /// What a node without replicas says once these are flagged.
+    fn unavailable_when_quiet(quiet: &[u32]) -> String {
+        let map = found(Settings::default());
         let changes: Vec<_> = quiet.iter().map(|&node| Change::Health(NodeId(node), Health::Quiet)).collect();
         let map = map.advance(&map.draft(&changes).0.unwrap()).unwrap();
+        unavailable(&map, &Report::default())
+    }
+
+    fn unavailable(map: &Map, report: &Report) -> String {
         let mut out = Exposition::default();
-        cluster(&mut out, &map, &Report::default());
+        cluster(&mut out, map, report);
         out.text.lines().find_map(|line| line.strip_prefix("tessera_ranges_unavailable ")).unwrap().into()
     }
 
@@ -319,5 +336,16 @@ mod tests {
         assert_eq!(unavailable_when_quiet(&[1]), "0");
         assert_eq!(unavailable_when_quiet(&[1, 2]), "1");
         assert_eq!(unavailable_when_quiet(&[1, 2, 3]), "1");
+    }
+
+    #[test]
+    fn without_flags_a_node_goes_by_the_peers_that_it_keeps_probing() {
+        let map = found(Settings { autopilot: Autopilot::OFF, ..Settings::default() });
+        let said = |me, quiet: &[u32]| {
+            let quiet = quiet.iter().map(|&node| (NodeId(node), QUIET_MIN)).collect();
+            unavailable(&map, &Report { id: Some(NodeId(me)), quiet, ..Report::default() })
+        };
+        assert_eq!([said(4, &[1]), said(4, &[1, 2, 3]), said(7, &[1, 2, 3])], ["0", "1", "0"]);
+        assert_eq!([said(7, &[4]), said(7, &[4, 5, 6])], ["0", "1"]);
     }
 }

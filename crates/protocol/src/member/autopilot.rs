@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use tessera_map::placement::Strain;
-use tessera_map::{Change, Health, Labels, Nodes, placement};
+use tessera_map::{Change, Health, Labels, placement};
 use tessera_model::{Epoch, Instant, NodeId};
 
 use super::Member;
@@ -66,9 +66,7 @@ impl Member {
         if context.map.member(context.me).is_some_and(|me| me.profile.labels() != self.pilot.labels) {
             findings.push(Change::Relabel(context.me, self.pilot.labels.clone()));
         }
-        let watched =
-            if context.map.settings().autopilot.is_on() { self.gossip_peers() } else { Nodes::new() };
-        let silent = watched.into_iter().filter(|&node| context.is_down(node) && is_up(node));
+        let silent = self.gossip_peers().into_iter().filter(|&node| context.is_down(node) && is_up(node));
         self.pilot.silent = silent
             .map(|node| (node, self.pilot.silent.get(&node).map_or(1, |periods| periods + 1)))
             .collect();
@@ -79,9 +77,19 @@ impl Member {
             );
         }
         self.request_changes(findings);
+        self.watch_system_range();
         self.judge_suspects();
         for finding in std::mem::take(&mut self.pilot.findings) {
             self.amender.wish(&mut self.context, None, finding);
+        }
+    }
+
+    /// The node's metrics tell when it hears no majority there, and must not go on doing so on an old guess.
+    fn watch_system_range(&mut self) {
+        let (context, system) = (&self.context, self.context.map.system_range());
+        let is_heard = |node| context.absence(node) < context.timing.stranded_after();
+        if !system.generations().all(|open| open.quorum(is_heard)) {
+            system.holders().into_iter().for_each(|node| self.context.suspect(node));
         }
     }
 
@@ -102,7 +110,8 @@ impl Member {
         }
     }
 
-    /// One broken link must not condemn a node, so it is quiet only if it does not answer here either.
+    /// One broken link must not condemn a node, so it is quiet only if it does not answer here either. A paused
+    /// autopilot flags nobody, but probes all the same, so that this node's metrics can tell of ranges that have no replica left.
     fn judge_suspects(&mut self) {
         let (pilot, context) = (&mut self.pilot, &mut self.context);
         let (now, patience) = (context.now(), context.timing.suspect_patience());
@@ -111,7 +120,7 @@ impl Member {
             let waits = now - since < patience;
             if unheard && waits {
                 context.suspect(node);
-            } else if unheard && context.is_down(node) {
+            } else if unheard && context.is_down(node) && context.map.settings().autopilot.is_on() {
                 pilot.findings.push(Change::Health(node, Health::Quiet));
             }
             unheard && waits

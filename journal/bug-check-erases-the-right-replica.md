@@ -16,4 +16,4 @@ which is at least as new as that of any voter whose page it has read.
 **Cost.** A script that relied on `tessera check` to replace a replica must name it. A check reads every outcome of the retention period, which may be more than the values. A page of outcomes briefly holds up the transactions whose ids fall in it.
 The admin API's answer has two more fields.
 
-**What is left.** A move still copies one replica unchecked. So it can spread a wrong row, a second move can drop the last right one, and until an operator acts, clients may read either.
+**What is left.** [A move no longer spreads a wrong row](bug-move-spreads-a-wrong-row.md), but a repair can.

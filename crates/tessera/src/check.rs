@@ -24,7 +24,7 @@ use crate::progress::{Pending, wait};
 /// Compare the replicas of every range, and name those that differ
 ///
 /// Keys, values, versions and the outcomes of request ids are compared while the cluster serves. Nothing is
-/// changed without --replace: a move copies one replica, so the one that differs may be the last that is right.
+/// changed without --replace: a repair copies one replica, so the one that differs may be the last that is right.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  tessera check\n  tessera check --range 3 --replace n2")]
 pub struct Args {

@@ -36,13 +36,15 @@ $(field 2 argv) 2>/dev/null & pids+=($!); sleep 4
 echo "at first: $(tessera check --range 1 --dry-run 2>/dev/null | grep damaged)"
 
 from=n1; to=n4
-for move in $(seq "${MOVES:-20}"); do      # The source is n2 or n3, by chance.
+for move in $(seq "${MOVES:-20}"); do
   tessera range move 1 --from $from --to $to >/dev/null 2>&1 || exit 2
   found=$(tessera check --range 1 --dry-run 2>/dev/null | grep damaged); echo "after move $move: $found"
   grep -q n3 <<<"$found" && break
   read -r from to <<<"$to $from"
 done
-tessera check $([ "${MOVES:-}" = 0 ] && echo --replace n2) 2>/dev/null | tail -3; sleep 10
+# The operator replaces the one replica that the check names, whichever that is.
+named=$(tessera check --dry-run 2>/dev/null | grep -oP 'on \K\w+(?= is damaged)')
+tessera check $([ "${STORY:-read}" = kept ] || echo --replace "$named") 2>/dev/null | tail -3; sleep 10
 if [ "${STORY:-read}" = kept ]; then
   report=$(tessera check --dry-run 2>/dev/null); code=$?; echo "$report"
   [ $code = 9 ] && grep -q '"balance=100"' <<<"$report"; exit

@@ -176,7 +176,7 @@ fn a_newcomers_restart_does_not_end_its_move() {
 }
 
 #[test]
-fn a_copy_comes_from_a_source_that_stays_and_leaves_one_that_is_slow() {
+fn a_copy_comes_from_the_leaver_and_leaves_one_that_is_slow() {
     // Only what is flushed counts towards a range's size.
     let (mut cluster, writer) = loaded(|plan| plan.limits.checkpoint_bytes = 256 << 10);
     let slow = Rc::new(Cell::new(None));
@@ -188,7 +188,7 @@ fn a_copy_comes_from_a_source_that_stays_and_leaves_one_that_is_slow() {
     });
     cluster.begin_move(OPERATOR, 1, 3, 4);
     cluster.run_for(ms(3000));
-    assert!(slow.get() != Some(3) && is_at_rest(&cluster));
+    assert!(slow.get() == Some(3) && is_at_rest(&cluster));
     assert_eq!((replicas(&cluster), cluster.count(Event::SlowSourceLeft)), (vec![1, 2, 4], 1));
     writer.finish(cluster);
 }
@@ -257,7 +257,7 @@ fn copies_to_one_taker_wait_at_its_disk_and_together_put_little_on_its_link() {
     cluster.finish();
 }
 
-/// Four copies have three sources between them.
+/// Four copies have one source.
 #[test]
 fn copies_from_one_source_take_turns() {
     let mut cluster = four_ranges(40_000);

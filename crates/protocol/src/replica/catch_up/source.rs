@@ -1,6 +1,7 @@
 //! Which holder to copy from, and when to leave it for another.
 //!
-//! A node is often drained because its disk is failing, so a source that stays is preferred. Nobody knows
+//! A newcomer copies the replica that it replaces. A replica may have a wrong row that no checksum shows, and a copy
+//! of one that stays would outvote the others. Only if the leaver cannot give its rows does another. Nobody knows
 //! beforehand how fast a source will be. One that turns out far too slow is left, but only once. One whose rows stop coming
 //! is left every time, after a wait that doubles. So a copy ends as long as any source can read.
 
@@ -8,7 +9,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tessera_map::Nodes;
+use tessera_map::{Health, Move, Nodes, Reason};
 use tessera_model::{Instant, NodeId};
 
 use crate::context::Context;
@@ -155,6 +156,23 @@ pub(super) fn sources(context: &mut Context, group: &Group) -> Nodes {
     sources.iter().for_each(|&node| context.suspect(node));
     sources.retain(|node| !context.is_quiet(*node) && Some(*node) != group.range.newcomer());
     sources
+}
+
+/// The replica that this newcomer replaces, for as long as it may be expected to give its rows.
+pub(super) fn leaver(
+    context: &Context,
+    group: &Group,
+    left: &LeftSources,
+    refused_for: impl Fn(NodeId) -> Duration,
+) -> Option<NodeId> {
+    let &Move { from, reason, .. } = group.range.movement.as_ref()?;
+    let leaver = from.filter(|_| group.range.newcomer() == Some(context.me))?;
+    let is_expected = !matches!(reason, Reason::Damaged | Reason::Lagging)
+        && context.map.is_present(leaver)
+        && context.map.member(leaver)?.health == Health::Up
+        && left.of(leaver) == Failings::default()
+        && context.absence(leaver).max(refused_for(leaver)) < context.timing.leaver_patience();
+    is_expected.then_some(leaver)
 }
 
 /// Those that have stalled least, and were not left for being slow or else are the fastest. Then those that are near, and that stay.

@@ -1,12 +1,12 @@
 # A node that was away during a removal still trusts the removed node's key
 
-This bug is open.
+The removed node can no longer stop the other members by a fork, or have them change the map. The rest of this bug is open.
 
-**How it shows.** Under TLS, n3 is down while n4 is removed. Whoever has the key of n4 reaches n3 before any member does, and gives it a forged map.
+**How it showed.** Under TLS, n3 is down while n4 is removed. Whoever has the key of n4 reaches n3 before any member does, and gives it a forged map.
 - If that map makes n3 the only replica of a range, n3 answers a client with a balance that was spent while it was away.
 - If the map has an epoch that the others have had too, they take it for a fork, and all that hear from n3 stop until it is stopped.
 
-By reading, the removed node can also vote, propose and ask for changes of the map through n3, as a member that lies could. It cannot give the others a map, or undo its removal.
+By reading, the removed node could also vote, propose and ask for changes of the map through n3, as a member that lies could. It cannot give the others a map, or undo its removal.
 A removed node that runs Tessera's own code does none of this.
 
 **Cause.** Members trust each other, and n3 takes n4 for one.
@@ -20,8 +20,23 @@ In the other, n4 was replaced and removed while n3 was down, and sends n3 the sa
 - Refusing a removal while a member is away would leave the stolen key good everywhere.
 - Maps signed by a majority would stop the forged map, but not false votes and rows. That takes a protocol that tolerates members who lie.
 
-**What was done.** Under TLS, `tessera node remove` names the members that have not confirmed the removal, and says to replace the authority before they return. That can add four seconds to the command while a member is frozen.
-Two ways in which the removed node could do more were closed: it could [learn its seal](bug-seal-leaks-to-a-waiting-call.md), and [fill a starting node's memory](bug-unheard-frames-fill-memory.md).
+**What was done.**
+- Every letter shows the seals of its sender's map: their sum, or all of them to a peer that has lacked one. A letter that does not show all the reader's seals is not read, and is no evidence of a fork (`member/lineage.rs`).
+  So nothing that n3 says under a forged map reaches the members that know of the removal, and nor does what it says under its old one.
+- n3 stops when it hears from one of them, and raises the alarm for a fork. It is told so if its map contradicts theirs. If its epoch is as high as theirs it sees that for itself, since no later map lacks a seal.
+  It does not give up its disk by itself, because in a true fork its branch may be the one with the confirmed writes.
+- A node that learns of a sealed removal drops the changes that peers have asked it to write. It used to draft them again on the true map, so n4 could have had any node disowned.
+- `tessera node remove` names the members that have not confirmed the removal, and says to replace the authority before they return.
+- Two other ways were closed: the removed node could [learn its seal](bug-seal-leaks-to-a-waiting-call.md), and [fill a starting node's memory](bug-unheard-frames-fill-memory.md).
 
-**Tests.** `a_removed_node_makes_one_that_was_away_give_a_stale_answer` and `a_removed_node_stops_the_cluster_through_one_that_was_away` in
-`crates/tessera/tests/commands/revocation.rs` are expected to fail.
+**Cost.** A letter has 2 more bytes, or 11 once a node has been removed under TLS. The letters that are on their way when such a removal spreads are lost, which costs their attempts a resend. The command can take four seconds longer while a member is frozen.
+In a true fork, a branch that has a seal which the other lacks goes on, and only the other stops. If each has one, neither stops, and each shows the other's nodes as down.
+
+**What is left.** Until n3 hears from a member, it can be made to give wrong answers, as proved above. A forged map that has a seal of its own, or lacks the others, keeps n3 from ever stopping, though nobody listens to it.
+
+By reading, n4 can also leave n3's map alone, or forge one with the hash of a true one, and tell it false rows, decisions or restarts. n3 passes those on once it has the true map. That is not proved impossible to mend.
+The mend would be for n3 to give up its disk if it has heard from n4 since the removal. But n3 cannot tell when it heard, except by a clock, and an honest n4 that returns unaware would cost the disk of every such member,
+perhaps of a range's majority. That would risk confirmed writes in a run with no intruder, so it was not built. Replacing the authority before n3 returns closes all of this.
+
+**Tests.** In `crates/tessera/tests/commands/revocation.rs`, `a_removed_node_does_not_stop_the_cluster_through_one_that_was_away` and `a_node_that_was_given_a_map_far_ahead_stops…` pass, and
+`a_removed_node_makes_one_that_was_away_give_a_stale_answer` is expected to fail. `testing/sim/tests/schedules/forks.rs` has the scripts for the four mutants `seal-…`.

@@ -262,6 +262,15 @@ impl Amender {
         }
     }
 
+    /// A node has been removed, and what it asked for while this one did not know that must not be done.
+    pub fn drop_peers_wishes(&mut self, context: &mut Context) {
+        let is_peers = |wish: &Wish| !matches!(wish.asker, Some(Asker::Operator(_)));
+        let pending = self.pending.extract_if(.., |wish| is_peers(wish));
+        let checking = self.checking.extract_if(.., |(wish, _)| is_peers(wish)).map(|(wish, _)| wish);
+        let doubted = self.doubted.extract_if(.., |(wish, _)| is_peers(wish)).map(|(wish, _)| wish);
+        pending.chain(checking).chain(doubted).for_each(|wish| wish.answer(context, Err(Refusal::Unknown)));
+    }
+
     /// Answers every wish, for a node that is ending.
     pub fn abandon(&mut self, context: &mut Context) {
         self.on_epoch(context, None);

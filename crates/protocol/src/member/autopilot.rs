@@ -52,6 +52,11 @@ impl Pilot {
         self.quiet_since.clear();
         self.strained_since.clear();
     }
+
+    /// Those who made them repeat them.
+    pub fn drop_findings(&mut self) {
+        self.findings.clear();
+    }
 }
 
 impl Member {

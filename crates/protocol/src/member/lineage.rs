@@ -3,14 +3,20 @@
 //! Only a majority of the system range that has lost a promise can write two maps for one epoch. Each would then give
 //! other meanings to the same generations and nodes, and nothing tells which is right. So a node reads no letters and
 //! takes no requests for as long as it hears from a peer whose map is not one that it has had itself.
+//!
+//! A node that was removed can make up a map too, and give it to a member that has missed the removal. But it does not know
+//! the removal's seal. So a letter that does not show all the reader's seals is not read, and stops nobody. Its sender
+//! is given the map if it is only behind, and is itself stopped if it is on another branch.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::cmp::Ordering;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tessera_map::Map;
 use tessera_model::{Epoch, Instant, NodeId};
 
 use super::Member;
-use crate::envelope::Letter;
+use crate::context::Link;
+use crate::envelope::{Letter, Seals};
 
 /// A peer that is further behind than this cannot be checked.
 const EPOCHS_MAX: usize = 16_384;
@@ -18,6 +24,9 @@ const EPOCHS_MAX: usize = 16_384;
 pub(super) struct Lineage {
     /// The hashes of the maps that this node has had, oldest first.
     hashes: VecDeque<(Epoch, u64)>,
+    /// Those of the newest, and their sum.
+    seals: BTreeSet<u64>,
+    seal_sum: u64,
     forks: BTreeMap<NodeId, Fork>,
 }
 
@@ -30,7 +39,10 @@ struct Fork {
 
 impl Lineage {
     pub fn new(map: &Map) -> Self {
-        Self { hashes: [(map.epoch(), map.hash())].into(), forks: BTreeMap::new() }
+        let mut lineage =
+            Self { hashes: VecDeque::new(), seals: BTreeSet::new(), seal_sum: 0, forks: BTreeMap::new() };
+        lineage.extend(map);
+        lineage
     }
 
     pub fn extend(&mut self, map: &Map) {
@@ -38,6 +50,24 @@ impl Lineage {
             self.hashes.pop_front();
         }
         self.hashes.push_back((map.epoch(), map.hash()));
+        self.seals = map.seals().collect();
+        self.seal_sum = sum(map.seals());
+    }
+
+    pub fn show_seals(&self, in_full: bool) -> Seals {
+        if in_full { Seals::All(self.seals.iter().copied().collect()) } else { Seals::Sum(self.seal_sum) }
+    }
+
+    /// How a peer's seals compare with these. They are less unless they are shown to include them all.
+    fn weigh_seals(&self, theirs: &Seals) -> Ordering {
+        match theirs {
+            Seals::Sum(sum) if *sum == self.seal_sum => Ordering::Equal,
+            Seals::Sum(_) if self.seals.is_empty() => Ordering::Greater,
+            Seals::All(all) if self.seals.is_subset(&all.iter().copied().collect()) => {
+                all.len().cmp(&self.seals.len())
+            }
+            _ => Ordering::Less,
+        }
     }
 
     /// For a checkpoint: at most so many of the hashes before the newest.
@@ -75,10 +105,23 @@ impl Lineage {
     }
 }
 
+fn sum(seals: impl Iterator<Item = u64>) -> u64 {
+    seals.fold(0, u64::wrapping_add)
+}
+
 impl Member {
     /// Takes note of the sender's map. A letter that this stops counts as lost.
     pub(super) fn is_stopped_by_fork(&mut self, letter: &Letter) -> bool {
-        let is_caught = self.lineage.contradicts(letter.epoch, letter.map_hash);
+        let contradicts = self.lineage.contradicts(letter.epoch, letter.map_hash);
+        let seals = self.lineage.weigh_seals(&letter.seals);
+        if seals.is_lt() {
+            self.answer_unsealed(letter, contradicts);
+            return true;
+        } else if let Some(Link { session, .. }) = self.context.links.get_mut(letter.from) {
+            (session.lacks_seals, session.is_astray) = (false, false);
+        }
+        // No map loses a seal, so one that has more is a later one, or of another branch.
+        let is_caught = contradicts || seals.is_gt() && letter.epoch <= self.context.map.epoch();
         if is_caught || letter.is_forked {
             let fork = Fork { heard_at: self.context.now(), is_caught };
             if self.lineage.forks.insert(letter.from, fork).is_none() {
@@ -86,6 +129,27 @@ impl Member {
             }
         }
         self.lineage.is_forked()
+    }
+
+    /// Gives the sender what it needs to follow the map, or to see that it cannot.
+    fn answer_unsealed(&mut self, letter: &Letter, is_astray: bool) {
+        let (epoch, context) = (self.context.map.epoch(), &mut self.context);
+        let Some(Link { session, is_heard, .. }) = context.links.get_mut(letter.from) else { return };
+        // Without this proof, the sender would hold the letters of a node that has just started.
+        *is_heard = true;
+        let is_news = (session.lacks_seals, session.is_astray) != (true, is_astray);
+        (session.lacks_seals, session.is_astray) = (true, is_astray);
+        if is_astray {
+            session.epoch = epoch;
+        } else if letter.wants_news {
+            (session.wants_news, session.epoch) = (true, letter.epoch);
+        } else {
+            session.epoch = session.epoch.max(letter.epoch);
+        }
+        if is_news || session.epoch < epoch {
+            context.write_to(letter.from);
+        }
+        context.suspect(letter.from);
     }
 
     /// Both sides keep writing to each other, so a fork is forgotten only once one of them has been stopped.

@@ -28,6 +28,10 @@ pub(crate) struct Session {
     /// It has asked for all epochs after that one.
     pub(super) wants_news: bool,
     pub(super) ask_for_news: bool,
+    /// Its last letter did not show all this node's seals.
+    pub(super) lacks_seals: bool,
+    /// Nor was its map the one that this node had in that epoch.
+    pub(super) is_astray: bool,
 }
 
 impl Session {

@@ -62,7 +62,7 @@ impl World {
     pub fn propose_at(&mut self, machine: MachineId, change: Change) {
         let ticket = Ticket(Operator::FIRST_TICKET + self.operator.proposed);
         self.operator.proposed += 1;
-        if let Change::Remove(node) = change {
+        if let Change::Remove(node) | Change::Revoke { member: Some(node), .. } = change {
             self.operator.dismissed.push(node);
         }
         self.operator.open.insert(ticket, (machine, change.clone()));

@@ -197,7 +197,7 @@ Where two changes met. Found by reading.
   rows waited for it for ever, beside holders that had them. Guarded by `a_copy_is_not_awaited_from_a_replica_that_waits_for_a_witness` and
   `a_backlog_is_not_awaited_from_a_replica_that_waits_for_a_witness`.
 - A replica with a slow disk said too late that it was nearly full, since it did not count what it had queued. Found and guarded by
-  `growth_stops_before_one_disk_is_full_and_deletes_let_it_resume`.
+  `growth_stops_before_two_disks_are_full_and_deletes_let_it_resume`.
 - A busy account was split from its newest ledger rows, and its outcomes made a range that could not be split. Found by running the benchmark with small ranges.
   Guarded by `a_busy_payers_ledger_and_outcomes_are_split_off_behind_its_newest_rows` and `a_home_key_whose_outcomes_outgrow_a_range_is_named`.
 - Keys that only grow were split for their load again and again. Guarded by `keys_that_only_grow_are_named_and_not_split_for_their_load`.

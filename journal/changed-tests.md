@@ -159,6 +159,19 @@ These were checked by someone who did not write the change. Every mutant that is
 One change still wants a second reader. `a_scan_that_has_outlived_its_call_holds_up_no_writer` now restarts the coordinator that it used to leave dead. The old case could be met only at the price of
 [a wrong answer](bug-scan-spreads-an-outage.md), and is kept as a test that is expected to fail.
 
+## The tests that demanded a full disk's veto
+
+These have **not yet been checked by a second reader**. Each demanded that one short disk of three stops its range's growth, which [was the bug](bug-one-full-disk-has-a-veto.md).
+
+| test | what changed |
+|---|---|
+| `growth_stops_before_one_disk_is_full…`, on real processes | Two nodes have the quota, and neither may fill; the load and the limits are the same. It is now `growth_stops_before_two_disks_are_full…`. The old cluster is kept in `one_small_disk_stops_no_writes…`, which writes more than the disk holds, and demands that all commits and the disk does not fill. |
+| `one_low_disk_stops_growth…`, `closed_ids_cannot_use_up_a_disk_either`, `a_range_grows_again_once_it_has_left_the_full_disk` | Two disks are short. They become so after the first write, which would otherwise be refused. |
+| `a_node_without_any_room_stands_aside…` | Its first write must commit, where it had to be refused. |
+| `a_call_whose_earlier_attempt_is_in_doubt_is_not_refused` | Two disks are short, so that the second attempt is still refused. |
+| the simulator's `slow-disk` | It also draws the new level, `tight`, so seeds with that fault play differently. |
+| the harness's trial | Stricter. While every range has a majority, each must also take a payment. |
+
 ## The tests of removed nodes and intruders
 
 These were checked by someone who did not write the change. No earlier test or reproduction was changed for those fixes. Two of the new ones were changed afterwards:

@@ -16,6 +16,8 @@ code 74 at about the same time, and could not start again until somebody made ro
 The price of the third is that one nearly full disk stops the payments of its ranges, whoever filled it, as etcd's space alarm does.
 A node that something else fills to the end does stand aside, and then payments resume without it.
 
+That price was too high, and [the design has since changed](bug-one-full-disk-has-a-veto.md) to one that is nearer to the second.
+
 Deletes and closed ids write outcomes, so they could fill a disk too. They are refused at a lower level than growth is.
 
 **How much to keep free.** This was guessed wrong three times. The test was three nodes with default settings on `tmpfs`, one of them with 256 MiB, and 256 clients

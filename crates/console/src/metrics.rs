@@ -62,7 +62,7 @@ fn render(host: &Host, report: &Report, stuck: &[Stuck]) -> String {
     let headroom = host.node.headroom();
     out.gauge(
         "tessera_disk_headroom",
-        "Which level of headroom the disk is at. Below ample, writes are refused.",
+        "Which level of headroom the disk is at. A range grows only while a majority of its replicas is ample.",
     )
     .by("level", Headroom::iter().map(|level| (<&str>::from(level), u8::from(level == headroom))));
     if let Err(error) = disk(&mut out, host) {

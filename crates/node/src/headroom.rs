@@ -56,6 +56,8 @@ pub struct Gauge {
     written_bytes: u64,
     /// When it has journaled this many, the margin is used up.
     limit_bytes: u64,
+    /// For [`Node::limit_intake`](tessera_protocol::Node::limit_intake).
+    pub intake_limit_bytes: u64,
 }
 
 impl Gauge {
@@ -85,7 +87,10 @@ impl Process {
             let written_bytes = self.inbox.gauge.lock().written_bytes;
             // A disk that cannot be measured fails its next write too, which reports it.
             let Ok(measurement) = store.measure_headroom() else { return PAUSE_MAX };
-            self.inbox.gauge.lock().limit_bytes = written_bytes + measurement.margin_bytes / COPIES;
+            let mut gauge = self.inbox.gauge.lock();
+            gauge.limit_bytes = written_bytes + measurement.margin_bytes / COPIES;
+            gauge.intake_limit_bytes = written_bytes + measurement.intake_bytes / COPIES;
+            drop(gauge);
             self.set_headroom(measurement.headroom);
             let is_short = measurement.margin_bytes < self.options.resources.store.reserve_bytes;
             // Urgent compaction makes transactions slow, so it is kept for when they are refused.
@@ -136,10 +141,17 @@ impl Process {
             _ if former == headroom => {}
             Headroom::Ample => info!("the disk has room again"),
             Headroom::Low => {
-                error!("the disk is nearly full, so this node's ranges take only reads and deletes; {advice}")
+                error!(
+                    "the disk is nearly full, so this node's ranges grow only if their other replicas have room; {advice}"
+                )
+            }
+            Headroom::Tight => {
+                error!(
+                    "the disk is nearly full, so this node takes only reads and deletes, and may fall behind; {advice}"
+                )
             }
             Headroom::Critical => error!(
-                "the disk is nearly full, so this node's ranges take only reads; free or grow it, or drain the node"
+                "the disk is nearly full, so this node takes only reads, and may fall behind; free or grow it, or drain the node"
             ),
             Headroom::Exhausted => {
                 error!("the disk is full, so this node does nothing until there is room; free or grow it")

@@ -12,7 +12,8 @@ use tessera_protocol::disk::Headroom;
 use crate::rows::Rows;
 use crate::{Error, Options, Space, Store, bytes_under};
 
-/// With less than one part in so many of the reserve, the headroom is critical.
+/// With less than one part in so many of the reserve, the headroom is tight, and so on.
+const TIGHT_PARTS: u64 = 2;
 const CRITICAL_PARTS: u64 = 4;
 const EXHAUSTED_PARTS: u64 = 16;
 /// Growth resumes only with one part in this many beyond the reserve, so that it does not stop again at once.
@@ -22,6 +23,8 @@ pub struct Measurement {
     pub headroom: Headroom,
     /// How much may be written before growth has to stop.
     pub margin_bytes: u64,
+    /// The same, before the node has to stop following what the others commit.
+    pub intake_bytes: u64,
 }
 
 impl Options {
@@ -41,13 +44,18 @@ impl Store {
         *headroom = match spare {
             _ if self.options.is_exhausted(self.rows.tables.db.path())? => Headroom::Exhausted,
             _ if spare < reserve / CRITICAL_PARTS => Headroom::Critical,
+            _ if spare < reserve / TIGHT_PARTS => Headroom::Tight,
             _ if spare < ample => Headroom::Low,
             _ => Headroom::Ample,
         };
         // A compaction that filled the disk would stop the journal. If this fails, the next call tries again.
         self.rows.tables.allow_compaction(spare > 0).ok();
         self.reclaimer.set_short(*headroom < Headroom::Ample);
-        Ok(Measurement { headroom: *headroom, margin_bytes: spare.saturating_sub(ample) })
+        Ok(Measurement {
+            headroom: *headroom,
+            margin_bytes: spare.saturating_sub(ample),
+            intake_bytes: spare.saturating_sub(reserve / TIGHT_PARTS),
+        })
     }
 
     /// What a copy may take without stopping the writes of the node's other ranges, now or once it is installed.

@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use bytesize::ByteSize;
 use serde::Serialize;
 use tessera_api::{is_moving, name_of, pb};
-use tessera_map::placement::drain_obstacles;
-use tessera_map::{Health, Map, Range, Standing, Step};
+use tessera_map::placement::{drain_obstacles, stranded};
+use tessera_map::{Cause, Health, Map, Range, Standing, Step};
 use tessera_model::{NodeId, RangeId};
 
 use crate::cluster::{Cluster, Reports};
@@ -251,5 +251,20 @@ pub fn held_up(map: &Map, is_down: impl Fn(NodeId) -> bool, wanted: impl Fn(Node
         let noun = if ranges.len() == 1 { "range" } else { "ranges" };
         format!("{noun} {} cannot leave {node} yet: {obstacle}", some_of(ranges))
     };
-    reasons.into_iter().map(line).collect()
+    reasons.into_iter().map(line).chain(beyond_the_disks(map, wanted)).collect()
+}
+
+/// Names the limit, since a taker that has no room may well show a third of its disk as free.
+fn beyond_the_disks(map: &Map, wanted: impl Fn(NodeId) -> bool) -> Option<String> {
+    let ranges = stranded(map).into_iter().filter_map(|id| map.range(id));
+    let ranges = ranges.filter(|range| range.replicas().iter().any(|&node| wanted(node)));
+    let full = ranges.flat_map(|range| range.setbacks.iter()).filter(|(_, cause)| *cause == Cause::NoRoom);
+    let takers: BTreeSet<_> = full.map(|(node, _)| name_of(map, node)).collect();
+    (!takers.is_empty()).then(|| {
+        format!(
+            "what is left does not fit on {}: a node keeps its reserve and room for compaction free, and so may take \
+             no range beyond about two thirds of its disk; add a node, or grow those disks",
+            some_of(&takers)
+        )
+    })
 }

@@ -2,7 +2,8 @@
 //! They stay in force until the trial ends, so a cluster cannot pass by sitting them out.
 //!
 //! The probe of one range closes a fresh id whose home is there. That takes a durable vote of a
-//! quorum, and conflicts with nothing, so trouble on other ranges is no excuse.
+//! quorum, and conflicts with nothing, so trouble on other ranges is no excuse. But it needs next to no room on a disk.
+//! So while every range has a majority, each must also take a payment.
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -42,6 +43,7 @@ impl Trial<'_> {
             try_join_all(ranges.iter().map(|range| self.refuses(&map, range))),
             try_join_all(ranges.iter().map(|range| self.commits(home_in(range)))),
             self.carries_on(&map),
+            try_join_all(ranges.iter().map(|range| self.pays(home_in(range)))),
         )?;
         Ok(())
     }
@@ -85,6 +87,24 @@ impl Trial<'_> {
                 let via = *fastrand::choice(&self.sound).context("no machine is sound")?;
                 self.probe(via, home.clone()).await.with_context(|| format!("asked n{}", via + 1))?;
                 self.cluster().tally.add("trials", "a range commits");
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// The money goes to a key that no workload has, and which is deleted in the same transaction, so no scan finds it.
+    async fn pays(&self, home: Key) -> Result<()> {
+        let account = Key::new([&home[..], b"\0trial"].concat());
+        eventually(&format!("the range of {home:?} takes a payment, since all have a majority"), async || {
+            let map = self.cluster().map();
+            if map.ranges().all(|range| self.has_majority(&map, range)) {
+                let via = *fastrand::choice(&self.sound).context("no machine is sound")?;
+                let operations = vec![Operation::Add(account.clone(), 1), Operation::Delete(account.clone())];
+                let payment = Transaction { id: Some(fresh_id(home.clone())), guards: vec![], operations };
+                let reply = self.cluster().nodes[via].ask(&Request::Transact(payment)).await;
+                reply.with_context(|| format!("asked n{}", via + 1))?;
+                self.cluster().tally.add("trials", "a range takes a payment");
             }
             Ok(())
         })

@@ -8,6 +8,7 @@ use tessera_map::{Electorate, Generation, Nodes, Range, Step};
 use tessera_model::{GenerationId, NodeId, RangeId};
 
 use crate::context::{Context, Haste};
+use crate::disk::Headroom;
 use crate::message::{Message, Notice, ToRange};
 
 /// Every part reads it, and a new map replaces it whole.
@@ -71,6 +72,12 @@ impl Group {
     /// The other voters that answer are a quorum.
     pub fn others_suffice(&self, context: &Context) -> bool {
         self.range.generations().all(|open| open.quorum(|node| node != context.me && !context.is_quiet(node)))
+    }
+
+    /// The other voters that can be counted on, and have this much headroom, are a quorum.
+    pub fn others_have(&self, context: &Context, needed: Headroom) -> bool {
+        let counts = |node| node != context.me && context.may_vote_with(node, self.id(), needed);
+        self.range.generations().all(|open| open.quorum(counts))
     }
 
     /// A quorum answers several times as fast as this.

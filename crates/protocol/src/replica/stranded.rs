@@ -1,7 +1,7 @@
 //! A replica is *stranded* while its node answers probes, but it can see no attempt through.
 //!
-//! It waits for a witness that is absent, its range has halted, no replica has the rows to execute, or
-//! it has long heard no quorum of the range. An attempt
+//! It waits for a witness that is absent, its range has halted, no replica has the rows to execute, it has no room
+//! for what it has missed, or it has long heard no quorum of the range. An attempt
 //! that needed it would stay in doubt, and hold its keys in healthy ranges for as long as that lasts. So each letter
 //! lists the ranges in which its sender is stranded, and coordinators do not count on its vote there. One that has yet
 //! to read such a letter gets a refusal, in a letter that tells it.
@@ -15,6 +15,7 @@ impl Replica {
         let is_stranded = self.awaits_witness(context)
             || self.standing.is_halted()
             || self.is_cut_off(context)
+            || self.is_crowded_out(context)
             || self.catch_up.is_beyond_help(context, &self.group);
         if is_stranded {
             self.steady = None;

@@ -98,7 +98,13 @@ impl World {
                     Fault,
                     "disk is slow: {slow}, and nearly full: {full}, until {until:.3?}"
                 );
-                let levels = [Headroom::Exhausted, Headroom::Critical, Headroom::Low, Headroom::Ample];
+                let levels = [
+                    Headroom::Exhausted,
+                    Headroom::Critical,
+                    Headroom::Tight,
+                    Headroom::Low,
+                    Headroom::Ample,
+                ];
                 let machine = &mut self.machines[victim];
                 machine.crammed_to = self.rng.one_of(&levels);
                 machine.slow_until = if slow { until } else { machine.slow_until };

@@ -1,0 +1,29 @@
+# One nearly full disk refused every payment of its ranges
+
+**How it showed.** A log file left one node 150 MiB. All its ranges refused every put, add and append, although their other two replicas had room. A disk that was quite full cost nothing
+(`testing/reproductions/no-room/one-nearly-full-disk-stops-payments.sh`). The harness missed it, since its trial only closed an id.
+
+**The cause** was [the design](full-disks.md). A replica was outvoted, and applied whatever committed, so only a veto could protect its disk.
+
+**The fix** is in `admission/headroom.rs` and `replica/room.rs`. A coordinator asks only that a *quorum* has room, and each replica guards its own disk.
+
+- At `low` a replica goes on following all writes, so a passing shortage costs no redundancy.
+- At `tight`, a new level at half of the reserve, it takes on no growth: it gives no vote, fetches no body and [replays no block](bug-catching-up-fills-a-disk.md). The other half stays for the deletes of its other ranges.
+  It refuses in silence. A refusal needs no sync, so it would come before the second vote, and the coordinator would give the attempt up.
+- If the others are no quorum with room, it refuses aloud, and fetches what was already on its way. Otherwise nobody could forget those attempts.
+- One that is behind and has no room is stranded. With another replica down, the third would otherwise apply attempts alone, and fill its memory with them.
+
+No rule of safety has changed. All that such a replica leaves out could have been lost by the network, and one that lacks a body follows no stream past it, so it answers no read.
+
+**A test that failed now and then had the same cause.** `growth_stops_before_one_disk_is_full…` failed in 1 of 24 runs on a busy machine: the disk went from `low` to `exhausted` in 55 ms.
+The veto stopped only attempts that had yet to begin, and nothing stopped a replica that lagged from taking on all that had committed. The node now counts what it has journaled or fetched against
+what its disk can take, at each message and not once in a turn (`Node::limit_intake`).
+
+**The tests** are in `schedules/full_disks.rs`, with the mutants `room-veto`, `room-split`, `room-vote`, `room-bodies`, `room-needed` and `room-stranded`, and `one_small_disk_stops_no_writes_and_is_not_filled_by_them` on real processes.
+The harness's trial now makes a payment on every range.
+
+**Fixes that failed.** Counting all the records' memory as well stopped a replay on a disk that was a third full, since replayed effects are remembered until their run of blocks ends.
+An earlier try counted refused bodies as arrears against the headroom. That made the veto come sooner, and did nothing for a replica that had been away.
+
+**What it cost.** A busy range runs on two replicas while the third is `tight`, and on the slow path. Should another fail then, the range stops, reads included, until one is back or has room.
+Under the veto it had all three, and took no payments. Where disks fill evenly, the fullest fall behind before growth stops. Letters and `tessera_disk_headroom` have one more level, within the same wire version.

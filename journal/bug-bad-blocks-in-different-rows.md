@@ -24,8 +24,34 @@ The mutants are `R11-no-patch`, `R11-old-patch`, `R11-patch-in-merge`, `R11-patc
 
 **Cost.** The peers' protocol has one more message, `Holes`. In the journal, a replica with holes now counts as filled, so the store's list of losses is all that keeps them from being served. The store keeps that list twice.
 
-**What is left.**
+## A bad block on the only replica that is up to date
 
-- The rows of a hole may exist only on a replica that has missed a write which the others have forgotten, as in the script's `STORY=refill`. Nothing that is kept shows whether that write was to the hole, so the range stays down,
-  and refuses all its keys, until the third replica returns. A cure needs each table to carry the floors that it was written under: rows of a bad block that are older than the straggler's floors could then be taken from it.
+**How it showed.** One replica missed a write, a second lost its disk, and the third found a bad block while it gave a copy. The first had the lost rows, and the range never answered again. The script plays it with `STORY=refill`.
+
+**Cause.** Nothing showed whether the missed write was to the hole. The backlog would have brought the straggler up to date, but a repair restarts the node, which emptied it.
+
+**Fix.** Each covers a case that the other does not.
+
+- A replica that forgets what a holder lacks journals where those effects wrote (`protocol/src/missed.rs`). That is at most 64 stretches of keys, of which the closest are joined, so busy keys do not swallow idle ones with another prefix.
+  A straggler may patch any hole outside them. This outlasts a power cut and an absence of any length, and suits the cold rows in which bad bits gather.
+- The backlog's files outlast the process, and a node that starts with lost rows reads them back. This suits rows that are being written. A block now says its place in its run, and a run with a gap is not used.
+  A patch no longer empties the backlog of a replica that has further holes.
+
+**What failed.** At first a replica with holes replayed no blocks, and 3 of 1,500 storms stayed stuck: the straggler had holes too, and neither replica could patch the other. It now replays them once every holder has refused it a copy.
+
+**What was rejected.** Tables could carry the floors that they were written under. But a compaction mixes old rows with new ones, and a row that a newer table deletes would come back from the straggler.
+
+**Tests.** `damage.rs` has a script for each part, with the mutants `R11-straggler-gives-nothing`, `R11-missed-write`, `R11-backlog-unread`, `R11-holes-replay-nothing` and `R11-patch-ends-backlog`. `scattered_damage.rs` has three more kinds of storm, in which bad blocks, failed reads,
+and a disk that is lost or dies do not wait for each other's repair. The simulator knows every write, and in the first kind holds back only the faults that would take the last copy of a row. No such storm may end stuck.
+Its backlogs lose nothing, and a replica that may miss a generation does not count as a copy, since those are the two cases left below. The second kind loses backlogs, but only keys that were never written.
+The third loses any rows, and so may end stuck, but must give no wrong answer. On real processes there is `tessera-harness scenario bad-blocks`.
+
+**Cost.** The journal's entry for a range has one more field, of 1 to 2 KB with short keys and at most 8 KB, which is empty while no holder lags. A block of the backlog has one more number, and a length in its file.
+A restart no longer frees the backlog's space, which stays within its budget. A node that starts with lost rows first reads its whole backlog, which is up to 1 GiB.
+
+## What is left
+
+- A straggler that has missed a whole generation gives no rows, since its floors speak of generations that are gone. A cure needs it to keep those floors with its stale rows, and its peers to note missed writes across generations.
+  `a_straggler_that_has_missed_a_split_patches_a_hole` is expected to fail.
+- The straggler may have missed a write within the same stretch as the hole, and the backlog may have lost it to its budget or to a power cut. If that write was to a lost row, no disk has it. If it was only close, nothing shows that.
 - Attempts that were voted for before the replicas counted as stranded hold their keys until the range is back.

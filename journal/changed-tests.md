@@ -201,3 +201,11 @@ These have not yet been checked by a second reader.
 | `a-move-spreads-a-wrong-row…` | After the moves it gives `--replace` the one replica that the check names. It still fails if a second replica has the wrong row, or if the balance is not 100. | `tessera check` replaced that replica unasked when the script was written. Without that, the first wrong replica may answer the read, whatever the moves did. |
 | `a_removed_node_stops_the_cluster…`, now `…does_not_stop…` | It also demands that n2 does not stop, that n3 does, and that reads and writes go on. It empties n3's folder before it demands that n3 refuses n4. | A node on another branch must not give up its disk by itself. |
 | `a_removed_node_makes_one_that_was_away_give_a_stale_answer` | n1 and n2 stay paused during the read, and n4 runs. It is still expected to fail. | n3 now stops once it hears from n1, which a new test shows. This is the part that no design can close. |
+
+## The tests of bad blocks
+
+These are not yet checked by a second reader.
+
+- **`a_few_bad_sectors_cost_only_themselves…`** demanded that 17 bad sectors end the node, which was the bug. It now demands that they cost only themselves. A new test has a part of a disk return during any of the pauses.
+- **`keeps_the_newest_whole_blocks_within_its_budget`** demanded that a start empties the backlog. It now demands that of a start without a budget, and a new test reads the blocks back.
+- **`an-unreadable-sector-ends-sound-ranges.sh`** has a further story, `WHERE=journal`. The others are unchanged.

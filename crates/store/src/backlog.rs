@@ -1,13 +1,18 @@
 //! A ring of blocks in scratch files, from which peers that were away catch up.
 //!
 //! Whoever misses a block takes a fresh copy of the range, so nothing here is synced and no failure
-//! is an error: the block is simply gone.
+//! is an error: the block is simply gone. The files outlast the process, for a node that loses rows and so can give no copy.
+//!
+//! ```text
+//! file    blocks with consecutive ids, and named after the first
+//! block   its length (u32), its bytes, their checksum
+//! ```
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -21,6 +26,9 @@ const FILES: u64 = 16;
 const EXTENSION: &str = "blocks";
 /// Left alone, the kernel would write half a minute's blocks in one burst. So each such part is sent on once it is full.
 const WRITEBACK_BYTES: u64 = 256 << 10;
+const LENGTH_BYTES: usize = size_of::<u32>();
+/// Each life has this many ids to itself, so that it need not read where the last one ended.
+const IDS_PER_LIFE: u64 = 1 << 40;
 
 pub struct Backlog {
     folder: PathBuf,
@@ -34,13 +42,16 @@ pub struct Backlog {
 struct Run {
     file: File,
     first: BlockId,
-    /// Where each block begins, and then where the last one ends.
+    /// Where each block begins, and then where the last one ends. A file of an earlier life has none until it is read.
     offsets: Vec<u64>,
+    bytes: u64,
 }
 
 impl Run {
-    fn bytes(&self) -> u64 {
-        self.offsets[self.offsets.len() - 1]
+    fn open(path: &Path) -> Option<Self> {
+        let first = BlockId(path.file_stem()?.to_str()?.parse().ok()?);
+        let file = File::options().read(true).write(true).open(path).ok()?;
+        Some(Self { bytes: file.metadata().ok()?.len(), file, first, offsets: vec![0] })
     }
 
     fn next(&self) -> BlockId {
@@ -50,18 +61,47 @@ impl Run {
 
 impl Backlog {
     pub fn open(folder: PathBuf, bytes_max: u64, budget: DiskBudget) -> io::Result<Self> {
-        budget.remove_folder(&folder)?;
-        fs::create_dir(&folder)?;
-        Ok(Self { folder, bytes_max, runs: VecDeque::new(), budget })
+        fs::create_dir_all(&folder)?;
+        let mut runs: Vec<_> =
+            crate::folder::list(&folder)?.iter().filter_map(|path| Run::open(path)).collect();
+        runs.sort_by_key(|run| run.first);
+        let mut backlog = Self { folder, bytes_max, runs: runs.into(), budget };
+        // Each short life leaves a small file.
+        while backlog.bytes() > bytes_max || backlog.files() > 2 * FILES as usize {
+            backlog.drop_oldest();
+        }
+        Ok(backlog)
+    }
+
+    pub fn files(&self) -> usize {
+        self.runs.len()
+    }
+
+    pub fn next_life(&self) -> BlockId {
+        BlockId(self.runs.back().map_or(0, |run| (run.first.0 / IDS_PER_LIFE + 1).wrapping_mul(IDS_PER_LIFE)))
+    }
+
+    /// The blocks of a file of an earlier life, up to the first that is damaged.
+    pub fn read_former<T: DeserializeOwned>(&mut self, file: usize) -> Vec<(BlockId, T)> {
+        let (run, mut blocks) = (&mut self.runs[file], Vec::new());
+        let mut bytes = vec![0; run.bytes as usize];
+        let mut unread = run.file.read_exact_at(&mut bytes, 0).map_or(&[][..], |()| &bytes);
+        run.offsets = vec![0];
+        while let Some(block) = take_block(&mut unread) {
+            blocks.push((run.next(), block));
+            run.offsets.push(run.bytes - unread.len() as u64);
+        }
+        blocks
     }
 
     fn bytes(&self) -> u64 {
-        self.runs.iter().map(Run::bytes).sum()
+        self.runs.iter().map(|run| run.bytes).sum()
     }
 
     pub fn spill(&mut self, id: BlockId, block: &impl Serialize) {
         let encoded = checksum::append(postcard::to_stdvec(block).expect("blocks can be encoded"));
-        if self.append(id, &encoded).is_err() {
+        let length = u32::try_from(encoded.len()).unwrap_or_default().to_le_bytes();
+        if self.append(id, &[&length[..], &encoded].concat()).is_err() {
             // The disk may be full, and the journal needs the room more, and at once.
             self.runs.iter().for_each(|run| _ = run.file.set_len(0));
             while self.drop_oldest() {}
@@ -73,7 +113,7 @@ impl Backlog {
         let &[start, end] = run.offsets[(id.0 - run.first.0) as usize..].first_chunk()?;
         let mut encoded = vec![0; (end - start) as usize];
         self.budget.read(Work::Backlog, || run.file.read_exact_at(&mut encoded, start)).ok()?;
-        postcard::from_bytes(checksum::strip(&encoded)?).ok()
+        take_block(&mut &encoded[..])
     }
 
     fn append(&mut self, id: BlockId, encoded: &[u8]) -> io::Result<()> {
@@ -84,16 +124,23 @@ impl Backlog {
             }
         }
         let run = match self.runs.back_mut() {
-            Some(run) if run.next() == id && run.bytes() < self.bytes_max / FILES => run,
+            Some(run)
+                if run.next() == id
+                    && run.offsets.last() == Some(&run.bytes)
+                    && run.bytes < self.bytes_max / FILES =>
+            {
+                run
+            }
             _ => {
                 let file = File::create_new(self.path(id))?;
-                self.runs.push_back_mut(Run { file, first: id, offsets: vec![0] })
+                self.runs.push_back_mut(Run { file, first: id, offsets: vec![0], bytes: 0 })
             }
         };
-        run.file.write_all_at(encoded, run.bytes())?;
-        let [start, end] = [run.bytes(), run.bytes() + bytes].map(|offset| offset - offset % WRITEBACK_BYTES);
+        run.file.write_all_at(encoded, run.bytes)?;
+        let [start, end] = [run.bytes, run.bytes + bytes].map(|offset| offset - offset % WRITEBACK_BYTES);
         self.budget.write_back(Work::Backlog, &run.file, start..end)?;
-        run.offsets.push(run.bytes() + bytes);
+        run.bytes += bytes;
+        run.offsets.push(run.bytes);
         Ok(())
     }
 
@@ -106,6 +153,11 @@ impl Backlog {
     fn path(&self, first: BlockId) -> PathBuf {
         self.folder.join(format!("{}.{EXTENSION}", first.0))
     }
+}
+
+fn take_block<T: DeserializeOwned>(unread: &mut &[u8]) -> Option<T> {
+    let length = u32::from_le_bytes(unread.split_off(..LENGTH_BYTES)?.try_into().ok()?);
+    postcard::from_bytes(checksum::strip(unread.split_off(..length as usize)?)?).ok()
 }
 
 #[cfg(test)]
@@ -130,8 +182,27 @@ mod tests {
         oldest.file.write_all_at(&[0], 50).unwrap();
         assert_eq!(recall(oldest.first.0), None);
 
-        Backlog::open(folder.clone(), 10_000, DiskBudget::default()).unwrap();
+        Backlog::open(folder.clone(), 0, DiskBudget::default()).unwrap();
         assert_eq!(fs::read_dir(folder).unwrap().count(), 0);
+    }
+
+    #[test]
+    fn the_sound_blocks_of_earlier_lives_can_be_read_back() {
+        let directory = tempfile::tempdir().unwrap();
+        let open =
+            || Backlog::open(directory.path().join("backlog"), 1 << 20, DiskBudget::default()).unwrap();
+        let mut kept = vec![];
+        for life in 0..3 * FILES {
+            let mut backlog = open();
+            let ids = [0, 1, 2].map(|number| BlockId(backlog.next_life().0 + number));
+            ids.iter().for_each(|&id| backlog.spill(id, &id.0));
+            let torn = backlog.runs.back().unwrap();
+            torn.file.set_len(torn.bytes - 1).unwrap();
+            kept.extend(ids[..2].iter().map(|&id| (id, id.0)).filter(|_| life >= FILES));
+        }
+        let mut backlog = open();
+        assert_eq!(Vec::from_iter((0..backlog.files()).flat_map(|file| backlog.read_former(file))), kept);
+        assert!(kept.iter().all(|&(id, block)| backlog.recall(id) == Some(block)));
     }
 
     #[test]

@@ -24,6 +24,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// In RocksDB's words, so that it is dealt with likewise.
+    pub(crate) fn of_failed_read(what: &str, error: &std::io::Error) -> Self {
+        Self::Corrupt(format!("While pread of {what}: {error}"))
+    }
+
     /// RocksDB takes a file that it names and cannot find for a failure of the disk.
     pub(crate) fn of_opening(error: rocksdb::Error) -> Self {
         match error.into() {
@@ -43,7 +48,7 @@ impl From<rocksdb::Error> for Error {
     fn from(error: rocksdb::Error) -> Self {
         match error.kind() {
             rocksdb::ErrorKind::Corruption => Self::Corrupt(error.into_string()),
-            _ if is_unreadable_table(error.as_ref()) => Self::Corrupt(error.into_string()),
+            _ if is_failed_read(error.as_ref()) => Self::Corrupt(error.into_string()),
             _ => Self::Io(error.into_string()),
         }
     }
@@ -51,6 +56,7 @@ impl From<rocksdb::Error> for Error {
 
 /// A disk reports a bad sector as a failed read. The repair reads it again, and gives up nothing if that succeeds.
 /// RocksDB gives the cause only as text, so a test of the node makes such a read fail.
-pub(crate) fn is_unreadable_table(cause: &str) -> bool {
-    cause.contains("While pread") && cause.contains(".sst: Input/output error")
+pub(crate) fn is_failed_read(cause: &str) -> bool {
+    let is_read = cause.contains("While pread") || cause.contains("While reading file sequentially");
+    is_read && cause.contains(": Input/output error")
 }

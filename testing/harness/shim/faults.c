@@ -21,7 +21,7 @@
 // In the order of `Dial` in src/shim.rs.
 enum {
     ADDRESS, CLOCK_S, DISK_DELAY_US, DISK_STALLED, DISK_FULL, SYNCS_FAIL, JOURNAL_SYNCS_FAILED,
-    JOURNAL_WRITES_LEFT, STORE_WRITES_LEFT, STORE_SYNCS_LEFT, CALLS_FAILED, DIALS
+    JOURNAL_WRITES_LEFT, STORE_WRITES_LEFT, STORE_SYNCS_LEFT, CALLS_FAILED, READS_FAIL, BAD_INODE, BAD_BYTE, DIALS
 };
 enum { FILES_MAX = 1 << 16, PAGE_BYTES = 4096 };
 
@@ -117,6 +117,18 @@ ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t offset) {
 
 ssize_t pwrite(int file, const void *bytes, size_t length, off_t offset) {
     return pwrite64(file, bytes, length, offset);
+}
+
+ssize_t pread64(int file, void *bytes, size_t length, off64_t offset) {
+    struct stat status;
+    int is_bad = dials[BAD_INODE] && offset <= dials[BAD_BYTE] && dials[BAD_BYTE] < offset + (off64_t)length &&
+                 !fstat(file, &status) && status.st_ino == (ino_t)dials[BAD_INODE];
+    if (is_bad || (dials[READS_FAIL] && on_disk(file))) return ++dials[CALLS_FAILED], errno = EIO, -1;
+    return REAL(pread64)(file, bytes, length, offset);
+}
+
+ssize_t pread(int file, void *bytes, size_t length, off_t offset) {
+    return pread64(file, bytes, length, offset);
 }
 
 static int sync_fails(int file) {

@@ -51,6 +51,10 @@ impl Archive {
         Ok(archive)
     }
 
+    pub fn rows(&self) -> &[(Key, Row)] {
+        &self.rows
+    }
+
     pub async fn verify(&self, cluster: &Cluster) -> Result<()> {
         let rows = read(cluster, &self.span).await?;
         let mut pairs = (0..=self.rows.len()).map(|index| (self.rows.get(index), rows.get(index)));

@@ -162,7 +162,7 @@ impl Nemesis<'_> {
     }
 }
 
-fn was_repaired(machine: &Machine) -> bool {
+pub fn was_repaired(machine: &Machine) -> bool {
     machine.data().join("current/store/damaged").exists()
 }
 
@@ -234,7 +234,7 @@ fn flip_in_store(data: &Path, rng: &mut Rng) -> Result<()> {
     Ok(())
 }
 
-fn flip(path: &Path, offset: u64, rng: &mut Rng) -> Result<()> {
+pub fn flip(path: &Path, offset: u64, rng: &mut Rng) -> Result<()> {
     say!("  at byte {offset} of {}", path.display());
     let (file, mut byte) = (File::options().read(true).write(true).open(path)?, [0]);
     file.read_exact_at(&mut byte, offset)?;
@@ -273,7 +273,7 @@ fn remove_newer(backup: &Path, data: &Path) -> Result<()> {
     Ok(())
 }
 
-fn files_in(folder: &Path) -> Result<Vec<PathBuf>> {
+pub fn files_in(folder: &Path) -> Result<Vec<PathBuf>> {
     let mut files: Vec<_> = fs::read_dir(folder)?.flatten().map(|entry| entry.path()).collect();
     files.retain(|file| file.is_file());
     files.sort();

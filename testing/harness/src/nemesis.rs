@@ -60,6 +60,8 @@ pub enum Fault {
     FailedStoreWrite,
     /// One sync of a table, a manifest or a folder fails.
     FailedStoreSync,
+    /// Every read fails, which must cost no row.
+    FailingReads,
     /// A pause, after which the blocks that were kept for the node are damaged.
     BacklogFlip,
     OutcomeFlood,
@@ -320,6 +322,7 @@ impl<'a> Nemesis<'a> {
             Fault::FailedJournalWrite => self.fail_disk(target, Dial::JournalWritesLeft, 50),
             Fault::FailedStoreWrite => self.fail_disk(target, Dial::StoreWritesLeft, 8),
             Fault::FailedStoreSync => self.fail_disk(target, Dial::StoreSyncsLeft, 8),
+            Fault::FailingReads => self.fail_disk(target, Dial::ReadsFail, 1),
             Fault::BacklogFlip => {
                 self.pause(&[target]);
                 self.flips_backlogs = true;
@@ -408,7 +411,13 @@ impl<'a> Nemesis<'a> {
             Cure::Network => self.fleet.network.heal(),
             Cure::Pauses => machines.iter().for_each(|machine| machine.signal(Signal::CONT)),
             Cure::Disks => {
-                let states = [Dial::DiskDelayMicros, Dial::DiskStalled, Dial::DiskFull, Dial::SyncsFail];
+                let states = [
+                    Dial::DiskDelayMicros,
+                    Dial::DiskStalled,
+                    Dial::DiskFull,
+                    Dial::SyncsFail,
+                    Dial::ReadsFail,
+                ];
                 let countdowns = [Dial::JournalWritesLeft, Dial::StoreWritesLeft, Dial::StoreSyncsLeft];
                 for machine in machines {
                     states.iter().chain(&countdowns).for_each(|&dial| machine.shim.set(dial, 0));

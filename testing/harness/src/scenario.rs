@@ -2,6 +2,7 @@
 //! things took is only printed, since that depends on the machine.
 
 mod absence;
+mod bad_blocks;
 mod crowd;
 mod loss;
 mod majority;
@@ -37,6 +38,8 @@ pub enum Scenario {
     Replacement,
     /// A node sleeps through a thousand epochs
     FrozenNode,
+    /// Every replica of a range has bad blocks, in different rows, and more come while one is refilled
+    BadBlocks,
 }
 
 pub struct Stage<'a> {
@@ -60,6 +63,7 @@ impl Scenario {
             Self::OldMap => stage.old_map().await,
             Self::Replacement => stage.replacement().await,
             Self::FrozenNode => stage.frozen_node().await,
+            Self::BadBlocks => stage.bad_blocks().await,
         }
     }
 }

@@ -27,8 +27,13 @@ pub enum Dial {
     JournalWritesLeft,
     StoreWritesLeft,
     StoreSyncsLeft,
-    /// How many of those have failed.
+    /// How many of those have failed, and how many reads.
     CallsFailed,
+    /// Every read of a table, the backlog or the journal fails.
+    ReadsFail,
+    /// Reads fail that touch this byte of this file.
+    BadInode,
+    BadByte,
 }
 
 pub struct Shim {

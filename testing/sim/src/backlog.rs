@@ -8,27 +8,31 @@ use tessera_protocol::disk::BlockId;
 use crate::breach::Checked;
 use crate::store::{encode, misuse};
 
+#[derive(Clone, Default)]
 pub struct Backlog {
     blocks: VecDeque<Vec<u8>>,
     first: BlockId,
     bytes: usize,
-    bytes_max: usize,
 }
 
 impl Backlog {
-    pub fn new(bytes_max: usize) -> Self {
-        Self { blocks: VecDeque::new(), first: BlockId(0), bytes: 0, bytes_max }
+    pub fn next(&self) -> BlockId {
+        BlockId(self.first.0 + self.blocks.len() as u64)
     }
 
-    pub fn spill(&mut self, number: BlockId, block: &Block) -> Checked {
-        let expected = BlockId(self.first.0 + self.blocks.len() as u64);
+    pub fn blocks(&self) -> impl Iterator<Item = (BlockId, Block)> {
+        (self.first.0..).map(BlockId).map_while(|number| Some((number, self.recall(number)?)))
+    }
+
+    pub fn spill(&mut self, number: BlockId, block: &Block, bytes_max: usize) -> Checked {
+        let expected = self.next();
         if number != expected {
             return Err(misuse(format!("{number:?} is spilled in place of {expected:?}")));
         }
         let block = encode(block);
         self.bytes += block.len();
         self.blocks.push_back(block);
-        while let Some(oldest) = self.blocks.pop_front_if(|_| self.bytes > self.bytes_max) {
+        while let Some(oldest) = self.blocks.pop_front_if(|_| self.bytes > bytes_max) {
             self.bytes -= oldest.len();
             self.first.0 += 1;
         }

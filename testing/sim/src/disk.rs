@@ -18,6 +18,7 @@ type Records = Vec<(Position, Vec<u8>)>;
 pub struct Disk {
     folder: MemoryFolder,
     pub store: Store,
+    pub backlog: Backlog,
     /// The journal has promised to keep this much.
     pub synced: Position,
     pub pledges: Pledges,
@@ -32,6 +33,7 @@ impl Disk {
         Self {
             folder,
             store: Store::default(),
+            backlog: Backlog::default(),
             synced: Position(0),
             pledges: Pledges::default(),
             flipped: false,
@@ -59,6 +61,15 @@ impl Disk {
             self.folder.mend()
         }
         self.store.crash(rng);
+    }
+
+    /// As if its blocks had all been written back before a crash.
+    pub fn settle_backlog(&mut self, drive: &Drive, bytes_max: usize) {
+        for work in &drive.for_bulk {
+            if let BulkWork::Spill(number, block) = work {
+                self.backlog.spill(*number, block, bytes_max).expect("blocks are spilled in order");
+            }
+        }
     }
 
     /// Reads the journal to its end. `None` if that finds the damage which was done to it.
@@ -94,11 +105,10 @@ pub struct Drive {
     /// Each with the number of batches that it covers.
     pub flushes: VecDeque<(Position, u64)>,
     pub for_bulk: VecDeque<BulkWork>,
-    pub backlog: Backlog,
 }
 
 impl Drive {
-    pub fn new(journal: Journal<MemoryFolder>, backlog_bytes: usize) -> Self {
+    pub fn new(journal: Journal<MemoryFolder>) -> Self {
         Self {
             journal,
             for_journal: vec![],
@@ -108,7 +118,6 @@ impl Drive {
             stored: vec![],
             flushes: VecDeque::new(),
             for_bulk: VecDeque::new(),
-            backlog: Backlog::new(backlog_bytes),
         }
     }
 }

@@ -1,6 +1,8 @@
-//! Every node loses rows at once, each different ones, in the midst of the storm.
+//! Every node loses rows at once, each different ones, in the midst of the storm, and then also during a refill.
 
-use tessera_sim::{Fault, Plan, Trace, run};
+use std::time::Duration;
+
+use tessera_sim::{Fault, Plan, Prey, Trace, run};
 
 fn weather(repeats_damage: bool) {
     let seeds = std::env::var("SIM_SEEDS").map_or(300, |seeds| seeds.parse().unwrap());
@@ -36,4 +38,46 @@ fn ranges_come_back_from_bad_blocks_on_all_their_replicas() {
 #[test]
 fn ranges_come_back_though_more_blocks_go_bad_during_the_repair() {
     weather(true);
+}
+
+/// Bad blocks, failed reads, and one disk at a time that is lost or dies for good. `SIM_SEED` traces one storm.
+fn compound(prey: Prey, seeds: u64) {
+    let seeds = std::env::var("SIM_SEEDS").map_or(seeds, |seeds| seeds.parse().unwrap());
+    let (mut breaches, mut overlaps) = (vec![], 0);
+    let only = std::env::var("SIM_SEED").ok().map(|seed| seed.parse().unwrap());
+    for seed in only.map_or(0..seeds, |seed| seed..seed + 1) {
+        // An old disk may have lost a promise.
+        let is_old_disk =
+            [Fault::Rollback, Fault::Relapse, Fault::Ordeal, Fault::Absence, Fault::Bereavement];
+        let plan = Plan::draw_among(seed, |fault| !is_old_disk.contains(&fault));
+        let mut plan = Plan { compounds_damage: Some(prey), fails_reads: true, ..plan };
+        plan.faults.extend([(Fault::BadBlock, 8), (Fault::Wipe, 3), (Fault::Partition, 4)]);
+        plan.faults.extend((seed % 2 == 0).then_some((Fault::Death, 0)));
+        plan.storm = plan.storm.max(plan.time_to_forget() * 3);
+        if prey == Prey::SpareRows {
+            (plan.backlogs_last, plan.backlog_bytes) = (true, 1 << 30);
+        }
+        let trace = Trace::new(Duration::ZERO..=Duration::MAX, |line| println!("{line}"));
+        let run = run(plan, if only.is_some() { trace } else { Trace::default() });
+        overlaps += run.tally.get(&("damage", "during-a-refill")).unwrap_or(&0);
+        let counts = |kind: &str| prey != Prey::AnyRows || !kind.starts_with("stuck");
+        breaches.extend(run.breach.filter(|breach| counts(&breach.kind)).map(|breach| (seed, breach)));
+    }
+    assert!(breaches.is_empty(), "{} seeds fail: {breaches:#?}", breaches.len());
+    assert!(overlaps > seeds, "only {overlaps} blocks went bad during a refill");
+}
+
+#[test]
+fn ranges_come_back_from_second_faults_while_every_row_has_a_copy() {
+    compound(Prey::SpareRows, 200);
+}
+
+#[test]
+fn ranges_come_back_without_backlogs_if_no_missed_write_is_in_a_hole() {
+    compound(Prey::Gaps, 100);
+}
+
+#[test]
+fn no_answer_is_wrong_though_the_last_copy_of_a_row_is_lost() {
+    compound(Prey::AnyRows, 30);
 }

@@ -15,6 +15,7 @@ use rangemap::RangeSet;
 use rocksdb::WriteBatch;
 use tessera_model::{Key, Span};
 
+use super::sectors::{is_bad_sector, read_around_the_bad};
 use crate::tables::{self, Tables};
 use crate::{Error, checksum, folder};
 
@@ -27,14 +28,17 @@ pub struct Losses {
 
 impl Losses {
     /// If the file is itself damaged, anything may have been in it.
-    pub fn open(store: &Path) -> io::Result<Self> {
+    pub fn open(store: &Path) -> Result<Self, Error> {
         let path = store.join("lost");
+        let decode = |bytes: &[u8]| {
+            let spans = checksum::strip(bytes).and_then(|spans| postcard::from_bytes(spans).ok());
+            spans.unwrap_or_else(|| vec![Span::data(), Span::system()])
+        };
         let spans = match fs::read(&path) {
-            Ok(bytes) => checksum::strip(&bytes)
-                .and_then(|spans| postcard::from_bytes(spans).ok())
-                .unwrap_or_else(|| vec![Span::data(), Span::system()]),
+            Ok(bytes) => decode(&bytes),
             Err(error) if error.kind() == ErrorKind::NotFound => vec![],
-            Err(error) => return Err(error),
+            Err(error) if is_bad_sector(&error) => decode(&read_around_the_bad(&path, store)?.bytes),
+            Err(error) => return Err(error.into()),
         };
         Ok(Self { path, keys: Mutex::new(spans.into_iter().map(|span| span.start..span.end).collect()) })
     }

@@ -1,44 +1,64 @@
-//! Reading a table around the sectors that its disk cannot read.
+//! Reading a file around the sectors that its disk cannot read.
 //!
 //! A disk reports a bad sector just as it reports an outage of itself or its path. An outage passes, and may strike the
-//! peers too, so no row is given up for one. A sector counts as bad only if few are, and if it keeps failing among many
-//! other reads that the disk all answers.
+//! peers too, so no row is given up for one. A sector counts as bad only if it keeps failing among many other reads that
+//! the disk all answers. An outage may also hide just a part of a disk, so what would cost much must go on failing for a while.
 
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::thread;
+use std::time::Duration;
 
 use rustix::fs::{Advice, fadvise};
 use rustix::io::Errno;
 
-use crate::{Error, folder};
+use crate::{Error, folder, tables};
 
 const SECTOR_BYTES: usize = 4096;
-const BAD_SECTORS_MAX: usize = 16;
+/// So many of a table are given up without a pause.
+const FEW_SECTORS: usize = 16;
 /// A path that flaps fails reads by chance. Whatever their share, under one sector in a million then passes for bad.
 /// The retries are few because a disk may take seconds to fail one.
 const RETRIES: usize = 3;
 const PROBES: usize = 32;
+/// Before each retry of more than a few sectors, or of a file that is no table.
+const PAUSE: Duration = Duration::from_secs(7);
 
-/// What cannot be read is left as zeros, which fail the checksums of their blocks.
-pub fn read_around_the_bad(table: &Path) -> Result<Vec<u8>, Error> {
-    let file = File::open(table)?;
+/// A file as far as it can be read.
+pub struct Salvage {
+    /// Bad sectors are left as zeros.
+    pub bytes: Vec<u8>,
+    pub is_whole: bool,
+}
+
+/// The file must be on the same disk as the store. This may take half a minute, and it fails if the disk does.
+pub fn read_around_the_bad(path: &Path, store: &Path) -> Result<Salvage, Error> {
+    let is_table = |file: &Path| file.extension() == Some("sst".as_ref());
+    let file = File::open(path)?;
+    // What is dirty would stay in the page cache, and answer for the disk.
+    file.sync_data()?;
     let mut bytes = vec![0; file.metadata()?.len() as usize];
-    let mut others = folder::list(table.parent().expect("a table is in a folder"))?;
-    others.retain(|other| other != table && other.extension() == table.extension());
+    let mut others = folder::list(&store.join(tables::FOLDER))?;
+    others.retain(|other| other != path && is_table(other));
     let answers = |sound: Option<u64>| match sound {
         Some(offset) => is_on_disk(&file, offset),
         None => others.iter().any(|other| File::open(other).is_ok_and(|other| is_on_disk(&other, 0))),
     };
-    fill(&mut bytes, |sector, offset| file.read_exact_at(sector, offset), answers).map_err(|error| {
-        Error::Io(format!(
-            "{} cannot be read: {error}. If that lasts while the rest of the disk works, move the file away, \
-             and the node copies all its rows from its peers",
-            table.display()
-        ))
-    })?;
-    Ok(bytes)
+    let pause = |bad_sectors| {
+        if bad_sectors > FEW_SECTORS || !is_table(path) {
+            thread::sleep(PAUSE);
+        }
+    };
+    let read = |sector: &mut [u8], offset| file.read_exact_at(sector, offset);
+    let is_whole = fill(&mut bytes, read, answers, pause)
+        .map_err(|error| Error::Io(format!("{} cannot be read: {error}", path.display())))?;
+    Ok(Salvage { bytes, is_whole })
+}
+
+pub fn is_bad_sector(error: &io::Error) -> bool {
+    Errno::from_io_error(error) == Some(Errno::IO)
 }
 
 /// The page cache answers during an outage too, so it is emptied first.
@@ -46,34 +66,44 @@ fn is_on_disk(file: &File, offset: u64) -> bool {
     fadvise(file, 0, None, Advice::DontNeed).is_ok() && file.read_exact_at(&mut [0], offset).is_ok()
 }
 
-/// `disk_answers` is given a sector of the table that was read, if there is one.
+/// Returns whether every sector was read. `disk_answers` is given a sector of the file that was, if there is one,
+/// and `pause` the number of those that are about to be tried again.
 fn fill(
     bytes: &mut [u8],
     read: impl Fn(&mut [u8], u64) -> io::Result<()>,
     disk_answers: impl Fn(Option<u64>) -> bool,
-) -> io::Result<()> {
-    let is_bad = |error: &io::Error| Errno::from_io_error(error) == Some(Errno::IO);
+    pause: impl Fn(usize),
+) -> io::Result<bool> {
+    let is_steady = |sound| (0..PROBES).all(|_| disk_answers(sound));
     let (mut bad, mut sound) = (Vec::new(), None);
     for (sector, offset) in bytes.chunks_mut(SECTOR_BYTES).zip((0..).step_by(SECTOR_BYTES)) {
         match read(sector, offset) {
             Ok(()) => sound = sound.or(Some(offset)),
-            Err(error) if is_bad(&error) && bad.len() < BAD_SECTORS_MAX => bad.push((sector, offset)),
+            // During an outage it does not try the whole file.
+            Err(error) if is_bad_sector(&error) && (bad.len() < FEW_SECTORS || disk_answers(sound)) => {
+                bad.push((sector, offset))
+            }
             Err(error) => return Err(error),
         }
     }
-    let is_steady = || (0..PROBES).all(|_| disk_answers(sound));
-    'sectors: for (sector, offset) in bad {
-        let was_steady = is_steady();
-        for _ in 0..RETRIES {
+    for _ in 0..RETRIES {
+        if bad.is_empty() {
+            break;
+        }
+        pause(bad.len());
+        let was_steady = is_steady(sound);
+        for (sector, offset) in std::mem::take(&mut bad) {
             match read(sector, offset) {
-                Ok(()) => continue 'sectors,
-                Err(error) if is_bad(&error) && was_steady && is_steady() => {}
+                Ok(()) => {}
+                Err(error) if is_bad_sector(&error) && was_steady && is_steady(sound) => {
+                    bad.push((sector, offset))
+                }
                 Err(error) => return Err(error),
             }
         }
-        sector.fill(0);
     }
-    Ok(())
+    bad.iter_mut().for_each(|(sector, _)| sector.fill(0));
+    Ok(bad.is_empty())
 }
 
 #[cfg(test)]
@@ -100,15 +130,29 @@ mod tests {
             let is_read = (is_up() || cached.contains(&number)) && !bad.contains(&number);
             is_read.then(|| sector.fill(1)).ok_or(Errno::IO.into())
         };
-        fill(&mut bytes, read, |_| is_up()).ok()?;
+        fill(&mut bytes, read, |_| is_up(), drop).ok()?;
         Some((0..sectors).filter(|number| bytes[number * SECTOR_BYTES] != 1).collect())
     }
 
     #[test]
-    fn a_few_bad_sectors_cost_only_themselves_even_if_they_are_the_whole_table() {
+    fn bad_sectors_cost_only_themselves_even_if_they_are_the_whole_table() {
         assert_eq!(given_up(100, 40..42, 0..0, 0..0), Some(vec![40, 41]));
         assert_eq!(given_up(1, 0..1, 0..0, 0..0), Some(vec![0]));
-        assert_eq!(given_up(100, 40..57, 0..0, 0..0), None);
+        assert_eq!(given_up(100, 40..57, 0..0, 0..0), Some((40..57).collect()));
+        assert_eq!(given_up(100, 0..100, 0..0, 0..0), Some((0..100).collect()));
+    }
+
+    #[test]
+    fn a_part_of_a_disk_that_returns_during_any_pause_costs_nothing() {
+        for returns_after in 1..=RETRIES {
+            let (mut bytes, pauses) = (vec![7; 100 * SECTOR_BYTES], Cell::new(0));
+            let read = |sector: &mut [u8], offset| {
+                let is_read = offset < 50 * SECTOR_BYTES as u64 || pauses.get() >= returns_after;
+                is_read.then(|| sector.fill(1)).ok_or(Errno::IO.into())
+            };
+            assert!(fill(&mut bytes, read, |_| true, |_| pauses.set(pauses.get() + 1)).unwrap());
+            assert!(bytes.iter().all(|&byte| byte == 1));
+        }
     }
 
     #[test]
@@ -117,7 +161,7 @@ mod tests {
             let (mut bytes, random) = (vec![7; 6 * SECTOR_BYTES], RefCell::new(Rng::with_seed(seed)));
             let is_up = || random.borrow_mut().u32(..one_in) > 0;
             let read = |sector: &mut [u8], _| is_up().then(|| sector.fill(1)).ok_or(Errno::IO.into());
-            let is_read = fill(&mut bytes, read, |_| is_up()).is_ok();
+            let is_read = fill(&mut bytes, read, |_| is_up(), drop).is_ok();
             assert!(!is_read || bytes.iter().step_by(SECTOR_BYTES).all(|&byte| byte == 1), "seed {seed}");
         }
     }

@@ -38,6 +38,7 @@ The mutants are `R11-no-patch`, `R11-old-patch`, `R11-patch-in-merge`, `R11-patc
   A patch no longer empties the backlog of a replica that has further holes.
 
 **What failed.** At first a replica with holes replayed no blocks, and 3 of 1,500 storms stayed stuck: the straggler had holes too, and neither replica could patch the other. It now replays them once every holder has refused it a copy.
+One more storm stayed stuck because a replica was unfilled in one half of a merge and had a hole in the other, and so gave nothing. It now gives the rest of that half (`R11-half-gives-no-patch`).
 
 **What was rejected.** Tables could carry the floors that they were written under. But a compaction mixes old rows with new ones, and a row that a newer table deletes would come back from the straggler.
 

@@ -108,3 +108,26 @@ fn holes_are_patched_by_replicas_that_are_each_behind_in_one_half() {
     assert_eq!(["k0.a", "k1.a", "k0.c"].map(|list| cluster.read(1, list)), ["1,2,", "1,3,", "1,"]);
     cluster.finish();
 }
+
+/// 1 has missed a generation of the right range, and has a hole in the left. It alone has what 3 has lost there.
+#[test]
+fn a_replica_that_is_unfilled_in_one_half_and_has_a_hole_in_the_other_gives_the_rest() {
+    let (mut cluster, unserved) = two_ranges_without_backlogs();
+    cluster.commit(2, &["k0.a", "k0.b"]);
+    let gap = cluster.withhold(5, &[1], pre_accept);
+    cluster.commit(5, &["k1"]);
+    cluster.run_for(FORGETTING);
+    cluster.propose(OPERATOR, Change::Split(tessera_model::Key::new("k2")));
+    cluster.run_until(|cluster| cluster.map().ranges().count() == 4);
+    cluster.run_for(ms(100));
+    cluster.destroy(2);
+    cluster.propose(OPERATOR, cluster.merge_of(1));
+    cluster.run_for(ms(100));
+    cluster.lose_keys(1, "k0.a", "k0.b");
+    cluster.lose_keys(3, "k0.b", "k0.c");
+    unserved.into_iter().chain([gap]).for_each(|rule| cluster.lift(rule));
+    [1, 3].into_iter().for_each(|machine| cluster.start(machine));
+    cluster.run_until(|cluster| cluster.map().range(RangeId(1)).unwrap().step().is_none());
+    assert_eq!(["k0.a", "k0.b", "k1"].map(|list| cluster.read(1, list)), ["1,", "1,", "2,"]);
+    cluster.finish();
+}

@@ -122,3 +122,23 @@ fn what_is_being_freed_is_room_for_a_copy() {
     taker.budget().remove_file(&remains).unwrap();
     assert!(stage(&giver, &taker, COPY, Span::data()) > before + BYTES / 1000);
 }
+
+/// The rows of long keys are compressed. These land between other rows, and so are counted twice.
+#[test]
+fn a_copy_is_reckoned_by_what_it_takes_of_the_disk() {
+    let ((giver, _giver), (taker, _taker)) = (open(u64::MAX), open(DISK_BYTES));
+    let key = |first, row| Key::new([&[first; 50][..], &[row]].concat());
+    put(&taker, [key(b'a', 0), key(b'z', 0)], 1);
+    let mut last = None;
+    for row in 0..80 {
+        put(&giver, [key(b'm', row)], MIB);
+        let span = Span { start: key(b'm', row), end: Key::new("n") };
+        let read = ReadWork::Chunk { copy: COPY, span, cursor: None, bytes: 2 * MIB as usize };
+        let Completion::Chunk { rows, .. } = giver.read(read).unwrap() else {
+            panic!("it asked for a chunk")
+        };
+        last = taker.bulk(BulkWork::StageChunk(COPY, rows)).unwrap();
+    }
+    let Some(Completion::Staged { staged_bytes, room_bytes, .. }) = last else { panic!("it staged a chunk") };
+    assert!((1..MIB).contains(&staged_bytes) && room_bytes > DISK_BYTES / 2, "{staged_bytes}, {room_bytes}");
+}

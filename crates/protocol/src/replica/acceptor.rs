@@ -160,7 +160,7 @@ impl Acceptor {
         self.fences.set(generation, fence);
         if bound < Timestamp::MAX {
             // Later generations are not bound by this fence, but order nothing below it either.
-            self.vote_above(Timestamp(bound.0 - 1));
+            self.vote_above(Timestamp(bound.0.saturating_sub(1)));
         }
         Some(fence)
     }

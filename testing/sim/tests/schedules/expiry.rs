@@ -57,13 +57,21 @@ fn expired_outcomes_leave_a_disk_that_takes_writes() {
     assert!(cluster.stored_outcomes(1) < 20);
 }
 
-/// An open bug: only a checkpoint tells the store what has expired, and that needs the writes which are being refused.
-/// See "Known issues" in the README.
+/// Writes are refused, so they bring on neither a fence nor a checkpoint.
 #[test]
-#[should_panic(expected = "expired outcomes are still stored")]
 fn expired_outcomes_leave_a_disk_that_is_nearly_full() {
     let mut cluster = with_twenty_outcomes();
     (1..=3).for_each(|machine| cluster.fill(machine, Headroom::Low, ms(61_000)));
     cluster.run_for(ms(60_000));
     assert_eq!(cluster.stored_outcomes(1), 0, "expired outcomes are still stored");
+}
+
+/// The others must fence with the horizon too, although they have room and nothing to do.
+#[test]
+fn expired_outcomes_leave_the_only_disk_that_is_nearly_full() {
+    let mut cluster = with_twenty_outcomes();
+    cluster.fill(3, Headroom::Critical, ms(31_000));
+    cluster.run_for(ms(30_000));
+    assert_eq!(cluster.stored_outcomes(3), 0);
+    cluster.finish();
 }

@@ -1,0 +1,130 @@
+//! A node's own old data keeps out its refill, and may go only once a majority elsewhere holds it (R17).
+
+use tessera_map::Change;
+use tessera_protocol::report::{Condition, Event};
+
+use super::*;
+
+const LONG: Duration = ms(30_000);
+
+fn condition(cluster: &Script, machine: u32) -> Condition {
+    replica(cluster, machine).expect("it holds the range").condition
+}
+
+/// Machine 3 is down, and has missed a write that no backlog has.
+fn with_a_straggler() -> Script {
+    let mut plan = plan(&[&[1, 2, 3]]);
+    plan.limits.checkpoint_bytes = 1 << 10;
+    let mut cluster = Script::with(plan);
+    cluster.commit(1, &["k0", "k0.a"]);
+    cluster.run_for(FORGETTING);
+    cluster.crash(3);
+    for _ in 0..20 {
+        cluster.commit(1, &["k0.b"]);
+        cluster.run_for(ms(500));
+    }
+    cluster.run_for(FORGETTING);
+    restart(&mut cluster, &[1]);
+    restart(&mut cluster, &[2]);
+    cluster.cram(3, LONG * 2);
+    cluster
+}
+
+#[test]
+fn a_straggler_without_room_drops_its_rows_and_a_restart_does_not_bring_them_back() {
+    let mut cluster = with_a_straggler();
+    cluster.start(3);
+    cluster.run_until(|cluster| cluster.count(Event::StaleRowsDropped) == 1);
+    cluster.run_for(ms(1000));
+    assert_eq!((cluster.stored_outcomes(3), condition(&cluster, 3)), (0, Condition::Unfilled));
+    restart(&mut cluster, &[3]);
+    assert_eq!((cluster.stored_outcomes(3), condition(&cluster, 3)), (0, Condition::Unfilled));
+
+    cluster.crash(1);
+    cluster.commit(2, &["k0.b"]);
+    cluster.cram(3, ms(0));
+    cluster.run_until(|cluster| condition(cluster, 3) == Condition::Current);
+    assert_eq!(cluster.read(3, "k0.a"), "1,");
+    cluster.finish();
+}
+
+#[track_caller]
+fn keeps_its_rows(cluster: &mut Script) {
+    cluster.run_for(LONG);
+    assert!(cluster.count(Event::NoRoomForCopy) > 2);
+    assert_eq!((cluster.count(Event::StaleRowsDropped), cluster.stored_outcomes(3)), (0, 1));
+}
+
+#[test]
+fn stale_rows_stay_while_another_replica_is_down() {
+    let mut cluster = with_a_straggler();
+    cluster.crash(2);
+    cluster.start(3);
+    keeps_its_rows(&mut cluster);
+    cluster.start(2);
+    cluster.run_until(|cluster| cluster.count(Event::StaleRowsDropped) == 1);
+    cluster.finish();
+}
+
+/// Machine 2 has come as far as machine 1, by its floors.
+#[test]
+fn stale_rows_stay_while_another_replica_has_a_hole() {
+    let mut cluster = with_a_straggler();
+    cluster.discard_messages(|parcel, message| parcel.from.0 == 2 && asks_for_help(message));
+    cluster.lose_keys(2, "k0.a", "k0.b");
+    [2, 3].into_iter().for_each(|machine| cluster.start(machine));
+    keeps_its_rows(&mut cluster);
+    cluster.finish();
+}
+
+/// They were true when they were given.
+#[test]
+fn stale_rows_stay_if_the_answers_come_late() {
+    let mut cluster = with_a_straggler();
+    cluster.start(3);
+    cluster.run_until(|cluster| cluster.count(Event::NoRoomForCopy) == 2);
+    let late = cluster.hold_messages(|_, message| matches!(message, Message::Holdings(..)));
+    cluster.run_until(|cluster| !cluster.held(late).is_empty());
+    cluster.run_for(ms(100));
+    cluster.pause(3, ms(10_000));
+    cluster.lift(late);
+    cluster.run_for(ms(100));
+    cluster.crash(2);
+    keeps_its_rows(&mut cluster);
+    cluster.finish();
+}
+
+#[test]
+fn the_files_of_a_damaged_store_stay_until_every_range_in_them_is_held_elsewhere() {
+    let mut cluster = cluster(&[&[1, 2, 3], &[3, 4, 5]]);
+    cluster.commit(1, &["k0", "k1"]);
+    cluster.run_for(FORGETTING);
+    cluster.crash(5);
+    (1..=2).for_each(|range| cluster.lose_rows(3, range));
+    cluster.cram(3, LONG * 2);
+    cluster.start(3);
+    cluster.run_for(LONG);
+    assert_eq!(cluster.count(Event::OldFilesFreed), 0);
+    cluster.start(5);
+    cluster.run_until(|cluster| cluster.count(Event::OldFilesFreed) == 1);
+    cluster.finish();
+}
+
+/// The new member of machine 3 holds no range, so only its former self shows which ones to ask about.
+#[test]
+fn a_disk_that_was_set_aside_stays_until_its_ranges_are_held_elsewhere() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    cluster.commit(1, &["k0"]);
+    cluster.discard_messages(|_, message| asks_for_help(message));
+    cluster.wipe(3);
+    cluster.propose(OPERATOR, Change::Disown(NodeId(3)));
+    cluster.start(3);
+    cluster.run_until(|cluster| cluster.report(3).id.is_some());
+    cluster.crash(2);
+    cluster.fill(3, tessera_protocol::disk::Headroom::Low, LONG * 2);
+    cluster.run_for(LONG);
+    assert_eq!(cluster.count(Event::OldFilesFreed), 0);
+    cluster.start(2);
+    cluster.run_until(|cluster| cluster.count(Event::OldFilesFreed) == 1);
+    cluster.finish();
+}

@@ -46,4 +46,4 @@ A fence already is a durable promise not to vote, with a place in the stream, an
 no message and no rule of recollection of its own, and evaluation no longer knows of time.
 
 The price is that OUT_OF_RANGE no longer closes an id by consensus. An earlier call that is still under way may commit after it. The contract
-only ever said that the fate of earlier calls is unknown. As before, a range that has gone idle raises no fence, and keeps its last outcomes until it is used again.
+only ever said that the fate of earlier calls is unknown. As before, a range that has gone idle raises no fence, and keeps its last outcomes until it is used again, or [its disk is short of room](bug-expired-outcomes-stay.md).

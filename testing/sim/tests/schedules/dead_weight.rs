@@ -48,6 +48,34 @@ fn a_straggler_without_room_drops_its_rows_and_a_restart_does_not_bring_them_bac
     cluster.finish();
 }
 
+/// Machine 3 falls behind while it gives the newcomer a copy, whose later chunks it would read from the emptied store.
+#[test]
+fn a_replica_that_drops_its_rows_ends_the_copy_that_it_was_giving() {
+    let mut plan = plan(&[&[1, 2, 3]]);
+    (plan.limits.chunk_bytes, plan.backlog_bytes) = (16, 0);
+    let mut cluster = Script::with(plan);
+    (0..50).for_each(|number| cluster.commit(1, &[&format!("k0.{number}")]));
+    let source = |cluster: &Script| Some(replica(cluster, 4)?.copy?.source.0);
+    let apart = cluster.cut(&[4], &[2]);
+    cluster.stall_bulk(4, LONG);
+    cluster.begin_move(OPERATOR, 1, 1, 4);
+    cluster.run_until(|cluster| source(cluster) == Some(3));
+    cluster.lift(apart);
+    cluster.run_for(ms(1000));
+
+    let apart = cluster.cut(&[3], &[1, 2]);
+    cluster.cram(3, LONG);
+    cluster.commit(1, &["k0"]);
+    cluster.run_for(FORGETTING * 2);
+    cluster.lift(apart);
+    cluster.run_until(|cluster| cluster.count(Event::NoRoomForCopy) == 2);
+    assert_eq!(source(&cluster), Some(3));
+    cluster.run_until(|cluster| cluster.count(Event::StaleRowsDropped) == 1);
+    cluster.run_for(ms(2000));
+    assert_ne!(source(&cluster), Some(3));
+    cluster.finish();
+}
+
 #[track_caller]
 fn keeps_its_rows(cluster: &mut Script) {
     cluster.run_for(LONG);

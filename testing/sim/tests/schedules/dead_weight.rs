@@ -146,12 +146,13 @@ fn a_disk_that_was_set_aside_stays_until_its_ranges_are_held_elsewhere() {
     cluster.discard_messages(|_, message| asks_for_help(message));
     cluster.wipe(3);
     cluster.propose(OPERATOR, Change::Disown(NodeId(3)));
+    cluster.run_until(|cluster| cluster.map().moving().any(|range| range.id == RangeId(1)));
     cluster.start(3);
     cluster.run_until(|cluster| cluster.report(3).id.is_some());
     cluster.crash(2);
     cluster.fill(3, tessera_protocol::disk::Headroom::Low, LONG * 2);
     cluster.run_for(LONG);
-    assert_eq!(cluster.count(Event::OldFilesFreed), 0);
+    assert!(replica(&cluster, 3).is_none() && cluster.count(Event::OldFilesFreed) == 0);
     cluster.start(2);
     cluster.run_until(|cluster| cluster.count(Event::OldFilesFreed) == 1);
     cluster.finish();

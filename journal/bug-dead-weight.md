@@ -12,7 +12,7 @@ So they go only when the node is short of room, and a majority that does not cou
 - Old files are not sorted by range, so they wait for every range whose rows the node lacks, and every range that a former member of its name still holds.
 - The other replicas speak only for this cluster. A disk that was set aside before the cluster was founded anew may be the only copy of the old one. So each disk now has a file `MEMBER`, and one that names another node or cluster, or nothing, is never deleted for room.
 
-**The tests** are in `testing/sim/tests/schedules/dead_weight.rs`, with the mutants `R17-…`, and `only_the_disks_that_this_node_had_in_this_cluster_are_given_up` in `crates/node`.
+**The tests** are in `testing/sim/tests/schedules/dead_weight.rs`, with the mutants `R17-…`, the storms of `testing/sim/tests/tight_disks.rs`, and `only_the_disks_that_this_node_had_in_this_cluster_are_given_up` in `crates/node`.
 
 **What was rejected.** The replicas' word that they are fit (R16) is not enough: a replica that is far behind is fit. That a source has agreed to give the copy shows only one holder.
 

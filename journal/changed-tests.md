@@ -180,10 +180,13 @@ These were checked by someone who did not write the change. No earlier test or r
 - **`a_disowned_node_can_be_removed_and_then_stays_out`** waited for the map to forget the node by looking at `status`, which stops listing a lost member at once. So it did not test
   what it said. It now waits for the map itself.
 
-## The tests of expiry in the store
+## The tests of making room
 
 These are not yet checked by a second reader. `outcomes_of_one_home_key_expire` and `outcomes_of_two_home_keys_expire` looked at the store once, straight after the last flush. They now
 look again for up to 30 s, since [the fix](bug-expired-outcomes-stay.md) compacts in the background, and a single look would race with it. They write nothing meanwhile, and their load and their limit of one outcome are the same.
+
+`a_few_thousand_seeds_pass_and_reach_every_path` demands every event but `Contradiction`. It does not demand the new event `StaleRowsDropped` either, which no seed's shortage of room lasts long enough for.
+`testing/sim/tests/tight_disks.rs` has storms that do reach it, and demands that they do. The seeds and all that they had to reach before are the same.
 
 ## The reproductions
 

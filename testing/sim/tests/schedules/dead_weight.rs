@@ -14,7 +14,7 @@ fn condition(cluster: &Script, machine: u32) -> Condition {
 /// Machine 3 is down, and has missed a write that no backlog has.
 fn with_a_straggler() -> Script {
     let mut plan = plan(&[&[1, 2, 3]]);
-    plan.limits.checkpoint_bytes = 1 << 10;
+    (plan.limits.checkpoint_bytes, plan.backlog_bytes) = (1 << 10, 0);
     let mut cluster = Script::with(plan);
     cluster.commit(1, &["k0", "k0.a"]);
     cluster.run_for(FORGETTING);
@@ -24,8 +24,6 @@ fn with_a_straggler() -> Script {
         cluster.run_for(ms(500));
     }
     cluster.run_for(FORGETTING);
-    restart(&mut cluster, &[1]);
-    restart(&mut cluster, &[2]);
     cluster.cram(3, LONG * 2);
     cluster
 }
@@ -56,11 +54,9 @@ fn a_replica_that_drops_its_rows_ends_the_copy_that_it_was_giving() {
     let mut cluster = Script::with(plan);
     (0..50).for_each(|number| cluster.commit(1, &[&format!("k0.{number}")]));
     let source = |cluster: &Script| Some(replica(cluster, 4)?.copy?.source.0);
-    let apart = cluster.cut(&[4], &[2]);
     cluster.stall_bulk(4, LONG);
-    cluster.begin_move(OPERATOR, 1, 1, 4);
+    cluster.begin_move(OPERATOR, 1, 3, 4);
     cluster.run_until(|cluster| source(cluster) == Some(3));
-    cluster.lift(apart);
     cluster.run_for(ms(1000));
 
     let apart = cluster.cut(&[3], &[1, 2]);

@@ -5,20 +5,23 @@ The reproduction is `testing/reproductions/stalls/one-scan-spreads-an-outage-to-
 
 **The cause.** The scan was committed, and waited behind the writer in doubt, or for the part of the range that did. Every later writer in its span waited behind it, and nothing ever took it out of line.
 
-**The fix.** A scan gets no vote behind a writer that has waited for longer than a call may take (`admission/queues.rs`). And a replica that has had a scan for that long, 5 s, asks its coordinator about it, again and again (`replica/chase.rs`).
-A coordinator that no longer has the attempt says so, also after a restart, and the replica takes the scan out of line (`executor/lineup.rs`). That is safe: no part or write depends on what a scan finds, and nobody will take its results.
-The attempt's other operations run as usual.
+**The fix.** A scan gets no vote behind a writer that has waited for longer than a call may take (`admission/queues.rs`). And a replica that has had a scan for that long, 5 s, *fences* it: it promises to confirm neither this scan nor an older one.
+That promise is part of the generation's fence, so it is synced, goes into the stream, is followed by the other holders and is recollected. Once a quorum has made it, the scan is taken out of line (`replica/steps/forget.rs`). The attempt's other operations run as usual.
 
-**The tests** are `a_scan_is_refused_behind_a_writer_that_has_long_been_in_doubt`, `a_scan_that_has_outlived_its_call_holds_up_no_writer` and `a_scan_whose_coordinator_was_paused_sees_no_half_of_a_later_write`, with the mutants
-`bug-hopeless-scan`, `bug-abandoned-scan` and `bug-scan-dropped-unasked`.
+A coordinator, or the comparer, that has all its results asks a quorum of each scanned generation whether it has fenced the scan (`proposer/confirmation.rs`). If a quorum has not, then none had before, so no writer has passed the scan anywhere.
+Otherwise a read is run again, a transaction that writes ends as unknown, and a page counts as unchecked. No clock decides this, and nothing is needed of a coordinator that is dead.
+
+**The tests** are in `testing/sim/tests/schedules/hold_ups.rs`: `a_scan_is_refused_behind_a_writer_that_has_long_been_in_doubt`, `a_scan_that_has_outlived_its_call_holds_up_no_writer`, `a_scan_whose_coordinator_stays_dead_holds_up_no_writer`,
+`a_scan_whose_coordinator_was_paused_sees_no_half_of_a_later_write` and `results_that_a_writer_has_passed_are_not_confirmed`. The mutants are `bug-hopeless-scan`, `bug-abandoned-scan` and `R6-scan-unconfirmed`.
 
 **Fixes that failed.**
 - The coordinator told the replicas once, when it gave the call up. A lost word was not repeated, and a restart, split or merge lined the scan up again.
 - Each replica dropped a scan after 5 s, unasked. **That gave a wrong answer.** Two replicas let a later transfer pass the scan. The third replayed that transfer, learned of the scan only then, and found the transfer in its span. A coordinator
   that had been paused joined those rows with another range's from before the transfer, and its client saw half of it. A coordinator could refuse results after its deadline, but the answer would then depend on its clock having run while it was paused.
+- Each replica asked the coordinator, again and again, whether the call had ended. A second reader found no wrong answer in that. But a coordinator that stayed dead never said so, and the writers waited until it or the missing majority was back.
+- A replica that gives no results once it has applied a later write would not be enough, so it was not built. A writer that passes a scan is answered while the attempts before the scan are still undecided. One of those can
+  then be ordered after a request that began later, and a slow replica's results would show that request without the writer.
 
-**What is still open.** A scan whose coordinator dies during the call and stays dead holds up the writers in its span, until that node or the missing majority is back. No replica can tell a dead coordinator from a paused one.
-`a_scan_whose_coordinator_stays_dead_holds_up_no_writer` shows it, and is expected to fail.
-
-**What it cost.** There is a new message, `ScanWaits`. A scan over a key that has been in doubt for 5 s is refused as overload, even if its limit would have ended it before that key. One that begins in the first 5 s of an outage still holds up the writers in its span for 5 s,
-and for 5 s more at a replica that restarts.
+**What it cost.** Every call with a scan takes one more round trip to a quorum of each scanned range, without a sync, and so does every page of `tessera check`. Fences are eight bytes longer, on the wire and in the journal, and there are two new messages.
+A scan that is still at the store when its generation retires cannot be confirmed, and is run again, or ends as unknown if its transaction writes.
+A scan over a key that has been in doubt for 5 s is refused as overload, even if its limit would have ended it before that key. One that begins in the first 5 s of an outage still holds up the writers in its span for 5 s.

@@ -156,8 +156,12 @@ These were checked by someone who did not write the change. Every mutant that is
 | `a_majority_goes_on_without_the_only_voter_of_a_large_write` | It became one test for a kill and one for a reboot. | As strict as is safe. After a kill it demands what it did. After a reboot it demands the wait, the voter's name, and a commit after the operator's word; going on unasked loses a write in `a_replica_that_has_heard_of_a_vote_waits_for_its_body`. A third test was added, for a disk that is a copy. |
 
 `replicas_do_not_hold_their_own_pause_against_the_newcomer` has gained a case, with a later pause.
-One change still wants a second reader. `a_scan_that_has_outlived_its_call_holds_up_no_writer` now restarts the coordinator that it used to leave dead. The old case could be met only at the price of
-[a wrong answer](bug-scan-spreads-an-outage.md), and is kept as a test that is expected to fail.
+`a_scan_that_has_outlived_its_call_holds_up_no_writer` was for a while changed to restart the coordinator that it used to leave dead. A second reader found that weaker, since only one of the two moments of death
+was kept, as a test that was expected to fail. Now that [the bug](bug-scan-spreads-an-outage.md) is fixed, the test has both the dead and the restarted coordinator.
+
+One change has not yet been checked by a second reader. `a_scan_whose_coordinator_was_paused_sees_no_half_of_a_later_write` expected the scan to be answered with the rows from before the write, 20 s into a call of 5 s.
+That needs the write to wait for a coordinator that cannot be told from a dead one, which is the bug. With the same schedule, it now demands that the write commits and that the call ends as unknown, also if the coordinator's
+clock stood still. `results_that_a_writer_has_passed_are_not_confirmed` covers the case in which wrong results do reach the coordinator in time.
 
 ## The tests that demanded a full disk's veto
 

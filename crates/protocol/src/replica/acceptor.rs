@@ -150,10 +150,10 @@ impl Acceptor {
         context: &Context,
         group: &Group,
         generation: GenerationId,
-        bound: Timestamp,
+        Fence { bound, scans, .. }: Fence,
     ) -> Option<Fence> {
         let former = self.fence(generation);
-        let fence = former.join(Fence { bound, horizon: context.map.horizon() });
+        let fence = former.join(Fence { bound, horizon: context.map.horizon(), scans });
         if !group.is_open(generation) || fence == former {
             return None;
         }
@@ -163,6 +163,11 @@ impl Acceptor {
             self.vote_above(Timestamp(bound.0.saturating_sub(1)));
         }
         Some(fence)
+    }
+
+    /// It has not agreed that writers may pass the attempt's scans.
+    pub fn may_confirm(&self, id: ShareId) -> bool {
+        id.attempt.time >= self.fence(id.generation).scans
     }
 
     /// Neither a fence nor a promise forbids it, as far as can be told without the body.

@@ -1,0 +1,48 @@
+//! Making sure that no writer has passed a scan before its results were read (R6).
+//!
+//! Writers pass a scan that has waited too long only once a quorum has fenced it. So whoever has all the results, and
+//! then hears from a quorum of each scanned generation that has not, knows that none had.
+
+use tessera_map::Electorate;
+use tessera_model::{AttemptId, NodeId};
+
+use super::tally::Tally;
+use crate::attempt::{Share, ShareId};
+use crate::context::Context;
+use crate::message::{Message, ToShare};
+
+pub(crate) struct Confirmation {
+    attempt: AttemptId,
+    tallies: Vec<Tally>,
+}
+
+impl Confirmation {
+    /// Call it after the last result that is to count has come. `None` if there are no scans.
+    pub fn begin(context: &mut Context, shares: &[(Electorate, Share)]) -> Option<Self> {
+        let mut scanned = shares.iter().filter(|(_, share)| share.body.has_scans()).peekable();
+        let attempt = scanned.peek()?.1.id.attempt;
+        let tallies =
+            scanned.map(|(electorate, share)| Tally::new(share.id.generation, *electorate)).collect();
+        let confirmation = Self { attempt, tallies };
+        confirmation.ask(context);
+        Some(confirmation)
+    }
+
+    /// Asks those whose answers are still needed.
+    pub fn ask(&self, context: &mut Context) {
+        for tally in self.tallies.iter().filter(|tally| !tally.has_quorum()) {
+            let id = ShareId { generation: tally.generation, attempt: self.attempt };
+            tally.awaited().for_each(|node| context.send(node, Message::Share(id, ToShare::Confirm)));
+        }
+    }
+
+    /// Returns whether the results may be used, once that is settled. A replica that refuses is about to be followed by the others.
+    pub fn on_answer(&mut self, from: NodeId, id: ShareId, is_confirmed: bool) -> Option<bool> {
+        let tally = self.tallies.iter_mut().find(|tally| tally.generation == id.generation)?;
+        tally.count(from, is_confirmed);
+        if !is_confirmed && !tally.has_quorum() {
+            return Some(false);
+        }
+        self.tallies.iter().all(Tally::has_quorum).then_some(true)
+    }
+}

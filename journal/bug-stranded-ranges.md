@@ -20,5 +20,5 @@ A stranded replica's own timer also ends the wait that `bug-idle` stages, so tha
 - The list alone, of the ranges that wait. It missed replicas that are cut off from each other, and the first attempts of every coordinator that had had no recent letter.
 
 **What it cost.** Letters have one more field, which is one byte while it is empty, so the peers' wire version was raised. A coordinator believes a list until the next letter, so its first call after the trouble
-may be refused once; that refusal sends the probes that bring the news. Five replicas of which four can reach only the fifth used to commit through it for a few seconds, until the queues of the four were too old, and now refuse at once.
+may be refused once; that refusal sends the probes that bring the news. Five replicas of which four can reach only the fifth used to commit through it for a few seconds, until the queues of the four were too old, and then refused at once, until [that was fixed too](bug-bare-majority-with-a-broken-link.md).
 An idle replica does not know that a link is broken, so the attempts of the first two seconds can still be left in doubt.

@@ -103,6 +103,11 @@ impl Group {
         }
     }
 
+    /// In some open generation too few voters answer for this replica to reach floors, or forget, by its own means.
+    pub fn lacks_a_quorum(&self, context: &Context) -> bool {
+        !self.range.generations().all(|open| open.quorum(|node| !context.is_down(node)))
+    }
+
     pub fn suspect_all(&self, context: &mut Context) {
         self.holders().iter().for_each(|&node| context.suspect(node));
     }

@@ -5,32 +5,46 @@
 //! that needed it would stay in doubt, and hold its keys in healthy ranges for as long as that lasts. So each letter
 //! lists the ranges in which its sender is stranded, and coordinators do not count on its vote there. One that has yet
 //! to read such a letter gets a refusal, in a letter that tells it.
+//!
+//! One that only hears no quorum is *carried* if it hears a voter that is not stranded. That voter sees attempts through,
+//! and may need this one's votes. So it goes on voting, and gets the effects from that voter in blocks.
 
 use super::Replica;
 use crate::context::Context;
+use crate::envelope::Plight;
 
 impl Replica {
-    /// Returns whether it is stranded. If so it keeps looking, since no attempt may come to show that this is over.
-    pub(super) fn note_if_stranded(&mut self, context: &mut Context) -> bool {
-        let is_stranded = self.awaits_witness(context)
+    /// Returns how it is stranded. If it is, it keeps looking, since no attempt may come to show that this is over.
+    pub(super) fn note_if_stranded(&mut self, context: &mut Context) -> Option<Plight> {
+        let is_unable = self.awaits_witness(context)
             || self.standing.is_halted()
-            || self.is_cut_off(context)
             || self.is_crowded_out(context)
             || self.catch_up.is_beyond_help(context, &self.group);
-        if is_stranded {
+        let plight = (is_unable || self.is_cut_off(context))
+            .then(|| if !is_unable && self.has_a_carrier(context) { Plight::Carried } else { Plight::Alone });
+        if plight.is_some() {
             self.steady = None;
             self.group.suspect_all(context);
             self.ticker.tick_by(context, self.group.id(), context.now() + context.timing.stranded_recheck());
         }
-        self.set_stranded(context, is_stranded);
-        is_stranded
+        self.set_plight(context, plight);
+        plight
     }
 
-    pub(super) fn set_stranded(&mut self, context: &mut Context, is_stranded: bool) {
-        if std::mem::replace(&mut self.is_stranded, is_stranded) != is_stranded {
-            context.stranded.retain(|&range| range != self.group.id());
-            context.stranded.extend(is_stranded.then_some(self.group.id()));
+    pub(super) fn set_plight(&mut self, context: &mut Context, plight: Option<Plight>) {
+        if std::mem::replace(&mut self.plight, plight) != plight {
+            context.stranded.retain(|&(range, _)| range != self.group.id());
+            context.stranded.extend(plight.map(|plight| (self.group.id(), plight)));
         }
+    }
+
+    fn has_a_carrier(&self, context: &Context) -> bool {
+        self.group.others(context).into_iter().any(|node| {
+            self.group.newest().has_voter(node)
+                && self.streams.is_live(node)
+                && !context.is_absent(node)
+                && !context.is_stranded(node, self.group.id())
+        })
     }
 
     fn awaits_witness(&self, context: &Context) -> bool {

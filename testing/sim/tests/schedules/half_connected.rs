@@ -156,3 +156,53 @@ fn planners_that_hear_different_nodes_do_not_resize_the_system_range_back_and_fo
     }
     cluster.finish();
 }
+
+/// Two of five are dead, and only one of the other three hears them all.
+fn with_a_broken_link_in_a_bare_majority(dead: [u32; 2], ends: [u32; 2], ranges: &[&[u32]]) -> Script {
+    let mut cluster = with_data(plan(ranges));
+    dead.into_iter().for_each(|machine| cluster.crash(machine));
+    cluster.cut(&ends[..1], &ends[1..]);
+    cluster
+}
+
+#[test]
+fn the_map_changes_although_a_bare_majority_has_a_broken_link() {
+    for (dead, ends) in [([11, 12], [8, 9]), ([11, 12], [8, 10]), ([11, 12], [9, 10]), ([8, 9], [10, 11])] {
+        for asked in [1, ends[0], ends[1]] {
+            let mut cluster = with_a_broken_link_in_a_bare_majority(dead, ends, &[&[1, 2, 3]]);
+            cluster.run_for(ms(15_000));
+            for (from, to) in [(3, 4), (4, 3)].repeat(4) {
+                cluster.begin_move(asked, 1, from, to);
+                cluster.run_until(|cluster| rests_on(cluster, [1, 2, to]));
+            }
+            cluster.finish();
+        }
+    }
+}
+
+#[test]
+fn the_system_range_moves_although_its_bare_majority_has_a_broken_link() {
+    let mut cluster = with_a_broken_link_in_a_bare_majority([11, 12], [8, 9], &[&[1, 2, 3]]);
+    let system = cluster.map().system_range().id;
+    cluster.run_for(ms(15_000));
+    cluster.begin_move(1, system.0, 12, 5);
+    cluster.run_until(|cluster| cluster.map().moving().next().is_none());
+    assert!(cluster.map().system_range().replicas().contains(&NodeId(5)));
+    cluster.finish();
+}
+
+#[test]
+fn transfers_commit_and_are_forgotten_although_a_bare_majority_has_a_broken_link() {
+    let ranges: &[&[u32]] = &[&[1, 2, 3, 4, 5], &[6, 7, 8, 9, 10]];
+    let mut cluster = with_a_broken_link_in_a_bare_majority([4, 5], [1, 2], ranges);
+    // This shows the two that they are apart.
+    cluster.commit(7, &["k0", "k1"]);
+    cluster.run_for(ms(6000));
+    for _ in 0..1000 {
+        cluster.commit(7, &["k0", "k1"]);
+        cluster.run_for(ms(20));
+    }
+    cluster.run_for(FORGETTING * 2);
+    assert_eq!([1, 2, 3, 6].map(|machine| cluster.report(machine).records), [0; 4]);
+    cluster.finish();
+}

@@ -220,4 +220,5 @@ These are not yet checked by a second reader.
 
 - **`a_few_bad_sectors_cost_only_themselves…`** demanded that 17 bad sectors end the node, which was the bug. It now demands that they cost only themselves. A new test has a part of a disk return during any of the pauses.
 - **`keeps_the_newest_whole_blocks_within_its_budget`** demanded that a start empties the backlog. It now demands that of a start without a budget, and a new test reads the blocks back.
+- **`survivors_that_have_restarted_patch_the_third`** has a wider hole, which takes in the writes that the survivors have missed. The old one can now be patched at once, so the test no longer caught `bug-forgot-apart`.
 - **`an-unreadable-sector-ends-sound-ranges.sh`** has a further story, `WHERE=journal`. The others are unchanged.

@@ -109,13 +109,14 @@ fn holes_are_patched_by_replicas_that_are_each_behind_in_one_half() {
     cluster.finish();
 }
 
-/// 1 has missed a generation of the right range, and has a hole in the left. It alone has what 3 has lost there.
+/// 1 has missed a generation of the right range. In the left it has missed a write and has a hole, but it alone has what 3 has lost.
 #[test]
 fn a_replica_that_is_unfilled_in_one_half_and_has_a_hole_in_the_other_gives_the_rest() {
     let (mut cluster, unserved) = two_ranges_without_backlogs();
     cluster.commit(2, &["k0.a", "k0.b"]);
+    cluster.run_for(FORGETTING);
     let gap = cluster.withhold(5, &[1], pre_accept);
-    cluster.commit(5, &["k1"]);
+    cluster.commit(5, &["k0.c", "k1"]);
     cluster.run_for(FORGETTING);
     cluster.propose(OPERATOR, Change::Split(tessera_model::Key::new("k2")));
     cluster.run_until(|cluster| cluster.map().ranges().count() == 4);

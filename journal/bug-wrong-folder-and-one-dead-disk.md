@@ -1,17 +1,36 @@
-# One start on a wrong folder and one dead disk lose a range
+# One start on a wrong folder and one dead disk lost a range
 
-This bug is open.
+**How it showed.** A node was started once on an empty folder, because its volume was not mounted, and a refill began. Before that ended, a second replica's disk died. The first node was started on its own folder, which was intact, but set it aside. The
+range never answered again. `testing/reproductions/lost-rows/a-wrong-folder-and-one-dead-disk-end-a-range.sh` plays it.
 
-**How it shows.** A node is started once on an empty folder, because its volume was not mounted, and a refill begins. Before that ends, a second replica's disk dies. The first node is started on its own folder, which is intact, but sets it aside. The
-range never answers again. `testing/reproductions/lost-rows/a-wrong-folder-and-one-dead-disk-end-a-range.sh` plays it, and is expected to fail.
+**Cause.** The empty node's application marked its namesake as lost before it held anything itself, and that was never undone.
 
-**Cause.** The empty node's application marks its namesake as lost before it holds anything itself, and that is never undone.
+**Fix.** One rule, R18: a disk that was given up can come back for as long as its member holds a range. Being lost never took a vote away, so such a member is only a replica that was down, and R14 judges its disk as it does any other.
 
-**Why taking the disk back is not enough.** `tessera node trust` [takes back a disk](bug-right-disk-set-aside.md) that the map still has. A lost member needs more, for three reasons.
+- It votes without a change of the map, since in a small cluster the system range has lost its majority with the same two disks. It then asks for its name back, and the heir becomes the one that is lost and may return.
+- Peers keep what they saw of its disk, so an old copy of it is still found out.
+- A disk that an operator has condemned may have wrong rows. It is set aside as before, with a note, and `tessera node trust NAME` takes it back if a range needs it. The note stays for as long as the member holds a range, unless the refill [needs the room](bug-dead-weight.md).
+- `tessera node disown --force` and `tessera node remove` are final.
+- A system range of three does not pass to an heir before a data range has, so a mistake that is noticed within the time of one copy needs only the right folder.
+- A newcomer that is lost is no longer given its vote by a step that arrives late.
 
-- Undoing the loss is a change of the map. In a small cluster the system range has lost its majority with the same two disks, and has usually moved to the heir first, since it is small.
-- The member and its heir share an address, so only one of them can run. Ranges that have moved need the heir's folder, and the others need the member's.
-- A rebooted replica does not wait for a disk that its own map has as lost. If a lost member can vote again, a replica that is set back to before its return would go on without its only witness.
+**The rule that it met.** A rebooted replica did not wait for a disk that its own map had as lost. Now that disk may have come back, and committed a write with this very replica, which was then set back. Nothing that the third replica knows can tell, since it may have been
+away all the while. But the heir can: the two share an address, so while the heir's first boot runs, the lost member has not. A rebooted replica now does without a reprieved disk only on that word.
 
-**What is left to try.** Refill the system range last. Let a lost member speak again at an operator's word, once every present voter of its ranges that answers has journaled that, so that any later recollection hears of it.
-Or have an empty node wait for `repair-after` before it takes its namesake's place, which lengthens every real refill by as much.
+**Tests.** `reprieves.rs` in the schedules, with the mutants `R18-*`; `a_lost_member_changes_places_with_its_heir_until_its_name_is_removed` for the map; `two_members_disks_change_places…` for the folder; and the reproduction. Four seeds in ten draw a `homecoming`,
+which plays the story with a wrong folder or a condemned disk, and sometimes sets a third replica back afterwards.
+
+**What failed.** The seeds found two mistakes in the first form. A lost member took itself for down, never followed its own stream, and so certified nothing. And an heir that had rebooted waited for its own word, with no alarm.
+
+Making the return a change of the map would not do, for the first reason above. Nor would having every other voter journal it first, since one of them is dead in the very case that matters.
+
+**Cost.**
+
+- A replica that reboots during a refill waits for `tessera node trust --rebooted` if the heir has restarted since it joined, or there is none, unless two peers with whole disks answer. So does a range that is being refilled when all machines lose power. `disown --force` does not have this cost.
+- With fewer than five nodes, the system range has two replicas for one copy longer.
+- If ranges have already passed to the heir when the second disk dies, the operator must run each folder in turn, as the runbook says.
+- The map's members, the journal's doubts, the changes and the admin report have new fields, and the note `set-aside/EXPOSED` is now `set-aside/N/NOTE`.
+
+**What is left.** In the joint step, and until that is retired, a range needs a majority of the old set and one of the new. With the second replica dead that takes both of the node's folders at once. Running them in turn was tried, and does not end the step, since the heir must follow the
+lost member's stream. `a_range_that_is_between_two_folders_of_one_node_outlasts_a_dead_disk` shows it, and is expected to fail. No data is destroyed. Two cures are untried. One process could run both folders. Or, where there are spare nodes, a lost member's ranges could go
+to those, and the heir be filled only afterwards, which copies everything twice.

@@ -222,3 +222,17 @@ These are not yet checked by a second reader.
 - **`keeps_the_newest_whole_blocks_within_its_budget`** demanded that a start empties the backlog. It now demands that of a start without a budget, and a new test reads the blocks back.
 - **`survivors_that_have_restarted_patch_the_third`** has a wider hole, which takes in the writes that the survivors have missed. The old one can now be patched at once, so the test no longer caught `bug-forgot-apart`.
 - **`an-unreadable-sector-ends-sound-ranges.sh`** has a further story, `WHERE=journal`. The others are unchanged.
+
+## A disk that was given up can come back
+
+These have not yet been checked by a second reader. [The rule](bug-wrong-folder-and-one-dead-disk.md) made each of them wrong.
+
+- **`a_change_that_is_delayed_on_its_way_gives_up_no_disk_that_has_become_needed`** was expected to fail, and asserted that the member is not lost, which no design can give. It now asserts that the member may come back, and goes on until it has, and its range answers.
+- **The seeds' `bereavement`** demanded recovery without an operator whenever the old disk knew of the loss. It now demands that only if the loss was final, since a disk with a reprieve may have come back. The faults, and the check of the answers, are the same.
+  `a_reboot_during_a_refill_waits_for_nobody_while_the_heir_has_run_all_along` covers the reprieve.
+- **The simulator** keeps an anchor for each member that has run on a machine, where it kept the last, and drops it when the disk is set aside. So does the real node.
+- **The harness's `disowned-disk`** has the same check, that the heir is replaced. That may now be by the first member, so only its message changed.
+- **`a_disk_is_not_set_aside_without_the_note_that_can_bring_it_back`** knows the note's new place, and the mutants `R14-given-up` and `R14-four` quote the new code.
+- Apart from that rule, **`a_store_from_a_life_that_the_journal_never_had_is_refused`** failed once on a busy machine. It did not make sure that the store had been written in the other life, and one that was not is rightly accepted. It now makes sure, and its check is the same.
+  That this was the cause is inferred from the code, since twelve more runs passed.
+- **Three tests in `commands/folders.rs`** gave `get` an option that it does not have, so the read failed whatever the nodes did. They now demand that the cluster refuses it, which is stricter.

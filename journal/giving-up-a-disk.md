@@ -20,6 +20,6 @@ disk, which answers probes while it waits for that very witness. So the answer n
 **What it costs.** A node whose disk really is gone is not refilled while any of its fellow replicas is down, not even for its other ranges. The
 autopilot still replaces its replicas after `repair-after`, and `tessera node disown --force` goes past the rule.
 
-**What is left.** If a second disk dies while the first node is being refilled on a wrong folder, the first node's own folder is intact but may not vote again.
+**What is left.** If a second disk dies while the first node is being refilled on a wrong folder, the first node's own folder is needed again. A form of the second option [was added for that](bug-wrong-folder-and-one-dead-disk.md).
 
 **Readiness.** `/readyz` is what a rolling restart waits for, so it now fails while the node is being refilled, though the node takes requests.

@@ -30,7 +30,7 @@ pub enum Change {
     /// A joining node has its share. Unlike `Activate`, this cannot undo a drain by arriving late.
     Joined(NodeId),
     Drain(NodeId),
-    /// An operator gives a member's disk up, though a range may need it. Its process sets it aside and joins again.
+    /// An operator gives a member's disk up for good, though a range may need it. Its process sets it aside and joins again.
     Disown(NodeId),
     /// Forgets a node that holds nothing.
     Remove(NodeId),
@@ -73,7 +73,7 @@ pub enum Change {
     Relabel(NodeId, Labels),
     /// No range crowds a zone any more, after the change of a zone in this epoch.
     Separated(Epoch),
-    /// Disowns a member, unless one of its ranges needs it for a majority.
+    /// Gives a member's disk up with a reprieve, unless one of its ranges needs it for a majority.
     Condemn(NodeId),
     /// Moves the horizon on. It names the one that it replaces, so that no stretch of time counts twice.
     Expire {
@@ -87,6 +87,8 @@ pub enum Change {
         /// Under TLS, a random number that the removed node never learns.
         seal: Option<u64>,
     },
+    /// The member whose reprieve dates from this epoch runs again, and takes its name back. Only it proposes that.
+    Return(NodeId, Epoch),
 }
 
 /// The cluster as a candidate found it. An application that was delayed no longer matches, so it
@@ -188,7 +190,9 @@ impl Draft {
             Change::Activate(node) => self.set_standing(node, Standing::Active),
             Change::Joined(node) => self.joined(node),
             Change::Drain(node) => self.drain(node),
-            Change::Disown(node) | Change::Condemn(node) => self.set_standing(node, Standing::Lost),
+            Change::Disown(node) => self.disown(node),
+            Change::Condemn(node) => self.condemn(node),
+            Change::Return(node, since) => self.take_back(node, since),
             Change::Remove(node) => self.remove(node),
             Change::Revoke { ref name, member, seal } => self.revoke(name, member, seal),
             Change::Move { range, from, to, reason } => {

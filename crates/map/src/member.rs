@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tessera_model::NodeId;
+use tessera_model::{Epoch, NodeId};
 
 use super::Health;
 
@@ -51,11 +51,24 @@ pub struct Member {
     pub health: Health,
     /// Its disk is nearly full, so the cluster gives it no more ranges.
     pub filling: bool,
+    /// Only a lost member has one.
+    pub reprieve: Option<Reprieve>,
+}
+
+/// A lost member's disk may be intact after all, so it may take its place again for as long as it holds a range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reprieve {
+    /// What the member says under an earlier map does not count.
+    pub since: Epoch,
+    /// The member that joined at its address in that epoch. While that one's first boot runs, this one has not.
+    pub heir: Option<NodeId>,
+    /// The epoch in which an operator gave the disk up. It then comes back only at an operator's word.
+    pub condemned: Option<Epoch>,
 }
 
 impl Member {
     pub(super) fn new(id: NodeId, Candidate { profile, token }: Candidate, standing: Standing) -> Self {
-        Self { id, profile, token, standing, health: Health::Up, filling: false }
+        Self { id, profile, token, standing, health: Health::Up, filling: false, reprieve: None }
     }
 }
 
@@ -66,8 +79,8 @@ pub enum Standing {
     Active,
     /// Gives up its ranges, and takes no others.
     Draining,
-    /// Its disk is gone, and a newer member has its name. It never speaks again, and is
-    /// forgotten once it holds nothing.
+    /// Its disk is taken to be gone, and another member may have its name. It speaks again only under
+    /// a [`Reprieve`], and is forgotten once it holds nothing.
     Lost,
 }
 

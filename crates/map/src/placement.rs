@@ -59,6 +59,8 @@ pub enum Obstacle {
         "its move to every node that could take it was turned back; mend that or add a node, and it is tried again"
     )]
     TurnedBack,
+    #[error("it follows the first data range to {0}, in case that node was started on the wrong folder")]
+    FollowsData(String),
 }
 
 /// What the cluster must do next by itself, most urgent first, to be proposed as one epoch.

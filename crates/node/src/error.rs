@@ -3,7 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use tessera_protocol::{Exit, Sighting};
+use tessera_protocol::{Exit, Shelved};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -66,10 +66,13 @@ pub struct NotRunning;
 pub(crate) enum Fault {
     /// The disk may have lost a promise, for this reason. The node starts again as a candidate.
     Untrusted(String),
-    /// The same, but only since it lacks this point, which a witness has shown. An operator may know better.
-    Exposed(String, Sighting),
-    /// An operator does, and the node starts again on that disk.
-    Reinstated(Sighting),
+    /// The same, but on the word of a witness or an operator. An operator may know better.
+    Exposed(String, Shelved),
+    /// An operator does, and the node starts again on that disk. The present one may be a member's too.
+    Reinstated {
+        disk: Box<Shelved>,
+        present: Option<Shelved>,
+    },
     /// The store is damaged, but the journal holds all promises. The node repairs it and starts again as itself.
     Damaged(tessera_store::Error),
     Fatal(Error),
@@ -107,8 +110,8 @@ impl From<Error> for Fault {
 impl From<Exit> for Fault {
     fn from(exit: Exit) -> Self {
         match exit {
-            Exit::RolledBack { lacked, .. } => Self::Exposed(exit.to_string(), lacked),
-            Exit::Reinstate(lacked) => Self::Reinstated(lacked),
+            Exit::RolledBack { disk, .. } | Exit::Condemned(disk) => Self::Exposed(exit.to_string(), disk),
+            Exit::Reinstate { disk, present } => Self::Reinstated { disk, present },
             Exit::Disowned => Self::Untrusted(exit.to_string()),
             Exit::Removed | Exit::Refused(_) | Exit::Foreign(_) => Error::Exit(exit).into(),
         }

@@ -30,9 +30,7 @@ impl Process {
         let previous = self.map.send_replace(map.cloned());
         let Some(map) = map else { return };
         let name = &self.options.config.profile.name;
-        if previous.is_none() {
-            self.folder.forget_exposed();
-        }
+        self.folder.forget_exposed(|disk| !disk.may_come_back(map));
         if previous.is_some() {
             debug!(epoch = %map.epoch(), "new map");
         } else if let Some(member) = map.member_named(name) {

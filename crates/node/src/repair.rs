@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use tessera_protocol::Sighting;
+use tessera_protocol::Shelved;
 use tracing::{error, warn};
 
 use crate::error::Fault;
@@ -18,7 +18,7 @@ const UNFOUNDED_WITHIN: Duration = Duration::from_secs(60);
 
 impl Process {
     /// Runs the node until it stops, or meets a fault that no repair of the store can cure.
-    pub(crate) fn live_and_repair(&self, reinstated: &mut Option<Sighting>) -> Result<(), Fault> {
+    pub(crate) fn live_and_repair(&self, reinstated: &mut Option<Shelved>) -> Result<(), Fault> {
         let mut unfounded = Vec::new();
         loop {
             match self.live(reinstated) {

@@ -305,7 +305,14 @@ async fn a_store_from_a_life_that_the_journal_never_had_is_refused() {
         (*data_dir, resources.anchors) =
             (data_dir.with_extension("fork"), data_dir.with_extension("no-anchors"));
     }
-    cluster.live_again(2).await;
+    // A node can answer from its peers' results, and stop before its own store has had a write of that life.
+    let has_forked = |Options { data_dir, resources, .. }: &Options| {
+        let store = tessera_store::Store::open(&data_dir.join("current/store"), &resources.store).unwrap();
+        store.authors().of(store.reach().unwrap()).is_some_and(|author| author.first.0 > 1)
+    };
+    while !has_forked(&cluster.options[2]) {
+        cluster.live_again(2).await;
+    }
     let fork = std::mem::replace(&mut cluster.options, originals)[2].data_dir.join("current/store");
     cluster.live_again(300).await;
     cluster.check_refuses(&fork, "").await;

@@ -9,7 +9,7 @@ use tessera_model::{Instant, Now};
 use crate::envelope::Contents;
 use crate::member::Member;
 use crate::report::Report;
-use crate::{Config, Envelope, Exit, Output, Overrule, Sighting};
+use crate::{Config, Envelope, Exit, Output, Overrule, Shelved};
 
 /// Founders to whom each passes the first map. One that gets none applies, and is given it then.
 const INVITES_MAX: usize = 8;
@@ -30,8 +30,8 @@ pub(crate) struct Applicant {
     /// The most that any offer has told of. A place in an older map may have been removed, and applied for again.
     removals: u64,
     started_at: Instant,
-    /// The point for lack of which its last disk was set aside, if that was on a witness's word.
-    shelved: Option<Sighting>,
+    /// An earlier disk of this node, which an operator can take back.
+    shelved: Option<Shelved>,
 }
 
 impl Applicant {
@@ -39,7 +39,7 @@ impl Applicant {
         mut config: Config,
         mut random: fastrand::Rng,
         now: Now,
-        shelved: Option<Sighting>,
+        shelved: Option<Shelved>,
         mut fellows: Vec<Address>,
     ) -> Self {
         fellows.retain(|fellow| *fellow != config.profile.peer_address);
@@ -63,8 +63,8 @@ impl Applicant {
     }
 
     pub fn overrule(&mut self, ruling: Overrule) {
-        if let (Overrule::TrustDisk, Some(lacked)) = (ruling, self.shelved) {
-            self.output.exit = Some(Exit::Reinstate(lacked));
+        if let (Overrule::TrustDisk, Some(disk)) = (ruling, self.shelved) {
+            self.output.exit = Some(Exit::Reinstate { disk: Box::new(disk), present: None });
         }
     }
 
@@ -107,6 +107,7 @@ impl Applicant {
             return None;
         }
         let mut member = Box::new(Member::join(&self.config, me, map, self.random.fork(), self.now));
+        member.shelf.disk = self.shelved;
         member.context.output = std::mem::take(&mut self.output);
         Some(member)
     }

@@ -202,6 +202,14 @@ impl Cluster {
         self.map.members().map(|member| &**member).filter(|member| member.standing != Standing::Lost)
     }
 
+    /// The lost members that may yet come back.
+    pub fn reprieved(&self) -> impl Iterator<Item = &Member> {
+        self.map
+            .unsettled_members()
+            .map(|member| &**member)
+            .filter(|member| self.map.reprieve(member.id).is_some())
+    }
+
     pub fn node(&self, name: &str) -> Result<&Member> {
         let unknown = || format!("there is no node {name}; `tessera status` lists the nodes");
         self.map.member_named(name).map(|member| &**member).ok_or_else(|| Exit::Refused.because(unknown()))
@@ -218,14 +226,21 @@ impl Cluster {
 
     /// A member's address may have passed to a node of another name, or to one of another cluster, which refuses.
     pub async fn reports_and_strangers(&self, wanted: impl Fn(NodeId) -> bool) -> (Reports, Strangers) {
-        let members: Vec<_> = self.present().filter(|member| wanted(member.id)).collect();
+        let heirless =
+            self.reprieved().filter(|member| self.map.member_named(&member.profile.name).is_none());
+        let members: Vec<_> = self.present().chain(heirless).filter(|member| wanted(member.id)).collect();
         let addresses = members.iter().map(|member| &member.profile.client_address);
         let answers = ask_each(addresses, SHORT_PATIENCE, async |admin| {
             admin.report(pb::ReportRequest { brief: false }).await
         });
         let (mut reports, mut strangers) = (Reports::new(), Strangers::new());
         for (member, answer) in members.iter().zip(answers.await) {
+            let has_come_back = |report: &pb::ReportResponse| {
+                self.reprieved().any(|lost| lost.id.0 == report.member && lost.profile.name == report.name)
+            };
             match answer {
+                Ok(report) if has_come_back(&report) => _ = reports.insert(NodeId(report.member), report),
+                _ if !self.map.is_present(member.id) => {}
                 Ok(report) if report.name == member.profile.name => _ = reports.insert(member.id, report),
                 Ok(report) => _ = strangers.insert(member.id, format!("it is called {}", report.name)),
                 Err(status) if status.code() == Code::NotFound => {

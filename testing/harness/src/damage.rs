@@ -99,7 +99,9 @@ impl Nemesis<'_> {
             machine.kill();
             machine.replace_data(&backup)?;
             machine.start(false)?;
-            successor(second).await.context("a disk that was given up was not set aside")?;
+            successor(second)
+                .await
+                .context("a disk that was given up neither took its place again nor was set aside")?;
         }
         Ok(())
     }

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use tessera_model::NodeId;
+use tessera_model::{Epoch, NodeId};
 
 use super::{Draft, Refusal, Vacancy};
-use crate::{Candidate, Edit, Fate, Member, Profile, Removal, Standing};
+use crate::{Candidate, Edit, Fate, Member, Profile, Removal, Reprieve, Standing};
 
 impl Draft {
     pub(super) fn join(&mut self, candidate: &Candidate, vacancy: Vacancy) -> Result<(), Refusal> {
@@ -26,17 +26,74 @@ impl Draft {
             if !namesake.standing.stays() || namesake.health != crate::Health::Down {
                 standing = namesake.standing;
             }
-            self.set_standing(namesake.id, Standing::Lost)?;
+            self.lose(&namesake, Some(self.fresh_reprieve()));
             self.note_zone(&namesake.profile.zone, &profile.zone);
         }
         let id = self.map.header.last_node.next();
         self.map.header.last_node = id;
+        for (former, reprieve) in self.reprieved(&profile.name) {
+            let renewed = Reprieve { since: self.map.epoch(), heir: Some(id), ..reprieve };
+            self.lose(&former, (former.profile.peer_address == profile.peer_address).then_some(renewed));
+        }
         self.edit(Edit::PutMember(Arc::new(Member::new(id, candidate.clone(), standing))));
         if self.map.has_removed(&profile.name) {
             let removal = self.map.removed_names[&profile.name].clone();
             self.edit(Edit::PutRemoval(profile.name.clone(), Removal { fate: Fate::Reused, ..removal }));
         }
         Ok(())
+    }
+
+    pub(super) fn disown(&mut self, node: NodeId) -> Result<(), Refusal> {
+        let member = self.member(node)?;
+        if member.standing == Standing::Lost && member.reprieve.is_none() {
+            return Err(Refusal::Leaving(member.profile.name.clone()));
+        }
+        self.lose(&member, None);
+        Ok(())
+    }
+
+    pub(super) fn condemn(&mut self, node: NodeId) -> Result<(), Refusal> {
+        let member = self.member(node)?;
+        if member.standing == Standing::Lost && member.reprieve.is_none_or(|it| it.condemned.is_some()) {
+            return Err(Refusal::Leaving(member.profile.name.clone()));
+        }
+        self.lose(&member, Some(Reprieve { condemned: Some(self.map.epoch()), ..self.fresh_reprieve() }));
+        Ok(())
+    }
+
+    /// The namesake cannot be running, since they share an address. It gets a reprieve in its turn, so no range loses a disk.
+    pub(super) fn take_back(&mut self, node: NodeId, since: Epoch) -> Result<(), Refusal> {
+        let member = self.member(node)?;
+        if self.map.reprieve(node).is_none_or(|reprieve| reprieve.since != since) {
+            return Err(Refusal::Outdated);
+        }
+        let mut standing = Standing::Active;
+        if let Some(namesake) = self.map.member_named(&member.profile.name).cloned() {
+            standing = namesake.standing;
+            self.lose(&namesake, Some(self.fresh_reprieve()));
+            self.note_zone(&namesake.profile.zone, &member.profile.zone);
+        }
+        self.edit(Edit::PutMember(Arc::new(Member { standing, reprieve: None, ..(*member).clone() })));
+        Ok(())
+    }
+
+    fn fresh_reprieve(&self) -> Reprieve {
+        Reprieve { since: self.map.epoch(), heir: None, condemned: None }
+    }
+
+    fn lose(&mut self, member: &Member, reprieve: Option<Reprieve>) {
+        self.edit(Edit::PutMember(Arc::new(Member { standing: Standing::Lost, reprieve, ..member.clone() })));
+    }
+
+    fn reprieved(&self, name: &str) -> Vec<(Arc<Member>, Reprieve)> {
+        let namesakes = self.map.unsettled_members().filter(|member| member.profile.name == name);
+        namesakes.filter_map(|member| Some((member.clone(), member.reprieve?))).collect()
+    }
+
+    /// None of the name's lost members comes back afterwards.
+    fn void_name(&mut self, name: &str, removal: Removal) {
+        self.reprieved(name).iter().for_each(|(member, _)| self.lose(member, None));
+        self.edit(Edit::PutRemoval(name.into(), removal));
     }
 
     pub(super) fn set_standing(&mut self, node: NodeId, standing: Standing) -> Result<(), Refusal> {
@@ -80,10 +137,7 @@ impl Draft {
                 }
                 self.map.header.removals += 1;
                 if self.map.is_present(node) {
-                    self.edit(Edit::PutRemoval(
-                        name,
-                        Removal { peer_address, fate: Fate::Removed, seal: None },
-                    ));
+                    self.void_name(&name, Removal { peer_address, fate: Fate::Removed, seal: None });
                 } else if self.map.member_named(&name).is_none()
                     && self.map.removed_names.get(&name).is_none_or(|it| it.fate == Fate::Disowned)
                 {
@@ -118,7 +172,7 @@ impl Draft {
             // An application that is on its way no longer matches.
             None => self.map.header.removals += 1,
         }
-        self.edit(Edit::PutRemoval(name.into(), Removal { peer_address, fate: Fate::Removed, seal }));
+        self.void_name(name, Removal { peer_address, fate: Fate::Removed, seal });
         Ok(())
     }
 }

@@ -3,9 +3,9 @@
 
 use tessera_model::NodeId;
 
-use super::Obstacle;
 use super::account::Succession;
 use super::ledger::{Ledger, Prospect};
+use super::{Obstacle, SYSTEM_REPLICAS_MAX};
 use crate::{Range, Reason, Standing, replace};
 
 impl<'a> Ledger<'a> {
@@ -53,8 +53,26 @@ impl<'a> Ledger<'a> {
             }
             None => return Ok(None),
         };
+        self.check_not_first_to_heir(&prospect)?;
         let can_end = self.has_majority(&replace(replicas, prospect.from, prospect.to));
         can_end.then_some(Some(prospect)).ok_or(Obstacle::NoMajority)
+    }
+
+    /// An heir's folder is needed from when it first votes. Until then a node that was started on the wrong one can
+    /// simply go back to its own, so a system range that could not outlast a second fault does not hasten that moment.
+    fn check_not_first_to_heir(&self, &Prospect { range, from, to, .. }: &Prospect) -> Result<(), Obstacle> {
+        let (Some(from), Some(to)) = (from, to) else { return Ok(()) };
+        let votes_on_data = |node| {
+            self.map
+                .held_by(node)
+                .any(|held| !held.is_system() && held.generations().any(|it| it.has_voter(node)))
+        };
+        let is_first = range.is_system()
+            && range.replicas().len() < SYSTEM_REPLICAS_MAX
+            && self.map.reprieve(from).is_some_and(|reprieve| reprieve.heir == Some(to))
+            && votes_on_data(from)
+            && !votes_on_data(to);
+        if is_first { Err(Obstacle::FollowsData(self[to].member.profile.name.clone())) } else { Ok(()) }
     }
 
     /// The move that takes the range off the node.

@@ -227,6 +227,24 @@ fn a_disowned_node_is_removed_by_name_before_or_after_the_map_forgets_it() {
     }
 }
 
+#[test]
+fn a_lost_member_changes_places_with_its_heir_until_its_name_is_removed() {
+    let mut cluster = Cluster::found(4, 1, 4, 3);
+    let heir = cluster.wipe(FIRST);
+    cluster.follow_plan();
+    let copying = cluster.map.moving().find(|range| range.newcomer() == Some(heir)).unwrap();
+    let filled = Change::Filled(copying.id, copying.movement.as_ref().unwrap().since);
+    let homecoming = Change::Return(FIRST, cluster.map.reprieve(FIRST).unwrap().since);
+    cluster.make(homecoming.clone());
+    assert!(cluster.map.is_present(FIRST) && !cluster.map.is_present(heir) && cluster.map.may_speak(heir));
+    assert!(!cluster.offer(&[filled]), "a newcomer that is lost was given a vote");
+
+    cluster.make(Change::Condemn(FIRST));
+    assert!(cluster.map.may_speak(FIRST) && !cluster.offer(&[homecoming]));
+    cluster.make(Change::Revoke { name: "n1".into(), member: None, seal: None });
+    assert!(!cluster.map.may_speak(FIRST) && !cluster.map.may_speak(heir));
+}
+
 /// A member that has not heard of the removal would pass on whatever application the removed node made up.
 #[test]
 fn only_a_name_that_was_removed_without_tls_is_used_again() {

@@ -46,7 +46,7 @@ impl DataFolder {
 
     /// None of those that it returns can be taken back any more.
     fn give_up_old_files(&self, label: &str) -> Vec<PathBuf> {
-        self.forget_exposed();
+        self.forget_exposed(|_| true);
         let (shelf, exposed) = (self.path.join("set-aside"), self.exposed().map(|(place, _)| place));
         let disks =
             numbers_in(&shelf).unwrap_or_default().into_iter().map(|number| shelf.join(number.to_string()));

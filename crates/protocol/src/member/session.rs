@@ -19,6 +19,7 @@ pub(crate) struct Session {
     /// The latest that the peer has shown of its life, and the batch that journaled that boot.
     pub(super) sighting: Option<(Sighting, Position)>,
     pub(super) has_met_us: bool,
+    pub(super) has_met_us_in_first_boot: bool,
     /// The editions of the two lists of restarts: the peer's that is known here, and ours that it has.
     pub(super) restarts_heard: u64,
     pub(super) restarts_told: u64,
@@ -37,6 +38,16 @@ pub(crate) struct Session {
 impl Session {
     pub fn boot(&self) -> Option<BootId> {
         self.sighting.map(|(sighting, _)| sighting.boot)
+    }
+
+    /// The peer's first boot was still running after this node's boot began.
+    pub fn has_met_us_in_first_boot(&self) -> bool {
+        self.has_met_us_in_first_boot
+    }
+
+    /// The peer has been seen in a later boot than its first.
+    pub fn has_restarted(&self) -> bool {
+        self.sighting.is_some_and(|(sighting, _)| sighting.number > 0)
     }
 
     /// The peer has this node's boot on its disk.

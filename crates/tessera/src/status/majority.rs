@@ -14,7 +14,10 @@ const QUIET_MIN_MS: u64 = 1000;
 pub fn is_heard(map: &Map, range: &Range, reports: &Reports) -> bool {
     let hears_majority = |report: &pb::ReportResponse| {
         let quiet = || report.quiet.iter().filter(|peer| peer.quiet_ms >= QUIET_MIN_MS);
-        let answers = |node| map.is_present(node) && !quiet().any(|peer| peer.name == name_of(map, node));
+        let answers = |node| match map.is_present(node) {
+            true => !quiet().any(|peer| peer.name == name_of(map, node)),
+            false => reports.contains_key(&node),
+        };
         range.generations().all(|open| open.quorum(answers))
     };
     // A stalled node reads no letter, and holds no peer's silence against it meanwhile.

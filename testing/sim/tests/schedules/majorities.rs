@@ -136,7 +136,6 @@ fn a_change_that_waited_for_admission_is_not_made_after_a_pause() {
 
 /// The others cannot tell this from a change that was made at once, just before the second disk died.
 #[test]
-#[should_panic(expected = "a disk that the range needs is lost")]
 fn a_change_that_is_delayed_on_its_way_gives_up_no_disk_that_has_become_needed() {
     let mut cluster = cluster(&[&[1, 2, 3]]);
     cluster.commit(1, &["k0"]);
@@ -148,5 +147,14 @@ fn a_change_that_is_delayed_on_its_way_gives_up_no_disk_that_has_become_needed()
     cluster.run_for(ms(30_000));
     cluster.lift(delayed);
     cluster.run_for(ms(10_000));
-    assert!(!is_lost(&cluster, 1), "a disk that the range needs is lost");
+    assert!(cluster.map().may_speak(NodeId(1)), "a disk that the range needs is lost");
+    cluster.expect_set_aside(1);
+    cluster.start(1);
+    cluster.run_for(ms(10_000));
+    assert!(cluster.report(1).id != Some(NodeId(1)) && cluster.report(1).may_reinstate);
+    cluster.overrule(1, tessera_protocol::Overrule::TrustDisk);
+    cluster.run_until(|cluster| !is_lost(cluster, 1));
+    assert!(serves(&mut cluster, 1));
+    assert_eq!(cluster.read(3, "k0"), "1,");
+    cluster.finish();
 }

@@ -23,7 +23,7 @@ pub(in crate::replica) fn stuck(
         let age = Some(context.now() - work.since).filter(|age| *age >= context.timing.reported_age())?;
         let voters =
             route.iter().filter_map(|&id| context.map.generation(id)).flat_map(|(_, open)| open.voters());
-        let is_silent = |&node: &NodeId| context.map.is_present(node) && context.is_quiet(node);
+        let is_silent = |&node: &NodeId| context.takes_part(node) && context.is_quiet(node);
         let silent = union(voters).into_iter().filter(is_silent).collect();
         let cells = evidence.executor.outlook(context, &work.execution).cells();
         Some(Stuck {

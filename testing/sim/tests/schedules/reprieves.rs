@@ -1,0 +1,232 @@
+//! R18: a disk that was given up can come back, for as long as its member holds a range.
+
+use tessera_map::{Change, Step};
+use tessera_protocol::Overrule;
+use tessera_protocol::disk::Headroom;
+use tessera_protocol::report::Event;
+use tessera_sim::RuleId;
+
+use super::*;
+
+/// Starts 1 on an empty folder, and keeps its own as the backup. Returns what holds up the refill of range 1.
+fn stray(cluster: &mut Script) -> RuleId {
+    let range = cluster.map().range(RangeId(1)).unwrap().current[0].id;
+    let slow_copy = cluster.discard_messages(move |_, message| {
+        asks_for_help(message) && matches!(message, Message::Range(generation, _) if *generation == range)
+    });
+    cluster.kill(1);
+    cluster.back_up(1);
+    cluster.swap_in_empty_disk(1);
+    cluster.start(1);
+    cluster.run_until(|cluster| cluster.report(1).id.is_some());
+    cluster.run_for(FORGETTING);
+    slow_copy
+}
+
+fn start_on_the_other_folder(cluster: &mut Script) {
+    cluster.swap_disks(1);
+    cluster.start(1);
+    cluster.run_for(ms(5000));
+}
+
+fn three_nodes(ranges: &[&[u32]]) -> Script {
+    let mut cluster = Script::with(Plan { anchors_last: true, ..Plan::unattended(3, ranges) });
+    cluster.commit(1, &["k0"]);
+    cluster
+}
+
+fn is_refused(cluster: &mut Script, machine: u32) -> bool {
+    let call = cluster.get(machine, &["k0"]);
+    cluster.await_reply(call).is_err()
+}
+
+#[test]
+fn the_right_folder_takes_its_place_again_after_a_second_disk_has_died() {
+    let mut cluster = three_nodes(&[&[1, 2, 3]]);
+    let slow_copy = stray(&mut cluster);
+    cluster.commit(2, &["k0"]);
+    cluster.wipe(2);
+    cluster.start(2);
+    cluster.lift(slow_copy);
+    start_on_the_other_folder(&mut cluster);
+    cluster.run_until(|cluster| cluster.map().is_present(NodeId(1)) && cluster.report(2).serving);
+    cluster.run_for(ms(5000));
+    assert_eq!(cluster.read(3, "k0"), "1,2,");
+    cluster.finish();
+}
+
+/// Range 2 and the system range have gone to the heir, so neither folder can give every range a majority.
+#[test]
+fn ranges_that_need_different_folders_of_one_node_are_repaired_in_turn() {
+    let mut cluster = three_nodes(&[&[1, 2, 3], &[1, 2, 3]]);
+    cluster.commit(1, &["k1"]);
+    let slow_copy = stray(&mut cluster);
+    cluster.run_until(|cluster| cluster.map().held_by(NodeId(1)).count() == 1);
+    cluster.wipe(2);
+    cluster.start(2);
+    start_on_the_other_folder(&mut cluster);
+    cluster.lift(slow_copy);
+    assert!(!cluster.map().is_present(NodeId(1)) && cluster.report(1).refilling);
+    cluster.commit(3, &["k0"]);
+
+    start_on_the_other_folder(&mut cluster);
+    assert_eq!(cluster.read(3, "k1"), "2,");
+    cluster.propose(3, Change::Disown(NodeId(2)));
+    cluster.run_until(|cluster| cluster.map().held_by(NodeId(2)).count() == 1);
+    start_on_the_other_folder(&mut cluster);
+    assert_eq!(cluster.read(3, "k0"), "1,3,");
+    cluster.finish();
+}
+
+/// The joint step needs a majority of the old set and one of the new, and only one of the two folders can run.
+#[test]
+#[should_panic(expected = "neither folder gives the range a majority")]
+fn a_range_that_is_between_two_folders_of_one_node_outlasts_a_dead_disk() {
+    let mut cluster = unattended_with_anchors();
+    let slow_copy = stray(&mut cluster);
+    cluster.lift(slow_copy);
+    cluster.run_until(|cluster| cluster.map().range(RangeId(1)).unwrap().step() == Some(Step::Joint));
+    cluster.destroy(2);
+    for _ in 0..6 {
+        start_on_the_other_folder(&mut cluster);
+        if !is_refused(&mut cluster, 3) {
+            return;
+        }
+    }
+    panic!("neither folder gives the range a majority");
+}
+
+fn unattended_with_anchors() -> Script {
+    let mut plan = Plan { anchors_last: true, ..Plan::unattended(OPERATOR as usize, &[&[1, 2, 3]]) };
+    plan.layout.last_mut().unwrap().1 = (8..=OPERATOR).map(NodeId).collect();
+    let mut cluster = Script::with(plan);
+    cluster.commit(1, &["k0"]);
+    cluster
+}
+
+#[test]
+fn a_reboot_during_a_refill_waits_for_nobody_while_the_heir_has_run_all_along() {
+    let mut cluster = strict(&[1, 2, 3]);
+    stray(&mut cluster);
+    restart(&mut cluster, &[3]);
+    assert_eq!(cluster.read(3, "k0"), "1,");
+}
+
+/// 1 comes back and commits a write with 3 alone. Then 3 is set back to when 1 was lost, and meets 2.
+#[test]
+fn a_disk_from_before_a_lost_members_return_does_not_go_on_without_it() {
+    for heir_runs in [false, true] {
+        let mut cluster = strict(&[1, 2, 3]);
+        stray(&mut cluster);
+        cluster.back_up(3);
+        let outage = cluster.cut(&[1, 2, 3], &[4, 5, 6, 7, 8, 9, 10, 11, 12]);
+        let absence = cluster.isolate(&[2]);
+        start_on_the_other_folder(&mut cluster);
+        cluster.overrule(1, Overrule::TrustReboot);
+        cluster.run_for(ms(5000));
+        cluster.commit(3, &["k0"]);
+        cluster.swap_disks(1);
+        cluster.roll_back(3);
+        cluster.run_for(ms(10));
+        cluster.lift(absence);
+        cluster.start(3);
+        if heir_runs {
+            cluster.start(1);
+        }
+        cluster.run_for(ms(10_000));
+        assert!(is_refused(&mut cluster, 2));
+        assert_eq!(replica(&cluster, 3).unwrap().awaited, [NodeId(1)]);
+        cluster.lift(outage);
+    }
+}
+
+/// The heir's word would not cover that vote, so 2 could lose its own and go on without either.
+#[test]
+fn a_vote_from_before_a_member_knew_of_its_loss_completes_no_quorum() {
+    let mut cluster = strict(&[1, 2, 3]);
+    cluster.cut(&[3], &[1, 2, 4]);
+    let late = cluster.hold(|parcel| parcel.from.0 <= 2 && parcel.to.0 == 4);
+    let call = cluster.append(4, &["k0"]);
+    cluster.run_for(ms(5));
+    cluster.wipe(1);
+    cluster.start(1);
+    cluster.run_until(|cluster| !cluster.node(4).map().unwrap().is_present(NodeId(1)));
+    let before = cluster.count(Event::SlowPath);
+    cluster.lift(late);
+    cluster.run_for(ms(20));
+    assert!(cluster.reply(call).is_none() && cluster.count(Event::SlowPath) == before);
+    cluster.finish();
+}
+
+/// Its peers remember how far it had come, also across their own restarts.
+#[test]
+fn an_old_copy_of_a_lost_disk_is_still_found_out() {
+    let mut cluster = unattended_with_anchors();
+    cluster.run_for(ms(10));
+    cluster.back_up(1);
+    cluster.run_for(FORGETTING);
+    cluster.commit(1, &["k0"]);
+    cluster.run_for(FORGETTING);
+    cluster.discard_messages(|_, message| asks_for_help(message));
+    cluster.swap_in_empty_disk(1);
+    cluster.start(1);
+    cluster.run_until(|cluster| cluster.report(1).id.is_some());
+    restart(&mut cluster, &[2, 3]);
+    start_on_the_other_folder(&mut cluster);
+    assert!(cluster.report(1).id != Some(NodeId(1)) && !cluster.map().is_present(NodeId(1)));
+}
+
+/// Its rows may be wrong, so it never comes back by itself, and at an operator's word only if it is needed.
+#[test]
+fn a_condemned_disk_is_taken_back_only_when_a_range_needs_it() {
+    let mut cluster = strict(&[1, 2, 3]);
+    let slow_copy = cluster.discard_messages(|_, message| asks_for_help(message));
+    cluster.expect_set_aside(1);
+    cluster.propose(OPERATOR, Change::Condemn(NodeId(1)));
+    cluster.run_for(ms(5000));
+    cluster.overrule(1, Overrule::TrustDisk);
+    cluster.run_for(ms(5000));
+    assert!(cluster.report(1).id > Some(NodeId(OPERATOR)));
+    cluster.destroy(2);
+    cluster.run_for(ms(5000));
+    assert!(is_refused(&mut cluster, 3));
+
+    let outage = cluster.isolate(&[8, 9, 10]);
+    cluster.overrule(1, Overrule::TrustDisk);
+    assert!(serves(&mut cluster, 1));
+    cluster.kill(1);
+    cluster.start(1);
+    assert!(serves(&mut cluster, 1));
+    cluster.commit(3, &["k0"]);
+    [slow_copy, outage].into_iter().for_each(|rule| cluster.lift(rule));
+    cluster.finish();
+}
+
+/// The disk that is taken back has a map from before its heir joined, and so cannot tell what that one holds.
+#[test]
+fn a_disk_that_was_taken_back_does_not_free_its_heirs_for_room() {
+    let mut cluster = strict(&[1, 2, 3]);
+    cluster.discard_messages(|_, message| asks_for_help(message));
+    cluster.expect_set_aside(1);
+    cluster.propose(OPERATOR, Change::Condemn(NodeId(1)));
+    cluster.run_for(ms(5000));
+    cluster.destroy(2);
+    cluster.run_for(ms(5000));
+    cluster.isolate(&[1]);
+    cluster.overrule(1, Overrule::TrustDisk);
+    cluster.run_until(|cluster| cluster.is_running(1) && cluster.report(1).id == Some(NodeId(1)));
+    let freed = cluster.count(Event::OldFilesFreed);
+    cluster.fill(1, Headroom::Low, ms(10_000));
+    cluster.run_for(ms(5000));
+    assert_eq!(cluster.count(Event::OldFilesFreed), freed);
+}
+
+#[test]
+fn a_disk_that_was_disowned_by_force_never_comes_back() {
+    let mut cluster = strict(&[1, 2, 3]);
+    stray(&mut cluster);
+    cluster.propose(OPERATOR, Change::Disown(NodeId(1)));
+    cluster.run_for(ms(1000));
+    start_on_the_other_folder(&mut cluster);
+    assert!(cluster.report(1).id != Some(NodeId(1)) && !cluster.report(1).may_reinstate);
+}

@@ -212,3 +212,14 @@ fn a_node_without_any_room_stands_aside_and_catches_up_later() {
     assert_eq!(cluster.read(3, "k0"), cluster.read(1, "k0"));
     cluster.finish();
 }
+
+/// A newcomer would rather copy the replica that it replaces, and that one has nothing to give.
+#[test]
+fn a_range_can_leave_a_replica_that_has_no_room_to_catch_up() {
+    let mut cluster = crowded_out();
+    move_range(&mut cluster, 1, 3, 4);
+    assert!(cluster.map().range(RangeId(1)).unwrap().replicas().contains(&NodeId(4)));
+    assert_eq!(cluster.read(4, "k0"), cluster.read(1, "k0"));
+    fill(&mut cluster, &[3], Headroom::Ample);
+    cluster.finish();
+}

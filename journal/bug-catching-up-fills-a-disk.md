@@ -6,7 +6,7 @@ Two such nodes ended the range that they shared (`testing/reproductions/no-room/
 **The cause.** A copy asked for room, but a replay did not.
 
 **The fix** is in `replica/catch_up/blocks.rs`. A replica neither asks for a block nor replays one while its disk is [tight](bug-one-full-disk-has-a-veto.md), and goes on when there is room. The deletes lie at the far end of the backlog, though.
-So after 5 s it turns to a copy. If that finds no room either, it asks the autopilot to replace it, and may give up its stale rows.
+So after 5 s it turns to a copy. If that finds no room either, it asks the autopilot to replace it, and [gives up its stale rows](bug-dead-weight.md) once a majority elsewhere holds them. In the reproduction that frees the disk, and the node copies the range when the deletes have made it fit.
 
 **The tests** are `a_replica_replays_no_backlog_into_a_tight_disk` and `a_replica_that_stays_without_room_for_the_backlog_turns_to_a_copy`, with the mutants `room-blocks` and `room-copy`.
 

@@ -22,7 +22,8 @@ what its disk can take, at each message and not once in a turn (`Node::limit_int
 **The tests** are in `schedules/full_disks.rs`, with the mutants `room-veto`, `room-split`, `room-vote`, `room-bodies`, `room-needed` and `room-stranded`, and `one_small_disk_stops_no_writes_and_is_not_filled_by_them` on real processes.
 The harness's trial now makes a payment on every range.
 
-**Fixes that failed.** Counting all the records' memory as well stopped a replay on a disk that was a third full, since replayed effects are remembered until their run of blocks ends.
+**Fixes that failed.** The records in memory count once, since a checkpoint may journal them again. Left out, they let a disk of 48 MiB run full in 3 of 32 runs on a busy machine, with some 20 MiB of journal.
+Counted three times, as new writes are, they stopped a replay on a disk that was a third full. These counts show in letters, but not in `status`, which gives the level that was measured.
 An earlier try counted refused bodies as arrears against the headroom. That made the veto come sooner, and did nothing for a replica that had been away.
 
 **What it cost.** A busy range runs on two replicas while the third is `tight`, and on the slow path. Should another fail then, the range stops, reads included, until one is back or has room.

@@ -15,8 +15,6 @@ use crate::{Background, Error, Options};
 
 /// The next look comes before a disk this fast could have used up the margin.
 const BYTES_PER_SECOND_MAX: f64 = 2e9;
-/// A write takes room in the journal, in the store, and again to be compacted.
-const COPIES: u64 = 3;
 const PAUSE_MIN: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
 /// The watch rests at least this many times as long as a look took.
@@ -88,8 +86,8 @@ impl Process {
             // A disk that cannot be measured fails its next write too, which reports it.
             let Ok(measurement) = store.measure_headroom() else { return PAUSE_MAX };
             let mut gauge = self.inbox.gauge.lock();
-            gauge.limit_bytes = written_bytes + measurement.margin_bytes / COPIES;
-            gauge.intake_limit_bytes = written_bytes + measurement.intake_bytes / COPIES;
+            gauge.limit_bytes = written_bytes + measurement.margin_bytes / Headroom::COPIES;
+            gauge.intake_limit_bytes = written_bytes + measurement.intake_bytes / Headroom::COPIES;
             drop(gauge);
             self.set_headroom(measurement.headroom);
             let is_short = measurement.margin_bytes < self.options.resources.store.reserve_bytes;

@@ -17,11 +17,16 @@ impl Context {
     pub fn headroom_of(&self, node: NodeId) -> Headroom {
         if node != self.me {
             self.links.get(node).map_or(Headroom::Ample, |link| link.headroom)
-        } else if self.journal.total_bytes() > self.intake_limit_bytes {
+        } else if self.intake_bytes() > self.intake_limit_bytes {
             self.headroom.min(Headroom::Tight)
         } else {
             self.headroom
         }
+    }
+
+    /// A checkpoint may write every record again before it frees any of the journal.
+    fn intake_bytes(&self) -> u64 {
+        self.journal.total_bytes() + self.memory.bytes() as u64 / Headroom::COPIES
     }
 
     /// It may take on whatever the others commit.

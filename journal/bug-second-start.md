@@ -15,3 +15,6 @@ with the unfinished checkpoint. Every life that completes one sync thus brings t
 **A fix that failed.** Not trimming at a start with over 64 MiB of records saved the memory, but left the journal of a crash loop without a bound again.
 
 **Cost.** The journal has one more kind of fact, in format 5. With many records, a crash loop's journal holds them twice, and what the lives add until the trim.
+
+**Second reading.** Someone who did not write this went through a crash at each point, and found no loss. A record's facts and its `Rewritten` share a batch. A start that finds nothing left to write
+trims at once, before its boot has saved all that each replica had witnessed. That is safe because the node hands the trim and the boot to the log together, and they share one group.

@@ -27,6 +27,9 @@ One fixed pace for full records let them pass 1 GB when the appends went to 900 
 **Cost.** A queue of heavy attempts moves at the pace of the store, and light attempts on the same keys wait behind it. Beyond the 64 MiB, a row is read twice. A heavy attempt over several ranges is usually evaluated twice.
 A backlog whose disk cannot keep up drops blocks at 512 MiB and not at about 2 GiB, and the replica that needed them then takes a copy.
 
-**What is left.** A burst has its votes before its weight is known, so all of it is executed, and its keys wait for that. With three nodes on three cores, 675 appends to 900 distinct values of 1 MB took
-about 25 s, other ranges paused for up to 2 s, and the nodes peaked at 1.7 to 1.9 GiB. The plain puts that had written those values took them to 1.1 GiB.
-That is over the 1 GB of promise 11, and stays open: `testing/reproductions/crashes/appends-to-many-large-values-take-over-a-gigabyte.py` is expected to fail.
+**What is left.** A burst has its votes before its weight is known, so all of it is executed, and its keys wait for that. Appends to many distinct values still took over 1 GB, which is
+[a bug of its own](bug-many-large-values.md). Its fix changed some of the numbers above.
+
+**Second reading.** Someone who did not write this looked for a wait that never ends, and found none: each waits for the store, a peer's echo or the clock, and a timer is set while any does.
+One range could keep all the room for writes from the node's others, which is mended. The assertion that a second evaluation finds the same part can fail only if a row changes under an attempt that is ready,
+which takes a wrong row from the disk, or a lost promise in a range that was told to resume. No request can cause either, and going on would apply half a transaction, so it stays.

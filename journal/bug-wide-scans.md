@@ -18,5 +18,5 @@ may have committed before a split. Only the outcome row can say. A route that on
 
 **Cost.** The contract has two new limits. A write beside a scan of over 2,048 ranges no longer runs, nor does a scan across so many ranges that are all empty. Bursts of wide attempts are refused as overload.
 
-**What is left.** The room bounds the memory of wide attempts, and not the time that their shares take of the protocol's thread. With 2,000 ranges on three nodes and three cores, a caller who kept 50 of them
-at each node stopped payments in another range for 14 s. `testing/reproductions/crashes/wide-scans-that-are-within-the-limits-stop-payments.py` shows it, and is expected to fail.
+**Second reading.** Someone who did not write this found no wrong outcome: what stands in for a write claims the same id with the same digest, and cannot commit. But the room bounded only the memory of wide attempts,
+and [they still stopped payments](bug-wide-attempts-stop-payments.md).

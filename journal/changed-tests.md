@@ -236,3 +236,9 @@ These have not yet been checked by a second reader. [The rule](bug-wrong-folder-
 - Apart from that rule, **`a_store_from_a_life_that_the_journal_never_had_is_refused`** failed once on a busy machine. It did not make sure that the store had been written in the other life, and one that was not is rightly accepted. It now makes sure, and its check is the same.
   That this was the cause is inferred from the code, since twelve more runs passed.
 - **Three tests in `commands/folders.rs`** gave `get` an option that it does not have, so the read failed whatever the nodes did. They now demand that the cluster refuses it, which is stricter.
+
+## The replica that follows its peers
+
+This is not yet checked by a second reader. `a_replica_is_not_slowed_down_in_what_its_peers_have_applied` has three times the memory for records that it had, since
+[computed writes now count three times](bug-many-large-values.md). Its assertions are the same. With the old limit it still passed, but the peers were so slow that no replica lagged behind them, and the mutant `weight-follow` survived.
+That is caught again.

@@ -22,7 +22,7 @@ pub struct Drainer {
 impl Drainer {
     /// Waits only if the disk has fallen so far behind that the buffer is twice its size.
     pub fn make_room(&mut self, rows: &Arc<Rows>, staging: &Arc<Staging>) -> Result<(), Error> {
-        let bytes = rows.newest().bytes();
+        let bytes = rows.newest().weight();
         let is_behind = bytes >= rows.buffer_bytes && rows.buffers().len() > 1;
         self.urgency = is_behind.then(|| rows.tables.budget.urge(Work::Flush));
         if let Some(thread) =
@@ -32,7 +32,7 @@ impl Drainer {
             thread.join().expect("a panic ends the process")?;
         }
         // An installed copy keeps its files until a drain, so once it is compacted it takes its space twice.
-        let is_full = rows.newest().bytes() + staging.installed_bytes() as usize >= rows.buffer_bytes
+        let is_full = rows.newest().weight() + staging.installed_bytes() as usize >= rows.buffer_bytes
             || rows.newest().deletions() >= DELETIONS_MAX;
         if self.thread.is_none() && is_full {
             let (rows, staging) = (rows.clone(), staging.clone());

@@ -1,4 +1,5 @@
-use tessera_model::{Position, Request, Transaction};
+use tessera_model::{Position, Request, Row, Transaction, Value, Version};
+use tessera_protocol::disk::ReadId;
 use tokio::sync::mpsc;
 
 use super::*;
@@ -89,4 +90,22 @@ fn a_standing_queue_is_kept_short_until_it_has_refused_none_for_a_while() {
 #[test]
 fn a_request_that_only_yields_to_envelopes_does_not_wait_without_end() {
     assert_eq!(shed(&[0], usize::MAX, [499, 500]), [0, 1]);
+}
+
+#[test]
+fn loaded_rows_come_no_faster_than_they_are_taken() {
+    let inbox = Inbox::new(&Limits::default());
+    inbox.open();
+    let row = Row { value: Value::new(vec![0; LOADED_BYTES_MAX / 4]), version: Version::default() };
+    let load = || inbox.complete_read(Completion::Loaded(vec![(ReadId(0), Some(row.clone()))]));
+    std::thread::scope(|scope| {
+        scope.spawn(|| (0..100).for_each(|_| load()));
+        let take_late = |_| {
+            std::thread::sleep(Duration::from_millis(20));
+            inbox.take(usize::MAX).completions.len()
+        };
+        let most = (0..5).map(take_late).max();
+        inbox.close();
+        assert!(most <= Some(5), "{most:?} rows waited");
+    });
 }

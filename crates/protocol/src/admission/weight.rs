@@ -6,12 +6,14 @@
 //!
 //! | what | until | kept by |
 //! |---|---|---|
-//! | loaded rows | they are evaluated. Those beyond the bound are dropped, and loaded again a few at a time | `slots` |
+//! | rows that were loaded, or written and since stored | they are evaluated. Those beyond the bound are dropped, and loaded again a few at a time | `slots` |
 //! | computed writes | the store has them. They also slow down while the records take much memory | [`Burden`] |
 //! | results that wait for a peer's `window` | the peer has read those before them | [`Burden`] |
 //!
 //! All three drain without the help of any attempt, so no wait can close a cycle. For the same reason a heavy attempt keeps
 //! nothing large while it waits for its other ranges, and is evaluated again when they have answered. Light attempts never wait here.
+//!
+//! Ranges take turns at the room for writes, or the one that happens to work first would always have it all.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -19,17 +21,25 @@ use std::time::Duration;
 use tessera_model::{Instant, NodeId, Position, RangeId};
 
 use crate::Limits;
-use crate::attempt::ShareId;
+use crate::attempt::{Route, ShareId};
 use crate::context::{Context, Timer};
 use crate::message::Message;
 
 /// So many peers may have as many results waiting as they can.
 const FULL_BACKLOGS_MAX: usize = 8;
+/// Computed writes count so many times more than other records. Nothing has paid for them on the way in, and they
+/// fill the store's buffers, and perhaps the backlog's, as fast as they fill the records.
+const COMPUTED_SURCHARGE: usize = 2;
 
 impl Limits {
-    /// An attempt that reads more is heavy.
+    /// Results that take no more leave at once.
     pub(crate) fn light_bytes(&self) -> usize {
         (self.unstored_bytes >> 14).max(16)
+    }
+
+    /// A share that reads more is heavy. Thousands may be admitted at once, and one node may hold all their ranges.
+    pub(crate) fn light_share_bytes(&self, route: &Route) -> usize {
+        (self.light_bytes() / 8 / route.len().max(1)).max(self.uncounted_row_bytes()).max(16)
     }
 
     /// Smaller rows are bounded well enough by the bytes of the requests that name them.
@@ -62,7 +72,16 @@ pub(crate) struct Burden {
     unsent: BTreeMap<NodeId, Unsent>,
     /// The replicas that hold attempts back.
     waiting: BTreeSet<RangeId>,
+    turns: Turns,
     due: Instant,
+}
+
+/// A range that has computed goes again only once no other waits for its first go.
+#[derive(Default)]
+struct Turns {
+    served: BTreeSet<RangeId>,
+    /// Whether another was refused in this poll, and in the last. One that no longer asks holds up nobody.
+    is_contested: [bool; 2],
 }
 
 /// They are not encoded, so results with the same rows share their memory.
@@ -101,7 +120,8 @@ impl Burden {
 
 impl Context {
     /// The writes are in this batch of the journal.
-    pub fn add_computed(&mut self, position: Position, bytes: usize) {
+    pub fn add_computed(&mut self, range: RangeId, position: Position, bytes: usize) {
+        self.burden.turns.served.insert(range);
         self.burden.computed.push_back((position, bytes));
         self.burden.lately.0 += bytes;
         self.burden.computed_bytes += bytes;
@@ -109,12 +129,18 @@ impl Context {
 
     /// Takes off what has been stored, and sends what can be. Call it in every turn.
     pub fn ease_burden(&mut self) {
-        let sixteenths = self.memory.bytes() / self.limits.record_bytes.div_ceil(16);
+        let remembered = self.memory.bytes() + COMPUTED_SURCHARGE * self.memory.computed_bytes;
+        let sixteenths = remembered / self.limits.record_bytes.div_ceil(16);
         let pause =
             sixteenths.checked_sub(2).map_or(Duration::ZERO, |steps| self.timing.compute_pause(steps));
         let (now, stored, burden) = (self.now(), self.journal.stored(), &mut self.burden);
         if now - burden.lately.1 >= pause {
             burden.lately = (0, now);
+        }
+        let Turns { served, is_contested } = &mut burden.turns;
+        *is_contested = [false, is_contested[0]];
+        if !is_contested[1] {
+            served.clear();
         }
         while let Some((_, bytes)) = burden.computed.pop_front_if(|(batch, _)| *batch <= stored) {
             burden.computed_bytes -= bytes;
@@ -132,6 +158,16 @@ impl Context {
     /// back, so those are only slowed down: by half for each sixteenth of their memory that the records take.
     pub fn has_room_to_remember(&self) -> bool {
         self.burden.lately.0 <= self.limits.heavy_bytes()
+    }
+
+    pub fn is_turn_of(&self, range: RangeId) -> bool {
+        let Turns { served, is_contested } = &self.burden.turns;
+        !(served.contains(&range) && is_contested.contains(&true))
+    }
+
+    pub fn await_turn(&mut self, range: RangeId) {
+        let Turns { served, is_contested } = &mut self.burden.turns;
+        is_contested[0] |= !served.contains(&range);
     }
 
     pub fn has_room_for_results(&self, to: NodeId) -> bool {
@@ -175,5 +211,19 @@ impl Context {
             self.burden.due = self.soon();
             self.agenda.wake(self.burden.due, Timer::Burden);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tessera_model::GenerationId;
+
+    use super::*;
+
+    #[test]
+    fn values_that_are_light_in_each_range_are_heavy_together() {
+        let light =
+            |ranges| Limits::default().light_share_bytes(&Route::new((0..ranges).map(GenerationId), 8));
+        assert_eq!([1, 2, 40].map(light), [2048, 1024, 512]);
     }
 }

@@ -9,6 +9,8 @@ const FREED_ONE_IN: usize = 64;
 #[derive(Default)]
 pub(crate) struct RecordMemory {
     bytes: usize,
+    /// Of those, the writes that heavy attempts have computed.
+    pub computed_bytes: usize,
     deferred_drops: Vec<Box<dyn Send>>,
     /// Some were deferred since the last call of `free_if_stale`.
     fresh: bool,

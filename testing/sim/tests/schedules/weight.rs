@@ -20,7 +20,11 @@ fn list(number: usize) -> String {
 }
 
 fn fill(cluster: &mut Script, machine: u32, number: usize) {
-    let key = Key::new(list(number));
+    fill_key(cluster, machine, &list(number));
+}
+
+fn fill_key(cluster: &mut Script, machine: u32, key: &str) {
+    let key = Key::new(key);
     let id = Some(RequestId { home: key.clone(), uuid: cluster.fresh_uuid() });
     let operations = vec![Operation::Append(key, Value::new("x".repeat(LIST_BYTES) + ","))];
     let call = cluster.submit(machine, Request::Transact(Transaction { id, guards: vec![], operations }));
@@ -97,7 +101,7 @@ fn small_appends_to_a_large_value_slow_down_while_the_records_take_much_memory()
 #[test]
 fn a_replica_is_not_slowed_down_in_what_its_peers_have_applied() {
     let mut plan = tight();
-    plan.limits.record_bytes = UNSTORED_BYTES;
+    plan.limits.record_bytes = 3 * UNSTORED_BYTES;
     plan.timing.straggler = ms(20_000);
     let mut cluster = with_large_lists(plan, 1);
     cluster.stall_store(3, ms(3000));
@@ -183,5 +187,63 @@ fn bodies_that_a_restarted_replica_asks_for_leave_no_faster_than_it_reads() {
     let most = most_sent(&mut cluster, |message| matches!(message, Message::Share(_, ToShare::Body(_))));
     assert!((1..=32).contains(&most), "{most} bodies left at once");
     cluster.start(2);
+    cluster.finish();
+}
+
+#[test]
+fn a_queue_of_heavy_attempts_does_not_starve_those_of_another_range() {
+    for (busy, other) in [("k0.0", "k1.0"), ("k1.0", "k0.0")] {
+        let mut plan = tight();
+        plan.limits.record_bytes = UNSTORED_BYTES;
+        let mut cluster = with_large_lists(plan, 1);
+        fill_key(&mut cluster, COORDINATOR, "k1.0");
+        let appends: Vec<_> = (0..300).map(|_| cluster.append(COORDINATOR, &[busy])).collect();
+        cluster.run_for(ms(100));
+        let applied =
+            |cluster: &Script| cluster.report(1).ranges.iter().map(|range| range.applied).sum::<u64>();
+        let before = applied(&cluster);
+        let bystander = cluster.append(COORDINATOR, &[other]);
+        assert_committed(&mut cluster, [bystander]);
+        let ahead = applied(&cluster) - before;
+        assert!(ahead <= 20, "{ahead} attempts of another range went first");
+        appends.into_iter().for_each(|call| _ = cluster.await_reply(call));
+        cluster.finish();
+    }
+}
+
+#[test]
+fn values_that_were_written_for_attempts_that_must_wait_are_dropped_too() {
+    const LISTS: usize = 100;
+    let plan = Plan { limits: tight().limits, ..Plan::calm(7, &[&[1, 2, 3], &[5, 6, 7]]) };
+    let mut cluster = with_large_lists(plan, LISTS);
+    let late = cluster.hold(|parcel| parcel.from.0 > COORDINATOR && parcel.to.0 < COORDINATOR);
+    let first: Vec<_> = (0..LISTS).map(|number| cluster.append(COORDINATOR, &[&list(number)])).collect();
+    // These keep the slots while they wait for their other range.
+    let append = |number| cluster.append(COORDINATOR, &[&list(number), &format!("k1.{number}")]);
+    let second: Vec<_> = (0..LISTS).map(append).collect();
+    assert_committed(&mut cluster, first);
+    cluster.run_for(ms(100));
+    let before = cluster.loaded_bytes(1);
+    cluster.lift(late);
+    assert_committed(&mut cluster, second);
+    cluster.run_for(ms(500));
+    let kept = LISTS.saturating_sub((cluster.loaded_bytes(1) - before) / LIST_BYTES);
+    assert!(kept <= 17, "{kept} were kept");
+    cluster.finish();
+}
+
+#[test]
+fn computed_writes_slow_down_sooner_than_other_records() {
+    let mut plan = tight();
+    plan.limits.record_bytes = 4 * UNSTORED_BYTES;
+    let mut cluster = with_large_lists(plan, 1);
+    let appends: Vec<_> = (0..150).map(|_| cluster.append(COORDINATOR, &[&list(0)])).collect();
+    let remembered = |_| {
+        cluster.run_for(ms(10));
+        cluster.report(1).record_bytes
+    };
+    let most = (0..200).map(remembered).max().unwrap();
+    assert!(most < UNSTORED_BYTES * 3 / 4, "the records took {most} bytes");
+    appends.into_iter().for_each(|call| _ = cluster.await_reply(call));
     cluster.finish();
 }

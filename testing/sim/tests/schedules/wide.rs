@@ -1,5 +1,8 @@
 //! A request of a few bytes may reach every range, and so has limits on that.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use tessera_map::Change;
 use tessera_model::{
     Answer, Failure, Key, Operation, RANGES_MAX, Reply, Request, RequestId, SCANNED_RANGES_MAX, Scan, Span,
@@ -109,4 +112,40 @@ fn wide_attempts_are_admitted_by_their_shares_and_keep_no_others_out() {
     cluster.commit(1, &["k0003"]);
     let replies: Vec<_> = calls.into_iter().map(|call| cluster.await_reply(call)).collect();
     assert!(replies[0].is_ok() && replies[2..].iter().all(|reply| *reply == Err(Failure::Overloaded)));
+}
+
+#[test]
+fn a_wide_attempt_keeps_its_room_for_longer_than_it_took() {
+    let mut cluster = with_ranges(RANGES, Limits { request_bytes: 1 << 20, ..Limits::default() });
+    cluster.run_for(ms(100));
+    [2, 3].into_iter().for_each(|machine| cluster.stall_journal(machine, ms(400)));
+    let [first, second] = [(); 2].map(|()| write(&mut cluster, 200));
+    assert_eq!(verdict(run(&mut cluster, first)), Verdict::Committed);
+    cluster.run_for(ms(500));
+    assert_eq!(run(&mut cluster, second.clone()), Err(Failure::Overloaded));
+    cluster.run_for(ms(500));
+    assert_eq!(verdict(run(&mut cluster, second)), Verdict::Committed);
+}
+
+#[test]
+fn recovering_a_wide_attempt_takes_messages_in_proportion_to_its_ranges() {
+    const RANGES: usize = 128;
+    let mut cluster = with_ranges(RANGES, Limits::default());
+    cluster.run_for(ms(100));
+    let request = write(&mut cluster, 1);
+    cluster.discard(|parcel| parcel.to.0 == 1);
+    cluster.submit(1, request);
+    cluster.run_for(ms(10));
+    cluster.crash(1);
+    // The recovery takes so long that every replica asks for it.
+    [2, 3].into_iter().for_each(|machine| cluster.stall_journal(machine, ms(1000)));
+    let sent = Rc::new(Cell::new(0));
+    let counted = sent.clone();
+    cluster.hold_messages(move |_, message| {
+        counted.set(counted.get() + usize::from(matches!(message, Message::Share(_, ToShare::Prepare(_)))));
+        false
+    });
+    cluster.run_for(ms(3000));
+    assert!((RANGES..40 * RANGES).contains(&sent.get()), "{} were sent", sent.get());
+    assert_eq!(cluster.read(2, "k0000"), "wide,");
 }

@@ -25,3 +25,6 @@ Otherwise a read is run again, a transaction that writes ends as unknown, and a 
 **What it cost.** Every call with a scan takes one more round trip to a quorum of each scanned range, without a sync, and so does every page of `tessera check`. Fences are eight bytes longer, on the wire and in the journal, and there are two new messages.
 A scan that is still at the store when its generation retires cannot be confirmed, and is run again, or ends as unknown if its transaction writes.
 A scan over a key that has been in doubt for 5 s is refused as overload, even if its limit would have ended it before that key. One that begins in the first 5 s of an outage still holds up the writers in its span for 5 s.
+
+The confirmation also makes a scan run again whose rows a move has cleared, and so hid the mutant `bug-void-scan` from its script. That script is unchanged, and the mutant now names a new one,
+`a_scan_whose_rows_are_replaced_under_it_is_run_again`, in which no generation retires.

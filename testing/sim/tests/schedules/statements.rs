@@ -89,3 +89,22 @@ fn a_scan_whose_rows_are_cleared_under_it_is_run_again() {
     assert_eq!(cluster.count(Event::Retried), 1);
     cluster.finish();
 }
+
+/// No generation retires here, so the results would be confirmed.
+#[test]
+fn a_scan_whose_rows_are_replaced_under_it_is_run_again() {
+    let mut cluster = Script::with(Plan { backlog_bytes: 0, ..plan(&[&[1, 2, 3]]) });
+    cluster.commit(1, &["k0"]);
+    cluster.slow_scans(1, ms(4500));
+    let slow = cluster.submit(1, statement());
+    cluster.run_for(ms(20));
+    cluster.slow_scans(1, ms(0));
+    let away = cluster.cut(&[1], &[2, 3]);
+    cluster.commit(2, &["k0"]);
+    cluster.run_for(FORGETTING);
+    cluster.lift(away);
+    let Ok(Answer::Ran { results, .. }) = cluster.await_reply(slow) else { panic!("it did not run") };
+    assert_eq!(results[0].entries.len(), 1);
+    assert_eq!([Event::CopyInstalled, Event::Retried].map(|event| cluster.count(event)), [1, 1]);
+    cluster.finish();
+}

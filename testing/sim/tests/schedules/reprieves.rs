@@ -3,6 +3,7 @@
 use tessera_map::{Change, Step};
 use tessera_protocol::Overrule;
 use tessera_protocol::disk::Headroom;
+use tessera_protocol::message::Decision;
 use tessera_protocol::report::Event;
 use tessera_sim::RuleId;
 
@@ -146,15 +147,17 @@ fn a_vote_from_before_a_member_knew_of_its_loss_completes_no_quorum() {
     let mut cluster = strict(&[1, 2, 3]);
     cluster.cut(&[3], &[1, 2, 4]);
     let late = cluster.hold(|parcel| parcel.from.0 <= 2 && parcel.to.0 == 4);
-    let call = cluster.append(4, &["k0"]);
+    cluster.append(4, &["k0"]);
     cluster.run_for(ms(5));
     cluster.wipe(1);
     cluster.start(1);
     cluster.run_until(|cluster| !cluster.node(4).map().unwrap().is_present(NodeId(1)));
-    let before = cluster.count(Event::SlowPath);
+    let proposals = cluster.hold_messages(|parcel, message| {
+        parcel.from.0 == 4 && matches!(message, Message::Share(_, ToShare::Accept(_, Decision::Commit(_))))
+    });
     cluster.lift(late);
     cluster.run_for(ms(20));
-    assert!(cluster.reply(call).is_none() && cluster.count(Event::SlowPath) == before);
+    assert!(cluster.held(proposals).is_empty());
     cluster.finish();
 }
 

@@ -8,7 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use rustix::process::Signal;
-use tessera_model::{Key, Row};
+use tessera_api::pb::Condition;
+use tessera_model::{Key, RangeId, Row};
 use tokio::time::sleep;
 
 use super::Stage;
@@ -31,10 +32,11 @@ impl Stage<'_> {
         // So far apart that no block has two of them.
         let rows: Vec<_> = ballast.rows().iter().skip(400).step_by(800).collect();
         let map = cluster.map();
-        let replicas = fleet.machines_of(&map, map.range_of(&rows[0].0));
+        let range = map.range_of(&rows[0].0);
+        let replicas = fleet.machines_of(&map, range);
         let [lost, current, straggler] = [0, 1, 2].map(|index| &fleet.machines[replicas[index]]);
         let rng = &mut Rng::with_seed(self.seed);
-        cluster.rest(&cluster.all()).await?;
+        self.await_idle(range.id, &replicas).await?;
 
         let scattered = async {
             for (&index, row) in replicas.iter().zip(&rows) {
@@ -48,7 +50,7 @@ impl Stage<'_> {
             eventually("a check has read every replica", check).await
         };
         clients.work_during(scattered).await?;
-        cluster.rest(&cluster.all()).await?;
+        self.await_idle(range.id, &replicas).await?;
         ballast.verify(cluster).await?;
         // One that took a copy for another reason may never have read its own.
         let repaired = [lost, current, straggler].into_iter().filter(|machine| was_repaired(machine)).count();
@@ -85,6 +87,21 @@ impl Stage<'_> {
         clients.work_during(refill).await?;
         self.close(&clients, &fleet.all()).await?;
         ballast.verify(cluster).await
+    }
+
+    /// Until each replica is current, and has forgotten every attempt.
+    async fn await_idle(&self, range: RangeId, replicas: &[usize]) -> Result<()> {
+        eventually("the range is idle", async || {
+            for &index in replicas {
+                let report = self.cluster.nodes[index].report().await.unwrap_or_default();
+                let replica = report.ranges.iter().find(|replica| replica.range == range.0);
+                let is_idle =
+                    replica.is_some_and(|one| one.condition() == Condition::Current && one.records == 0);
+                ensure!(is_idle, "n{} has {replica:?}", index + 1);
+            }
+            Ok(())
+        })
+        .await
     }
 }
 

@@ -211,6 +211,7 @@ These have not yet been checked by a second reader.
 |---|---|---|
 | `a_copy_comes_from_a_source_that_stays…`, now `…from_the_leaver…` | The first source must be the leaver, where it must not have been. Its times and all else are the same. | It demanded [the cause of a bug](bug-move-spreads-a-wrong-row.md). |
 | `a-move-spreads-a-wrong-row…` | After the moves it gives `--replace` the one replica that the check names. It still fails if a second replica has the wrong row, or if the balance is not 100. | `tessera check` replaced that replica unasked when the script was written. Without that, the first wrong replica may answer the read, whatever the moves did. |
+| `a-source-whose-reads-hang-is-never-left.py` | The reads hang on the drained node, where they hung on one that stays. Its load and limit are the same. | No copy picks a node that stays any more, so it would stage nothing. Now every copy meets the fault, where half did. |
 | `a_removed_node_stops_the_cluster…`, now `…does_not_stop…` | It also demands that n2 does not stop, that n3 does, and that reads and writes go on. It empties n3's folder before it demands that n3 refuses n4. | A node on another branch must not give up its disk by itself. |
 | `a_removed_node_makes_one_that_was_away_give_a_stale_answer` | n1 and n2 stay paused during the read, and n4 runs. It is still expected to fail. | n3 now stops once it hears from n1, which a new test shows. This is the part that no design can close. |
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-# n2's disk stops answering reads, as one with bad sectors does, while its journal's syncs go on. n3 is drained to
-# n4, and some copies pick n2 as their source, although n1 and n3 have the same rows.
+# n3's disk stops answering reads, as one with bad sectors does, while its journal's syncs go on. It is drained to
+# n4, and every copy picks it as its source, although n1 and n2 have the same rows.
 #
 # What must happen: a copy that has got no rows for some seconds turns to another source, and the drain ends.
 #
@@ -55,9 +55,9 @@ ssize_t pread(int file, void *to, size_t bytes, off_t at) {
 ssize_t pread64(int, void *, size_t, off64_t) __attribute__((alias("pread")));
 """
 if sp.run(["cc", "-shared", "-fPIC", "-xc", "-o", f"{DIR}/shim.so", "-"], input=SHIM, text=True).returncode: sys.exit(2)
-for n in (1, 3): serve(n, "abc"[n - 1], "--small")
+for n in (1, 2): serve(n, "abc"[n - 1], "--small")
 os.environ.update(LD_PRELOAD=f"{DIR}/shim.so", READS_HANG=f"{DIR}/hang")
-serve(2, "b", "--small")
+serve(3, "c", "--small")
 del os.environ["LD_PRELOAD"]
 must("init", "--ranges", 16, via=(1, 2, 3))
 must("settings", "--repair-after", "5s", "--balance", "paused", "--merge", "paused")
@@ -65,7 +65,7 @@ value = base64.b64encode(os.urandom(150_000)).decode()
 for row in range(160): must("txn", input=f"put acct/{row * 625_000 + 1:08} {value}\n")
 time.sleep(3)
 if not os.environ.get("CONTROL"): open(f"{DIR}/hang", "w")
-print("n2's reads of table files now hang" if not os.environ.get("CONTROL") else "control: no fault")
+print("n3's reads of table files now hang" if not os.environ.get("CONTROL") else "control: no fault")
 serve(4, "c", "--small")
 code, text = tessera("node", "drain", "n3", via=(1,), timeout=90) if until(lambda: len(status(via=(1,))["nodes"]) == 4, 20) else sys.exit(2)
 print("`tessera node drain n3`:", "has not ended after 90 s" if code is None else f"exit {code}")

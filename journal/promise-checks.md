@@ -11,6 +11,96 @@ has every run, the failed ones too. The tools share no code with `testing/`, and
 
 All runs were on one machine, on five cores that they often shared with each other.
 
+## Later builds
+
+Each had one run of the extended check with the ordinary faults, the power cuts and the short runs, as seed 119380464 has below.
+
+| the build's last change | seed | size | verdict |
+|---|---|---|---|
+| "Fit two mutants to the patches from stragglers", after the fixes for a nearly full disk and for the page of a range without replicas | 252077157 | 957,165 calls, 21 power cuts | **6, 10, 12 and 46 broken** by an empty folder and a dead disk. All else held, the nearly full disk and 47 included. Three words of an operator were needed, and three sound disks were set aside. The appends made a node grow by 959 MiB, close to the limit of 1 GiB. |
+
+## The build with most of the fixes
+
+This is the build whose last change was "Do not refuse a store that was killed while it began anew". It has wire version 6, folder format 5, the anchor,
+patches between damaged replicas, and the authors' note in the store. The earlier extended check had been lost, so its faults and the short runs were written anew.
+
+### What was broken
+
+No run lost data or gave a wrong answer, and no log had a panic.
+
+| promises | what happened | cause |
+|---|---|---|
+| 6, 10, 12, 46 | A node ran once on an empty folder, and then another node's disk died. Ranges stopped for good, and `tessera node trust` did not help. | [A known issue](bug-wrong-folder-and-one-dead-disk.md). |
+| 10 | While one disk had 150 MiB left, 25 keys or ranges took no commit for a minute. | A known issue. |
+| 47 | With the autopilot paused, a range that had lost its last replica stopped paging. | A known issue. |
+| 10, 12 | After power cuts, ranges waited for `tessera node trust --rebooted` seven times. | The known price of the anchor. |
+| 15, by its letter | A node waited on an old copy of its folder, and was then started on the right one. It set that sound disk aside all seven times. It was refilled, or took the disk back at an operator's word, so nothing was lost. | [The fix](bug-right-disk-set-aside.md) makes the step reversible, and does not avoid it. The README's known issues did not list this. The extended check counts it, and fails only if the disk cannot come back. |
+
+Another node's rows, copies beside their nodes, a bad bit on every replica, an unwritable audit log, another node's folder and `Admin/Found` no longer broke a promise.
+
+### The check
+
+| seed | faults | size | verdict |
+|---|---|---|---|
+| 227479815 | none | | It could not start, since `nft` was not installed. |
+| 227479815 | all, for 8 minutes, at three and at five replicas | 946,972 calls, 275 faults | All 44 promises that it tests held. Four words of an operator were needed. |
+| 227479815 | a rollback in place, with its witnesses paused | 19,096 calls | Held. |
+| 227479815 | a nearly full disk | 74,542 calls | **10 broken.** |
+
+### The extended check
+
+Each round has one added fault, beside two faults that pass and changes of the map. The check says of each added fault whether it was staged, and in these runs all were.
+
+- *Folders:* another node's rows, store or journal; a node's own old store; copies beside their nodes, which are sent requests too; an old copy and then the right folder; and a damaged end of the journal
+  or a rollback in place beside paused witnesses, with and without a reboot.
+- *Damage:* a bad bit on every replica, in cold rows or in rows that are being written; kills, pauses, power cuts or a bad bit during a refill; and logs that cannot be written.
+- *Requests:* 120 transactions that each append to four values of 1 MB, beside as many reads; and writes beside up to 999 scans of everything.
+
+| seed | faults | size | verdict |
+|---|---|---|---|
+| 80589517 | 16 rounds of all three kinds | 233,149 calls | Failed 15 by the check's own mistake: it sent `node trust` only to the node that had no map, and now names all nodes. All else held. |
+| 119380464 | 28 rounds of all three kinds, 9 of them at five replicas | 266,748 calls, 135 faults | All 45 promises that it tests held. |
+| | the ordinary faults, for 4 minutes | 537,375 calls, 130 faults | Held. Three words of an operator were needed. |
+| | a rollback in place, with its witnesses paused | 1,450 calls | Held. |
+| | a nearly full disk | 27,239 calls | **10 broken.** |
+| | an empty folder, a dead disk, then the right folder | 94,186 calls | **6, 10, 12 and 46 broken.** The final read failed, so the answers were not replayed. |
+| 797719356 | 18 rounds, 9 of them with bad bits in busy rows, of which nodes noticed 122 | 370,996 calls, 105 faults | Held. |
+| 487991058 | 6 rounds of copies beside their nodes, in the stricter form that is described below | 67,454 calls | Held. |
+
+The appends made a node grow by 435 and 486 MiB. The appends and scans are smaller than those of the two known issues, which were not tried here.
+Neither were unreadable sectors, wrong rows with a valid checksum, or disks that fill by catching up.
+
+### Whether the added faults can fail a build
+
+One build had four fixes taken out: the comparison of a store's authors, and those of the mutants `R14-address`, `R11-no-patch` and `R14-anchor-short`.
+
+| fault | seed | verdict |
+|---|---|---|
+| none | 332608251 | It could not start, since a fault was misnamed. |
+| another node's rows alone | 332608251 | **1 to 6, 9, 14, 40 and ten others broken.** |
+| a bad bit on every replica | 332608251 | **12, 15, 17, 39 and 46 broken.** |
+| the end of a journal is damaged | 332608251 | **6, 12, 17, 45 and 46 broken.** |
+| copies beside their nodes | 332608251 | Held, so the fault was too weak. Probably the nodes had written on before their copies spoke, and peers knew those for old. The nodes now stand still until then. The runs above that precede 487991058 had the weak form. |
+| | 485561520 | **6, 10, 12, 15, 17 and 46 broken.** |
+
+### The power cuts
+
+| seed | file system | cuts | verdict |
+|---|---|--:|---|
+| 471398911 | ext4, with a volatile cache | 26 | Held. |
+| 730703632 | xfs | 30 | Held. |
+| 119380464 | ext4, with a volatile cache | 20 | Held. |
+
+### The short runs
+
+| seed | promises | verdict |
+|---|---|---|
+| 559486900 | 32, 44, 48, 49, 50, 52 and 53 | Held. |
+| 528372746 | 47 and 51 | **47 broken**, with the autopilot paused; 51 held. |
+| 119380464 | all nine | **47 broken** in the same way; the others held. |
+
+The run of 47 includes the four reproductions in `testing/reproductions/health`. No Prometheus ran, so of the alerts only their series were checked. That of 50 does not forge a peer's frames.
+
 ## 40a5ed0 with the first fixes and the anchor
 
 ### What was broken

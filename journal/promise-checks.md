@@ -13,11 +13,13 @@ All runs were on one machine, on five cores that they often shared with each oth
 
 ## Later builds
 
-Each had one run of the extended check with the ordinary faults, the power cuts and the short runs, as seed 119380464 has below.
+Each build had one run of the extended check with the ordinary faults, the power cuts and the short runs, as seed 119380464 has below.
 
 | the build's last change | seed | size | verdict |
 |---|---|---|---|
 | "Fit two mutants to the patches from stragglers", after the fixes for a nearly full disk and for the page of a range without replicas | 252077157 | 957,165 calls, 21 power cuts | **6, 10, 12 and 46 broken** by an empty folder and a dead disk. All else held, the nearly full disk and 47 included. Three words of an operator were needed, and three sound disks were set aside. The appends made a node grow by 959 MiB, close to the limit of 1 GiB. |
+| "Make two scripts depend on the rules that they guard", after the fixes that make room and that carry a replica | 524875474 | 878,041 calls, 22 power cuts | **6, 10, 12 and 46 broken** in the same way, and all else held. Two words were needed, and three sound disks were set aside. One of 32 added faults was not staged: a drain that the check had given up took effect late, so the emptied node was not refilled. The check now calls such a drain off. Under the ordinary faults one trial took 30 s, and only 8 moves ended within the 3 s that an operator waits, against 48 in the run before; the next run shared its cores. |
+| the same, with two faults during refills alone, at five replicas | 1054501766 | 25,688 calls | Held, and both were staged. |
 
 ## The build with most of the fixes
 

@@ -47,13 +47,13 @@ impl DataFolder {
     /// None of those that it returns can be taken back any more.
     fn give_up_old_files(&self, label: &str) -> Vec<PathBuf> {
         self.forget_exposed(|_| true);
-        let (shelf, exposed) = (self.path.join("set-aside"), self.exposed().map(|(place, _)| place));
+        let (shelf, noted) = (self.path.join("set-aside"), self.noted.lock());
         let disks =
             numbers_in(&shelf).unwrap_or_default().into_iter().map(|number| shelf.join(number.to_string()));
         let is_ours =
             |disk: &PathBuf| fs::read_to_string(disk.join(LABEL)).is_ok_and(|theirs| theirs == label);
         let store = Halves::under(&self.path.join("current"), &self.owner).store;
-        let disks = disks.filter(|disk| is_ours(disk) && exposed.as_ref() != Some(disk));
+        let disks = disks.filter(|disk| is_ours(disk) && noted.iter().all(|(place, _)| place != disk));
         disks.chain(tessera_store::damaged_files(&store)).collect()
     }
 }

@@ -192,6 +192,10 @@ look again for up to 30 s, since [the fix](bug-expired-outcomes-stay.md) compact
 `a_few_thousand_seeds_pass_and_reach_every_path` demands every event but `Contradiction`. It does not demand the new event `StaleRowsDropped` either, which no seed's shortage of room lasts long enough for.
 `testing/sim/tests/tight_disks.rs` has storms that do reach it, and demands that they do. The seeds and all that they had to reach before are the same.
 
+**One later change has not yet been checked by a second reader.** Seeds 110 and 127 of `tight_disks.rs` failed once the epilogue in which a disk comes home had been added. That epilogue kills one replica, gives every disk its room back, and demands
+an answer. But the fault of `tight_disks` stayed in force, so the returning replica could take no copy, and R17 rightly let it drop nothing while another was dead. Two replicas of three were thus down for good, when nothing is promised.
+The fault now pauses for that one wait, like every other shortage of room. It holds before and after, and the seeds, their number and all checks are the same.
+
 ## The reproductions
 
 This was checked by someone who did not write the change. Apart from their headers, 67 of the 71 scripts in `testing/reproductions` that first showed a bug are line for line as they were. The other four are as strict, or stricter.

@@ -55,4 +55,5 @@ A restart no longer frees the backlog's space, which stays within its budget. A 
 - A straggler that has missed a whole generation gives no rows, since its floors speak of generations that are gone. A cure needs it to keep those floors with its stale rows, and its peers to note missed writes across generations.
   `a_straggler_that_has_missed_a_split_patches_a_hole` is expected to fail.
 - The straggler may have missed a write within the same stretch as the hole, and the backlog may have lost it to its budget or to a power cut. If that write was to a lost row, no disk has it. If it was only close, nothing shows that.
+  `a_straggler_patches_a_hole_among_many_writes_that_it_has_missed` is expected to fail.
 - Attempts that were voted for before the replicas counted as stranded hold their keys until the range is back.

@@ -37,4 +37,32 @@ counted as damage beyond repair, and all the node's tables were given up. Such a
 
 **Cost.** Such a repair keeps the node away for 21 s more. An outage that hides only a part of a disk for longer than that now costs that node the rows, where it used to end the node. Its files are kept.
 
-**What is left.** A bad sector in the folder's `FORMAT` file, or in the file system's own records, still ends the node. `FORMAT` can be copied from any other node.
+## An outage that spares a few sectors
+
+**How it showed.** Someone who did not write the fixes above tried outages of 40 s on all three nodes at once. One that failed every read of a table cost nothing. But when the first sector of each table
+could still be read, as from a cache in the disk's controller, all three nodes gave up all their tables, and the cluster never answered again. When the journal alone was hidden, each node replaced a whole segment by zeros,
+and would have gone on to the next. The script `a-moment-of-failed-reads-must-cost-no-rows.sh` plays these with `HIDES=tables`, `HIDES=uncached` and `HIDES=journal`.
+
+**Cause.** The reads that were to show that the disk answers all went to one sector, and for the journal that could be a table's.
+
+**Fix.** Before each retry the repair also reads up to 64 sectors that are spread over the other tables, and as many over the files of the bad one's own kind, such as the journal's segments. If more than 16 of either fail,
+it is an outage: nothing is given up, and the node ends with code 74.
+
+**Tests.** `crates/store/tests/damage/bad_sectors.rs` makes reads of chosen sectors fail. `a_long_outage_that_spares_some_sectors_costs_no_row` and `a_journal_loses_a_bad_sector_but_nothing_to_an_outage_of_its_own_volume` fail without the fix.
+It also has the first tests of an unreadable list of losses and of an unreadable staged copy, both of which were right.
+
+**Cost.** A node of which a quarter of the tables or of the journal is truly unreadable ends at every start, and its disk must be replaced. A repair makes up to 384 more reads for each file with bad sectors.
+
+**Zeros in the journal lose no promise unnoticed.** This is from reading. A zeroed page before the last group makes the journal corrupt, and the node joins as a new member. One in the last group is
+[a damaged end](bug-damaged-end-of-the-journal.md), which the anchor shows.
+
+## A bad sector in `FORMAT`
+
+That file was read at every start, so a bad sector in it ended the node for good. Each disk now has a copy, `current/FORMAT`. If the first cannot be read, the node goes by the copy, and writes the first again once it has found that the folder is its own.
+The tests are `a_bad_sector_in_the_format_costs_nothing_and_hides_no_other_format` and the script's `WHERE=format`. The cost is one more small file, which a version that converts a folder must also change.
+
+## What is left
+
+- An outage that hides only a few files or sectors cannot be told from bad sectors, and the rows are not taken back when it ends. If it hides the same rows on every replica, their range stays down, although the kept files have them.
+  A cure must put a kept table back under all that was written and compacted since. `a_table_that_was_hidden_alone_gives_its_rows_back` is expected to fail.
+- A bad sector in the file system's own records still ends the node.

@@ -8,7 +8,7 @@
 # It needs a C compiler. WHERE=end puts the sector at the table's end. FAULT=flip, a flipped bit in the same
 # sector, is the control.
 #     SECTORS=17 makes that many in a row unreadable, and WHERE=manifest puts one in a file that is no table.
-#     WHERE=journal puts it in a page of the journal that is not in use.
+#     WHERE=journal puts it in a page of the journal that is not in use, and WHERE=format in the file FORMAT.
 set -u; exec 2>&1
 PORT=${PORT:-11000}; DIR=$(mktemp -d); pids=()
 trap 'touch "$DIR/end"; kill "${pids[@]}" $(cat "$DIR/pid" 2>/dev/null) 2>/dev/null; wait; rm -rf "$DIR"' EXIT
@@ -47,6 +47,7 @@ sleep 5; stop 2
 table=$(ls -S "$DIR"/c/n2/data/current/store/rows-v*/*.sst | head -1)
 offset=$([ "${WHERE:-data}" = data ] && echo 499712 || echo $((($(stat -c %s "$table") - 1500) / 4096 * 4096)))
 [ "${WHERE:-}" = manifest ] && { table=$(ls "$DIR"/c/n2/data/current/store/rows-v*/MANIFEST-* | tail -1); offset=0; }
+[ "${WHERE:-}" = format ] && { table=$DIR/c/n2/data/FORMAT; offset=0; ln "$table" "$DIR/keeps-the-inode"; }
 [ "${WHERE:-}" = journal ] && { read -r table offset < <(python3 -c "
 import glob
 print(*next((file, at) for file in glob.glob('$DIR/c/n2/data/current/journal/*') for pages in [open(file, 'rb').read()]

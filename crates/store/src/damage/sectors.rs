@@ -3,11 +3,12 @@
 //! A disk reports a bad sector just as it reports an outage of itself or its path. An outage passes, and may strike the
 //! peers too, so no row is given up for one. A sector counts as bad only if it keeps failing among many other reads that
 //! the disk all answers. An outage may also hide just a part of a disk, so what would cost much must go on failing for a while.
+//! And a cache may answer for a few sectors, so most of what lies around the file must be readable too.
 
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Duration;
 
@@ -23,6 +24,8 @@ const FEW_SECTORS: usize = 16;
 /// The retries are few because a disk may take seconds to fail one.
 const RETRIES: usize = 3;
 const PROBES: usize = 32;
+/// Of this many sectors across other files, a few may be bad as well.
+const SAMPLES: usize = 64;
 /// Before each retry of more than a few sectors, or of a file that is no table.
 const PAUSE: Duration = Duration::from_secs(7);
 
@@ -46,13 +49,17 @@ pub fn read_around_the_bad(path: &Path, store: &Path) -> Result<Salvage, Error> 
         Some(offset) => is_on_disk(&file, offset),
         None => others.iter().any(|other| File::open(other).is_ok_and(|other| is_on_disk(&other, 0))),
     };
-    let pause = |bad_sectors| {
+    // A table alone can be done without. But the journal may be one file, and have a volume of its own.
+    let mut siblings = folder::list(path.parent().expect("a file is in a folder"))?;
+    siblings.retain(|other| !is_table(other) && other.extension() == path.extension());
+    let may_retry = |bad_sectors| {
         if bad_sectors > FEW_SECTORS || !is_table(path) {
             thread::sleep(PAUSE);
         }
+        are_mostly_readable(&others) && are_mostly_readable(&siblings)
     };
     let read = |sector: &mut [u8], offset| file.read_exact_at(sector, offset);
-    let is_whole = fill(&mut bytes, read, answers, pause)
+    let is_whole = fill(&mut bytes, read, answers, may_retry)
         .map_err(|error| Error::Io(format!("{} cannot be read: {error}", path.display())))?;
     Ok(Salvage { bytes, is_whole })
 }
@@ -66,13 +73,27 @@ fn is_on_disk(file: &File, offset: u64) -> bool {
     fadvise(file, 0, None, Advice::DontNeed).is_ok() && file.read_exact_at(&mut [0], offset).is_ok()
 }
 
-/// Returns whether every sector was read. `disk_answers` is given a sector of the file that was, if there is one,
-/// and `pause` the number of those that are about to be tried again.
+/// Judges by sectors that are spread evenly over the files.
+fn are_mostly_readable(files: &[PathBuf]) -> bool {
+    let sectors = || {
+        files.iter().flat_map(|path| {
+            let bytes = path.metadata().ok().filter(|file| file.is_file()).map_or(0, |file| file.len());
+            (0..bytes).step_by(SECTOR_BYTES).map(move |offset| (path, offset))
+        })
+    };
+    let samples = sectors().step_by(sectors().count() / SAMPLES + 1);
+    let fails =
+        |&(path, offset): &(&PathBuf, u64)| !File::open(path).is_ok_and(|file| is_on_disk(&file, offset));
+    samples.filter(fails).nth(FEW_SECTORS).is_none()
+}
+
+/// Returns whether every sector was read. `disk_answers` is given a sector of the file that was, if there is one.
+/// `may_retry` is given the number of those that are about to be tried again, and may pause.
 fn fill(
     bytes: &mut [u8],
     read: impl Fn(&mut [u8], u64) -> io::Result<()>,
     disk_answers: impl Fn(Option<u64>) -> bool,
-    pause: impl Fn(usize),
+    may_retry: impl Fn(usize) -> bool,
 ) -> io::Result<bool> {
     let is_steady = |sound| (0..PROBES).all(|_| disk_answers(sound));
     let (mut bad, mut sound) = (Vec::new(), None);
@@ -90,8 +111,7 @@ fn fill(
         if bad.is_empty() {
             break;
         }
-        pause(bad.len());
-        let was_steady = is_steady(sound);
+        let was_steady = may_retry(bad.len()) && is_steady(sound);
         for (sector, offset) in std::mem::take(&mut bad) {
             match read(sector, offset) {
                 Ok(()) => {}
@@ -130,7 +150,7 @@ mod tests {
             let is_read = (is_up() || cached.contains(&number)) && !bad.contains(&number);
             is_read.then(|| sector.fill(1)).ok_or(Errno::IO.into())
         };
-        fill(&mut bytes, read, |_| is_up(), drop).ok()?;
+        fill(&mut bytes, read, |_| is_up(), |_| true).ok()?;
         Some((0..sectors).filter(|number| bytes[number * SECTOR_BYTES] != 1).collect())
     }
 
@@ -150,7 +170,11 @@ mod tests {
                 let is_read = offset < 50 * SECTOR_BYTES as u64 || pauses.get() >= returns_after;
                 is_read.then(|| sector.fill(1)).ok_or(Errno::IO.into())
             };
-            assert!(fill(&mut bytes, read, |_| true, |_| pauses.set(pauses.get() + 1)).unwrap());
+            let pause = |_| {
+                pauses.set(pauses.get() + 1);
+                true
+            };
+            assert!(fill(&mut bytes, read, |_| true, pause).unwrap());
             assert!(bytes.iter().all(|&byte| byte == 1));
         }
     }
@@ -161,7 +185,7 @@ mod tests {
             let (mut bytes, random) = (vec![7; 6 * SECTOR_BYTES], RefCell::new(Rng::with_seed(seed)));
             let is_up = || random.borrow_mut().u32(..one_in) > 0;
             let read = |sector: &mut [u8], _| is_up().then(|| sector.fill(1)).ok_or(Errno::IO.into());
-            let is_read = fill(&mut bytes, read, |_| is_up(), drop).is_ok();
+            let is_read = fill(&mut bytes, read, |_| is_up(), |_| true).is_ok();
             assert!(!is_read || bytes.iter().step_by(SECTOR_BYTES).all(|&byte| byte == 1), "seed {seed}");
         }
     }

@@ -2,7 +2,7 @@
 
 use tessera_map::{Cause, Change};
 use tessera_model::{Key, Operation, Request, Transaction, Value};
-use tessera_protocol::report::{CopyProgress, Event};
+use tessera_protocol::report::{Condition, CopyProgress, Event};
 use tessera_sim::Trace;
 
 use super::*;
@@ -147,4 +147,56 @@ fn a_copy_ends_although_every_source_takes_longer_to_read_than_it_is_first_given
     (1..=3).for_each(|machine| cluster.hang_chunks(machine, ms(15_000)));
     cluster.run_until(has_moved);
     assert_eq!(cluster.count(Event::SlowSourceLeft), 6);
+}
+
+/// One short list. No backlog keeps anything.
+fn without_backlogs() -> Script {
+    let mut plan = Plan::calm(4, &[&[1, 2, 3]]);
+    (plan.backlog_bytes, plan.limits.backlog_bytes, plan.limits.tail_bytes) = (0, 0, 64 << 10);
+    let mut cluster = Script::traced(plan, Trace::default());
+    cluster.commit(1, &["k0"]);
+    cluster
+}
+
+/// Writes ten times a second, for half a minute. The machine's disk stages something only every three seconds, so
+/// by the time that it installs a copy the others have forgotten more than that has.
+fn write_beside_late_installs(cluster: &mut Script, machine: u32, write: fn(&mut Script)) {
+    for tenth in 0..300 {
+        if tenth % 31 == 0 {
+            cluster.stall_bulk(machine, ms(3000));
+        }
+        write(cluster);
+        cluster.run_for(ms(100));
+    }
+}
+
+#[test]
+fn a_drain_ends_although_its_copy_is_behind_when_it_is_installed() {
+    let mut cluster = without_backlogs();
+    cluster.propose(1, Change::Drain(NodeId(3)));
+    write_beside_late_installs(&mut cluster, 4, |cluster| cluster.commit(1, &["k0"]));
+    assert!(has_moved(&cluster) && cluster.count(Event::MoveTurnedBack) == 0, "{:?}", setbacks(&cluster));
+    assert!(cluster.count(Event::BlockReplayed) > 0);
+    cluster.finish();
+}
+
+#[test]
+fn a_voter_catches_up_although_its_copy_is_behind_when_it_is_installed() {
+    let mut cluster = without_backlogs();
+    let absence = cluster.isolate(&[3]);
+    cluster.commit(1, &["k0"]);
+    cluster.run_for(FORGETTING * 3);
+    cluster.lift(absence);
+    write_beside_late_installs(&mut cluster, 3, |cluster| cluster.commit(1, &["k0"]));
+    assert_eq!(replica(&cluster, 3).unwrap().condition, Condition::Current);
+    assert!(cluster.count(Event::CopyInstalled) == 1 && cluster.count(Event::BlockReplayed) > 0);
+    cluster.finish();
+}
+
+#[test]
+fn a_source_keeps_no_more_for_a_taker_than_a_tail_may_hold() {
+    let mut cluster = without_backlogs();
+    cluster.propose(1, Change::Drain(NodeId(3)));
+    write_beside_late_installs(&mut cluster, 4, |cluster| extend(cluster, 1, 2000));
+    assert_eq!(setbacks(&cluster), [(NodeId(4), Cause::TooSlow)]);
 }

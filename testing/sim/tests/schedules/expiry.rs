@@ -75,3 +75,18 @@ fn expired_outcomes_leave_the_only_disk_that_is_nearly_full() {
     assert_eq!(cluster.stored_outcomes(3), 0);
     cluster.finish();
 }
+
+/// With this retention the horizon is written every 3.9 s, and a quiet range is fenced every 3.25 s.
+#[test]
+fn the_system_range_comes_to_rest_after_each_step_of_the_horizon() {
+    let mut plan = Plan { timing: Default::default(), ..Plan::calm(5, &[&[1, 2, 3]]) };
+    plan.settings.retention = ms(15 * 60_000);
+    let mut cluster = Script::with(plan);
+    for _ in 0..10 {
+        let horizon = cluster.map().horizon();
+        cluster.run_until(|cluster| cluster.map().horizon() > horizon);
+        cluster.run_for(ms(1500));
+        assert!((1..=5).all(|machine| cluster.report(machine).records == 0));
+    }
+    cluster.finish();
+}

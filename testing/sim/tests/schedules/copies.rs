@@ -152,18 +152,18 @@ fn a_copy_ends_although_every_source_takes_longer_to_read_than_it_is_first_given
 /// One short list. No backlog keeps anything.
 fn without_backlogs() -> Script {
     let mut plan = Plan::calm(4, &[&[1, 2, 3]]);
-    (plan.backlog_bytes, plan.limits.backlog_bytes, plan.limits.tail_bytes) = (0, 0, 64 << 10);
+    (plan.backlog_bytes, plan.limits.backlog_bytes, plan.limits.tail_bytes) = (0, 0, 256 << 10);
     let mut cluster = Script::traced(plan, Trace::default());
     cluster.commit(1, &["k0"]);
     cluster
 }
 
-/// Writes ten times a second, for half a minute. The machine's disk stages something only every three seconds, so
+/// Writes ten times a second, for half a minute. The machine's disk stages something only every seven seconds, so
 /// by the time that it installs a copy the others have forgotten more than that has.
 fn write_beside_late_installs(cluster: &mut Script, machine: u32, write: fn(&mut Script)) {
     for tenth in 0..300 {
-        if tenth % 31 == 0 {
-            cluster.stall_bulk(machine, ms(3000));
+        if tenth % 71 == 0 {
+            cluster.stall_bulk(machine, ms(7000));
         }
         write(cluster);
         cluster.run_for(ms(100));
@@ -175,7 +175,7 @@ fn a_drain_ends_although_its_copy_is_behind_when_it_is_installed() {
     let mut cluster = without_backlogs();
     cluster.propose(1, Change::Drain(NodeId(3)));
     write_beside_late_installs(&mut cluster, 4, |cluster| cluster.commit(1, &["k0"]));
-    assert!(has_moved(&cluster) && cluster.count(Event::MoveTurnedBack) == 0, "{:?}", setbacks(&cluster));
+    assert!(has_moved(&cluster) && cluster.count(Event::CopyInstalled) == 2, "{:?}", setbacks(&cluster));
     assert!(cluster.count(Event::BlockReplayed) > 0);
     cluster.finish();
 }

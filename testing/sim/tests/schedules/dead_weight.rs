@@ -1,6 +1,7 @@
 //! A node's own old data keeps out its refill, and may go only once a majority elsewhere holds it (R17).
 
 use tessera_map::Change;
+use tessera_model::{Key, Operation, Request, RequestId, Transaction, Value};
 use tessera_protocol::report::{Condition, Event};
 
 use super::*;
@@ -99,6 +100,49 @@ fn stale_rows_stay_while_another_replica_has_a_hole() {
     [2, 3].into_iter().for_each(|machine| cluster.start(machine));
     keeps_its_rows(&mut cluster);
     cluster.finish();
+}
+
+/// Machine 3 has one small hole, and no room for a copy even without its rows. In the end it alone has `k0.b`.
+#[test]
+fn rows_with_a_hole_stay_if_the_copy_would_not_fit_in_their_place() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    cluster.commit(1, &["k0.a", "k0.b"]);
+    cluster.run_for(FORGETTING);
+    cluster.lose_keys(3, "k0.a", "k0.b");
+    cluster.cram(3, LONG * 2);
+    cluster.start(3);
+    cluster.run_for(LONG);
+    assert!(cluster.count(Event::NoRoomForCopy) > 2);
+
+    cluster.destroy(1);
+    cluster.lose_keys(2, "k0.b", "k0.c");
+    cluster.cram(3, ms(0));
+    cluster.start(2);
+    cluster.run_until(|cluster| [2, 3].map(|machine| condition(cluster, machine)) == [Condition::Current; 2]);
+    assert_eq!((cluster.read(2, "k0.a"), cluster.read(2, "k0.b")), ("1,".into(), "1,".into()));
+}
+
+/// Most of them have since been deleted.
+#[test]
+fn rows_with_a_hole_make_way_for_a_copy_that_fits_in_their_place() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    let write = |cluster: &mut Script, operation| {
+        let id = Some(RequestId { home: Key::new("k0"), uuid: cluster.fresh_uuid() });
+        let request = Request::Transact(Transaction { id, guards: vec![], operations: vec![operation] });
+        let call = cluster.submit(1, request);
+        assert!(cluster.await_reply(call).is_ok());
+        cluster.run_for(FORGETTING);
+    };
+    write(&mut cluster, Operation::Put(Key::new("k0/register"), Value::new([7; 4000])));
+    restart(&mut cluster, &[3]);
+    cluster.lose_keys(3, "k0.a", "k0.b");
+    write(&mut cluster, Operation::Delete(Key::new("k0/register")));
+    cluster.cram(3, LONG);
+    cluster.start(3);
+    cluster.run_until(|cluster| cluster.count(Event::StaleRowsDropped) == 1);
+    cluster.cram(3, ms(0));
+    cluster.run_until(|cluster| condition(cluster, 3) == Condition::Current);
+    assert_eq!(cluster.stored_value(3, "k0/register"), None);
 }
 
 /// They were true when they were given.

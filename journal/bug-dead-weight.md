@@ -17,4 +17,15 @@ So they go only when the node is short of room, and a majority that does not cou
 **What was rejected.** The replicas' word that they are fit (R16) is not enough: a replica that is far behind is fit. That a source has agreed to give the copy shows only one holder.
 
 **What it cost.** There are two new messages, a new fact in the journal, and the file `MEMBER`. A replica that has dropped its rows can patch nobody until its copy has come, and that includes one that had lost only a few rows.
-It drops them even if the copy then still does not fit. Damaged files may be gone before an operator has studied them. With three replicas, a node that is short of room is not refilled while either of the others is down or damaged.
+A straggler drops them even if the copy then still does not fit, since the room may serve the node's other ranges. Damaged files may be gone before an operator has studied them. With three replicas, a node that is short of room is not refilled while either of the others is down or damaged.
+
+## What a second reader found
+
+**The fix could lose rows that would have been kept without it.** A replica with one small hole, on a disk with no room for a copy, dropped all its rows although the copy could not fit in their place either.
+It then stayed empty. After the death of a second replica and a bad block on the third, those rows were gone, where the two damaged replicas used to fill each other's holes.
+A replica with holes now measures its rows, and drops them only if that frees what the copy lacks. The tests are `rows_with_a_hole_stay…` and `rows_with_a_hole_make_way…`, with the mutants `R17-in-vain` and `R17-hole-stays`.
+The cost is that such a replica stays damaged until it has room or is replaced, even where the rows of several would together have made room for one copy.
+
+The comparison of floors had no test, and now has `a_replica_that_does_not_know_that_it_is_behind_counts_as_no_holder`. The storms of `tight_disks.rs` passed 2,500 seeds, with 1,547 drops, before the change above.
+These were only read, and no fault was found. Two replicas cannot drop their rows on each other's word, since only a current one answers and only one that is not current drops. A disk's note goes before its files, and its label last,
+so a crash leaves nothing that `tessera node trust` would offer. A load that meets the cleared rows is voided by the install, and nothing executes before that.

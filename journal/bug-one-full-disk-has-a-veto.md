@@ -28,3 +28,13 @@ An earlier try counted refused bodies as arrears against the headroom. That made
 
 **What it cost.** A busy range runs on two replicas while the third is `tight`, and on the slow path. Should another fail then, the range stops, reads included, until one is back or has room.
 Under the veto it had all three, and took no payments. Where disks fill evenly, the fullest fall behind before growth stops. Letters and `tessera_disk_headroom` have one more level, within the same wire version.
+
+## What a second reader found
+
+**Small appends to large values filled a `tight` disk.** Its guards go by bodies, and it still worked out and wrote every attempt that it had voted for. With eight clients that each appended a byte to six values of 500 KB,
+a node with a quota of 64 MiB ran full in 4 of 4 runs, with up to 95 MiB of files. A replica without room now also holds back a heavy attempt that grows, unless the others are no quorum with room.
+It then ran full in 0 of 6, though its files still came close to the quota. The tests are `a_tight_disk_computes_no_large_values…`, with the mutant `room-computed`, and `a_tight_disk_computes_what_the_range_cannot_forget_without_it`.
+The cost is that such a replica falls behind a little sooner.
+
+These found nothing: killing a node with a small disk every four seconds under puts of 500 KB; and filling three equal disks with seven ranges, reading every row back, and deleting them. Each was run once.
+The tests in `commands/full_disks.rs` passed 30 times of 30, three runs at once on one busy core.

@@ -165,7 +165,7 @@ clock stood still. `results_that_a_writer_has_passed_are_not_confirmed` covers t
 
 ## The tests that demanded a full disk's veto
 
-These have **not yet been checked by a second reader**. Each demanded that one short disk of three stops its range's growth, which [was the bug](bug-one-full-disk-has-a-veto.md).
+These were checked by someone who did not write the change, and are as strict. Each demanded that one short disk of three stops its range's growth, which [was the bug](bug-one-full-disk-has-a-veto.md).
 
 | test | what changed |
 |---|---|
@@ -186,7 +186,7 @@ These were checked by someone who did not write the change. No earlier test or r
 
 ## The tests of making room
 
-These are not yet checked by a second reader. `outcomes_of_one_home_key_expire` and `outcomes_of_two_home_keys_expire` looked at the store once, straight after the last flush. They now
+These were checked by someone who did not write the change, and are as strict. `outcomes_of_one_home_key_expire` and `outcomes_of_two_home_keys_expire` looked at the store once, straight after the last flush. They now
 look again for up to 30 s, since [the fix](bug-expired-outcomes-stay.md) compacts in the background, and a single look would race with it. They write nothing meanwhile, and their load and their limit of one outcome are the same.
 
 `a_few_thousand_seeds_pass_and_reach_every_path` demands every event but `Contradiction`. It does not demand the new event `StaleRowsDropped` either, which no seed's shortage of room lasts long enough for.

@@ -80,6 +80,11 @@ impl Group {
         self.range.generations().all(|open| open.quorum(counts))
     }
 
+    /// This node has no room to follow, and the others are a quorum that has.
+    pub fn grows_without_us(&self, context: &Context) -> bool {
+        !context.has_room_to_follow() && !self.is_system() && self.others_have(context, Headroom::Low)
+    }
+
     /// A quorum answers several times as fast as this.
     pub fn is_faster_than(&self, context: &Context, delay: Duration) -> bool {
         self.quorum(|node| context.delay(node) * 4 < delay)

@@ -7,7 +7,6 @@ use super::Replica;
 use crate::admission::headroom_to_vote;
 use crate::attempt::Share;
 use crate::context::Context;
-use crate::disk::Headroom;
 
 impl Replica {
     /// It is a voter that has no room for what it has missed.
@@ -33,9 +32,6 @@ impl Replica {
     /// Where the others cannot forget without it, it fetches them at any headroom. No growth is admitted then, so
     /// they are only the few that were on their way.
     pub(super) fn goes_without_bodies(&self, context: &Context) -> bool {
-        !context.has_room_to_follow()
-            && self.standing.is_vouched()
-            && !self.group.is_system()
-            && self.group.others_have(context, Headroom::Low)
+        self.group.grows_without_us(context) && self.standing.is_vouched()
     }
 }

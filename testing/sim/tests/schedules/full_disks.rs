@@ -85,6 +85,43 @@ fn a_tight_disk_takes_on_no_growth_and_gives_no_stale_answer() {
     catches_up(cluster, 3);
 }
 
+/// Machine 3 voted for an append to a long list while it had room, and hears the decision when it has none.
+fn with_a_large_write_to_compute() -> (Script, u64) {
+    let mut plan = plan(&[&[1, 2, 3]]);
+    plan.limits.unstored_bytes = 256 << 10;
+    let mut cluster = Script::with(plan);
+    (0..20).for_each(|_| cluster.commit(COORDINATOR, &["k0"]));
+    cluster.run_for(FORGETTING);
+    let before = applied(&cluster, 3);
+    let late = cluster.hold_messages(|parcel, message| {
+        parcel.to.0 == 3 && matches!(message, Message::Share(_, ToShare::Decide(_)))
+    });
+    cluster.commit(COORDINATOR, &["k0"]);
+    fill(&mut cluster, &[3], Headroom::Tight);
+    cluster.lift(late);
+    cluster.run_for(ms(10));
+    (cluster, before)
+}
+
+#[test]
+fn a_tight_disk_computes_no_large_values_and_gives_no_stale_answer() {
+    let (mut cluster, before) = with_a_large_write_to_compute();
+    assert!(cluster.read(3, "k0").ends_with(",21,"));
+    cluster.run_for(FORGETTING);
+    assert_eq!(applied(&cluster, 3), before);
+    catches_up(cluster, 3);
+}
+
+#[test]
+fn a_tight_disk_computes_what_the_range_cannot_forget_without_it() {
+    let (mut cluster, before) = with_a_large_write_to_compute();
+    cluster.crash(2);
+    cluster.run_for(FORGETTING * 2);
+    assert_eq!((applied(&cluster, 3), cluster.report(1).records), (before + 1, 0));
+    cluster.start(2);
+    catches_up(cluster, 3);
+}
+
 /// Machine 3 has missed writes, and has run short of room by the time that it could replay them.
 fn crowded_out() -> Script {
     let mut cluster = cluster(&[&[1, 2, 3]]);

@@ -247,3 +247,15 @@ These have not yet been checked by a second reader. [The rule](bug-wrong-folder-
 This is not yet checked by a second reader. `a_replica_is_not_slowed_down_in_what_its_peers_have_applied` has three times the memory for records that it had, since
 [computed writes now count three times](bug-many-large-values.md). Its assertions are the same. With the old limit it still passed, but the peers were so slow that no replica lagged behind them, and the mutant `weight-follow` survived.
 That is caught again.
+
+## The payment of the harness's trial
+
+This has **not yet been checked by a second reader**.
+
+**Why it was wrong.** The trial demanded that each range commit the trial's own payment within 90 s. Its key lies under the clients' scans. Where links are lossy those crawl, a range takes only
+[a few writers behind them](overload.md), and the clients' thousand requests a second compete for the places. Promise 7 allows that: progress is the cluster's, not each request's. So the wait was a matter of chance.
+In `lossy-majority` on a busy machine it often took over 10 s, and once 34 s. In the runs that looked, each range that kept refusing the trial had committed a client's payment within about 4 s.
+
+**What replaces it.** The trial sends the same payment in the same way, with the same limit. Once that has been refused as overload, a client's call that began after that refusal, and itself committed an addition or an append in the range, counts too.
+
+**Why it is as strict.** The payment is there to show that no short disk has a veto, and a client's addition or append needs the same room on the disks. No refusal for a full disk is excused, nor a range that commits no growth, nor a replayed outcome.

@@ -5,7 +5,7 @@
 //! quorum, and conflicts with nothing, so trouble on other ranges is no excuse. But it needs next to no room on a disk.
 //! So while every range has a majority, each must also take a payment.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,8 +13,8 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use tessera_api::pb::change_request::Change;
 use tessera_map::{Map, Range};
-use tessera_model::{Answer, Key, Operation, Reply, Request, Scan, Span, Transaction};
-use tokio::time::timeout;
+use tessera_model::{Answer, Failure, Key, Operation, Reply, Request, Scan, Span, Transaction};
+use tokio::time::{Instant, timeout};
 
 use crate::clients::Clients;
 use crate::cluster::{Cluster, eventually};
@@ -94,8 +94,10 @@ impl Trial<'_> {
     }
 
     /// The money goes to a key that no workload has, and which is deleted in the same transaction, so no scan finds it.
+    /// But scans cover it, and where they crawl, the clients' writers may take all the room behind them, time after time.
+    /// Progress is the cluster's (promise 7), so one of their payments counts too, if it began after this one was refused as overload.
     async fn pays(&self, home: Key) -> Result<()> {
-        let account = Key::new([&home[..], b"\0trial"].concat());
+        let (account, refused_at) = (Key::new([&home[..], b"\0trial"].concat()), OnceCell::new());
         eventually(&format!("the range of {home:?} takes a payment, since all have a majority"), async || {
             let map = self.cluster().map();
             if map.ranges().all(|range| self.has_majority(&map, range)) {
@@ -103,7 +105,13 @@ impl Trial<'_> {
                 let operations = vec![Operation::Add(account.clone(), 1), Operation::Delete(account.clone())];
                 let payment = Transaction { id: Some(fresh_id(home.clone())), guards: vec![], operations };
                 let reply = self.cluster().nodes[via].ask(&Request::Transact(payment)).await;
-                reply.with_context(|| format!("asked n{}", via + 1))?;
+                let is_crowded_out = reply == Err(Failure::Overloaded)
+                    && self
+                        .clients
+                        .have_paid_into(&map.range_of(&home).span, *refused_at.get_or_init(Instant::now));
+                if !is_crowded_out {
+                    reply.with_context(|| format!("asked n{}", via + 1))?;
+                }
                 self.cluster().tally.add("trials", "a range takes a payment");
             }
             Ok(())

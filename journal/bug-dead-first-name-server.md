@@ -10,3 +10,5 @@ One lookup of a name runs at a time. An answer that has grown old can lead to th
 **Tests.** `a_lookup_that_outlasts_its_asker_serves_the_next` in that file, and `testing/reproductions/stalls/a-dead-first-name-server-keeps-nodes-from-ever-connecting.py`.
 
 **Cost.** A few bytes for each name that the process has ever dialled. While lookups are slow, a process's first connection to a name takes a whole lookup, and each later one half a second.
+
+A second reader found no fault in this.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tessera_access::Port;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::either::Either;
 use tracing::{error, info, warn};
 
@@ -82,7 +82,8 @@ async fn dial<R: Recipient>(
     Ok((stream, signer))
 }
 
-/// Writes messages as they come. Returns `Ok` when none has come for a long time.
+/// Writes messages as they come. Returns `Ok` when no letter has come for a long time. Other messages do not count,
+/// since a node that they reach by mistake cannot tell, and the name would never be looked up again.
 pub async fn pump<R: Recipient>(
     stream: impl Stream,
     signer: Option<&Signer>,
@@ -94,12 +95,14 @@ pub async fn pump<R: Recipient>(
     frames.rewind();
     let mut writing = !frames.are_written();
     let mut receipts = [0; 16];
-    let mut owed_receipt = false;
+    let (mut owed_receipt, mut last_letter) = (false, Instant::now());
     let mut timer = pin!(sleep(IDLE_MAX));
     loop {
         if !writing {
             frames.trim();
-            fill(frames.bytes.get_mut(), link, shared);
+            if fill(frames.bytes.get_mut(), link, shared) {
+                last_letter = Instant::now();
+            }
             writing = !frames.are_written();
         }
         // After the messages were taken, so that the map is as new as any that they tell of.
@@ -128,18 +131,25 @@ pub async fn pump<R: Recipient>(
                 written?;
                 writing = false;
             }
-            () = link.arrival.notified(), if !writing => {}
+            () = link.arrival.notified(), if !writing => {
+                if !owed_receipt && last_letter.elapsed() >= IDLE_MAX {
+                    return Ok(());
+                }
+            }
         }
     }
 }
 
-fn fill<R: Recipient>(frames: &mut Vec<u8>, link: &Link, shared: &Shared<R>) {
+/// Returns whether there was a letter among the messages.
+fn fill<R: Recipient>(frames: &mut Vec<u8>, link: &Link, shared: &Shared<R>) -> bool {
     let (messages, start) = (shared.outbox.take(link, WRITE_BYTES), frames.len());
     shared.meters.add(Meter::EnvelopesSent, messages.len());
+    let has_letter = messages.iter().any(|message| R::addressee(message).is_some());
     for message in messages {
         if let Err(reason) = wire::encode(&message, frames) {
             error!(peer = &*link.address, "dropped an envelope: {reason}");
         }
     }
     shared.meters.add(Meter::PeerBytesSent, frames.len() - start);
+    has_letter
 }

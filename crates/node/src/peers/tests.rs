@@ -264,6 +264,29 @@ async fn receipts_keep_a_connection_until_it_is_idle() {
     assert!(matches!((sent, received), (Ok(()), Break::Closed)));
 }
 
+/// No receiver can tell whether an application, or the answer to one, was meant for it.
+#[tokio::test(start_paused = true)]
+async fn only_letters_keep_a_connection_for_good() {
+    for (message, is_kept) in [("1/1", true), ("an application", false)] {
+        let (shared, mut frames, (near, mut far)) = (shared(1 << 20), Frames::new(), duplex(1000));
+        let link = shared.outbox.push("peer".into(), message.into(), 1).unwrap();
+        let talking = async {
+            for _ in 0..2 * IDLE_MAX.as_secs() {
+                assert!(far.read(&mut [0; 100]).await.unwrap() > 0);
+                far.write_all(&[RECEIPT]).await.unwrap();
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                shared.outbox.push("peer".into(), message.into(), 1);
+            }
+        };
+        tokio::select! {
+            () = talking => assert!(is_kept, "{message}"),
+            end = outgoing::pump(near, None, &link, &mut frames, &shared) => {
+                assert!(!is_kept && end.is_ok() && !shared.outbox.is_empty(&link), "{message}: {end:?}")
+            }
+        }
+    }
+}
+
 /// Whether the connection is still open after these frames, and the start of one of the largest size.
 async fn outlasts_the_largest_claim(frames: &[u8]) -> bool {
     let (shared, (mut near, far)) = (shared(0), duplex(1000));

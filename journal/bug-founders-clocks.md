@@ -12,6 +12,7 @@
 are set forward to the truth look the same as clocks that all jump ahead of it, so a horizon that followed them would expire outcomes early.
 
 **Tests.** The reproduction, with its default and with `BY=-31536000`, and `founders_whose_clocks_are_far_from_ours_are_refused` in `crates/tessera/src/founding.rs`.
+A second reader found no fault in the fix, and added `a_horizon_that_is_ahead_of_this_clock_raises_an_alarm` in `alarms.rs`.
 
 **Cost.** An operator whose own clock is over a minute wrong must set it, or run `tessera init` elsewhere.
 

@@ -24,3 +24,6 @@ To flag nodes all the same was rejected, since a paused autopilot promises to le
 `testing/sim/tests/schedules/silence.rs`, with the mutants `bug-paused-watch` and `bug-old-guess`.
 
 **Cost.** A paused autopilot sends the same few reports and probes about a dead node as one that runs. A node that is cut off from the system range now pages, as one does that is cut off from its own ranges.
+
+**False pages.** A second reader looked for them. While the autopilot is paused, a replica of the system range can still hold a node for silent after that has restarted, so restarts of two replicas in quick succession raise the metric although
+the range never lost its majority. The planner's probes end that within about 20 s, and the alert waits for a minute. `the_system_range_misses_no_node_that_has_come_back_from_a_restart` guards that it ends.

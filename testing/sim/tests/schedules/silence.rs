@@ -11,12 +11,18 @@ fn quiet(cluster: &Script, observer: u32, machines: &[u32]) -> usize {
     cluster.report(observer).quiet.iter().filter(|(node, _)| machines.contains(&node.0)).count()
 }
 
-/// Some observer misses all the victims while those are away, and none misses most of them once they are back.
-fn miss_for_as_long_as_they_are_away(observers: &[u32], victims: &[u32]) {
+/// Most nodes have no reason to talk to the replicas of its one range. The autopilot is paused.
+fn in_a_large_cluster() -> Script {
     let mut plan = Plan::calm(40, &[&[21, 27, 33]]);
     plan.layout.last_mut().unwrap().1 = SYSTEM.map(NodeId).into_iter().collect();
     let mut cluster = Script::traced(plan, Trace::default());
     cluster.run_for(ms(5000));
+    cluster
+}
+
+/// Some observer misses all the victims while those are away, and none misses most of them once they are back.
+fn miss_for_as_long_as_they_are_away(observers: &[u32], victims: &[u32]) {
+    let mut cluster = in_a_large_cluster();
     let epoch = cluster.map().epoch();
     let cut = cluster.isolate(victims);
     cluster.run_until(|cluster| observers.iter().any(|&one| quiet(cluster, one, victims) == victims.len()));
@@ -35,4 +41,21 @@ fn the_system_range_misses_dead_nodes_while_the_autopilot_is_paused() {
 #[test]
 fn other_nodes_miss_the_system_range() {
     miss_for_as_long_as_they_are_away(&Vec::from_iter(13..=40), &SYSTEM);
+}
+
+/// One replica at a time is away, so the range always has its majority. An alert waits for a minute.
+#[test]
+fn the_system_range_misses_no_node_that_has_come_back_from_a_restart() {
+    for away in [ms(500), ms(6500)] {
+        let mut cluster = in_a_large_cluster();
+        SYSTEM.into_iter().for_each(|machine| cluster.commit(machine, &["k0"]));
+        for victim in [21, 27, 33] {
+            cluster.kill(victim);
+            cluster.run_for(away);
+            cluster.start(victim);
+            cluster.run_until(|cluster| cluster.report(victim).serving);
+        }
+        cluster.run_for(ms(30_000));
+        assert_eq!(SYSTEM.map(|one| quiet(&cluster, one, &[21, 27, 33])), [0; 5], "{away:?}");
+    }
 }

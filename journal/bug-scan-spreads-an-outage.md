@@ -28,3 +28,24 @@ A scan over a key that has been in doubt for 5 s is refused as overload, even if
 
 The confirmation also makes a scan run again whose rows a move has cleared, and so hid the mutant `bug-void-scan` from its script. That script is unchanged, and the mutant now names a new one,
 `a_scan_whose_rows_are_replaced_under_it_is_run_again`, in which no generation retires.
+
+## A second reader's attempt to break it
+
+No wrong answer was found, by reading or by the runs below. Three things were untested, and now have tests.
+
+- **Seeds fence scans, but hardly ever refuse one.** 1,000 seeds took a scan out of line 876 times, and a coordinator was refused 7 times, since a scan lasts as long as its call. `testing/sim/tests/fenced_scans.rs` therefore
+  fences a scan as soon as a peer would seem quiet, through `Timing::scan`, which nothing else sets. Its storms have the seeds' usual faults, more scans, and comparisons. 2,500 further seeds passed, with 91,125 scans taken out of line
+  and 2,474 refusals. With a lifetime of zero, one or two quiet periods, 4,000 more gave no wrong answer. In two of them, both at zero, a scan never got through, as it cannot then. The events `scan_fenced` and `scan_unconfirmed` count both paths.
+  **These storms do not miss the confirmation when it is taken out** (2,600 seeds). A replica nearly always hears of the fence before it replays the write, so only the scripts guard that rule.
+- **A fence that a rollback loses** is recollected: `a_fence_on_scans_is_recollected`, with the mutant `R14-scan-fence-lost`.
+- **A minority's fence** lets no writer pass: `a_fence_that_only_a_minority_has_lets_no_writer_pass`, with the mutant `R6-scan-minority`.
+
+**The cost, roughly.** Three nodes and one Python client shared three cores of a busy machine, over loopback. Each build ran twice. The earlier one lacks other fixes too, so a read of two keys is the yardstick.
+
+| | before | after |
+|---|--:|--:|
+| a scan of ten rows, median of 2,000 | 1.23 to 1.32 ms | 1.50 to 1.70 ms |
+| a read of two keys | 1.15 to 1.22 ms | 1.28 to 1.45 ms |
+| `tessera check` of 100,000 rows | 0.20 to 0.40 s | 0.26 to 0.36 s |
+
+So a scan takes about 0.15 ms more here, and the check's cost is lost in the noise. Between zones each scan, and each 512 rows of a check, take one round trip more.

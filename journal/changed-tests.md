@@ -159,9 +159,12 @@ These were checked by someone who did not write the change. Every mutant that is
 `a_scan_that_has_outlived_its_call_holds_up_no_writer` was for a while changed to restart the coordinator that it used to leave dead. A second reader found that weaker, since only one of the two moments of death
 was kept, as a test that was expected to fail. Now that [the bug](bug-scan-spreads-an-outage.md) is fixed, the test has both the dead and the restarted coordinator.
 
-One change has not yet been checked by a second reader. `a_scan_whose_coordinator_was_paused_sees_no_half_of_a_later_write` expected the scan to be answered with the rows from before the write, 20 s into a call of 5 s.
+`a_scan_whose_coordinator_was_paused_sees_no_half_of_a_later_write` expected the scan to be answered with the rows from before the write, 20 s into a call of 5 s.
 That needs the write to wait for a coordinator that cannot be told from a dead one, which is the bug. With the same schedule, it now demands that the write commits and that the call ends as unknown, also if the coordinator's
 clock stood still. `results_that_a_writer_has_passed_are_not_confirmed` covers the case in which wrong results do reach the coordinator in time.
+Someone who did not write that change found it **as strict**. The old answer is one that the fix rules out, and the test still demands one exact reply, which half of a write is not. It now also demands the commit.
+It passes without the confirmation, though, since replica 1 hears of the fence first, so only the other script guards that. `a_scan_that_has_outlived…` has all its former cases, and the mutant `bug-abandoned-scan` fails it.
+The mutant `bug-scan-dropped-unasked` had been removed with no successor for dropping a scan too soon, which `R6-scan-minority` now is.
 
 ## The tests that demanded a full disk's veto
 

@@ -36,6 +36,8 @@ pub struct Timing {
     pub gossip: Duration,
     /// How long a request is worked on before its outcome is reported unknown.
     pub request: Duration,
+    /// How long writers wait for a scan, if not for as long as its request lasts.
+    pub scan: Option<Duration>,
     /// How long a move waits for a silent newcomer before it is turned back.
     pub newcomer: Duration,
 }
@@ -54,6 +56,7 @@ impl Default for Timing {
             straggler: ms(1000),
             gossip: ms(1000),
             request: ms(5000),
+            scan: None,
             newcomer: ms(10_000),
         }
     }

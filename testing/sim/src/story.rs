@@ -87,6 +87,7 @@ impl Story {
             straggler: ms(32),
             gossip: ms(200),
             request: ms(400),
+            scan: None,
             newcomer: ms(400),
         };
         Plan { timing, spares: 0, encoded: false, gather: us(50), ..plan }

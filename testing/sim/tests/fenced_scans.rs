@@ -1,0 +1,26 @@
+//! Scans are fenced while their calls still last (R6). With the usual timing, a call has ended by then.
+
+use tessera_check::Shape;
+use tessera_sim::{Plan, Trace, run};
+
+#[test]
+fn no_answer_is_wrong_when_scans_are_fenced_early() {
+    let seeds = std::env::var("SIM_SEEDS").map_or(150, |seeds| seeds.parse().unwrap());
+    let names = ["scan_fenced", "scan_unconfirmed"];
+    let (mut breaches, mut totals) = (vec![], [0; 2]);
+    for seed in 0..seeds {
+        let mut plan = Plan { compares: seed % 2 == 0, ..Plan::draw(seed) };
+        // With any less, some scans could not end even after the storm.
+        plan.timing.scan = Some(plan.timing.quiet);
+        plan.timing.request = plan.timing.request.max(plan.time_to_forget());
+        plan.mix.weights[Shape::Scan as usize] += 6;
+        let run = run(plan, Trace::default());
+        for (total, name) in totals.iter_mut().zip(names) {
+            *total += run.tally.get(&("event", name)).unwrap_or(&0);
+        }
+        breaches.extend(run.breach.map(|breach| (seed, breach)));
+    }
+    assert!(breaches.is_empty(), "{} seeds fail: {breaches:#?}", breaches.len());
+    println!("{names:?}: {totals:?}");
+    assert!(totals.iter().all(|&total| total > seeds / 4), "{names:?}: {totals:?}");
+}

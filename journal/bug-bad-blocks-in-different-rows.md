@@ -50,6 +50,19 @@ The third loses any rows, and so may end stuck, but must give no wrong answer. O
 **Cost.** The journal's entry for a range has one more field, of 1 to 2 KB with short keys and at most 8 KB, which is empty while no holder lags. A block of the backlog has one more number, and a length in its file.
 A restart no longer frees the backlog's space, which stays within its budget. A node that starts with lost rows first reads its whole backlog, which is up to 1 GiB.
 
+## A lost member that comes back with the last copy
+
+**How it showed.** Someone who did not write the fixes above found no way to a stale patch, but ran 1,500 storms without backlogs, and one stayed stuck. A node had been started on an empty folder, a second died, and the third
+had a bad block. The first node's right folder [came back](bug-wrong-folder-and-one-dead-disk.md) with the lost rows, and could not give them.
+
+**Cause.** A lost member did not count as a straggler. So in a range that had not yet begun to move to its heir, nothing noted what it missed, and no backlog was kept.
+
+**Fix.** It counts for as long as it has a reprieve. Nobody waits for it, as before.
+
+**Tests.** `the_right_folder_patches_a_hole_in_the_only_replica_that_is_up_to_date`, with the mutant `R11-reprieve-misses-nothing`. The simulator now also fails any copy or patch that makes a row older than its replica has had it.
+
+**Cost.** The ranges that wait for a lost member's replacement write to the backlog, as they do beside a node that is merely down.
+
 ## What is left
 
 - A straggler that has missed a whole generation gives no rows, since its floors speak of generations that are gone. A cure needs it to keep those floors with its stale rows, and its peers to note missed writes across generations.

@@ -16,8 +16,11 @@ If every holder that answers refuses one, it goes on replaying and asks again ev
 - To forget replayed blocks by the ordinary rule alone keeps a whole backlog in memory, since the peers' latest reports are matched only at its end.
 - A backlog that outlives a restart is still lost to a power cut, a full disk or its own budget.
 
-**Tests.** In `testing/sim/tests/schedules/survivors.rs`, `survivors_that_have_restarted_help_each_other` and `survivors_that_have_restarted_patch_the_third` were expected to fail, and now pass unchanged.
+**Tests.** In `testing/sim/tests/schedules/survivors.rs`, `survivors_that_have_restarted_help_each_other` and `survivors_that_have_restarted_patch_the_third` were expected to fail, and now pass. The second has since been given [a wider hole](changed-tests.md#the-tests-of-bad-blocks).
 `one_of_two_stragglers_forgets_as_it_replays` and `a_straggler_that_may_forget_nothing_takes_a_copy` bound the memory. The mutants are `bug-forgot-apart`, `bug-blocks-kept` and `bug-blocks-hoarded`.
 
 **Cost.** A block has one more field, on the wire and in the backlog. When two holders have been away at once, each keeps a second or two of replayed effects in memory, and in the rare case above takes a copy that it used not to need.
 If it is refused that copy too, it may hold a whole backlog, of up to 1 GiB, in memory.
+
+**A second reader** looked for a way around the rule where only one holder lacks a block. For 2,400 storms with moves and many partitions, each replica's floors were compared with the other holders' whenever it journaled them,
+and no two had forgotten apart. But a lost member that may come back was not counted as a holder that lacks the block. [It now is](bug-bad-blocks-in-different-rows.md#a-lost-member-that-comes-back-with-the-last-copy).

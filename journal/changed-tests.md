@@ -224,12 +224,24 @@ These have not yet been checked by a second reader.
 
 ## The tests of bad blocks
 
-These are not yet checked by a second reader.
+These were checked by someone who did not write the change, whose verdicts follow the list.
 
 - **`a_few_bad_sectors_cost_only_themselves…`** demanded that 17 bad sectors end the node, which was the bug. It now demands that they cost only themselves. A new test has a part of a disk return during any of the pauses.
 - **`keeps_the_newest_whole_blocks_within_its_budget`** demanded that a start empties the backlog. It now demands that of a start without a budget, and a new test reads the blocks back.
 - **`survivors_that_have_restarted_patch_the_third`** has a wider hole, which takes in the writes that the survivors have missed. The old one can now be patched at once, so the test no longer caught `bug-forgot-apart`.
 - **`an-unreadable-sector-ends-sound-ranges.sh`** has a further story, `WHERE=journal`. The others are unchanged.
+
+| test | verdict |
+|---|---|
+| `a_few_bad_sectors_cost_only_themselves…` | The old demand was wrong, but it was also the only guard against an outage that spares some sectors, so **the suite had become weaker**. [Such an outage then cost every table](bug-unreadable-sector.md#an-outage-that-spares-a-few-sectors). That is fixed, and has tests of its own. |
+| `keeps_the_newest_whole_blocks_within_its_budget` | As strict in what still holds. |
+| `survivors_that_have_restarted_patch_the_third` | Stricter, since its hole includes the old one. |
+| `a_replica_that_is_unfilled_in_one_half…` | Its replica has now also missed a write, which is stricter. |
+| The scenario `bad-blocks` | It waits for its own range where it waited for all. That only sets the stage: every range and row is still checked at its end. This is from reading. |
+| The mutants `R11-old-patch`, `gap-lost-half` and `stranded-admitted` | Each breaks the same rule as before, and is caught. |
+| `no_answer_is_wrong_though_the_last_copy_of_a_row_is_lost` | It saw a stale patch only if a client read the row, which none can while the range stays down. The simulator now fails any copy or patch that makes a row older than its replica has had it. |
+
+That reader added stories to the two scripts of failed reads: `WHERE=format`, and three of `HIDES`. The earlier stories are unchanged, except that a damaged journal now fails `a-moment-of-failed-reads…` as damaged tables do. This is not yet checked by a second reader.
 
 ## A disk that was given up can come back
 

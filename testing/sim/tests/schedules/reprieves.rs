@@ -233,3 +233,25 @@ fn a_disk_that_was_disowned_by_force_never_comes_back() {
     start_on_the_other_folder(&mut cluster);
     assert!(cluster.report(1).id != Some(NodeId(1)) && !cluster.report(1).may_reinstate);
 }
+
+/// The heir takes only a few ranges at once. In the others nobody but 1 lags, and 3 must note what it misses all the same.
+#[test]
+fn the_right_folder_patches_a_hole_in_the_only_replica_that_is_up_to_date() {
+    let mut cluster = three_nodes(&[&[1, 2, 3][..]; 9]);
+    let slow_copies = cluster.discard_messages(|_, message| asks_for_help(message));
+    let slow_copy = stray(&mut cluster);
+    let waiting = cluster.map().ranges().find(|range| range.step().is_none() && range.id.0 > 1).unwrap();
+    let list = format!("k{}", waiting.id.0 - 1);
+    cluster.commit(2, &[&list]);
+    cluster.run_for(FORGETTING);
+    cluster.wipe(2);
+    cluster.kill(3);
+    cluster.lose_keys(3, &format!("{list}.a"), &format!("{list}.b"));
+    [2, 3].into_iter().for_each(|machine| cluster.start(machine));
+    start_on_the_other_folder(&mut cluster);
+    [slow_copies, slow_copy].into_iter().for_each(|rule| cluster.lift(rule));
+    cluster.run_until(|cluster| cluster.count(Event::LostRowsReplaced) == 1);
+    cluster.run_for(ms(5000));
+    assert_eq!(cluster.read(3, &list), "2,");
+    cluster.finish();
+}

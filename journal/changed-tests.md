@@ -179,6 +179,9 @@ These were checked by someone who did not write the change, and are as strict. E
 | the simulator's `slow-disk` | It also draws the new level, `tight`, so seeds with that fault play differently. |
 | the harness's trial | Stricter. While every range has a majority, each must also take a payment. |
 
+The trial was run against a node with the veto put back, under the fault `nearly-full-disk` alone. It failed the run with seven nodes. Two runs with five nodes passed, after trials of 15 and 36 s where a sound node takes
+under one, presumably because the harness's moves took the ranges off the full disk within the 90 s. So it can catch the veto, but the sure guards are `one_short_disk_has_no_veto` and `one_small_disk_stops_no_writes…`.
+
 ## The tests of removed nodes and intruders
 
 These were checked by someone who did not write the change. No earlier test or reproduction was changed for those fixes. Two of the new ones were changed afterwards:

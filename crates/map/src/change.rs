@@ -167,8 +167,8 @@ impl Map {
     ) -> (Option<Delta>, Vec<Result<(), Refusal>>) {
         let mut draft = Draft { map: self.clone(), edits: vec![], published: self.header.last_generation };
         draft.map.header.epoch = self.epoch().next();
-        draft.map.header.parent = self.hash();
         let results: Vec<_> = changes.into_iter().map(|change| draft.make(change, is_fit)).collect();
+        draft.map.header.parent = self.as_parent_of(&draft.edits);
         let delta = Delta { header: draft.map.header, edits: draft.edits };
         (results.iter().any(Result::is_ok).then_some(delta), results)
     }

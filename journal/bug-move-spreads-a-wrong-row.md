@@ -28,3 +28,6 @@ The wrong row then has two votes. Later moves keep the right one, and `tessera c
 With three replicas of which one is gone, no rule can choose. The two that remain differ, each with valid checksums, and a run in which the first is wrong looks just like one in which the second is.
 `the_repair_of_a_dead_replica_spreads_no_wrong_row` plays both, and is expected to fail. Refusing the repair would not keep clients from reading the wrong replica, and would leave every other row of the range on two disks.
 Where three or more remain, a comparison could choose, and has not been built. Nor has a checksum in each row, which would catch a bit that flips after the row was first stored.
+
+**A second reader's verdict.** The fix stands, but [a leaver with a slow link had its move turned back](bug-slow-leaver-turns-its-move-back.md), which is mended. Moves also end when the leaver is heard only now and then,
+has no room, or has lost its rows; `wrong_rows.rs` has those scripts.

@@ -193,6 +193,17 @@ fn a_copy_comes_from_the_leaver_and_leaves_one_that_is_slow() {
     writer.finish(cluster);
 }
 
+#[test]
+fn a_move_ends_although_its_leavers_link_is_slower_than_the_writers() {
+    let (mut cluster, mut writer) = loaded(|_| {});
+    slow_link(&mut cluster, 3);
+    cluster.begin_move(OPERATOR, 1, 3, 4);
+    let took = writer.write_until(&mut cluster, is_at_rest);
+    assert_eq!((replicas(&cluster), setbacks(&cluster)), (vec![1, 2, 4], vec![]), "{took:?}");
+    cluster.delay(3, Duration::ZERO);
+    cluster.finish();
+}
+
 /// Of five nodes, two could take the range.
 #[test]
 fn a_drain_tries_each_newcomer_and_then_says_that_it_is_stranded() {

@@ -91,9 +91,12 @@ impl Odometer {
         let judged = self.elapsed() >= context.timing.source_trial()
             && self.bottleneck() == Bottleneck::Source
             && self.row_bytes < self.row_bytes_expected / 2;
-        let rate = judged
-            .then(|| ((self.row_bytes + self.tail_bytes) as f64 / self.elapsed().as_secs_f64()) as u64)?;
+        let rate = judged.then(|| self.rate())?;
         (rate * u64::from(self.pace.copies) < limit / SLOW_PARTS).then_some(rate)
+    }
+
+    fn rate(&self) -> u64 {
+        ((self.row_bytes + self.tail_bytes) as f64 / self.elapsed().as_secs_f64()) as u64
     }
 
     pub fn progress(&self, source: NodeId) -> CopyProgress {
@@ -147,6 +150,25 @@ impl LeftSources {
         context.count(Event::SlowSourceLeft);
         self.0.insert(source, failings);
         true
+    }
+
+    /// The writers have outrun a newcomer's copy. Returns whether its leaver may be to blame, so that another source gets a try.
+    pub fn blame_leaver(
+        &mut self,
+        context: &mut Context,
+        group: &Group,
+        source: NodeId,
+        copy: &Odometer,
+    ) -> bool {
+        let is_blamed = group.range.newcomer() == Some(context.me)
+            && group.range.movement.as_ref().is_some_and(|movement| movement.from == Some(source))
+            && copy.bottleneck() == Bottleneck::Source
+            && self.of(source).slowness.is_none();
+        if is_blamed {
+            context.count(Event::SlowSourceLeft);
+            self.0.entry(source).or_default().slowness = Some(Reverse(copy.rate()));
+        }
+        is_blamed
     }
 }
 

@@ -34,9 +34,17 @@ In a true fork, a branch that has a seal which the other lacks goes on, and only
 
 **What is left.** Until n3 hears from a member, it can be made to give wrong answers, as proved above. A forged map that has a seal of its own, or lacks the others, keeps n3 from ever stopping, though nobody listens to it.
 
-By reading, n4 can also leave n3's map alone, or forge one with the hash of a true one, and tell it false rows, decisions or restarts. n3 passes those on once it has the true map. That is not proved impossible to mend.
+n4 can also leave n3's map alone, and tell it false rows, decisions or restarts. n3 passes those on once it has the true map. That is not proved impossible to mend.
 The mend would be for n3 to give up its disk if it has heard from n4 since the removal. But n3 cannot tell when it heard, except by a clock, and an honest n4 that returns unaware would cost the disk of every such member,
 perhaps of a range's majority. That would risk confirmed writes in a run with no intruder, so it was not built. Replacing the authority before n3 returns closes all of this.
 
 **Tests.** In `crates/tessera/tests/commands/revocation.rs`, `a_removed_node_does_not_stop_the_cluster_through_one_that_was_away` and `a_node_that_was_given_a_map_far_ahead_stops…` pass, and
 `a_removed_node_makes_one_that_was_away_give_a_stale_answer` is expected to fail. `testing/sim/tests/schedules/forks.rs` has the scripts for the four mutants `seal-…`.
+
+**A second reader's verdict.** The rule stands, with two mends: [an old disk could be shut out](bug-old-disk-never-gets-the-seal.md), and [a forged map could come by the seal](bug-forged-hash-gets-the-seal.md).
+A node that has missed three removals returns on a sound, an old and an empty disk, though its first answers are lost.
+The simulator can now seal its removals (`testing/sim/tests/seals.rs`). A machine whose name is refused as spent takes a new one, as an operator would give it. With only that change, seeds 0 to 999 pass with sealed removals,
+so a spent name explains the failures of an earlier trial. So do 2,000 seeds with many more drains and joins, which sealed about 10,000 removals.
+
+Two more tests in `forks.rs` are expected to fail. In one, n3 takes a false row from the removed node, and a later move copies it. In the other, the forged map has a seal of its own, and n3 goes on serving after it has heard from a member.
+No rule about seals can stop n3 there: each side sees a map that lacks one of its seals and has another, so the rule would stop the true members too. False votes and restarts still have no test of their own.

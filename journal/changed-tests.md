@@ -215,7 +215,7 @@ This was checked by someone who did not write the change. Apart from their heade
 
 ## Copies from the leaver, and letters that show seals
 
-These have not yet been checked by a second reader.
+These were checked by someone who did not write the change. The verdicts follow the table.
 
 | test | what changed | why |
 |---|---|---|
@@ -224,6 +224,13 @@ These have not yet been checked by a second reader.
 | `a-source-whose-reads-hang-is-never-left.py` | The reads hang on the drained node, where they hung on one that stays. Its load and limit are the same. | No copy picks a node that stays any more, so it would stage nothing. Now every copy meets the fault, where half did. |
 | `a_removed_node_stops_the_cluster…`, now `…does_not_stop…` | It also demands that n2 does not stop, that n3 does, and that reads and writes go on. It empties n3's folder before it demands that n3 refuses n4. | A node on another branch must not give up its disk by itself. |
 | `a_removed_node_makes_one_that_was_away_give_a_stale_answer` | n1 and n2 stay paused during the read, and n4 runs. It is still expected to fail. | n3 now stops once it hears from n1, which a new test shows. This is the part that no design can close. |
+
+- **`…from_the_leaver…`** is as strict. It demands one exact source where it allowed two, and still catches `bug-slow-source`.
+- **The wrong-row script** is as strict about moves: a row that has spread makes the check name n3, which fails it whatever is replaced afterwards. It no longer asks that a plain `tessera check` mends the row, which is no longer promised.
+- **The script of hanging reads** has the same load and limit, and meets the fault in every copy: a run left the source 17 times in 17. It would pass on a build from before both fixes, whose copies avoid the leaver, so it guards the present code only.
+- **`…does_not_stop…`** is stricter about the members that know of the removal. It no longer demands that n3 refuses n4 on the folder that has the forged map; n3 stops instead.
+- **`…give_a_stale_answer`** had become **narrower** than the bug, and so had the README's row: with a seal of the forger's own, n3 goes on serving after it has heard from a member.
+  `a_node_whose_forged_map_has_a_seal_of_its_own_stops…` now shows that, and is expected to fail.
 
 ## The tests of bad blocks
 

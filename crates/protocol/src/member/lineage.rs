@@ -137,6 +137,8 @@ impl Member {
         let Some(Link { session, is_heard, .. }) = context.links.get_mut(letter.from) else { return };
         // Without this proof, the sender would hold the letters of a node that has just started.
         *is_heard = true;
+        // Nor would it read them without this node's chain, if its disk has lost this boot.
+        session.has_met_us &= letter.recipient.is_some_and(|seen| seen.boot == context.boot);
         let is_news = (session.lacks_seals, session.is_astray) != (true, is_astray);
         (session.lacks_seals, session.is_astray) = (true, is_astray);
         if is_astray {

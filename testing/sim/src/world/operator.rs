@@ -29,6 +29,8 @@ pub struct Operator {
     plots: Vec<Plot>,
     /// Nodes whose removal was proposed.
     pub dismissed: Vec<NodeId>,
+    /// Names whose removal with a seal was proposed.
+    pub revoked: Vec<String>,
     last_answer: Option<Result<Epoch, Refusal>>,
 }
 
@@ -65,6 +67,9 @@ impl World {
         if let Change::Remove(node) | Change::Revoke { member: Some(node), .. } = change {
             self.operator.dismissed.push(node);
         }
+        if let Change::Revoke { name, seal: Some(_), .. } = &change {
+            self.operator.revoked.push(name.clone());
+        }
         self.operator.open.insert(ticket, (machine, change.clone()));
         self.give(machine, Input::Change(ticket, Box::new(change)));
     }
@@ -87,6 +92,9 @@ impl World {
         };
         note!(self, id, Client, "proposed {change:?} => {result:?}");
         self.count("reply", if result.is_ok() { "change-made" } else { "change-refused" }, 1);
+        if result.is_ok() && matches!(change, Change::Revoke { seal: Some(_), .. }) {
+            self.count("reply", "removal-sealed", 1);
+        }
         self.operator.last_answer = Some(result);
         Ok(())
     }
@@ -182,9 +190,16 @@ impl World {
                 let drained = map.member(node)?.standing == Standing::Draining;
                 let staying = map.members().filter(|member| member.id != node && member.standing.stays());
                 let spare = drained && staying.count() >= map.settings().replicas;
-                (spare && map.held_by(node).next().is_none()).then_some(Change::Remove(node))
+                (spare && map.held_by(node).next().is_none()).then(|| self.removal(map, node))
             }
         }
+    }
+
+    fn removal(&mut self, map: &Map, node: NodeId) -> Change {
+        let Some(member) = map.member(node).filter(|_| self.plan.seals_removals) else {
+            return Change::Remove(node);
+        };
+        Change::Revoke { name: member.profile.name.clone(), member: Some(node), seal: Some(self.rng.u64(..)) }
     }
 }
 

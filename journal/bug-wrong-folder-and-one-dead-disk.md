@@ -15,7 +15,7 @@ range never answered again. `testing/reproductions/lost-rows/a-wrong-folder-and-
 - A newcomer that is lost is no longer given its vote by a step that arrives late.
 
 **The rule that it met.** A rebooted replica did not wait for a disk that its own map had as lost. Now that disk may have come back, and committed a write with this very replica, which was then set back. Nothing that the third replica knows can tell, since it may have been
-away all the while. But the heir can: the two share an address, so while the heir's first boot runs, the lost member has not. A rebooted replica now does without a reprieved disk only on that word.
+away all the while. But the heir can: the two share an address, so while one boot of the heir runs, the lost member does not. A rebooted replica now does without a reprieved disk only on that word.
 
 **Tests.** `reprieves.rs` in the schedules, with the mutants `R18-*`; `a_lost_member_changes_places_with_its_heir_until_its_name_is_removed` for the map; `two_members_disks_change_places…` for the folder; and the reproduction. Four seeds in ten draw a `homecoming`,
 which plays the story with a wrong folder or a condemned disk, and sometimes sets a third replica back afterwards.
@@ -26,10 +26,15 @@ Making the return a change of the map would not do, for the first reason above. 
 
 **Cost.**
 
-- A replica that reboots during a refill waits for `tessera node trust --rebooted` if the heir has restarted since it joined, or there is none, unless two peers with whole disks answer. So does a range that is being refilled when all machines lose power. `disown --force` does not have this cost.
+- A replica that reboots during a refill waits for `tessera node trust --rebooted` if the heir restarts around that reboot too, or there is none, unless two peers with whole disks answer. So does a range that is being refilled when [all machines lose power](bug-power-cut-during-a-refill.md). `disown --force` does not have this cost.
 - With fewer than five nodes, the system range has two replicas for one copy longer.
 - If ranges have already passed to the heir when the second disk dies, the operator must run each folder in turn, as the runbook says.
 - The map's members, the journal's doubts, the changes and the admin report have new fields, and the note `set-aside/EXPOSED` is now `set-aside/N/NOTE`.
+
+**A second reader** tried to break the rule, and found [a stale read](bug-lost-member-misses-notices.md) and [a wait that was wider than it had to be](bug-power-cut-during-a-refill.md). Both are mended.
+These were read, and no fault was found: the discounting of a lost member that restarts, which is that of any member; the exchange of two disks; the freeing of disks for room; and a kill of a
+condemned node before it has set its disk aside, which pardons nothing, since the turn that ends a life journals nothing. The heir's word rests on one process at a time being reachable at a node's address.
+If an address leads some peers to one machine and some to another, and a third replica's disk is set back meanwhile, that word is false. This was not played.
 
 **What is left.** In the joint step, and until that is retired, a range needs a majority of the old set and one of the new. With the second replica dead that takes both of the node's folders at once. Running them in turn was tried, and does not end the step, since the heir must follow the
 lost member's stream. `a_range_that_is_between_two_folders_of_one_node_outlasts_a_dead_disk` shows it, and is expected to fail. No data is destroyed. Two cures are untried. One process could run both folders. Or, where there are spare nodes, a lost member's ranges could go

@@ -255,7 +255,7 @@ That reader added stories to the two scripts of failed reads: `WHERE=format`, an
 
 ## A disk that was given up can come back
 
-These have not yet been checked by a second reader. [The rule](bug-wrong-folder-and-one-dead-disk.md) made each of them wrong.
+[The rule](bug-wrong-folder-and-one-dead-disk.md) made each of these wrong. A second reader's verdicts follow the list.
 
 - **`a_change_that_is_delayed_on_its_way_gives_up_no_disk_that_has_become_needed`** was expected to fail, and asserted that the member is not lost, which no design can give. It now asserts that the member may come back, and goes on until it has, and its range answers.
 - **The seeds' `bereavement`** demanded recovery without an operator whenever the old disk knew of the loss. It now demands that only if the loss was final, since a disk with a reprieve may have come back. The faults, and the check of the answers, are the same.
@@ -266,6 +266,17 @@ These have not yet been checked by a second reader. [The rule](bug-wrong-folder-
 - Apart from that rule, **`a_store_from_a_life_that_the_journal_never_had_is_refused`** failed once on a busy machine. It did not make sure that the store had been written in the other life, and one that was not is rightly accepted. It now makes sure, and its check is the same.
   That this was the cause is inferred from the code, since twelve more runs passed.
 - **Three tests in `commands/folders.rs`** gave `get` an option that it does not have, so the read failed whatever the nodes did. They now demand that the cluster refuses it, which is stricter.
+
+| test | verdict |
+|---|---|
+| `bereavement` | **Weaker, and tightened.** It again demands recovery after a loss that is not final, unless the heir's machine lost power together with the old disk's. That one case [must wait](bug-power-cut-during-a-refill.md), and has a script that is expected to fail. |
+| `a_store_from_a_life…` | **Weaker, and tightened.** A store that never recorded its author would have kept it looping, where it used to fail. It now fails after 20 lives. |
+| `a_change_that_is_delayed…` | Stricter than a test that was expected to fail. It needs an operator's word, as any condemned disk does. |
+| The simulator's anchors | As strict, and truer: the node has one file for each member's token. |
+| `disowned-disk`, the note's place, and the two mutants | As strict. No condition changed. |
+| The three tests of commands | Stricter. The one that waits for the halt to spread does so only after a disk was wrongly trusted, when nothing is promised until the halt. |
+
+The two tightenings, and the false start that the seeds have gained, have not themselves had a second reader. They only add demands.
 
 ## The replica that follows its peers
 

@@ -14,8 +14,8 @@ use tessera_model::{Epoch, GenerationId, Key, NodeId, RangeId, Timestamp};
 
 use self::majority::IsFit;
 use super::{
-    Candidate, Cause, Delta, Edit, Gauge, Health, Labels, Map, Member, Move, Range, Reason, SettingsChange,
-    Standing, Step, Usage,
+    Candidate, Cause, Delta, Edit, Gauge, Health, Heir, Labels, Map, Member, Move, Range, Reason,
+    SettingsChange, Standing, Step, Usage,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +89,8 @@ pub enum Change {
     },
     /// The member whose reprieve dates from this epoch runs again, and takes its name back. Only it proposes that.
     Return(NodeId, Epoch),
+    /// Another boot now runs in the place of the member whose reprieve dates from this epoch. Only that boot proposes it.
+    Renew(NodeId, Epoch, Heir),
 }
 
 /// The cluster as a candidate found it. An application that was delayed no longer matches, so it
@@ -193,6 +195,7 @@ impl Draft {
             Change::Disown(node) => self.disown(node),
             Change::Condemn(node) => self.condemn(node),
             Change::Return(node, since) => self.take_back(node, since),
+            Change::Renew(node, since, heir) => self.renew(node, since, heir),
             Change::Remove(node) => self.remove(node),
             Change::Revoke { ref name, member, seal } => self.revoke(name, member, seal),
             Change::Move { range, from, to, reason } => {

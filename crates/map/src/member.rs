@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tessera_model::{Epoch, NodeId};
+use tessera_model::{BootId, Epoch, NodeId};
 
 use super::Health;
 
@@ -60,10 +60,18 @@ pub struct Member {
 pub struct Reprieve {
     /// What the member says under an earlier map does not count.
     pub since: Epoch,
-    /// The member that joined at its address in that epoch. While that one's first boot runs, this one has not.
-    pub heir: Option<NodeId>,
+    /// Who had its address in that epoch. For as long as that boot runs, this member has not.
+    pub heir: Option<Heir>,
     /// The epoch in which an operator gave the disk up. It then comes back only at an operator's word.
     pub condemned: Option<Epoch>,
+}
+
+/// One boot of the member that has taken a lost one's name and address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heir {
+    pub node: NodeId,
+    /// `None` for its first, which has no id yet when it joins.
+    pub boot: Option<BootId>,
 }
 
 impl Member {

@@ -310,8 +310,12 @@ async fn a_store_from_a_life_that_the_journal_never_had_is_refused() {
         let store = tessera_store::Store::open(&data_dir.join("current/store"), &resources.store).unwrap();
         store.authors().of(store.reach().unwrap()).is_some_and(|author| author.first.0 > 1)
     };
-    while !has_forked(&cluster.options[2]) {
+    for lives in 1.. {
         cluster.live_again(2).await;
+        if has_forked(&cluster.options[2]) {
+            break;
+        }
+        assert!(lives < 20, "the store names no later life as its author");
     }
     let fork = std::mem::replace(&mut cluster.options, originals)[2].data_dir.join("current/store");
     cluster.live_again(300).await;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tessera_model::{Epoch, NodeId};
 
 use super::{Draft, Refusal, Vacancy};
-use crate::{Candidate, Edit, Fate, Member, Profile, Removal, Reprieve, Standing};
+use crate::{Candidate, Edit, Fate, Heir, Member, Profile, Removal, Reprieve, Standing};
 
 impl Draft {
     pub(super) fn join(&mut self, candidate: &Candidate, vacancy: Vacancy) -> Result<(), Refusal> {
@@ -32,7 +32,7 @@ impl Draft {
         let id = self.map.header.last_node.next();
         self.map.header.last_node = id;
         for (former, reprieve) in self.reprieved(&profile.name) {
-            let renewed = Reprieve { since: self.map.epoch(), heir: Some(id), ..reprieve };
+            let renewed = self.renewed(reprieve, Heir { node: id, boot: None });
             self.lose(&former, (former.profile.peer_address == profile.peer_address).then_some(renewed));
         }
         self.edit(Edit::PutMember(Arc::new(Member::new(id, candidate.clone(), standing))));
@@ -75,6 +75,19 @@ impl Draft {
         }
         self.edit(Edit::PutMember(Arc::new(Member { standing, reprieve: None, ..(*member).clone() })));
         Ok(())
+    }
+
+    pub(super) fn renew(&mut self, node: NodeId, since: Epoch, heir: Heir) -> Result<(), Refusal> {
+        let member = self.member(node)?;
+        let has_its_name = self.map.member_named(&member.profile.name).is_some_and(|it| it.id == heir.node);
+        let reprieve = self.map.reprieve(node).filter(|reprieve| reprieve.since == since && has_its_name);
+        self.lose(&member, Some(self.renewed(reprieve.ok_or(Refusal::Outdated)?, heir)));
+        Ok(())
+    }
+
+    /// It dates from now, since the member may have run before this heir did.
+    fn renewed(&self, reprieve: Reprieve, heir: Heir) -> Reprieve {
+        Reprieve { since: self.map.epoch(), heir: Some(heir), ..reprieve }
     }
 
     fn fresh_reprieve(&self) -> Reprieve {

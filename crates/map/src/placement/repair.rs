@@ -69,7 +69,7 @@ impl<'a> Ledger<'a> {
         };
         let is_first = range.is_system()
             && range.replicas().len() < SYSTEM_REPLICAS_MAX
-            && self.map.reprieve(from).is_some_and(|reprieve| reprieve.heir == Some(to))
+            && self.map.reprieve(from).and_then(|reprieve| reprieve.heir).is_some_and(|heir| heir.node == to)
             && votes_on_data(from)
             && !votes_on_data(to);
         if is_first { Err(Obstacle::FollowsData(self[to].member.profile.name.clone())) } else { Ok(()) }

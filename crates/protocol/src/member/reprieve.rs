@@ -9,6 +9,7 @@ use tessera_model::{Epoch, NodeId};
 use super::Member;
 use crate::Exit;
 use crate::boot::Shelved;
+use crate::context::Context;
 
 #[derive(Default)]
 pub(crate) struct Shelf {
@@ -47,9 +48,22 @@ impl Member {
             // Its peers write to a lost member only once they have heard from it.
             self.gossip_peers().into_iter().for_each(|node| self.context.probe(node));
             self.request_changes(vec![Change::Return(me, reprieve.since)]);
+        } else {
+            self.request_changes(self.renewals());
         }
         let fellows: Nodes = union(self.shelved_ranges().flat_map(|(_, range)| range.holders()));
         fellows.into_iter().for_each(|node| self.context.suspect(node));
+    }
+
+    /// Once the map names this boot, it can show a replica that reboots that its former selves have not run since (R14).
+    fn renewals(&self) -> Vec<Change> {
+        let Context { map, me, chain, journal, .. } = &self.context;
+        let heir = chain.current().at(journal.synced()).as_heir(*me);
+        let renewal = |former| {
+            let reprieve = map.reprieve(former).filter(|reprieve| reprieve.heir != Some(heir))?;
+            Some(Change::Renew(former, reprieve.since, heir))
+        };
+        self.former_selves().filter_map(renewal).collect()
     }
 
     fn shelved_ranges(&self) -> impl Iterator<Item = (NodeId, &Range)> {

@@ -19,7 +19,8 @@ pub(crate) struct Session {
     /// The latest that the peer has shown of its life, and the batch that journaled that boot.
     pub(super) sighting: Option<(Sighting, Position)>,
     pub(super) has_met_us: bool,
-    pub(super) has_met_us_in_first_boot: bool,
+    /// A point at which it had, in a letter that could be read.
+    pub(super) met_us_at: Option<Sighting>,
     /// The editions of the two lists of restarts: the peer's that is known here, and ours that it has.
     pub(super) restarts_heard: u64,
     pub(super) restarts_told: u64,
@@ -40,14 +41,9 @@ impl Session {
         self.sighting.map(|(sighting, _)| sighting.boot)
     }
 
-    /// The peer's first boot was still running after this node's boot began.
-    pub fn has_met_us_in_first_boot(&self) -> bool {
-        self.has_met_us_in_first_boot
-    }
-
-    /// The peer has been seen in a later boot than its first.
-    pub fn has_restarted(&self) -> bool {
-        self.sighting.is_some_and(|(sighting, _)| sighting.number > 0)
+    /// A point in the peer's life that came after this node's boot began.
+    pub fn met_us_at(&self) -> Option<Sighting> {
+        self.met_us_at
     }
 
     /// The peer has this node's boot on its disk.

@@ -255,3 +255,66 @@ fn the_right_folder_patches_a_hole_in_the_only_replica_that_is_up_to_date() {
     assert_eq!(cluster.read(3, &list), "2,");
     cluster.finish();
 }
+
+/// 1 applies from an empty folder, and is back on its own before that is granted. Its peers then write nothing to it for a while.
+#[test]
+fn a_member_that_is_lost_while_it_runs_notices_what_it_was_not_told() {
+    let mut cluster = unattended_with_anchors();
+    let late = cluster.hold(|parcel| parcel.to.0 >= 8);
+    cluster.kill(1);
+    cluster.back_up(1);
+    cluster.swap_in_empty_disk(1);
+    cluster.start(1);
+    cluster.run_for(ms(100));
+    start_on_the_other_folder(&mut cluster);
+    let deafness = cluster.hold(|parcel| parcel.to.0 == 1);
+    cluster.lift(late);
+    cluster.run_until(|cluster| {
+        [2, 3].iter().all(|&peer| !cluster.node(peer).map().unwrap().is_present(NodeId(1)))
+    });
+    cluster.commit(2, &["k0"]);
+    cluster.run_for(ms(5));
+    cluster.lift(deafness);
+    cluster.run_for(ms(20));
+    assert_eq!(cluster.read(1, "k0"), "1,2,");
+    cluster.commit(1, &["k0"]);
+    assert_eq!(cluster.read(1, "k0"), "1,2,3,");
+    cluster.finish();
+}
+
+#[test]
+fn a_reboot_during_a_refill_waits_for_nobody_after_the_heir_has_restarted() {
+    let mut cluster = strict(&[1, 2, 3]);
+    stray(&mut cluster);
+    cluster.crash(1);
+    cluster.start(1);
+    cluster.run_for(ms(5000));
+    restart(&mut cluster, &[3]);
+    assert_eq!(cluster.read(3, "k0"), "1,");
+}
+
+/// Range 2 has passed to the heir, which is the lost one after the return.
+#[test]
+fn a_reboot_waits_for_no_heir_whose_namesake_has_returned() {
+    let mut cluster = unattended(&[&[1, 2, 3], &[1, 2, 3]]);
+    cluster.commit(1, &["k1"]);
+    stray(&mut cluster);
+    cluster.run_until(|cluster| cluster.map().held_by(NodeId(1)).count() == 1);
+    cluster.discard_messages(|_, message| asks_for_help(message));
+    start_on_the_other_folder(&mut cluster);
+    cluster.run_for(ms(5000));
+    assert!(cluster.map().is_present(NodeId(1)));
+    restart(&mut cluster, &[3]);
+    assert_eq!(cluster.read(3, "k1"), "1,");
+}
+
+/// The run cannot be told from the last of `a_disk_from_before_a_lost_members_return_does_not_go_on_without_it`.
+#[test]
+#[should_panic(expected = "all have returned, and the range waits")]
+fn a_range_that_is_being_refilled_goes_on_after_a_power_cut() {
+    let mut cluster = strict(&[1, 2, 3]);
+    stray(&mut cluster);
+    [1, 2, 3].into_iter().for_each(|machine| cluster.crash(machine));
+    [1, 2, 3].into_iter().for_each(|machine| cluster.start(machine));
+    assert!(serves(&mut cluster, 3), "all have returned, and the range waits");
+}

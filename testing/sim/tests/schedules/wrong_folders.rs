@@ -69,6 +69,12 @@ fn a_disk_that_was_set_aside_is_taken_back_at_an_operators_word() {
 }
 
 #[test]
+#[should_panic(expected = "a sound disk was set aside")]
+fn the_right_disk_keeps_its_place_after_an_old_one_has_only_waited() {
+    assert!(!back_on_the_right_disk().report(2).candidate, "a sound disk was set aside");
+}
+
+#[test]
 fn a_word_for_reboots_takes_no_disk_back() {
     let mut cluster = back_on_the_right_disk();
     cluster.overrule(2, Overrule::TrustReboot);

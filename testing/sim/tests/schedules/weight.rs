@@ -247,3 +247,27 @@ fn computed_writes_slow_down_sooner_than_other_records() {
     appends.into_iter().for_each(|call| _ = cluster.await_reply(call));
     cluster.finish();
 }
+
+#[test]
+fn a_written_value_is_not_dropped_when_the_store_has_only_the_one_before() {
+    const LISTS: usize = 30;
+    let plan = Plan { limits: tight().limits, ..Plan::calm(7, &[&[1, 2, 3], &[5, 6, 7]]) };
+    let mut cluster = with_large_lists(plan, LISTS);
+    // These fill the room for loaded rows while they wait for the votes of their other range.
+    let late = cluster.hold(|parcel| parcel.from.0 > COORDINATOR && parcel.to.0 <= COORDINATOR);
+    let append = |number| cluster.append(COORDINATOR, &[&list(number), &format!("k1.{number}")]);
+    let waiting: Vec<_> = (1..LISTS).map(append).collect();
+    cluster.run_for(ms(5));
+    cluster.stall_store(1, ms(200));
+    cluster.commit(COORDINATOR, &[&list(0)]);
+    cluster.run_for(ms(100));
+    // The store gets nothing that is not synced.
+    cluster.stall_journal(1, ms(500));
+    cluster.commit(COORDINATOR, &[&list(0)]);
+    cluster.run_for(ms(200));
+    assert_eq!(cluster.stored_value(1, &list(0)).unwrap().matches(',').count(), 2);
+    assert_eq!(cluster.read(1, &list(0)).matches(',').count(), 3);
+    cluster.lift(late);
+    waiting.into_iter().for_each(|call| _ = cluster.await_reply(call));
+    cluster.finish();
+}

@@ -39,3 +39,31 @@ Large values reach the disk in files of a quarter the size, and a burst of them 
 | puts of 1 MB | 503 MiB | 0.2 s |
 
 All but the first were measured before the last of these fixes were in. In the reproduction, with all of them, a node grew by 657 MiB.
+
+## Second reading
+
+Someone who did not write this found no wrong answer and no deadlock.
+
+- A written row is dropped only if the store has that very version, and scans take from the slots only what the store lacks. No script guarded the first.
+  `a_written_value_is_not_dropped…` now does, with the mutant `weight-overwritten`.
+- A thread that waits to hand over rows holds no lock. Every turn wakes it, and so does the end of a life, before the threads are joined.
+- The three unit tests each failed with its fix taken out.
+
+**Puts of 16,500 bytes still took 1.4 GiB.** One such row leaves half of a leaf of the store's buffer empty, and only the rows were counted. A row now counts four times from 4 KiB on,
+and the same puts took 776 MiB. `large_rows_fill_a_buffer_sooner…` covers that. The cost is that rows of 4 to 32 KiB also reach the disk in files of a quarter the size.
+
+These ran on three nodes and three cores, for 15 to 25 s each. Only the last two had that change, and most of the others shared their cores with a compiler.
+
+| requests | most growth of a node | longest pause of payments |
+|---|---|---|
+| 100 appends to values of 30,000 bytes, or 60 to values of 16,500 | 805 and 594 MiB | 1.2 and 0.8 s |
+| an append to one of 900 values of 1 MB, or always to the same | 772 and 510 MiB | 1.5 and 0.8 s |
+| appends to four values of 1 MB, in 100 ranges | 615 MiB | 1.9 s |
+| a put beside three gets of 1 MB | 154 MiB | 0.8 s |
+| 30 puts of 30,000 bytes | 657 MiB | 0.4 s |
+| appends to values of 1 MB, puts of them and scans over them, all at once | **1,048 MiB** | 1.6 s |
+| 200 puts of 4,000 bytes | **1,034 MiB** | 0.6 s |
+| appends to four values of 1 MB, on disks of 1 GiB | 354 MiB | 0.7 s |
+
+**What is left.** The bounds are separate, and add up to just over 1 GB. `testing/reproductions/crashes/several-kinds-of-large-requests-take-over-a-gigabyte.py` shows it, and is expected to fail.
+A fix needs one budget for the records, the store's buffers and the results, or smaller buffers for all rows.

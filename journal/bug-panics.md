@@ -29,4 +29,4 @@ RocksDB included.
 cannot even make the threads of its gRPC runtimes at its start still panics, and so ends with SIGABRT and not with code 71.
 
 **Second reading.** Someone who did not write this read the `expect`s in the server, the API, the map and the node, and the places that start threads, and found no panic that a caller or a shortage could reach.
-A peer is trusted: one that sends a well-formed letter with impossible contents, such as a share with an empty route, can end the node.
+A peer is trusted: one that sends a well-formed letter with impossible contents, such as a share with the highest timestamp, [can end the node](bug-impossible-letters.md).

@@ -21,3 +21,6 @@ And a coordinator began the next wide attempt as soon as the last had left, even
 and is recovered a second later if its hub cannot do that. One over fewer than 32 ranges is treated as before.
 
 **What is left.** The widest attempts still take some hundred milliseconds of a node that holds all their ranges, and payments there wait for that.
+
+**Second reading.** Someone who did not write this found no way for a recovery to stall. A request that is not repeated still keeps the recovery alive, the replicas ask again within a second, and a recovery
+that was outbid begins afresh without the wait. The head start is at most a second, and does not grow with the rounds. That was found by reading, and both mutants are caught.

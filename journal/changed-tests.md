@@ -280,9 +280,11 @@ The two tightenings, and the false start that the seeds have gained, have not th
 
 ## The replica that follows its peers
 
-This is not yet checked by a second reader. `a_replica_is_not_slowed_down_in_what_its_peers_have_applied` has three times the memory for records that it had, since
+`a_replica_is_not_slowed_down_in_what_its_peers_have_applied` has three times the memory for records that it had, since
 [computed writes now count three times](bug-many-large-values.md). Its assertions are the same. With the old limit it still passed, but the peers were so slow that no replica lagged behind them, and the mutant `weight-follow` survived.
 That is caught again.
+
+A second reader found it as strict. Nearly all its records are computed writes, so three times the limit gives the pauses that it had. Its workload and its 50 ms are unchanged, and `weight-follow` fails it.
 
 ## The payment of the harness's trial
 
@@ -295,3 +297,8 @@ In `lossy-majority` on a busy machine it often took over 10 s, and once 34 s. In
 **What replaces it.** The trial sends the same payment in the same way, with the same limit. Once that has been refused as overload, a client's call that began after that refusal, and itself committed an addition or an append in the range, counts too.
 
 **Why it is as strict.** The payment is there to show that no short disk has a veto, and a client's addition or append needs the same room on the disks. No refusal for a full disk is excused, nor a range that commits no growth, nor a replayed outcome.
+
+## The weight of a buffer
+
+This is not yet checked by a second reader. `large_rows_fill_a_buffer_sooner…` took rows of 10,000 bytes for small, which [they no longer are](bug-many-large-values.md#second-reading).
+It now demands the same of rows of 4,000 bytes, and also that rows of 16,500 count four times.

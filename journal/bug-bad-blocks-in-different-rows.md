@@ -69,4 +69,6 @@ had a bad block. The first node's right folder [came back](bug-wrong-folder-and-
   `a_straggler_that_has_missed_a_split_patches_a_hole` is expected to fail.
 - The straggler may have missed a write within the same stretch as the hole, and the backlog may have lost it to its budget or to a power cut. If that write was to a lost row, no disk has it. If it was only close, nothing shows that.
   `a_straggler_patches_a_hole_among_many_writes_that_it_has_missed` is expected to fail.
+- A whole copy can make its taker forget writes that it has neither noted nor put in its backlog. A replica that was already behind can then patch none of its holes. One of 700 further storms with lasting backlogs ended so.
+  A cure is for a copy to bring its source's note along. `a_straggler_patches_a_hole_in_a_replica_that_has_taken_a_copy_since` is expected to fail.
 - Attempts that were voted for before the replicas counted as stranded hold their keys until the range is back.

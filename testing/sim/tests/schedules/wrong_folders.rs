@@ -105,3 +105,47 @@ fn a_disk_that_is_taken_back_wrongly_halts_its_range_when_a_later_witness_return
     cluster.run_for(ms(3000));
     assert!(cluster.count(Event::RangeHalted) > 0);
 }
+
+/// 1 was found to be old, and range 2 has passed to its heir. The heir reboots while 2 is away, and is trusted.
+/// Returns who runs on 1 when 2 is back, and how many replicas have halted.
+fn trust_an_heir_beside_an_old_disk(times: usize) -> (Option<NodeId>, u64) {
+    let mut cluster = unattended(&[&[1, 2, 3], &[1, 2, 3]]);
+    let range = cluster.map().range(RangeId(1)).unwrap().current[0].id;
+    cluster.discard_messages(move |_, message| {
+        asks_for_help(message) && matches!(message, Message::Range(generation, _) if *generation == range)
+    });
+    cluster.run_for(ms(10));
+    cluster.back_up(1);
+    cluster.commit(1, &["k0"]);
+    cluster.run_for(FORGETTING);
+    cluster.roll_back(1);
+    cluster.start(1);
+    cluster.run_until(|cluster| cluster.map().held_by(NodeId(1)).count() == 1);
+    cluster.run_for(FORGETTING);
+    cluster.kill(2);
+    cluster.crash(1);
+    cluster.start(1);
+    cluster.run_for(ms(5000));
+    assert!(cluster.report(1).ranges.iter().any(|replica| replica.awaited == [NodeId(2)]));
+    for _ in 0..times {
+        cluster.overrule(1, Overrule::TrustDisk);
+        cluster.run_for(ms(5000));
+    }
+    assert!(cluster.report(1).ranges.iter().all(|replica| replica.awaited.is_empty()));
+    cluster.start(2);
+    cluster.run_for(ms(5000));
+    (cluster.report(1).id, cluster.count(Event::RangeHalted))
+}
+
+#[test]
+fn trusting_an_heir_leaves_its_old_disk_aside() {
+    assert_eq!(trust_an_heir_beside_an_old_disk(1), (Some(NodeId(OPERATOR + 1)), 0));
+}
+
+/// With no doubt left to end, the same ruling means that the disk which was set aside is to be taken back.
+#[test]
+#[should_panic(expected = "a repeated ruling took back an old disk")]
+fn trusting_an_heir_twice_leaves_its_old_disk_aside() {
+    let outcome = trust_an_heir_beside_an_old_disk(2);
+    assert_eq!(outcome, (Some(NodeId(OPERATOR + 1)), 0), "a repeated ruling took back an old disk");
+}

@@ -198,9 +198,16 @@ look again for up to 30 s, since [the fix](bug-expired-outcomes-stay.md) compact
 `a_few_thousand_seeds_pass_and_reach_every_path` demands every event but `Contradiction`. It does not demand the new event `StaleRowsDropped` either, which no seed's shortage of room lasts long enough for.
 `testing/sim/tests/tight_disks.rs` has storms that do reach it, and demands that they do. The seeds and all that they had to reach before are the same.
 
-**One later change has not yet been checked by a second reader.** Seeds 110 and 127 of `tight_disks.rs` failed once the epilogue in which a disk comes home had been added. That epilogue kills one replica, gives every disk its room back, and demands
+**One change came later.** Seeds 110 and 127 of `tight_disks.rs` failed once the epilogue in which a disk comes home had been added. That epilogue kills one replica, gives every disk its room back, and demands
 an answer. But the fault of `tight_disks` stayed in force, so the returning replica could take no copy, and R17 rightly let it drop nothing while another was dead. Two replicas of three were thus down for good, when nothing is promised.
 The fault now pauses for that one wait, like every other shortage of room. It holds before and after, and the seeds, their number and all checks are the same.
+
+A second reader agrees that the old demand was wrong: [the promises](../docs/promises.md) count a replica without room for what it has missed as down. With the pause taken out, seeds 117 and 127 of 150 fail, each with a request that never ends.
+(The epilogues have changed since seed 110 failed.) With it all pass, and rows are dropped 62 times, where the test demands 38. The storm itself is as strict, but **the epilogue's fault is milder**: during that wait no replica is tempted to drop its rows
+while another is dead. `stale_rows_stay_while_another_replica_is_down` and the mutant `R17-one` guard that rule.
+
+`expired_outcomes_leave_a_disk_that_is_short_of_room…` demanded that its disk of 128 MiB reads as `Low`, which is `Tight` since that level was added. A second reader found the new form **stricter**, from reading: it keeps that disk with its new level,
+adds one of 192 MiB that is `Low`, and demands the same of both within the same time.
 
 ## The reproductions
 
@@ -251,7 +258,8 @@ These were checked by someone who did not write the change, whose verdicts follo
 | The mutants `R11-old-patch`, `gap-lost-half` and `stranded-admitted` | Each breaks the same rule as before, and is caught. |
 | `no_answer_is_wrong_though_the_last_copy_of_a_row_is_lost` | It saw a stale patch only if a client read the row, which none can while the range stays down. The simulator now fails any copy or patch that makes a row older than its replica has had it. |
 
-That reader added stories to the two scripts of failed reads: `WHERE=format`, and three of `HIDES`. The earlier stories are unchanged, except that a damaged journal now fails `a-moment-of-failed-reads…` as damaged tables do. This is not yet checked by a second reader.
+That reader added stories to the two scripts of failed reads: `WHERE=format`, and three of `HIDES`. The earlier stories are unchanged, except that a damaged journal now fails `a-moment-of-failed-reads…` as damaged tables do.
+Another reader found both scripts **stricter**, from reading. Without `HIDES` the same reads fail, the added sleep is of 0 s, and the limit of 60 s stands. The new pattern matches all that the old one did. `WHERE=format` touches no other story.
 
 ## A disk that was given up can come back
 
@@ -276,7 +284,15 @@ That reader added stories to the two scripts of failed reads: `WHERE=format`, an
 | `disowned-disk`, the note's place, and the two mutants | As strict. No condition changed. |
 | The three tests of commands | Stricter. The one that waits for the halt to spread does so only after a disk was wrongly trusted, when nothing is promised until the halt. |
 
-The two tightenings, and the false start that the seeds have gained, have not themselves had a second reader. They only add demands.
+A further reader checked the two tightenings and the new epilogues.
+
+- **`bereavement` is still weaker than it was before the rule**, in the one case that must wait. The argument for that wait holds, and the faults and the check of answers are unchanged. In seeds 0 to 3,999 the relapse is played 491 times.
+  The old condition would demand recovery in 109 of them, and the new one does in 108.
+- **The tightening of `bereavement` bites in none of those seeds.** The epilogue gives the disk up with `Disown`, which is final, so only 7 of the 491 had a reprieve. In the two whose heir ran on, a witness took the old disk away, which excuses the run.
+  Recovery during a reprieve is thus guarded by scripts, such as `a_reboot_during_a_refill_waits_for_nobody…`, and not by this epilogue.
+- **`a_store_from_a_life…`** is as strict, from reading. Only the staging is repeated, at most 20 times, and the refusal is demanded once, as before. That the old staging caused the one failure remains an inference.
+- **`homecoming`** and its false start are new, run after all the older checks, and only add demands. In seeds 0 to 999 the second replica dies 136 times, and in 46 of those every range had to answer without it. In 37 it was too late for that,
+  and the rest go on to a relapse, in which only the answers are checked.
 
 ## The replica that follows its peers
 
@@ -288,7 +304,7 @@ A second reader found it as strict. Nearly all its records are computed writes, 
 
 ## The payment of the harness's trial
 
-This has **not yet been checked by a second reader**.
+A second reader's verdict is at the end.
 
 **Why it was wrong.** The trial demanded that each range commit the trial's own payment within 90 s. Its key lies under the clients' scans. Where links are lossy those crawl, a range takes only
 [a few writers behind them](overload.md), and the clients' thousand requests a second compete for the places. Promise 7 allows that: progress is the cluster's, not each request's. So the wait was a matter of chance.
@@ -296,9 +312,27 @@ In `lossy-majority` on a busy machine it often took over 10 s, and once 34 s. In
 
 **What replaces it.** The trial sends the same payment in the same way, with the same limit. Once that has been refused as overload, a client's call that began after that refusal, and itself committed an addition or an append in the range, counts too.
 
-**Why it is as strict.** The payment is there to show that no short disk has a veto, and a client's addition or append needs the same room on the disks. No refusal for a full disk is excused, nor a range that commits no growth, nor a replayed outcome.
+**What it still shows.** The payment is there to show that no short disk has a veto, and a client's addition or append needs the same room on the disks. No refusal for a full disk is excused, nor a range that commits no growth, nor a replayed outcome.
+
+**Verdict, from reading.** The old demand went beyond promise 7, whose limit on single requests is older than the trial's payment. The new one is as strict about a disk's veto: it needs a refusal as overload, and then a call that began later,
+ran the transaction itself and committed growth in the same range. But **it is weaker in one respect**. A bug that refuses some keys as overload for ever, while others in the range commit, failed the old payment if it hit that key, and passes now.
+The trial's scans still have to get past every writer in doubt, which covers only part of that. The tally also does not say how often a client's payment stood in. The trial remains stricter than it was before it had any payment.
 
 ## The weight of a buffer
 
-This is not yet checked by a second reader. `large_rows_fill_a_buffer_sooner…` took rows of 10,000 bytes for small, which [they no longer are](bug-many-large-values.md#second-reading).
+`large_rows_fill_a_buffer_sooner…` took rows of 10,000 bytes for small, which [they no longer are](bug-many-large-values.md#second-reading).
 It now demands the same of rows of 4,000 bytes, and also that rows of 16,500 count four times.
+
+A second reader found it **as strict**, from reading. The old figure pinned the threshold that was the bug. The test now holds the threshold between 4,000 and 16,500 bytes, where it held it between 10,000 and 100,000, and its other assertions are the same.
+
+## Changes that were not listed above
+
+A second reader went through the changes to the tests, the harness and the simulator since `989b236`, and found no other limit, timing or number of seeds loosened. These had gone unlisted.
+
+| what | verdict |
+|---|---|
+| The simulator's backlog outlives a kill, where every start emptied it. | **Milder**, so fewer stragglers need a copy after a kill. It follows the real node, which now keeps its backlog. A power cut still empties it, except in the new storms that set `backlogs_last`. |
+| `growth_stops_before_two_disks_are_full…` waits for "is nearly full", where it waited for "the disk of c is nearly full". | **Slightly weaker.** Either small disk may be named, but the test would now also accept the name of the one that has room. |
+| The mutant `bug-void-scan` names a new script, `a_scan_whose_rows_are_replaced…`. | As strict. The mutant is the same, and the former script remains. |
+| The harness has a further fault, `FailingReads`. | It adds a demand, though a seed may now draw other faults than it did. |
+| `founders-wrong-clocks-are-never-made-good.sh` has a further story, `OPERATOR=wrong`, which is expected to fail. | The other stories and the check are the same. |

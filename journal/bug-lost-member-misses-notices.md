@@ -10,4 +10,9 @@ and took its peers' streams for complete (R5). Every other story of R18 restarts
 
 **Tests.** `a_member_that_is_lost_while_it_runs_notices_what_it_was_not_told`, with the mutant `R18-gap`. The seeds that draw a `homecoming` now often play such a false start first.
 
+**It also showed as a key that was refused for good.** Before the fix, `tessera-sim trace 400020103 --without late-fences` ended with `Overloaded` from every node. One replica of the range was dead, and a second was lost while it ran.
+That one voted for an attempt, but the third replica's notice of it fell to the dormant link. It could thus never certify the attempt, and asking did not help, since the answer repeats the decision and not the notice.
+All later attempts on the key queued behind that one, until the replica admitted no more and no quorum was left. On the commit that failed, this fix alone makes the seed pass, with the same attempt in it.
+`a_member_that_is_lost_while_it_runs_gets_the_notice_of_the_only_other_witness` plays that story, and fails under `R18-gap` too.
+
 **Cost.** None, beyond one summary of each stream.

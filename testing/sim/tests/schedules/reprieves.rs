@@ -282,6 +282,39 @@ fn a_member_that_is_lost_while_it_runs_notices_what_it_was_not_told() {
     cluster.finish();
 }
 
+/// The same false start, beside a dead replica. 1 votes for a write of 4's while 2 still writes nothing to it. Without
+/// 2's notice it could never run that write, and its queue would fill until it refused all that touch the key.
+#[test]
+fn a_member_that_is_lost_while_it_runs_gets_the_notice_of_the_only_other_witness() {
+    let mut cluster = unattended_with_anchors();
+    let late = cluster.hold(|parcel| parcel.to.0 >= 8);
+    cluster.kill(1);
+    cluster.back_up(1);
+    cluster.swap_in_empty_disk(1);
+    cluster.start(1);
+    cluster.run_for(ms(100));
+    start_on_the_other_folder(&mut cluster);
+    // 4's answer tells 1 of its loss at once. If 1 learned of it epochs later, it would begin its streams afresh.
+    let question = cluster.hold(|parcel| (parcel.from.0, parcel.to.0) == (1, 4));
+    cluster.run_until(|cluster| !cluster.held(question).is_empty());
+    let unheard = cluster.hold(|parcel| parcel.from.0 == 1 && parcel.to.0 != 4);
+    cluster.lift(late);
+    let knows_of_the_loss = |cluster: &Script, peer| !cluster.node(peer).map().unwrap().is_present(NodeId(1));
+    cluster.run_until(|cluster| knows_of_the_loss(cluster, 2) && knows_of_the_loss(cluster, 4));
+    cluster.crash(3);
+    cluster.lift(question);
+    cluster.run_until(|cluster| knows_of_the_loss(cluster, 1));
+    cluster.run_for(ms(1000));
+    let write = cluster.append(4, &["k0"]);
+    cluster.run_for(ms(200));
+    cluster.lift(unheard);
+    assert!(cluster.await_reply(write).is_ok());
+    cluster.run_for(ms(5000));
+    assert_eq!(cluster.stored_value(1, "k0").as_deref(), Some("1,2,"), "1 has not run the write");
+    cluster.commit(1, &["k0"]);
+    cluster.finish();
+}
+
 #[test]
 fn a_reboot_during_a_refill_waits_for_nobody_after_the_heir_has_restarted() {
     let mut cluster = strict(&[1, 2, 3]);

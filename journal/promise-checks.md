@@ -11,7 +11,54 @@ has every run, the failed ones too. The tools share no code with `testing/`, and
 
 All runs were on one machine, on five cores that they often shared with each other.
 
-## Later builds
+## c293bae
+
+This is the build whose last change was "Show that a member that is lost while it runs gets the notice of the only other witness". It is the first to be checked with
+[R18](bug-wrong-folder-and-one-dead-disk.md), by which a disk that was given up can come back. Up to four clusters shared the five cores, on a machine that was busy with other work.
+
+### What was broken
+
+No run lost data or gave a wrong answer, and no log had a panic. But the first two runs below ended with ranges that did not answer, so their final reads failed and their answers were not replayed.
+
+| promises | what happened | cause |
+|---|---|---|
+| 6, 12, 14, 17, 18, 45, 46 | A node that was being refilled lost power beside an absent replica, and was given `tessera node trust NAME` twice. It took its old disk back, and a range halted when the absent replica returned. One word did no harm, three times out of three. | [A known issue](bug-repeated-trust-takes-back-an-old-disk.md), here seen on real processes for the first time. |
+| 10, 12, 17, 46 | A node ran on an empty folder for some seconds, and then another node's disk died. The runbook's steps for a node with two disks made the cluster whole twice. The third time one range was in the last step of passing to the empty folder, and never answered again. Five other ranges' moves then did not end either, and two of those ranges took no commit, probably because of attempts that they shared with it. | [A known issue](bug-wrong-folder-and-one-dead-disk.md). Each range is exposed for a moment only, but a refill passes many ranges one after another. |
+| 10, 12 | After power cuts, ranges waited for `tessera node trust --rebooted`. The table below says how often. | The known price of the anchor. |
+| 15, by its letter | A node that had waited on an old copy of its folder set the right one aside, three times. Nothing was lost. | A known issue. |
+
+The story that broke every earlier build, an empty folder and then at once a dead disk, now holds. The node took its place again on its own folder. The check gave `tessera node trust` as before, and the node exchanged no disk for it.
+
+### The runs
+
+| run | seed | size | words of an operator | verdict |
+|---|---|---|--:|---|
+| the check, with all faults for 8 minutes | 936801359 | 985,043 calls, 154 faults | 7 | All 44 promises that it tests held. At three replicas only 8 moves ended within the 3 s that an operator waits. |
+| its rollback in place beside paused witnesses, and its nearly full disk | | 17,747 calls | 0 | Held. |
+| the extended check: damage, requests, folders and the ordinary faults | 331959781 | 767,971 calls, 236 faults | 4 | Held, and every added fault was staged. The appends made a node grow by 736 MiB. |
+| its rollback, its nearly full disk, and an empty folder with a dead disk | | 4,016 calls | 0 | Held. |
+| its power cuts, on ext4 with a volatile cache | | 20 cuts | | Held. |
+| its short runs | | | | Eight held. That of 44 could not finish, by its own mistake: it expected one file `FORMAT`, and there is now a copy. |
+| the short run of 44, which now changes the first file, and then both | 347215152 | 18 checks | | Held. |
+| power cuts on xfs with a volatile cache | 175039364 | 14 cuts | | Held. |
+| power cuts on ext4 | 250912506 | 33 cuts | | Held. |
+| the new faults but the last, at three replicas | 514446232 | 138,352 calls, 9 rounds | 1 | **6, 12, 14, 17, 18, 45 and 46 broken** by the repeated word. 10 and 39 failed by the check's own mistake: the cluster had grown to five replicas, and the straggler's story killed three. Such runs now keep their number of replicas. |
+| a straggler, two folders by turns, and three times a late dead disk | 628918001 | 80,342 calls, 6 rounds | 0 | **10, 12, 17 and 46 broken** in the last round. |
+| the new faults without those two known issues, at three and at five replicas | 69701471 | 158,228 calls, 24 rounds | 1 | All 42 promises that it tests held, and every fault was staged. |
+
+### The new faults
+
+- Each replica of some cold rows has a sector that cannot be read, each in another row.
+- Every read of every disk fails for 1 to 9 seconds.
+- A minority misses writes, as many other replicas die, and the last has a bad bit or an unreadable sector. The map stands still meanwhile, since a straggler that misses a change of it is a known issue.
+- A node runs on an empty folder and on its own by turns, while a fellow replica is sometimes cut off.
+- A sound disk is given up, by a start on an empty folder or by `tessera node disown`. A minority is killed during the refill, and the disk must come back.
+- A node whose old disk was set aside loses power during its refill, beside an absent replica, and is trusted once or twice.
+- A disk dies some seconds after another node was started on an empty folder, and the operator follows the runbook.
+
+No build without the fixes was run against these, so only the last two are known to be able to fail a build. Wrong rows with a valid checksum, and disks that fill by catching up, are still not played.
+
+## The builds before R18
 
 Each build had one run of the extended check with the ordinary faults, the power cuts and the short runs, as seed 119380464 has below.
 

@@ -11,4 +11,4 @@ and then refuses every call that has waited long.
 **Tests.** The two scripts that end in `is_not_made_after_a_pause`, with the mutants `R16-old-wish` and `R16-old-call`. It costs nothing.
 
 **A change that is delayed on its way.** The deadline bounds only when a change is sent, and one that has been sent is made however long it is delayed. No deadline can close that, since a change that is made at once, just before the second disk dies, ends the same.
-So [a disk that was given up can now come back](bug-wrong-folder-and-one-dead-disk.md), and `a_change_that_is_delayed_on_its_way_gives_up_no_disk_that_has_become_needed` shows that. It takes `tessera node trust NAME`, since the disk may have been condemned for wrong rows.
+So [a disk that was given up can now come back](bug-wrong-folder-and-one-dead-disk.md), and `a_change_that_is_delayed_on_its_way_gives_up_no_disk_that_has_become_needed` shows that. It takes `tessera node trust NAME --set-aside LABEL`, since the disk may have been condemned for wrong rows.

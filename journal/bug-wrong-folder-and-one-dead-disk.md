@@ -9,7 +9,7 @@ range never answered again. `testing/reproductions/lost-rows/a-wrong-folder-and-
 
 - It votes without a change of the map, since in a small cluster the system range has lost its majority with the same two disks. It then asks for its name back, and the heir becomes the one that is lost and may return.
 - Peers keep what they saw of its disk, so an old copy of it is still found out.
-- A disk that an operator has condemned may have wrong rows. It is set aside as before, with a note, and `tessera node trust NAME` takes it back if a range needs it. The note stays for as long as the member holds a range, unless the refill [needs the room](bug-dead-weight.md).
+- A disk that an operator has condemned may have wrong rows. It is set aside as before, with a note, and `tessera node trust NAME --set-aside LABEL` takes it back if a range needs it. The note stays for as long as the member holds a range, unless the refill [needs the room](bug-dead-weight.md).
 - `tessera node disown --force` and `tessera node remove` are final.
 - A system range of three does not pass to an heir before a data range has, so a mistake that is noticed within the time of one copy needs only the right folder.
 - A newcomer that is lost is no longer given its vote by a step that arrives late.

@@ -325,6 +325,18 @@ It now demands the same of rows of 4,000 bytes, and also that rows of 16,500 cou
 
 A second reader found it **as strict**, from reading. The old figure pinned the threshold that was the bug. The test now holds the threshold between 4,000 and 16,500 bytes, where it held it between 10,000 and 100,000, and its other assertions are the same.
 
+## The ruling that takes a disk back
+
+Taking a disk back is now [a ruling of its own](bug-repeated-trust-takes-back-an-old-disk.md). No limit, timing or seed has changed. A second reader has yet to check these.
+
+| what | change |
+|---|---|
+| Two scripts in `wrong_folders.rs`, two in `reprieves.rs`, one each in `forks.rs` and `majorities.rs`, three in `orphans.rs` through `Script::trust_wrongly`, and the `homecoming` fault | They give `Reinstate` where they gave `TrustDisk` to take a disk back. |
+| `trusting_an_heir_twice_leaves_its_old_disk_aside` | It is no longer expected to fail. |
+| `a_disk_that_was_given_up_is_taken_back_when_a_second_one_dies_during_the_refill` | It runs the command that the alarm gives. It also demands that the plain command takes nothing back, and that a repeat changes nothing. |
+| `a_fork_of_the_map_stops_both_sides_until_one_is_given_up` | It runs the command that the alarm gives. |
+| `two_members_disks_change_places_and_each_stays_until_its_note_is_spent` | Its notes have the new fields, and it also demands that a disk with another note is not taken back. |
+
 ## Changes that were not listed above
 
 A second reader went through the changes to the tests, the harness and the simulator since `989b236`, and found no other limit, timing or number of seeds loosened. These had gone unlisted.

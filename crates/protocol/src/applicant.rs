@@ -62,14 +62,16 @@ impl Applicant {
         }
     }
 
-    pub fn overrule(&mut self, ruling: Overrule) {
-        if let (Overrule::TrustDisk, Some(disk)) = (ruling, self.shelved) {
-            self.output.exit = Some(Exit::Reinstate { disk: Box::new(disk), present: None });
-        }
+    pub fn overrule(&mut self, ruling: Overrule) -> bool {
+        let Overrule::Reinstate(label) = ruling else { return false };
+        let Some(disk) = self.shelved.filter(|disk| disk.label == label) else { return false };
+        self.output.exit = Some(Exit::Reinstate { disk: Box::new(disk), present: None });
+        true
     }
 
     pub fn report(&self) -> Report {
-        Report { candidate: true, may_reinstate: self.shelved.is_some(), ..Report::default() }
+        let shelved = self.shelved;
+        Report { candidate: true, shelved, may_reinstate: shelved.is_some(), ..Report::default() }
     }
 
     pub fn receive(&mut self, Envelope(contents): Envelope) -> Option<Box<Member>> {

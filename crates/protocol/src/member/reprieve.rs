@@ -4,7 +4,7 @@
 //! like any other. It votes without waiting for a change of the map, since the system range may be one that needs it.
 
 use tessera_map::{Change, Map, Nodes, Range, union};
-use tessera_model::{Epoch, NodeId};
+use tessera_model::{BootId, Epoch, NodeId};
 
 use super::Member;
 use crate::Exit;
@@ -38,7 +38,8 @@ impl Member {
     pub(super) fn as_shelved(&self) -> Shelved {
         let (map, member) = (&self.context.map, self.context.me);
         let condemned = map.reprieve(member).and_then(|reprieve| reprieve.condemned);
-        Shelved { cluster: map.cluster(), member, lacked: None, condemned }
+        let label = self.context.boot;
+        Shelved { cluster: map.cluster(), member, lacked: None, condemned, label, is_untried: false }
     }
 
     /// Asks for its name back if it is lost, and keeps an eye on those whom the shelved disk's ranges depend on.
@@ -88,10 +89,12 @@ impl Member {
         self.shelved_ranges().any(is_needed) && !self.replicas.are_in_doubt(context)
     }
 
-    /// The two disks change places, and this one can be taken back in the same way.
-    pub(super) fn reinstate(&mut self) {
+    /// The two disks change places, and this one can be taken back in the same way, under a label of its own.
+    pub(super) fn reinstate(&mut self, label: BootId) -> bool {
+        let named = self.shelf.disk.filter(|disk| disk.label == label);
+        let Some(disk) = named.filter(|_| self.may_reinstate()) else { return false };
         let present = Some(self.as_shelved());
-        self.context.output.exit =
-            self.shelf.disk.map(|disk| Exit::Reinstate { disk: Box::new(disk), present });
+        self.context.output.exit = Some(Exit::Reinstate { disk: Box::new(disk), present });
+        true
     }
 }

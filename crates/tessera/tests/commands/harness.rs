@@ -231,6 +231,10 @@ impl Dev {
         self.revived.push(self.start_again(name));
     }
 
+    pub fn stop_last_revived(&mut self) {
+        self.revived.pop().expect("a node was started again").stop();
+    }
+
     pub fn start_again(&self, name: &str) -> Process {
         Process::start(strings(&self.node(name)["argv"]).into_iter().skip(1))
     }

@@ -152,7 +152,7 @@ fn a_change_that_is_delayed_on_its_way_gives_up_no_disk_that_has_become_needed()
     cluster.start(1);
     cluster.run_for(ms(10_000));
     assert!(cluster.report(1).id != Some(NodeId(1)) && cluster.report(1).may_reinstate);
-    cluster.overrule(1, tessera_protocol::Overrule::TrustDisk);
+    cluster.take_back(1);
     cluster.run_until(|cluster| !is_lost(cluster, 1));
     assert!(serves(&mut cluster, 1));
     assert_eq!(cluster.read(3, "k0"), "1,");

@@ -187,7 +187,7 @@ fn a_condemned_disk_is_taken_back_only_when_a_range_needs_it() {
     cluster.expect_set_aside(1);
     cluster.propose(OPERATOR, Change::Condemn(NodeId(1)));
     cluster.run_for(ms(5000));
-    cluster.overrule(1, Overrule::TrustDisk);
+    cluster.take_back(1);
     cluster.run_for(ms(5000));
     assert!(cluster.report(1).id > Some(NodeId(OPERATOR)));
     cluster.destroy(2);
@@ -195,7 +195,7 @@ fn a_condemned_disk_is_taken_back_only_when_a_range_needs_it() {
     assert!(is_refused(&mut cluster, 3));
 
     let outage = cluster.isolate(&[8, 9, 10]);
-    cluster.overrule(1, Overrule::TrustDisk);
+    cluster.take_back(1);
     assert!(serves(&mut cluster, 1));
     cluster.kill(1);
     cluster.start(1);
@@ -216,7 +216,7 @@ fn a_disk_that_was_taken_back_does_not_free_its_heirs_for_room() {
     cluster.destroy(2);
     cluster.run_for(ms(5000));
     cluster.isolate(&[1]);
-    cluster.overrule(1, Overrule::TrustDisk);
+    cluster.take_back(1);
     cluster.run_until(|cluster| cluster.is_running(1) && cluster.report(1).id == Some(NodeId(1)));
     let freed = cluster.count(Event::OldFilesFreed);
     cluster.fill(1, Headroom::Low, ms(10_000));

@@ -1,7 +1,9 @@
 //! Another life has run in a node's name, and its own disk must not be lost for that.
 
+use tessera_map::Change;
 use tessera_protocol::Overrule;
 use tessera_protocol::report::Event;
+use tessera_sim::RuleId;
 
 use super::*;
 
@@ -56,7 +58,7 @@ fn back_on_the_right_disk() -> Script {
 #[test]
 fn a_disk_that_was_set_aside_is_taken_back_at_an_operators_word() {
     let mut cluster = back_on_the_right_disk();
-    cluster.overrule(2, Overrule::TrustDisk);
+    cluster.take_back(2);
     assert!(serves(&mut cluster, 2));
     assert_eq!(cluster.read(3, "k0"), "1,2,");
     cluster.kill(2);
@@ -72,6 +74,11 @@ fn a_disk_that_was_set_aside_is_taken_back_at_an_operators_word() {
 #[should_panic(expected = "a sound disk was set aside")]
 fn the_right_disk_keeps_its_place_after_an_old_one_has_only_waited() {
     assert!(!back_on_the_right_disk().report(2).candidate, "a sound disk was set aside");
+}
+
+#[test]
+fn a_disk_that_is_exposed_as_it_starts_is_untried() {
+    assert!(back_on_the_right_disk().report(2).shelved.unwrap().is_untried);
 }
 
 #[test]
@@ -98,12 +105,93 @@ fn a_disk_that_is_taken_back_wrongly_halts_its_range_when_a_later_witness_return
     cluster.lift(missed);
     cluster.start(2);
     assert!(!serves(&mut cluster, 2) && cluster.report(2).may_reinstate);
-    cluster.overrule(2, Overrule::TrustDisk);
+    cluster.take_back(2);
     assert!(serves(&mut cluster, 2));
     assert_eq!(cluster.count(Event::RangeHalted), 0);
     cluster.lift(absence);
     cluster.run_for(ms(3000));
     assert!(cluster.count(Event::RangeHalted) > 0);
+}
+
+/// 2 is about to start on a copy that lacks a write which only 1 has seen. The rule that is returned keeps 1 away.
+fn start_on_an_old_copy(cluster: &mut Script) -> RuleId {
+    cluster.run_for(ms(10));
+    cluster.back_up(2);
+    let missed = cluster.isolate(&[3]);
+    cluster.commit(1, &["k0"]);
+    cluster.swap_disks(2);
+    cluster.run_for(ms(1));
+    let absence = cluster.isolate(&[1]);
+    cluster.cut(&[2], &[4, 5, 6, 7]);
+    cluster.lift(missed);
+    cluster.kill(2);
+    absence
+}
+
+/// 1 returns and exposes the disk, just before the operator trusts that.
+fn expose_and_trust(cluster: &mut Script, absence: RuleId) {
+    cluster.lift(absence);
+    cluster.run_until(|cluster| cluster.is_running(2) && cluster.report(2).candidate);
+    assert!(!cluster.report(2).shelved.unwrap().is_untried, "the command would take an old disk back");
+    cluster.overrule(2, Overrule::TrustDisk);
+    cluster.run_for(ms(1000));
+    assert!(cluster.report(2).candidate, "an old disk was taken back");
+}
+
+#[test]
+fn a_disk_that_is_exposed_just_before_it_is_trusted_stays_aside() {
+    let mut cluster = strict(&[1, 2, 3]);
+    let absence = start_on_an_old_copy(&mut cluster);
+    cluster.start(2);
+    cluster.run_for(ms(100));
+    cluster.kill(3);
+    expose_and_trust(&mut cluster, absence);
+}
+
+#[test]
+fn a_disk_that_has_waited_alone_is_not_untried() {
+    let mut cluster = strict(&[1, 2, 3]);
+    let absence = start_on_an_old_copy(&mut cluster);
+    cluster.kill(3);
+    cluster.cut(&[2], &Vec::from_iter(3..=OPERATOR));
+    cluster.start(2);
+    cluster.run_for(ms(30_000));
+    expose_and_trust(&mut cluster, absence);
+}
+
+#[test]
+fn a_disk_that_has_been_trusted_is_not_untried() {
+    let mut cluster = strict(&[1, 2, 3]);
+    let absence = start_on_an_old_copy(&mut cluster);
+    cluster.kill(3);
+    cluster.cut(&[2], &Vec::from_iter(3..=OPERATOR));
+    cluster.start(2);
+    cluster.overrule(2, Overrule::TrustDisk);
+    cluster.run_for(ms(100));
+    expose_and_trust(&mut cluster, absence);
+}
+
+/// The disk is given up after it was taken back, and so is set aside again, as the same member's.
+#[test]
+fn a_repeated_ruling_takes_back_no_disk_that_was_set_aside_anew() {
+    let mut cluster = back_on_the_right_disk();
+    let ruling = cluster.take_back(2);
+    assert!(serves(&mut cluster, 2));
+    cluster.start(1);
+    cluster.run_for(FORGETTING);
+    cluster.discard_messages(|_, message| asks_for_help(message));
+    cluster.expect_set_aside(2);
+    cluster.propose(OPERATOR, Change::Condemn(NodeId(2)));
+    cluster.run_until(|cluster| cluster.is_running(2) && cluster.report(2).candidate);
+    cluster.overrule(2, ruling);
+    cluster.run_for(ms(5000));
+    cluster.kill(1);
+    cluster.run_until(|cluster| cluster.report(2).may_reinstate);
+    let heir = cluster.report(2).id;
+    assert!(heir > Some(NodeId(OPERATOR)), "a candidate took the disk back");
+    cluster.overrule(2, ruling);
+    cluster.run_for(ms(5000));
+    assert_eq!(cluster.report(2).id, heir);
 }
 
 /// 1 was found to be old, and range 2 has passed to its heir. The heir reboots while 2 is away, and is trusted.
@@ -142,9 +230,8 @@ fn trusting_an_heir_leaves_its_old_disk_aside() {
     assert_eq!(trust_an_heir_beside_an_old_disk(1), (Some(NodeId(OPERATOR + 1)), 0));
 }
 
-/// With no doubt left to end, the same ruling means that the disk which was set aside is to be taken back.
+/// The second ruling finds no doubt to end, as does one that comes just after the wait has ended by itself.
 #[test]
-#[should_panic(expected = "a repeated ruling took back an old disk")]
 fn trusting_an_heir_twice_leaves_its_old_disk_aside() {
     let outcome = trust_an_heir_beside_an_old_disk(2);
     assert_eq!(outcome, (Some(NodeId(OPERATOR + 1)), 0), "a repeated ruling took back an old disk");

@@ -61,8 +61,42 @@ It also has the first tests of an unreadable list of losses and of an unreadable
 That file was read at every start, so a bad sector in it ended the node for good. Each disk now has a copy, `current/FORMAT`. If the first cannot be read, the node goes by the copy, and writes the first again once it has found that the folder is its own.
 The tests are `a_bad_sector_in_the_format_costs_nothing_and_hides_no_other_format` and the script's `WHERE=format`. The cost is one more small file, which a version that converts a folder must also change.
 
+## Sectors that come back
+
+**How it showed.** An outage that hides only a few sectors cannot be told from bad ones. When it hid the same rows on every replica, their range stayed down for good, although the kept files had the rows.
+`testing/reproductions/lost-rows/rows-that-were-unreadable-for-a-while-stay-lost.sh` plays it.
+
+**Cause.** Nothing read the kept table, and by itself it could not have said what the rows are. Other tables hold newer and older versions, and a hole goes on being written, by the replay and from peers' backlogs.
+
+**Fix.** Before a repair changes a table, it links all tables and the manifest into `damaged/N-originals/`. From the next start on, the last write to each cell of a lost span is also kept as a note.
+At the end of every replay, the store tries to rebuild each lost span from these two (`originals.rs` and `later_writes.rs` in `store/src/damage`). The protocol is unchanged: it is just not told of that hole any more.
+
+**Why no row is stale.**
+
+- The originals are the store as a crash would have left it, so they and the batches after their mark give the right rows. They are used only for keys that were not lost when the links were made.
+- Each span's notes name the mark at which they began, and that must be the originals' mark. So the originals of an earlier loss never stand in for a later one.
+- A clear, a copy, even one that fails, and a gap in the journal end the notes of their span, which is then never taken back. A move comes to the store as a clear or a copy, and a split or a merge changes no row.
+- The notes become durable in order with the mark, so the replay brings whatever a crash took of them. They raise the reach, so a journal that has lost one of their writes is found out.
+- The live tables are not read, so neither a compaction nor a second bad block there matters. Whatever is read passes its checksum.
+- A span stays lost until its rebuilt rows are flushed, and its notes and originals go only after that. A start that is cut short leaves the work to the next.
+- The protocol gives a hole every write that it gives the other rows, so the rebuilt rows are what the replica's floors and effects say. One that has missed a generation meanwhile stays unfilled.
+
+**What failed.** At first a bad block among the noted writes cost all the tables, as one among any other notes does. The model test found that. It now costs only those writes, all of which the next start forgets.
+
+**What was rejected.** Putting the kept table back in its place is less code. But a busy node soon compacts the mended one away, and RocksDB may have put a newer table beneath its emptied blocks, whose rows the old ones would then hide.
+Comparing the versions of the kept and the live rows fails on deletions, which leave no version, and on outcomes, which have none.
+
+**Tests.** The script fails without the fix, as does `a_table_that_was_hidden_alone_gives_its_rows_back`. The script's `KILL=1` also kills the node during many starts. `crates/store/tests/damage/taking_back.rs` has a test for most points above,
+and one that compares the store with a model under random faults. In the simulator, `no_answer_is_wrong_when_lost_rows_come_back_at_a_start` lets holes vanish in the midst of storms.
+
+**Cost.** The rows come back only at a start. The originals keep compacted tables alive, at most as many bytes as the store had. The node deletes them once none of their spans is lost, which is usually within seconds.
+They stay if a range stays damaged, or if a span has keys that the node does not hold. Then an operator may delete them, and a node that is short of room does once others hold its ranges.
+A start with lost rows reads the bad sectors once more. The store has two more kinds of note, and while any span is lost each write costs one more lookup.
+
 ## What is left
 
-- An outage that hides only a few files or sectors cannot be told from bad sectors, and the rows are not taken back when it ends. If it hides the same rows on every replica, their range stays down, although the kept files have them.
-  A cure must put a kept table back under all that was written and compacted since. `a_table_that_was_hidden_alone_gives_its_rows_back` is expected to fail.
+- Damage to the end of a table, to the notes or to the manifest costs all the tables, and those are not taken back. `a_table_whose_end_was_hidden_gives_its_rows_back` is expected to fail.
+  The rule above does not carry over. The mark, the reach and the authors are given up with the tables, so nothing checks the old tables against the journal, which is soon trimmed. They might be another node's, or hold batches that the journal has lost.
+  A cure must note the whole replay, with the journal's first and last batch and its authors, and make that check when the tables can be read again. This was not built.
+- A span is not taken back if its table came with a copy that the replay installs again, if its noted writes were damaged, or while any block in it stays bad.
 - A bad sector in the file system's own records still ends the node.

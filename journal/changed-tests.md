@@ -348,3 +348,8 @@ A second reader went through the changes to the tests, the harness and the simul
 | The mutant `bug-void-scan` names a new script, `a_scan_whose_rows_are_replaced…`. | As strict. The mutant is the same, and the former script remains. |
 | The harness has a further fault, `FailingReads`. | It adds a demand, though a seed may now draw other faults than it did. |
 | `founders-wrong-clocks-are-never-made-good.sh` has a further story, `OPERATOR=wrong`, which is expected to fail. | The other stories and the check are the same. |
+
+## Rows that come back
+
+`a_table_that_was_hidden_alone_gives_its_rows_back` is no longer expected to fail, since [its bug is fixed](bug-unreadable-sector.md#sectors-that-come-back). Its body is the same.
+In `scattered_damage.rs`, the lines that draw a storm's plan have moved into a function, which a new test shares. The plans are the same.

@@ -40,23 +40,28 @@ fn ranges_come_back_though_more_blocks_go_bad_during_the_repair() {
     weather(true);
 }
 
-/// Bad blocks, failed reads, and one disk at a time that is lost or dies for good. `SIM_SEED` traces one storm.
+/// Bad blocks, failed reads, and one disk at a time that is lost or dies for good.
+fn compound_plan(prey: Prey, seed: u64) -> Plan {
+    // An old disk may have lost a promise.
+    let is_old_disk = [Fault::Rollback, Fault::Relapse, Fault::Ordeal, Fault::Absence, Fault::Bereavement];
+    let plan = Plan::draw_among(seed, |fault| !is_old_disk.contains(&fault));
+    let mut plan = Plan { compounds_damage: Some(prey), fails_reads: true, ..plan };
+    plan.faults.extend([(Fault::BadBlock, 8), (Fault::Wipe, 3), (Fault::Partition, 4)]);
+    plan.faults.extend(seed.is_multiple_of(2).then_some((Fault::Death, 0)));
+    plan.storm = plan.storm.max(plan.time_to_forget() * 3);
+    if prey == Prey::SpareRows {
+        (plan.backlogs_last, plan.backlog_bytes) = (true, 1 << 30);
+    }
+    plan
+}
+
+/// `SIM_SEED` traces one storm.
 fn compound(prey: Prey, seeds: u64) {
     let seeds = std::env::var("SIM_SEEDS").map_or(seeds, |seeds| seeds.parse().unwrap());
     let (mut breaches, mut overlaps) = (vec![], 0);
     let only = std::env::var("SIM_SEED").ok().map(|seed| seed.parse().unwrap());
     for seed in only.map_or(0..seeds, |seed| seed..seed + 1) {
-        // An old disk may have lost a promise.
-        let is_old_disk =
-            [Fault::Rollback, Fault::Relapse, Fault::Ordeal, Fault::Absence, Fault::Bereavement];
-        let plan = Plan::draw_among(seed, |fault| !is_old_disk.contains(&fault));
-        let mut plan = Plan { compounds_damage: Some(prey), fails_reads: true, ..plan };
-        plan.faults.extend([(Fault::BadBlock, 8), (Fault::Wipe, 3), (Fault::Partition, 4)]);
-        plan.faults.extend((seed % 2 == 0).then_some((Fault::Death, 0)));
-        plan.storm = plan.storm.max(plan.time_to_forget() * 3);
-        if prey == Prey::SpareRows {
-            (plan.backlogs_last, plan.backlog_bytes) = (true, 1 << 30);
-        }
+        let plan = compound_plan(prey, seed);
         let trace = Trace::new(Duration::ZERO..=Duration::MAX, |line| println!("{line}"));
         let run = run(plan, if only.is_some() { trace } else { Trace::default() });
         overlaps += run.tally.get(&("damage", "during-a-refill")).unwrap_or(&0);
@@ -80,4 +85,21 @@ fn ranges_come_back_without_backlogs_if_no_missed_write_is_in_a_hole() {
 #[test]
 fn no_answer_is_wrong_though_the_last_copy_of_a_row_is_lost() {
     compound(Prey::AnyRows, 30);
+}
+
+/// The protocol must have given a hole every write, whatever copies, splits, merges and moves there were meanwhile.
+#[test]
+fn no_answer_is_wrong_when_lost_rows_come_back_at_a_start() {
+    let seeds = std::env::var("SIM_SEEDS").map_or(30, |seeds| seeds.parse().unwrap());
+    let (mut breaches, mut returns) = (vec![], 0);
+    for seed in 0..seeds {
+        let plan = Plan { sectors_return: true, ..compound_plan(Prey::AnyRows, seed) };
+        let run = run(plan, Trace::default());
+        returns += run.tally.get(&("damage", "taken-back")).unwrap_or(&0);
+        breaches.extend(
+            run.breach.filter(|breach| !breach.kind.starts_with("stuck")).map(|breach| (seed, breach)),
+        );
+    }
+    assert!(breaches.is_empty(), "{} seeds fail: {breaches:#?}", breaches.len());
+    assert!(returns > seeds, "only {returns} spans came back");
 }

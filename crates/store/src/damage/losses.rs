@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use rocksdb::WriteBatch;
+use rocksdb::{DB, WriteBatch};
 use tessera_model::{Key, Span};
 
 use super::sectors::{is_bad_sector, read_around_the_bad};
@@ -45,13 +45,17 @@ impl Losses {
 
     /// Gives the file and the note what only the other has.
     pub fn reconcile(&self, tables: &Tables) -> Result<(), Error> {
-        let noted: Vec<Span> = tables::note(&tables.db, NOTE)?;
+        let noted = Self::noted_in(&tables.db)?;
         noted.iter().try_for_each(|span| self.add(span))?;
         if self.spans() != noted {
             self.note_in(tables)?;
             tables.flush()?;
         }
         Ok(())
+    }
+
+    pub fn noted_in(db: &DB) -> Result<Vec<Span>, Error> {
+        tables::note(db, NOTE)
     }
 
     /// It is durable no later than the next mark.
@@ -67,6 +71,14 @@ impl Losses {
 
     pub fn overlap(&self, span: &Span) -> bool {
         self.spans().iter().any(|lost| lost.overlaps(span))
+    }
+
+    /// What these spans would add.
+    pub fn not_yet_lost(&self, spans: &[Span]) -> Vec<Span> {
+        let spans = spans.iter().filter(|span| !span.is_empty());
+        let mut keys: RangeSet<_> = spans.map(|span| span.start.clone()..span.end.clone()).collect();
+        self.keys.lock().iter().for_each(|lost| keys.remove(lost.clone()));
+        spans_of(&keys)
     }
 
     pub fn add(&self, span: &Span) -> io::Result<()> {

@@ -13,17 +13,17 @@ use tessera_store::zero_bad_sectors;
 
 use super::*;
 
-const SECTOR: i64 = 4096;
+pub const SECTOR: i64 = 4096;
 const ALL: Range<i64> = 0..i64::MAX;
 
 /// Inodes, and the bytes of each that cannot be read.
 static UNREADABLE: Mutex<Vec<(u64, Range<i64>)>> = Mutex::new(vec![]);
 
 /// Lasts until it is dropped. The file stays open, so that no other gets its inode.
-struct Fault(File);
+pub struct Fault(File);
 
 impl Fault {
-    fn new(file: &PathBuf, bytes: Range<i64>) -> Self {
+    pub fn new(file: &PathBuf, bytes: Range<i64>) -> Self {
         let file = File::open(file).unwrap();
         UNREADABLE.lock().unwrap().push((file.metadata().unwrap().ino(), bytes));
         Self(file)
@@ -115,9 +115,7 @@ fn a_long_outage_that_spares_some_sectors_costs_no_row() {
     assert_eq!(disk.count_lost(), 0);
 }
 
-/// An open bug: nothing looks at the file that was kept. See "Known issues" in the README.
 #[test]
-#[should_panic(expected = "its rows stay lost")]
 fn a_table_that_was_hidden_alone_gives_its_rows_back() {
     let mut disk = Disk::new();
     let outage = Fault::new(&disk.tables()[0], SECTOR..19 * SECTOR);
@@ -125,6 +123,19 @@ fn a_table_that_was_hidden_alone_gives_its_rows_back() {
     drop(outage);
     disk.reopen(&[]);
     assert_eq!(disk.count_lost(), 0, "its rows stay lost");
+}
+
+/// An open bug: the end of a table describes it, so all tables are given up. See "Known issues" in the README.
+#[test]
+#[should_panic(expected = "its rows stay lost")]
+fn a_table_whose_end_was_hidden_gives_its_rows_back() {
+    let mut disk = Disk::new();
+    let outage = Fault::new(&disk.tables()[0], ALL);
+    _ = try_to_repair(&mut disk);
+    drop(outage);
+    disk.reopen(&[]);
+    let rows = disk.load().unwrap();
+    assert!(disk.lost.is_empty() && rows.iter().all(|(_, row)| row.is_some()), "its rows stay lost");
 }
 
 #[test]

@@ -1,0 +1,160 @@
+//! Taking lost rows back, if their sectors can be read again at a later start.
+//!
+//! Before a repair changes a table, it links all the tables and their manifest into a folder of *originals*. That is the
+//! store as a crash would have left it, so with every write after its mark it gives the right rows. Those are the
+//! [later writes](super::later_writes). The span is rebuilt from these two alone, whatever has become of the tables since.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use rocksdb::{DB, DBRawIterator, ReadOptions};
+use tessera_budget::{DiskBudget, Work};
+use tessera_model::{Position, Span};
+
+use super::{LaterWrites, Losses, damaged_files};
+use crate::cell::Family;
+use crate::rows::Rows;
+use crate::tables::{self, TableFile, TableFiles, Tables};
+use crate::{Error, checksum, folder};
+
+/// The file that lists the spans which were lost only after the links were made. It is written last.
+const SPANS: &str = "spans";
+/// Otherwise RocksDB reads the index of every table as it opens.
+const OPEN_FILES_MAX: i32 = 64;
+
+pub struct Originals {
+    folder: PathBuf,
+    spans: Vec<Span>,
+}
+
+/// Table files that replace a span, of which the later wins.
+type Rebuilt = Vec<(Family, Vec<PathBuf>)>;
+
+impl Originals {
+    /// The tables in `rows` must be closed. RocksDB changes none of these files afterwards, since it begins a new manifest.
+    pub fn keep(rows: &Path, place: &Path, spans: &[Span]) -> Result<(), Error> {
+        fs::create_dir(place)?;
+        for file in folder::list(rows)? {
+            let name = file.file_name().unwrap_or_default().to_string_lossy();
+            if name.ends_with(".sst") || name.starts_with("MANIFEST-") || name == "CURRENT" {
+                fs::hard_link(&file, place.join(&*name))?;
+            }
+        }
+        folder::sync(place)?;
+        let encoded = postcard::to_stdvec(spans).expect("spans can be encoded");
+        folder::replace(&place.join(SPANS), &checksum::append(encoded))?;
+        Ok(folder::sync(place.parent().expect("it is on the shelf"))?)
+    }
+
+    fn all(store: &Path) -> impl Iterator<Item = Self> {
+        damaged_files(store).into_iter().filter_map(|folder| {
+            let spans = postcard::from_bytes(checksum::strip(&fs::read(folder.join(SPANS)).ok()?)?).ok()?;
+            Some(Self { folder, spans })
+        })
+    }
+
+    /// They would hold on to every table that a compaction replaces. One that cannot be deleted only takes room.
+    pub fn drop_unneeded(store: &Path, losses: &Losses, budget: &DiskBudget) {
+        for Self { folder, spans } in Self::all(store) {
+            if !spans.iter().any(|span| losses.overlap(span)) {
+                _ = budget.remove_folder(&folder);
+            }
+        }
+    }
+
+    /// Puts the right rows into the tables wherever it can, and returns those spans. They stay lost until the caller has
+    /// flushed, so a crash meanwhile does no harm. Call it at the end of a replay.
+    pub fn take_back(store: &Path, rows: &Rows, later: &LaterWrites) -> Result<Vec<Span>, Error> {
+        let (tables, workspace, mut taken) = (&rows.tables, store.join("rebuilt"), Vec::new());
+        tables.budget.remove_folder(&workspace)?;
+        // What cannot be read or written now is tried again at the next start.
+        for (db, spans) in Self::all(store).filter_map(|originals| originals.open(later).ok()) {
+            for span in spans {
+                if let Ok(rebuilt) = rebuild(&db, tables, &span, &workspace) {
+                    let adopt = |(family, paths): &(_, Vec<_>)| tables.adopt(*family, paths);
+                    rows.replace(&span, || rebuilt.iter().try_for_each(adopt))?;
+                    taken.push(span);
+                }
+                tables.budget.remove_folder(&workspace)?;
+            }
+        }
+        Ok(taken)
+    }
+
+    /// With the spans that are whole in them, and whose later writes are all known.
+    fn open(&self, later: &LaterWrites) -> Result<(DB, Vec<Span>), Error> {
+        let mut options = rocksdb::Options::default();
+        options.set_max_open_files(OPEN_FILES_MAX);
+        let db = DB::open_cf_for_read_only(&options, &self.folder, Family::ALL.map(Family::name), false)?;
+        let (mark, lost) = (tables::mark_of(&db)?, Losses::noted_in(&db)?);
+        // Tables that begin afresh have that mark too, and nothing has checked these against the journal.
+        if mark == Position(0) {
+            return Ok((db, vec![]));
+        }
+        let watched = self.spans.iter().flat_map(|span| later.watched_since(mark, span));
+        Ok((db, watched.filter(|span| !lost.iter().any(|lost| lost.overlaps(span))).collect()))
+    }
+}
+
+fn rebuild(originals: &DB, tables: &Tables, span: &Span, workspace: &Path) -> Result<Rebuilt, Error> {
+    // Damage that is still there mostly shows here, before anything is written.
+    let sources = Family::ALL.into_iter().map(|family| Ok((family, seek(originals, family, span)?)));
+    let sources = sources.collect::<Result<Vec<_>, Error>>()?;
+    fs::create_dir(workspace)?;
+    let (files, mut rebuilt) = (TableFiles::new(&tables.budget, Work::Flush), Vec::new());
+    for (family, mut source) in sources {
+        let layer = |name: &str| Layer {
+            tables,
+            files: &files,
+            family,
+            path: workspace.join(format!("{}-{name}.sst", family.name())),
+            file: None,
+        };
+        let [mut tombstone, mut original, mut written] = ["tombstone", "original", "written"].map(layer);
+        tombstone.file()?.delete_all(&family.bounds(span))?;
+        while let Some((key, stored)) = source.item() {
+            original.add(key, Some(stored))?;
+            source.next();
+        }
+        source.status()?;
+        LaterWrites::for_each(tables, family, span, |key, stored| written.add(key, stored))?;
+        let paths = [tombstone, original, written].into_iter().filter_map(Layer::finish);
+        rebuilt.push((family, paths.collect::<Result<_, _>>()?));
+    }
+    Ok(rebuilt)
+}
+
+fn seek<'a>(db: &'a DB, family: Family, span: &Span) -> Result<DBRawIterator<'a>, Error> {
+    let mut options = ReadOptions::default();
+    options.set_iterate_range(family.bounds(span));
+    let handle = db.cf_handle(family.name()).expect("every family was opened");
+    let mut iterator = db.raw_iterator_cf_opt(handle, options);
+    iterator.seek_to_first();
+    iterator.status()?;
+    Ok(iterator)
+}
+
+/// A table file that is created only when it gets an entry, since RocksDB has no empty ones.
+struct Layer<'a> {
+    tables: &'a Tables,
+    files: &'a TableFiles,
+    family: Family,
+    path: PathBuf,
+    file: Option<TableFile>,
+}
+
+impl Layer<'_> {
+    fn file(&mut self) -> Result<&mut TableFile, Error> {
+        let file = self.file.take().map_or_else(|| self.files.create(self.family, &self.path), Ok)?;
+        Ok(self.file.insert(file))
+    }
+
+    fn add(&mut self, key: &[u8], stored: Option<&[u8]>) -> Result<(), Error> {
+        self.tables.times.write().note(self.family, key);
+        self.file()?.add(key, stored)
+    }
+
+    fn finish(self) -> Option<Result<PathBuf, Error>> {
+        Some(self.file?.finish().map(|()| self.path))
+    }
+}

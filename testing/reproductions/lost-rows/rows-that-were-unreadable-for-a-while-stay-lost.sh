@@ -1,0 +1,69 @@
+#!/bin/bash
+# For a while the same few rows cannot be read (EIO) on all three nodes, whose disks answer all other reads. Each node
+# gives them up, so their range stops. Then the fault passes, and n2 alone is restarted.
+#
+# What must happen: the range comes back, with the rows as they were last written. Just before the fault, every third
+# row is overwritten and every third deleted, so the journal has newer words on them than the tables do.
+#
+# It needs a C compiler. KILL=1 first kills n2 many times while it starts.
+set -u; exec 2>&1
+PORT=${PORT:-11000}; DIR=$(mktemp -d); pids=(); declare -A pid
+trap 'kill "${pids[@]}" 2>/dev/null; wait; rm -rf "$DIR"' EXIT
+export TESSERA_ADDR=127.0.0.1:$((PORT + 3))
+field() { python3 -c "import json; v = json.load(open('$DIR/c/cluster.json'))['nodes'][$1 - 1]['$2']; print(*(v if type(v) is list else [v]))"; }
+stop() { kill ${2:-} "${pid[$1]}"; while kill -0 "${pid[$1]}" 2>/dev/null; do sleep 0.1; done; }
+start() { OUTAGE=$DIR/outage LD_PRELOAD=$DIR/outage.so ${argv[$1]} 2>>"$DIR/n$1.log" & pid[$1]=$!; pids+=($!); }
+answers() { local end=$((SECONDS + 40)); until tessera get acct/00000001 >/dev/null 2>&1; do [ $SECONDS -lt $end ] || return 1; sleep 0.5; done; }
+cc -shared -fPIC -o "$DIR/outage.so" -xc - <<'C' || exit 2
+// While the file OUTAGE exists, a read of a table fails if it would return the word "hidden".
+#define _GNU_SOURCE
+#include <errno.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t pread(int file, void *to, size_t length, off_t at) {
+  char link[64], path[4096]; ssize_t got = syscall(SYS_pread64, file, to, length, at); int before = errno;
+  if (got <= 0 || !memmem(to, got, "hidden", 6) || access(getenv("OUTAGE"), F_OK)) return errno = before, got;
+  sprintf(link, "/proc/self/fd/%d", file);
+  ssize_t end = readlink(link, path, sizeof path);
+  return end > 4 && !memcmp(path + end - 4, ".sst", 4) ? (errno = EIO, -1) : got;
+}
+ssize_t pread64(int file, void *to, size_t length, off_t at) { return pread(file, to, length, at); }
+C
+tessera dev --nodes 3 --ranges 2 --dir "$DIR/c" --base-port "$PORT" >/dev/null 2>&1 & pids+=($!)
+for _ in $(seq 300); do [ -f "$DIR/c/cluster.json" ] && break; sleep 0.2; done; [ -f "$DIR/c/cluster.json" ] || exit 2
+for n in 1 2 3; do pid[$n]=$(field $n pid); argv[$n]=$(field $n argv); done
+
+tessera put acct/00000001 100 >/dev/null || exit 2
+for i in $(seq 10 39); do
+  word=$([ "$i" -ge 20 ] && [ "$i" -lt 29 ] && echo hidden)
+  echo "$(head -c 9000 /dev/urandom | base64 -w0)$word$(head -c 9000 /dev/urandom | base64 -w0)" >"$DIR/row$i"
+  tessera put "a/old$i" "$(cat "$DIR/row$i")" >/dev/null || exit 2
+done
+for _ in 1 2; do                                            # the second start trims the journal
+  sleep 3; for n in 1 2 3; do stop $n; done; for n in 1 2 3; do start $n; done; answers || exit 2
+done
+for i in 20 23 26; do
+  echo "new$i" >"$DIR/row$i"; : >"$DIR/row$((i + 1))"
+  tessera txn "put a/old$i new$i" "delete a/old$((i + 1))" >/dev/null || exit 2
+done
+sleep 3; for n in 1 2 3; do stop $n -KILL; done 2>/dev/null; touch "$DIR/outage"; for n in 1 2 3; do start $n; done; answers || exit 2
+
+gave_up() { [ "$(grep -l 'the store has lost rows' "$DIR"/n?.log | wc -l)" = 3 ]; }
+for _ in $(seq 12); do gave_up && break; timeout 3 tessera get a/old25 >/dev/null 2>&1; sleep 1; done
+gave_up || exit 2
+tessera put acct/90000001 1 >/dev/null                      # the other range goes on
+grep -h -o -m1 'the store has lost rows.*' "$DIR"/n?.log | cut -c1-200
+
+rm "$DIR/outage"; stop 2
+for delay in ${KILL:+$(seq 0.01 0.003 0.15)}; do start 2; sleep "$delay"; stop 2 -KILL; done 2>/dev/null
+start 2
+answers || { tessera status | sed -n '/^RANGE/,$p' | cut -c1-200; echo "the range stays down"; exit 1; }
+for i in $(seq 10 39); do
+  [ "$(tessera get "a/old$i" 2>/dev/null)" = "$(cat "$DIR/row$i")" ] || { echo "a/old$i is wrong"; exit 1; }
+done
+for _ in $(seq 60); do tessera status | grep -q 'damaged on' || break; sleep 0.5; done
+echo "the range is back, with every row as it was last written"
+tessera check --dry-run && ! tessera status | grep 'damaged on' || exit 1

@@ -66,4 +66,4 @@ These ran on three nodes and three cores, for 15 to 25 s each. Only the last two
 | appends to four values of 1 MB, on disks of 1 GiB | 354 MiB | 0.7 s |
 
 **What is left.** The bounds are separate, and add up to just over 1 GB. `testing/reproductions/crashes/several-kinds-of-large-requests-take-over-a-gigabyte.py` shows it, and is expected to fail.
-A fix needs one budget for the records, the store's buffers and the results, or smaller buffers for all rows.
+[A note of its own](bug-bounds-add-up.md) says where the bytes are.

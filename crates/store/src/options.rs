@@ -9,7 +9,7 @@ pub struct Options {
     /// filters come on top.
     pub cache_bytes: usize,
     /// The most rows that are gathered for one drain. While it lasts, about twice this is in memory.
-    /// Rows of over 4 KiB count four times.
+    /// Rows of over 4 KiB, and those of a transaction beyond its first KiB, count four times.
     pub write_buffer_bytes: usize,
     /// For flushes and compactions together; at least two are used.
     pub background_threads: usize,

@@ -109,3 +109,13 @@ fn loaded_rows_come_no_faster_than_they_are_taken() {
         assert!(most <= Some(5), "{most:?} rows waited");
     });
 }
+
+#[test]
+fn scanned_rows_count_as_loaded_ones_do() {
+    let inbox = Inbox::new(&Limits::default());
+    inbox.open();
+    let row = Row { value: Value::new(vec![0; 1000]), version: Version::default() };
+    let page = tessera_protocol::disk::Page { rows: vec![(tessera_model::Key::new("key"), row)], next: None };
+    inbox.complete_read(Completion::Scanned(ReadId(0), vec![page]));
+    assert_eq!(inbox.state.lock().queues.loaded_bytes, 1003);
+}

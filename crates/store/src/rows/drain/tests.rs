@@ -185,3 +185,20 @@ fn a_clear_or_an_install_is_within_the_reach_before_any_drain() {
         assert_eq!(Store::open(image.path(), &Options::small()).unwrap().reach().unwrap(), Position(2));
     }
 }
+
+#[test]
+fn small_rows_bring_on_a_drain_sooner_if_one_transaction_writes_many() {
+    let weight_for_each_byte = |rows_each: u32| {
+        let folder = TempDir::new().unwrap();
+        let rows = Rows::open(folder.path(), &Options::small(), &DiskBudget::default()).unwrap();
+        let transaction = |number: u32| {
+            let version = Version { at: tessera_model::Timestamp(number.into()), ..Version::default() };
+            let keys = (0..rows_each).map(|row| Key::new((number * rows_each + row).to_be_bytes()));
+            Writes::of(version, keys.map(|key| (Cell::Value(key), Some(Value::new([0; 200])))))
+        };
+        let transactions: Vec<_> = (0..1000 / rows_each).map(transaction).collect();
+        rows.write(transactions.iter().flat_map(Writes::iter));
+        rows.newest().weight() / rows.newest().bytes()
+    };
+    assert_eq!([5, 200].map(weight_for_each_byte), [1, 3]);
+}

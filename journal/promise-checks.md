@@ -11,6 +11,14 @@ has every run, the failed ones too. The tools share no code with `testing/`, and
 
 All runs were on one machine, on five cores that they often shared with each other.
 
+## 13ebcb7
+
+This build, whose last change was "Take lost rows back at a start, once their sectors can be read again", also takes a disk back only by a ruling that names it. It had one short run, of the faults that those two fixes touch.
+
+| seed | faults | size | verdict |
+|---|---|---|---|
+| 416948835 | two rounds of a repeated `tessera node trust`; a disowned disk and a right disk that are taken back with `--set-aside`; unreadable sectors on every replica and beside a straggler; an outage of all reads | 34,022 calls, 7 rounds | All 41 promises that it tests held, and every fault was staged. The old disk stayed aside both times, whereas c293bae took it back both times. |
+
 ## c293bae
 
 This is the build whose last change was "Show that a member that is lost while it runs gets the notice of the only other witness". It is the first to be checked with
@@ -18,11 +26,11 @@ This is the build whose last change was "Show that a member that is lost while i
 
 ### What was broken
 
-No run lost data or gave a wrong answer, and no log had a panic. But the first two runs below ended with ranges that did not answer, so their final reads failed and their answers were not replayed.
+No run lost data or gave a wrong answer, and no log had a panic. But the three clusters that met the first two faults below ended with ranges that did not answer, so their final reads failed and their answers were not replayed.
 
 | promises | what happened | cause |
 |---|---|---|
-| 6, 12, 14, 17, 18, 45, 46 | A node that was being refilled lost power beside an absent replica, and was given `tessera node trust NAME` twice. It took its old disk back, and a range halted when the absent replica returned. One word did no harm, three times out of three. | [A known issue](bug-repeated-trust-takes-back-an-old-disk.md), here seen on real processes for the first time. |
+| 6, 12, 14, 17, 18, 45, 46 | A node that was being refilled lost power beside an absent replica, and was given `tessera node trust NAME` twice. It took its old disk back, and a range halted when the absent replica returned. One word did no harm, three times out of three. | [A known issue](bug-repeated-trust-takes-back-an-old-disk.md), here seen on real processes for the first time. It has since been fixed. |
 | 10, 12, 17, 46 | A node ran on an empty folder for some seconds, and then another node's disk died. The runbook's steps for a node with two disks made the cluster whole twice. The third time one range was in the last step of passing to the empty folder, and never answered again. Five other ranges' moves then did not end either, and two of those ranges took no commit, probably because of attempts that they shared with it. | [A known issue](bug-wrong-folder-and-one-dead-disk.md). Each range is exposed for a moment only, but a refill passes many ranges one after another. |
 | 10, 12 | After power cuts, ranges waited for `tessera node trust --rebooted`. The table below says how often. | The known price of the anchor. |
 | 15, by its letter | A node that had waited on an old copy of its folder set the right one aside, three times. Nothing was lost. | A known issue. |
@@ -35,6 +43,7 @@ The story that broke every earlier build, an empty folder and then at once a dea
 |---|---|---|--:|---|
 | the check, with all faults for 8 minutes | 936801359 | 985,043 calls, 154 faults | 7 | All 44 promises that it tests held. At three replicas only 8 moves ended within the 3 s that an operator waits. |
 | its rollback in place beside paused witnesses, and its nearly full disk | | 17,747 calls | 0 | Held. |
+| the check's long form, with pauses of 90 s, but for 14 minutes in place of 30, and without those two clusters | 322510253 | 1,492,698 calls, 251 faults | 5 | All 44 held. One node slept through 601 epochs. |
 | the extended check: damage, requests, folders and the ordinary faults | 331959781 | 767,971 calls, 236 faults | 4 | Held, and every added fault was staged. The appends made a node grow by 736 MiB. |
 | its rollback, its nearly full disk, and an empty folder with a dead disk | | 4,016 calls | 0 | Held. |
 | its power cuts, on ext4 with a volatile cache | | 20 cuts | | Held. |
@@ -45,6 +54,7 @@ The story that broke every earlier build, an empty folder and then at once a dea
 | the new faults but the last, at three replicas | 514446232 | 138,352 calls, 9 rounds | 1 | **6, 12, 14, 17, 18, 45 and 46 broken** by the repeated word. 10 and 39 failed by the check's own mistake: the cluster had grown to five replicas, and the straggler's story killed three. Such runs now keep their number of replicas. |
 | a straggler, two folders by turns, and three times a late dead disk | 628918001 | 80,342 calls, 6 rounds | 0 | **10, 12, 17 and 46 broken** in the last round. |
 | the new faults without those two known issues, at three and at five replicas | 69701471 | 158,228 calls, 24 rounds | 1 | All 42 promises that it tests held, and every fault was staged. |
+| a repeated word in one cluster, and unreadable sectors and two folders in another | 501459096 | 109,720 calls, 7 rounds | 0 | **6, 12, 14, 17, 45 and 46 broken** by the repeated word, so five more rounds were not played. The other cluster held. The run was meant for 13ebcb7, but that build had timed out, and the binary was byte for byte that of c293bae. |
 
 ### The new faults
 

@@ -93,10 +93,21 @@ and one that compares the store with a model under random faults. In the simulat
 They stay if a range stays damaged, or if a span has keys that the node does not hold. Then an operator may delete them, and a node that is short of room does once others hold its ranges.
 A start with lost rows reads the bad sectors once more. The store has two more kinds of note, and while any span is lost each write costs one more lookup.
 
+**A second reader's attack** found no wrong row. It damaged, cut and deleted each file of the originals (`originals_that_are_themselves_damaged_give_no_wrong_row`), and went through crashes at each step, copies, clears, second repairs and old folders by reading.
+It found three faults, each now mended, with a test in `taking_back.rs` that fails without the mend.
+
+- The rebuild ignored the reserve and the quota. A bad index in level 0 loses nearly every key, so a start could copy the whole store into the last of the disk, and leave no room for the compaction that frees the old rows.
+  It now takes at most half of what is spare beyond the reserve, or a quarter of all that is spare if that is more. Otherwise the rows stay lost until a start with more room (`rows_are_not_taken_back_into_the_last_of_the_room`).
+- It wrote each family into one table, however large. That table's filter is built in memory, and a later repair reads it whole. A table now ends at 256 MiB (`a_wide_span_is_rebuilt_in_tables_of_bounded_size`).
+- Originals that a crash left without their list of spans were not deleted, and held on to every table (`originals_that_a_crash_left_without_their_list_are_deleted`).
+
 ## What is left
 
 - Damage to the end of a table, to the notes or to the manifest costs all the tables, and those are not taken back. `a_table_whose_end_was_hidden_gives_its_rows_back` is expected to fail.
   The rule above does not carry over. The mark, the reach and the authors are given up with the tables, so nothing checks the old tables against the journal, which is soon trimmed. They might be another node's, or hold batches that the journal has lost.
   A cure must note the whole replay, with the journal's first and last batch and its authors, and make that check when the tables can be read again. This was not built.
 - A span is not taken back if its table came with a copy that the replay installs again, if its noted writes were damaged, or while any block in it stays bad.
+  `a_table_of_a_copy_that_is_installed_again_gives_its_rows_back` and `rows_whose_later_writes_were_hidden_too_come_back` are expected to fail.
+- While a range is damaged on all its nodes, none deletes its originals, since they may be the only way back. On a disk that is over half full, compactions can then use up the room, which stops the node's other ranges. This was found by reading, and not played.
+- A start that lacks the room to take rows back does not say so. It logs only that they are lost.
 - A bad sector in the file system's own records still ends the node.

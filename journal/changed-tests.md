@@ -353,3 +353,7 @@ A second reader went through the changes to the tests, the harness and the simul
 
 `a_table_that_was_hidden_alone_gives_its_rows_back` is no longer expected to fail, since [its bug is fixed](bug-unreadable-sector.md#sectors-that-come-back). Its body is the same.
 In `scattered_damage.rs`, the lines that draw a storm's plan have moved into a function, which a new test shares. The plans are the same.
+
+A second reader found both sound. The first has the same body, and now demands what it was expected to miss. The second draws the same plans, since `is_multiple_of(2)` is `% 2 == 0`, and its checks are the same.
+
+`the_originals_of_an_earlier_loss_do_not_stand_in_for_a_later_one` now closes the store before it searches the tables, which a compaction could delete meanwhile. Its fault and its checks are the same.

@@ -5,6 +5,7 @@
 //! [later writes](super::later_writes). The span is rebuilt from these two alone, whatever has become of the tables since.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use rocksdb::{DB, DBRawIterator, ReadOptions};
@@ -15,12 +16,14 @@ use super::{LaterWrites, Losses, damaged_files};
 use crate::cell::Family;
 use crate::rows::Rows;
 use crate::tables::{self, TableFile, TableFiles, Tables};
-use crate::{Error, checksum, folder};
+use crate::{Error, Options, checksum, folder, headroom};
 
 /// The file that lists the spans which were lost only after the links were made. It is written last.
 const SPANS: &str = "spans";
 /// Otherwise RocksDB reads the index of every table as it opens.
 const OPEN_FILES_MAX: i32 = 64;
+/// A rebuilt table is at most this many times as large as one that a compaction writes, since all may land in level 0.
+const TABLES_IN_ONE: u64 = 4;
 
 pub struct Originals {
     folder: PathBuf,
@@ -31,6 +34,9 @@ pub struct Originals {
 type Rebuilt = Vec<(Family, Vec<PathBuf>)>;
 
 impl Originals {
+    /// What the names of their folders end with.
+    pub const NAME: &str = "originals";
+
     /// The tables in `rows` must be closed. RocksDB changes none of these files afterwards, since it begins a new manifest.
     pub fn keep(rows: &Path, place: &Path, spans: &[Span]) -> Result<(), Error> {
         fs::create_dir(place)?;
@@ -47,8 +53,13 @@ impl Originals {
     }
 
     fn all(store: &Path) -> impl Iterator<Item = Self> {
-        damaged_files(store).into_iter().filter_map(|folder| {
-            let spans = postcard::from_bytes(checksum::strip(&fs::read(folder.join(SPANS)).ok()?)?).ok()?;
+        let is_ours = |place: &PathBuf| place.to_string_lossy().ends_with(Self::NAME);
+        damaged_files(store).into_iter().filter(is_ours).filter_map(|folder| {
+            let spans = match fs::read(folder.join(SPANS)) {
+                // A crash came while they were being linked or deleted.
+                Err(error) if error.kind() == ErrorKind::NotFound => vec![],
+                read => postcard::from_bytes(checksum::strip(&read.ok()?)?).ok()?,
+            };
             Some(Self { folder, spans })
         })
     }
@@ -64,13 +75,18 @@ impl Originals {
 
     /// Puts the right rows into the tables wherever it can, and returns those spans. They stay lost until the caller has
     /// flushed, so a crash meanwhile does no harm. Call it at the end of a replay.
-    pub fn take_back(store: &Path, rows: &Rows, later: &LaterWrites) -> Result<Vec<Span>, Error> {
+    pub fn take_back(
+        store: &Path,
+        rows: &Rows,
+        later: &LaterWrites,
+        options: &Options,
+    ) -> Result<Vec<Span>, Error> {
         let (tables, workspace, mut taken) = (&rows.tables, store.join("rebuilt"), Vec::new());
         tables.budget.remove_folder(&workspace)?;
-        // What cannot be read or written now is tried again at the next start.
+        // What cannot be read now, or has no room, is tried again at the next start.
         for (db, spans) in Self::all(store).filter_map(|originals| originals.open(later).ok()) {
             for span in spans {
-                if let Ok(rebuilt) = rebuild(&db, tables, &span, &workspace) {
+                if let Ok(rebuilt) = rebuild(&db, rows, &span, &workspace, options) {
                     let adopt = |(family, paths): &(_, Vec<_>)| tables.adopt(*family, paths);
                     rows.replace(&span, || rebuilt.iter().try_for_each(adopt))?;
                     taken.push(span);
@@ -96,30 +112,47 @@ impl Originals {
     }
 }
 
-fn rebuild(originals: &DB, tables: &Tables, span: &Span, workspace: &Path) -> Result<Rebuilt, Error> {
+/// What rebuilt rows may take. They lie above the old ones until a compaction writes them again, so each byte counts twice.
+/// A disk that is short already keeps half of what it can spare.
+fn room_bytes(rows: &Rows, options: &Options) -> Result<u64, Error> {
+    let spare = headroom::spare_bytes(rows, u64::MAX)?;
+    Ok((spare - options.reserve_bytes.min(spare / 2)) / 2)
+}
+
+fn rebuild(
+    originals: &DB,
+    rows: &Rows,
+    span: &Span,
+    workspace: &Path,
+    options: &Options,
+) -> Result<Rebuilt, Error> {
     // Damage that is still there mostly shows here, before anything is written.
     let sources = Family::ALL.into_iter().map(|family| Ok((family, seek(originals, family, span)?)));
     let sources = sources.collect::<Result<Vec<_>, Error>>()?;
     fs::create_dir(workspace)?;
-    let (files, mut rebuilt) = (TableFiles::new(&tables.budget, Work::Flush), Vec::new());
+    let (tables, mut room_bytes, mut rebuilt) = (&rows.tables, room_bytes(rows, options)?, Vec::new());
     for (family, mut source) in sources {
-        let layer = |name: &str| Layer {
+        let mut layers = Layers {
             tables,
-            files: &files,
+            files: TableFiles::new(&tables.budget, Work::Flush),
             family,
-            path: workspace.join(format!("{}-{name}.sst", family.name())),
-            file: None,
+            workspace,
+            table_bytes: TABLES_IN_ONE.saturating_mul(options.table_bytes),
+            room_bytes: &mut room_bytes,
+            open: None,
+            paths: vec![],
         };
-        let [mut tombstone, mut original, mut written] = ["tombstone", "original", "written"].map(layer);
-        tombstone.file()?.delete_all(&family.bounds(span))?;
+        layers.file()?.delete_all(&family.bounds(span))?;
+        layers.finish_file()?;
         while let Some((key, stored)) = source.item() {
-            original.add(key, Some(stored))?;
+            layers.add(key, Some(stored))?;
             source.next();
         }
         source.status()?;
-        LaterWrites::for_each(tables, family, span, |key, stored| written.add(key, stored))?;
-        let paths = [tombstone, original, written].into_iter().filter_map(Layer::finish);
-        rebuilt.push((family, paths.collect::<Result<_, _>>()?));
+        layers.finish_file()?;
+        LaterWrites::for_each(tables, family, span, |key, stored| layers.add(key, stored))?;
+        layers.finish_file()?;
+        rebuilt.push((family, layers.paths));
     }
     Ok(rebuilt)
 }
@@ -134,27 +167,42 @@ fn seek<'a>(db: &'a DB, family: Family, span: &Span) -> Result<DBRawIterator<'a>
     Ok(iterator)
 }
 
-/// A table file that is created only when it gets an entry, since RocksDB has no empty ones.
-struct Layer<'a> {
+/// The table files of one family. Each is created only when it gets an entry, since RocksDB has no empty ones.
+struct Layers<'a> {
     tables: &'a Tables,
-    files: &'a TableFiles,
+    files: TableFiles,
     family: Family,
-    path: PathBuf,
-    file: Option<TableFile>,
+    workspace: &'a Path,
+    table_bytes: u64,
+    room_bytes: &'a mut u64,
+    open: Option<TableFile>,
+    paths: Vec<PathBuf>,
 }
 
-impl Layer<'_> {
+impl Layers<'_> {
     fn file(&mut self) -> Result<&mut TableFile, Error> {
-        let file = self.file.take().map_or_else(|| self.files.create(self.family, &self.path), Ok)?;
-        Ok(self.file.insert(file))
+        if let Some(open) = self.open.take() {
+            return Ok(self.open.insert(open));
+        }
+        let path = self.workspace.join(format!("{}-{}.sst", self.family.name(), self.paths.len()));
+        let file = self.files.create(self.family, &path)?;
+        self.paths.push(path);
+        Ok(self.open.insert(file))
     }
 
     fn add(&mut self, key: &[u8], stored: Option<&[u8]>) -> Result<(), Error> {
         self.tables.times.write().note(self.family, key);
-        self.file()?.add(key, stored)
+        let bytes_max = self.table_bytes.min(*self.room_bytes);
+        let file = self.file()?;
+        file.add(key, stored)?;
+        if file.bytes() > bytes_max { self.finish_file() } else { Ok(()) }
     }
 
-    fn finish(self) -> Option<Result<PathBuf, Error>> {
-        Some(self.file?.finish().map(|()| self.path))
+    fn finish_file(&mut self) -> Result<(), Error> {
+        let Some((file, path)) = self.open.take().zip(self.paths.last()) else { return Ok(()) };
+        file.finish()?;
+        let left = self.room_bytes.checked_sub(path.metadata()?.len());
+        *self.room_bytes = left.ok_or_else(|| Error::Io("there is no room for the lost rows".into()))?;
+        Ok(())
     }
 }

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
+use tessera_store::{Quota, bytes_under};
+
 use super::bad_sectors::{Fault, SECTOR};
 use super::*;
 
@@ -109,6 +111,8 @@ fn the_originals_of_an_earlier_loss_do_not_stand_in_for_a_later_one() {
     assert!(!originals.exists(), "they take room for nothing");
     disk.write(StoreEdit::Write(put(0..ROWS, 3))).unwrap();
     disk.store().flush().unwrap();
+    // The copy has started a compaction, which would delete tables during the search.
+    disk.store = None;
 
     let newest = disk.files("rows-v2", ".sst").into_iter().find(|table| find(table, &label(3)).is_some());
     let _later = Fault::new(&newest.unwrap(), SECTOR..8 * SECTOR);
@@ -301,4 +305,125 @@ fn no_row_is_ever_wrong_and_all_come_back_in_the_end() {
         assert_eq!(disk.lost, [], "seed {seed}");
     }
     assert!(repairs > 6, "there were only {repairs} repairs");
+}
+
+/// Gives up every row, for a bit in an index. The bit is then flipped back in the file that was kept.
+fn hide_all(disk: &mut Disk) {
+    disk.store = None;
+    let table = disk.tables().remove(0);
+    let place = find(&table, b"rocksdb.").unwrap() - 30;
+    flip(&table, place);
+    disk.reopen(&[]);
+    assert_eq!(disk.count_lost(), ROWS as usize);
+    disk.store = None;
+    flip(&disk.files("damaged", ".sst")[0], place);
+}
+
+/// The rebuilt rows lie beside the old until a compaction, which needs as much room again.
+#[test]
+fn rows_are_not_taken_back_into_the_last_of_the_room() {
+    let mut disk = Disk::new();
+    hide_all(&mut disk);
+    let folder = disk.folder.path().to_owned();
+    let tables: u64 = disk.files("rows-v2", ".sst").iter().map(|table| table.metadata().unwrap().len()).sum();
+    let comes_back = |spare_bytes: &u64| {
+        let quota =
+            Some(Quota { folder: folder.clone(), bytes: bytes_under(&folder) + tables + spare_bytes });
+        let store = Store::open(&folder, &Options { quota, reserve_bytes: 100_000, ..Options::small() });
+        store.unwrap().finish_replay().unwrap().is_empty()
+    };
+    let enough = (100_000..1_500_000).step_by(100_000).find(comes_back).expect("they never come back");
+    // The tables have every row twice. RocksDB's other files count as work that is done, and so as spare.
+    assert!(enough > tables * 3 / 4, "they came back into {enough} spare bytes, beside tables of {tables}");
+    disk.reopen(&[]);
+    assert_eq!(disk.count_lost(), 0);
+}
+
+/// Otherwise the filter of one table, and any later repair of it, would take memory in proportion to the whole store.
+#[test]
+fn a_wide_span_is_rebuilt_in_tables_of_bounded_size() {
+    let mut disk = Disk::new();
+    hide_all(&mut disk);
+    let before = disk.files("rows-v2", ".sst");
+    let store = Store::open(disk.folder.path(), &Options { table_bytes: 8 << 10, ..Options::small() });
+    disk.lost = store.as_ref().unwrap().finish_replay().unwrap();
+    for table in disk.files("rows-v2", ".sst").iter().filter(|table| !before.contains(table)) {
+        assert!(table.metadata().map_or(0, |file| file.len()) < 64 << 10);
+    }
+    disk.store = store.ok();
+    assert_eq!(disk.count_lost(), 0);
+}
+
+#[test]
+fn originals_that_a_crash_left_without_their_list_are_deleted() {
+    let mut disk = Disk::new();
+    let _fault = hide(&mut disk);
+    fs::remove_file(disk.files("damaged", "originals")[0].join("spans")).unwrap();
+    disk.reopen(&[]);
+    assert!(!disk.lost.is_empty() && disk.files("damaged", "originals").is_empty());
+}
+
+#[test]
+fn originals_that_are_themselves_damaged_give_no_wrong_row() {
+    let mut disk = Disk::new();
+    disk.write(StoreEdit::Write(delete(50..51))).unwrap();
+    disk.store().flush().unwrap();
+    hide_all(&mut disk);
+    let harms: [fn(&PathBuf); 6] = [
+        |file| fs::remove_file(file).unwrap(),
+        |file| fs::write(file, fs::read(file).unwrap().split_last().unwrap().1).unwrap(),
+        |file| {
+            fs::write(file, &fs::read(file).unwrap()[..file.metadata().unwrap().len() as usize * 3 / 4])
+                .unwrap()
+        },
+        |file| flip(file, 10),
+        |file| flip(file, -20),
+        |file| flip(file, -500),
+    ];
+    for file in disk.files("damaged/1-originals", "") {
+        for harm in harms {
+            let mut copy = Disk { folder: tempfile::tempdir().unwrap(), store: None, lost: vec![] };
+            copy_folder(disk.folder.path(), copy.folder.path());
+            harm(&copy.folder.path().join(file.strip_prefix(disk.folder.path()).unwrap()));
+            copy.reopen(&[]);
+            let right = Vec::from_iter((0..ROWS).map(|key| (key != 50).then_some(2)));
+            assert!(!copy.lost.is_empty() || labels(&copy, 0..ROWS as usize) == right, "{file:?}");
+        }
+    }
+}
+
+/// An open bug: the repair takes the table out of the copy, so the replay fails to install it. See "Known issues" in the README.
+#[test]
+#[should_panic(expected = "its rows stay lost")]
+fn a_table_of_a_copy_that_is_installed_again_gives_its_rows_back() {
+    let mut disk = Disk::new();
+    let install = disk.stage(1);
+    let table = disk.files("staged/1", "1.sst").remove(0);
+    let fault = Fault::new(&table, 4 * SECTOR..8 * SECTOR);
+    // A compaction may meet the fault before the last family is installed.
+    _ = disk.store().write(&install);
+    disk.repair(&Error::Corrupt("a compaction met it".into()), &install);
+    drop(fault);
+    disk.reopen(&install);
+    assert!(disk.lost.is_empty(), "its rows stay lost");
+}
+
+/// An open bug: the noted writes are forgotten, although the kept file has them. See "Known issues" in the README.
+#[test]
+#[should_panic(expected = "its rows stay lost")]
+fn rows_whose_later_writes_were_hidden_too_come_back() {
+    let mut disk = Disk::new();
+    let rows = hide(&mut disk);
+    disk.write(StoreEdit::Write(put(0..ROWS, 3))).unwrap();
+    disk.store().flush().unwrap();
+    disk.store = None;
+    let has_them = |table: &PathBuf| fs::read(table).is_ok() && find(table, b"written/").is_some();
+    let notes = Fault::new(
+        &disk.files("rows-v2", ".sst").into_iter().find(has_them).unwrap(),
+        4 * SECTOR..5 * SECTOR,
+    );
+    repair(disk.folder.path(), &Options::small(), &Error::Corrupt("a compaction met it".into())).unwrap();
+    drop((rows, notes));
+    disk.reopen(&[]);
+    assert!(disk.lost.is_empty(), "its rows stay lost");
 }

@@ -21,12 +21,18 @@ Excusing every halt after a `Reinstate` would hide the bug.
 **Fix.** `TrustDisk` only ends doubts, on a member and on a candidate. `Overrule::Reinstate` takes a disk back, and `tessera node trust NAME --set-aside LABEL` sends it. The label is the id of the life that set the disk aside.
 The alarms give it, and the operator types it. A node obeys only if its disk has that label, and checks the note in the folder again before it renames anything. Each node answers whether the ruling changed anything, and the commands print that.
 
-The plain command still takes a disk back in one case, for which it [was first meant](bug-right-disk-set-aside.md): the node has no other disk, a range needs this one, and it is *untried*. That is, it was known to be old or a copy when the node
-started on it, and the first letter exposed it, within the five seconds of a request and before any ruling. The word can then be about no other disk, and has not been given for this one since that start. The command finds the label in the node's report.
-A disk that was taken back is never untried when it is set aside again, so this does not repeat either.
+**A fix that failed.** At first the plain command still took a disk back in one case, for which it [was first meant](bug-right-disk-set-aside.md): the node had no other disk, a range needed this one, and the first letter had exposed it
+within five seconds of the start. The word was thought to be about no other disk then. That lost a confirmed write on real processes:
 
-**What remains.** An operator who gives the plain command for an untried disk without reading `tessera status` takes it back although a peer has exposed it. So does one who answers the alarm of an earlier life, if the node has restarted since,
-or the alarm of a node that heard no peer at all and is exposed within five seconds of its start. In each case the operator has vouched for that very disk, and the command says what it did.
+1. Alice spent her 100 on n1 and n2 while n3 was down, and n1 died.
+2. The right folder of n2 was moved, so n2 waited, and the alarm named `tessera node trust n2`. The operator was right to give it.
+3. Before the command came, n3 returned, and n2 restarted on an old folder. n3 exposed that at once, and n2 set it aside.
+4. The command took the old folder back, although nobody had vouched for it, and Alice had 100 again.
+
+In the story for which the exception was kept, n2 also starts on a disk that lacks a life which n3 has met, and gets the same command. Only the operator knows which of the two disks is right, so the command must name it.
+The reproduction of that story was written before there were labels, and now gives the command that the alarm names.
+
+**What remains.** The plain command names a node and no disk. If the node restarts on an old folder just before the command arrives, and no peer that is up can expose that folder, the command ends the doubt about it.
 
 **Designs that were rejected.**
 
@@ -35,9 +41,10 @@ or the alarm of a node that heard no peer at all and is exposed within five seco
 - A candidate takes its disk back at either ruling. That leaves the race with the witness who returns.
 - The simulator's operator speaks once for each node. That would only make such seeds rarer. It still repeats itself, and so keeps testing this.
 
-**Cost.** The admin API has one more ruling, two more fields in a report and one in an answer, and the command has one more flag. A script that took a disk back with the plain command must now pass the label, unless the disk is untried.
-With `--json`, `trusted` is false if nothing changed. The note of a disk that is set aside has two more fields, within folder format 5, which is not yet released.
+**Cost.** The admin API has one more ruling, one more field in a report and one in an answer, and the command has one more flag. A script that took a disk back with the plain command must now pass the label.
+With `--json`, `trusted` is false if nothing changed. The note of a disk that is set aside has one more field, within folder format 5, which is not yet released.
 
-**Tests.** In `wrong_folders.rs` of the schedules, `trusting_an_heir_twice_leaves_its_old_disk_aside` (mutant `bug-trust-twice`), `a_disk_that_is_exposed_just_before_it_is_trusted_stays_aside` (`bug-trust-late`),
-`a_repeated_ruling_takes_back_no_disk_that_was_set_aside_anew` (`R18-label` and `R18-label-candidate`), and those of the three `R14-untried` mutants.
-On real processes, `a_disk_that_was_given_up_is_taken_back_when_a_second_one_dies_during_the_refill` repeats both commands, and `a_word_that_comes_after_the_disk_was_found_to_be_old_does_not_take_it_back` plays the race.
+**Tests.** In `wrong_folders.rs` of the schedules, `trusting_an_heir_twice_leaves_its_old_disk_aside` (mutant `bug-trust-twice`), `a_disk_that_is_exposed_just_before_it_is_trusted_stays_aside` (`bug-trust-late`), and
+`a_repeated_ruling_takes_back_no_disk_that_was_set_aside_anew` (`R18-label` and `R18-label-candidate`).
+On real processes, `a_disk_that_was_given_up_is_taken_back_when_a_second_one_dies_during_the_refill` repeats both commands, `a_word_that_comes_after_the_disk_was_found_to_be_old_does_not_take_it_back` plays the race,
+and `a_word_for_the_right_folder_does_not_take_back_an_old_one_that_was_started_since` plays the story that broke the first fix.

@@ -5,7 +5,7 @@
 
 **Cause.** A peer had journaled the boot of the life that waited. The right disk lacked that boot, and so looked rolled back. Setting a disk aside could never be undone.
 
-**Fix.** A node that has set its disk aside on a witness's word takes no new place while a range needs that disk (R16), as before. `status` now says so, and `tessera node trust NAME` takes the disk back ([now with `--set-aside`](bug-repeated-trust-takes-back-an-old-disk.md), unless the node set it aside as it started). Its next boot is marked, and leaps 1,024 ahead in number,
+**Fix.** A node that has set its disk aside on a witness's word takes no new place while a range needs that disk (R16), as before. `status` now says so, and `tessera node trust NAME` takes the disk back ([now with `--set-aside`](bug-repeated-trust-takes-back-an-old-disk.md)). Its next boot is marked, and leaps 1,024 ahead in number,
 so peers accept it in place of any life that ran meanwhile. The folder remembers which disk can be taken back until the node has a place again. If a holder that was absent later shows that the disk did lack something, its range halts.
 
 **Tests.** `wrong_folders.rs` in the schedules, with the mutants `R14-reinstated` and `R14-reinstated-halt`, and on real processes `the_right_folder_is_taken_back_after_an_old_one_has_waited_in_its_place`.

@@ -327,7 +327,7 @@ A second reader found it **as strict**, from reading. The old figure pinned the 
 
 ## The ruling that takes a disk back
 
-Taking a disk back is now [a ruling of its own](bug-repeated-trust-takes-back-an-old-disk.md). No limit, timing or seed has changed. A second reader has yet to check these.
+Taking a disk back is now [a ruling of its own](bug-repeated-trust-takes-back-an-old-disk.md). No limit, timing or seed has changed.
 
 | what | change |
 |---|---|
@@ -336,6 +336,22 @@ Taking a disk back is now [a ruling of its own](bug-repeated-trust-takes-back-an
 | `a_disk_that_was_given_up_is_taken_back_when_a_second_one_dies_during_the_refill` | It runs the command that the alarm gives. It also demands that the plain command takes nothing back, and that a repeat changes nothing. |
 | `a_fork_of_the_map_stops_both_sides_until_one_is_given_up` | It runs the command that the alarm gives. |
 | `two_members_disks_change_places_and_each_stays_until_its_note_is_spent` | Its notes have the new fields, and it also demands that a disk with another note is not taken back. |
+
+A second reader found each **as strict**, from reading and by running them.
+
+- The scripts give the right label, so the one that expects a refusal is still refused because no range needs the disk. `Script::take_back` also fails if no disk is set aside.
+- `homecoming` gives its ruling under the same conditions, and that ruling can no longer end a doubt.
+- `trusting_an_heir_twice_leaves_its_old_disk_aside` has the same assertion, which must now hold.
+- The test of the disk that was given up reads the same value, and demands more. The test of the fork ends on the same conditions, and fails if the alarm gives no command. The test of the notes only gains an assertion.
+
+That reader then removed the one case in which the plain command took a disk back, since it lost a write. A second reader has yet to check these.
+
+| what | change |
+|---|---|
+| `the_right_folder_is_taken_back_after_an_old_one_has_waited_in_its_place`, and the reproduction `the-right-disk-is-set-aside-after-an-old-one-has-waited.py` | They give the command that the alarm names, once, where they gave the plain one. They demand the same value within the same time. |
+| `a_disk_that_is_exposed_as_it_starts_is_untried`, one assertion in `expose_and_trust`, and the three `R14-untried` mutants | They are deleted with the flag that they tested. |
+| `a_disk_that_has_waited_alone_is_not_untried` and `a_disk_that_has_been_trusted_is_not_untried` | They are now `a_disk_that_is_exposed_after_waiting_alone_stays_aside` and `a_disk_that_is_exposed_between_two_words_of_trust_stays_aside`, and still demand that the disk stays aside. |
+| `two_members_disks_change_places_and_each_stays_until_its_note_is_spent` | Its notes lack that flag. |
 
 ## Changes that were not listed above
 

@@ -3,11 +3,11 @@
 mistake, and rightly waits without voting. The operator sees the alarm, and starts n2 on the right folder, which
 has the only copy of the write.
 
-What must happen: the right disk serves, at the latest after `tessera node trust`.
+What must happen: the right disk serves, at the latest after the `tessera node trust` command that the alarm gives.
 
     HOW=none    the control: n2 is never started on the old copy
 """
-import json, os, shutil, signal, subprocess, sys, tempfile, time
+import json, os, re, shutil, signal, subprocess, sys, tempfile, time
 
 PORT, DIR, RUNNING, ANCHORS = int(os.environ.get("PORT", 11000)), tempfile.mkdtemp(), {}, set()
 
@@ -152,7 +152,8 @@ def story():
         os.rename(data(2) + ".right", data(2))
     start(2)
     time.sleep(8)
-    at(3, "node", "trust", "n2")
+    label = re.search(r"`tessera node trust n2 (--set-aside \d+)`", str(alarms(3)))
+    at(3, "node", "trust", "n2", *(label[1].split() if label else []))
     alice = read(3, "alice", seconds=60)
     print("on the right folder:", alarms(3), "\nalice has", alice)
     errors()

@@ -39,7 +39,7 @@ impl Member {
         let (map, member) = (&self.context.map, self.context.me);
         let condemned = map.reprieve(member).and_then(|reprieve| reprieve.condemned);
         let label = self.context.boot;
-        Shelved { cluster: map.cluster(), member, lacked: None, condemned, label, is_untried: false }
+        Shelved { cluster: map.cluster(), member, lacked: None, condemned, label }
     }
 
     /// Asks for its name back if it is lost, and keeps an eye on those whom the shelved disk's ranges depend on.

@@ -77,11 +77,6 @@ fn the_right_disk_keeps_its_place_after_an_old_one_has_only_waited() {
 }
 
 #[test]
-fn a_disk_that_is_exposed_as_it_starts_is_untried() {
-    assert!(back_on_the_right_disk().report(2).shelved.unwrap().is_untried);
-}
-
-#[test]
 fn a_word_for_reboots_takes_no_disk_back() {
     let mut cluster = back_on_the_right_disk();
     cluster.overrule(2, Overrule::TrustReboot);
@@ -132,7 +127,6 @@ fn start_on_an_old_copy(cluster: &mut Script) -> RuleId {
 fn expose_and_trust(cluster: &mut Script, absence: RuleId) {
     cluster.lift(absence);
     cluster.run_until(|cluster| cluster.is_running(2) && cluster.report(2).candidate);
-    assert!(!cluster.report(2).shelved.unwrap().is_untried, "the command would take an old disk back");
     cluster.overrule(2, Overrule::TrustDisk);
     cluster.run_for(ms(1000));
     assert!(cluster.report(2).candidate, "an old disk was taken back");
@@ -149,7 +143,7 @@ fn a_disk_that_is_exposed_just_before_it_is_trusted_stays_aside() {
 }
 
 #[test]
-fn a_disk_that_has_waited_alone_is_not_untried() {
+fn a_disk_that_is_exposed_after_waiting_alone_stays_aside() {
     let mut cluster = strict(&[1, 2, 3]);
     let absence = start_on_an_old_copy(&mut cluster);
     cluster.kill(3);
@@ -160,7 +154,7 @@ fn a_disk_that_has_waited_alone_is_not_untried() {
 }
 
 #[test]
-fn a_disk_that_has_been_trusted_is_not_untried() {
+fn a_disk_that_is_exposed_between_two_words_of_trust_stays_aside() {
     let mut cluster = strict(&[1, 2, 3]);
     let absence = start_on_an_old_copy(&mut cluster);
     cluster.kill(3);

@@ -42,6 +42,12 @@ impl Member {
         Shelved { cluster: map.cluster(), member, lacked: None, condemned, label }
     }
 
+    pub fn note_next_shelved(&mut self, next: Shelved) {
+        if let Some(spent) = self.shelf.disk.as_mut().filter(|disk| !disk.may_come_back(&self.context.map)) {
+            *spent = next;
+        }
+    }
+
     /// Asks for its name back if it is lost, and keeps an eye on those whom the shelved disk's ranges depend on.
     pub(super) fn tend_reprieves(&mut self) {
         let (map, me) = (&self.context.map, self.context.me);

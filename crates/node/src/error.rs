@@ -35,9 +35,10 @@ pub enum Error {
 }
 
 impl Error {
-    /// RocksDB gives its causes only as text.
-    pub(crate) fn is_lack_of_room(&self) -> bool {
-        matches!(self, Self::Disk { cause, .. } if cause.contains("No space left on device"))
+    /// Such a failure never ends a node. RocksDB gives its causes only as text, and C libraries word `EDQUOT` differently.
+    pub fn is_lack_of_room(&self) -> bool {
+        let words = ["No space left on device", "Disk quota exceeded", "Quota exceeded"];
+        matches!(self, Self::Disk { cause, .. } if words.iter().any(|words| cause.contains(words)))
     }
 
     /// What the process should exit with, numbered as in `sysexits.h`.

@@ -60,8 +60,11 @@ pub fn sync(folder: &Path) -> io::Result<()> {
 pub fn replace(file: &Path, bytes: &[u8]) -> io::Result<()> {
     let draft = file.with_extension("new");
     let mut written = File::create(&draft)?;
-    written.write_all(bytes)?;
-    written.sync_all()?;
+    // A draft that has filled the disk would keep it full.
+    written
+        .write_all(bytes)
+        .and_then(|()| written.sync_all())
+        .inspect_err(|_| _ = fs::remove_file(&draft))?;
     fs::rename(draft, file)?;
     sync(file.parent().expect("a file is in a folder"))
 }
@@ -74,4 +77,20 @@ pub fn list(folder: &Path) -> io::Result<Vec<PathBuf>> {
     let mut paths = fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
     paths.sort();
     Ok(paths)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_draft_that_does_not_fit_gives_its_room_back() {
+        let temporary = tempfile::tempdir().unwrap();
+        let file = temporary.path().join("table");
+        replace(&file, b"old").unwrap();
+        std::os::unix::fs::symlink("/dev/full", file.with_extension("new")).unwrap();
+        assert_eq!(replace(&file, b"new").unwrap_err().kind(), io::ErrorKind::StorageFull);
+        assert_eq!(fs::read(&file).unwrap(), b"old");
+        assert_eq!(list(temporary.path()).unwrap(), [file]);
+    }
 }

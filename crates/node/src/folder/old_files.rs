@@ -81,7 +81,7 @@ mod tests {
         let [_, _, ours] = [Some("theirs"), None, Some("ours")].map(|label| {
             folder.current().unwrap();
             label.inspect(|label| fs::write(temporary.path().join("current").join(LABEL), label).unwrap());
-            folder.set_aside(Some(note)).unwrap()
+            folder.set_aside(Some(note), &|_| false).unwrap()
         });
         let damaged = folder.current().unwrap().store.join("damaged/1-rows-v2");
         fs::create_dir_all(&damaged).unwrap();

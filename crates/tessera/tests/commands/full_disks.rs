@@ -2,12 +2,15 @@
 
 use std::fs::{self, File};
 use std::path::PathBuf;
+use std::process::Command;
 use std::time::Duration;
 
+use rustix::process::Signal;
 use tempfile::TempDir;
 use tessera_client::{Client, Options, Transaction};
 
-use crate::harness::{Process, eventually, free_ports, tessera};
+use crate::folders::{is_ready, offer_to_take_back};
+use crate::harness::{Dev, Process, eventually, free_ports, strings, tessera};
 
 const QUOTA_BYTES: u64 = 48 << 20;
 const VALUE_BYTES: usize = 256 << 10;
@@ -132,4 +135,94 @@ fn a_drain_that_does_not_fit_on_the_other_disks_says_so() {
     cluster.await_status("the disk of d is nearly full");
     let drain = Process::start(format!("node drain c --addr {}", cluster.address(0, 0)).split(' '));
     eventually("the drain says so", || drain.stderr().contains("does not fit on d").then_some(()));
+}
+
+/// Tries until the command succeeds, while the node must keep running.
+fn insist(dev: &Dev, node: &mut Process, line: &str, words: &str) -> String {
+    eventually(line, || {
+        assert!(!node.has_ended(), "the node has ended");
+        let ended = dev.run(line);
+        (ended.code == Some(0) && ended.stdout.contains(words)).then_some(ended.stdout)
+    })
+}
+
+/// Kills n1, so that the test can start it in its own way. Returns its folder.
+fn kill_n1(dev: &mut Dev) -> PathBuf {
+    dev.via = "n3";
+    dev.signal("n1", Signal::KILL);
+    dev.wait_for_end("n1");
+    dev.text("n1", "data_dir").into()
+}
+
+#[test]
+fn each_write_that_makes_a_disk_sets_it_aside_or_takes_it_back_may_find_no_room() {
+    let mut dev = Dev::start("--nodes 3 --ranges 1");
+    dev.run("put a/alice 100").succeeds();
+    dev.run(&format!("put a/ballast {}", "x".repeat(100_000))).succeeds();
+    let (data, shim, n1) = (kill_n1(&mut dev), dev.folder().join("no_room.so"), dev.node("n1"));
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/commands/no_room.c");
+    let built = Command::new("cc").args(["-shared", "-fPIC", source, "-ldl", "-o"]).arg(&shim).status();
+    assert!(built.unwrap().success());
+    fs::remove_dir_all(&data).unwrap();
+    let variables = [("LD_PRELOAD", shim.to_str().unwrap()), ("NO_ROOM_IN", data.to_str().unwrap())];
+    let node = &mut Process::start_with(strings(&n1["argv"]).into_iter().skip(1), &variables);
+    eventually("it joins", || (node.has_ended() || node.stderr().contains("while writing to")).then_some(()));
+    insist(&dev, node, "status", "3 of 3 nodes serving");
+    eventually("it is refilled", || is_ready(&dev, "n1").then_some(()));
+
+    dev.run("settings --copy-rate 1").succeeds();
+    insist(&dev, node, "node disown n1", "");
+    eventually("the disk is set aside", || {
+        (node.has_ended() || data.join("set-aside/1").exists()).then_some(())
+    });
+    insist(&dev, node, "status", "refilling");
+    dev.signal("n2", Signal::KILL);
+    let status = insist(&dev, node, "status", "--set-aside");
+    eventually("the word is heard", || {
+        dev.run(offer_to_take_back(&status).unwrap());
+        node.stderr().contains("while taking back").then_some(())
+    });
+    insist(&dev, node, "get a/alice", "100");
+    for words in ["while opening", "while preparing", "while setting", "No space left", "uota exceeded"] {
+        assert!(node.stderr().contains(words), "{words}");
+    }
+    assert_eq!(fs::read_dir(data.join("set-aside")).unwrap().count(), 1);
+}
+
+#[test]
+fn a_node_that_has_no_room_to_set_its_disk_aside_ends_only_by_a_signal_or_another_failure() {
+    let mut dev = Dev::start("--nodes 3 --ranges 1");
+    let data = kill_n1(&mut dev);
+    let (note, mut node) = (data.join("current/NOTE"), dev.start_again("n1"));
+    std::os::unix::fs::symlink("/dev/full", &note).unwrap();
+    insist(&dev, &mut node, "node disown n1", "");
+    let await_retry = |node: &mut Process| {
+        eventually("it tries again", || {
+            assert!(!node.has_ended(), "the node has ended");
+            (node.stderr().matches("while setting damaged data aside").count() > 1).then_some(())
+        })
+    };
+    await_retry(&mut node);
+    node.stop().succeeds();
+
+    node = dev.start_again("n1");
+    await_retry(&mut node);
+    // Every write to this fails as on a broken disk.
+    std::os::unix::fs::symlink("/proc/self/mem", data.join("broken")).unwrap();
+    fs::rename(data.join("broken"), &note).unwrap();
+    node.wait().fails(74, "Input/output error");
+}
+
+#[test]
+fn a_node_that_has_no_room_for_its_first_file_waits_until_it_is_stopped() {
+    let data = TempDir::new().unwrap();
+    std::os::unix::fs::symlink("/dev/full", data.path().join("FORMAT.new")).unwrap();
+    let line = format!(
+        "serve --small --name a --data-dir {} --listen 127.0.0.1:{}",
+        data.path().display(),
+        free_ports()
+    );
+    let mut node = Process::start(line.split(' '));
+    eventually("it finds no room", || node.stderr().contains("No space left").then_some(()));
+    node.stop().succeeds();
 }

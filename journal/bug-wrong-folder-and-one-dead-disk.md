@@ -36,6 +36,4 @@ These were read, and no fault was found: the discounting of a lost member that r
 condemned node before it has set its disk aside, which pardons nothing, since the turn that ends a life journals nothing. The heir's word rests on one process at a time being reachable at a node's address.
 If an address leads some peers to one machine and some to another, and a third replica's disk is set back meanwhile, that word is false. This was not played.
 
-**What is left.** In the joint step, and until that is retired, a range needs a majority of the old set and one of the new. With the second replica dead that takes both of the node's folders at once. Running them in turn was tried, and does not end the step, since the heir must follow the
-lost member's stream. `a_range_that_is_between_two_folders_of_one_node_outlasts_a_dead_disk` shows it, and is expected to fail. No data is destroyed. Two cures are untried. One process could run both folders. Or, where there are spare nodes, a lost member's ranges could go
-to those, and the heir be filled only afterwards, which copies everything twice.
+**What was left** was whatever needs [both folders at once](bug-two-folders-at-once.md).

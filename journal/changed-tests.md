@@ -373,3 +373,15 @@ In `scattered_damage.rs`, the lines that draw a storm's plan have moved into a f
 A second reader found both sound. The first has the same body, and now demands what it was expected to miss. The second draws the same plans, since `is_multiple_of(2)` is `% 2 == 0`, and its checks are the same.
 
 `the_originals_of_an_earlier_loss_do_not_stand_in_for_a_later_one` now closes the store before it searches the tables, which a compaction could delete meanwhile. Its fault and its checks are the same.
+
+## Two folders at once
+
+These changed with [R19](bug-two-folders-at-once.md), and await a second reader.
+
+| what | how |
+|---|---|
+| `a_range_that_is_between_two_folders_of_one_node_outlasts_a_dead_disk` | It is no longer expected to fail. It plays all three stages with a write under way, and also demands that the dead disk is replaced. |
+| The map's `check_succession` | A generation may change once, to spare a set, where it could not change at all. It may spare the old set only after a second joint step. |
+| The map's `check_generations` | Two open generations must share a set that both still need. |
+| The simulator's `homecoming` | It may wait for a joint step, so seeds draw differently. It no longer excuses a data range that is in that step or turned back. |
+| The mutant `R9-either-set` | The same breakage, fitted to the new expressions. |

@@ -18,6 +18,8 @@ pub struct Electorate {
     count: u8,
     /// The same twice, except in the joint step of a move.
     sets: [Seats; 2],
+    /// As [`Generation::needed_sets`].
+    needed: [Seats; 2],
     holders: [NodeId; HOLDERS_MAX],
 }
 
@@ -32,13 +34,15 @@ impl Electorate {
             is_system: range.is_system(),
             count: 0,
             sets: Default::default(),
+            needed: Default::default(),
             holders: Default::default(),
         };
         for (place, node) in electorate.holders.iter_mut().zip(range.holders()) {
             (*place, electorate.count) = (node, electorate.count + 1);
         }
         let seats = |set: Option<&Nodes>| electorate.those(|node| set.is_some_and(|set| set.contains(&node)));
-        Self { sets: [generation.sets.first(), generation.sets.last()].map(seats), ..electorate }
+        let both = |sets: &[Nodes]| [sets.first(), sets.last()].map(seats);
+        Self { sets: both(&generation.sets), needed: both(generation.needed_sets()), ..electorate }
     }
 
     /// As [`Range::holders`].
@@ -79,10 +83,14 @@ impl Electorate {
         (0..).zip(self.holders()).filter(move |(index, _)| seats.0 >> index & 1 != 0).map(|(_, &node)| node)
     }
 
-    /// Whether they are a majority of every set.
+    /// Whether they are a majority of every set that is needed.
     #[inline]
     pub fn is_quorum(&self, seats: Seats) -> bool {
-        self.sets.iter().all(|&set| (seats & set).0.count_ones() * 2 > set.0.count_ones())
+        self.needed.iter().all(|&set| (seats & set).0.count_ones() * 2 > set.0.count_ones())
+    }
+
+    pub fn spares_a_set(&self) -> bool {
+        self.needed != self.sets
     }
 
     /// As [`Generation::quorum`].

@@ -68,7 +68,8 @@ pub enum Obstacle {
 /// `is_down` is a hint, and may say no of a node that is down. Only so much is planned at once:
 /// call again after each epoch.
 pub fn plan(map: &Map, is_down: &dyn Fn(NodeId) -> bool) -> Vec<Change> {
-    let mut changes: Vec<_> = map.moving().filter_map(|range| abandon(map, range)).collect();
+    let mut changes: Vec<_> =
+        map.moving().filter_map(|range| abandon(map, range).or_else(|| retreat(map, range))).collect();
     let (mut staying, mut unsettled) = (map.member_count(), !map.census().all_have(map.settings().replicas));
     for member in map.unsettled_members() {
         let down = member.health == Health::Down && map.settings().autopilot.repair;
@@ -188,6 +189,15 @@ fn abandon(map: &Map, range: &Range) -> Option<Change> {
     let pointless =
         !stays(to) || (reason == Reason::Drain && stays(from)) || (reason == Reason::NodeDown && is_back);
     (pointless && range.step() == Some(Step::Copying)).then_some(Change::Abandon(range.id, since))
+}
+
+/// R19: turns back a joint step between two folders of one node, if the node is back on the first, or the step would need both.
+fn retreat(map: &Map, range: &Range) -> Option<Change> {
+    let movement =
+        range.movement.as_ref().filter(|it| range.step() == Some(Step::Joint) && !it.turned_back)?;
+    let from = map.former_folder(range)?;
+    let is_hopeless = map.is_present(from) || !range.current[0].quorum(|node| map.is_present(node));
+    is_hopeless.then_some(Change::Cancel(range.id, movement.since))
 }
 
 /// How many replicas the system range has when it can choose among nodes in these zones. Five outlast the loss of

@@ -1,7 +1,7 @@
 //! Changes of every kind, sensible or not, and what must hold of the map after each.
 
 use fastrand::Rng;
-use tessera_map::{Change, Generation, Map, Reason, Refusal, SettingsChange};
+use tessera_map::{Change, Generation, Map, Reason, Refusal, SettingsChange, Side};
 use tessera_model::{Epoch, GenerationId, Key, NodeId, RangeId, Span};
 
 use crate::cluster::{Cluster, candidate, key, progress};
@@ -67,7 +67,7 @@ fn check_generations(map: &Map) {
         for (old, new) in range.closing.iter().flat_map(|old| range.current.iter().map(move |new| (old, new)))
         {
             assert!(old.id < new.id && new.parents.contains(&old.id), "{range:?}");
-            assert!(old.sets.iter().any(|set| new.sets.contains(set)), "{range:?}");
+            assert!(old.needed_sets().iter().any(|set| new.needed_sets().contains(set)), "{range:?}");
         }
         for set in range.generations().flat_map(|open| &open.sets) {
             assert!(set.len() >= 3 && set.is_sorted_by(|a, b| a < b), "{range:?}");
@@ -76,14 +76,21 @@ fn check_generations(map: &Map) {
     }
 }
 
-/// A generation never changes, and is retired only after it has been closing.
+/// A generation never changes, except that it may spare a set once (R19), and is retired only after it has been closing.
 fn check_succession(before: &Map, after: &Map) {
     let newest = generations(before).map(|open| open.id).max();
     for open in generations(after) {
         match before.generation(open.id) {
-            Some((_, earlier)) => assert_eq!(earlier, open),
+            Some((_, earlier)) => {
+                assert_eq!(&Generation { spared: earlier.spared.or(open.spared), ..earlier.clone() }, open)
+            }
             None => assert!(Some(open.id) > newest),
         }
+    }
+    // R19: the old set is spared only in a generation that began when the old set no longer voted alone.
+    for open in generations(after).filter(|open| open.spared == Some(Side::Old)) {
+        let (range, earlier) = before.generation(open.id).expect("a generation begins with both sets");
+        assert!(earlier.spared.is_some() || range.closing[0].sets.len() == 2, "{range:?}");
     }
     for current in before.ranges().flat_map(|range| &range.current) {
         assert!(after.generation(current.id).is_some());

@@ -22,7 +22,7 @@ impl Member {
         let now = context.now();
         let repeat_at = now + context.timing.wide_round(share.route.len());
         if let Some(recovery) = self.recoveries.get_mut(&attempt) {
-            if recovery.proposer.can_go_on(promised) {
+            if recovery.proposer.can_go_on(promised) && !recovery.proposer.asks_too_much(context) {
                 recovery.asked_at = now;
                 if now >= recovery.repeat_at {
                     recovery.repeat_at = repeat_at;

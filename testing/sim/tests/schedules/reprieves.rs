@@ -1,5 +1,7 @@
 //! R18: a disk that was given up can come back, for as long as its member holds a range.
 
+use std::time::Duration;
+
 use tessera_map::{Change, Step};
 use tessera_protocol::Overrule;
 use tessera_protocol::disk::Headroom;
@@ -79,22 +81,137 @@ fn ranges_that_need_different_folders_of_one_node_are_repaired_in_turn() {
     cluster.finish();
 }
 
-/// The joint step needs a majority of the old set and one of the new, and only one of the two folders can run.
-#[test]
-#[should_panic(expected = "neither folder gives the range a majority")]
-fn a_range_that_is_between_two_folders_of_one_node_outlasts_a_dead_disk() {
-    let mut cluster = unattended_with_anchors();
-    let slow_copy = stray(&mut cluster);
-    cluster.lift(slow_copy);
-    cluster.run_until(|cluster| cluster.map().range(RangeId(1)).unwrap().step() == Some(Step::Joint));
-    cluster.destroy(2);
+/// Runs until the range's move has come to that stage: 0 and 1 are the two joint steps, and 2 is the last step.
+fn run_to_stage(cluster: &mut Script, range: RangeId, stage: usize) {
+    cluster.run_until(|cluster| {
+        let range = cluster.map().range(range).unwrap();
+        match range.step() {
+            Some(Step::Joint) => range.closing[0].sets.len() == stage + 1,
+            Some(Step::New) => stage > 0,
+            _ => false,
+        }
+    });
+}
+
+fn find_the_folder_that_answers(cluster: &mut Script) {
     for _ in 0..6 {
-        start_on_the_other_folder(&mut cluster);
-        if !is_refused(&mut cluster, 3) {
+        start_on_the_other_folder(cluster);
+        if !is_refused(cluster, 3) {
             return;
         }
     }
     panic!("neither folder gives the range a majority");
+}
+
+/// A joint quorum would take both folders, and only one can run (R19). A write is under way when the disk dies.
+#[test]
+fn a_range_that_is_between_two_folders_of_one_node_outlasts_a_dead_disk() {
+    for (stage, delay) in (0..3).flat_map(|stage| [0, 1, 2, 4, 8].map(|delay| (stage, delay))) {
+        let mut cluster = unattended_with_anchors();
+        let slow_copy = stray(&mut cluster);
+        cluster.commit(2, &["k0"]);
+        cluster.lift(slow_copy);
+        run_to_stage(&mut cluster, RangeId(1), stage);
+        cluster.append(3, &["k0"]);
+        cluster.run_for(ms(delay));
+        cluster.destroy(2);
+        find_the_folder_that_answers(&mut cluster);
+        assert!(cluster.read(3, "k0").starts_with("1,2,"));
+        cluster.commit(3, &["k0"]);
+        cluster.propose(OPERATOR, Change::Disown(NodeId(2)));
+        cluster.run_until(|cluster| cluster.map().member(NodeId(2)).is_none());
+        cluster.finish();
+    }
+}
+
+/// The system range has passed to the heir, so the step must be turned back before the first folder runs.
+#[test]
+fn a_joint_step_is_turned_back_under_the_folder_that_the_system_range_needs() {
+    let mut cluster = three_nodes(&[&[1, 2, 3], &[1, 2, 3]]);
+    let slow_copy = stray(&mut cluster);
+    cluster.run_until(|cluster| cluster.map().held_by(NodeId(1)).count() == 1);
+    cluster.lift(slow_copy);
+    run_to_stage(&mut cluster, RangeId(1), 0);
+    cluster.wipe(2);
+    cluster.start(2);
+    cluster.propose(3, Change::Disown(NodeId(2)));
+    cluster.run_until(|cluster| cluster.map().held_by(NodeId(2)).count() == 1);
+    start_on_the_other_folder(&mut cluster);
+    assert_eq!(cluster.read(3, "k0"), "1,");
+    cluster.run_until(|cluster| cluster.map().member(NodeId(2)).is_none());
+    cluster.finish();
+}
+
+/// Range 2 has passed to the heir, and range 1 has not. A write to both is under way when its coordinator's disk dies. It holds
+/// up the moves of both, and the two never have their quorums at once.
+#[test]
+fn a_write_to_ranges_that_need_different_folders_is_finished_in_turns() {
+    for delay in 0..24 {
+        let mut plan = Plan {
+            anchors_last: true,
+            ..Plan::unattended(OPERATOR as usize, &[&[1, 2, 3], &[1, 2, 4], &[5, 6, 7]])
+        };
+        plan.layout.last_mut().unwrap().1 = (8..=OPERATOR).map(NodeId).collect();
+        let mut cluster = Script::with(plan);
+        cluster.commit(1, &["k0", "k1", "k2"]);
+        let slow_copy = stray(&mut cluster);
+        cluster.run_until(|cluster| cluster.map().held_by(NodeId(1)).count() == 1);
+        cluster.append(2, &["k0", "k1", "k2"]);
+        cluster.run_for(Duration::from_micros(delay * 500));
+        cluster.kill(1);
+        cluster.wipe(2);
+        cluster.start(1);
+        cluster.propose(OPERATOR, Change::Disown(NodeId(2)));
+        cluster.start(2);
+        cluster.run_for(ms(5000));
+        cluster.lift(slow_copy);
+        let mut turns = 0;
+        while cluster.map().member(NodeId(2)).is_some() {
+            turns += 1;
+            assert!(turns <= 8, "the turns do not end the write, with a delay of {delay}");
+            start_on_the_other_folder(&mut cluster);
+            cluster.run_for(ms(10_000));
+        }
+        assert_eq!(cluster.read(3, "k0"), cluster.read(4, "k1"));
+        cluster.finish();
+    }
+}
+
+/// Only a change of the map turns a step back, and a system range of three cannot make one.
+#[test]
+#[should_panic(expected = "neither folder gives the range a majority")]
+fn a_system_range_of_three_that_is_between_two_folders_outlasts_a_dead_disk() {
+    let mut cluster = three_nodes(&[&[1, 2, 3]]);
+    let (slow_copy, system) = (stray(&mut cluster), cluster.map().system_range().id);
+    cluster.lift(slow_copy);
+    run_to_stage(&mut cluster, system, 0);
+    cluster.destroy(2);
+    for _ in 0..6 {
+        start_on_the_other_folder(&mut cluster);
+        cluster.propose(3, Change::Disown(NodeId(2)));
+        cluster.run_for(ms(5000));
+        if !cluster.map().is_present(NodeId(2)) {
+            return;
+        }
+    }
+    panic!("neither folder gives the range a majority");
+}
+
+/// 1 and 4 are a majority of the new set, and 2 and 3 one of the old.
+#[test]
+fn a_move_that_is_turned_back_still_needs_its_old_set() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    cluster.begin_move(OPERATOR, 1, 3, 4);
+    run_to_stage(&mut cluster, RangeId(1), 0);
+    let absence = cluster.isolate(&[2, 3]);
+    let since = cluster.map().range(RangeId(1)).unwrap().movement.as_ref().unwrap().since;
+    cluster.propose(OPERATOR, Change::Cancel(RangeId(1), since));
+    cluster.run_for(ms(500));
+    let write = cluster.append(1, &["k0"]);
+    cluster.run_for(ms(500));
+    assert!(!matches!(cluster.reply(write), Some(Ok(_))));
+    cluster.lift(absence);
+    cluster.finish();
 }
 
 fn unattended_with_anchors() -> Script {

@@ -34,7 +34,7 @@ impl Standing {
         let vouches = |node| {
             node == context.me || context.links.get(node).is_some_and(|link| link.session.has_met_us())
         };
-        let mut sets = group.range.generations().flat_map(|generation| &generation.sets);
+        let mut sets = group.range.generations().flat_map(|generation| generation.sets_to_greet(context.me));
         self.vouched =
             !self.is_halted() && sets.all(|set| !set.contains(&context.me) || majority(set, vouches));
     }

@@ -142,21 +142,25 @@ fn a_joint_step_is_turned_back_under_the_folder_that_the_system_range_needs() {
     cluster.finish();
 }
 
-/// Range 2 has passed to the heir, and range 1 has not. A write to both is under way when its coordinator's disk dies. It holds
-/// up the moves of both, and the two never have their quorums at once.
+/// Ranges 2 and 3 have passed to the heir, and 1 and 4 have not. A write to all is under way when its coordinator's disk dies. It holds
+/// up the moves of all, and they never have their quorums at once.
 #[test]
 fn a_write_to_ranges_that_need_different_folders_is_finished_in_turns() {
     for delay in 0..24 {
         let mut plan = Plan {
             anchors_last: true,
-            ..Plan::unattended(OPERATOR as usize, &[&[1, 2, 3], &[1, 2, 4], &[5, 6, 7]])
+            ..Plan::unattended(OPERATOR as usize, &[&[1, 2, 3], &[1, 2, 4], &[1, 2, 5], &[1, 2, 6]])
         };
         plan.layout.last_mut().unwrap().1 = (8..=OPERATOR).map(NodeId).collect();
         let mut cluster = Script::with(plan);
-        cluster.commit(1, &["k0", "k1", "k2"]);
+        cluster.commit(1, &["k0", "k1", "k2", "k3"]);
+        let last = cluster.map().range(RangeId(4)).unwrap().current[0].id;
+        let other_slow_copy = cluster.discard_messages(move |_, message| {
+            asks_for_help(message) && matches!(message, Message::Range(generation, _) if *generation == last)
+        });
         let slow_copy = stray(&mut cluster);
-        cluster.run_until(|cluster| cluster.map().held_by(NodeId(1)).count() == 1);
-        cluster.append(2, &["k0", "k1", "k2"]);
+        cluster.run_until(|cluster| cluster.map().held_by(NodeId(1)).count() == 2);
+        cluster.append(2, &["k0", "k1", "k2", "k3"]);
         cluster.run_for(Duration::from_micros(delay * 500));
         cluster.kill(1);
         cluster.wipe(2);
@@ -164,7 +168,7 @@ fn a_write_to_ranges_that_need_different_folders_is_finished_in_turns() {
         cluster.propose(OPERATOR, Change::Disown(NodeId(2)));
         cluster.start(2);
         cluster.run_for(ms(5000));
-        cluster.lift(slow_copy);
+        [slow_copy, other_slow_copy].into_iter().for_each(|rule| cluster.lift(rule));
         let mut turns = 0;
         while cluster.map().member(NodeId(2)).is_some() {
             turns += 1;

@@ -1,34 +1,40 @@
 # Several kinds of large request together take over a gigabyte
 
-**This is still open.** Five of its causes are fixed, and the fix for the sixth is known, but conflicts with two other reproductions.
+**This is fixed for requests of over 4 KiB, and still open for a flood of smaller ones.**
 
 **How it shows.** Callers keep appending to values of 1 MB, putting such values and scanning over them
-(`testing/reproductions/crashes/several-kinds-of-large-requests-take-over-a-gigabyte.py`, which is expected to fail). A flood of puts of 4,000 bytes did as much.
+(`testing/reproductions/crashes/several-kinds-of-large-requests-take-over-a-gigabyte.py`). A flood of puts of 4,000 bytes did as much.
 
 **Where the bytes were.** A build that recorded the stack of each large allocation ran on three cores of a very busy machine. The mixed load grew a node by 812 to 1,621 MiB,
 and the puts by 779 and 1,411 MiB. These are the highest figures of several runs, so they do not add up.
 
 | what | MiB | now |
 |---|--:|---|
-| Freed memory, which the allocator kept for a second | up to 980, and usually 300 to 400 | A node of the full size gives it back after each 64 MiB of large blocks (`crates/tessera/src/allocator.rs`). |
+| Freed memory, which the allocator kept for a second | up to 980, and usually 300 to 400 | A node gives it back after each 64 MiB of large blocks (`crates/tessera/src/allocator.rs`). |
 | The store's buffers, under puts of 4,000 bytes | 480 at the lower peak | What a transaction writes beyond its first KiB counts four times against a buffer, however small its rows are. |
 | Blocks for a straggler | 427 | An effect is allocated at its size, where its last small write doubled it. They may still take 512 MiB. |
 | Scanned rows | 247 | A thread that scans waits while 16 MiB have not been taken. Results that wait for a peer or a caller have no new bound. |
 | Requests at their coordinator, and their copies in letters | about 170 | Requests of over 4 KiB have a room of 20 MiB, and smaller ones keep 128 MiB (`admission/bulk.rs`). |
-| Records, and writes on their way to the store | about 380, and 165 | Unchanged. Their bounds are 1 GiB and 256 MiB. |
+| Records, and writes on their way to the store | about 380, and 165 | Their bounds are still 1 GiB and 256 MiB, but large shares go by the account below. |
 | The journal's ring, and loaded rows | 124, and 110 | Unchanged. |
 | RocksDB, with the slack of its allocator | 200 | Unchanged. |
 
-With these fixes the reproduction grew a node by 1,038 MiB, while a compiler shared its cores.
+With the first five alone the reproduction grew a node by 1,038 MiB, while a compiler shared its cores.
 
-**The fix that is left.** A replica gave no vote to a share of over 4 KiB while its node's records, unstored writes, unsent results and unwritten blocks together took over 160 MiB.
-With that too, the reproduction grew a node by 799 and 675 MiB, and puts of 1 MB alone by 575. With 192 MiB, and without the fixes for effects and requests, it was 977 and 913 MiB, and 531 for the puts of 4,000 bytes.
-It was taken out because `a-restart-asks-for-the-same-bodies…` and `a-second-start-needs-nine-times…` stage their faults by filling the records with large requests, and could no longer do so.
-They need another way to fill them first. Even then the bounds would not provably add up to under 1 GB: bodies that a replica fetches, computed writes, unread answers and the caches are not refused by that sum.
+**One account.** A replica gives no vote to a share of over 4 KiB while its node's records, unstored writes, unsent results and unwritten blocks together take over 160 MiB (`admission/bulk.rs`).
+Unwritten blocks also slow heavy attempts down, as records do. The reproduction now grows a node by 841, 799 and 874 MiB, on five busy cores. It was not run on a larger or an idle machine.
+With the account but without the allocator's bound it was 976 MiB, so that bound stays.
 
-More cores let more bytes through in a second. That no longer adds to the freed blocks that the allocator keeps, but it does add to the records, which are kept for a time.
+The account only withholds a first vote, as the bound on the records does. Recovery, fetched bodies, catching up and the system range never ask it, and a quorum of others outvotes a full replica.
+A replica that has forgotten its latest large share always has room for the next. Without that, the records of a range that has no majority, or those of small requests, would keep large requests out of every busy range of the node for as long as they lasted.
 
-**Tests.** `large_blocks_go_back_to_the_kernel…` in `tessera`, `small_rows_bring_on_a_drain_sooner…` in `store`, `scanned_rows_count_as_loaded_ones_do` in `node`, and `large_requests_have_a_smaller_room…` in `protocol`.
+**What is still open.** Smaller requests are not refused by the account. With one node down, a flood of puts of 3,900 bytes grew a node by 905 MiB at the default `--fence`. With `--fence 10s` it filled the records to their bound of 1 GiB, and the node grew by 3,320 MiB.
+`testing/reproductions/crashes/a-flood-of-small-puts-takes-over-a-gigabyte.py` shows that, and is expected to fail. A lower bound for all records would also refuse payments sooner, at the peak and in an outage, and has not been tried.
+Nor is the sum proved for large requests: each range may keep four bodies whatever the account says, which adds up if large requests reach many ranges. Fetched bodies, computed writes, unread answers and the caches are not refused by it either.
 
-**Cost.** A burst of large requests is refused sooner, and touches more fresh pages. Transactions that write many rows, such as the benchmark's opening of accounts, reach the disk in files of about a quarter the size.
-The allocator is wrapped in `unsafe` code, and each free has one more comparison. None of these costs was measured.
+**Tests.** `large_blocks_go_back_to_the_kernel…` in `tessera`, `small_rows_bring_on_a_drain_sooner…` in `store`, and `scanned_rows_count_as_loaded_ones_do` in `node`. In `schedules/weight.rs`, `large_shares_go_by_the_sum…`,
+`a_range_without_a_majority_keeps_no_large_share…` and `large_requests_have_a_smaller_room…`, with the mutants `bulk-votes`, `bulk-reserve` and `bulk-requests`. No test shows that an effect is allocated at its size, or that unwritten blocks are counted.
+
+**Cost.** A burst of large requests is refused sooner, and touches more fresh pages. While something else fills the account, a range takes only about one large request in the time that it needs to forget one,
+and none while an attempt in doubt keeps it from forgetting. Transactions that write many rows, such as the benchmark's opening of accounts, reach the disk in files of about a quarter the size.
+A scan's wait for the core thread counts as time at the disk in the disk's budget. The allocator is wrapped in `unsafe` code, and each free has one more comparison. None of these costs was measured.

@@ -65,5 +65,4 @@ These ran on three nodes and three cores, for 15 to 25 s each. Only the last two
 | 200 puts of 4,000 bytes | **1,034 MiB** | 0.6 s |
 | appends to four values of 1 MB, on disks of 1 GiB | 354 MiB | 0.7 s |
 
-**What is left.** The bounds are separate, and add up to just over 1 GB. `testing/reproductions/crashes/several-kinds-of-large-requests-take-over-a-gigabyte.py` shows it, and is expected to fail.
-[A note of its own](bug-bounds-add-up.md) says where the bytes are.
+**What is left.** The bounds were separate, and added up to just over 1 GB. [A note of its own](bug-bounds-add-up.md) has the fix for large requests, and what is still open for small ones.

@@ -373,3 +373,15 @@ In `scattered_damage.rs`, the lines that draw a storm's plan have moved into a f
 A second reader found both sound. The first has the same body, and now demands what it was expected to miss. The second draws the same plans, since `is_multiple_of(2)` is `% 2 == 0`, and its checks are the same.
 
 `the_originals_of_an_earlier_loss_do_not_stand_in_for_a_later_one` now closes the store before it searches the tables, which a compaction could delete meanwhile. Its fault and its checks are the same.
+
+## One account for large requests
+
+A node now [refuses large shares from 160 MiB on](bug-bounds-add-up.md), so one range can no longer fill its records to 200 or 300 MiB. A second reader has yet to check these.
+
+| what | change |
+|---|---|
+| `a-restart-asks-for-the-same-bodies…` and `a-second-start-needs-nine-times…` | From 155 MiB on, the values go to 48 other ranges, each of which has room for four. The values, amounts, limits and times are the same. The first fails with its fix undone. The second fails if the allocator's new bound is undone too, and with that bound it reached 1,984 of its 2,048 MiB. Small values in place of the other ranges were tried, and the first script then passed without its fix. |
+| `several-kinds-of-large-requests-take-over-a-gigabyte.py` | It is no longer expected to fail. Its body is the same. |
+| `large_requests_have_a_smaller_room_than_payments` | It only compared two constants. The script `large_requests_have_a_smaller_room_at_their_coordinator…` replaces it. |
+| `large_blocks_go_back_to_the_kernel…` | It no longer turns the bound on, since every node has it. |
+| `the_memory_that_an_attack_takes_is_not_touched…` | Under `Resets` it waits until the whole node has touched 300 MiB of fresh pages, where it waited for the resident size to grow by as much. That growth included freed blocks, which a node now gives back. The other attacks and the limits are the same. |

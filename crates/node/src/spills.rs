@@ -21,6 +21,10 @@ impl Spills {
         self.bytes -= self.jobs.drain(..self.jobs.len().saturating_sub(count)).sum::<usize>();
     }
 
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn are_urgent(&self) -> bool {
         self.bytes > BYTES_MAX / 8
     }

@@ -20,7 +20,9 @@ except ImportError as error:
 
 PORT, REMEMBERED_MIB, LIMIT_MIB = os.environ.get("PORT", "11000"), 300, int(os.environ.get("LIMIT_MIB", 2048))
 FENCE = os.environ.get("FENCE", "10s")
-folder, started, is_loading = tempfile.mkdtemp(), [], True
+# From 160 MiB on, a range takes only a few large values. So the rest go to 48 other ranges.
+FIRST_RANGE_MIB, SPLITS = 155, [f"--split-at=b/{number:02}" for number in range(48)]
+folder, started, is_loading, remembered = tempfile.mkdtemp(), [], True, 0
 
 
 def connect(node):
@@ -42,7 +44,8 @@ def put(call, key, value):
 def load(number):
     call = connect(nodes[number % 2])
     while is_loading:
-        put(call, b"a/%d" % number, b"x" * 1_000_000) or time.sleep(0.05)
+        key = b"a/%d" % number if remembered < FIRST_RANGE_MIB else b"b/%02d" % number
+        put(call, key, b"x" * 1_000_000) or time.sleep(0.05)
 
 
 def metric(node, name):
@@ -62,7 +65,7 @@ def start(node):
     node["pid"] = started[-1].pid
 
 
-dev = subprocess.Popen(["tessera", "dev", "--nodes", "3", "--dir", folder, "--base-port", PORT, "--", "--fence", FENCE], stdout=-3, stderr=-3)
+dev = subprocess.Popen(["tessera", "dev", "--nodes", "3", *SPLITS, "--dir", folder, "--base-port", PORT, "--", "--fence", FENCE], stdout=-3, stderr=-3)
 try:
     began = time.time()
     while not os.path.exists(f"{folder}/cluster.json"):

@@ -108,6 +108,10 @@ impl Burden {
         }
     }
 
+    pub fn unsent_bytes(&self) -> usize {
+        self.unsent.values().map(|unsent| unsent.bytes).sum()
+    }
+
     /// Has the replica look at its heavy attempts again in the next turn.
     pub fn hold_back(&mut self, range: RangeId) {
         self.waiting.insert(range);
@@ -129,7 +133,8 @@ impl Context {
 
     /// Takes off what has been stored, and sends what can be. Call it in every turn.
     pub fn ease_burden(&mut self) {
-        let remembered = self.memory.bytes() + COMPUTED_SURCHARGE * self.memory.computed_bytes;
+        let remembered =
+            self.memory.bytes() + self.spilling_bytes + COMPUTED_SURCHARGE * self.memory.computed_bytes;
         let sixteenths = remembered / self.limits.record_bytes.div_ceil(16);
         let pause =
             sixteenths.checked_sub(2).map_or(Duration::ZERO, |steps| self.timing.compute_pause(steps));
@@ -172,7 +177,7 @@ impl Context {
 
     pub fn has_room_for_results(&self, to: NodeId) -> bool {
         let (unsent, limit) = (&self.burden.unsent, self.limits.heavy_bytes());
-        let total = || unsent.values().map(|unsent| unsent.bytes).sum::<usize>();
+        let total = || self.burden.unsent_bytes();
         unsent.get(&to).is_none_or(|theirs| theirs.bytes <= limit && total() <= FULL_BACKLOGS_MAX * limit)
     }
 

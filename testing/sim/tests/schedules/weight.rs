@@ -24,11 +24,15 @@ fn fill(cluster: &mut Script, machine: u32, number: usize) {
 }
 
 fn fill_key(cluster: &mut Script, machine: u32, key: &str) {
+    let call = submit_large(cluster, machine, key);
+    assert_committed(cluster, [call]);
+}
+
+fn submit_large(cluster: &mut Script, machine: u32, key: &str) -> usize {
     let key = Key::new(key);
     let id = Some(RequestId { home: key.clone(), uuid: cluster.fresh_uuid() });
     let operations = vec![Operation::Append(key, Value::new("x".repeat(LIST_BYTES) + ","))];
-    let call = cluster.submit(machine, Request::Transact(Transaction { id, guards: vec![], operations }));
-    assert_committed(cluster, [call]);
+    cluster.submit(machine, Request::Transact(Transaction { id, guards: vec![], operations }))
 }
 
 fn tight() -> Plan {
@@ -269,5 +273,59 @@ fn a_written_value_is_not_dropped_when_the_store_has_only_the_one_before() {
     assert_eq!(cluster.read(1, &list(0)).matches(',').count(), 3);
     cluster.lift(late);
     waiting.into_iter().for_each(|call| _ = cluster.await_reply(call));
+    cluster.finish();
+}
+
+#[test]
+fn large_shares_go_by_the_sum_of_what_a_node_holds_and_small_ones_do_not() {
+    let mut plan = tight();
+    plan.limits.bulk_bytes = 24 * LIST_BYTES;
+    let mut cluster = with_large_lists(plan, 0);
+    [1, 2, 3].into_iter().for_each(|machine| cluster.stall_store(machine, ms(500)));
+    let is_taken = |number: &usize| {
+        let call = submit_large(&mut cluster, COORDINATOR, &list(*number));
+        cluster.await_reply(call).is_ok()
+    };
+    // Each counts as a record and as an unstored write, of which neither alone has reached the limit.
+    let taken = (0..20).filter(is_taken).count();
+    assert!((4..=13).contains(&taken), "{taken} were taken");
+    cluster.commit(COORDINATOR, &["k0"]);
+    cluster.run_for(ms(5000));
+    fill(&mut cluster, COORDINATOR, 20);
+    cluster.finish();
+}
+
+#[test]
+fn large_requests_have_a_smaller_room_at_their_coordinator_than_small_ones() {
+    let mut plan = tight();
+    plan.limits.bulk_bytes = 80 * LIST_BYTES;
+    let mut cluster = with_large_lists(plan, 0);
+    let large: Vec<_> =
+        (0..20).map(|number| submit_large(&mut cluster, COORDINATOR, &list(number))).collect();
+    let small = cluster.append(COORDINATOR, &["k0"]);
+    assert_committed(&mut cluster, [small]);
+    assert_eq!(large.into_iter().filter(|&call| cluster.await_reply(call).is_ok()).count(), 10);
+    cluster.finish();
+}
+
+#[test]
+fn a_range_without_a_majority_keeps_no_large_share_out_of_another_for_good() {
+    let limits = Limits { bulk_bytes: 8 * LIST_BYTES, ..Limits::default() };
+    let mut cluster = with_large_lists(Plan { limits, ..Plan::calm(5, &[&[1, 2, 3], &[1, 3, 5]]) }, 0);
+    cluster.kill(5);
+    // The range loses its majority before a floor passes these, so machine 1 goes on remembering them.
+    for number in 0..12 {
+        let call = submit_large(&mut cluster, COORDINATOR, &format!("k1.{number}"));
+        _ = cluster.await_reply(call);
+    }
+    cluster.kill(3);
+    for number in 0..3 {
+        cluster.run_for(ms(5000));
+        (0..8).for_each(|_| cluster.commit(COORDINATOR, &["k0"]));
+        fill(&mut cluster, COORDINATOR, number);
+    }
+    [3, 5].into_iter().for_each(|machine| cluster.start(machine));
+    cluster.run_for(ms(5000));
+    (12..15).for_each(|number| fill_key(&mut cluster, COORDINATOR, &format!("k1.{number}")));
     cluster.finish();
 }

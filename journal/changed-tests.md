@@ -376,7 +376,9 @@ A second reader found both sound. The first has the same body, and now demands w
 
 ## One account for large requests
 
-A node now [refuses large shares from 160 MiB on](bug-bounds-add-up.md), so one range can no longer fill its records to 200 or 300 MiB. A second reader has yet to check these.
+A node now [refuses large shares from 160 MiB on](bug-bounds-add-up.md), so one range can no longer fill its records to 200 or 300 MiB.
+A second reader compared the changes, and found the limits and checks the same. The two reproductions still stage the same amounts, though over more ranges.
+One of them is a weaker guard than it was: `a-second-start-needs-nine-times…` no longer fails when only its own fix is undone, since the allocator's new bound keeps it just under its limit. The mutant `start-one-batch` and its script still guard that fix.
 
 | what | change |
 |---|---|

@@ -33,6 +33,8 @@ In the story for which the exception was kept, n2 also starts on a disk that lac
 The reproduction of that story was written before there were labels, and now gives the command that the alarm names.
 
 **What remains.** The plain command names a node and no disk. If the node restarts on an old folder just before the command arrives, and no peer that is up can expose that folder, the command ends the doubt about it.
+That loses a confirmed write, as `a_word_for_the_right_disk_does_not_trust_an_old_one_that_no_peer_can_expose` shows. It is expected to fail, and the README and the runbook say what to do.
+A cure is possible, and was not built: the alarm would give the id of the life that waits, and the command would demand it. It helps only if the command without an id is refused, which breaks every script that gives it today.
 
 **Designs that were rejected.**
 

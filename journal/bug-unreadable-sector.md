@@ -101,6 +101,8 @@ It found three faults, each now mended, with a test in `taking_back.rs` that fai
 - It wrote each family into one table, however large. That table's filter is built in memory, and a later repair reads it whole. A table now ends at 256 MiB (`a_wide_span_is_rebuilt_in_tables_of_bounded_size`).
 - Originals that a crash left without their list of spans were not deleted, and held on to every table (`originals_that_a_crash_left_without_their_list_are_deleted`).
 
+A start that lacked the room to take rows back logged only that they were lost. It now logs what stopped each span (`a_start_that_lacks_the_room_for_lost_rows_says_so`).
+
 ## What is left
 
 - Damage to the end of a table, to the notes or to the manifest costs all the tables, and those are not taken back. `a_table_whose_end_was_hidden_gives_its_rows_back` is expected to fail.
@@ -108,6 +110,6 @@ It found three faults, each now mended, with a test in `taking_back.rs` that fai
   A cure must note the whole replay, with the journal's first and last batch and its authors, and make that check when the tables can be read again. This was not built.
 - A span is not taken back if its table came with a copy that the replay installs again, if its noted writes were damaged, or while any block in it stays bad.
   `a_table_of_a_copy_that_is_installed_again_gives_its_rows_back` and `rows_whose_later_writes_were_hidden_too_come_back` are expected to fail.
-- While a range is damaged on all its nodes, none deletes its originals, since they may be the only way back. On a disk that is over half full, compactions can then use up the room, which stops the node's other ranges. This was found by reading, and not played.
-- A start that lacks the room to take rows back does not say so. It logs only that they are lost.
+- While a range is damaged on all its nodes, none deletes its originals, since they may be the only way back. On a disk that is over half full, compactions can then use up the room, which stops the node's other ranges. `rows_that_stay_lost_leave_room_for_the_others` shows the loss of room in the store, and is expected to fail.
+  Deleting the originals would give up confirmed rows for the sake of room. A cure must keep only the tables that overlap the lost spans, and so needs a manifest of its own for them. This was not built.
 - A bad sector in the file system's own records still ends the node.

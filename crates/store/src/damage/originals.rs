@@ -74,27 +74,31 @@ impl Originals {
     }
 
     /// Puts the right rows into the tables wherever it can, and returns those spans. They stay lost until the caller has
-    /// flushed, so a crash meanwhile does no harm. Call it at the end of a replay.
+    /// flushed, so a crash meanwhile does no harm. Call it at the end of a replay. It also returns what stopped the others.
     pub fn take_back(
         store: &Path,
         rows: &Rows,
         later: &LaterWrites,
         options: &Options,
-    ) -> Result<Vec<Span>, Error> {
-        let (tables, workspace, mut taken) = (&rows.tables, store.join("rebuilt"), Vec::new());
+    ) -> Result<(Vec<Span>, Vec<Error>), Error> {
+        let (tables, workspace) = (&rows.tables, store.join("rebuilt"));
+        let (mut taken, mut failures) = (Vec::new(), Vec::new());
         tables.budget.remove_folder(&workspace)?;
         // What cannot be read now, or has no room, is tried again at the next start.
         for (db, spans) in Self::all(store).filter_map(|originals| originals.open(later).ok()) {
             for span in spans {
-                if let Ok(rebuilt) = rebuild(&db, rows, &span, &workspace, options) {
-                    let adopt = |(family, paths): &(_, Vec<_>)| tables.adopt(*family, paths);
-                    rows.replace(&span, || rebuilt.iter().try_for_each(adopt))?;
-                    taken.push(span);
+                match rebuild(&db, rows, &span, &workspace, options) {
+                    Ok(rebuilt) => {
+                        let adopt = |(family, paths): &(_, Vec<_>)| tables.adopt(*family, paths);
+                        rows.replace(&span, || rebuilt.iter().try_for_each(adopt))?;
+                        taken.push(span);
+                    }
+                    Err(error) => failures.push(error),
                 }
                 tables.budget.remove_folder(&workspace)?;
             }
         }
-        Ok(taken)
+        Ok((taken, failures))
     }
 
     /// With the spans that are whole in them, and whose later writes are all known.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
+use tessera_protocol::disk::Headroom;
 use tessera_store::{Quota, bytes_under};
 
 use super::bad_sectors::{Fault, SECTOR};
@@ -339,6 +340,46 @@ fn rows_are_not_taken_back_into_the_last_of_the_room() {
     assert_eq!(disk.count_lost(), 0);
 }
 
+#[test]
+fn a_start_that_lacks_the_room_for_lost_rows_says_so() {
+    let mut disk = Disk::new();
+    hide_all(&mut disk);
+    let folder = disk.folder.path().to_owned();
+    let quota = Some(Quota { folder: folder.clone(), bytes: bytes_under(&folder) + 300_000 });
+    let store = Store::open(&folder, &Options { quota, reserve_bytes: 100_000, ..Options::small() }).unwrap();
+    let mut said = String::new();
+    assert!(!store.finish_replay_reporting(|error| said += &error.to_string()).unwrap().is_empty());
+    assert!(said.contains("there is no room for the lost rows"), "{said}");
+}
+
+/// An open bug: the originals keep every table that is replaced, even its sound rows. See "Known issues" in the README.
+#[test]
+#[should_panic(expected = "the originals have used up the room")]
+fn rows_that_stay_lost_leave_room_for_the_others() {
+    let mut disk = Disk::new();
+    let (before, _fault) = (disk.tables(), hide(&mut disk));
+    while before.iter().any(|table| table.exists()) {
+        disk.write(StoreEdit::Write(put(0..1, 2))).unwrap();
+        disk.write(StoreEdit::Write(put(300..ROWS, 2))).unwrap();
+        disk.store().flush().unwrap();
+    }
+    disk.store = None;
+    let folder = disk.folder.path().to_owned();
+    let originals = disk.files("damaged", "originals").remove(0);
+    let is_ample = |bytes| {
+        let quota = Some(Quota { folder: folder.clone(), bytes });
+        let store =
+            Store::open(&folder, &Options { quota, reserve_bytes: 100_000, ..Options::small() }).unwrap();
+        assert!(!store.finish_replay().unwrap().is_empty());
+        store.measure_headroom().unwrap().headroom == Headroom::Ample
+    };
+    let (elsewhere, kept) = (tempfile::tempdir().unwrap(), bytes_under(&originals));
+    fs::rename(&originals, elsewhere.path().join("originals")).unwrap();
+    let enough = (bytes_under(&folder)..).step_by(50_000).find(|&bytes| is_ample(bytes)).unwrap();
+    fs::rename(elsewhere.path().join("originals"), &originals).unwrap();
+    assert!(is_ample(enough + kept / 2), "the originals have used up the room");
+}
+
 /// Otherwise the filter of one table, and any later repair of it, would take memory in proportion to the whole store.
 #[test]
 fn a_wide_span_is_rebuilt_in_tables_of_bounded_size() {
@@ -352,6 +393,25 @@ fn a_wide_span_is_rebuilt_in_tables_of_bounded_size() {
     }
     disk.store = store.ok();
     assert_eq!(disk.count_lost(), 0);
+}
+
+#[test]
+fn later_writes_lie_above_the_original_rows_however_the_tables_are_cut() {
+    for table_bytes in [1, 1 << 10, 8 << 10] {
+        let mut disk = Disk::new();
+        let fault = hide(&mut disk);
+        disk.write(StoreEdit::Write(put(20..120, 3))).unwrap();
+        disk.write(StoreEdit::Write(delete(60..90))).unwrap();
+        disk.store().flush().unwrap();
+        disk.store = None;
+        drop(fault);
+        let store = Store::open(disk.folder.path(), &Options { table_bytes, ..Options::small() }).unwrap();
+        assert_eq!(store.finish_replay().unwrap(), []);
+        drop(store);
+        disk.reopen(&[]);
+        let right = |key| (!(60..90).contains(&key)).then_some(2 + u8::from((20..120).contains(&key)));
+        assert_eq!(labels(&disk, 0..ROWS as usize), Vec::from_iter((0..ROWS).map(right)));
+    }
 }
 
 #[test]

@@ -344,7 +344,7 @@ A second reader found each **as strict**, from reading and by running them.
 - `trusting_an_heir_twice_leaves_its_old_disk_aside` has the same assertion, which must now hold.
 - The test of the disk that was given up reads the same value, and demands more. The test of the fork ends on the same conditions, and fails if the alarm gives no command. The test of the notes only gains an assertion.
 
-That reader then removed the one case in which the plain command took a disk back, since it lost a write. A second reader has yet to check these.
+That reader then removed the one case in which the plain command took a disk back, since it lost a write.
 
 | what | change |
 |---|---|
@@ -352,6 +352,17 @@ That reader then removed the one case in which the plain command took a disk bac
 | `a_disk_that_is_exposed_as_it_starts_is_untried`, one assertion in `expose_and_trust`, and the three `R14-untried` mutants | They are deleted with the flag that they tested. |
 | `a_disk_that_has_waited_alone_is_not_untried` and `a_disk_that_has_been_trusted_is_not_untried` | They are now `a_disk_that_is_exposed_after_waiting_alone_stays_aside` and `a_disk_that_is_exposed_between_two_words_of_trust_stays_aside`, and still demand that the disk stays aside. |
 | `two_members_disks_change_places_and_each_stays_until_its_note_is_spent` | Its notes lack that flag. |
+
+A third reader checked these, from reading and by running them.
+
+- The test and the reproduction of the right folder are **as strict** about the result. Each gives one command, and demands the same value within the same time. The reproduction differs from its first version only in its description,
+  and in one call of `tessera status` before the command. If the alarm gives no label it falls back to the plain command, and then fails. They no longer demand that the plain command is enough, and that is meant.
+  The first version therefore fails, and cannot be made to pass safely: the label is drawn at random and only the alarm gives it, while a plain command that takes a disk back [loses a write](bug-repeated-trust-takes-back-an-old-disk.md).
+- The deleted test, assertion and mutants checked only the flag, which is gone. The plain command is still guarded on real processes, by `a_word_for_the_right_folder_does_not_take_back_an_old_one_that_was_started_since`.
+- The two renamed scripts are **as strict**, since their bodies and their last assertion are the same. So is the test of the notes.
+
+A folder now [lists all the disks that can be taken back](bug-later-disk-hides-an-earlier-one.md), where it gave the latest. Four unit tests in `folder.rs` and `old_files.rs` compare that list, or its last entry, with the same values as before.
+The mutants `bug-trust-twice`, `bug-trust-late`, `R18-label`, `R18-label-candidate` and `R18-needed` quote the new code, and make the same breakages. A second reader has yet to check these.
 
 ## Changes that were not listed above
 
@@ -373,6 +384,7 @@ In `scattered_damage.rs`, the lines that draw a storm's plan have moved into a f
 A second reader found both sound. The first has the same body, and now demands what it was expected to miss. The second draws the same plans, since `is_multiple_of(2)` is `% 2 == 0`, and its checks are the same.
 
 `the_originals_of_an_earlier_loss_do_not_stand_in_for_a_later_one` now closes the store before it searches the tables, which a compaction could delete meanwhile. Its fault and its checks are the same.
+A second reader found it **as strict**, since the next step on the store was to close and open it anyway.
 
 ## One account for large requests
 

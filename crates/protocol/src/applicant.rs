@@ -30,8 +30,8 @@ pub(crate) struct Applicant {
     /// The most that any offer has told of. A place in an older map may have been removed, and applied for again.
     removals: u64,
     started_at: Instant,
-    /// An earlier disk of this node, which an operator can take back.
-    shelved: Option<Shelved>,
+    /// The earlier disks of this node, oldest first. An operator can take back the latest, which then offers the others.
+    shelved: Vec<Shelved>,
 }
 
 impl Applicant {
@@ -39,7 +39,7 @@ impl Applicant {
         mut config: Config,
         mut random: fastrand::Rng,
         now: Now,
-        shelved: Option<Shelved>,
+        shelved: Vec<Shelved>,
         mut fellows: Vec<Address>,
     ) -> Self {
         fellows.retain(|fellow| *fellow != config.profile.peer_address);
@@ -64,13 +64,15 @@ impl Applicant {
 
     pub fn overrule(&mut self, ruling: Overrule) -> bool {
         let Overrule::Reinstate(label) = ruling else { return false };
-        let Some(disk) = self.shelved.filter(|disk| disk.label == label) else { return false };
+        let Some(disk) = self.shelved.last().copied().filter(|disk| disk.label == label) else {
+            return false;
+        };
         self.output.exit = Some(Exit::Reinstate { disk: Box::new(disk), present: None });
         true
     }
 
     pub fn report(&self) -> Report {
-        let shelved = self.shelved;
+        let shelved = self.shelved.last().copied();
         Report { candidate: true, shelved, may_reinstate: shelved.is_some(), ..Report::default() }
     }
 
@@ -109,7 +111,7 @@ impl Applicant {
             return None;
         }
         let mut member = Box::new(Member::join(&self.config, me, map, self.random.fork(), self.now));
-        member.shelf.disk = self.shelved;
+        member.shelf.disks = self.shelved.clone();
         member.context.output = std::mem::take(&mut self.output);
         Some(member)
     }

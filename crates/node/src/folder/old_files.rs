@@ -87,7 +87,7 @@ mod tests {
         fs::create_dir_all(&damaged).unwrap();
 
         let places = folder.give_up_old_files("ours");
-        assert_eq!((&places, folder.exposed()), (&vec![ours, damaged], None));
+        assert_eq!((&places, folder.exposed()), (&vec![ours, damaged], vec![]));
         places.iter().for_each(|place| delete(place).unwrap());
         assert_eq!(numbers_in(&temporary.path().join("set-aside")).unwrap(), [1, 2]);
     }

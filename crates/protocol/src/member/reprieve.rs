@@ -4,7 +4,7 @@
 //! like any other. It votes without waiting for a change of the map, since the system range may be one that needs it.
 
 use tessera_map::{Change, Map, Nodes, Range, union};
-use tessera_model::{BootId, Epoch, NodeId};
+use tessera_model::{BootId, Epoch};
 
 use super::Member;
 use crate::Exit;
@@ -13,8 +13,8 @@ use crate::context::Context;
 
 #[derive(Default)]
 pub(crate) struct Shelf {
-    /// An earlier disk of this node, which an operator can take back.
-    pub disk: Option<Shelved>,
+    /// The earlier disks of this node that an operator can take back, oldest first.
+    pub disks: Vec<Shelved>,
     /// An operator has taken this disk back, though it was condemned in that epoch.
     pub pardon: Option<Epoch>,
     /// Until then the maps come from the journal, and so the node has lived under them before.
@@ -42,13 +42,7 @@ impl Member {
         Shelved { cluster: map.cluster(), member, lacked: None, condemned, label }
     }
 
-    pub fn note_next_shelved(&mut self, next: Shelved) {
-        if let Some(spent) = self.shelf.disk.as_mut().filter(|disk| !disk.may_come_back(&self.context.map)) {
-            *spent = next;
-        }
-    }
-
-    /// Asks for its name back if it is lost, and keeps an eye on those whom the shelved disk's ranges depend on.
+    /// Asks for its name back if it is lost, and keeps an eye on those whom the shelved disks' ranges depend on.
     pub(super) fn tend_reprieves(&mut self) {
         let (map, me) = (&self.context.map, self.context.me);
         if let Some(reprieve) = map.reprieve(me) {
@@ -58,7 +52,8 @@ impl Member {
         } else {
             self.request_changes(self.renewals());
         }
-        let fellows: Nodes = union(self.shelved_ranges().flat_map(|(_, range)| range.holders()));
+        let ranges = self.shelved_disks().flat_map(|disk| self.context.map.held_by(disk.member));
+        let fellows: Nodes = union(ranges.flat_map(|range| range.holders()));
         fellows.into_iter().for_each(|node| self.context.suspect(node));
     }
 
@@ -73,32 +68,44 @@ impl Member {
         self.former_selves().filter_map(renewal).collect()
     }
 
-    fn shelved_ranges(&self) -> impl Iterator<Item = (NodeId, &Range)> {
-        let map = &self.context.map;
-        let former = self.shelf.disk.filter(|disk| disk.may_come_back(map)).map(|disk| disk.member);
-        former.into_iter().flat_map(|former| map.held_by(former).map(move |range| (former, &**range)))
+    /// Those that can still come back, oldest first. Of one member's disks, only the latest counts.
+    fn shelved_disks(&self) -> impl Iterator<Item = Shelved> {
+        let Shelf { disks, .. } = &self.shelf;
+        let is_latest = |disk: &Shelved| {
+            let mut namesakes =
+                disks.iter().filter(|it| (it.cluster, it.member) == (disk.cluster, disk.member));
+            namesakes.next_back() == Some(disk)
+        };
+        // An earlier disk of the member that runs here was already there when this one was chosen.
+        let is_superseded = |disk: &Shelved| disk.member == self.context.me && disks.last() != Some(disk);
+        let usable = disks.iter().copied().filter(move |disk| is_latest(disk) && !is_superseded(disk));
+        usable.filter(|disk| disk.may_come_back(&self.context.map))
     }
 
-    /// Not so after an exchange of disks, until the map shows that the shelved one is lost.
+    /// Not so after an exchange of disks, until the map shows that the latest shelved one is lost.
     pub(super) fn knows_shelved_ranges(&self) -> bool {
-        let map = &self.context.map;
-        self.shelf.disk.is_none_or(|disk| !disk.may_come_back(map) || map.reprieve(disk.member).is_some())
+        self.shelved_disks().last().is_none_or(|disk| self.context.map.reprieve(disk.member).is_some())
     }
 
-    /// Whether a range cannot go on without the shelved disk. An operator's word is first for any doubt about this one.
-    pub(super) fn may_reinstate(&self) -> bool {
-        let context = &self.context;
-        let is_needed = |(former, range): (NodeId, &Range)| {
+    /// Whether a range cannot go on without that disk. An operator's word is first for any doubt about the one that runs.
+    pub(super) fn may_reinstate(&self, disk: &Shelved) -> bool {
+        let (context, former) = (&self.context, disk.member);
+        let is_needed = |range: &Range| {
             let mut its_own = range.generations().filter(|open| open.has_voter(former));
             !its_own.all(|open| open.quorum(|node| node != former && !context.is_down(node)))
         };
-        self.shelved_ranges().any(is_needed) && !self.replicas.are_in_doubt(context)
+        context.map.held_by(former).any(|range| is_needed(range)) && !self.replicas.are_in_doubt(context)
+    }
+
+    /// The oldest that a range needs, so that each gets its turn as they are exchanged, or else the latest.
+    pub(super) fn offered_disk(&self) -> Option<Shelved> {
+        self.shelved_disks().find(|disk| self.may_reinstate(disk)).or_else(|| self.shelved_disks().last())
     }
 
     /// The two disks change places, and this one can be taken back in the same way, under a label of its own.
     pub(super) fn reinstate(&mut self, label: BootId) -> bool {
-        let named = self.shelf.disk.filter(|disk| disk.label == label);
-        let Some(disk) = named.filter(|_| self.may_reinstate()) else { return false };
+        let named = self.shelved_disks().find(|disk| disk.label == label);
+        let Some(disk) = named.filter(|disk| self.may_reinstate(disk)) else { return false };
         let present = Some(self.as_shelved());
         self.context.output.exit = Some(Exit::Reinstate { disk: Box::new(disk), present });
         true

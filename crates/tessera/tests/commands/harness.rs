@@ -180,8 +180,12 @@ impl Dev {
         dev
     }
 
-    pub fn restart(&mut self) {
+    pub fn stop(&mut self) {
         self.process.stop().succeeds();
+    }
+
+    pub fn restart(&mut self) {
+        self.stop();
         fs::remove_file(self.listing_path()).unwrap();
         self.process = Process::start(self.line.split(' '));
         self.wait_for_listing();

@@ -344,7 +344,7 @@ A second reader found each **as strict**, from reading and by running them.
 - `trusting_an_heir_twice_leaves_its_old_disk_aside` has the same assertion, which must now hold.
 - The test of the disk that was given up reads the same value, and demands more. The test of the fork ends on the same conditions, and fails if the alarm gives no command. The test of the notes only gains an assertion.
 
-That reader then removed the one case in which the plain command took a disk back, since it lost a write. A second reader has yet to check these.
+That reader then removed the one case in which the plain command took a disk back, since it lost a write.
 
 | what | change |
 |---|---|
@@ -352,6 +352,17 @@ That reader then removed the one case in which the plain command took a disk bac
 | `a_disk_that_is_exposed_as_it_starts_is_untried`, one assertion in `expose_and_trust`, and the three `R14-untried` mutants | They are deleted with the flag that they tested. |
 | `a_disk_that_has_waited_alone_is_not_untried` and `a_disk_that_has_been_trusted_is_not_untried` | They are now `a_disk_that_is_exposed_after_waiting_alone_stays_aside` and `a_disk_that_is_exposed_between_two_words_of_trust_stays_aside`, and still demand that the disk stays aside. |
 | `two_members_disks_change_places_and_each_stays_until_its_note_is_spent` | Its notes lack that flag. |
+
+A third reader checked these, from reading and by running them.
+
+- The test and the reproduction of the right folder are **as strict** about the result. Each gives one command, and demands the same value within the same time. The reproduction differs from its first version only in its description,
+  and in one call of `tessera status` before the command. If the alarm gives no label it falls back to the plain command, and then fails. They no longer demand that the plain command is enough, and that is meant.
+  The first version therefore fails, and cannot be made to pass safely: the label is drawn at random and only the alarm gives it, while a plain command that takes a disk back [loses a write](bug-repeated-trust-takes-back-an-old-disk.md).
+- The deleted test, assertion and mutants checked only the flag, which is gone. The plain command is still guarded on real processes, by `a_word_for_the_right_folder_does_not_take_back_an_old_one_that_was_started_since`.
+- The two renamed scripts are **as strict**, since their bodies and their last assertion are the same. So is the test of the notes.
+
+A folder now [lists all the disks that can be taken back](bug-later-disk-hides-an-earlier-one.md), where it gave the latest. Four unit tests in `folder.rs` and `old_files.rs` compare that list, or its last entry, with the same values as before.
+The mutants `bug-trust-twice`, `bug-trust-late`, `R18-label`, `R18-label-candidate` and `R18-needed` quote the new code, and make the same breakages. A second reader has yet to check these.
 
 ## Changes that were not listed above
 
@@ -385,3 +396,19 @@ These changed with [R19](bug-two-folders-at-once.md), and await a second reader.
 | The map's `check_generations` | Two open generations must share a set that both still need. |
 | The simulator's `homecoming` | It may wait for a joint step, so seeds draw differently. It no longer excuses a data range that is in that step or turned back. |
 | The mutant `R9-either-set` | The same breakage, fitted to the new expressions. |
+
+A second reader found it **as strict**, since the next step on the store was to close and open it anyway.
+
+## One account for large requests
+
+A node now [refuses large shares from 160 MiB on](bug-bounds-add-up.md), so one range can no longer fill its records to 200 or 300 MiB.
+A second reader compared the changes, and found the limits and checks the same. The two reproductions still stage the same amounts, though over more ranges.
+One of them is a weaker guard than it was: `a-second-start-needs-nine-times…` no longer fails when only its own fix is undone, since the allocator's new bound keeps it just under its limit. The mutant `start-one-batch` and its script still guard that fix.
+
+| what | change |
+|---|---|
+| `a-restart-asks-for-the-same-bodies…` and `a-second-start-needs-nine-times…` | From 155 MiB on, the values go to 48 other ranges, each of which has room for four. The values, amounts, limits and times are the same. The first fails with its fix undone. The second fails if the allocator's new bound is undone too, and with that bound it reached 1,984 of its 2,048 MiB. Small values in place of the other ranges were tried, and the first script then passed without its fix. |
+| `several-kinds-of-large-requests-take-over-a-gigabyte.py` | It is no longer expected to fail. Its body is the same. |
+| `large_requests_have_a_smaller_room_than_payments` | It only compared two constants. The script `large_requests_have_a_smaller_room_at_their_coordinator…` replaces it. |
+| `large_blocks_go_back_to_the_kernel…` | It no longer turns the bound on, since every node has it. |
+| `the_memory_that_an_attack_takes_is_not_touched…` | Under `Resets` it waits until the whole node has touched 300 MiB of fresh pages, where it waited for the resident size to grow by as much. That growth included freed blocks, which a node now gives back. The other attacks and the limits are the same. |

@@ -384,19 +384,6 @@ In `scattered_damage.rs`, the lines that draw a storm's plan have moved into a f
 A second reader found both sound. The first has the same body, and now demands what it was expected to miss. The second draws the same plans, since `is_multiple_of(2)` is `% 2 == 0`, and its checks are the same.
 
 `the_originals_of_an_earlier_loss_do_not_stand_in_for_a_later_one` now closes the store before it searches the tables, which a compaction could delete meanwhile. Its fault and its checks are the same.
-
-## Two folders at once
-
-These changed with [R19](bug-two-folders-at-once.md), and await a second reader.
-
-| what | how |
-|---|---|
-| `a_range_that_is_between_two_folders_of_one_node_outlasts_a_dead_disk` | It is no longer expected to fail. It plays all three stages with a write under way, and also demands that the dead disk is replaced. |
-| The map's `check_succession` | A generation may change once, to spare a set, where it could not change at all. It may spare the old set only after a second joint step. |
-| The map's `check_generations` | Two open generations must share a set that both still need. |
-| The simulator's `homecoming` | It may wait for a joint step, so seeds draw differently. It no longer excuses a data range that is in that step or turned back. |
-| The mutant `R9-either-set` | The same breakage, fitted to the new expressions. |
-
 A second reader found it **as strict**, since the next step on the store was to close and open it anyway.
 
 ## One account for large requests
@@ -412,3 +399,15 @@ One of them is a weaker guard than it was: `a-second-start-needs-nine-times…` 
 | `large_requests_have_a_smaller_room_than_payments` | It only compared two constants. The script `large_requests_have_a_smaller_room_at_their_coordinator…` replaces it. |
 | `large_blocks_go_back_to_the_kernel…` | It no longer turns the bound on, since every node has it. |
 | `the_memory_that_an_attack_takes_is_not_touched…` | Under `Resets` it waits until the whole node has touched 300 MiB of fresh pages, where it waited for the resident size to grow by as much. That growth included freed blocks, which a node now gives back. The other attacks and the limits are the same. |
+
+## Two folders at once
+
+These changed with [R19](bug-two-folders-at-once.md), and await a second reader.
+
+| what | how |
+|---|---|
+| `a_range_that_is_between_two_folders_of_one_node_outlasts_a_dead_disk` | It is no longer expected to fail. It plays all three stages with a write under way, and also demands that the dead disk is replaced. |
+| The map's `check_succession` | A generation may change once, to spare a set, where it could not change at all. It may spare the old set only after a second joint step. |
+| The map's `check_generations` | Two open generations must share a set that both still need. |
+| The simulator's `homecoming` | It may wait for a joint step, so seeds draw differently. It no longer excuses a data range that is in that step or turned back. |
+| The mutant `R9-either-set` | The same breakage, fitted to the new expressions. |

@@ -16,12 +16,15 @@ With only the first mended, two of four tries on real processes were still stuck
 
 - A joint step that is turned back needs only the old set, and the planner turns one back that would need both folders.
 - A move between two folders makes the joint step twice, so that its last step needs only the new set.
-- A quorum of one range that is complete outlasts a restart, one recovery lasts through the turns, and a holder tells its fellows that an attempt is finished.
+- A quorum of one range that is complete outlasts a change of folders, one recovery lasts through the turns, and a holder tells its fellows that an attempt is finished.
 
 **What was weighed and dropped.**
 
 - *Sparing the old set after a single joint step* is wrong. Let the new set's majority vote for X, while the old set's commits and runs a later T without having heard of X. The new set then takes T's effect from a backlog, and the old generation is settled.
   The early votes would now commit X below T. This was found by reasoning, and no script plays it. The map's tests check that it is never done.
+- *Leaving an attempt to any recoverer that is up* caused a new stall. One that had finished, and whose decision was lost on its way, kept the attempt's keys in a healthy range for as long as the other range was down.
+  So a recovery is left alone only while it has been heard from within five seconds. `a_healthy_range_does_not_wait_for_a_recovery_that_has_ended` plays it.
+- *Keeping a complete quorum through the restart of any node* is safe if the node recollects from a witness. But with `strict-restarts` off it may go on without one, and discounting is then a second guard. So only a node with two folders is exempt.
 - *Telling every fellow holder that asks* that an attempt is finished kept the scripts in `survivors.rs` from reaching the states that they test. So it is said only where a node on the attempt's route has two folders.
 - *Sending a lost member's ranges to spare nodes first* copies everything twice, and does nothing for three nodes.
 - *Running both folders at once*, in one process or at two addresses, would cure all three causes and what is left, in one turn. But a rebooted replica relies on the heir's word that the lost member has not run (R14), which rests on their sharing an address.
@@ -30,14 +33,14 @@ With only the first mended, two of four tries on real processes were still stuck
 **Tests.** In `reprieves.rs`, with the mutants `R19-*`: `a_range_that_is_between_two_folders_of_one_node_outlasts_a_dead_disk`, which was expected to fail, `a_joint_step_is_turned_back_under_the_folder…`, `a_move_that_is_turned_back_still_needs_its_old_set` and
 `a_write_to_ranges_that_need_different_folders_is_finished_in_turns`. Four homecomings in ten now wait for a joint step before the second replica dies, and a data range in that step must answer afterwards.
 
-On real processes under load, all eight tries came to an end, after 1, 1, 1, 3, 5, 6, 7 and 12 turns. Those runs allowed twelve turns of 10 s, where the first had allowed four of 15 s.
+On real processes under load, all eight tries came to an end, after 1, 1, 1, 3, 5, 6, 7 and 12 turns. Those runs allowed twelve turns of 10 s, where the first had allowed four of 15 s. They were made before a recovery had to repeat itself, and before the exemption from discounting was narrowed.
 
 **Cost.**
 
 - Each range of a refill takes one more epoch, grace and settling, unless the old disk was disowned with `--force`.
 - A joint step that is turned back wastes its copy, even if the other lost disk comes back.
 - The operator may have to change folders several times. The script needs up to five turns, and real processes under load needed up to twelve. A restart of the node that is recovering such a transaction begins its turns again.
-- While a range waits for a folder, a recoverer that answers probes but reaches too few replicas is not relieved, so its attempt may hold keys in other ranges for that long.
+- While a range waits for a folder, a recoverer that goes on asking but hears too few replicas is not relieved, so its attempt may hold keys in other ranges for that long. One that has fallen silent is relieved after five seconds.
 - A generation in the map has a new field, and `Secure` may come from a fellow holder.
 
 **What is left.** Turning back is a change of the map. So a system range of three, as with fewer than five nodes, is still lost if the second disk dies during its own two joint steps. That is one short stretch in a refill, where there was one for every range.

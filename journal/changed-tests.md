@@ -402,7 +402,7 @@ One of them is a weaker guard than it was: `a-second-start-needs-nine-times…` 
 
 ## Two folders at once
 
-These changed with [R19](bug-two-folders-at-once.md), and await a second reader.
+These changed with [R19](bug-two-folders-at-once.md).
 
 | what | how |
 |---|---|
@@ -411,3 +411,8 @@ These changed with [R19](bug-two-folders-at-once.md), and await a second reader.
 | The map's `check_generations` | Two open generations must share a set that both still need. |
 | The simulator's `homecoming` | It may wait for a joint step, so seeds draw differently. It no longer excuses a data range that is in that step or turned back. |
 | The mutant `R9-either-set` | The same breakage, fitted to the new expressions. |
+
+A second reader has checked these. The former expected failure keeps its assertion and demands more, and the case that is left has an expected failure of its own.
+`check_succession` is looser by exactly the one change that R19 allows: a spared set can be neither changed nor taken back, and the old set is spared only after a second joint step. It does not check that the new set is spared only in a move that is turned back,
+but `check_generations` is stricter than it was, and fails if the next generation needs the set that was spared. `homecoming` excuses fewer runs than it did, and none that it did not excuse before. The monitor and the check of the history are unchanged.
+`R9-either-set` still breaks both expressions.

@@ -374,3 +374,25 @@ fn a_witness_that_is_up_is_waited_for_however_long_it_takes() {
     assert_eq!((early, cluster.read(3, "k0")), (false, "1,".into()));
     cluster.finish();
 }
+
+/// 7 has the promises of range 1, and still waits for range 2. 2 has only one folder, so nothing is gained by keeping its
+/// promise (R19), which it could lose for good if it went on without a witness.
+#[test]
+fn a_recovery_discounts_a_restarted_voter_although_it_had_a_quorum() {
+    let mut cluster = cluster(&[&[1, 2, 3], &[5, 6, 7]]);
+    cluster.run_for(ms(10));
+    let losses = cluster.discard_messages(|parcel, message| match message {
+        Message::Share(_, ToShare::Prepare(_)) => parcel.from.0 != 7 || parcel.to.0 > 3,
+        Message::Proposer(..) => parcel.to.0 == 4,
+        _ => false,
+    });
+    cluster.append(4, &["k0", "k1"]);
+    cluster.run_for(ms(5));
+    cluster.kill(4);
+    cluster.run_for(ms(400));
+    restart(&mut cluster, &[2]);
+    cluster.run_for(ms(100));
+    assert_eq!(cluster.count(Event::AnswerDiscounted), 1);
+    cluster.lift(losses);
+    cluster.finish();
+}

@@ -472,3 +472,38 @@ fn a_range_that_is_being_refilled_goes_on_after_a_power_cut() {
     [1, 2, 3].into_iter().for_each(|machine| cluster.start(machine));
     assert!(serves(&mut cluster, 3), "all have returned, and the range waits");
 }
+
+/// 3 recovers a write to two ranges and finds it invalid, but range 2 hears only its first request. Range 1 then loses its
+/// majority. 3 is up and has nothing more to say, so range 2 must not go on leaving the write to it.
+#[test]
+fn a_healthy_range_does_not_wait_for_a_recovery_that_has_ended() {
+    let mut plan =
+        Plan { anchors_last: true, ..Plan::unattended(OPERATOR as usize, &[&[1, 2, 3], &[5, 6, 7]]) };
+    plan.layout.last_mut().unwrap().1 = (8..=OPERATOR).map(NodeId).collect();
+    let mut cluster = Script::with(plan);
+    cluster.commit(1, &["k0", "k1"]);
+    let slow_copy = stray(&mut cluster);
+    let unheard = cluster.withhold(4, &[2], nothing);
+    let losses = cluster.discard_messages(|parcel, message| match message {
+        Message::Share(_, ToShare::Prepare(_)) => parcel.from.0 != 3,
+        Message::Share(_, ToShare::Accept(..) | ToShare::Decide(_)) => parcel.to.0 > 3,
+        Message::Proposer(..) => parcel.to.0 != 3,
+        _ => false,
+    });
+    cluster.append(4, &["k0", "k1"]);
+    cluster.run_for(ms(5));
+    cluster.kill(4);
+    cluster.lift(unheard);
+    cluster.run_until(|cluster| cluster.count(Event::InvalidByBallot) > 0);
+    cluster.run_for(ms(1));
+    cluster.destroy(2);
+    // Clients of range 1 make these nodes notice that it is down.
+    (5..=7).for_each(|machine| _ = cluster.append(machine, &["k0.other"]));
+    cluster.run_for(ms(500));
+    cluster.lift(losses);
+    cluster.run_for(ms(30_000));
+    assert_eq!(cluster.read(5, "k1"), "1,");
+    cluster.lift(slow_copy);
+    start_on_the_other_folder(&mut cluster);
+    cluster.finish();
+}

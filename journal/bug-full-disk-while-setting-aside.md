@@ -17,6 +17,10 @@ the folder comes before the first. `EDQUOT` was not recognised anywhere.
 
 Pruning, `MEMBER` and the removal of a spent note never ended a node. Lost rows that there is no room to rebuild are still tried again only at the next start.
 
+**A stop during the wait** forgets why the disk had to go, and its anchor is gone by then. The next start is that of a node which has not yet met its witness, and
+has no anchor: its disk is never whole, and any doubt that the anchor had raised is in the journal, since an anchor that raised one is removed only after the boot is synced.
+A map that condemns the disk is not journaled, and so is heard anew. `an_old_disk_still_waits_after_a_stop…` in `folders.rs` shows it for a disk that was set back in place.
+
 **Cost.** Each start syncs the data folder once more.
 
 **Tests.** The three with `no_room` in their names in `crates/tessera/tests/commands/full_disks.rs`. One of them fails each call once, from the making of a folder to the

@@ -399,3 +399,7 @@ One of them is a weaker guard than it was: `a-second-start-needs-nine-times…` 
 | `large_requests_have_a_smaller_room_than_payments` | It only compared two constants. The script `large_requests_have_a_smaller_room_at_their_coordinator…` replaces it. |
 | `large_blocks_go_back_to_the_kernel…` | It no longer turns the bound on, since every node has it. |
 | `the_memory_that_an_attack_takes_is_not_touched…` | Under `Resets` it waits until the whole node has touched 300 MiB of fresh pages, where it waited for the resident size to grow by as much. That growth included freed blocks, which a node now gives back. The other attacks and the limits are the same. |
+
+## No room
+
+In `full_disks.rs`, the lines that build `no_room.c` have moved into a function, which a new test shares. That library now also logs a sync of the folder that it watches. It fails the same calls.

@@ -1,7 +1,7 @@
 //! Disks that fill. A quota stands in for a small file system, which takes privileges to mount.
 
 use std::fs::{self, File};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
@@ -154,15 +154,20 @@ fn kill_n1(dev: &mut Dev) -> PathBuf {
     dev.text("n1", "data_dir").into()
 }
 
+fn build_shim(folder: &Path) -> PathBuf {
+    let (source, shim) =
+        (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/commands/no_room.c"), folder.join("no_room.so"));
+    let built = Command::new("cc").args(["-shared", "-fPIC", source, "-ldl", "-o"]).arg(&shim).status();
+    assert!(built.unwrap().success());
+    shim
+}
+
 #[test]
 fn each_write_that_makes_a_disk_sets_it_aside_or_takes_it_back_may_find_no_room() {
     let mut dev = Dev::start("--nodes 3 --ranges 1");
     dev.run("put a/alice 100").succeeds();
     dev.run(&format!("put a/ballast {}", "x".repeat(100_000))).succeeds();
-    let (data, shim, n1) = (kill_n1(&mut dev), dev.folder().join("no_room.so"), dev.node("n1"));
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/commands/no_room.c");
-    let built = Command::new("cc").args(["-shared", "-fPIC", source, "-ldl", "-o"]).arg(&shim).status();
-    assert!(built.unwrap().success());
+    let (data, shim, n1) = (kill_n1(&mut dev), build_shim(dev.folder()), dev.node("n1"));
     fs::remove_dir_all(&data).unwrap();
     let variables = [("LD_PRELOAD", shim.to_str().unwrap()), ("NO_ROOM_IN", data.to_str().unwrap())];
     let node = &mut Process::start_with(strings(&n1["argv"]).into_iter().skip(1), &variables);
@@ -225,4 +230,15 @@ fn a_node_that_has_no_room_for_its_first_file_waits_until_it_is_stopped() {
     let mut node = Process::start(line.split(' '));
     eventually("it finds no room", || node.stderr().contains("No space left").then_some(()));
     node.stop().succeeds();
+}
+
+#[test]
+fn the_name_of_a_new_folder_is_synced_although_the_first_try_finds_no_room() {
+    let parent = TempDir::new().unwrap();
+    let (shim, parent) = (build_shim(parent.path()), parent.path().to_str().unwrap());
+    let line = format!("serve --small --name a --data-dir {parent}/data --listen 127.0.0.1:{}", free_ports());
+    let variables = [("LD_PRELOAD", shim.to_str().unwrap()), ("NO_ROOM_IN", parent)];
+    let node = Process::start_with(line.split(' '), &variables);
+    eventually("it has its folder", || node.stderr().contains("listening").then_some(()));
+    assert!(node.stderr().contains("NO_ROOM_IN is synced"));
 }

@@ -72,5 +72,9 @@ ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t offset) {
 }
 
 int fsync(int file) {
-    return fails_on("sync", file) ? -1 : REAL(fsync)(file);
+    if (fails_on("sync", file)) return -1;
+    struct stat synced, folder;
+    int is_found = !fstat(file, &synced) && !stat(getenv("NO_ROOM_IN"), &folder);
+    if (is_found && synced.st_dev == folder.st_dev && synced.st_ino == folder.st_ino) dprintf(2, "NO_ROOM_IN is synced\n");
+    return REAL(fsync)(file);
 }

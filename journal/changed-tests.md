@@ -402,4 +402,5 @@ One of them is a weaker guard than it was: `a-second-start-needs-nine-times…` 
 
 ## No room
 
-In `full_disks.rs`, the lines that build `no_room.c` have moved into a function, which a new test shares. That library now also logs a sync of the folder that it watches. It fails the same calls.
+In `full_disks.rs`, the lines that build `no_room.c` have moved into a function, which a new test shares. That library now also logs a sync of the folder that it watches.
+It fails the same calls as before, and also the first batch on a disk that was taken back. Without that, `each_write_that_makes_a_disk…` passed although an operator's word did not outlast such a life.

@@ -1,6 +1,6 @@
 // Preloaded into a node, this fails each call that needs room in the folder NO_ROOM_IN once, with ENOSPC and EDQUOT in
 // turn. After a rename, the same call on the same path counts as a new one. The journal and the store are left alone,
-// apart from the first write to the journal after a rename.
+// apart from the first write to the journal after a rename, and the first batch on a disk that was taken back.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -19,7 +19,7 @@
 
 static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
 static char failed[1 << 20];
-static _Atomic int renames, failures;
+static _Atomic int renames, failures, is_taken_back;
 
 static int is_watched(const char *path) {
     const char *folder = getenv("NO_ROOM_IN");
@@ -59,6 +59,7 @@ int mkdir(const char *path, mode_t mode) {
 int rename(const char *from, const char *to) {
     if (fails("rename", to)) return -1;
     renames += is_watched(to);
+    is_taken_back |= !!strstr(from, "/set-aside/");
     return REAL(rename)(from, to);
 }
 
@@ -68,7 +69,10 @@ ssize_t write(int file, const void *bytes, size_t length) {
 
 ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t offset) {
     int is_journal = fcntl(file, F_GETFL) & O_DIRECT;
-    return is_journal && fails("journal", getenv("NO_ROOM_IN")) ? -1 : REAL(pwrite64)(file, bytes, length, offset);
+    char thread[16] = {0};
+    pthread_getname_np(pthread_self(), thread, sizeof thread);
+    const char *call = is_taken_back && !strcmp(thread, "journal") ? "batch" : "journal";
+    return is_journal && fails(call, getenv("NO_ROOM_IN")) ? -1 : REAL(pwrite64)(file, bytes, length, offset);
 }
 
 int fsync(int file) {

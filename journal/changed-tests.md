@@ -362,7 +362,7 @@ A third reader checked these, from reading and by running them.
 - The two renamed scripts are **as strict**, since their bodies and their last assertion are the same. So is the test of the notes.
 
 A folder now [lists all the disks that can be taken back](bug-later-disk-hides-an-earlier-one.md), where it gave the latest. Four unit tests in `folder.rs` and `old_files.rs` compare that list, or its last entry, with the same values as before.
-The mutants `bug-trust-twice`, `bug-trust-late`, `R18-label`, `R18-label-candidate` and `R18-needed` quote the new code, and make the same breakages. A second reader has yet to check these.
+The mutants `bug-trust-twice`, `bug-trust-late`, `R18-label`, `R18-label-candidate` and `R18-needed` quote the new code, and make the same breakages. A second reader found the four tests **as strict**.
 
 ## Changes that were not listed above
 
@@ -404,3 +404,4 @@ One of them is a weaker guard than it was: `a-second-start-needs-nine-times…` 
 
 In `full_disks.rs`, the lines that build `no_room.c` have moved into a function, which a new test shares. That library now also logs a sync of the folder that it watches.
 It fails the same calls as before, and also the first batch on a disk that was taken back. Without that, `each_write_that_makes_a_disk…` passed although an operator's word did not outlast such a life.
+A second reader found it **stricter**: no call that failed before now succeeds.

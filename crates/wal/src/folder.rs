@@ -63,6 +63,12 @@ fn create_durably(folder: &Path) -> io::Result<()> {
     fs::File::open(parent)?.sync_all()
 }
 
+/// It leaves those that have yet to be written, which the next sync writes or reports.
+#[cfg(target_os = "linux")]
+fn drop_cached_pages(path: &Path) -> io::Result<()> {
+    Ok(rustix::fs::fadvise(fs::File::open(path)?, 0, None, rustix::fs::Advice::DontNeed)?)
+}
+
 impl Folder for DiskFolder {
     type File = fs::File;
 
@@ -77,10 +83,12 @@ impl Folder for DiskFolder {
         self.open_file(name)
     }
 
-    /// Bypasses the page cache where the file system allows, so that after a failed sync a replay
-    /// cannot read bytes that never reached the disk.
+    /// After a failed sync the page cache has bytes that never reached the disk, and a replay must not read them.
+    /// So it is bypassed, and since not every file system can do that, it is emptied first.
     fn open_file(&self, name: &str) -> io::Result<fs::File> {
         let path = self.path.join(name);
+        #[cfg(target_os = "linux")]
+        drop_cached_pages(&path)?;
         let mut options = OpenOptions::new();
         options.read(true).write(true);
         #[cfg(target_os = "linux")]
@@ -130,5 +138,36 @@ impl File for fs::File {
 
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    /// Whether an ordinary read of the file has to ask the disk.
+    fn is_read_from_disk(path: &Path) -> bool {
+        let fetched = || {
+            let counts = fs::read_to_string("/proc/thread-self/io").unwrap_or_default();
+            counts.lines().find(|line| line.starts_with("read_bytes")).map(str::to_owned)
+        };
+        let before = fetched();
+        fs::read(path).unwrap();
+        fetched() != before
+    }
+
+    #[test]
+    fn an_opened_file_has_nothing_left_in_the_page_cache() {
+        let place = tempfile::tempdir().unwrap();
+        let [control, segment] = ["control", "segment"].map(|name| place.path().join(name));
+        for path in [&control, &segment] {
+            fs::write(path, vec![1; 1 << 20]).unwrap();
+            fs::File::open(path).unwrap().sync_all().unwrap();
+        }
+        rustix::fs::fadvise(fs::File::open(&control).unwrap(), 0, None, rustix::fs::Advice::DontNeed)
+            .unwrap();
+        DiskFolder::open(place.path(), DiskBudget::default()).unwrap().open_file("segment").unwrap();
+        // A file system in memory has no disk to ask.
+        assert!(!is_read_from_disk(&control) || is_read_from_disk(&segment));
     }
 }

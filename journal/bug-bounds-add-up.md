@@ -36,5 +36,6 @@ Nor is the sum proved for large requests: each range may keep four bodies whatev
 `a_range_without_a_majority_keeps_no_large_share…` and `large_requests_have_a_smaller_room…`, with the mutants `bulk-votes`, `bulk-reserve` and `bulk-requests`. No test shows that an effect is allocated at its size, or that unwritten blocks are counted.
 
 **Cost.** A burst of large requests is refused sooner, and touches more fresh pages. While something else fills the account, a range takes only about one large request in the time that it needs to forget one,
-and none while an attempt in doubt keeps it from forgetting. Transactions that write many rows, such as the benchmark's opening of accounts, reach the disk in files of about a quarter the size.
+or [in two fences](bug-large-shares-keep-their-room.md) if that is sooner.
+Transactions that write many rows, such as the benchmark's opening of accounts, reach the disk in files of about a quarter the size.
 A scan's wait for the core thread counts as time at the disk in the disk's budget. The allocator is wrapped in `unsafe` code, and each free has one more comparison. None of these costs was measured.

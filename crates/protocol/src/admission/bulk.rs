@@ -4,7 +4,7 @@
 //! Large attempts can reach them all at once, so they go by the sum. Small ones are not refused for it.
 
 use crate::Limits;
-use crate::attempt::Share;
+use crate::attempt::{Share, ShareId};
 use crate::context::Context;
 use crate::replica::Replica;
 
@@ -30,7 +30,18 @@ impl Share {
 /// A replica always has room for one large share. The account may be full of small attempts, or of those that another
 /// range keeps while it has no majority, and neither may keep large ones out for good.
 pub(super) fn is_too_bulky(context: &Context, replica: &Replica, share: &Share) -> bool {
-    share.is_large() && bulk_bytes(context) > context.limits.bulk_bytes && replica.records().has_large_body()
+    share.is_large()
+        && bulk_bytes(context) > context.limits.bulk_bytes
+        && replica
+            .records()
+            .last_large()
+            .is_some_and(|last| period(context, last) >= period(context, share.id))
+}
+
+/// The room is free again in each period, so an attempt in doubt does not keep it. Periods go by the attempts' own times,
+/// so they begin together in all ranges. Otherwise each try of a wide request would take the room that its next one needs.
+fn period(context: &Context, id: ShareId) -> u128 {
+    u128::from(id.attempt.time.0) / context.timing.large_share_period().as_nanos().max(1)
 }
 
 fn bulk_bytes(context: &Context) -> usize {

@@ -29,9 +29,13 @@ fn fill_key(cluster: &mut Script, machine: u32, key: &str) {
 }
 
 fn submit_large(cluster: &mut Script, machine: u32, key: &str) -> usize {
-    let key = Key::new(key);
-    let id = Some(RequestId { home: key.clone(), uuid: cluster.fresh_uuid() });
-    let operations = vec![Operation::Append(key, Value::new("x".repeat(LIST_BYTES) + ","))];
+    submit_large_to_all(cluster, machine, &[key])
+}
+
+fn submit_large_to_all(cluster: &mut Script, machine: u32, keys: &[&str]) -> usize {
+    let id = Some(RequestId { home: Key::new(keys[0]), uuid: cluster.fresh_uuid() });
+    let append = |key: &&str| Operation::Append(Key::new(key), Value::new("x".repeat(LIST_BYTES) + ","));
+    let operations = keys.iter().map(append).collect();
     cluster.submit(machine, Request::Transact(Transaction { id, guards: vec![], operations }))
 }
 
@@ -327,5 +331,56 @@ fn a_range_without_a_majority_keeps_no_large_share_out_of_another_for_good() {
     [3, 5].into_iter().for_each(|machine| cluster.start(machine));
     cluster.run_for(ms(5000));
     (12..15).for_each(|number| fill_key(&mut cluster, COORDINATOR, &format!("k1.{number}")));
+    cluster.finish();
+}
+
+/// One large share fills the account. Machine 7 holds no range.
+fn with_a_tiny_account(ranges: &[&[u32]]) -> Script {
+    let limits = Limits { bulk_bytes: LIST_BYTES / 16, ..Limits::default() };
+    Script::traced(Plan { limits, ..Plan::calm(7, ranges) }, Trace::default())
+}
+
+/// Small writes keep more bodies in each of these ranges than it may have whatever the account says.
+fn keep_busy(cluster: &mut Script, lists: &[&str], time: u64) {
+    for _ in 0..time / 10 {
+        lists.iter().for_each(|list| _ = cluster.append(2, &[list]));
+        cluster.run_for(ms(10));
+    }
+}
+
+#[test]
+fn a_large_attempt_in_doubt_keeps_no_other_out_of_its_range() {
+    let mut cluster = with_a_tiny_account(&[&[1, 2, 3], &[4, 5, 6]]);
+    cluster.discard_messages(|parcel, message| {
+        matches!(message, Message::Share(_, ToShare::Part(..) | ToShare::Applied { .. }))
+            && (4..=6).contains(&parcel.from.0)
+    });
+    submit_large_to_all(&mut cluster, 1, &["k0.0", "k1.0"]);
+    cluster.run_for(ms(20));
+    cluster.isolate(&[4, 5, 6]);
+    for number in 1..4 {
+        keep_busy(&mut cluster, &["k0"], 5000);
+        fill(&mut cluster, 7, number);
+    }
+    cluster.finish();
+}
+
+#[test]
+fn a_wide_large_request_is_not_kept_out_by_its_own_earlier_tries() {
+    let mut cluster = with_a_tiny_account(&[&[1, 2, 3], &[1, 2, 3], &[1, 2, 3]]);
+    let lists = ["k0", "k1", "k2"];
+    // The ranges become busy one after another, so they forget at different moments.
+    (1..=3).for_each(|count| keep_busy(&mut cluster, &lists[..count], 130));
+    keep_busy(&mut cluster, &lists, 200);
+    fill(&mut cluster, 7, 0);
+    let is_taken = |number: &usize| {
+        let keys = lists.map(|list| format!("{list}.{number}"));
+        let call = submit_large_to_all(&mut cluster, 7, &keys.each_ref().map(String::as_str));
+        keep_busy(&mut cluster, &lists, 50);
+        cluster.await_reply(call).is_ok()
+    };
+    // Five seconds are ten periods.
+    let taken = (1..=100).filter(is_taken).count();
+    assert!((8..=20).contains(&taken), "{taken} were taken");
     cluster.finish();
 }

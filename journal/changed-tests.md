@@ -417,6 +417,12 @@ A second reader has checked these. The former expected failure keeps its asserti
 but `check_generations` is stricter than it was, and fails if the next generation needs the set that was spared. `homecoming` excuses fewer runs than it did, and none that it did not excuse before. The monitor and the check of the history are unchanged.
 `R9-either-set` still breaks both expressions.
 
+A homecoming that waits for a joint step now keeps its load on for at most 1,000 rounds, and waits out the rest of the same time without load. Before that, the seeds 530009178, 530009805 and 530034425 exceeded the campaign's limit on real time, which it reports as a hang.
+A second reader found that **the test was wrong**, and not the system. In the first two seeds the homecoming itself had left no disk room for a copy, so no joint step could come. In the third, no move was open when the wait ended.
+The real time grows with the load: the third seed passes with 1,000, 2,000 and 4,000 rounds, in 2.5, 3 and 13 s. With the bound lifted, the first seed fails again.
+Its checks are **as strict**: the faults, the length of the wait, the limit on real time and every check are the same, and a run whose wait ends within 1,000 rounds is unchanged.
+Only the load is lighter, and a joint step that comes later than that meets no write under way. In a sample of 26 waits from the first seeds, all 19 joint steps came within 194 rounds, and only two waits lasted beyond the bound.
+
 ## No room
 
 In `full_disks.rs`, the lines that build `no_room.c` have moved into a function, which a new test shares. That library now also logs a sync of the folder that it watches.

@@ -41,6 +41,7 @@ On real processes under load, all eight tries came to an end, after 1, 1, 1, 3, 
 - A joint step that is turned back wastes its copy, even if the other lost disk comes back.
 - The operator may have to change folders several times. The script needs up to five turns, and real processes under load needed up to twelve. A restart of the node that is recovering such a transaction begins its turns again.
 - While a range waits for a folder, a recoverer that goes on asking but hears too few replicas is not relieved, so its attempt may hold keys in other ranges for that long. One that has fallen silent is relieved after five seconds.
+- While a holder has two folders, a recovery of several ranges repeats its requests to voters that have answered, and each repeat adds a record to their journals.
 - A generation in the map has a new field, and `Secure` may come from a fellow holder.
 
 **What is left.** Turning back is a change of the map. So a system range of three, as with fewer than five nodes, is still lost if the second disk dies during its own two joint steps. That is one short stretch in a refill, where there was one for every range.

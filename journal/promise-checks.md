@@ -11,6 +11,12 @@ has every run, the failed ones too. The tools share no code with `testing/`, and
 
 All runs were on one machine, on five cores that they often shared with each other.
 
+## 60d58e0
+
+This build has R19, the account for large requests, and the fixes for a full disk during a set-aside. The extended check ran once in full, with seed 753327278, on the commit just before it, which differs only in the simulator.
+**No promise was broken**, apart from two known issues: after power cuts, progress needed an operator's word six times, and three sound disks were set aside after an old copy had waited.
+It had 832,777 calls in nine clusters, and 25 power cuts on ext4. All nine short runs held. The fault that needs a node's two folders in turn was not among those played.
+
 ## 13ebcb7
 
 This build, whose last change was "Take lost rows back at a start, once their sectors can be read again", also takes a disk back only by a ruling that names it. It had one short run, of the faults that those two fixes touch.

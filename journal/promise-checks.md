@@ -15,7 +15,8 @@ All runs were on one machine, on five cores that they often shared with each oth
 
 This build has R19, the account for large requests, and the fixes for a full disk during a set-aside. The extended check ran once in full, with seed 753327278, on the commit just before it, which differs only in the simulator.
 **No promise was broken**, apart from two known issues: after power cuts, progress needed an operator's word six times, and three sound disks were set aside after an old copy had waited.
-It had 832,777 calls in nine clusters, and 25 power cuts on ext4. All nine short runs held. The fault that needs a node's two folders in turn was not among those played.
+It had 832,777 calls in nine clusters, and 25 power cuts on ext4. All nine short runs held.
+A run of its own, with seed 628918001, played three times the empty folder and the dead disk that had stopped ranges at `c293bae`. Each time one more change of folders made the cluster whole, and no promise was broken.
 
 ## 13ebcb7
 

@@ -32,9 +32,7 @@ within five seconds of the start. The word was thought to be about no other disk
 In the story for which the exception was kept, n2 also starts on a disk that lacks a life which n3 has met, and gets the same command. Only the operator knows which of the two disks is right, so the command must name it.
 The reproduction of that story was written before there were labels, and now gives the command that the alarm names.
 
-**What remains.** The plain command names a node and no disk. If the node restarts on an old folder just before the command arrives, and no peer that is up can expose that folder, the command ends the doubt about it.
-That loses a confirmed write, as `a_word_for_the_right_disk_does_not_trust_an_old_one_that_no_peer_can_expose` shows. It is expected to fail, and the README and the runbook say what to do.
-A cure is possible, and was not built: the alarm would give the id of the life that waits, and the command would demand it. It helps only if the command without an id is refused, which breaks every script that gives it today.
+**What remained.** The plain command named a node and no disk, so it could still end the doubt about an old folder that no peer exposed. That is [a bug of its own](bug-word-for-one-folder-trusts-another.md).
 
 **Designs that were rejected.**
 

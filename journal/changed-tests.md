@@ -428,3 +428,14 @@ Only the load is lighter, and a joint step that comes later than that meets no w
 In `full_disks.rs`, the lines that build `no_room.c` have moved into a function, which a new test shares. That library now also logs a sync of the folder that it watches.
 It fails the same calls as before, and also the first batch on a disk that was taken back. Without that, `each_write_that_makes_a_disk…` passed although an operator's word did not outlast such a life.
 A second reader found it **stricter**: no call that failed before now succeeds.
+
+## A word of trust names a life
+
+| test | change |
+|---|---|
+| `a_word_for_the_right_disk_does_not_trust_an_old_one_that_no_peer_can_expose` | It is no longer expected to fail, and has moved to `late_words.rs`. It has the same story and assertion, and gives two more words after the first. |
+| `trusting_an_heir_leaves_its_old_disk_aside`, `trusting_an_heir_twice…` | The heir has two disks, so each word is given with its life, and then without as before. The mutant `bug-trust-twice` makes the same breakage in the ruling that names a life. |
+| `a_disk_that_is_exposed_between_two_words_of_trust_stays_aside` | Its first word names the life, since it would otherwise no longer end the doubt. |
+| The simulator's operator | Its word for a witness whose disk is gone names the life that it finds waiting, and so does what it did before. |
+| `a_rollback_that_is_found_late…` and `a_fork_of_the_map_stops_both_sides…` in `folders.rs`, and `a-resumed-range-leaves-other-ranges-stuck-for-ever.py` | They trust a folder that its anchor shows to be old, so they give the command with the alarm's label. |
+| `a_word_for_the_right_folder_does_not_take_back_an_old_one_that_was_started_since` | It waits for the alarm in its new spelling. |

@@ -13,6 +13,7 @@ ROLLBACK=0 is the control: the same faults, with n1's disk left as it is.
 
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -111,7 +112,8 @@ def main():
     start(3)
     if os.environ.get("TRUST"):
         time.sleep(3)
-        need("node", "trust", "n1", at=(3,))
+        label = re.search(r"`tessera node trust n1 (--life \d+)`", tessera("status", at=(3,))[1])
+        need("node", "trust", "n1", *(label[1].split() if label else []), at=(3,))
     for _ in range(10):
         tessera("put", "another", "1", at=(1, 3), timeout=2)
         time.sleep(0.5)

@@ -101,3 +101,15 @@ fn a_folder_that_was_left_beside_its_anchor_loses_nothing_with_a_later_replica()
     cluster.start(2);
     has_both_writes_or_refuses(&mut cluster);
 }
+
+/// The operator reads the alarm about the right disk, and leaves its label out. The reboot takes all trace of that life.
+#[test]
+#[should_panic(expected = "a write is lost")]
+fn a_word_that_names_no_life_loses_nothing_after_a_reboot_on_an_old_disk() {
+    let mut cluster = strict(&[1, 2, 3]);
+    late_words::change_disks_after_the_alarm(&mut cluster);
+    cluster.crash(2);
+    cluster.start(2);
+    cluster.overrule(2, Overrule::TrustDisk);
+    has_both_writes_or_refuses(&mut cluster);
+}

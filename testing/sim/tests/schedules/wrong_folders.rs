@@ -160,33 +160,9 @@ fn a_disk_that_is_exposed_between_two_words_of_trust_stays_aside() {
     cluster.kill(3);
     cluster.cut(&[2], &Vec::from_iter(3..=OPERATOR));
     cluster.start(2);
-    cluster.overrule(2, Overrule::TrustDisk);
+    cluster.overrule(2, cluster.word_for(2));
     cluster.run_for(ms(100));
     expose_and_trust(&mut cluster, absence);
-}
-
-/// An open bug: the word names no disk. See "Known issues" in the README.
-/// 2 reboots on its right disk and waits for 1, which the operator reads. It is on an old one when the word arrives.
-#[test]
-#[should_panic(expected = "a confirmed write was lost")]
-fn a_word_for_the_right_disk_does_not_trust_an_old_one_that_no_peer_can_expose() {
-    let mut cluster = strict(&[1, 2, 3]);
-    cluster.run_for(ms(10));
-    cluster.back_up(2);
-    let missed = cluster.isolate(&[3]);
-    cluster.commit(1, &["k0"]);
-    cluster.kill(1);
-    cluster.cut(&[2], &Vec::from_iter(4..=OPERATOR));
-    cluster.crash(2);
-    cluster.start(2);
-    assert!(!serves(&mut cluster, 2));
-
-    cluster.swap_disks(2);
-    cluster.run_for(ms(1));
-    cluster.lift(missed);
-    cluster.start(2);
-    cluster.overrule(2, Overrule::TrustDisk);
-    assert!(!serves(&mut cluster, 2) || cluster.read(3, "k0") == "1,2,", "a confirmed write was lost");
 }
 
 /// The disk is given up after it was taken back, and so is set aside again, as the same member's.
@@ -233,7 +209,9 @@ fn trust_an_heir_beside_an_old_disk(times: usize) -> (Option<NodeId>, u64) {
     cluster.start(1);
     cluster.run_for(ms(5000));
     assert!(cluster.report(1).ranges.iter().any(|replica| replica.awaited == [NodeId(2)]));
+    let word = cluster.word_for(1);
     for _ in 0..times {
+        cluster.overrule(1, word);
         cluster.overrule(1, Overrule::TrustDisk);
         cluster.run_for(ms(5000));
     }

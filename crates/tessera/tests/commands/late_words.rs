@@ -1,0 +1,69 @@
+//! An operator vouches for the right folder, and the node is on an old one when the command comes.
+
+use std::fs;
+
+use crate::folders::{anchor_of, await_word, kill, refuses, shell};
+use crate::harness::{Dev, eventually};
+
+fn answer(dev: &Dev, line: &str) -> String {
+    eventually(line, || Some(dev.run(line)).filter(|it| it.code == Some(0))).succeeds()
+}
+
+/// Alice has spent her 100 on n1 and n2, and all three nodes are down. The folder of n2 has an older copy, and n3 has
+/// seen nothing that this lacks. The machine of n2 has rebooted. Returns the folder's path.
+fn spend_and_reboot(dev: &mut Dev) -> String {
+    dev.run("put a/alice 100").succeeds();
+    let (data, anchor) = (dev.text("n2", "data_dir"), anchor_of(dev, "n2"));
+    ["n3", "n2"].into_iter().for_each(|name| kill(dev, name));
+    shell(&format!("cp -a {data} {data}.old"));
+    let mut later_life = dev.start_again("n2");
+    dev.via = "n2";
+    answer(dev, "put a/alice 0");
+    kill(dev, "n1");
+    later_life.stop();
+    fs::remove_file(anchor).unwrap();
+    data
+}
+
+/// What is left to do: n2 is started on its right folder, and the operator answers the alarm about that.
+fn trust_the_right_folder(dev: &mut Dev, data: &str) {
+    shell(&format!("rm -r {data}; mv {data}.right {data}"));
+    ["n2", "n3"].into_iter().for_each(|name| dev.revive(name));
+    dev.run(&await_word(dev, "node trust n2")).succeeds();
+    assert_eq!(answer(dev, "get a/alice"), "0");
+}
+
+#[test]
+fn a_word_for_the_right_folder_does_not_trust_an_old_one_that_no_peer_can_expose() {
+    let mut dev = Dev::start("--nodes 3 --ranges 1");
+    let data = spend_and_reboot(&mut dev);
+    let mut on_the_right_folder = dev.start_again("n2");
+    let for_reboots = await_word(&dev, "node trust --rebooted");
+    on_the_right_folder.stop();
+
+    shell(&format!("mv {data} {data}.right; mv {data}.old {data}"));
+    for _ in 0..2 {
+        let _on_the_old_folder = dev.start_again("n2");
+        await_word(&dev, "node trust n2");
+        dev.run("node trust n2").fails(4, "has run on more than one folder");
+        dev.run(&for_reboots.replace("--rebooted", "n2")).fails(4, "has been restarted since");
+        dev.run(&for_reboots).fails(4, "no node that answers waits");
+    }
+    trust_the_right_folder(&mut dev, &data);
+}
+
+#[test]
+fn a_word_for_reboots_leaves_a_later_start_waiting() {
+    let mut dev = Dev::start("--nodes 3 --ranges 1");
+    spend_and_reboot(&mut dev);
+    let mut first = dev.start_again("n2");
+    let word = await_word(&dev, "node trust --rebooted");
+    first.stop();
+
+    ["n2", "n3"].into_iter().for_each(|name| dev.revive(name));
+    let later_word = await_word(&dev, "node trust --rebooted");
+    dev.run(&word).fails(4, "no label names their present start: n2");
+    assert!(refuses(&dev, "get a/alice"));
+    dev.run(&later_word).succeeds();
+    assert_eq!(answer(&dev, "get a/alice"), "0");
+}

@@ -1,12 +1,18 @@
-# A replica that reboots just as another disk is given up waits for that disk
+# A replica that rebooted before and after another disk was disowned waited for that disk
 
-This bug is open, and no fix has been tried.
+**How it showed.** `tessera-sim trace 540049233` ended in "a request never ends", at `60d58e0` and at `c293bae`.
+A range had the replicas n3, n4 and n8. The machine of n4 came back on an empty disk and joined as n10, and the operator then disowned n4 by force. Meanwhile the machine of n8 lost power three times.
+Then n8 waited for n4 as a witness for good, and the range answered nothing, although n10 had run all along. No answer was wrong.
 
-**How it showed.** `tessera-sim trace 540049233` ends in "a request never ends", at `60d58e0` and at `c293bae`.
-A range has the replicas n3, n4 and n8. The machine of n4 comes back on an empty disk, and joins as n10. Some milliseconds later the disk of n8 loses its latest writes, and its machine loses power three times.
-Then n8 waits for n4 as a witness for good, and the range answers nothing, although n10 has run all along. The simulator's operator does not end the wait. No answer is wrong.
+**Cause.** A replica that doubts its disk notes which lost voters it can do without, and on what terms (R14). At its first start, the map of n8 had n4 as lost with a reprieve, so n4 was excused if its heir vouched.
+At the second start the loss was final, so n4 was excused outright. `Doubt::join` kept only the entries that were equal in both doubts. So it dropped n4, whom each doubt alone would have excused.
 
-**Cause.** It is not known. An heir that has run all along should be able to vouch that the lost member has not (`replica/restart/doubt.rs`).
-It may also be that the wait is needed here, and that the simulator's operator fails to speak.
+**Fix.** The joined doubt keeps the stricter of the two entries: the voter is excused if the heir vouches. That is safe because it is exactly the conjunction of the two.
+The first doubt is ended on the same word as before, and the second needed no word. Entries that name different boots of an heir are still dropped, since only one of those can be running.
 
-**Test.** `a_replica_that_reboots_as_another_disk_is_given_up_goes_on` in `testing/sim/tests/open_seeds.rs` runs the seed, and is expected to fail.
+**What was weighed and dropped.** Keeping the later entry would end more waits, and is wrong. The lost disk may have come back and committed a write with the doubted one before it was disowned.
+
+**Tests.** Both are in `testing/sim/tests/schedules/disowning.rs`. `an_heir_still_vouches_when_its_namesake_is_disowned_between_two_reboots` fails without the fix (mutant `R18-disowned-between`), and replaces the test that ran the seed.
+`a_disk_from_before_a_lost_members_return_waits_although_that_member_is_then_disowned` fails with the wrong fix (`R18-disowned-later`). The seed passes.
+
+**Cost.** None. No format or message changes.

@@ -25,6 +25,7 @@ With only the first mended, two of four tries on real processes were still stuck
 - *Leaving an attempt to any recoverer that is up* caused a new stall. One that had finished, and whose decision was lost on its way, kept the attempt's keys in a healthy range for as long as the other range was down.
   So a recovery is left alone only while it has been heard from within five seconds. `a_healthy_range_does_not_wait_for_a_recovery_that_has_ended` plays it.
 - *Keeping a complete quorum through the restart of any node* is safe if the node recollects from a witness. But with `strict-restarts` off it may go on without one, and discounting is then a second guard. So only a node with two folders is exempt.
+  The mutants `R19-any-node` and `R19-applied-any-node` exempt every node, for a recovery's quorum and for one that has applied the attempt, and a script in `recollection.rs` catches each.
 - *Telling every fellow holder that asks* that an attempt is finished kept the scripts in `survivors.rs` from reaching the states that they test. So it is said only where a node on the attempt's route has two folders.
 - *Sending a lost member's ranges to spare nodes first* copies everything twice, and does nothing for three nodes.
 - *Running both folders at once*, in one process or at two addresses, would cure all three causes and what is left, in one turn. But a rebooted replica relies on the heir's word that the lost member has not run (R14), which rests on their sharing an address.

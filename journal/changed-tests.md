@@ -423,6 +423,17 @@ The real time grows with the load: the third seed passes with 1,000, 2,000 and 4
 Its checks are **as strict**: the faults, the length of the wait, the limit on real time and every check are the same, and a run whose wait ends within 1,000 rounds is unchanged.
 Only the load is lighter, and a joint step that comes later than that meets no write under way. In a sample of 26 waits from the first seeds, all 19 joint steps came within 194 rounds, and only two waits lasted beyond the bound.
 
+## A disk that is freed on the word of a replica that then dies
+
+A homecoming expects every range to answer without the second replica, unless the node has freed its condemned disk (R17). It looked for that once, four round trips after the second replica's death.
+In seed 540018819 that replica answered the node's inquiry at 3,259 ms and died at 3,263 ms. The simulator looked at 3,278 ms. The last answer arrived at 3,310 ms, 54 ms into an inquiry that may last 262 ms, and the node freed the disk.
+R17 allows that, and no node can know that a peer has died since its answer. Nothing was lost, since two replicas held the rows. So **the test was wrong**.
+
+The homecoming now also stops expecting the disk back if it was freed within an inquiry's length of the node's reading an answer from that very replica. A disk that is freed later, or without that replica's word, still fails the run if a range needs it.
+The faults, the waits and the random draws are the same, and the run must still settle and pass the check of its history once the second replica is back.
+
+`open_seeds.rs` ran seed 540049233, and was expected to fail. [Its bug is fixed](bug-reboots-beside-a-lost-disk.md), and two scripts in `disowning.rs` replace it.
+
 ## No room
 
 In `full_disks.rs`, the lines that build `no_room.c` have moved into a function, which a new test shares. That library now also logs a sync of the folder that it watches.

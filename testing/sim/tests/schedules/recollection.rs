@@ -1,7 +1,7 @@
 //! What can befall a replica while it recollects.
 
 use tessera_protocol::message::ToProposer;
-use tessera_protocol::report::Event;
+use tessera_protocol::report::{Event, Wait};
 use tessera_sim::RuleId;
 
 use super::*;
@@ -394,5 +394,31 @@ fn a_recovery_discounts_a_restarted_voter_although_it_had_a_quorum() {
     cluster.run_for(ms(100));
     assert_eq!(cluster.count(Event::AnswerDiscounted), 1);
     cluster.lift(losses);
+    cluster.finish();
+}
+
+/// 1 has heard a quorum of range 2 apply a write, and still waits for range 3. 5 has only one folder, so it must say it again (R19).
+#[test]
+fn a_restarted_replica_is_asked_again_although_a_quorum_had_applied() {
+    let mut cluster = cluster(&[&[1, 2, 3], &[5, 6, 7], &[8, 9, 10]]);
+    cluster.run_for(ms(10));
+    let silence = |cluster: &mut Script, machines: &'static [u32]| {
+        cluster.discard_messages(move |parcel, message| {
+            let is_done = matches!(message, Message::Share(_, ToShare::Applied { .. } | ToShare::Over(_)));
+            is_done && machines.contains(&parcel.from.0) && parcel.to.0 < 8
+        })
+    };
+    let waits =
+        |cluster: &Script| Vec::from_iter(cluster.node(1).stuck(1).into_iter().map(|one| one.waits_for));
+    let first = silence(&mut cluster, &[7, 8, 9, 10]);
+    cluster.commit(4, &["k0", "k1", "k2"]);
+    cluster.run_for(ms(5000));
+    assert_eq!(waits(&cluster), [Wait::Applied(vec![RangeId(3)])]);
+
+    let second = silence(&mut cluster, &[5]);
+    restart(&mut cluster, &[5]);
+    cluster.run_for(ms(5000));
+    assert_eq!(waits(&cluster), [Wait::Applied(vec![RangeId(2), RangeId(3)])]);
+    [first, second].into_iter().for_each(|rule| cluster.lift(rule));
     cluster.finish();
 }

@@ -12,7 +12,7 @@ use tessera_sim::RuleId;
 use super::*;
 
 /// Starts 1 on an empty folder, and keeps its own as the backup. Returns what holds up the refill of range 1.
-fn stray(cluster: &mut Script) -> RuleId {
+pub fn stray(cluster: &mut Script) -> RuleId {
     let range = cluster.map().range(RangeId(1)).unwrap().current[0].id;
     let slow_copy = cluster.discard_messages(move |_, message| {
         asks_for_help(message) && matches!(message, Message::Range(generation, _) if *generation == range)
@@ -26,7 +26,7 @@ fn stray(cluster: &mut Script) -> RuleId {
     slow_copy
 }
 
-fn start_on_the_other_folder(cluster: &mut Script) {
+pub fn start_on_the_other_folder(cluster: &mut Script) {
     cluster.swap_disks(1);
     cluster.start(1);
     cluster.run_for(ms(5000));
@@ -38,7 +38,7 @@ fn three_nodes(ranges: &[&[u32]]) -> Script {
     cluster
 }
 
-fn is_refused(cluster: &mut Script, machine: u32) -> bool {
+pub fn is_refused(cluster: &mut Script, machine: u32) -> bool {
     let call = cluster.get(machine, &["k0"]);
     cluster.await_reply(call).is_err()
 }

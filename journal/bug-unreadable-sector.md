@@ -103,13 +103,58 @@ It found three faults, each now mended, with a test in `taking_back.rs` that fai
 
 A start that lacked the room to take rows back logged only that they were lost. It now logs what stopped each span (`a_start_that_lacks_the_room_for_lost_rows_says_so`).
 
+## Tables that were all given up
+
+**How it showed.** Damage to the end of a table, to the notes or to the manifest costs all the tables. When such a fault struck every replica and then passed, all ranges stayed down, although each node had kept its files.
+The script `rows-that-were-unreadable-for-a-while-stay-lost.sh` plays it with `HIDES=end` and `HIDES=manifest`.
+
+**Cause.** The mark, the reach and the authors are given up with the tables, so nothing checked the old tables against the journal, and nothing noted the replay, which is soon trimmed.
+
+**Fix.** The repair leaves a list of what was not yet lost in the tables that it gives up (`damage/kept.rs`). When the replay then finds that the journal begins beyond the fresh tables' mark, every write from the journal's first batch on is
+noted with its position. At the end of each later replay the old tables are tried, as originals are.
+
+**Why no row is stale.**
+
+- The notes must begin no later than the old tables' mark. Only the writes after that mark are laid over them, so the result is what a replay onto those tables would have given.
+- Their reach must lie within the journal, and must have the author that the journal names for that batch. So they are no other node's, and hold no batch that the journal has lost.
+  A journal names only its last 32 boots, so each start adds those to a note.
+- Keys that were lost in them, by their own note or by the list of losses, are not taken from them.
+- The list is durable before the tables are moved, and the notes become durable in order with the mark. A crash before the first mark repeats the whole replay. The rest is as above.
+
+**Tests.** `crates/store/tests/damage/given_up.rs` has one for each of the first three points, and compares the store with a model while any of its files are hidden. Both stories of the script also pass with `KILL=1`.
+
+**Cost.** After tables were given up, the replay writes every row twice. If they can be read at once, as when only an old note was damaged, the start writes all their rows again, where it used to leave them to copies from peers.
+Like any rows that are taken back, these need room for twice their size, beside the old tables. A noted write is a few bytes longer. The notes and the lists only have more fields at their ends, so the folder's format is unchanged.
+Tables that an earlier version gave up have no list, and are not taken back.
+
+## A way back that was damaged too
+
+**How it showed.** Rows stayed lost if their table came with a copy that the replay installs again, or if the notes of their later writes were hidden as well.
+
+**Cause.** The repair took the table out of the copy, so the install failed and the rest of the copy was dropped. And the next start forgot notes that a repair had touched, although the kept file had them.
+
+**Fix.** A repair now only renames a damaged file of a copy. When the replay fails to install that copy, it keeps links to all its files, and notes the writes from that very edit on. The copy then serves as the originals of its span.
+A repair that is about to empty a block of noted writes first links the tables as they are. Rows are then rebuilt from a chain: the first originals, the notes in each later folder, and the live notes. Each link must begin where the one
+before it ends. The chain also leads through tables that were given up while some of their rows were lost. It has at most four folders, which bounds the search for it.
+
+**Tests.** `a_table_of_a_copy_that_is_installed_again_gives_its_rows_back` and `rows_whose_later_writes_were_hidden_too_come_back` were expected to fail, and now pass. There are also `later_writes_lie_above_a_copy_that_is_taken_back` and
+`rows_come_back_through_the_notes_of_tables_that_were_given_up_in_turn`. These cases were not played on real processes.
+
+**Cost.** The damaged copy takes its room until its span is replaced.
+
+## Originals that fill a disk
+
+**How it showed.** While a range is damaged on all its nodes, none deletes its originals, since they may be the only way back. They linked to every table, so on a disk that was over half full, compactions used up the room.
+
+**What was done.** They now link only to what a read of the lost spans opens: the notes, level 0, and in each other level the tables in which the spans lie, and the next. That needs no manifest of its own, since RocksDB can be told
+to open without the others. A read that needed one of them would fail, and give no wrong row. `the_originals_of_a_large_store_hold_on_to_few_of_its_tables` shows the gain. So a bad block holds on to a few tables, however large the store is.
+
+**Where that fails.** It gains nothing if every table has some of the lost keys, as in a small store, or when a bad index in level 0 loses nearly all keys. `rows_that_stay_lost_leave_room_for_the_others` is such a case, and is still expected to fail.
+Copying just the lost spans out of those tables was rejected. Which of two tables has the newer version of a row shows only in RocksDB's sequence numbers, which a copy does not keep, and the hidden block cannot be read to decide it now.
+And if nearly all keys are lost, nearly all the bytes are needed in any form. Deleting them would give up confirmed rows for the sake of room.
+
 ## What is left
 
-- Damage to the end of a table, to the notes or to the manifest costs all the tables, and those are not taken back. `a_table_whose_end_was_hidden_gives_its_rows_back` is expected to fail.
-  The rule above does not carry over. The mark, the reach and the authors are given up with the tables, so nothing checks the old tables against the journal, which is soon trimmed. They might be another node's, or hold batches that the journal has lost.
-  A cure must note the whole replay, with the journal's first and last batch and its authors, and make that check when the tables can be read again. This was not built.
-- A span is not taken back if its table came with a copy that the replay installs again, if its noted writes were damaged, or while any block in it stays bad.
-  `a_table_of_a_copy_that_is_installed_again_gives_its_rows_back` and `rows_whose_later_writes_were_hidden_too_come_back` are expected to fail.
-- While a range is damaged on all its nodes, none deletes its originals, since they may be the only way back. On a disk that is over half full, compactions can then use up the room, which stops the node's other ranges. `rows_that_stay_lost_leave_room_for_the_others` shows the loss of room in the store, and is expected to fail.
-  Deleting the originals would give up confirmed rows for the sake of room. A cure must keep only the tables that overlap the lost spans, and so needs a manifest of its own for them. This was not built.
+- A span is not taken back while any block in it stays bad, or while any of the tables that were all given up cannot be opened.
+- The originals can still use up the room, as described above.
 - A bad sector in the file system's own records still ends the node.

@@ -450,3 +450,13 @@ A second reader found it **stricter**: no call that failed before now succeeds.
 | The simulator's operator | Its word for a witness whose disk is gone names the life that it finds waiting, and so does what it did before. |
 | `a_rollback_that_is_found_late…` and `a_fork_of_the_map_stops_both_sides…` in `folders.rs`, and `a-resumed-range-leaves-other-ranges-stuck-for-ever.py` | They trust a folder that its anchor shows to be old, so they give the command with the alarm's label. |
 | `a_word_for_the_right_folder_does_not_take_back_an_old_one_that_was_started_since` | It waits for the alarm in its new spelling. |
+
+## Rows that are taken back
+
+| what | how |
+|---|---|
+| `a_table_whose_end_was_hidden_gives_its_rows_back` | It was expected to fail. It started the store without a journal, and so could never have passed: only a journal can vouch for tables that were given up. Its successor in `given_up.rs` has one, hides the same table and also the notes and the manifest, and compares every row with a model. |
+| `a_table_of_a_copy_that_is_installed_again_gives_its_rows_back` | It is no longer expected to fail, and also checks the rows. |
+| `rows_whose_later_writes_were_hidden_too_come_back` | The same. It also has one more start and a deletion before the fault passes. |
+| The faults of `bad_sectors.rs` | They also strike `fread_unlocked`, by which RocksDB reads its manifest. |
+| `rows-that-were-unreadable-for-a-while-stay-lost.sh` | It has two more stories. The wait for the nodes to meet the fault, which is no part of the verdict, has 30 rounds and not 12, since a repair of a manifest pauses for 21 s. |

@@ -6,25 +6,41 @@
 # row is overwritten and every third deleted, so the journal has newer words on them than the tables do.
 #
 # It needs a C compiler. KILL=1 first kills n2 many times while it starts.
+#     HIDES=end hides the last kilobyte of a table instead, and HIDES=manifest the manifest. Each node then gives up all
+#     its tables.
 set -u; exec 2>&1
 PORT=${PORT:-11000}; DIR=$(mktemp -d); pids=(); declare -A pid
 trap 'kill "${pids[@]}" 2>/dev/null; wait; rm -rf "$DIR"' EXIT
 export TESSERA_ADDR=127.0.0.1:$((PORT + 3))
 field() { python3 -c "import json; v = json.load(open('$DIR/c/cluster.json'))['nodes'][$1 - 1]['$2']; print(*(v if type(v) is list else [v]))"; }
 stop() { kill ${2:-} "${pid[$1]}"; while kill -0 "${pid[$1]}" 2>/dev/null; do sleep 0.1; done; }
-start() { OUTAGE=$DIR/outage LD_PRELOAD=$DIR/outage.so ${argv[$1]} 2>>"$DIR/n$1.log" & pid[$1]=$!; pids+=($!); }
+start() { NODE=$1 OUTAGE=$DIR/outage LD_PRELOAD=$DIR/outage.so ${argv[$1]} 2>>"$DIR/n$1.log" & pid[$1]=$!; pids+=($!); }
 answers() { local end=$((SECONDS + 40)); until tessera get acct/00000001 >/dev/null 2>&1; do [ $SECONDS -lt $end ] || return 1; sleep 0.5; done; }
 cc -shared -fPIC -o "$DIR/outage.so" -xc - <<'C' || exit 2
 // While the file OUTAGE exists, a read of a table fails if it would return the word "hidden".
+// With HIDES, it fails if it touches the last kilobyte of the file that OUTAGE.NODE links to.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
+static int is_hidden(int file, off_t end) {
+  char link[4096]; struct stat ours, hidden; int before = errno;
+  sprintf(link, "%s.%s", getenv("OUTAGE"), getenv("NODE"));
+  int is = !access(getenv("OUTAGE"), F_OK) && !stat(link, &hidden) && !fstat(file, &ours) && ours.st_dev == hidden.st_dev
+    && ours.st_ino == hidden.st_ino && end > ours.st_size - 1024;
+  return errno = is ? EIO : before, is;
+}
+size_t fread_unlocked(void *to, size_t size, size_t count, FILE *from) {      // RocksDB reads its manifest so.
+  if (!is_hidden(fileno(from), ftello(from) + size * count)) return fread(to, size, count, from);
+  from->_flags |= _IO_ERR_SEEN; return 0;
+}
 ssize_t pread(int file, void *to, size_t length, off_t at) {
   char link[64], path[4096]; ssize_t got = syscall(SYS_pread64, file, to, length, at); int before = errno;
+  if (getenv("HIDES")) return is_hidden(file, at + length) ? -1 : got;
   if (got <= 0 || !memmem(to, got, "hidden", 6) || access(getenv("OUTAGE"), F_OK)) return errno = before, got;
   sprintf(link, "/proc/self/fd/%d", file);
   ssize_t end = readlink(link, path, sizeof path);
@@ -49,12 +65,21 @@ for i in 20 23 26; do
   echo "new$i" >"$DIR/row$i"; : >"$DIR/row$((i + 1))"
   tessera txn "put a/old$i new$i" "delete a/old$((i + 1))" >/dev/null || exit 2
 done
-sleep 3; for n in 1 2 3; do stop $n -KILL; done 2>/dev/null; touch "$DIR/outage"; for n in 1 2 3; do start $n; done; answers || exit 2
+sleep 3; for n in 1 2 3; do stop $n -KILL; done 2>/dev/null; touch "$DIR/outage"
+for n in 1 2 3; do
+  rows=$DIR/c/n$n/data/current/store/rows-v2
+  case ${HIDES:-} in
+    end) ln "$(ls -S "$rows"/*.sst | head -1)" "$DIR/outage.$n" ;;
+    manifest) ln "$rows/$(cat "$rows/CURRENT")" "$DIR/outage.$n" ;;
+  esac
+  start $n
+done
+[ -n "${HIDES:-}" ] || answers || exit 2
 
 gave_up() { [ "$(grep -l 'the store has lost rows' "$DIR"/n?.log | wc -l)" = 3 ]; }
-for _ in $(seq 12); do gave_up && break; timeout 3 tessera get a/old25 >/dev/null 2>&1; sleep 1; done
+for _ in $(seq 30); do gave_up && break; timeout 3 tessera get a/old25 >/dev/null 2>&1; sleep 1; done
 gave_up || exit 2
-tessera put acct/90000001 1 >/dev/null                      # the other range goes on
+[ -n "${HIDES:-}" ] || tessera put acct/90000001 1 >/dev/null      # the other range goes on
 grep -h -o -m1 'the store has lost rows.*' "$DIR"/n?.log | cut -c1-200
 
 rm "$DIR/outage"; stop 2

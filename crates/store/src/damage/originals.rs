@@ -1,76 +1,49 @@
 //! Taking lost rows back, if their sectors can be read again at a later start.
 //!
-//! Before a repair changes a table, it links all the tables and their manifest into a folder of *originals*. That is the
-//! store as a crash would have left it, so with every write after its mark it gives the right rows. Those are the
-//! [later writes](super::later_writes). The span is rebuilt from these two alone, whatever has become of the tables since.
+//! A repair [keeps](super::kept) the files as they were: the *originals*. With the [later writes](super::later_writes) they
+//! give the right rows. The span is rebuilt from these two alone, whatever has become of the tables since.
 
 use std::fs;
-use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use rocksdb::{DB, DBRawIterator, ReadOptions};
+use rocksdb::{DB, DBRawIterator, ReadOptions, WriteBatch};
 use tessera_budget::{DiskBudget, Work};
 use tessera_model::{Position, Span};
+use tessera_protocol::Author;
 
-use super::{LaterWrites, Losses, damaged_files};
+use super::kept::{Kept, Kind, ORIGINALS, Source, within, without};
+use super::later_writes::Since;
+use super::{LaterWrites, Losses};
 use crate::cell::Family;
 use crate::rows::Rows;
-use crate::tables::{self, TableFile, TableFiles, Tables};
-use crate::{Error, Options, checksum, folder, headroom};
+use crate::tables::{self, Authors, TableFile, TableFiles, Tables};
+use crate::{Error, Options, headroom};
 
-/// The file that lists the spans which were lost only after the links were made. It is written last.
-const SPANS: &str = "spans";
-/// Otherwise RocksDB reads the index of every table as it opens.
-const OPEN_FILES_MAX: i32 = 64;
+/// The note of the journal's authors. The journal itself forgets all but the latest.
+const AUTHORS: &[u8] = b"past-authors";
+/// Rows are rebuilt from at most so many kept folders.
+const SOURCES_MAX: usize = 4;
 /// A rebuilt table is at most this many times as large as one that a compaction writes, since all may land in level 0.
 const TABLES_IN_ONE: u64 = 4;
 
-pub struct Originals {
-    folder: PathBuf,
-    spans: Vec<Span>,
-}
+pub struct Originals;
 
 /// Table files that replace a span, of which the later wins.
 type Rebuilt = Vec<(Family, Vec<PathBuf>)>;
 
 impl Originals {
-    /// What the names of their folders end with.
-    pub const NAME: &str = "originals";
-
-    /// The tables in `rows` must be closed. RocksDB changes none of these files afterwards, since it begins a new manifest.
-    pub fn keep(rows: &Path, place: &Path, spans: &[Span]) -> Result<(), Error> {
-        fs::create_dir(place)?;
-        for file in folder::list(rows)? {
-            let name = file.file_name().unwrap_or_default().to_string_lossy();
-            if name.ends_with(".sst") || name.starts_with("MANIFEST-") || name == "CURRENT" {
-                fs::hard_link(&file, place.join(&*name))?;
-            }
-        }
-        folder::sync(place)?;
-        let encoded = postcard::to_stdvec(spans).expect("spans can be encoded");
-        folder::replace(&place.join(SPANS), &checksum::append(encoded))?;
-        Ok(folder::sync(place.parent().expect("it is on the shelf"))?)
-    }
-
-    fn all(store: &Path) -> impl Iterator<Item = Self> {
-        let is_ours = |place: &PathBuf| place.to_string_lossy().ends_with(Self::NAME);
-        damaged_files(store).into_iter().filter(is_ours).filter_map(|folder| {
-            let spans = match fs::read(folder.join(SPANS)) {
-                // A crash came while they were being linked or deleted.
-                Err(error) if error.kind() == ErrorKind::NotFound => vec![],
-                read => postcard::from_bytes(checksum::strip(&read.ok()?)?).ok()?,
-            };
-            Some(Self { folder, spans })
-        })
-    }
-
-    /// They would hold on to every table that a compaction replaces. One that cannot be deleted only takes room.
+    /// They would hold on to tables that a compaction replaces. One that cannot be deleted only takes room.
     pub fn drop_unneeded(store: &Path, losses: &Losses, budget: &DiskBudget) {
-        for Self { folder, spans } in Self::all(store) {
-            if !spans.iter().any(|span| losses.overlap(span)) {
-                _ = budget.remove_folder(&folder);
+        for kept in Kept::all(store) {
+            if kept.folder.to_string_lossy().ends_with(ORIGINALS) && !kept.is_needed(losses) {
+                _ = kept.delete(budget);
             }
         }
+    }
+
+    /// Whether a repair has given up all the tables, and they are still kept.
+    pub fn has_given_up_tables(store: &Path) -> bool {
+        Kept::all(store).any(|kept| kept.list.kind == Kind::GivenUp)
     }
 
     /// Puts the right rows into the tables wherever it can, and returns those spans. They stay lost until the caller has
@@ -78,16 +51,29 @@ impl Originals {
     pub fn take_back(
         store: &Path,
         rows: &Rows,
-        later: &LaterWrites,
+        (losses, later): (&Losses, &LaterWrites),
+        author_of: impl Fn(Position) -> Option<Author>,
         options: &Options,
     ) -> Result<(Vec<Span>, Vec<Error>), Error> {
         let (tables, workspace) = (&rows.tables, store.join("rebuilt"));
         let (mut taken, mut failures) = (Vec::new(), Vec::new());
         tables.budget.remove_folder(&workspace)?;
+        let kept: Vec<_> = Kept::all(store).filter(|kept| kept.is_needed(losses)).collect();
+        if kept.is_empty() {
+            return Ok((taken, failures));
+        }
+        let last = tables.reach()?.max(rows.newest().mark());
+        let mut authors = Authors::default();
+        if kept.iter().any(|kept| kept.list.kind == Kind::GivenUp) {
+            authors = note_authors(tables, last, author_of)?;
+        }
         // What cannot be read now, or has no room, is tried again at the next start.
-        for (db, spans) in Self::all(store).filter_map(|originals| originals.open(later).ok()) {
-            for span in spans {
-                match rebuild(&db, rows, &span, &workspace, options) {
+        let sources: Vec<_> = kept.into_iter().filter_map(|kept| kept.open(&authors, last).ok()).collect();
+        let watched = later.watched();
+        let watched: Vec<_> = losses.spans().iter().flat_map(|lost| within(&watched, lost)).collect();
+        for (span, way) in watched.iter().flat_map(|(span, since)| ways(&sources, span, *since, &[])) {
+            for span in without(vec![span], &taken) {
+                match rebuild(&way, rows, &span, &workspace, options) {
                     Ok(rebuilt) => {
                         let adopt = |(family, paths): &(_, Vec<_>)| tables.adopt(*family, paths);
                         rows.replace(&span, || rebuilt.iter().try_for_each(adopt))?;
@@ -100,20 +86,44 @@ impl Originals {
         }
         Ok((taken, failures))
     }
+}
 
-    /// With the spans that are whole in them, and whose later writes are all known.
-    fn open(&self, later: &LaterWrites) -> Result<(DB, Vec<Span>), Error> {
-        let mut options = rocksdb::Options::default();
-        options.set_max_open_files(OPEN_FILES_MAX);
-        let db = DB::open_cf_for_read_only(&options, &self.folder, Family::ALL.map(Family::name), false)?;
-        let (mark, lost) = (tables::mark_of(&db)?, Losses::noted_in(&db)?);
-        // Tables that begin afresh have that mark too, and nothing has checked these against the journal.
-        if mark == Position(0) {
-            return Ok((db, vec![]));
+/// Adds those that the journal names now to those that it has named at earlier starts.
+fn note_authors(
+    tables: &Tables,
+    last: Position,
+    author_of: impl Fn(Position) -> Option<Author>,
+) -> Result<Authors, Error> {
+    let previous = |author: &Author| author_of(Position(author.first.0.checked_sub(1)?));
+    let named: Vec<_> = std::iter::successors(author_of(last), previous).collect();
+    let mut authors: Authors = tables::note(&tables.db, AUTHORS)?;
+    named.into_iter().rev().for_each(|author| authors.push(author));
+    let mut batch = WriteBatch::default();
+    batch.put(AUTHORS, postcard::to_stdvec(&authors).expect("authors can be encoded"));
+    tables.write(batch)?;
+    tables.flush()?;
+    Ok(authors)
+}
+
+/// The parts of the span that can be rebuilt beneath the notes of the `later` sources, and from what. The first source of
+/// each way has the rows, and the others have writes to them, oldest first.
+fn ways<'a>(
+    sources: &'a [Source],
+    span: &Span,
+    since: Since,
+    later: &[&'a Source],
+) -> Vec<(Span, Vec<&'a Source>)> {
+    let is_unused = |source: &Source| later.iter().all(|used| !std::ptr::eq(*used, source));
+    let mut found = Vec::new();
+    for source in sources.iter().filter(|source| source.is_continued(since) && is_unused(source)) {
+        let way = [&[source], later].concat();
+        let whole = source.whole.iter().map(|whole| whole.intersect(span));
+        found.extend(whole.filter(|part| !part.is_empty()).map(|part| (part, way.clone())));
+        for (part, since) in within(&source.watched, span).filter(|_| way.len() < SOURCES_MAX) {
+            found.extend(ways(sources, &part, since, &way));
         }
-        let watched = self.spans.iter().flat_map(|span| later.watched_since(mark, span));
-        Ok((db, watched.filter(|span| !lost.iter().any(|lost| lost.overlaps(span))).collect()))
     }
+    found
 }
 
 /// What rebuilt rows may take. They lie above the old ones until a compaction writes them again, so each byte counts twice.
@@ -124,14 +134,14 @@ fn room_bytes(rows: &Rows, options: &Options) -> Result<u64, Error> {
 }
 
 fn rebuild(
-    originals: &DB,
+    way: &[&Source],
     rows: &Rows,
     span: &Span,
     workspace: &Path,
     options: &Options,
 ) -> Result<Rebuilt, Error> {
     // Damage that is still there mostly shows here, before anything is written.
-    let sources = Family::ALL.into_iter().map(|family| Ok((family, seek(originals, family, span)?)));
+    let sources = Family::ALL.into_iter().map(|family| Ok((family, seek(&way[0].db, family, span)?)));
     let sources = sources.collect::<Result<Vec<_>, Error>>()?;
     fs::create_dir(workspace)?;
     let (tables, mut room_bytes, mut rebuilt) = (&rows.tables, room_bytes(rows, options)?, Vec::new());
@@ -154,8 +164,12 @@ fn rebuild(
         }
         source.status()?;
         layers.finish_file()?;
-        LaterWrites::for_each(tables, family, span, |key, stored| layers.add(key, stored))?;
-        layers.finish_file()?;
+        let notes = way[1..].iter().map(|source| &source.db).chain([&tables.db]);
+        for (beneath, notes) in way.iter().zip(notes) {
+            let after = beneath.holds_until();
+            LaterWrites::for_each(notes, family, span, after, |key, stored| layers.add(key, stored))?;
+            layers.finish_file()?;
+        }
         rebuilt.push((family, layers.paths));
     }
     Ok(rebuilt)

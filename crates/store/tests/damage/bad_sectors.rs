@@ -14,7 +14,7 @@ use tessera_store::zero_bad_sectors;
 use super::*;
 
 pub const SECTOR: i64 = 4096;
-const ALL: Range<i64> = 0..i64::MAX;
+pub const ALL: Range<i64> = 0..i64::MAX;
 
 /// Inodes, and the bytes of each that cannot be read.
 static UNREADABLE: Mutex<Vec<(u64, Range<i64>)>> = Mutex::new(vec![]);
@@ -73,6 +73,25 @@ unsafe extern "C" fn read(file: c_int, to: *mut c_void, length: usize) -> isize 
     if fails(file, 0, length) { -1 } else { call() as isize }
 }
 
+/// RocksDB reads its manifest in this way, for which the C library would not call the `read` above.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn fread_unlocked(
+    to: *mut c_void,
+    size: usize,
+    count: usize,
+    from: *mut libc::FILE,
+) -> usize {
+    const ERROR_SEEN: c_int = 0x20;
+    // SAFETY: the arguments are the caller's, and a stream begins with its flags.
+    unsafe {
+        if !fails(libc::fileno(from), libc::ftello(from), size * count) {
+            return libc::fread(to, size, count, from);
+        }
+        *from.cast::<c_int>() |= ERROR_SEEN;
+        0
+    }
+}
+
 /// No fault here passes by itself, so a repair's pauses are skipped.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn clock_nanosleep(
@@ -123,19 +142,6 @@ fn a_table_that_was_hidden_alone_gives_its_rows_back() {
     drop(outage);
     disk.reopen(&[]);
     assert_eq!(disk.count_lost(), 0, "its rows stay lost");
-}
-
-/// An open bug: the end of a table describes it, so all tables are given up. See "Known issues" in the README.
-#[test]
-#[should_panic(expected = "its rows stay lost")]
-fn a_table_whose_end_was_hidden_gives_its_rows_back() {
-    let mut disk = Disk::new();
-    let outage = Fault::new(&disk.tables()[0], ALL);
-    _ = try_to_repair(&mut disk);
-    drop(outage);
-    disk.reopen(&[]);
-    let rows = disk.load().unwrap();
-    assert!(disk.lost.is_empty() && rows.iter().all(|(_, row)| row.is_some()), "its rows stay lost");
 }
 
 #[test]

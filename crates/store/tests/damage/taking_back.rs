@@ -6,7 +6,7 @@ use std::path::Path;
 use tessera_protocol::disk::Headroom;
 use tessera_store::{Quota, bytes_under};
 
-use super::bad_sectors::{Fault, SECTOR};
+use super::bad_sectors::{ALL, Fault, SECTOR};
 use super::*;
 
 /// Gives up some rows of the newer values. Returns the fault, which lasts until it is dropped.
@@ -200,14 +200,21 @@ struct Model {
 }
 
 #[derive(Clone)]
-enum Step {
+pub enum Step {
     Put(std::ops::Range<u32>, u8),
     Delete(std::ops::Range<u32>),
     Clear(std::ops::Range<u32>),
 }
 
 impl Step {
-    fn batch(&self, position: Position) -> StoreBatch {
+    pub fn apply_to(&self, rows: &mut BTreeMap<Cell, u8>) {
+        match self.clone() {
+            Self::Put(keys, byte) => rows.extend(cells(keys).map(|cell| (cell, byte))),
+            Self::Delete(keys) | Self::Clear(keys) => cells(keys).for_each(|cell| _ = rows.remove(&cell)),
+        }
+    }
+
+    pub fn batch(&self, position: Position) -> StoreBatch {
         let edit = match self.clone() {
             Self::Put(keys, byte) => StoreEdit::Write(put(keys, byte)),
             Self::Delete(keys) => StoreEdit::Write(delete(keys)),
@@ -219,12 +226,7 @@ impl Step {
 
 impl Model {
     fn record(&mut self, step: Step) -> StoreBatch {
-        match step.clone() {
-            Step::Put(keys, byte) => self.rows.extend(cells(keys).map(|cell| (cell, byte))),
-            Step::Delete(keys) | Step::Clear(keys) => {
-                cells(keys).for_each(|cell| _ = self.rows.remove(&cell))
-            }
-        }
+        step.apply_to(&mut self.rows);
         let position = self.journal.last().map_or(Position(2), |(last, _)| *last).next();
         self.journal.push((position, step.clone()));
         step.batch(position)
@@ -348,11 +350,11 @@ fn a_start_that_lacks_the_room_for_lost_rows_says_so() {
     let quota = Some(Quota { folder: folder.clone(), bytes: bytes_under(&folder) + 300_000 });
     let store = Store::open(&folder, &Options { quota, reserve_bytes: 100_000, ..Options::small() }).unwrap();
     let mut said = String::new();
-    assert!(!store.finish_replay_reporting(|error| said += &error.to_string()).unwrap().is_empty());
+    assert!(!store.finish_replay_reporting(|_| None, |error| said += &error.to_string()).unwrap().is_empty());
     assert!(said.contains("there is no room for the lost rows"), "{said}");
 }
 
-/// An open bug: the originals keep every table that is replaced, even its sound rows. See "Known issues" in the README.
+/// An open bug: the originals keep whole tables, and here each of those has some of the lost rows. See "Known issues" in the README.
 #[test]
 #[should_panic(expected = "the originals have used up the room")]
 fn rows_that_stay_lost_leave_room_for_the_others() {
@@ -452,9 +454,8 @@ fn originals_that_are_themselves_damaged_give_no_wrong_row() {
     }
 }
 
-/// An open bug: the repair takes the table out of the copy, so the replay fails to install it. See "Known issues" in the README.
+/// The repair takes the table out of the copy, so the replay fails to install it.
 #[test]
-#[should_panic(expected = "its rows stay lost")]
 fn a_table_of_a_copy_that_is_installed_again_gives_its_rows_back() {
     let mut disk = Disk::new();
     let install = disk.stage(1);
@@ -466,11 +467,33 @@ fn a_table_of_a_copy_that_is_installed_again_gives_its_rows_back() {
     drop(fault);
     disk.reopen(&install);
     assert!(disk.lost.is_empty(), "its rows stay lost");
+    assert_eq!(disk.count_lost(), 0);
 }
 
-/// An open bug: the noted writes are forgotten, although the kept file has them. See "Known issues" in the README.
+/// The copy and the writes are in one batch, and the fault outlasts the copy's place in the journal.
 #[test]
-#[should_panic(expected = "its rows stay lost")]
+fn later_writes_lie_above_a_copy_that_is_taken_back() {
+    for file in ["seal", "1.sst"] {
+        let mut disk = Disk::new();
+        disk.write(StoreEdit::Write(put(0..ROWS, 9))).unwrap();
+        disk.store().flush().unwrap();
+        let mut install = disk.stage(1);
+        install[0].edits.insert(0, StoreEdit::Write(put(0..9, 8)));
+        install[0].edits.push(StoreEdit::Write(put(1..3, 3)));
+        let fault = Fault::new(&disk.files("staged/1", file)[0], ALL);
+        disk.repair(&disk.store().write(&install).unwrap_err(), &install);
+        disk.write(StoreEdit::Write(delete(2..3))).unwrap();
+        disk.store().flush().unwrap();
+        disk.reopen(&[]);
+        assert_eq!(disk.lost, [Span::data()]);
+        drop(fault);
+        disk.reopen(&[]);
+        assert!(disk.lost.is_empty() && disk.files("damaged", "originals").is_empty());
+        assert_eq!(labels(&disk, 0..4), [Some(2), Some(3), None, Some(2)]);
+    }
+}
+
+#[test]
 fn rows_whose_later_writes_were_hidden_too_come_back() {
     let mut disk = Disk::new();
     let rows = hide(&mut disk);
@@ -483,7 +506,39 @@ fn rows_whose_later_writes_were_hidden_too_come_back() {
         4 * SECTOR..5 * SECTOR,
     );
     repair(disk.folder.path(), &Options::small(), &Error::Corrupt("a compaction met it".into())).unwrap();
+    disk.reopen(&[]);
+    disk.write(StoreEdit::Write(delete(50..51))).unwrap();
+    disk.store().flush().unwrap();
     drop((rows, notes));
     disk.reopen(&[]);
     assert!(disk.lost.is_empty(), "its rows stay lost");
+    assert_eq!(
+        labels(&disk, 0..ROWS as usize),
+        Vec::from_iter((0..ROWS).map(|key| (key != 50).then_some(3)))
+    );
+}
+
+#[test]
+fn the_originals_of_a_large_store_hold_on_to_few_of_its_tables() {
+    let mut disk = Disk { folder: tempfile::tempdir().unwrap(), store: None, lost: vec![] };
+    disk.reopen(&[]);
+    // Each copy sinks to the last level, in tables of its own.
+    for (copy, first) in (1..).map(CopyId).zip((0..ROWS).step_by(60)) {
+        disk.store().bulk(BulkWork::StageTail(copy, vec![put(first..first + 60, 2)])).unwrap();
+        disk.store().bulk(BulkWork::Seal(copy)).unwrap();
+        disk.write(StoreEdit::Install(copy, span(first..first + 60))).unwrap();
+    }
+    disk.store().flush().unwrap();
+    disk.store = None;
+    let tables = disk.tables();
+    let fault = Fault::new(&tables[tables.len() / 2], 0..SECTOR);
+    disk.reopen(&[]);
+    assert!(disk.count_lost() > 0);
+    let held = tables.iter().filter(|table| {
+        disk.folder.path().join("damaged/1-originals").join(table.file_name().unwrap()).exists()
+    });
+    assert!(held.count() <= tables.len() / 3, "the originals have used up the room");
+    drop(fault);
+    disk.reopen(&[]);
+    assert_eq!(disk.count_lost(), 0);
 }

@@ -1,0 +1,230 @@
+//! The folders from which lost rows may be taken back, and what each can vouch for.
+//!
+//! Each is the store, or a span of it, as a crash would have left it. With every later write it gives the right rows.
+//! Where its own rows were lost already, its notes of later writes lead on to an earlier folder.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use rocksdb::{DB, DEFAULT_COLUMN_FAMILY_NAME, IngestExternalFileOptions, LiveFile};
+use serde::{Deserialize, Serialize};
+use tessera_budget::DiskBudget;
+use tessera_model::{Position, Span};
+
+use super::later_writes::{self, Since};
+use super::{Losses, damaged_files};
+use crate::cell::Family;
+use crate::copy::staging;
+use crate::tables::{self, Authors};
+use crate::{Error, checksum, folder};
+
+/// What the names end with of the folders that are deleted once they are not needed.
+pub const ORIGINALS: &str = "originals";
+/// The file with a folder's [`List`]. It is written last.
+const LIST: &str = "spans";
+/// The folder within a kept copy in which it is opened.
+const INSTALLED: &str = "installed";
+/// Otherwise RocksDB reads the index of every table as it opens.
+const OPEN_FILES_MAX: i32 = 64;
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub enum Kind {
+    /// Links to the tables as they were before a repair.
+    #[default]
+    Linked,
+    /// All the tables, which were given up. No replay may have compared them with the journal.
+    GivenUp,
+    /// A sealed copy that could not be installed.
+    Copy(Since),
+}
+
+#[derive(Default)]
+pub struct List {
+    pub kind: Kind,
+    /// Its rows of these spans were not lost.
+    pub whole: Vec<Span>,
+    /// Its notes of later writes to these spans were not lost.
+    pub noted: Vec<Span>,
+}
+
+impl List {
+    /// Durable when it returns.
+    pub fn write(&self, place: &Path) -> Result<(), Error> {
+        folder::sync(place)?;
+        let encoded = postcard::to_stdvec(&(&self.whole, &self.noted, self.kind));
+        folder::replace(&place.join(LIST), &checksum::append(encoded.expect("spans can be encoded")))?;
+        Ok(folder::sync(place.parent().expect("it is in the store"))?)
+    }
+
+    fn read(place: &Path) -> Option<Self> {
+        let bytes = match fs::read(place.join(LIST)) {
+            // A crash came while they were being linked or deleted.
+            Err(error) if error.kind() == ErrorKind::NotFound => return Some(Self::default()),
+            read => read.ok()?,
+        };
+        let (whole, rest) = postcard::take_from_bytes(checksum::strip(&bytes)?).ok()?;
+        // Earlier versions wrote nothing more.
+        let (noted, kind) =
+            if rest.is_empty() { Default::default() } else { postcard::from_bytes(rest).ok()? };
+        Some(Self { kind, whole, noted })
+    }
+}
+
+pub struct Kept {
+    pub folder: PathBuf,
+    pub list: List,
+}
+
+impl Kept {
+    pub fn all(store: &Path) -> impl Iterator<Item = Self> {
+        let has_rows = |place: &PathBuf| {
+            [ORIGINALS, tables::FOLDER].iter().any(|end| place.to_string_lossy().ends_with(end))
+        };
+        let places = damaged_files(store).into_iter().filter(has_rows);
+        places.filter_map(|folder| Some(Self { list: List::read(&folder)?, folder }))
+    }
+
+    /// Links what a read of the listed spans needs. The tables in `rows` must be closed. RocksDB changes none of these
+    /// files afterwards, since it begins a new manifest.
+    pub fn link(rows: &Path, place: &Path, list: &List) -> Result<(), Error> {
+        let named = tables::named_in(rows)?;
+        fs::create_dir(place)?;
+        let needed = named.iter().filter(|table| is_needed(table, &named, &list.whole));
+        let mut files: Vec<_> = needed.map(|table| tables::path_of(table, rows)).collect();
+        files.retain(|file| file.exists());
+        let describes = |file: &PathBuf| {
+            let name = file.file_name().unwrap_or_default().to_string_lossy();
+            name.starts_with("MANIFEST-") || name == "CURRENT"
+        };
+        for file in files.into_iter().chain(folder::list(rows)?.into_iter().filter(describes)) {
+            fs::hard_link(&file, place.join(file.file_name().unwrap_or_default()))?;
+        }
+        list.write(place)
+    }
+
+    pub fn is_needed(&self, losses: &Losses) -> bool {
+        self.list.whole.iter().chain(&self.list.noted).any(|span| losses.overlap(span))
+    }
+
+    pub fn delete(self, budget: &DiskBudget) -> std::io::Result<()> {
+        budget.remove_folder(&self.folder.join(INSTALLED))?;
+        budget.remove_folder(&self.folder)
+    }
+
+    /// The `journal` has these authors, and goes as far as `last`. A folder that holds any other batch is refused.
+    pub fn open(self, journal: &Authors, last: Position) -> Result<Source, Error> {
+        let Self { folder, list: List { kind, whole, noted } } = self;
+        if let Kind::Copy(since) = kind {
+            return Ok(Source { db: open_copy(&folder)?, kind, mark: since.mark, whole, watched: vec![] });
+        }
+        let mut options = rocksdb::Options::default();
+        options.set_max_open_files(OPEN_FILES_MAX);
+        // Otherwise every table must be there. A read that needs a missing one fails all the same.
+        options.set_paranoid_checks(kind == Kind::GivenUp);
+        let db = DB::open_cf_for_read_only(&options, &folder, Family::ALL.map(Family::name), false)?;
+        let (mark, reach) = (tables::mark_of(&db)?, tables::reach_of(&db)?);
+        // The journal forgets old authors. But linked tables were compared with it, in the form of their successors.
+        let agrees = journal.of(reach) == tables::authors_of(&db)?.of(reach)
+            || kind == Kind::Linked && journal.of(reach).is_none();
+        if !agrees || reach > last {
+            return Err(Error::Corrupt(format!("{} has batches that the journal has not", folder.display())));
+        }
+        if kind == Kind::GivenUp {
+            touch_each_table(&db)?;
+        }
+        let whole = without(whole, &Losses::noted_in(&db)?);
+        let watched = later_writes::watched_in(&db)?;
+        let watched = noted.iter().flat_map(|span| within(&watched, span)).collect();
+        Ok(Source { db, kind, mark, whole, watched })
+    }
+}
+
+/// A kept folder that is open.
+pub struct Source {
+    pub db: DB,
+    kind: Kind,
+    mark: Position,
+    pub whole: Vec<Span>,
+    pub watched: Vec<(Span, Since)>,
+}
+
+impl Source {
+    /// Whether it lacks no change but the writes that were noted since then.
+    pub fn is_continued(&self, since: Since) -> bool {
+        match self.kind {
+            Kind::Copy(install) => since == install,
+            // Tables that begin afresh have that mark too.
+            _ if self.mark == Position(0) => false,
+            Kind::Linked => since.mark == self.mark,
+            Kind::GivenUp => since.mark <= self.mark,
+        }
+    }
+
+    /// The noted writes up to this batch are in it already, and must not be laid over it.
+    pub fn holds_until(&self) -> Position {
+        if self.kind == Kind::GivenUp { self.mark } else { Position(0) }
+    }
+}
+
+pub fn within<'a>(watched: &'a [(Span, Since)], span: &'a Span) -> impl Iterator<Item = (Span, Since)> {
+    watched
+        .iter()
+        .map(|(watched, since)| (watched.intersect(span), *since))
+        .filter(|(part, _)| !part.is_empty())
+}
+
+pub fn without(spans: Vec<Span>, holes: &[Span]) -> Vec<Span> {
+    holes.iter().fold(spans, |rest, hole| rest.iter().flat_map(|span| span.without(hole)).collect())
+}
+
+/// A read opens all of level 0. Of any other level it opens the tables in which its keys lie, and at most the next.
+fn is_needed(table: &LiveFile, named: &[LiveFile], spans: &[Span]) -> bool {
+    let family = Family::ALL.into_iter().find(|family| family.name() == table.column_family_name);
+    let Some(family) = family.filter(|_| table.level > 0) else { return true };
+    let is_peer = |other: &&LiveFile| {
+        other.level == table.level && other.column_family_name == table.column_family_name
+    };
+    let starts = named.iter().filter(is_peer).map(|other| &other.start_key);
+    let previous = starts.filter(|start| **start < table.start_key).max().and_then(Option::as_ref);
+    spans.iter().map(|span| family.bounds(span)).any(|keys| {
+        table.end_key.as_ref().is_none_or(|end| *end >= keys.start)
+            && previous.is_none_or(|start| *start <= keys.end)
+    })
+}
+
+/// A table that still cannot be opened shows here, and not after much of the store has been written again.
+fn touch_each_table(db: &DB) -> Result<(), Error> {
+    for table in
+        db.live_files()?.iter().filter(|table| table.column_family_name != DEFAULT_COLUMN_FAMILY_NAME)
+    {
+        let family = db.cf_handle(&table.column_family_name).expect("every family was opened");
+        let mut iterator = db.raw_iterator_cf(family);
+        iterator.seek(table.start_key.as_deref().unwrap_or_default());
+        iterator.status()?;
+    }
+    Ok(())
+}
+
+/// Installs the copy in tables of its own, which link to its files.
+fn open_copy(copy: &Path) -> Result<DB, Error> {
+    let (place, offer) = (copy.join(INSTALLED), copy.join(INSTALLED).join("offered"));
+    if place.try_exists()? {
+        fs::remove_dir_all(&place)?;
+    }
+    let mut options = rocksdb::Options::default().get_options_from_string("allow_fallocate=false")?;
+    options.create_if_missing(true);
+    options.create_missing_column_families(true);
+    options.set_disable_auto_compactions(true);
+    options.set_max_open_files(OPEN_FILES_MAX);
+    let families = Family::ALL.map(|family| (family.name(), options.clone()));
+    let db = DB::open_cf_with_opts(&options, &place, families)?;
+    let mut linking = IngestExternalFileOptions::default();
+    linking.set_move_files(true);
+    for (family, table) in staging::tables_in(copy)? {
+        fs::hard_link(table, &offer)?;
+        let family = db.cf_handle(family.name()).expect("every family was opened");
+        db.ingest_external_file_cf_opts(family, &linking, vec![&offer])?;
+    }
+    Ok(db)
+}

@@ -1,0 +1,262 @@
+//! Tables that were all given up are taken back once they can be read, but only if they fit the journal.
+
+use std::collections::BTreeMap;
+
+use tessera_protocol::Author;
+
+use super::bad_sectors::{ALL, Fault, SECTOR};
+use super::taking_back::Step;
+use super::*;
+
+/// A journal names only so many authors.
+const BOOTS_MAX: usize = 4;
+
+/// A store beside a journal that is trimmed, and what the journal's batches make of a store that never fails.
+struct Node {
+    disk: Disk,
+    journal: Vec<StoreBatch>,
+    authors: Vec<Author>,
+    boots: u32,
+    faults: Vec<Fault>,
+    rows: BTreeMap<Cell, u8>,
+}
+
+impl Node {
+    /// The tables have every row, and the journal has nothing that is older than the mark.
+    fn new() -> Self {
+        let disk = Disk { folder: tempfile::tempdir().unwrap(), store: None, lost: vec![] };
+        let mut node =
+            Self { disk, journal: vec![], authors: vec![], boots: 0, faults: vec![], rows: BTreeMap::new() };
+        node.start();
+        for byte in [1, 2] {
+            node.write(Step::Put(0..ROWS, byte)).unwrap();
+            node.disk.store().flush().unwrap();
+        }
+        node.write(Step::Put(0..0, 0)).unwrap();
+        node.trim().unwrap();
+        node
+    }
+
+    fn next(&self) -> Position {
+        self.journal.last().map_or(Position(0), |batch| batch.position).next()
+    }
+
+    fn write(&mut self, step: Step) -> Result<(), Error> {
+        step.apply_to(&mut self.rows);
+        self.journal.push(step.batch(self.next()));
+        self.disk.store().write(&self.journal[self.journal.len() - 1..])
+    }
+
+    fn trim(&mut self) -> Result<(), Error> {
+        self.disk.store().flush()?;
+        self.journal.drain(..self.journal.len() - 1);
+        Ok(())
+    }
+
+    fn try_to_start(&mut self) -> Result<(), Error> {
+        let store = Store::open(self.disk.folder.path(), &Options::small())?;
+        let (mark, reach) = (store.mark(), store.reach()?);
+        let authors = &self.authors;
+        let author_of = |position| authors.iter().rfind(|author| author.first <= position).copied();
+        if let Some(first) = self.journal.first().filter(|first| first.position > mark.next()) {
+            store.lose_all_before(first.position)?;
+        }
+        for batch in self.journal.iter().filter(|batch| batch.position > mark) {
+            author_of(batch.position)
+                .filter(|_| batch.position > reach)
+                .inspect(|&author| store.sign(author));
+            store.write(std::slice::from_ref(batch))?;
+        }
+        let named = &authors[authors.len().saturating_sub(BOOTS_MAX)..];
+        let author_of = |position| named.iter().rfind(|author| author.first <= position).copied();
+        self.disk.lost = store.finish_replay_reporting(author_of, drop)?;
+        self.boots += 1;
+        let author = Author { member: (ClusterId(1), 1), boot: BootId(self.boots), first: self.next() };
+        self.authors.push(author);
+        store.sign(author);
+        self.disk.store = Some(store);
+        self.write(Step::Put(0..0, 0))?;
+        for (cell, (_, row)) in cells(0..ROWS).zip(self.disk.load()?) {
+            let is_lost = self.disk.lost.iter().any(|span| span.contains(cell.key()));
+            assert!(
+                is_lost || row.map(|row| row.value[0]) == self.rows.get(&cell).copied(),
+                "{cell:?} is wrong"
+            );
+        }
+        Ok(())
+    }
+
+    /// Crashes and starts again, and compares every row that is not reported lost.
+    fn start(&mut self) {
+        loop {
+            self.disk.store = None;
+            let Err(report) = self.try_to_start() else { return };
+            self.disk.store = None;
+            let repaired = repair(self.disk.folder.path(), &Options::small(), &report);
+            // So much is hidden that the repair takes it for an outage, and waits for that to end.
+            if matches!(repaired, Err(Error::Io(_))) && self.faults.pop().is_some() {
+                continue;
+            }
+            assert!(matches!(repaired, Ok(_) | Err(Error::Unfounded(_))), "{repaired:?}");
+        }
+    }
+
+    /// Hides the whole of the last file with that in its name and these bytes in it.
+    fn hide(&mut self, name: &str, bytes: &[u8]) -> Fault {
+        self.disk.store = None;
+        let has_them = |file: &PathBuf| fs::read(file).is_ok() && find(file, bytes).is_some();
+        Fault::new(&self.disk.files("rows-v2", name).into_iter().rfind(has_them).unwrap(), ALL)
+    }
+
+    fn has_lost_rows(&self) -> bool {
+        cells(0..ROWS).any(|cell| self.disk.lost.iter().any(|span| span.contains(cell.key())))
+    }
+}
+
+#[test]
+fn a_table_whose_end_was_hidden_gives_its_rows_back_and_so_does_a_manifest() {
+    for (name, bytes) in [(".sst", &label(2)[..]), (".sst", b"reach"), ("MANIFEST", b"short")] {
+        let mut node = Node::new();
+        node.write(Step::Put(10..20, 3)).unwrap();
+        let outage = node.hide(name, bytes);
+        for first in 0..2 * BOOTS_MAX as u32 {
+            node.start();
+            assert!(node.has_lost_rows());
+            node.write(Step::Delete(15 + first..16 + first)).unwrap();
+            node.trim().unwrap();
+        }
+        node.write(Step::Put(17..18, 4)).unwrap();
+        drop(outage);
+        for _ in 0..2 {
+            node.start();
+            assert!(node.disk.lost.is_empty(), "its rows stay lost");
+        }
+    }
+}
+
+#[test]
+fn tables_with_a_batch_that_the_journal_has_lost_are_not_taken_back() {
+    let mut node = Node::new();
+    let rows = node.rows.clone();
+    node.write(Step::Put(10..20, 3)).unwrap();
+    node.disk.store().flush().unwrap();
+    let outage = node.hide("MANIFEST", b"short");
+    repair(
+        node.disk.folder.path(),
+        &Options::small(),
+        &Store::open(node.disk.folder.path(), &Options::small()).err().unwrap(),
+    )
+    .unwrap();
+    drop(outage);
+    (_, node.rows) = (node.journal.pop(), rows);
+    // At the second start the journal has another batch in that place.
+    for _ in 0..2 {
+        node.start();
+        assert!(node.has_lost_rows());
+    }
+}
+
+#[test]
+fn tables_that_end_before_the_journal_begins_are_not_taken_back() {
+    let mut node = Node::new();
+    let outage = node.hide("MANIFEST", b"short");
+    node.start();
+    node.write(Step::Put(10..20, 3)).unwrap();
+    node.write(Step::Put(0..0, 0)).unwrap();
+    node.trim().unwrap();
+    node.disk.store = None;
+    fs::remove_dir_all(node.disk.folder.path().join("rows-v2")).unwrap();
+    drop(outage);
+    node.start();
+    assert!(node.has_lost_rows());
+}
+
+/// Only the list of losses knows of the hole, since the store was not opened between the two repairs.
+#[test]
+fn a_hole_in_tables_that_were_given_up_stays_lost() {
+    let mut node = Node::new();
+    node.disk.store = None;
+    let folder = node.disk.folder.path().to_owned();
+    let _hole = Fault::new(&node.disk.tables()[0], SECTOR..8 * SECTOR);
+    repair(&folder, &Options::small(), &Error::Corrupt("a compaction met it".into())).unwrap();
+    let outage = node.hide("MANIFEST", b"short");
+    node.start();
+    drop(outage);
+    node.start();
+    assert!(node.has_lost_rows() && !node.disk.lost.iter().any(|span| span.contains(&ROWS.to_be_bytes())));
+}
+
+#[test]
+fn rows_come_back_through_the_notes_of_tables_that_were_given_up_in_turn() {
+    let mut node = Node::new();
+    node.disk.store = None;
+    let mut faults = vec![Fault::new(&node.disk.tables()[0], SECTOR..8 * SECTOR)];
+    for byte in [3, 4, 5] {
+        node.start();
+        node.write(Step::Put(0..200 / u32::from(byte), byte)).unwrap();
+        node.write(Step::Put(0..0, 0)).unwrap();
+        node.trim().unwrap();
+        faults.push(node.hide("MANIFEST", b"short"));
+    }
+    node.start();
+    faults.clear();
+    node.start();
+    assert_eq!(node.disk.lost, []);
+}
+
+/// The damage stays, so whatever is taken back was read around it.
+#[test]
+fn no_flipped_bit_in_the_end_of_a_table_makes_a_row_wrong() {
+    for place in (1..1_500).step_by(97) {
+        let mut node = Node::new();
+        node.write(Step::Clear(50..60)).unwrap();
+        node.trim().unwrap();
+        node.disk.store = None;
+        let tables = node.disk.files("rows-v2", ".sst");
+        flip(&tables[place as usize % tables.len()], -place);
+        (0..2).for_each(|_| node.start());
+    }
+}
+
+/// Faults in any file overlap, and come and go among writes, clears, trims and crashes. `SEEDS` says how many stories are played.
+#[test]
+fn no_row_is_ever_wrong_whichever_files_are_hidden() {
+    for seed in 0..std::env::var("SEEDS").map_or(4, |seeds| seeds.parse().unwrap()) {
+        let (mut node, mut random) = (Node::new(), Rng::with_seed(seed));
+        println!("seed {seed}");
+        let mut faults_left = 3;
+        for byte in 3..50 {
+            let first = random.u32(..ROWS);
+            let keys = first..ROWS.min(first + random.choice([1, 10, 300]).unwrap());
+            let is_running = match random.u8(..12) {
+                0..3 => node.write(Step::Put(keys, byte)).is_ok(),
+                3..5 => node.write(Step::Delete(keys)).is_ok(),
+                5 => node.write(Step::Clear(keys)).is_ok(),
+                6 => node.disk.store().flush().is_ok(),
+                7 => node.trim().is_ok(),
+                8 if !node.faults.is_empty() => {
+                    node.faults.swap_remove(random.usize(..node.faults.len()));
+                    false
+                }
+                9.. if faults_left > 0 => {
+                    node.disk.store = None;
+                    let mut files = node.disk.files("rows-v2", random.choice([".sst", "MANIFEST"]).unwrap());
+                    files.retain(|file| fs::read(file).is_ok());
+                    let file = random.choice(files).unwrap();
+                    let end = file.metadata().unwrap().len() as i64;
+                    let start = random.choice([0, end - 1]).unwrap();
+                    node.faults.push(Fault::new(&file, if start < SECTOR { 0..1 } else { start..end }));
+                    faults_left -= 1;
+                    false
+                }
+                _ => false,
+            };
+            if !is_running {
+                node.start();
+            }
+        }
+        node.faults.clear();
+        node.start();
+        assert!(!node.has_lost_rows(), "seed {seed}");
+    }
+}

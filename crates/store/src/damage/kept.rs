@@ -116,7 +116,14 @@ impl Kept {
     pub fn open(self, journal: &Authors, last: Position) -> Result<Source, Error> {
         let Self { folder, list: List { kind, whole, noted } } = self;
         if let Kind::Copy(since) = kind {
-            return Ok(Source { db: open_copy(&folder)?, kind, mark: since.mark, whole, watched: vec![] });
+            return Ok(Source {
+                db: open_copy(&folder)?,
+                is_vouched_for: false,
+                kind,
+                mark: since.mark,
+                whole,
+                watched: vec![],
+            });
         }
         let mut options = rocksdb::Options::default();
         options.set_max_open_files(OPEN_FILES_MAX);
@@ -124,9 +131,10 @@ impl Kept {
         options.set_paranoid_checks(kind == Kind::GivenUp);
         let db = DB::open_cf_for_read_only(&options, &folder, Family::ALL.map(Family::name), false)?;
         let (mark, reach) = (tables::mark_of(&db)?, tables::reach_of(&db)?);
-        // The journal forgets old authors. But linked tables were compared with it, in the form of their successors.
-        let agrees = journal.of(reach) == tables::authors_of(&db)?.of(reach)
-            || kind == Kind::Linked && journal.of(reach).is_none();
+        let author = journal.of(reach);
+        let is_vouched_for = author.is_some() && author == tables::authors_of(&db)?.of(reach);
+        // Linked tables need no such word as long as their successors, which each replay checks, are the live ones.
+        let agrees = is_vouched_for || kind == Kind::Linked && author.is_none();
         if !agrees || reach > last {
             return Err(Error::Corrupt(format!("{} has batches that the journal has not", folder.display())));
         }
@@ -136,13 +144,15 @@ impl Kept {
         let whole = without(whole, &Losses::noted_in(&db)?);
         let watched = later_writes::watched_in(&db)?;
         let watched = noted.iter().flat_map(|span| within(&watched, span)).collect();
-        Ok(Source { db, kind, mark, whole, watched })
+        Ok(Source { db, is_vouched_for, kind, mark, whole, watched })
     }
 }
 
 /// A kept folder that is open.
 pub struct Source {
     pub db: DB,
+    /// The journal names the same author for its last batch.
+    is_vouched_for: bool,
     kind: Kind,
     mark: Position,
     pub whole: Vec<Span>,
@@ -156,14 +166,13 @@ impl Source {
             Kind::Copy(install) => since == install,
             // Tables that begin afresh have that mark too.
             _ if self.mark == Position(0) => false,
-            Kind::Linked => since.mark == self.mark,
-            Kind::GivenUp => since.mark <= self.mark,
+            _ => since.mark == self.mark || since.mark < self.mark && self.is_vouched_for,
         }
     }
 
     /// The noted writes up to this batch are in it already, and must not be laid over it.
     pub fn holds_until(&self) -> Position {
-        if self.kind == Kind::GivenUp { self.mark } else { Position(0) }
+        if matches!(self.kind, Kind::Copy(_)) { Position(0) } else { self.mark }
     }
 }
 

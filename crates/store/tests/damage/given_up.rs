@@ -173,17 +173,20 @@ fn tables_that_end_before_the_journal_begins_are_not_taken_back() {
 
 /// Only the list of losses knows of the hole, since the store was not opened between the two repairs.
 #[test]
-fn a_hole_in_tables_that_were_given_up_stays_lost() {
+fn a_hole_in_tables_that_were_given_up_stays_lost_until_it_can_be_read() {
     let mut node = Node::new();
     node.disk.store = None;
     let folder = node.disk.folder.path().to_owned();
-    let _hole = Fault::new(&node.disk.tables()[0], SECTOR..8 * SECTOR);
+    let hole = Fault::new(&node.disk.tables()[0], SECTOR..8 * SECTOR);
     repair(&folder, &Options::small(), &Error::Corrupt("a compaction met it".into())).unwrap();
     let outage = node.hide("MANIFEST", b"short");
     node.start();
     drop(outage);
     node.start();
     assert!(node.has_lost_rows() && !node.disk.lost.iter().any(|span| span.contains(&ROWS.to_be_bytes())));
+    drop(hole);
+    node.start();
+    assert_eq!(node.disk.lost, []);
 }
 
 #[test]

@@ -25,3 +25,4 @@ A map that condemns the disk is not journaled, and so is heard anew. `an_old_dis
 
 **Tests.** The three with `no_room` in their names in `crates/tessera/tests/commands/full_disks.rs`. One of them fails each call once, from the making of a folder to the
 taking back of a disk. Also `the_present_disk_stays…` in `node`, and `a_draft_that_does_not_fit…` in `store`.
+Both of those were seen to fail with their part of the fix undone: the first when the disk to take back is renamed without a look at whether it is still there, and the second when the draft is not deleted.

@@ -117,7 +117,7 @@ noted with its position. At the end of each later replay the old tables are trie
 
 - The notes must begin no later than the old tables' mark. Only the writes after that mark are laid over them, so the result is what a replay onto those tables would have given.
 - Their reach must lie within the journal, and must have the author that the journal names for that batch. So they are no other node's, and hold no batch that the journal has lost.
-  A journal names only its last 32 boots, so each start adds those to a note.
+  A journal names only its last 32 boots, so each start adds those to a note. At first that note was lost if the tables were given up a second time, which the model found. Now the second folder's note vouches for the first.
 - Keys that were lost in them, by their own note or by the list of losses, are not taken from them.
 - The list is durable before the tables are moved, and the notes become durable in order with the mark. A crash before the first mark repeats the whole replay. The rest is as above.
 

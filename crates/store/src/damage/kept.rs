@@ -152,7 +152,7 @@ impl Kept {
 pub struct Source {
     pub db: DB,
     /// The journal names the same author for its last batch.
-    is_vouched_for: bool,
+    pub is_vouched_for: bool,
     kind: Kind,
     mark: Position,
     pub whole: Vec<Span>,

@@ -68,7 +68,15 @@ impl Originals {
             authors = note_authors(tables, last, author_of)?;
         }
         // What cannot be read now, or has no room, is tried again at the next start.
-        let sources: Vec<_> = kept.into_iter().filter_map(|kept| kept.open(&authors, last).ok()).collect();
+        let mut sources = Vec::new();
+        for kept in kept.into_iter().rev() {
+            let Ok(source) = kept.open(&authors, last) else { continue };
+            // Its note of authors was given up with it, and vouches for the folders before it.
+            if source.is_vouched_for {
+                authors.reach_back(&tables::note(&source.db, AUTHORS).unwrap_or_default());
+            }
+            sources.push(source);
+        }
         let watched = later.watched();
         let watched: Vec<_> = losses.spans().iter().flat_map(|lost| within(&watched, lost)).collect();
         for (span, way) in watched.iter().flat_map(|(span, since)| ways(&sources, span, *since, &[])) {

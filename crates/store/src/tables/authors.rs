@@ -21,6 +21,12 @@ impl Authors {
         self.0.push(author);
     }
 
+    /// Adds the authors that came before all of these. The two lists must have a batch in common.
+    pub(crate) fn reach_back(&mut self, earlier: &Self) {
+        let Some(oldest) = self.0.first().map(|author| author.first) else { return };
+        self.0.splice(..0, earlier.0.iter().filter(|author| author.first < oldest).copied());
+    }
+
     /// An author beyond the reach is left out, since its first batch may not be in the journal yet.
     pub(super) fn between(&self, mark: Position, reach: Position) -> Self {
         let oldest = self.of(mark).map_or(mark, |author| author.first);

@@ -195,7 +195,7 @@ fn rows_come_back_through_the_notes_of_tables_that_were_given_up_in_turn() {
     node.disk.store = None;
     let mut faults = vec![Fault::new(&node.disk.tables()[0], SECTOR..8 * SECTOR)];
     for byte in [3, 4, 5] {
-        node.start();
+        (0..BOOTS_MAX).for_each(|_| node.start());
         node.write(Step::Put(0..200 / u32::from(byte), byte)).unwrap();
         node.write(Step::Put(0..0, 0)).unwrap();
         node.trim().unwrap();

@@ -34,8 +34,12 @@ In a true fork, a branch that has a seal which the other lacks goes on, and only
 
 **What is left.** Until n3 hears from a member, it can be made to give wrong answers, as proved above. A forged map that has a seal of its own, or lacks the others, keeps n3 from ever stopping, though nobody listens to it.
 
-n4 can also leave n3's map alone, and tell it false rows, decisions or restarts. n3 passes those on once it has the true map. That is not proved impossible to mend.
-The mend would be for n3 to give up its disk if it has heard from n4 since the removal. But n3 cannot tell when it heard, except by a clock, and an honest n4 that returns unaware would cost the disk of every such member,
+n4 can also leave n3's map alone, and tell it false rows, decisions or restarts. n3 passes those on once it has the true map. No rule can mend that while votes are not signed and clocks decide nothing.
+Take a range on n1, n2 and n3, in which n2 hears nothing for a while, and n3 hears only n4. In one history n4 has a write decided by n1 and n3, and confirms it. Then n4 is removed, and the disk of n1 dies.
+In the other, that disk dies and n4 is removed first, and whoever has its key sends n3 the same bytes. When n2 and n3 meet again, they know the same in both histories. They must keep the write in the first, so they keep it in the second.
+The same holds for rows that n4 gave as the last replica to have them, and for a restart of which n4 was the only witness. Signed votes would expose a decision that was made up, but not false rows, or a false vote of n4's own.
+
+The nearest thing to a mend would be for n3 to give up its disk if it has heard from n4 since the removal. But n3 cannot tell when it heard, except by a clock, and an honest n4 that returns unaware would cost the disk of every such member,
 perhaps of a range's majority. That would risk confirmed writes in a run with no intruder, so it was not built. Replacing the authority before n3 returns closes all of this.
 
 **Tests.** In `crates/tessera/tests/commands/revocation.rs`, `a_removed_node_does_not_stop_the_cluster_through_one_that_was_away` and `a_node_that_was_given_a_map_far_ahead_stops…` pass, and
@@ -47,4 +51,7 @@ The simulator can now seal its removals (`testing/sim/tests/seals.rs`). A machin
 so a spent name explains the failures of an earlier trial. So do 2,000 seeds with many more drains and joins, which sealed about 10,000 removals.
 
 Two more tests in `forks.rs` are expected to fail. In one, n3 takes a false row from the removed node, and a later move copies it. In the other, the forged map has a seal of its own, and n3 goes on serving after it has heard from a member.
-No rule about seals can stop n3 there: each side sees a map that lacks one of its seals and has another, so the rule would stop the true members too. False votes and restarts still have no test of their own.
+No rule about seals can stop n3 there: each side sees a map that lacks one of its seals and has another, so the rule would stop the true members too.
+
+`a_node_that_was_away_passes_on_no_votes_that_a_removed_node_made_up` and `…no_restart_that_a_removed_node_made_up` are expected to fail too. In the first, n1 applies a write that it never voted for.
+In the second, n3 has just started, and is told that n1 has restarted. It tells n2, which then no longer hears n1, so the two commit nothing once n3 is dead.

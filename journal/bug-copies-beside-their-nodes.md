@@ -15,5 +15,6 @@ node then suspected its own disk. With two such nodes the cluster waited for an 
 `a_copy_that_runs_beside_its_node_leaves_it_its_anchor`.
 
 **What is left.** A copy that is started on the same machine while its node is down finds the anchor free, and takes it. The node then suspects its disk, and waits for its witnesses. Give such a copy another `--anchors` folder.
+`a_copy_that_runs_while_its_node_is_down_leaves_it_its_anchor` shows that, and is expected to fail.
 
 **Cost.** After a start, a node's first letters to each peer are read one round trip later. Each letter has one more byte.

@@ -18,6 +18,6 @@ They are the same blocks under the same ids, so nothing changes in what is forgo
 
 With only this change laid on `989b236`, the seed runs as before up to the copy that was first turned back, and then passes.
 
-**What is left.** A taker still needs a backlog if its source restarts just then, or if over 64 MiB are forgotten before it has replayed them. Without one, a newcomer's move is turned back, and tried again later.
+**What is left.** A taker still needs a backlog if its source restarts just then, or if over 64 MiB are forgotten before it has replayed them. Without one, a newcomer's move is turned back, and tried again later. In a script that kept this up, a later try ended.
 
 **Cost.** The bound on a copy's memory at its source, 64 MiB, now holds for a while after the copy too, and the blocks count apart from a tail that is still on its way. No message or format changes.

@@ -14,5 +14,6 @@ and address answers, and a map now knows those of a disowned node that it has fo
 **Fixes that would not do.** Taking the old members for seeds would let the node join any cluster that has come to have one of their addresses.
 
 **What is left.** The addresses are kept in memory. A process that is restarted after it has set its disk aside, and before it has a place, is an empty node like any other, and needs `--join`.
+`a_disowned_node_that_is_restarted_before_it_has_a_place_returns_without_seeds` shows that, and is expected to fail.
 
 **Cost.** One more small message for each application of such a node.

@@ -17,3 +17,4 @@ so that stopping one side is all that the operator has to do.
 hashes of the last 1,024 epochs, which adds up to 13 KB to it and changes its format. The test is `a_fork_is_found_again_after_the_node_that_is_ahead_has_been_restarted`, with the mutant `map-fork-restart`.
 
 **What is left.** A node has no hashes of the epochs that it leapt over, nor after a start of those that its checkpoint left out. A peer that is behind by such an epoch is not checked, and takes the newer map.
+`a_fork_is_found_by_a_node_that_has_leapt_over_its_epoch` shows that no alarm is raised, and is expected to fail.

@@ -16,3 +16,4 @@ between that replica and the only node that could take a range. The reproduction
 grew and shrank the system range in turn for ever.
 
 **What it cost.** Four more nodes make a plan every 5 to 20 s. A first planner that can write, but hears too few nodes, still keeps the system range at three replicas.
+`the_system_range_grows_although_its_first_replica_hears_too_few_nodes` shows that, and is expected to fail.

@@ -13,4 +13,4 @@ how much it had read when it last gave a copy up, which is a true lower bound. E
 **A fix that failed.** Going by the estimate alone did not help rows that compress more than twofold.
 
 **What it cost.** A copy that really is endless is given up later, after twice the range's size has been read, and its tail lies on the taker's disk meanwhile. An underestimated range needs a try for each factor of two, from each source that is chosen, and a
-source forgets what it learned when it restarts. The old rule also happened to end a copy whose source had stopped reading; [the taker now sees to that](bug-source-hangs.md). A range that *grows* more than twice as fast as its rows are copied is still turned back.
+source forgets what it learned when it restarts. The old rule also happened to end a copy whose source had stopped reading; [the taker now sees to that](bug-source-hangs.md). A range that *grows* faster than its rows are copied has [a note of its own](bug-copy-outrun-at-the-rate-limit.md).

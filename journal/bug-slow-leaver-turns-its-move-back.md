@@ -10,4 +10,4 @@ Every other newcomer would meet the same leaver, so the drain of a failing node 
 **Test.** `a_move_ends_although_its_leavers_link_is_slower_than_the_writers`, with the mutant `copy-leaver-outrun`.
 
 **Cost.** A newcomer whose own link is too slow makes two tries where it made one. The second copy can spread a wrong row, like any that does not come from the leaver.
-A copy that is outrun at the leaver's rate limit is still turned back, and a drain's copies share that limit.
+A copy that is outrun at the leaver's rate limit is still turned back, but [the next try may pass that limit](bug-copy-outrun-at-the-rate-limit.md).

@@ -22,7 +22,7 @@ pub struct Args {
     /// Replicas of each range: 3 or 5
     #[arg(long)]
     replicas: Option<u32>,
-    /// The most that one node sends for copies, each second
+    /// The most that one node sends for copies, each second, unless a range's writers have outrun its copy
     #[arg(long, value_name = "BYTES")]
     copy_rate: Option<ByteSize>,
     /// Moves that the cluster starts by itself towards one node, at once

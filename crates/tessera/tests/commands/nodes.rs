@@ -1,3 +1,6 @@
+use std::time::Duration;
+use std::{fs, thread};
+
 use rustix::process::Signal;
 
 use crate::harness::{Dev, eventually, strings, tessera};
@@ -76,4 +79,22 @@ fn a_running_node_that_is_disowned_returns_without_seeds() {
 #[test]
 fn a_node_that_was_disowned_and_forgotten_while_down_returns_without_seeds_under_tls() {
     a_disowned_node_returns_without_seeds(" --tls", true);
+}
+
+/// An open bug. See "Known issues" in the README. The folder is as a process leaves it that ends just after it has set its disk aside.
+#[test]
+#[should_panic(expected = "n4 never joins again")]
+fn a_disowned_node_that_is_restarted_before_it_has_a_place_returns_without_seeds() {
+    let dev = Dev::start("--nodes 4 --ranges 2");
+    dev.signal("n4", Signal::TERM);
+    dev.wait_for_end("n4");
+    dev.run("node disown n4 --force").succeeds();
+    dev.wait_until_forgotten("n4");
+    let data = dev.text("n4", "data_dir");
+    fs::create_dir_all(format!("{data}/set-aside")).unwrap();
+    fs::rename(format!("{data}/current"), format!("{data}/set-aside/1")).unwrap();
+    let mut n4 = dev.start_without_seeds("n4");
+    thread::sleep(Duration::from_secs(5));
+    assert!(!n4.has_ended(), "n4 has ended");
+    assert!(n4.stderr().contains("a member of the cluster"), "n4 never joins again");
 }

@@ -200,3 +200,80 @@ fn a_source_keeps_no_more_for_a_taker_than_a_tail_may_hold() {
     write_beside_late_installs(&mut cluster, 4, |cluster| extend(cluster, 1, 2000));
     assert_eq!(setbacks(&cluster), [(NodeId(4), Cause::TooSlow)]);
 }
+
+/// A row of 1 kB beyond the last one, as a ledger adds them.
+fn add_row(cluster: &mut Script, row: u128) {
+    let word = Value::new("x".repeat(ROW_BYTES - 1) + ",");
+    let operations = vec![Operation::Append(Key::new(format!("k0.z{row:06}")), word)];
+    cluster.submit(1, Request::Transact(Transaction { operations, ..Transaction::default() }));
+}
+
+#[track_caller]
+fn grow_until(cluster: &mut Script, pause: Duration, condition: impl Fn(&Script) -> bool) {
+    for row in 0..ms(120_000).as_millis() / pause.as_millis() {
+        if condition(cluster) {
+            return;
+        }
+        add_row(cluster, row);
+        cluster.run_for(pause);
+    }
+    panic!("the move never ends: {} copies were given up", cluster.count(Event::CopyOutrun));
+}
+
+#[test]
+fn a_drain_ends_although_its_range_grows_five_times_as_fast_as_the_rate_limit() {
+    let mut cluster = loaded(|plan| plan.timing.newcomer = ms(500));
+    cluster.propose(1, Change::Drain(NodeId(3)));
+    grow_until(&mut cluster, ms(2), has_moved);
+    assert_eq!(cluster.count(Event::CopyOutrun), 1);
+}
+
+/// Such a copy was not even given up.
+#[test]
+fn a_drain_ends_although_its_range_grows_a_little_faster_than_the_rate_limit() {
+    let mut cluster = loaded(|plan| plan.timing.newcomer = ms(500));
+    cluster.propose(1, Change::Drain(NodeId(3)));
+    grow_until(&mut cluster, ms(7), has_moved);
+    assert_eq!(cluster.count(Event::CopyOutrun), 1);
+}
+
+/// The leaver is dead, so each of the two others may be tried once.
+#[test]
+fn a_repair_ends_although_its_range_grows_faster_than_the_rate_limit() {
+    let mut cluster = loaded(|plan| plan.timing.newcomer = ms(500));
+    cluster.destroy(3);
+    cluster.propose(1, Change::Drain(NodeId(3)));
+    grow_until(&mut cluster, ms(4), has_moved);
+    assert!((1..=2).contains(&cluster.count(Event::CopyOutrun)));
+}
+
+/// Nothing is flushed, and it is the sources' disks that are slow, so passing the rate limit does not help.
+#[test]
+fn a_drain_from_slow_disks_ends_beside_overwrites_although_the_size_of_its_range_is_underestimated() {
+    let mut cluster =
+        loaded(|plan| (plan.limits.checkpoint_bytes, plan.timing.newcomer) = (1 << 30, ms(500)));
+    cluster.propose(1, Change::Drain(NodeId(3)));
+    for _ in 0..600 {
+        (1..=3).for_each(|machine| cluster.hang_chunks(machine, ms(100)));
+        overwrite(&mut cluster, 45);
+        if has_moved(&cluster) {
+            return assert!(cluster.count(Event::CopyOutrun) > 0);
+        }
+    }
+    panic!("{} copies were given up", cluster.count(Event::CopyOutrun));
+}
+
+/// An open bug. See "Known issues" in the README. The newcomer takes every write, and so would do as a replica.
+#[test]
+#[should_panic(expected = "the drain never ends")]
+fn a_drain_ends_although_its_range_grows_faster_than_its_sources_can_read() {
+    let mut cluster = loaded(|plan| plan.timing.newcomer = ms(500));
+    cluster.propose(1, Change::Drain(NodeId(3)));
+    for row in 0..10_000 {
+        (1..=3).for_each(|machine| cluster.hang_chunks(machine, ms(100)));
+        add_row(&mut cluster, row);
+        cluster.run_for(ms(4));
+    }
+    assert!(cluster.count(Event::CopyOutrun) > 0);
+    assert!(has_moved(&cluster), "the drain never ends");
+}

@@ -206,3 +206,16 @@ fn transfers_commit_and_are_forgotten_although_a_bare_majority_has_a_broken_link
     assert_eq!([1, 2, 3, 6].map(|machine| cluster.report(machine).records), [0; 4]);
     cluster.finish();
 }
+
+/// An open bug. See "Known issues" in the README. Only the first replica of the system range resizes it.
+#[test]
+#[should_panic(expected = "the system range stays at three")]
+fn the_system_range_grows_although_its_first_replica_hears_too_few_nodes() {
+    let mut plan = Plan::calm(5, &[&[1, 2, 3]]);
+    plan.layout.last_mut().unwrap().1.truncate(3);
+    let mut cluster = Script::traced(plan, Trace::default());
+    cluster.cut(&[1], &[4, 5]);
+    [4, 5].into_iter().for_each(|machine| cluster.break_connection(1, machine));
+    cluster.run_for(ms(120_000));
+    assert_eq!(cluster.map().system_range().replicas().len(), 5, "the system range stays at three");
+}

@@ -1,0 +1,25 @@
+# A range that grew faster than the rate limit never moved
+
+This is fixed for the rate limit, and open for a range that grows faster than the disks or the link can copy it.
+
+**How it showed.** In a script, rows are added beyond a range's last key, as in a ledger, while one of its nodes is drained. Every disk and link is fast.
+At five times the rate limit, each copy was given up, and the next met the same limit. At 1.4 times the limit, the first copy neither ended nor was given up, so nothing raised an alert.
+A node's copies share its limit, so a drain makes both cases likelier. A repair met the same.
+
+**Cause.** Nothing ever let a copy pass the limit. And a pass counted as endless only once the writes were twice its rows, although it cannot end as soon as the range grows as fast as it is read.
+
+**Fix.** Both parts are in `replica/catch_up/outgoing.rs`.
+- A pass that has read twice what the range was known to hold is given up once the writes are 256 MiB more than its rows.
+- Once a source has given a copy up as outrun, its later copies of that range do not wait for the limit while their rows are less than twice their writes. A write adds at most its own size to the range, so such a pass gains on the end.
+
+**What was not chosen.** The first try could pass the limit too. But a limit that an operator has set should hold for a move that nobody needs, and the move that is turned back tells them why.
+
+**Tests.** `a_drain_ends_although_its_range_grows_five_times_as_fast_as_the_rate_limit`, `…a_little_faster_than_the_rate_limit` and `a_repair_ends_although_its_range_grows_faster…` in `schedules/copies.rs` fail without the fix.
+Their mutants are `copy-retry-limited` and `copy-slowly-outrun`. The mutant `bug-underestimate` is now caught by a script with slow disks, since a second try is no longer held to the limit.
+
+**Cost.** Such a copy can send rows at twice the rate at which its range is written, whatever the limit. The source remembers that only in memory, and each source learns it by one try that is wasted.
+A copy beside heavy overwrites, of a range whose size is underestimated more than twofold, is given up sooner than before, and then needs a further try. No message or format changes.
+
+**What is left.** If the sources' disks, or what the writes leave of the link, are slower than the range grows, every copy is still turned back.
+`a_drain_ends_although_its_range_grows_faster_than_its_sources_can_read` shows that, and is expected to fail. A pass over a snapshot would end, since it need not read the rows that its tail already has. That was not built.
+[Slowing the writers](no-brake.md) was tried, and refused up to 63% of the transfers.

@@ -1,6 +1,6 @@
 # Several kinds of large request together take over a gigabyte
 
-**This is fixed for requests of over 4 KiB, and still open for a flood of smaller ones.**
+**This is fixed for requests of over 1 KiB, and still open for a flood of smaller ones.**
 
 **How it shows.** Callers keep appending to values of 1 MB, putting such values and scanning over them
 (`testing/reproductions/crashes/several-kinds-of-large-requests-take-over-a-gigabyte.py`). A flood of puts of 4,000 bytes did as much.
@@ -28,14 +28,25 @@ With the account but without the allocator's bound it was 976 MiB, so that bound
 The account only withholds a first vote, as the bound on the records does. Recovery, fetched bodies, catching up and the system range never ask it, and a quorum of others outvotes a full replica.
 A replica that has forgotten its latest large share always has room for the next. Without that, the records of a range that has no majority, or those of small requests, would keep large requests out of every busy range of the node for as long as they lasted.
 
-**What is still open.** Smaller requests are not refused by the account. With one node down, a flood of puts of 3,900 bytes grew a node by 905 MiB at the default `--fence`. With `--fence 10s` it filled the records to their bound of 1 GiB, and the node grew by 3,320 MiB.
-`testing/reproductions/crashes/a-flood-of-small-puts-takes-over-a-gigabyte.py` shows that, and is expected to fail. A lower bound for all records would also refuse payments sooner, at the peak and in an outage, and has not been tried.
+**Medium shares.** At first the account refused nothing smaller. With one node down, a flood of puts of 3,900 bytes grew a node by 905 MiB at the default `--fence`. With `--fence 10s` it filled the records to their bound of 1 GiB, and the node grew by 3,320 MiB
+(`testing/reproductions/crashes/a-flood-of-small-puts-takes-over-a-gigabyte.py`). Shares of over 1 KiB and up to 4 KiB now go by the same account, from 200 MiB on, so that a flood of large ones leaves them room.
+Each replica takes 40 KiB of them in each period of two fences whatever the account says, so that a flood in one range does not close the others.
+On a busy machine the reproduction now grows a node by 746 MiB in 40 s, and by 754 MiB in 100 s. Beside it the old build passed 1,024 MiB, where the script stops.
+
+The allowance was first renewed by each replica's own clock. Only 6 requests got through in ten periods, presumably because the replicas fell out of step and spent it on different ones. It now goes by the attempts' own times.
+
+**What is still open.** Shares of up to 1 KiB are not refused by the account. With one node down and `--fence 30s`, a flood of puts of 800 bytes grew a node by over 1,024 MiB. With `--fence 10s` it was 659 MiB, on a busy machine.
+`a_flood_of_small_shares_stays_within_a_few_times_the_account` in `schedules/weight.rs` shows that their records outgrow the account, and is expected to fail.
+Such a flood looks like ordinary transfers, whose shares take about half a KiB. With one node down and the default fence, 30,800 transfers a second held 132 MiB of records, and grew a node by 340 MiB.
+A bound that kept a node under 1 GB would therefore refuse transfers in an outage at about three times that rate, so none was set.
 Nor is the sum proved for large requests: each range may keep four bodies whatever the account says, which adds up if large requests reach many ranges. Fetched bodies, computed writes, unread answers and the caches are not refused by it either.
 
 **Tests.** `large_blocks_go_back_to_the_kernel…` in `tessera`, `small_rows_bring_on_a_drain_sooner…` in `store`, and `scanned_rows_count_as_loaded_ones_do` in `node`. In `schedules/weight.rs`, `large_shares_go_by_the_sum…`,
 `a_range_without_a_majority_keeps_no_large_share…` and `large_requests_have_a_smaller_room…`, with the mutants `bulk-votes`, `bulk-reserve` and `bulk-requests`. No test shows that an effect is allocated at its size, or that unwritten blocks are counted.
+For medium shares there are `a_flood_of_medium_shares_goes_by_the_account…` and `a_full_node_takes_medium_shares_again…`, with the mutants `bulk-medium` and `bulk-allowance`.
 
 **Cost.** A burst of large requests is refused sooner, and touches more fresh pages. While something else fills the account, a range takes only about one large request in the time that it needs to forget one,
 or [in two fences](bug-large-shares-keep-their-room.md) if that is sooner.
+While the account is over 200 MiB, even if small requests filled it, a range takes only about 80 KiB of medium shares a second, and less with a longer fence.
 Transactions that write many rows, such as the benchmark's opening of accounts, reach the disk in files of about a quarter the size.
 A scan's wait for the core thread counts as time at the disk in the disk's budget. The allocator is wrapped in `unsafe` code, and each free has one more comparison. None of these costs was measured.

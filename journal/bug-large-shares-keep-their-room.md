@@ -14,7 +14,8 @@ it keeps the room until then in each range that voted for it. Ranges forget at d
 at every replica of every range. Freeing the room as soon as an attempt is invalid was not tried, since the body stays, and a caller could then fill the memory with refused tries.
 
 **Cost.** A range that cannot forget now takes in one more large share in each period, up to the bound on all records, where it took none. That was not measured on real processes.
-Large requests of several callers still compete for the room, and the first of a period gets it, so a wide one can lose many times to a steady stream of others.
+Large requests of several callers compete for the room, and the first of a period gets it. A wide one [has a draw of its own](bug-wide-requests-lose-to-streams.md).
 
 **Tests.** `a_large_attempt_in_doubt_keeps_no_other_out_of_its_range` and `a_wide_large_request_is_not_kept_out_by_its_own_earlier_tries` in `schedules/weight.rs`, with the mutant `bulk-period`.
+Since the draw lets the wide request in too, only the first of them catches that mutant.
 Random seeds do not reach the account, since their values are small and `tiny-limits` leaves its limit alone.

@@ -386,6 +386,12 @@ A second reader found both sound. The first has the same body, and now demands w
 `the_originals_of_an_earlier_loss_do_not_stand_in_for_a_later_one` now closes the store before it searches the tables, which a compaction could delete meanwhile. Its fault and its checks are the same.
 A second reader found it **as strict**, since the next step on the store was to close and open it anyway.
 
+## Medium shares, and the draw for wide requests
+
+`a-flood-of-small-puts-takes-over-a-gigabyte.py` must now pass. Its load and its limit are the same, and the size of its values can be set.
+Four `bulk-*` mutants quote the new code, and break the same rules. `bulk-period` no longer names `a_wide_large_request_is_not_kept_out_by_its_own_earlier_tries`, whose request
+[the draw](bug-wide-requests-lose-to-streams.md) now lets in as well. Its other test still catches it.
+
 ## One account for large requests
 
 A node now [refuses large shares from 160 MiB on](bug-bounds-add-up.md), so one range can no longer fill its records to 200 or 300 MiB.

@@ -1,10 +1,12 @@
 #!/usr/bin/env python3
-"""Callers keep putting values of 3,900 bytes while n3 is down. Such requests are not large, so only the separate
-bounds on the records and on the blocks for n3 apply to them, and those add up.
+"""Callers keep putting values of 3,900 bytes while n3 is down. Such requests are not large, and only the separate
+bounds on the records and on the blocks for n3 applied to them, which add up.
 
 What must happen: such work is refused or paced. No node grows by over 1 GB (promise 11).
 
 The nodes forget later than usual here, so that a slow machine shows it too; FENCE=250ms is the nodes' default.
+With VALUE_BYTES=800 FENCE=30s, a machine that is fast enough shows the known issue that is left.
+Shares of up to 1 KiB still go only by the separate bounds.
 """
 
 import contextlib, json, os, shutil, subprocess, sys, tempfile, threading, time
@@ -17,6 +19,7 @@ except ImportError as error:
     sys.exit(2)
 
 PORT, FENCE = os.environ.get("PORT", "11000"), os.environ.get("FENCE", "10s")
+VALUE = b"x" * int(os.environ.get("VALUE_BYTES", "3900"))
 GROWTH_MAX_MIB, WATCH_SECONDS = 1024, 40
 folder = tempfile.mkdtemp()
 
@@ -32,7 +35,7 @@ def flood(number):
     channel = grpc.insecure_channel(nodes[number % 2]["addr"], [("grpc.use_local_subchannel_pool", 1)])
     stream = channel.stream_stream("/tessera.v1.Store/TransactStream", pb.RequestBatch.SerializeToString)
     while True:
-        requests = [pb.TaggedRequest(tag=tag, request=request_to_put(b"a/%d/%d" % (number, tag), b"x" * 3900)) for tag in range(100)]
+        requests = [pb.TaggedRequest(tag=tag, request=request_to_put(b"a/%d/%d" % (number, tag), VALUE)) for tag in range(100)]
         with contextlib.suppress(grpc.RpcError):
             list(stream(iter([pb.RequestBatch(requests=requests)]), timeout=3))
 

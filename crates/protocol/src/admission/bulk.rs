@@ -1,15 +1,21 @@
 //! One account for the memory that large attempts pass through.
 //!
 //! Each use has a bound of its own, which is sized for a flood of small attempts, and together they come to gigabytes.
-//! Large attempts can reach them all at once, so they go by the sum. Small ones are not refused for it.
+//! Larger attempts can reach them all at once, so they go by the sum. Those of a payment's size are not refused for it.
+
+use std::hash::BuildHasher;
+
+use foldhash::quality::FixedState;
+use tessera_model::Instant;
 
 use crate::Limits;
 use crate::attempt::{Share, ShareId};
 use crate::context::Context;
-use crate::replica::Replica;
 
+/// A share that takes more is *medium*. A transfer with two rows of history takes about half as much.
+const SMALL_BYTES_MAX: usize = 1 << 10;
 /// A request or a share that takes more is *large*.
-const SMALL_BYTES_MAX: usize = 4 << 10;
+const MEDIUM_BYTES_MAX: usize = 4 << 10;
 /// A request is also in a letter to each holder, and in another whenever that is late.
 const REQUEST_COPIES: usize = 8;
 
@@ -17,25 +23,109 @@ impl Limits {
     /// What the requests that a node coordinates may take, if one of this size is to join them.
     pub(super) fn request_room(&self, bytes: usize) -> usize {
         let large_room = self.request_bytes.min(self.bulk_bytes / REQUEST_COPIES);
-        if bytes > SMALL_BYTES_MAX { large_room } else { self.request_bytes }
+        if bytes > MEDIUM_BYTES_MAX { large_room } else { self.request_bytes }
+    }
+
+    /// How much the account may hold if this share is to join it. A flood of large shares leaves room for medium ones.
+    fn bulk_room(&self, share: &Share) -> usize {
+        match share.body.weight() {
+            _ if share.is_large() => self.bulk_bytes,
+            bytes if bytes > SMALL_BYTES_MAX => self.bulk_bytes + self.bulk_bytes / 4,
+            _ => usize::MAX,
+        }
+    }
+
+    /// The bytes of medium shares that a replica takes in each period whatever the account says. A node has hundreds of replicas.
+    fn medium_allowance(&self) -> usize {
+        self.bulk_bytes >> 12
     }
 }
 
 impl Share {
     pub(crate) fn is_large(&self) -> bool {
-        self.body.weight() > SMALL_BYTES_MAX
+        self.body.weight() > MEDIUM_BYTES_MAX
     }
 }
 
-/// A replica always has room for one large share. The account may be full of small attempts, or of those that another
-/// range keeps while it has no majority, and neither may keep large ones out for good.
-pub(super) fn is_too_bulky(context: &Context, replica: &Replica, share: &Share) -> bool {
-    share.is_large()
-        && bulk_bytes(context) > context.limits.bulk_bytes
-        && replica
-            .records()
-            .last_large()
-            .is_some_and(|last| period(context, last) >= period(context, share.id))
+/// What a replica takes although its node's account is full. It may be full of small attempts, or of those that another
+/// range keeps while it has no majority, and neither may keep the others out for good.
+#[derive(Default)]
+pub(crate) struct Reserve {
+    period: u128,
+    renewed_at: Instant,
+    /// Of the medium shares that were taken in this period.
+    medium_bytes: usize,
+    draw: Draw,
+}
+
+impl Reserve {
+    /// Says whether the account lets the share in, and charges the reserve if that takes it. `last_large` names the
+    /// latest large share that the replica remembers.
+    pub fn admit(
+        &mut self,
+        context: &Context,
+        share: &Share,
+        last_large: impl FnOnce() -> Option<ShareId>,
+    ) -> bool {
+        let room = context.limits.bulk_room(share);
+        if room == usize::MAX || bulk_bytes(context) <= room {
+            return true;
+        }
+        self.renew(context, period(context, share.id));
+        let is_drawn = share.route.len() > 1 && self.draw.enter(self.period, share);
+        if share.is_large() {
+            is_drawn || is_room_free(context, share, last_large())
+        } else {
+            is_drawn || self.allow_medium(context, share)
+        }
+    }
+
+    /// The replica's own clock ends a period that an attempt from the far future began.
+    fn renew(&mut self, context: &Context, period: u128) {
+        let is_overdue = context.now() - self.renewed_at >= context.timing.large_share_period() * 2;
+        if period > self.period || is_overdue {
+            (self.period, self.renewed_at, self.medium_bytes) = (period, context.now(), 0);
+            self.draw.close();
+        }
+    }
+
+    fn allow_medium(&mut self, context: &Context, share: &Share) -> bool {
+        let has_room = self.medium_bytes <= context.limits.medium_allowance();
+        if has_room {
+            self.medium_bytes += share.body.weight();
+        }
+        has_room
+    }
+}
+
+/// An attempt over several ranges needs room in all of them, and against steady streams of others it would hardly ever
+/// be the first everywhere. So the routes that ask in one period draw lots for one more share in the next. All replicas
+/// compute the same lots, so the lowest wins in each of its ranges, however often the others ask.
+#[derive(Default)]
+struct Draw {
+    /// The lowest lot of this period, and its entrant.
+    lowest: Option<(u64, u64)>,
+    /// The entrant that won the last draw, until it has had its share.
+    winner: Option<u64>,
+}
+
+impl Draw {
+    /// Enters the share's route for the next draw, and says whether the share is the prize of the last.
+    fn enter(&mut self, period: u128, share: &Share) -> bool {
+        let entrant = FixedState::default().hash_one((&share.route[..], share.is_large()));
+        let lot = (FixedState::default().hash_one((entrant, period)), entrant);
+        self.lowest = Some(self.lowest.map_or(lot, |lowest| lowest.min(lot)));
+        self.winner.take_if(|winner| *winner == entrant).is_some()
+    }
+
+    fn close(&mut self) {
+        self.winner = self.lowest.take().map(|(_, entrant)| entrant).or(self.winner);
+    }
+}
+
+/// A replica always has room for one large share.
+fn is_room_free(context: &Context, share: &Share, last_large: Option<ShareId>) -> bool {
+    last_large.is_none_or(|last| period(context, last) < period(context, share.id))
 }
 
 /// The room is free again in each period, so an attempt in doubt does not keep it. Periods go by the attempts' own times,

@@ -3,7 +3,6 @@
 
 use tessera_model::{GenerationId, NodeId};
 
-use super::bulk::is_too_bulky;
 use crate::attempt::Share;
 use crate::context::Context;
 use crate::replica::Replica;
@@ -12,9 +11,10 @@ use crate::replica::Replica;
 const BODIES_RESERVED: usize = 4;
 
 /// The system range always has room, since the moves that would end the trouble depend on it.
-pub(crate) fn has_room_for_attempt(context: &Context, replica: &Replica, share: &Share) -> bool {
+pub(crate) fn has_room_for_attempt(context: &Context, replica: &mut Replica, share: &Share) -> bool {
+    let (reserve, records) = replica.reserve_and_records();
     let full = context.memory.bytes() > context.limits.record_bytes
-        || is_too_bulky(context, replica, share)
+        || !reserve.admit(context, share, || records.last_large())
         || context.disk_is_swamped()
         || spares_its_disk(context, replica, share.id.generation);
     !(full && replica.records().bodies() >= BODIES_RESERVED) || replica.range().is_system()

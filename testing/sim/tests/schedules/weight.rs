@@ -384,3 +384,95 @@ fn a_wide_large_request_is_not_kept_out_by_its_own_earlier_tries() {
     assert!((8..=20).contains(&taken), "{taken} were taken");
     cluster.finish();
 }
+
+#[test]
+fn a_wide_large_request_is_not_kept_out_by_streams_of_others() {
+    let lists = ["k0", "k1", "k2"];
+    let rivals: [&[&[&str]]; 2] = [&[&["k0"], &["k1"], &["k2"]], &[&["k0", "k1"], &["k1", "k2"]]];
+    for streams in rivals {
+        let mut cluster = with_a_tiny_account(&[&[1, 2, 3], &[1, 2, 3], &[1, 2, 3]]);
+        keep_busy(&mut cluster, &lists, 200);
+        let mut numbers = 0..;
+        let mut submit = |cluster: &mut Script, machine, lists: &[&str]| {
+            let number = numbers.next().unwrap();
+            let keys = Vec::from_iter(lists.iter().map(|list| format!("{list}.{number}")));
+            submit_large_to_all(cluster, machine, &Vec::from_iter(keys.iter().map(String::as_str)))
+        };
+        let (mut wide, mut others) = (Vec::new(), Vec::new());
+        // Each try comes just after one of every stream. Each has a coordinator of its own, which has room for only one.
+        for _ in 0..300 {
+            others.extend((4..).zip(streams).map(|(machine, stream)| submit(&mut cluster, machine, stream)));
+            cluster.run_for(ms(2));
+            wide.push(submit(&mut cluster, 7, &lists));
+            keep_busy(&mut cluster, &lists, 50);
+        }
+        let [wide, others] = [wide, others]
+            .map(|calls| calls.into_iter().filter(|&call| cluster.await_reply(call).is_ok()).count());
+        // That is about thirty periods. A replica also has room again whenever it forgets a large share.
+        assert!((5..=33).contains(&wide), "{wide} wide requests were taken, and {others} others");
+        assert!((20..=200).contains(&others), "{others} others were taken");
+        cluster.finish();
+    }
+}
+
+fn submit_medium(cluster: &mut Script, key: &str) -> usize {
+    submit_bytes(cluster, key, 3000)
+}
+
+fn submit_bytes(cluster: &mut Script, key: &str, bytes: usize) -> usize {
+    let id = Some(RequestId { home: Key::new(key), uuid: cluster.fresh_uuid() });
+    let operations = vec![Operation::Append(Key::new(key), Value::new("x".repeat(bytes) + ","))];
+    cluster.submit(COORDINATOR, Request::Transact(Transaction { id, guards: vec![], operations }))
+}
+
+/// Sends over four times what the account may hold, while a node is down and the others forget late.
+fn flood_within_the_account(value_bytes: usize) -> Script {
+    const ACCOUNT_BYTES: usize = 256 << 10;
+    let mut plan = tight();
+    plan.limits.bulk_bytes = ACCOUNT_BYTES;
+    plan.timing.fence = ms(10_000);
+    let mut cluster = with_large_lists(plan, 0);
+    cluster.kill(3);
+    for number in 0..1_200_000 / value_bytes {
+        let call = submit_bytes(&mut cluster, &format!("k0.0.{number}"), value_bytes);
+        _ = cluster.await_reply(call);
+    }
+    let remembered = cluster.report(1).record_bytes;
+    assert!(remembered >= ACCOUNT_BYTES, "the flood took only {remembered} bytes");
+    assert!(remembered < ACCOUNT_BYTES * 3, "the records outgrew the account, and took {remembered} bytes");
+    cluster
+}
+
+/// See `journal/bug-bounds-add-up.md`.
+#[test]
+#[should_panic(expected = "the records outgrew the account")]
+fn a_flood_of_small_shares_stays_within_a_few_times_the_account() {
+    flood_within_the_account(800);
+}
+
+#[test]
+fn a_flood_of_medium_shares_goes_by_the_account_and_keeps_nobody_else_out() {
+    let mut cluster = flood_within_the_account(3000);
+    assert!(cluster.report(1).record_bytes < 384 << 10);
+    (0..20).for_each(|_| cluster.commit(COORDINATOR, &["k0", "k1"]));
+    let other_range = submit_medium(&mut cluster, "k1.0");
+    assert_committed(&mut cluster, [other_range]);
+    fill(&mut cluster, COORDINATOR, 400);
+    cluster.start(3);
+    cluster.finish();
+}
+
+#[test]
+fn a_full_node_takes_medium_shares_again_in_each_period() {
+    let mut cluster = with_a_tiny_account(&[&[1, 2, 3]]);
+    keep_busy(&mut cluster, &["k0"], 200);
+    let is_taken = |number: &usize| {
+        let call = submit_medium(&mut cluster, &list(*number));
+        keep_busy(&mut cluster, &["k0"], 50);
+        cluster.await_reply(call).is_ok()
+    };
+    // Five seconds are ten periods.
+    let taken = (0..100).filter(is_taken).count();
+    assert!((8..=20).contains(&taken), "{taken} were taken");
+    cluster.finish();
+}

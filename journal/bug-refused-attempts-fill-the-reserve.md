@@ -1,0 +1,17 @@
+# Refused attempts take all the room that a full node keeps for each range
+
+This bug is open, and no fix has been tried.
+
+**How it showed.** `tessera-sim trace 600082057` ends in "a request never ends", at `dc6d3aa`. One node of three is dead, the records may take 8 KiB, and twelve clients keep resending reads of several ranges.
+They are refused as overloaded for 58 s. No answer is wrong. The seed passes with a limit of 16 KiB.
+
+**Cause.** A node whose records are over their limit still has room for four bodies in each range (`admission/votes.rs`). An attempt that finds room in only some of its ranges is refused, but keeps those places until it is forgotten.
+With a replica dead, that takes the wait for a straggler, and an attempt needs room on both of the others. The next attempt takes each place as it comes free, so those of all ranges are never free at once.
+With so small a limit, the refused attempts also keep the records over it.
+
+**How far it reaches.** In a script, clients sent 50 reads of four ranges a second, with one node dead. Of the last 500, none was answered with a limit of 8 KiB, 83 with 64 KiB, and all with 1 MiB. The limit that ships is 1 GiB.
+So a real node must be kept full by something else, or by large bodies, which use the same four places. That has not been tried on real processes.
+
+**What a fix needs.** An invalid attempt should give up its place. If it kept its body meanwhile, a flood would pass the bound on memory. So the body must go too, and it must first be shown that nothing reads the body of an invalid attempt.
+
+**Test.** `a_node_whose_records_are_full_still_answers_some_reads_of_several_ranges` in `testing/sim/tests/schedules/bystanders.rs` is expected to fail.

@@ -29,7 +29,7 @@ With only the first mended, two of four tries on real processes were still stuck
 - *Telling every fellow holder that asks* that an attempt is finished kept the scripts in `survivors.rs` from reaching the states that they test. So it is said only where a node on the attempt's route has two folders.
 - *Sending a lost member's ranges to spare nodes first* copies everything twice, and does nothing for three nodes.
 - *Running both folders at once*, in one process or at two addresses, would cure all three causes and what is left, in one turn. But a rebooted replica relies on the heir's word that the lost member has not run (R14), which rests on their sharing an address.
-  The folder, the gate between peers and the simulator all assume one member for a name, too. It was not tried.
+  The folder, the gate between peers and the simulator all assume one member for a name, too. It was tried later, as the last section tells.
 
 **Tests.** In `reprieves.rs`, with the mutants `R19-*`: `a_range_that_is_between_two_folders_of_one_node_outlasts_a_dead_disk`, which was expected to fail, `a_joint_step_is_turned_back_under_the_folder…`, `a_move_that_is_turned_back_still_needs_its_old_set` and
 `a_write_to_ranges_that_need_different_folders_is_finished_in_turns`. Four homecomings in ten now wait for a joint step before the second replica dies, and a data range in that step must answer afterwards.
@@ -45,6 +45,26 @@ On real processes under load, all eight tries came to an end, after 1, 1, 1, 3, 
 - While a holder has two folders, a recovery of several ranges repeats its requests to voters that have answered, and each repeat adds a record to their journals.
 - A generation in the map has a new field, and `Secure` may come from a fellow holder.
 
-**What is left.** Turning back is a change of the map. So a system range of three, as with fewer than five nodes, is still lost if the second disk dies during its own two joint steps. That is one short stretch in a refill, where there was one for every range.
-`a_system_range_of_three_that_is_between_two_folders_outlasts_a_dead_disk` shows it, and is expected to fail. No choice of fixed quorums closes it: at some point those with the one folder and those with the other must both be open, and two such quorums need not meet.
-Running both folders at once would.
+## The system range
+
+Turning back is a change of the map. So a system range of three, as with fewer than five nodes, was still lost if the second disk died during its own two joint steps.
+
+**Fix, where another node can take it.** A system range with fewer than five replicas now leaves a member with a reprieve for a node that has only one folder, if one is up and crowds no zone. That is an ordinary move, and whichever other disk dies
+during it, the old folder and the rest are a quorum. Only the planner's choice has changed, and any move is safe. `a_system_range_of_three_among_four_nodes_outlasts_a_dead_disk_at_each_step_of_a_refill` shows it, with the mutant `R19-stand-in`.
+It costs nothing more to copy. The refilled node is then no replica of the system range.
+
+**What is left.** With three nodes, or with no other node that suits, the range must still pass between the two folders. `a_system_range_of_three_that_is_between_two_folders_outlasts_a_dead_disk` shows the loss, and is expected to fail.
+No choice of fixed quorums closes it: at some point those with the one folder and those with the other must both be open, and two such quorums need not meet. Two other cures were tried in the simulator, and neither was kept.
+
+*Both folders at once.* A second machine ran the old folder under the same name and address, and each letter went to the machine of the member that it named. The protocol was unchanged.
+
+- That ended the wait. In either joint step the map changed again within five seconds, the old folder took its name back, the dead disk could be disowned, and a read was answered.
+- But it lost a confirmed write. Node 3 was snapshotted, and cut off from the heir. With 2 away, it committed a write with the old folder. That folder stopped, 3 rebooted from the snapshot, and 2 returned.
+  The heir had run all along, so its answer told 3 that the old folder had not (R14). 3 went on with 2, and a read lacked the write, with no alarm.
+
+So it trades a range that waits for one that answers wrongly. It would be sound only if the heir's word were withdrawn for as long as both run, which takes one process that runs two members and knows of both. The folder, the gate between peers and
+the admin API all assume one member for a process.
+
+*The folders in turns,* as for data ranges. The story was played with forty turns each of 0.2 s, 1 s and 5 s, and a change was proposed in every turn. With the longest turns each folder came to vote, but the map never changed.
+What is finished in turns for data ranges is an attempt that is already under way, and each of whose ranges has a whole quorum under one folder or the other. Here a new attempt must begin, and a single quorum must be made of answers from both folders.
+A coordinator admits no attempt on a range without a quorum in reach, and discounts the answers of an incomplete quorum at their node's next start (R14). Both rules would need an exception, and no argument was found that the second is safe, so it was not built.

@@ -3,7 +3,7 @@
 
 use tessera_model::NodeId;
 
-use super::account::Succession;
+use super::account::{Account, Succession};
 use super::ledger::{Ledger, Prospect};
 use super::{Obstacle, SYSTEM_REPLICAS_MAX};
 use crate::{Range, Reason, Standing, replace};
@@ -91,10 +91,24 @@ impl<'a> Ledger<'a> {
         };
         let to = match self[node].succession {
             _ if replicas.len() > shape.replicas => None,
-            Succession::Successor(successor) if suits(successor) => Some(self.vacancy(&self[successor])?),
+            Succession::Successor(successor) if suits(successor) => {
+                Some(self.vacancy(self.stand_in(range, node, suits).unwrap_or(&self[successor]))?)
+            }
             _ => Some(self.target(range, from, reason)?),
         };
         Ok(Prospect { range, from, to, reason })
+    }
+
+    /// R19: a system range of three could not turn back a joint step between two folders of one node, if another of its
+    /// disks died meanwhile. So it goes to a node with one folder, if any suits.
+    fn stand_in(&self, range: &Range, lost: NodeId, suits: impl Fn(NodeId) -> bool) -> Option<&Account<'a>> {
+        let is_at_risk = range.is_system()
+            && range.replicas().len() < SYSTEM_REPLICAS_MAX
+            && self.map.reprieve(lost).is_some();
+        let fits = |account: &&Account| {
+            account.takes_ranges() && !self.map.takes_turns(account.id()) && suits(account.id())
+        };
+        is_at_risk.then(|| self.accounts.iter().find(fits))?
     }
 
     /// The replica that should go first: a lost one, else one that is down, else a draining one.

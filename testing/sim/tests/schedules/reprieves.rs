@@ -201,6 +201,30 @@ fn a_system_range_of_three_that_is_between_two_folders_outlasts_a_dead_disk() {
     panic!("neither folder gives the range a majority");
 }
 
+#[test]
+fn a_system_range_of_three_among_four_nodes_outlasts_a_dead_disk_at_each_step_of_a_refill() {
+    for (stage, dead) in [(0, 2), (0, 3), (2, 2), (2, 3)] {
+        let plan = Plan { anchors_last: true, zones: 4, ..Plan::unattended(4, &[&[1, 2, 3], &[1, 2, 3]]) };
+        let mut cluster = Script::with(plan);
+        cluster.commit(1, &["k0"]);
+        let system = cluster.map().system_range().id;
+        let slow_copies = cluster.discard_messages(|_, message| asks_for_help(message));
+        stray(&mut cluster);
+        cluster.lift(slow_copies);
+        run_to_stage(&mut cluster, system, stage);
+        cluster.destroy(dead);
+        let mut turns = 0;
+        while cluster.map().is_present(NodeId(dead)) {
+            turns += 1;
+            assert!(turns <= 6, "neither folder gives the system range a majority");
+            start_on_the_other_folder(&mut cluster);
+            cluster.propose(4, Change::Disown(NodeId(dead)));
+            cluster.run_for(ms(5000));
+        }
+        assert_eq!(cluster.read(4, "k0"), "1,");
+    }
+}
+
 /// 1 and 4 are a majority of the new set, and 2 and 3 one of the old.
 #[test]
 fn a_move_that_is_turned_back_still_needs_its_old_set() {

@@ -66,8 +66,11 @@ had a bad block. The first node's right folder [came back](bug-wrong-folder-and-
 ## What is left
 
 - A straggler that has missed a whole generation gives no rows, since its floors speak of generations that are gone. A cure needs it to keep those floors with its stale rows, and its peers to note missed writes across generations.
+  Those floors would have to be journaled and sent, which changes both the folder's format and the peers' protocol. This was not tried.
   `a_straggler_that_has_missed_a_split_patches_a_hole` is expected to fail.
 - The straggler may have missed a write within the same stretch as the hole, and the backlog may have lost it to its budget or to a power cut. If that write was to a lost row, no disk has it. If it was only close, nothing shows that.
+  Twice as many stretches were tried. The script then passes, but that only moves the limit, and doubles an entry that is journaled again and again. No note of bounded size can do: an absence
+  can miss more sets of keys than the note has values, so it must confuse two of them, and take in a key that one of them has not written.
   `a_straggler_patches_a_hole_among_many_writes_that_it_has_missed` is expected to fail.
 - A whole copy can make its taker forget writes that it has neither noted nor put in its backlog. A replica that was already behind can then patch none of its holes. One of 700 further storms with lasting backlogs ended so.
   A cure is for a copy to bring its source's note along. `a_straggler_patches_a_hole_in_a_replica_that_has_taken_a_copy_since` is expected to fail.

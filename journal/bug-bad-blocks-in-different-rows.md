@@ -63,6 +63,16 @@ had a bad block. The first node's right folder [came back](bug-wrong-folder-and-
 
 **Cost.** The ranges that wait for a lost member's replacement write to the backlog, as they do beside a node that is merely down.
 
+## A copy that left no note
+
+**How it showed.** A replica took a whole copy while another was away, and later lost rows. The straggler had them, but could patch nothing. One of 700 storms with lasting backlogs ended so.
+
+**Cause.** A copy makes its taker forget what its source has forgotten. Only a patch or a half noted where those writes lie.
+
+**Fix.** A whole copy notes them too, under the same condition: the taker has reached them all, and so still has their effects.
+
+**Test.** `a_straggler_patches_a_hole_in_a_replica_that_has_taken_a_copy_since` was expected to fail, and now passes. Its mutant is `R11-copy-notes-nothing`.
+
 ## What is left
 
 - A straggler that has missed a whole generation gives no rows, since its floors speak of generations that are gone. A cure needs it to keep those floors with its stale rows, and its peers to note missed writes across generations.
@@ -72,6 +82,6 @@ had a bad block. The first node's right folder [came back](bug-wrong-folder-and-
   Twice as many stretches were tried. The script then passes, but that only moves the limit, and doubles an entry that is journaled again and again. No note of bounded size can do: an absence
   can miss more sets of keys than the note has values, so it must confuse two of them, and take in a key that one of them has not written.
   `a_straggler_patches_a_hole_among_many_writes_that_it_has_missed` is expected to fail.
-- A whole copy can make its taker forget writes that it has neither noted nor put in its backlog. A replica that was already behind can then patch none of its holes. One of 700 further storms with lasting backlogs ended so.
-  A cure is for a copy to bring its source's note along. `a_straggler_patches_a_hole_in_a_replica_that_has_taken_a_copy_since` is expected to fail.
+- A taker that has not reached all that its source has forgotten cannot note those writes, since it never had them. A replica that lacks them too can then patch none of its holes.
+  The two must both have been left out of the quorum that forgot, which takes more than three replicas, or each must have missed other writes. A cure is for a copy to bring its source's note along, which changes the peers' protocol. This was not tried.
 - Attempts that were voted for before the replicas counted as stranded hold their keys until the range is back.

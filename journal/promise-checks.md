@@ -9,7 +9,37 @@ has every run, the failed ones too. The tools share no code with `testing/`, and
 - **The power cuts** shut a node's file system down without flushing it, and can drop part of the disk's own cache too.
 - **The short runs** try promises 32, 44 and 47 to 53, which no record can show.
 
-All runs were on one machine, on five cores that they often shared with each other.
+All runs were on one machine, on five to eight cores that they often shared with each other.
+
+## dc6d3aa
+
+This is the build whose last change was "Record the hour of the harness, and the rerun of the two folders". Each run below was made once, and none was left out.
+All but the first ran one after the other on eight cores, on a machine that was busy with other work.
+
+### What was broken
+
+No run lost data or gave a wrong answer, and no log of the long check or the extended check had a panic. Every run passed, but only because the checks allow for these known issues.
+
+| promises | what happened | cause |
+|---|---|---|
+| 10, 12 | After power cuts, ranges waited for `tessera node trust --rebooted` 22 times. The stories of the 17 in the long check and the extended check were read. Each time some other node was dead, or had come back on an old or empty disk, in the same round: 8 times it was dead, 7 times its disk was old, and twice it was being refilled. | The known price of the anchor. The check gives the word after some 15 s, so it does not show which waits would have ended by themselves. |
+| 15, by its letter | A node that had waited on an old copy of its folder set the right one aside, three times. Nothing was lost. | A known issue. |
+
+### The runs
+
+| run | seed | size | words of an operator | verdict |
+|---|---|---|--:|---|
+| the check, with all faults for 5 minutes, and its rollback and nearly full disk | 105723225 | 652,753 calls, 188 faults | 5 | All 44 promises that it tests held. |
+| the check's long form in full: 30 minutes, with pauses of 90 s | 882615937 | 2,970,318 calls, 505 faults | 13 | All 44 held. One node slept through 746 epochs. |
+| its rollback in place beside paused witnesses, and its nearly full disk | | 15,627 calls | 0 | Held. |
+| the extended check: damage, requests, folders, disks that return, and the ordinary faults | 591778522 | 813,555 calls, 277 faults | 4 | Held, and every added fault was staged. The appends made a node grow by 247 MiB. Under the ordinary faults only 9 moves at three replicas, and 2 at five, ended within the 3 s that an operator waits. |
+| its rollback, its nearly full disk, and an empty folder with a dead disk | | 3,913 calls | 0 | Held. |
+| its power cuts, on ext4 with a volatile cache | | 26 cuts | | Held. |
+| its short runs | | | | All nine held. |
+| power cuts on ext4 with a volatile cache | 440859599 | 21 cuts | | Held. |
+| power cuts on xfs with a volatile cache | 294779110 | 10 cuts | | Held. |
+
+The extended check's full run leaves out two of its faults: a repeated `tessera node trust`, and a disk that dies some seconds after another node started on an empty folder. Neither was played against this build.
 
 ## 60d58e0
 

@@ -22,7 +22,7 @@ No run lost data or gave a wrong answer, and no log of the long check or the ext
 
 | promises | what happened | cause |
 |---|---|---|
-| 10, 12 | After power cuts, ranges waited for `tessera node trust --rebooted` 22 times. The stories of the 17 in the long check and the extended check were read. Each time some other node was dead, or had come back on an old or empty disk, in the same round: 8 times it was dead, 7 times its disk was old, and twice it was being refilled. | The known price of the anchor. The check gives the word after some 15 s, so it does not show which waits would have ended by themselves. |
+| 10, 12 | After power cuts, ranges waited for `tessera node trust --rebooted` 22 times. The stories of the 17 in the long check and the extended check were read. Each time some node was dead, or had come back on an old or empty disk, in the same round: 7 times it was dead, 8 times its disk was old, and twice it was being refilled. | The known price of the anchor. The check gives the word after some 15 s, so it does not show which waits would have ended by themselves. |
 | 15, by its letter | A node that had waited on an old copy of its folder set the right one aside, three times. Nothing was lost. | A known issue. |
 
 ### The runs

@@ -1,6 +1,6 @@
 # Several kinds of large request together take over a gigabyte
 
-**This is fixed for requests of over 1 KiB, and still open for a flood of smaller ones.**
+**This is fixed for requests that bring a range over 1 KiB, and still open for a flood of others.**
 
 **How it shows.** Callers keep appending to values of 1 MB, putting such values and scanning over them
 (`testing/reproductions/crashes/several-kinds-of-large-requests-take-over-a-gigabyte.py`). A flood of puts of 4,000 bytes did as much.
@@ -34,6 +34,22 @@ Each replica takes 40 KiB of them in each period of two fences whatever the acco
 On a busy machine the reproduction now grows a node by 746 MiB in 40 s, and by 754 MiB in 100 s. Beside it the old build passed 1,024 MiB, where the script stops.
 
 The allowance was first renewed by each replica's own clock. Only 6 requests got through in ten periods, presumably because the replicas fell out of step and spent it on different ones. It now goes by the attempts' own times.
+
+**Whether it refuses transfers.** A second reader counted the votes that the account withheld, on real processes. Three nodes and a saturating load shared three busy cores, one node was down, and each run took 8 to 15 s.
+A plain transfer's share took at most 523 bytes, so the account is never asked about it.
+
+| transfers | `--fence` | a second | the account's peak, in MiB | medium shares refused |
+|---|---|--:|--:|--:|
+| plain | 250 ms | 24,200 | 96 | none is medium |
+| of 10 legs | 250 ms | 6,300 | 74 | 0 |
+| of 18 legs | 250 ms | 4,400 | 65 | 0 |
+| with rows of 1,500 bytes | 250 ms | 9,600 | 129 | 0 |
+| of 10 legs | 3 s | 4,800 | 151 | 0 |
+| with rows of 1,500 bytes | 3 s | 7,400 | 200 | 8% |
+
+So in an outage, at the default fence, transfers of 10 legs or with such rows would begin to be refused at roughly 15,000 a second on each node. That figure is extrapolated.
+In the simulator, a full range took 20 to 22 medium shares in twenty periods, whether a coordinator's clock was 1.9 s off or two days ahead, or all clocks had jumped two days ahead and back.
+No test needs the replica's own clock to end a period.
 
 **What is still open.** Shares of up to 1 KiB are not refused by the account. With one node down and `--fence 30s`, a flood of puts of 800 bytes grew a node by over 1,024 MiB. With `--fence 10s` it was 659 MiB, on a busy machine.
 `a_flood_of_small_shares_stays_within_a_few_times_the_account` in `schedules/weight.rs` shows that their records outgrow the account, and is expected to fail.

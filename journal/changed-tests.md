@@ -392,6 +392,9 @@ A second reader found it **as strict**, since the next step on the store was to 
 Four `bulk-*` mutants quote the new code, and break the same rules. `bulk-period` no longer names `a_wide_large_request_is_not_kept_out_by_its_own_earlier_tries`, whose request
 [the draw](bug-wide-requests-lose-to-streams.md) now lets in as well. Its other test still catches it.
 
+A second reader found these **as strict**, and made each of the seven `bulk-*` breakages by hand: each fails the tests that its mutant names. `bulk-votes` now frees medium shares too, and still fails the test for large ones.
+The test that `bulk-period` no longer names is unchanged, and fails when that rule and the draw are both broken. The reproduction has the same defaults, and grew a node by 735 MiB, with the account held at 200 MiB.
+
 ## One account for large requests
 
 A node now [refuses large shares from 160 MiB on](bug-bounds-add-up.md), so one range can no longer fill its records to 200 or 300 MiB.

@@ -53,6 +53,9 @@ Turning back is a change of the map. So a system range of three, as with fewer t
 during it, the old folder and the rest are a quorum. Only the planner's choice has changed, and any move is safe. `a_system_range_of_three_among_four_nodes_outlasts_a_dead_disk_at_each_step_of_a_refill` shows it, with the mutant `R19-stand-in`.
 It costs nothing more to copy. The refilled node is then no replica of the system range.
 
+A second reader found no fault in it. `a_refill_ends_although_the_node_that_takes_the_system_range_fails` has that node die, fill up, be drained or lose its disk at each step of the move, and `a_refill_ends_with_it_whole_and_spread`
+checks the range's size and zones in six layouts. A node whose disk is filling up is passed over, like one that is down.
+
 **What is left.** With three nodes, or with no other node that suits, the range must still pass between the two folders. `a_system_range_of_three_that_is_between_two_folders_outlasts_a_dead_disk` shows the loss, and is expected to fail.
 No choice of fixed quorums closes it: at some point those with the one folder and those with the other must both be open, and two such quorums need not meet. Two other cures were tried in the simulator, and neither was kept.
 

@@ -33,7 +33,6 @@ Making the return a change of the map would not do, for the first reason above. 
 
 **A second reader** tried to break the rule, and found [a stale read](bug-lost-member-misses-notices.md) and [a wait that was wider than it had to be](bug-power-cut-during-a-refill.md). Both are mended.
 These were read, and no fault was found: the discounting of a lost member that restarts, which is that of any member; the exchange of two disks; the freeing of disks for room; and a kill of a
-condemned node before it has set its disk aside, which pardons nothing, since the turn that ends a life journals nothing. The heir's word rests on one process at a time being reachable at a node's address.
-If an address leads some peers to one machine and some to another, and a third replica's disk is set back meanwhile, that word is false. This was not played.
+condemned node before it has set its disk aside, which pardons nothing, since the turn that ends a life journals nothing.
 
-**What was left** was whatever needs [both folders at once](bug-two-folders-at-once.md).
+**What was left** was whatever needs [both folders at once](bug-two-folders-at-once.md), and [an address that leads to two machines](bug-one-address-two-machines.md), which makes the heir's word false.

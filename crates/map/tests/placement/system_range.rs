@@ -62,3 +62,30 @@ fn a_late_plan_adds_no_replica_too_many() {
         }]));
     }
 }
+
+/// The node that takes it from the lost member may fall silent meanwhile, or be drained.
+#[test]
+fn a_refill_ends_with_it_whole_and_spread() {
+    let layouts: [&[usize]; 6] = [&[], &[0], &[3], &[0, 0], &[0, 1], &[0, 0, 0]];
+    for (added, seed) in layouts.into_iter().flat_map(|added| (0..200).map(move |seed| (added, seed))) {
+        let mut cluster = Cluster::found(3, 3, 6, 3);
+        cluster.rng.seed(seed);
+        added.iter().for_each(|&zone| _ = cluster.join(zone));
+        let replicas = settled_replicas(&mut cluster);
+        let system = cluster.map.system_range().replicas().clone();
+        let lost = *cluster.rng.choice(&system).unwrap();
+        cluster.wipe(lost);
+        for _ in 0..cluster.rng.usize(1..6) {
+            cluster.advance_moves();
+            cluster.follow_plan();
+        }
+        let other = cluster.map.system_range().newcomer().filter(|node| node.0 as usize <= 3 + added.len());
+        match (other, seed % 3) {
+            (Some(other), 0) => _ = cluster.silent.insert(other),
+            (Some(other), 1) => cluster.make(Change::Drain(other)),
+            _ => {}
+        }
+        assert_eq!(settled_replicas(&mut cluster), replicas, "{added:?}, {seed}");
+        assert!(cluster.map.member(lost).is_none(), "{added:?}, {seed}");
+    }
+}

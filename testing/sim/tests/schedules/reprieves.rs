@@ -531,3 +531,63 @@ fn a_healthy_range_does_not_wait_for_a_recovery_that_has_ended() {
     start_on_the_other_folder(&mut cluster);
     cluster.finish();
 }
+
+/// The heir has a machine of its own. While that is paused, the address leads to the first machine, where 1 commits a write
+/// with 3 alone. Then the address leads to the heir again, and 3 is set back and meets 2. No operator says anything.
+#[test]
+#[should_panic(expected = "a write is lost")]
+fn an_address_that_leads_to_two_machines_in_turn_loses_nothing_beside_an_old_disk() {
+    let [paused, mut cluster] = [(); 2].map(|()| {
+        let mut cluster = strict(&[1, 2, 3]);
+        cluster.run_for(ms(10));
+        cluster.swap_machines(1);
+        stray(&mut cluster);
+        cluster.back_up(3);
+        cluster.isolate(&[1, 2, 3]);
+        cluster
+    });
+    let absence = cluster.isolate(&[2]);
+    cluster.swap_machines(1);
+    start_on_the_other_folder(&mut cluster);
+    cluster.commit(3, &["k0"]);
+    cluster.kill(1);
+    cluster.roll_back(3);
+    cluster.run_for(ms(10));
+    cluster.set_back_to(1, paused);
+    cluster.lift(absence);
+    cluster.start(3);
+    cluster.run_for(ms(10_000));
+    assert!(is_refused(&mut cluster, 2) || cluster.read(2, "k0") == "1,2,", "a write is lost");
+}
+
+/// The system range leaves a lost member for the fourth node, which fails at each step of that move.
+#[test]
+fn a_refill_ends_although_the_node_that_takes_the_system_range_fails() {
+    let faults: [fn(&mut Script); 4] = [
+        |cluster| cluster.destroy(4),
+        |cluster| cluster.fill(4, Headroom::Low, ms(600_000)),
+        |cluster| cluster.propose(2, Change::Drain(NodeId(4))),
+        |cluster| {
+            cluster.wipe(4);
+            cluster.start(4);
+        },
+    ];
+    for (fault, step) in
+        faults.iter().flat_map(|it| [Step::Copying, Step::Joint, Step::New].map(|at| (it, at)))
+    {
+        let plan = Plan { anchors_last: true, zones: 4, ..Plan::unattended(4, &[&[1, 2, 3], &[1, 2, 3]]) };
+        let mut cluster = Script::with(plan);
+        cluster.commit(1, &["k0"]);
+        cluster.wipe(1);
+        cluster.start(1);
+        cluster.run_until(|cluster| cluster.map().system_range().step() == Some(step));
+        assert!(cluster.map().system_range().destination().contains(&NodeId(4)));
+        fault(&mut cluster);
+        cluster.run_until(|cluster| cluster.map().member(NodeId(1)).is_none());
+        cluster.run_for(ms(20_000));
+        let map = cluster.map();
+        assert!(map.moving().next().is_none() && map.system_range().replicas().len() == 3);
+        assert!(map.system_range().replicas().iter().all(|&node| map.member(node).unwrap().standing.stays()));
+        assert_eq!(cluster.read(2, "k0"), "1,");
+    }
+}

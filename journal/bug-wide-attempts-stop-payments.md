@@ -1,5 +1,7 @@
 # Scans that were within the limits stopped payments
 
+This is fixed for nodes that have their CPU, and open for nodes that are short of it.
+
 **How it showed.** A caller kept sending each of three nodes a put beside a scan of 2,000 empty ranges. No payment in another range went through for 14 to 30 s, and a node took 1.4 GiB
 (`testing/reproductions/crashes/wide-scans-that-are-within-the-limits-stop-payments.py`).
 
@@ -24,3 +26,19 @@ and is recovered a second later if its hub cannot do that. One over fewer than 3
 
 **Second reading.** Someone who did not write this found no way for a recovery to stall. A request that is not repeated still keeps the recovery alive, the replicas ask again within a second, and a recovery
 that was outbid begins afresh without the wait. The head start is at most a second, and does not grow with the rounds. That was found by reading, and both mutants are caught.
+
+**Still open when the CPU is short.** Beside busy loops that left the nodes about half their speed, the pause was 8 to 10 s. At a third it was 26 to 31 s, of the 30 that are watched. No answer was wrong, and nothing was lost.
+The reproduction stages that with `SLOWDOWN=10`, which stops the nodes for nine tenths of the time, and is expected to fail. On three shared cores it showed:
+
+| settings beside `SLOWDOWN=10` | longest time without a payment |
+|---|---|
+| none | 31 s, which is all that is watched |
+| `ONCE=1 COUNT=1`, so a single transaction for each node | 21 s, and 13 s with `SLOWDOWN=4` |
+| `RANGES=20` | 1.3 s |
+| `COUNT=0`, so 2,000 ranges and no scans | 0.2 s |
+
+There are two causes. The shares of a wide attempt take their turn with all other work on the protocol's one thread, so payments wait for them. And the rest is at most 5 s, and is counted from when the call runs out of time,
+although the replicas are still working on its attempt. So callers that keep sending can make the pause last.
+
+**A fix that would not do.** A longer rest, or one without that cap, leaves the second row as it is: each node lets its first wide attempt in before it can know that it is slow. It would also refuse wide attempts for long after
+any other fault that made some run out of time. A profile showed no single costly step. A mend would have to give narrow attempts their turn between the shares of a wide one, in every queue, or lower the contract's limit on ranges. Neither was built.

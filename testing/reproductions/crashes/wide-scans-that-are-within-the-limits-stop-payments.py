@@ -6,10 +6,11 @@ and not by the time that their thousands of shares take of the protocol's thread
 What must happen: such work is refused or paced (promise 11), so payments in a range that it does not touch go on (promise 7).
 The script allows them a pause of 5 s, which is all the time that a node gives a call.
 
-READS=1 leaves the put out. RANGES=20 is the control.
+SLOWDOWN=10 lets the nodes run for only a tenth of the time, as on a machine that is short of CPU. That is an open bug.
+ONCE=1 COUNT=1 sends each node a single such transaction. READS=1 leaves the put out. RANGES=20 and COUNT=0 are the controls.
 """
 
-import contextlib, json, os, shutil, subprocess, sys, tempfile, threading, time
+import contextlib, json, os, shutil, signal, subprocess, sys, tempfile, threading, time
 
 try:
     import grpc
@@ -24,6 +25,7 @@ PORT, FOLDER = int(os.environ.get("PORT", 11000)), tempfile.mkdtemp()
 COUNT, RANGES = int(os.environ.get("COUNT", 50)), int(os.environ.get("RANGES", 2000))
 ADDRESSES = [f"127.0.0.1:{PORT + 3 * node}" for node in range(3)]
 PAUSE_MAX_SECONDS, STAGING_SECONDS, WATCH_SECONDS = 5, 90, 30
+SLOWDOWN, SLICE_SECONDS = int(os.environ.get("SLOWDOWN", 1)), 0.003
 nodes = []
 
 
@@ -46,7 +48,18 @@ def keep_sending(address):
             batch = pb.RequestBatch(requests=[pb.TaggedRequest(tag=tag, request=wide(tag)) for tag in range(COUNT)])
             with contextlib.suppress(grpc.RpcError):
                 list(channel.stream_stream("/tessera.v1.Store/TransactStream")(iter([batch.SerializeToString()]), timeout=30))
+            if os.environ.get("ONCE"):
+                return
             time.sleep(0.1)
+
+
+def keep_slowing():
+    with contextlib.suppress(OSError):
+        while True:
+            for word, slices in (signal.SIGSTOP, SLOWDOWN - 1), (signal.SIGCONT, 1):
+                for node in nodes:
+                    os.kill(node["pid"], word)
+                time.sleep(slices * SLICE_SECONDS)
 
 
 starts = [f"acct/{number:08}" for number in range(RANGES)] + ["b"]
@@ -60,6 +73,8 @@ try:
             sys.exit(2)
     nodes, client = json.load(open(f"{FOLDER}/cluster.json"))["nodes"], Client(ADDRESSES)
     time.sleep(3)
+    if SLOWDOWN > 1:
+        threading.Thread(target=keep_slowing, daemon=True).start()
     if not all(is_paid() for _ in range(20)):
         print("payments fail even before the scans")
         sys.exit(2)

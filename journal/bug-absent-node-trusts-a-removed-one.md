@@ -34,10 +34,14 @@ In a true fork, a branch that has a seal which the other lacks goes on, and only
 
 **What is left.** Until n3 hears from a member, it can be made to give wrong answers, as proved above. A forged map that has a seal of its own, or lacks the others, keeps n3 from ever stopping, though nobody listens to it.
 
-n4 can also leave n3's map alone, and tell it false rows, decisions or restarts. n3 passes those on once it has the true map. No rule can mend that while votes are not signed and clocks decide nothing.
-Take a range on n1, n2 and n3, in which n2 hears nothing for a while, and n3 hears only n4. In one history n4 has a write decided by n1 and n3, and confirms it. Then n4 is removed, and the disk of n1 dies.
-In the other, that disk dies and n4 is removed first, and whoever has its key sends n3 the same bytes. When n2 and n3 meet again, they know the same in both histories. They must keep the write in the first, so they keep it in the second.
+n4 can also leave n3's map alone, and tell it false rows, decisions or restarts. n3 passes those on once it has the true map. No rule can mend all of that while votes are not signed, clocks decide nothing, and a range commits with any majority that its coordinator reaches.
+Take a range on n1, n2 and n3, with the system range on other nodes, in which n2 hears nothing for a while, and n3 hears only n4. In one history n4 has a write decided by n1 and n3, and confirms it. Then n4 is removed, and the disk of n1 dies.
+In the other, that disk dies and n4 is removed first, and whoever has its key sends n3 the same bytes. In both, n1 is heard by n4 alone. When n2 and n3 meet again, they know the same in both histories. They must serve, and keep the write, in the first, so they keep it in the second.
 The same holds for rows that n4 gave as the last replica to have them, and for a restart of which n4 was the only witness. Signed votes would expose a decision that was made up, but not false rows, or a false vote of n4's own.
+
+A second reader found that this argument holds, once it names its third premise, and that it proves less than it first claimed. Two designs need neither signatures nor clocks, and each gives up some of [promise 7](../docs/promises.md#7-progress-with-a-majority-refusal-without).
+Replicas could tell each other their votes before a write is confirmed, which costs a round, and stops a bare majority that has a broken link. Or n2 and n3 could wait for an operator whenever something rests on the word of a removed node alone.
+Nor does the argument cover the case in which n1 and n2 both live, and could be asked. The scripts below stage that case. It is open because nothing records on whose word a replica believes a thing, and not because no mend exists.
 
 The nearest thing to a mend would be for n3 to give up its disk if it has heard from n4 since the removal. But n3 cannot tell when it heard, except by a clock, and an honest n4 that returns unaware would cost the disk of every such member,
 perhaps of a range's majority. That would risk confirmed writes in a run with no intruder, so it was not built. Replacing the authority before n3 returns closes all of this.

@@ -10,7 +10,7 @@ A node's copies share its limit, so a drain makes both cases likelier. A repair 
 
 **Fix.** Both parts are in `replica/catch_up/outgoing.rs`.
 - A pass that has read twice what the range was known to hold is given up once the writes are 256 MiB more than its rows.
-- Once a source has given a copy up as outrun, its later copies of that range do not wait for the limit while their rows are less than twice their writes. A write adds at most its own size to the range, so such a pass gains on the end.
+- Once a source has given a copy up as outrun, its later copies of that range do not wait for the limit while their rows are less than twice their writes. A write is counted as the most that it can add to those rows, so such a pass gains on the end.
 
 **What was not chosen.** The first try could pass the limit too. But a limit that an operator has set should hold for a move that nobody needs, and the move that is turned back tells them why.
 
@@ -23,3 +23,12 @@ A copy beside heavy overwrites, of a range whose size is underestimated more tha
 **What is left.** If the sources' disks, or what the writes leave of the link, are slower than the range grows, every copy is still turned back.
 `a_drain_ends_although_its_range_grows_faster_than_its_sources_can_read` shows that, and is expected to fail. A pass over a snapshot would end, since it need not read the rows that its tail already has. That was not built.
 [Slowing the writers](no-brake.md) was tried, and refused up to 63% of the transfers.
+
+**Second reading.** Someone who did not write the fix tried to break it, and found one gap, which is mended.
+- **A copy could still go on for ever, with no alert.** A write was counted by its bytes in the tail, where the rows of a transaction share one version. In a chunk each row has its own, and a header.
+  So batches of small rows added over twice as much as was counted, and a range that outgrew its copy seemed slower than it. Each row that is written now counts 32 bytes more.
+  The test is `a_drain_ends_although_batches_of_small_rows_outgrow_the_rate_limit`, with the mutant `copy-small-rows`. The cost is that overwrites of small rows count more too, towards giving a copy up and towards passing the limit.
+- **A healthy copy can be turned back, but not for ever.** That takes an estimate that is less than half the range, and overwrites that are faster than the rows. Each such try doubles what its source knows the range to hold.
+- **The limit is passed within a bound,** which is twice the range's writes for each copy. A range that nobody writes keeps to the limit. But the leave to pass it holds for every later copy of that range from that source, until the source restarts,
+  and the runbook now says so. Ending it with the first copy that ends would not do: a copy that is behind when it is installed needs a second, which would be outrun again.
+- `bug-underestimate` is [as strict as it was](changed-tests.md#a-copy-that-is-outrun).

@@ -470,3 +470,10 @@ A second reader found it **stricter**: no call that failed before now succeeds.
 | The faults of `bad_sectors.rs` | They also strike `fread_unlocked`, by which RocksDB reads its manifest. |
 | `rows-that-were-unreadable-for-a-while-stay-lost.sh` | It has two more stories. The wait for the nodes to meet the fault, which is no part of the verdict, has 30 rounds and not 12, since a repair of a manifest pauses for 21 s. |
 | `a_straggler_patches_a_hole_in_a_replica_that_has_taken_a_copy_since` | It is no longer expected to fail, and is otherwise the same. |
+
+## A copy that is outrun
+
+The mutant `bug-underestimate` makes the same edit as before, but names `a_drain_from_slow_disks_ends_beside_overwrites…`. The script that it used to name is unchanged, and still runs.
+It no longer notices the edit, because its second try passes the rate limit and ends. A second reader found this **as strict**: with the edit, the new script fails for the old reason, after 13 copies that were given up.
+
+`wide-scans-that-are-within-the-limits-stop-payments.py` has two more settings, `SLOWDOWN` and `ONCE`. Without them it has the same load, times and limit as before.

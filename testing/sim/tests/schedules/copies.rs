@@ -237,6 +237,23 @@ fn a_drain_ends_although_its_range_grows_a_little_faster_than_the_rate_limit() {
     assert_eq!(cluster.count(Event::CopyOutrun), 1);
 }
 
+/// Such rows take twice as many bytes in a chunk as in the tail, so the tail seemed slower than the copy.
+#[test]
+fn a_drain_ends_although_batches_of_small_rows_outgrow_the_rate_limit() {
+    let mut cluster = loaded(|plan| plan.timing.newcomer = ms(500));
+    cluster.propose(1, Change::Drain(NodeId(3)));
+    for batch in 0..4000 {
+        let add = |row| Operation::Append(Key::new(format!("k0.z{batch:04}{row:02}")), Value::new(","));
+        let operations = (0..45).map(add).collect();
+        cluster.submit(1, Request::Transact(Transaction { operations, ..Transaction::default() }));
+        cluster.run_for(ms(10));
+        if has_moved(&cluster) {
+            return assert_eq!(cluster.count(Event::CopyOutrun), 1);
+        }
+    }
+    panic!("the move never ends: {} copies were given up", cluster.count(Event::CopyOutrun));
+}
+
 /// The leaver is dead, so each of the two others may be tried once.
 #[test]
 fn a_repair_ends_although_its_range_grows_faster_than_the_rate_limit() {

@@ -41,6 +41,27 @@ No run lost data or gave a wrong answer, and no log of the long check or the ext
 
 The extended check's full run leaves out two of its faults: a repeated `tessera node trust`, and a disk that dies some seconds after another node started on an empty folder. Neither was played against this build.
 
+### The reproductions
+
+Every story of a fixed bug in `testing/reproductions` was played on five cores: those of `stalls` and `tests` alone, and the others four at a time. The scripts ask for eight cores each, and no eight quiet ones were to be had.
+At the first try 103 of 106 ended rightly. None lost data or gave a wrong answer.
+
+| `old-disks` | `lost-rows` | `crashes` | `no-room` | `moves` | `health` | `stalls` | `answers` | `intruders` | `tests` |
+|---|---|---|---|---|---|---|---|---|---|
+| 25 of 25 | 22 of 22 | **10 of 11** | 10 of 10 | 9 of 9 | 5 of 5 | **12 of 13** | 5 of 5 | 5 of 5 | **0 of 1** |
+
+The three that failed all overload a cluster that is short of CPU. A shortage sets each off, but in the first two the controls held under the same shortage, so those fixes depend on the machine's speed.
+
+| story | first run | every further run |
+|---|---|---|
+| `wide-scans-that-are-within-the-limits…`, which allows 5 s without a payment | 20.1 s | Alone it was 3.6, 3.9 and 3.8 s, and 3.0 s on three cores. Beside five busy loops it was 8.2 and 9.8 s, beside ten 30.8 and 25.8 s, and on eight busy cores 30.9 and 19.1 s. Beside ten loops, 20 ranges gave 0.3 s, no scans 0.1 s, and one scan at a time for each node 11.9 s. |
+| `a-burst-on-hot-accounts-never-ends`, with its six nodes on two cores | It answered 48.9% where half is demanded, and had seconds without any answer for 30 s after the burst. | Three passed, with collapses of about 9, 0 and 15 s. The control had none. On eight busy cores one failed with 6.5%, and two passed, but those had measured a very low capacity. |
+| `the-harness-fails-on-a-slow-machine`, on half a core | No read of all ranges was answered in 90 s. | Four failed in the same way, and one passed after 64 s. In a run that was cut short, reads of one key were answered within 2.4 s. It had passed five times of five [when it was fixed](changed-tests.md), and whether the build or the machine made the difference is not known. |
+
+All 71 scripts were also played in the form in which they were first written, each in its default story, and 65 ended rightly at the first try. One of those, `a-source-whose-reads-hang…`, no longer stages its fault in that form.
+Two of the other six show open bugs: `a-folder-left-on-its-old-machine…` and `a-hot-account-in-doubt…`. Three [no longer work unchanged](changed-tests.md): `the-right-disk-is-set-aside…`, `a-restart-asks…` and `a-second-start…`.
+`a-resumed-range-leaves…` twice caught no transfer at the moment that it needs, and so gave no verdict. It ended rightly in the seven runs after that, of which five printed more.
+
 ## 60d58e0
 
 This build has R19, the account for large requests, and the fixes for a full disk during a set-aside. The extended check ran once in full, with seed 753327278, on the commit just before it, which differs only in the simulator.

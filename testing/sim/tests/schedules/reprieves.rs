@@ -124,6 +124,33 @@ fn a_range_that_is_between_two_folders_of_one_node_outlasts_a_dead_disk() {
     }
 }
 
+/// The step may have been settled while the heir ran, and a replica may say so only now, before the planner has turned it back.
+#[test]
+fn a_joint_step_does_not_go_on_to_the_heir_once_the_first_folder_is_back() {
+    for stage in 0..2 {
+        let mut cluster = unattended_with_anchors();
+        let slow_copy = stray(&mut cluster);
+        cluster.commit(2, &["k0"]);
+        cluster.lift(slow_copy);
+        run_to_stage(&mut cluster, RangeId(1), stage);
+        cluster.destroy(2);
+        cluster.swap_disks(1);
+        cluster.start(1);
+        cluster.run_until(|cluster| cluster.map().is_present(NodeId(1)));
+
+        let range = cluster.map().range(RangeId(1)).unwrap();
+        assert!(range.step() == Some(Step::Joint) && !range.movement.as_ref().unwrap().turned_back);
+        let (delta, _) = cluster.map().draft(&[Change::Settled(range.current[0].id)]);
+        assert!(delta.is_none(), "the range goes on to a folder that does not run");
+
+        cluster.run_for(ms(5000));
+        assert_eq!(cluster.read(3, "k0"), "1,2,");
+        cluster.propose(OPERATOR, Change::Disown(NodeId(2)));
+        cluster.run_until(|cluster| cluster.map().member(NodeId(2)).is_none());
+        cluster.finish();
+    }
+}
+
 /// The system range has passed to the heir, so the step must be turned back before the first folder runs.
 #[test]
 fn a_joint_step_is_turned_back_under_the_folder_that_the_system_range_needs() {

@@ -1,0 +1,14 @@
+# A move went on to a folder that no longer ran
+
+**How it showed.** `tessera-sim trace 600130571` ended in "a range stays new", at `dc6d3aa`. A node was started on an empty folder, and one of its ranges had reached the second joint step of the refill when another replica died.
+The node was started on its own folder again, and took its name back. One epoch later the range passed to the empty folder all the same. It then had no majority until someone started that folder again. No answer was wrong.
+
+**Cause.** The planner turns such a step back (R19), but only in a later epoch. The step had been settled while the heir still ran, and a replica's late proposal to end it came first.
+
+**Fix.** The map refuses to end a joint step between two folders while the first is back, until the step has been turned back. To refuse a change is always safe, and the replica proposes it again.
+
+**Fixes that failed.** None.
+
+**Test.** `a_joint_step_does_not_go_on_to_the_heir_once_the_first_folder_is_back` in `reprieves.rs`, with the mutant `R19-overtaken`. The seed passes too.
+
+**Cost.** The copy to the heir is wasted in this case too, as it was whenever the planner came first. No format changes.

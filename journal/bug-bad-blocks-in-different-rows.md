@@ -84,4 +84,5 @@ had a bad block. The first node's right folder [came back](bug-wrong-folder-and-
   `a_straggler_patches_a_hole_among_many_writes_that_it_has_missed` is expected to fail.
 - A taker that has not reached all that its source has forgotten cannot note those writes, since it never had them. A replica that lacks them too can then patch none of its holes.
   The two must both have been left out of the quorum that forgot, which takes more than three replicas, or each must have missed other writes. A cure is for a copy to bring its source's note along, which changes the peers' protocol. This was not tried.
+  `a_straggler_patches_a_hole_in_replicas_that_were_behind_when_they_took_a_copy` is expected to fail. If one of its damaged replicas was never behind, the range comes back.
 - Attempts that were voted for before the replicas counted as stranded hold their keys until the range is back.

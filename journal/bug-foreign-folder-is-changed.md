@@ -12,5 +12,6 @@ If it is empty or damaged the journal decides, as before. A node that merely fin
 **Fixes that failed.** None.
 
 **What is left.** A node's own folder in which only the journal or the store is another's is refused after both have been opened. The store is given none of the other's rows.
+`a_folder_with_another_nodes_store_is_refused_before_any_of_its_files_is_changed` in `crates/node/tests/data_folder.rs` is expected to fail. A cure must read the store's notes and the journal without opening either for writing, which was not tried.
 
 **Cost.** One more sync, once in the life of a disk. The content of that file is new in the folder's format.

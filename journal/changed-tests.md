@@ -469,7 +469,7 @@ A second reader found it **stricter**: no call that failed before now succeeds.
 | `rows_whose_later_writes_were_hidden_too_come_back` | The same. It also has one more start and a deletion before the fault passes. |
 | The faults of `bad_sectors.rs` | They also strike `fread_unlocked`, by which RocksDB reads its manifest. |
 | `rows-that-were-unreadable-for-a-while-stay-lost.sh` | It has two more stories. The wait for the nodes to meet the fault, which is no part of the verdict, has 30 rounds and not 12, since a repair of a manifest pauses for 21 s. |
-| `a_straggler_patches_a_hole_in_a_replica_that_has_taken_a_copy_since` | It is no longer expected to fail, and is otherwise the same. |
+| `a_straggler_patches_a_hole_in_a_replica_that_has_taken_a_copy_since` | It is no longer expected to fail, and is otherwise the same. A second reader found it **stricter**, and saw it fail under its mutant. |
 
 ## A copy that is outrun
 

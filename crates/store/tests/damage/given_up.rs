@@ -263,3 +263,38 @@ fn no_row_is_ever_wrong_whichever_files_are_hidden() {
         assert!(!node.has_lost_rows(), "seed {seed}");
     }
 }
+
+/// An open bug: the way back leads through five folders. See "Known issues" in the README.
+#[test]
+#[should_panic(expected = "its rows stay lost")]
+fn rows_come_back_though_all_tables_were_given_up_four_times_since() {
+    let mut node = Node::new();
+    node.disk.store = None;
+    let mut faults = vec![Fault::new(&node.disk.tables()[0], SECTOR..8 * SECTOR)];
+    for byte in [3, 4, 5, 6] {
+        node.start();
+        node.write(Step::Put(0..200 / u32::from(byte), byte)).unwrap();
+        node.write(Step::Put(0..0, 0)).unwrap();
+        node.trim().unwrap();
+        faults.push(node.hide("MANIFEST", b"short"));
+    }
+    node.start();
+    faults.clear();
+    node.start();
+    assert!(!node.has_lost_rows(), "its rows stay lost");
+}
+
+/// An open bug: the second tables held no batch, so their note of authors cannot vouch for the first, and the journal
+/// has forgotten the boot that wrote those.
+#[test]
+#[should_panic(expected = "its rows stay lost")]
+fn rows_come_back_after_many_starts_though_their_empty_successors_were_given_up_too() {
+    let mut node = Node::new();
+    let first = node.hide("MANIFEST", b"short");
+    (0..=BOOTS_MAX).for_each(|_| node.start());
+    let second = node.hide("MANIFEST", b"short");
+    node.start();
+    drop((first, second));
+    node.start();
+    assert!(!node.has_lost_rows(), "its rows stay lost");
+}

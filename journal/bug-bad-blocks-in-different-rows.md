@@ -73,6 +73,13 @@ had a bad block. The first node's right folder [came back](bug-wrong-folder-and-
 
 **Test.** `a_straggler_patches_a_hole_in_a_replica_that_has_taken_a_copy_since` was expected to fail, and now passes. Its mutant is `R11-copy-notes-nothing`.
 
+**A second reader's attack** found no stale row. A taker that has reached the floors notes the same effects as if it had forgotten them by itself. The note never leaves its node, so by reading, peers of an earlier build make no difference.
+A temporary check kept every effect that any replica forgot, and compared each note with those after each copy and before each patch. No note lacked a key in over 4,000 new storms of `scattered_damage.rs`,
+in which over 3,000 whole copies extended one. Two scripts now guard the note from the other side, with the mutants `R11-copy-notes-no-key` and `R11-copy-notes-unseen`, under which a stale row is installed.
+
+Two of the storms that must not end stuck did, with and without the fix: seed 10156 of `Prey::Gaps` and seed 10328 of `Prey::SpareRows`. In both, a second disk dies during a refill, and the simulator goes on failing one in twelve
+of the reads for a copy while it waits for an answer. The only source so restarts before any long copy ends. Both pass if the reads stop failing after a while. The simulator was left as it is.
+
 ## What is left
 
 - A straggler that has missed a whole generation gives no rows, since its floors speak of generations that are gone. A cure needs it to keep those floors with its stale rows, and its peers to note missed writes across generations.

@@ -32,3 +32,7 @@ A copy beside heavy overwrites, of a range whose size is underestimated more tha
 - **The limit is passed within a bound,** which is twice the range's writes for each copy. A range that nobody writes keeps to the limit. But the leave to pass it holds for every later copy of that range from that source, until the source restarts,
   and the runbook now says so. Ending it with the first copy that ends would not do: a copy that is behind when it is installed needs a second, which would be outrun again.
 - `bug-underestimate` is [as strict as it was](changed-tests.md#a-copy-that-is-outrun).
+
+A third reader compared the new count with the layout of a chunk, by reading alone. A row of a chunk has 9 bytes of header and usually 14 of version, and is counted with at least 35, so the count holds for values.
+It decides only when a copy is given up or passes the limit, and the bound on the tail's memory does not use it. One case is still counted too low. A chunk doubles each zero byte of an outcome's home key,
+so outcomes whose homes are mostly zeros, and a hundred bytes long or more, can take up to twice what is counted. A range that grows by those alone, at less than twice the speed of its copy, could outrun it unnoticed. That was not staged.

@@ -12,3 +12,11 @@ The node was started on its own folder again, and took its name back. One epoch 
 **Test.** `a_joint_step_does_not_go_on_to_the_heir_once_the_first_folder_is_back` in `reprieves.rs`, with the mutant `R19-overtaken`. The seed passes too.
 
 **Cost.** The copy to the heir is wasted in this case too, as it was whenever the planner came first. No format changes.
+
+**Second reading.** Someone who did not write the fix looked for a way in which the refusal leaves a range in its joint step for ever, and found none.
+- Whenever the map refuses, the planner's condition for turning the step back holds too. No setting of the autopilot turns that off, and every replica of the system range plans from time to time.
+- To turn the step back takes the same quorum of the system range as to end it. So the refusal stops nothing that a majority could have done. A refused proposal is dropped at once, and does not keep the planner from its turn.
+- `a_joint_step_ends_whenever_the_first_folder_comes_back` brings the first folder back at 16 moments of the two joint steps, of a data range and of a system range of three. The step always ends.
+  So it did in 58 runs with eight ranges, which were not kept. In most of those, two or three ranges were in a joint step when the folder took its name back.
+
+The map knows that the folder is back only from the epoch that says so. A step that ends before that still goes on to the heir.

@@ -477,3 +477,4 @@ The mutant `bug-underestimate` makes the same edit as before, but names `a_drain
 It no longer notices the edit, because its second try passes the rate limit and ends. A second reader found this **as strict**: with the edit, the new script fails for the old reason, after 13 copies that were given up.
 
 `wide-scans-that-are-within-the-limits-stop-payments.py` has two more settings, `SLOWDOWN` and `ONCE`. Without them it has the same load, times and limit as before.
+A second reader found this **as strict**. Without `SLOWDOWN` no node is ever stopped, without `ONCE` no sender returns early, and the verdict is computed as before. The story without settings must still pass, and only the one with `SLOWDOWN=10` is excused.

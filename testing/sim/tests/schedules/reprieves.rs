@@ -151,6 +151,26 @@ fn a_joint_step_does_not_go_on_to_the_heir_once_the_first_folder_is_back() {
     }
 }
 
+/// The map refuses to end such a step, so the planner has to turn it back. It must do so for the system range too.
+#[test]
+fn a_joint_step_ends_whenever_the_first_folder_comes_back() {
+    for (is_system, stage, delay) in [false, true].into_iter().flat_map(|is_system| {
+        (0..2).flat_map(move |stage| [0, 2, 8, 30].map(|delay| (is_system, stage, delay)))
+    }) {
+        let mut cluster = three_nodes(&[&[1, 2, 3]]);
+        let slow_copy = stray(&mut cluster);
+        cluster.lift(slow_copy);
+        let range = if is_system { cluster.map().system_range().id } else { RangeId(1) };
+        run_to_stage(&mut cluster, range, stage);
+        cluster.run_for(ms(delay));
+        cluster.kill(1);
+        start_on_the_other_folder(&mut cluster);
+        cluster.run_until(|cluster| cluster.map().moving().all(|range| range.step() != Some(Step::Joint)));
+        cluster.commit(3, &["k0"]);
+        cluster.finish();
+    }
+}
+
 /// The system range has passed to the heir, so the step must be turned back before the first folder runs.
 #[test]
 fn a_joint_step_is_turned_back_under_the_folder_that_the_system_range_needs() {

@@ -142,6 +142,11 @@ before it ends. The chain also leads through tables that were given up while som
 
 **Cost.** The damaged copy takes its room until its span is replaced.
 
+**A second reader's attack** on this section and the one before it found one way to a stale row, by reading: [the journal's first batch is not replayed whole](bug-effects-before-the-first-checkpoint.md).
+A model of its own, which was not kept, found no wrong row and no start that failed for good in 200 stories. Those had copies and clears among the writes of a batch, hidden sectors and flipped bits in live, staged and kept files,
+starts and repairs that were cut short at a random call, kept folders that were deleted, and journals that were trimmed or set back.
+That the previous release and this one can read each other's lists and notes, and so that the folder's format need not be raised, was checked only by reading.
+
 ## Originals that fill a disk
 
 **How it showed.** While a range is damaged on all its nodes, none deletes its originals, since they may be the only way back. They linked to every table, so on a disk that was over half full, compactions used up the room.
@@ -159,5 +164,6 @@ And if nearly all keys are lost, nearly all the bytes are needed in any form. De
 - Nor is it taken back through a chain of more than four folders, or if the note of authors was given up in tables that held no batch yet, and the journal has since forgotten the boot that it needs.
   The latter takes two losses of all tables and 32 starts. Of 140 stories of the model, whose journal names only four boots, one ended so (`SEEDS=140`). None gave a wrong row.
   `rows_come_back_though_all_tables_were_given_up_four_times_since` and `rows_come_back_after_many_starts_though_their_empty_successors_were_given_up_too` in `given_up.rs` are expected to fail.
+- A copy whose install fails on a checksum, and not on a failed read, is not kept.
 - The originals can still use up the room, as described above.
 - A bad sector in the file system's own records still ends the node.

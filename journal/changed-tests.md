@@ -471,6 +471,12 @@ A second reader found it **stricter**: no call that failed before now succeeds.
 | `rows-that-were-unreadable-for-a-while-stay-lost.sh` | It has two more stories. The wait for the nodes to meet the fault, which is no part of the verdict, has 30 rounds and not 12, since a repair of a manifest pauses for 21 s. |
 | `a_straggler_patches_a_hole_in_a_replica_that_has_taken_a_copy_since` | It is no longer expected to fail, and is otherwise the same. A second reader found it **stricter**, and saw it fail under its mutant. |
 
+A second reader found the first five **as strict or stricter**. The successor in `given_up.rs` still demands that nothing stays lost, and compares values where the old test only looked for rows.
+The two tests in `taking_back.rs` keep their faults and assertions, and add to them. The new stand-in for `fread_unlocked` only makes more reads fail.
+The script's verdict is unchanged, its longer wait can only turn a story that did not begin into one that did, and the two steps that the new stories skip are still taken by the old ones.
+
+The simulator's check for a journal that is trimmed too far now also counts a first batch of which a replay skips effects. It only adds a way to fail.
+
 ## A copy that is outrun
 
 The mutant `bug-underestimate` makes the same edit as before, but names `a_drain_from_slow_disks_ends_beside_overwrites…`. The script that it used to name is unchanged, and still runs.

@@ -15,4 +15,6 @@ The first doubt is ended on the same word as before, and the second needed no wo
 **Tests.** Both are in `testing/sim/tests/schedules/disowning.rs`. `an_heir_still_vouches_when_its_namesake_is_disowned_between_two_reboots` fails without the fix (mutant `R18-disowned-between`), and replaces the test that ran the seed.
 `a_disk_from_before_a_lost_members_return_waits_although_that_member_is_then_disowned` fails with the wrong fix (`R18-disowned-later`). The seed passes.
 
+A second reader tried some 570 random orders of reboots, kills, rollbacks, restarts of the heir and a disowning, most of them after a write that only the lost disk and the one that was set back had. None lost that write.
+
 **Cost.** None. No format or message changes.

@@ -14,12 +14,20 @@ old folder, which n3 could not expose. The command ended the doubt about that fo
   The node applies the same rule to a ruling that names no life, as an older command sends it.
 - `--rebooted` without `--life` needs no such rule. It has never covered a disk that is short of its anchor, and it is the operator's word that no disk at all was restored.
 
-**What remains.** A word without `--life` still trusts an old folder if nothing that the node can read tells of the life that the operator saw: the machine has rebooted since, or is another one, or keeps no anchors.
+**What a second reader found.**
+
+- The note went with the anchor when a disk was set aside. A node waited on an old folder, was started on the right one, and had that exposed by the peer which had met the old one. Back on the old folder it obeyed a word without a label,
+  and a confirmed write was lost, on one machine and without a reboot. An anchor that has the note is now overwritten with a mark, and not removed. The mark vouches for no disk, and earlier releases take it for no anchor.
+- The command gave the node 750 ms for its label, where the word had had 5 s. So a distant or busy node could not be trusted at all. It has 5 s again.
+- The command of an earlier release said that a node had no doubt when the node had ignored its word. That call now fails, and says what to do.
+
+**What remains.** A word without `--life` still trusts an old folder if nothing that the node can read tells of the life that the operator saw: the machine has rebooted since, or is another one, or keeps no anchors, or an earlier release has run there since, or that life never synced its start.
 The same holds for a folder of an earlier member of that name, until the node has heard of a map with the later one. `a_word_that_names_no_life_loses_nothing_after_a_reboot_on_an_old_disk` in `irreparable.rs` shows it, and is expected to fail.
 
-No design that obeys a word without a label can close this. *First run.* A dies while it has no write that P lacks. X loses power, waits, and is rightly trusted. *Second run.* X's disk is snapshotted, and X commits a write with A alone before A dies.
+No design that obeys a word without a label can close this. P is cut off in both runs, from the moment of the second run's snapshot until after X's last start. *First run.* A dies while it has no write that P lacks. X loses power, waits, and is rightly trusted. *Second run.* X's disk is snapshotted, and X commits a write with A alone before A dies.
 X loses power and waits, unheard by P, and the operator looks at its disk. It then reboots from the snapshot, and the same command arrives. X and P have the same disks, memories and letters in both runs, and the command is the same.
 Only the operator knows which start was meant, and did not say. To refuse in both runs is to demand the label always. That would break every script that gives the command today, so the alarms, the help and the runbook give the labelled form instead.
+So this proof is narrower than [the others](bug-what-no-anchor-can-close.md): a cure exists, and was weighed against those scripts.
 
 **Designs that were rejected.**
 
@@ -27,8 +35,8 @@ Only the operator knows which start was meant, and did not say. To refuse in bot
 - It is refused only if the earlier life had waited. Every life that follows a reboot begins in doubt, and the alarm may be about a wait that has since ended, so this would spare hardly any case.
 - `--rebooted` takes one digest of all the lives that wait. A single node that restarts would then void the word for all.
 
-**Cost.** A script that trusts a folder which its machine knows to be old, or one of a node's two disks, must now pass the alarm's label. The command makes one more call, and fails if the node does not answer that promptly.
+**Cost.** A script that trusts a folder which its machine knows to be old, or one of a node's two disks, must now pass the alarm's label. The command makes one more call, and fails if the node does not answer that.
 The alarm about reboots grows by a label for each node. The admin API has one more ruling and two more fields in a report. The anchor has one more byte, where earlier releases wrote a zero and read nothing.
-The wire version and the folder format are unchanged. A node of an earlier release has no label, and is trusted as before.
+The wire version and the folder format are unchanged. A node of an earlier release has no label, and is trusted as before. While one of those waits, the alarm about reboots gives no labels at all.
 
-**Tests.** `late_words.rs` of the schedules, with the mutants `bug-trust-life`, `bug-trust-unnamed`, `bug-trust-restart` and `bug-trust-namesake`. `late_words.rs` of the command's tests plays the story on real processes.
+**Tests.** `late_words.rs` of the schedules, with the mutants `bug-trust-life`, `bug-trust-unnamed`, `bug-trust-restart` and `bug-trust-namesake`. `late_words.rs` of the command's tests plays the story on real processes, and the second reader's findings.

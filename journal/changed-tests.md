@@ -443,6 +443,9 @@ The faults, the waits and the random draws are the same, and the run must still 
 
 `open_seeds.rs` ran seed 540049233, and was expected to fail. [Its bug is fixed](bug-reboots-beside-a-lost-disk.md), and two scripts in `disowning.rs` replace it.
 
+A second reader agrees that **the test was wrong**, but found the correction wider than its reason. It does not ask whose disk was freed, so an older disk that the machine had set aside can excuse the run.
+Nor does it check that the answer belonged to the inquiry, or what it said, which the scripts of the `R17` mutants do. The two scripts are **stricter** than the seed, since one also fails if the wait is ended wrongly.
+
 ## No room
 
 In `full_disks.rs`, the lines that build `no_room.c` have moved into a function, which a new test shares. That library now also logs a sync of the folder that it watches.
@@ -459,6 +462,9 @@ A second reader found it **stricter**: no call that failed before now succeeds.
 | The simulator's operator | Its word for a witness whose disk is gone names the life that it finds waiting, and so does what it did before. |
 | `a_rollback_that_is_found_late…` and `a_fork_of_the_map_stops_both_sides…` in `folders.rs`, and `a-resumed-range-leaves-other-ranges-stuck-for-ever.py` | They trust a folder that its anchor shows to be old, so they give the command with the alarm's label. |
 | `a_word_for_the_right_folder_does_not_take_back_an_old_one_that_was_started_since` | It waits for the alarm in its new spelling. |
+
+A second reader found these **as strict**: the stories and assertions are the same, and each word that had to end a doubt still does. The simulator's operator hands its word to the very process whose label it has read, so that word is never ignored.
+One test that was not changed had become weaker. In `a_disk_that_was_given_up_is_taken_back_when_a_second_one_dies…` the command no longer sent its word to the heir, which has two disks. The test now also gives the word with the heir's label.
 
 ## Rows that are taken back
 

@@ -224,15 +224,27 @@ impl Cluster {
         self.reports_and_strangers(wanted).await.0
     }
 
-    /// A member's address may have passed to a node of another name, or to one of another cluster, which refuses.
+    /// For a command that cannot do without this node's answer.
+    pub async fn patient_report(&self, node: NodeId) -> Option<pb::ReportResponse> {
+        self.ask_for_reports(|other| other == node, PATIENCE).await.0.into_values().next()
+    }
+
     pub async fn reports_and_strangers(&self, wanted: impl Fn(NodeId) -> bool) -> (Reports, Strangers) {
+        self.ask_for_reports(wanted, SHORT_PATIENCE).await
+    }
+
+    /// A member's address may have passed to a node of another name, or to one of another cluster, which refuses.
+    async fn ask_for_reports(
+        &self,
+        wanted: impl Fn(NodeId) -> bool,
+        limit: Duration,
+    ) -> (Reports, Strangers) {
         let heirless =
             self.reprieved().filter(|member| self.map.member_named(&member.profile.name).is_none());
         let members: Vec<_> = self.present().chain(heirless).filter(|member| wanted(member.id)).collect();
         let addresses = members.iter().map(|member| &member.profile.client_address);
-        let answers = ask_each(addresses, SHORT_PATIENCE, async |admin| {
-            admin.report(pb::ReportRequest { brief: false }).await
-        });
+        let answers =
+            ask_each(addresses, limit, async |admin| admin.report(pb::ReportRequest { brief: false }).await);
         let (mut reports, mut strangers) = (Reports::new(), Strangers::new());
         for (member, answer) in members.iter().zip(answers.await) {
             let has_come_back = |report: &pb::ReportResponse| {

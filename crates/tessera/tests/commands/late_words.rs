@@ -1,8 +1,14 @@
 //! An operator vouches for the right folder, and the node is on an old one when the command comes.
 
 use std::fs;
+use std::thread::sleep;
+use std::time::Duration;
 
-use crate::folders::{anchor_of, await_word, kill, refuses, shell};
+use rustix::process::Signal;
+use tessera_api::pb;
+use tessera_api::pb::overrule_request::Ruling;
+
+use crate::folders::{anchor_of, await_status, await_word, kill, refuses, shell};
 use crate::harness::{Dev, eventually};
 
 fn answer(dev: &Dev, line: &str) -> String {
@@ -66,4 +72,69 @@ fn a_word_for_reboots_leaves_a_later_start_waiting() {
     assert!(refuses(&dev, "get a/alice"));
     dev.run(&later_word).succeeds();
     assert_eq!(answer(&dev, "get a/alice"), "0");
+}
+
+/// The old folder waits first, so n3 exposes the right one, whose anchor goes when it is set aside.
+#[test]
+fn a_word_for_a_folder_that_is_then_set_aside_does_not_trust_an_old_one() {
+    let mut dev = Dev::start("--nodes 3 --ranges 1");
+    dev.run("put a/alice 100").succeeds();
+    let data = dev.text("n2", "data_dir");
+    kill(&dev, "n3");
+    dev.signal("n2", Signal::STOP);
+    shell(&format!("sleep 0.2; cp -a {data} {data}.old"));
+    dev.signal("n2", Signal::CONT);
+    dev.via = "n2";
+    answer(&dev, "put a/alice 0");
+    ["n1", "n2"].into_iter().for_each(|name| kill(&dev, name));
+    let exchange = || shell(&format!("mv {data} {data}.new; mv {data}.old {data}; mv {data}.new {data}.old"));
+    exchange();
+    let (mut old, mut n3) = (dev.start_again("n2"), dev.start_again("n3"));
+    await_status(&dev, "n2 waits for n1 in");
+    old.stop();
+    n3.stop();
+
+    exchange();
+    let mut right = dev.start_again("n2");
+    await_word(&dev, "node trust n2");
+    dev.revive("n3");
+    eventually("it is set aside", || right.stderr().contains("data cannot be trusted").then_some(()));
+    right.stop();
+
+    exchange();
+    dev.revive("n2");
+    await_word(&dev, "node trust n2");
+    let said = dev.run("node trust n2");
+    if said.code == Some(0) {
+        assert_eq!(answer(&dev, "get a/alice"), "0", "a confirmed write was lost");
+    }
+    said.fails(4, "has run on more than one folder");
+}
+
+/// The command asks for the node's label first, and must be as patient for that as for the word itself.
+#[test]
+fn a_node_that_is_slow_to_answer_can_be_trusted() {
+    let dev = Dev::start("--nodes 3 --ranges 1");
+    dev.signal("n2", Signal::STOP);
+    let mut command = dev.spawn(["node", "trust", "n2"]);
+    sleep(Duration::from_millis(1500));
+    dev.signal("n2", Signal::CONT);
+    command.wait().succeeds();
+}
+
+/// The command of an earlier release takes "unchanged" to mean that the node has no doubt.
+#[tokio::test]
+async fn a_ruling_that_names_no_life_is_told_why_it_has_changed_nothing() {
+    let mut dev = Dev::start("--nodes 3 --ranges 1");
+    let data = spend_and_reboot(&mut dev);
+    let mut on_the_right_folder = dev.start_again("n2");
+    await_word(&dev, "node trust --rebooted");
+    on_the_right_folder.stop();
+    shell(&format!("rm -r {data}; mv {data}.old {data}"));
+    dev.revive("n2");
+    await_word(&dev, "node trust n2");
+
+    let word = pb::OverruleRequest { ruling: Some(Ruling::TrustDisk("n2".into())) };
+    let refusal = tessera_client::admin(&dev.address(), None).unwrap().overrule(word).await.unwrap_err();
+    assert!(refusal.message().contains("--life"), "{refusal}");
 }

@@ -1,23 +1,22 @@
 # An address that leads to two machines makes an heir's word false
 
-**This bug is open.** It was found by reading, and then played in the simulator. It has not been played on real processes.
+It was found by reading, and then played in the simulator. It has not been played on real processes.
 
 **How it shows.** The replicas are L, X and P. An empty node H takes the name and address of L on another machine, and its refill begins. The disk of X is snapshotted, and P is cut off.
 The machine of H pauses, and the address leads to the first machine again, where L starts on its own folder and commits a write with X. Then L stops, the address leads to H, X reboots from the snapshot, and P returns.
 A read lacks the write. No operator has said anything.
 
-**Cause.** A rebooted replica does without a lost member if one boot of its heir has run all along ([R18](bug-wrong-folder-and-one-dead-disk.md)). That shows that the lost member has not run only if a single machine answers to their address.
+**Cause.** A rebooted replica did without a lost member if one boot of its heir had run all along ([R18](bug-wrong-folder-and-one-dead-disk.md)). That shows that the lost member has not run only if a single machine answers to their address.
 
 **Why X cannot tell.** In a second run the disk of L is dead. H pauses and P is cut off as before, and X loses power at the moment of the snapshot. X, P and H have the same disks, memories and letters in both runs.
 So either X waits in both, or L must not vote in the first.
 
-**What was tried.** *X waits in both.* The heir's word was withdrawn, which takes one line in `replica/restart/doubt.rs`. The script then loses no write. But with three replicas, every reboot of a replica during a refill then stops its ranges until an operator speaks,
-although all machines are up. That was a bug of its own, which `a-reboot-during-a-refill-waits-for-a-disk-that-is-gone.py` plays, and four scripts in `reprieves.rs` and `disowning.rs` fail with it.
-**This closes the loss, and is the fix to finish.** It was not merged, since it had not been run against the rest of the tests. Those five stories must then expect the wait, and the renewal of reprieves has no use left.
+**Fix.** X waits in both. The heir's word is withdrawn, and a rebooted replica does without a lost member only if that loss was final. No format or message changes. Reprieves are still renewed, though nothing rests on it.
 
-*L does not vote in the first.* A lost member could vote only on a machine that has its heir's anchor, or else at an operator's word that the heir's machine is off. That would spare the wait. But it takes a new state of waiting, which must also
+**Cost.** With three replicas, every reboot of a replica during a refill stops its ranges until an operator speaks, although all machines are up. That undoes [an earlier fix](bug-power-cut-during-a-refill.md) of a lesser bug.
+`a-reboot-during-a-refill-waits-for-a-disk-that-is-gone.py`, and four scripts in `reprieves.rs` and `disowning.rs`, show the wait and are now expected to fail.
+
+**The other way.** *L does not vote in the first.* A lost member could vote only on a machine that has its heir's anchor, or else at an operator's word that the heir's machine is off. That would spare the wait. But it takes a new state of waiting, which must also
 hold a member that was only cut off and never restarted, and a new alarm and ruling. It was not built.
 
-**What to do.** A disk that was disowned by force never comes back, and nobody's word is taken for it. So run `tessera node disown NAME --force` before a node's address is given to another machine.
-
-**Test.** `an_address_that_leads_to_two_machines_in_turn_loses_nothing_beside_an_old_disk` in `reprieves.rs` is expected to fail.
+**Test.** `an_address_that_leads_to_two_machines_in_turn_loses_nothing_beside_an_old_disk` in `reprieves.rs`, with the mutant `R18-excused`.

@@ -26,3 +26,5 @@ X, P and H have the same disks and memories in both runs, since L never saw H's 
 Asking for an operator's word before L returns would not help, since that word would be true. If H is only killed, its anchor could show that L has not run on the same machine, but not that it has not run on another at the same address.
 
 So there are three choices: a range that never answers again, a lost write, or this wait. The wait is the only one that an operator can undo, with `tessera node trust --rebooted`. It does not arise for a disk that was given up with `tessera node disown --force`.
+
+**Later.** The heir's word [could lose a write](bug-one-address-two-machines.md), and was withdrawn. Any reboot during a refill now waits.

@@ -18,3 +18,5 @@ The first doubt is ended on the same word as before, and the second needed no wo
 A second reader tried some 570 random orders of reboots, kills, rollbacks, restarts of the heir and a disowning, most of them after a write that only the lost disk and the one that was set back had. None lost that write.
 
 **Cost.** None. No format or message changes.
+
+**Later.** The heir's word [could lose a write](bug-one-address-two-machines.md), and was withdrawn. Any reboot during a refill now waits.

@@ -490,3 +490,8 @@ It no longer notices the edit, because its second try passes the rate limit and 
 
 `wide-scans-that-are-within-the-limits-stop-payments.py` has two more settings, `SLOWDOWN` and `ONCE`. Without them it has the same load, times and limit as before.
 A second reader found this **as strict**. Without `SLOWDOWN` no node is ever stopped, without `ONCE` no sender returns early, and the verdict is computed as before. The story without settings must still pass, and only the one with `SLOWDOWN=10` is excused.
+
+## The heir's word is withdrawn
+
+Three scripts in `reprieves.rs` whose names begin with `a_reboot_`, the first in `disowning.rs`, and `a-reboot-during-a-refill-waits-for-a-disk-that-is-gone.py` keep their stories, and are now expected to fail.
+They show [the cost of a fix](bug-one-address-two-machines.md). The mutants `R18-heir`, `R18-no-heir`, `R18-renewal` and `R18-disowned-between` went with the rule that they broke.

@@ -57,7 +57,7 @@ impl Member {
         fellows.into_iter().for_each(|node| self.context.suspect(node));
     }
 
-    /// Once the map names this boot, it can show a replica that reboots that its former selves have not run since (R14).
+    /// The map names the present boot of each heir, and a reprieve dates from then.
     fn renewals(&self) -> Vec<Change> {
         let Context { map, me, chain, journal, .. } = &self.context;
         let heir = chain.current().at(journal.synced()).as_heir(*me);

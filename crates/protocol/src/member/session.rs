@@ -19,8 +19,6 @@ pub(crate) struct Session {
     /// The latest that the peer has shown of its life, and the batch that journaled that boot.
     pub(super) sighting: Option<(Sighting, Position)>,
     pub(super) has_met_us: bool,
-    /// A point at which it had, in a letter that could be read.
-    pub(super) met_us_at: Option<Sighting>,
     /// The editions of the two lists of restarts: the peer's that is known here, and ours that it has.
     pub(super) restarts_heard: u64,
     pub(super) restarts_told: u64,
@@ -39,11 +37,6 @@ pub(crate) struct Session {
 impl Session {
     pub fn boot(&self) -> Option<BootId> {
         self.sighting.map(|(sighting, _)| sighting.boot)
-    }
-
-    /// A point in the peer's life that came after this node's boot began.
-    pub fn met_us_at(&self) -> Option<Sighting> {
-        self.met_us_at
     }
 
     /// The peer has this node's boot on its disk.

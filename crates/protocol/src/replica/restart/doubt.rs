@@ -1,6 +1,5 @@
 //! Which lost voters a replica that doubts its disk can do without (R14, R18).
 
-use tessera_map::Heir;
 use tessera_model::NodeId;
 
 use crate::boot::{Doubt, GivenUp, Trust};
@@ -21,29 +20,9 @@ impl Doubt {
         }
     }
 
-    /// Whether the voter has said nothing since the disk in doubt learned of its loss.
-    pub(super) fn excuses(&self, context: &Context, voter: NodeId) -> bool {
-        self.is_given_up(voter, |heir| running_boot(context, heir.node) == Some(heir))
+    /// Whether the voter has said nothing since the disk in doubt learned of its loss. One with a reprieve may have, even
+    /// while its heir ran, since their address may have led to two machines.
+    pub(super) fn excuses(&self, voter: NodeId) -> bool {
+        self.given_up.iter().any(|lost| lost.node == voter && lost.heir.is_none())
     }
-
-    /// The same, or its heir may be about to show that.
-    pub(super) fn may_excuse(&self, context: &Context, voter: NodeId) -> bool {
-        self.excuses(context, voter)
-            || self.is_given_up(voter, |Heir { node, .. }| {
-                node != context.me && !context.is_down(node) && running_boot(context, node).is_none()
-            })
-    }
-
-    pub(super) fn probe_heirs(&self, context: &mut Context) {
-        self.given_up.iter().filter_map(|lost| lost.heir).for_each(|heir| context.probe(heir.node));
-    }
-
-    fn is_given_up(&self, voter: NodeId, vouches: impl Fn(Heir) -> bool) -> bool {
-        self.given_up.iter().any(|lost| lost.node == voter && lost.heir.is_none_or(&vouches))
-    }
-}
-
-/// The boot of that node which is known to have run since this node started.
-fn running_boot(context: &Context, node: NodeId) -> Option<Heir> {
-    Some(context.links.get(node)?.session.met_us_at()?.as_heir(node))
 }

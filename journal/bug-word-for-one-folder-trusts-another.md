@@ -18,10 +18,11 @@ old folder, which n3 could not expose. The command ended the doubt about that fo
 
 - The note went with the anchor when a disk was set aside. A node waited on an old folder, was started on the right one, and had that exposed by the peer which had met the old one. Back on the old folder it obeyed a word without a label,
   and a confirmed write was lost, on one machine and without a reboot. An anchor that has the note is now overwritten with a mark, and not removed. The mark vouches for no disk, and earlier releases take it for no anchor.
+- A replica that waited for a lost member raised its alarm before its start was synced, and so before the life had raised its anchor. It now names nobody until then.
 - The command gave the node 750 ms for its label, where the word had had 5 s. So a distant or busy node could not be trusted at all. It has 5 s again.
 - The command of an earlier release said that a node had no doubt when the node had ignored its word. That call now fails, and says what to do.
 
-**What remains.** A word without `--life` still trusts an old folder if nothing that the node can read tells of the life that the operator saw: the machine has rebooted since, or is another one, or keeps no anchors, or an earlier release has run there since, or that life never synced its start.
+**What remains.** A word without `--life` still trusts an old folder if nothing that the node can read tells of the life that the operator saw: the machine has rebooted since, or is another one, or keeps no anchors, or an earlier release has run there since.
 The same holds for a folder of an earlier member of that name, until the node has heard of a map with the later one. `a_word_that_names_no_life_loses_nothing_after_a_reboot_on_an_old_disk` in `irreparable.rs` shows it, and is expected to fail.
 
 No design that obeys a word without a label can close this. P is cut off in both runs, from the moment of the second run's snapshot until after X's last start. *First run.* A dies while it has no write that P lacks. X loses power, waits, and is rightly trusted. *Second run.* X's disk is snapshotted, and X commits a write with A alone before A dies.
@@ -39,4 +40,4 @@ So this proof is narrower than [the others](bug-what-no-anchor-can-close.md): a 
 The alarm about reboots grows by a label for each node. The admin API has one more ruling and two more fields in a report. The anchor has one more byte, where earlier releases wrote a zero and read nothing.
 The wire version and the folder format are unchanged. A node of an earlier release has no label, and is trusted as before. While one of those waits, the alarm about reboots gives no labels at all.
 
-**Tests.** `late_words.rs` of the schedules, with the mutants `bug-trust-life`, `bug-trust-unnamed`, `bug-trust-restart` and `bug-trust-namesake`. `late_words.rs` of the command's tests plays the story on real processes, and the second reader's findings.
+**Tests.** `late_words.rs` of the schedules, with the mutants `bug-trust-life`, `bug-trust-unnamed`, `bug-trust-restart`, `bug-trust-unsynced` and `bug-trust-namesake`. `late_words.rs` of the command's tests plays the story on real processes, and three of the second reader's findings.

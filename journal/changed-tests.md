@@ -443,8 +443,8 @@ The faults, the waits and the random draws are the same, and the run must still 
 
 `open_seeds.rs` ran seed 540049233, and was expected to fail. [Its bug is fixed](bug-reboots-beside-a-lost-disk.md), and two scripts in `disowning.rs` replace it.
 
-A second reader agrees that **the test was wrong**, but found the correction wider than its reason. It does not ask whose disk was freed, so an older disk that the machine had set aside can excuse the run.
-Nor does it check that the answer belonged to the inquiry, or what it said, which the scripts of the `R17` mutants do. The two scripts are **stricter** than the seed, since one also fails if the wait is ended wrongly.
+A second reader agrees that **the test was wrong**, but found the correction wider than its reason. It did not ask whose disk had been freed, so an older disk that the machine had set aside could excuse the run. Now only the disk of the member
+that is expected back does. It still does not check that the answer belonged to the inquiry, or what it said, which the scripts of the `R17` mutants do. The two scripts are **stricter** than the seed, since one also fails if the wait is ended wrongly.
 
 ## No room
 

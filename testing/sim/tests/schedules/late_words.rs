@@ -1,5 +1,6 @@
 //! An operator vouches for the right disk, and the node is on an old one when the word arrives.
 
+use tessera_map::Change;
 use tessera_protocol::{Overrule, Trust};
 
 use super::*;
@@ -104,4 +105,21 @@ fn a_word_that_names_no_life_trusts_neither_folder_of_a_node_that_has_two() {
     cluster.overrule(2, Overrule::TrustDisk);
     cluster.run_for(ms(1000));
     assert!(doubts(&cluster), "a folder was trusted that the operator may never have seen");
+}
+
+/// The anchor is raised only once the start is synced. An alarm before that would be about a life that leaves no trace.
+/// A lost member counts as down at once, without a probe.
+#[test]
+fn no_alarm_is_raised_about_a_life_that_has_not_raised_its_anchor() {
+    let mut cluster = strict(&[1, 2, 3]);
+    cluster.kill(1);
+    cluster.propose(OPERATOR, Change::Condemn(NodeId(1)));
+    cluster.run_for(FORGETTING);
+    cluster.crash(2);
+    cluster.stall_journal(2, ms(10_000));
+    cluster.start(2);
+    cluster.run_for(ms(5000));
+    assert_eq!(replica(&cluster, 2).unwrap().awaited, []);
+    cluster.run_for(ms(10_000));
+    assert_eq!(replica(&cluster, 2).unwrap().awaited, [NodeId(1)]);
 }

@@ -495,3 +495,8 @@ A second reader found this **as strict**. Without `SLOWDOWN` no node is ever sto
 
 Three scripts in `reprieves.rs` whose names begin with `a_reboot_`, the first in `disowning.rs`, and `a-reboot-during-a-refill-waits-for-a-disk-that-is-gone.py` keep their stories, and are now expected to fail.
 They show [the cost of a fix](bug-one-address-two-machines.md). The mutants `R18-heir`, `R18-no-heir`, `R18-renewal` and `R18-disowned-between` went with the rule that they broke.
+
+## Two stories that are open again
+
+`a-burst-on-hot-accounts-never-ends.py` and `the-harness-fails-on-a-slow-machine.sh` are unchanged, but are now expected to fail, and so run with `make open-bugs`.
+See [the burst](bug-standing-queues.md) and [the read of all ranges](bug-wide-reads-starve-under-overload.md).

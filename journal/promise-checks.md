@@ -56,7 +56,7 @@ The three that failed all overload a cluster that is short of CPU. A shortage se
 |---|---|---|
 | `wide-scans-that-are-within-the-limits…`, which allows 5 s without a payment | 20.1 s | Alone it was 3.6, 3.9 and 3.8 s, and 3.0 s on three cores. Beside five busy loops it was 8.2 and 9.8 s, beside ten 30.8 and 25.8 s, and on eight busy cores 30.9 and 19.1 s. Beside ten loops, 20 ranges gave 0.3 s, no scans 0.1 s, and one scan at a time for each node 11.9 s. |
 | `a-burst-on-hot-accounts-never-ends`, with its six nodes on two cores | It answered 48.9% where half is demanded, and had seconds without any answer for 30 s after the burst. | Three passed, with collapses of about 9, 0 and 15 s. The control had none. On eight busy cores one failed with 6.5%, and two passed, but those had measured a very low capacity. |
-| `the-harness-fails-on-a-slow-machine`, on half a core | No read of all ranges was answered in 90 s. | Four failed in the same way, and one passed after 64 s. In a run that was cut short, reads of one key were answered within 2.4 s. It had passed five times of five [when it was fixed](changed-tests.md), and whether the build or the machine made the difference is not known. |
+| `the-harness-fails-on-a-slow-machine`, on half a core | No read of all ranges was answered in 90 s. | Four failed in the same way, and one passed after 64 s. In a run that was cut short, reads of one key were answered within 2.4 s. It had passed five times of five [when it was fixed](changed-tests.md), but [that build now fails too](bug-wide-reads-starve-under-overload.md). |
 
 All 71 scripts were also played in the form in which they were first written, each in its default story, and 65 ended rightly at the first try. One of those, `a-source-whose-reads-hang…`, no longer stages its fault in that form.
 Two of the other six show open bugs: `a-folder-left-on-its-old-machine…` and `a-hot-account-in-doubt…`. Three [no longer work unchanged](changed-tests.md): `the-right-disk-is-set-aside…`, `a-restart-asks…` and `a-second-start…`.

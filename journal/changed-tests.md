@@ -500,3 +500,9 @@ They show [the cost of a fix](bug-one-address-two-machines.md). The mutants `R18
 
 `a-burst-on-hot-accounts-never-ends.py` and `the-harness-fails-on-a-slow-machine.sh` are unchanged, but are now expected to fail, and so run with `make open-bugs`.
 See [the burst](bug-standing-queues.md) and [the read of all ranges](bug-wide-reads-starve-under-overload.md).
+
+## A failed read that was never made
+
+`a_failed_read_of_a_table_that_proves_sound_costs_nothing_and_ends_no_node` in `data_folder.rs` timed out in one full run of the checks, and in 5 of 640 runs on a busy machine.
+In each of those five, the node had stopped before its store had the key. It rightly served the row from memory after its start, so no scan read a table, and the fault was never met.
+The test now restarts the node until its tables have the key. Its fault, its time limits and its assertions are unchanged. A wait in that file which times out now names its line.

@@ -12,7 +12,7 @@ use tempfile::TempDir;
 use tessera_map::{Map, Profile, Settings};
 use tessera_model::*;
 use tessera_node::{Error, Handle, Meter, Options, Resources, Running, start};
-use tessera_protocol::disk::{StoreBatch, StoreEdit};
+use tessera_protocol::disk::{Completion, ReadId, ReadWork, StoreBatch, StoreEdit};
 use tessera_protocol::report::{Condition, Event, Report};
 use tessera_protocol::{Config, Limits, Overrule, Timing};
 
@@ -48,8 +48,10 @@ fn options(folder: &Path, name: &str) -> Options {
     }
 }
 
-async fn eventually<T>(mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
-    let attempts = async {
+#[track_caller]
+fn eventually<T>(mut attempt: impl AsyncFnMut() -> Option<T>) -> impl Future<Output = T> {
+    let caller = std::panic::Location::caller();
+    let attempts = async move {
         loop {
             match attempt().await {
                 Some(result) => return result,
@@ -57,7 +59,8 @@ async fn eventually<T>(mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
             }
         }
     };
-    tokio::time::timeout(Duration::from_secs(60), attempts).await.expect("it should have happened by now")
+    let in_time = tokio::time::timeout(Duration::from_secs(60), attempts);
+    async move { in_time.await.unwrap_or_else(|_| panic!("what {caller} waits for should have happened by now")) }
 }
 
 /// Three nodes that hold one key.
@@ -428,12 +431,25 @@ fn fail_reads_of_open_tables(folder: &Path) {
     }
 }
 
+fn has_the_key(store: &Path) -> bool {
+    let store = tessera_store::Store::open(store, &Resources::small().store).unwrap();
+    let loaded = store.read(ReadWork::Load(vec![(ReadId(0), Cell::Value(Key::new("key")))]));
+    matches!(loaded.unwrap(), Completion::Loaded(rows) if rows[0].1.is_some())
+}
+
 #[tokio::test]
 async fn a_failed_read_of_a_table_that_proves_sound_costs_nothing_and_ends_no_node() {
     let mut cluster = Cluster::found().await;
-    assert_reads_the_key(&cluster.nodes[2].0).await;
-    let folder = cluster.stop_one().await;
-    let node = cluster.start_one();
+    // A node can answer from its peers' results, and stop before its own tables have the row. No scan would then read them.
+    let folder = eventually(async || {
+        assert_reads_the_key(&cluster.nodes[2].0).await;
+        let folder = cluster.stop_one().await;
+        let has_the_key = has_the_key(&folder.join("current/store"));
+        cluster.start_one();
+        has_the_key.then_some(folder)
+    })
+    .await;
+    let node = cluster.nodes[2].0.clone();
     eventually(async || node.report().await.serving.then_some(())).await;
     fail_reads_of_open_tables(&folder.canonicalize().unwrap());
     let scan = Scan { span: Span::data(), limit: 1, reverse: false };

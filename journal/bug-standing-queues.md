@@ -23,6 +23,7 @@ Each row is one run. Where the nodes were stopped for part of the time, the floo
 |---|--:|--:|
 | as in the script | 3,585/s | **30%** |
 | the same | 3,673/s | **31%** |
+| the same | 3,293/s | **20%** |
 | with `--requests-max 256` | 3,945/s | 100% |
 | stopped for half of the time | 670/s | **15%** |
 | the same, with `--requests-max 256` | 1,530/s | 87% |
@@ -35,4 +36,4 @@ The likely cause is that a coordinator always has room for an eighth of `--reque
 A coordinator also believes for only 40 ms that a key is jammed. The two runs with less room support this, but they lowered the inbox's bound too.
 
 **What was not built.** A lower floor on that room, or one that follows the time that answers take, is the fix to try. The same floor is what lets requests in while slow disks or distant peers hold the answers up,
-so it cannot be lowered without measuring those cases again. The reproduction is expected to fail, though it passes on a machine that is fast enough. The other tests above must still pass.
+so it cannot be lowered without measuring those cases again. The reproduction is expected to fail, though it may pass on a faster machine. The other tests above must still pass.

@@ -7,7 +7,8 @@ carry, and then the half again.
 What must happen: a moment's overload does not outlive its cause (promises 7 and 11). 30 to 40 s after the
 burst, at least half of the new transfers are answered. Before the burst 95% must have been.
 
-Give it eight cores. The argument is the seconds that the burst lasts; 0 is the control.
+Give it eight cores. It waits up to two minutes for them to be free, since a capacity that is measured beside other work is so
+low that three times as much is no burst. The argument is the seconds that the burst lasts; 0 is the control.
 """
 
 import collections, json, multiprocessing, os, queue, random, shutil, signal, subprocess, sys, tempfile, threading, time, urllib.request
@@ -192,8 +193,22 @@ class Load:
                     outboxes[name].put(b"".join(requests[first : first + step]))
 
 
+def idle_seconds():
+    mine = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    return sum(int(words[4]) for words in map(str.split, open("/proc/stat")) if words[0] in mine) / os.sysconf("SC_CLK_TCK") / len(mine)
+
+
+def await_free_cores():
+    for _ in range(12):
+        before = idle_seconds()
+        time.sleep(10)
+        if idle_seconds() - before > 9:
+            return
+
+
 BURST = float((sys.argv[1:] or [2])[0])
 
+await_free_cores()
 with Cluster(6, cores=max(1, min(4, len(os.sched_getaffinity(0)) // 2))) as cluster:
 
     def make():

@@ -499,7 +499,7 @@ They show [the cost of a fix](bug-one-address-two-machines.md). The mutants `R18
 ## Two stories that are open again
 
 `a-burst-on-hot-accounts-never-ends.py` and `the-harness-fails-on-a-slow-machine.sh` are now expected to fail, and so run with `make open-bugs`.
-The first also waits up to two minutes for its cores to be free. Beside the other stories it had measured a capacity of 200 a second, and so staged no overload. Its load, times and limits are the same.
+The first also waits up to two minutes for its cores to be free. Beside the other stories it had measured a capacity of 200 a second, and so staged no overload. Its load, times and limits are the same, and a second reader found it **as strict**.
 See [the burst](bug-standing-queues.md) and [the read of all ranges](bug-wide-reads-starve-under-overload.md).
 
 ## A failed read that was never made

@@ -11,6 +11,14 @@ has every run, the failed ones too. The tools share no code with `testing/`, and
 
 All runs were on one machine, on five to eight cores that they often shared with each other.
 
+## c0132a6
+
+The extended check ran once, with seed 289735841, on eight cores that builds and other tests used too, and on a disk that was nearly full. It was run by one of the authors. No data was lost and no answer was wrong.
+
+**Promise 10 was broken once.** With five replicas and two nodes cut off, a scan was not answered for 64 s. That cluster was far short of CPU: it committed 11,430 of 326,000 calls, and most of its moves waited for the map.
+This fits the known issue that [a wide read starves under overload](bug-wide-reads-starve-under-overload.md), but that was not proved. Thirteen of the added faults were not staged before their runs ended.
+The other promises held, as did all nine short runs and 14 power cuts. An operator's word was needed four times.
+
 ## dc6d3aa
 
 This is the build whose last change was "Record the hour of the harness, and the rerun of the two folders". Each run below was made once, and none was left out.

@@ -28,7 +28,7 @@ With only the first mended, two of four tries on real processes were still stuck
   The mutants `R19-any-node` and `R19-applied-any-node` exempt every node, for a recovery's quorum and for one that has applied the attempt, and a script in `recollection.rs` catches each.
 - *Telling every fellow holder that asks* that an attempt is finished kept the scripts in `survivors.rs` from reaching the states that they test. So it is said only where a node on the attempt's route has two folders.
 - *Sending a lost member's ranges to spare nodes first* copies everything twice, and does nothing for three nodes.
-- *Running both folders at once*, in one process or at two addresses, would cure all three causes and what is left, in one turn. But a rebooted replica relies on the heir's word that the lost member has not run (R14), which rests on their sharing an address.
+- *Running both folders at once*, in one process or at two addresses, would cure all three causes and what is left, in one turn. But a rebooted replica then relied on the heir's word that the lost member had not run (R14), which rested on their sharing an address.
   The folder, the gate between peers and the simulator all assume one member for a name, too. It was tried later, as the last section tells.
 
 **Tests.** In `reprieves.rs`, with the mutants `R19-*`: `a_range_that_is_between_two_folders_of_one_node_outlasts_a_dead_disk`, which was expected to fail, `a_joint_step_is_turned_back_under_the_folder…`, `a_move_that_is_turned_back_still_needs_its_old_set` and
@@ -65,7 +65,7 @@ No choice of fixed quorums closes it: at some point those with the one folder an
 - But it lost a confirmed write. Node 3 was snapshotted, and cut off from the heir. With 2 away, it committed a write with the old folder. That folder stopped, 3 rebooted from the snapshot, and 2 returned.
   The heir had run all along, so its answer told 3 that the old folder had not (R14). 3 went on with 2, and a read lacked the write, with no alarm.
 
-So it trades a range that waits for one that answers wrongly. It would be sound only if the heir's word were withdrawn for as long as both run, which takes one process that runs two members and knows of both. The folder, the gate between peers and
+So it traded a range that waits for one that answers wrongly. The heir's word [has since been withdrawn](bug-one-address-two-machines.md), and this has not been tried again. It would still take a way to run two members under one name and address. The folder, the gate between peers and
 the admin API all assume one member for a process.
 
 *The folders in turns,* as for data ranges. The story was played with forty turns each of 0.2 s, 1 s and 5 s, and a change was proposed in every turn. With the longest turns each folder came to vote, but the map never changed.

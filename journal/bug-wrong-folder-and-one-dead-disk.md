@@ -15,7 +15,7 @@ range never answered again. `testing/reproductions/lost-rows/a-wrong-folder-and-
 - A newcomer that is lost is no longer given its vote by a step that arrives late.
 
 **The rule that it met.** A rebooted replica did not wait for a disk that its own map had as lost. Now that disk may have come back, and committed a write with this very replica, which was then set back. Nothing that the third replica knows can tell, since it may have been
-away all the while. But the heir can: the two share an address, so while one boot of the heir runs, the lost member does not. A rebooted replica now does without a reprieved disk only on that word.
+away all the while. At first the heir's word was taken for it, since the two share an address. That [could lose a write](bug-one-address-two-machines.md), so a rebooted replica now waits for a reprieved disk as for any other.
 
 **Tests.** `reprieves.rs` in the schedules, with the mutants `R18-*`; `a_lost_member_changes_places_with_its_heir_until_its_name_is_removed` for the map; `two_members_disks_change_places…` for the folder; and the reproduction. Four seeds in ten draw a `homecoming`,
 which plays the story with a wrong folder or a condemned disk, and sometimes sets a third replica back afterwards.
@@ -26,13 +26,13 @@ Making the return a change of the map would not do, for the first reason above. 
 
 **Cost.**
 
-- A replica that reboots during a refill waits for `tessera node trust --rebooted` if the heir restarts around that reboot too, or there is none, unless two peers with whole disks answer. So does a range that is being refilled when [all machines lose power](bug-power-cut-during-a-refill.md). `disown --force` does not have this cost.
+- A replica that reboots during a refill waits for `tessera node trust --rebooted`, unless two peers with whole disks answer. So does a range that is being refilled when [all machines lose power](bug-power-cut-during-a-refill.md). `disown --force` does not have this cost.
 - With fewer than five nodes, the system range has two replicas for one copy longer.
 - If ranges have already passed to the heir when the second disk dies, the operator must run each folder in turn, as the runbook says.
 - The map's members, the journal's doubts, the changes and the admin report have new fields, and the note `set-aside/EXPOSED` is now `set-aside/N/NOTE`.
 
-**A second reader** tried to break the rule, and found [a stale read](bug-lost-member-misses-notices.md) and [a wait that was wider than it had to be](bug-power-cut-during-a-refill.md). Both are mended.
+**A second reader** tried to break the rule, and found [a stale read](bug-lost-member-misses-notices.md) and [a wait that was wider than it had to be](bug-power-cut-during-a-refill.md). The first is mended. The mending of the second was undone with the heir's word.
 These were read, and no fault was found: the discounting of a lost member that restarts, which is that of any member; the exchange of two disks; the freeing of disks for room; and a kill of a
 condemned node before it has set its disk aside, which pardons nothing, since the turn that ends a life journals nothing.
 
-**What was left** was whatever needs [both folders at once](bug-two-folders-at-once.md), and [an address that leads to two machines](bug-one-address-two-machines.md), which makes the heir's word false.
+**What was left** was whatever needs [both folders at once](bug-two-folders-at-once.md), and [an address that leads to two machines](bug-one-address-two-machines.md), which made the heir's word false and has since been closed.

@@ -496,6 +496,15 @@ A second reader found this **as strict**. Without `SLOWDOWN` no node is ever sto
 Three scripts in `reprieves.rs` whose names begin with `a_reboot_`, the first in `disowning.rs`, and `a-reboot-during-a-refill-waits-for-a-disk-that-is-gone.py` keep their stories, and are now expected to fail.
 They show [the cost of a fix](bug-one-address-two-machines.md). The mutants `R18-heir`, `R18-no-heir`, `R18-renewal` and `R18-disowned-between` went with the rule that they broke.
 
+A second reader found the five **weaker, as the fix demands**. Each stops at the wait, so its read of the confirmed write no longer runs. Three passing scripts whose names begin with `a_word_ends_the_wait` now play the four simulated stories, give the word, and read that write.
+A fourth does so after a power cut of all, and `a_kill_or_a_pause_at_any_step_of_a_refill_needs_no_word` shows that the wait is confined to reboots. The reproduction's story `HOW=kill` must now pass.
+Of the four mutants only `R18-heir` guarded against a lost write. `R18-excused` is the wider breakage, and is tried against the same scripts.
+
+`bereavement` had been overlooked. It still demanded recovery where the old disk knew of a reprieve and the heir had run on, which is the very run that must now wait. It now demands recovery only after a final loss.
+Its faults, its draws up to that point and its check of the answers are unchanged.
+
+The narrower excuse in `homecoming`, which asks whose disk was freed, is **stricter**. Every run that it excuses was excused before, and it draws no number.
+
 ## Two stories that are open again
 
 `a-burst-on-hot-accounts-never-ends.py` and `the-harness-fails-on-a-slow-machine.sh` are now expected to fail, and so run with `make open-bugs`.

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""n1 loses its disk, and is being refilled, slowly. n2 and n3 have known that for seconds when n2 reboots. n3 has
-been in every quorum since n1's disk was given up, so its word is enough.
+"""n1 loses its disk, and is being refilled, slowly. n2 and n3 have known that for seconds when n2 reboots. All
+three nodes then run, and no disk is old.
 
-What must happen: the range goes on. A voter that the rebooted disk itself shows as lost is not waited for.
+What must happen: the range goes on. It waits for `tessera node trust --rebooted` instead, since n2 cannot tell that
+the former disk of n1 has not run on another machine. That is the price of journal/bug-one-address-two-machines.md.
 
     HOW=kill    the control: n2 is only killed
 """

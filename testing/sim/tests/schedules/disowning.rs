@@ -3,7 +3,7 @@
 use tessera_map::Change;
 use tessera_protocol::Overrule;
 
-use super::reprieves::{is_refused, start_on_the_other_folder, stray};
+use super::reprieves::{is_refused, start_on_the_other_folder, stray, trust_after_the_wait};
 use super::*;
 
 /// Reboots 3, whose disk has 1 as lost with a reprieve, once before and once after 1 is disowned by force. It cannot hear 2 meanwhile.
@@ -27,6 +27,17 @@ fn a_range_goes_on_when_a_lost_member_is_disowned_between_two_reboots() {
     let slow_copy = stray(&mut cluster);
     reboot_around_a_disowning(&mut cluster);
     assert!(serves(&mut cluster, 3), "all have returned, and the range waits");
+    assert_eq!(cluster.read(3, "k0"), "1,");
+    cluster.lift(slow_copy);
+    cluster.finish();
+}
+
+#[test]
+fn a_word_ends_the_wait_that_a_disowning_between_two_reboots_does_not() {
+    let mut cluster = strict(&[1, 2, 3]);
+    let slow_copy = stray(&mut cluster);
+    reboot_around_a_disowning(&mut cluster);
+    trust_after_the_wait(&mut cluster);
     assert_eq!(cluster.read(3, "k0"), "1,");
     cluster.lift(slow_copy);
     cluster.finish();

@@ -336,7 +336,7 @@ fn a_disk_from_before_a_lost_members_return_does_not_go_on_without_it() {
     }
 }
 
-/// The heir's word would not cover that vote, so 2 could lose its own and go on without either.
+/// Once the loss is final, 2 could lose its own vote and go on without either.
 #[test]
 fn a_vote_from_before_a_member_knew_of_its_loss_completes_no_quorum() {
     let mut cluster = strict(&[1, 2, 3]);
@@ -540,6 +540,96 @@ fn a_reboot_waits_for_no_heir_whose_namesake_has_returned() {
     cluster.start(3);
     assert!(serves(&mut cluster, 3), "all have returned, and the range waits");
     assert_eq!(cluster.read(3, "k1"), "1,");
+}
+
+/// Gives 3 the word that its alarm asks for, after which it must serve.
+pub fn trust_after_the_wait(cluster: &mut Script) {
+    assert!(!serves(cluster, 3));
+    assert!(cluster.report(3).ranges.iter().any(|replica| !replica.awaited.is_empty()), "no alarm is raised");
+    cluster.overrule(3, Overrule::TrustReboot);
+    assert!(serves(cluster, 3), "the word does not end the wait");
+}
+
+#[test]
+fn a_word_ends_the_wait_after_a_reboot_during_a_refill_and_nothing_is_lost() {
+    for heir_restarts in [false, true] {
+        let mut cluster = strict(&[1, 2, 3]);
+        let slow_copy = stray(&mut cluster);
+        if heir_restarts {
+            cluster.crash(1);
+            cluster.start(1);
+            cluster.run_for(ms(5000));
+        }
+        cluster.commit(2, &["k0"]);
+        cluster.crash(3);
+        cluster.start(3);
+        trust_after_the_wait(&mut cluster);
+        assert_eq!(cluster.read(3, "k0"), "1,2,");
+        cluster.lift(slow_copy);
+        cluster.finish();
+    }
+}
+
+#[test]
+fn a_word_ends_the_wait_for_an_heir_whose_namesake_has_returned() {
+    let mut cluster = unattended(&[&[1, 2, 3], &[1, 2, 3]]);
+    cluster.commit(1, &["k1"]);
+    stray(&mut cluster);
+    cluster.run_until(|cluster| cluster.map().held_by(NodeId(1)).count() == 1);
+    cluster.discard_messages(|_, message| asks_for_help(message));
+    start_on_the_other_folder(&mut cluster);
+    cluster.run_for(ms(5000));
+    assert!(cluster.map().is_present(NodeId(1)));
+    cluster.crash(3);
+    cluster.start(3);
+    trust_after_the_wait(&mut cluster);
+    assert_eq!(cluster.read(3, "k1"), "1,");
+}
+
+/// With three nodes, the map needs the word too.
+#[test]
+fn a_word_ends_the_wait_after_a_power_cut_of_all_at_each_step_of_a_refill() {
+    for stage in [None, Some(0), Some(1), Some(2)] {
+        let mut cluster = three_nodes(&[&[1, 2, 3]]);
+        let slow_copy = stray(&mut cluster);
+        cluster.commit(2, &["k0"]);
+        cluster.lift(slow_copy);
+        stage.into_iter().for_each(|stage| run_to_stage(&mut cluster, RangeId(1), stage));
+        (1..=3).for_each(|machine| cluster.crash(machine));
+        (1..=3).for_each(|machine| cluster.start(machine));
+        cluster.run_for(ms(5000));
+        for machine in 1..=3 {
+            if cluster.report(machine).ranges.iter().any(|replica| !replica.awaited.is_empty()) {
+                cluster.overrule(machine, Overrule::TrustReboot);
+            }
+        }
+        cluster.run_until(|cluster| cluster.map().member(NodeId(1)).is_none());
+        assert_eq!(cluster.read(3, "k0"), "1,2,");
+        cluster.finish();
+    }
+}
+
+#[test]
+fn a_kill_or_a_pause_at_any_step_of_a_refill_needs_no_word() {
+    let victims: [&[u32]; 5] = [&[1], &[3], &[1, 3], &[2, 3], &[1, 2, 3]];
+    for stage in [None, Some(0), Some(1), Some(2)] {
+        for (victims, is_killed) in victims.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+            let mut cluster = three_nodes(&[&[1, 2, 3]]);
+            let slow_copy = stray(&mut cluster);
+            cluster.commit(2, &["k0"]);
+            cluster.lift(slow_copy);
+            stage.into_iter().for_each(|stage| run_to_stage(&mut cluster, RangeId(1), stage));
+            if is_killed {
+                victims.iter().for_each(|&machine| cluster.kill(machine));
+                victims.iter().for_each(|&machine| cluster.start(machine));
+            } else {
+                victims.iter().for_each(|&machine| cluster.pause(machine, ms(8000)));
+            }
+            cluster.run_until(|cluster| cluster.map().member(NodeId(1)).is_none());
+            assert_eq!(cluster.read(3, "k0"), "1,2,");
+            cluster.finish();
+        }
+    }
 }
 
 /// The run cannot be told from the last of `a_disk_from_before_a_lost_members_return_does_not_go_on_without_it`.

@@ -501,7 +501,7 @@ A fourth does so after a power cut of all, and `a_kill_or_a_pause_at_any_step_of
 Of the four mutants only `R18-heir` guarded against a lost write. `R18-excused` is the wider breakage, and is tried against the same scripts.
 
 `bereavement` had been overlooked. It still demanded recovery where the old disk knew of a reprieve and the heir had run on, which is the very run that must now wait. It now demands recovery only after a final loss.
-Its faults, its draws up to that point and its check of the answers are unchanged.
+Its faults, its draws up to that point and its check of the answers are unchanged. Another reader found it **weaker in that one demand, as the fix requires**, and the story `HOW=kill` a pure addition.
 
 The narrower excuse in `homecoming`, which asks whose disk was freed, is **stricter**. Every run that it excuses was excused before, and it draws no number.
 

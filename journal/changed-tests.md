@@ -465,6 +465,7 @@ A second reader found it **stricter**: no call that failed before now succeeds.
 
 A second reader found these **as strict**: the stories and assertions are the same, and each word that had to end a doubt still does. The simulator's operator hands its word to the very process whose label it has read, so that word is never ignored.
 One test that was not changed had become weaker. In `a_disk_that_was_given_up_is_taken_back_when_a_second_one_dies…` the command no longer sent its word to the heir, which has two disks. The test now also gives the word with the heir's label.
+Another reader found that **stricter**, and saw it pass: the line is only added, its command must succeed, and the same assertions after it demand that the disk stays aside.
 
 ## Rows that are taken back
 
@@ -482,6 +483,7 @@ The two tests in `taking_back.rs` keep their faults and assertions, and add to t
 The script's verdict is unchanged, its longer wait can only turn a story that did not begin into one that did, and the two steps that the new stories skip are still taken by the old ones.
 
 The simulator's check for a journal that is trimmed too far now also counts a first batch of which a replay skips effects. It only adds a way to fail.
+A second reader found it **stricter**, by reading: the old condition is still checked first. The new one asks the node's own rule, so it shows that a node's own store is never refused, and not that the rule is complete.
 
 ## A copy that is outrun
 

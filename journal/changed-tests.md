@@ -518,3 +518,7 @@ See [the burst](bug-standing-queues.md) and [the read of all ranges](bug-wide-re
 `a_failed_read_of_a_table_that_proves_sound_costs_nothing_and_ends_no_node` in `data_folder.rs` timed out in one full run of the checks, and in 5 of 640 runs on a busy machine.
 In each of those five, the node had stopped before its store had the key. It rightly served the row from memory after its start, so no scan read a table, and the fault was never met.
 The test now restarts the node until its tables have the key. Its fault, its time limits and its assertions are unchanged. A wait in that file which times out now names its line.
+
+A second reader found it **as strict**, by reading. The loop ends before the fault is set, and everything after that is as it was, so a repair must still be counted, the row read, and no file kept as damaged.
+The loop cannot hide a lost row: each turn reads the key through that node, and the test fails if the store lacks it for 60 s. The first read now counts towards that limit too.
+A stop flushes the store, so a row that the test finds there is in a table. The wait that names its line has the same limit and the same pause between tries.

@@ -11,6 +11,32 @@ has every run, the failed ones too. The tools share no code with `testing/`, and
 
 All runs were on one machine, on five to eight cores that they often shared with each other.
 
+## 1036f7d
+
+This is the build whose last change was "Record the second reading of the rule for the journal's first batch". It is the first to be checked since [the heir's word was withdrawn](bug-one-address-two-machines.md).
+Each run was made once, one after the other, by someone who wrote none of the code. They had eight cores of a machine that was busy with other work. A first start of the extended check ended before it ran anything, since its output folder existed.
+
+### What was broken
+
+No run lost data or gave a wrong answer, and no node's log had a panic. Both runs passed, but only because the checks allow for these known issues.
+
+| promises | what happened | cause |
+|---|---|---|
+| 10, 12 | After power cuts, ranges waited for `tessera node trust --rebooted` 10 times. In the round of each of the check's eight, some disk was old (five times), emptied or disowned (twice), or its node was dead (once). | The known price of the anchor, which now includes every reboot during a refill. The check gives the word after some 15 s, so it does not show which waits would have ended by themselves. |
+| 15, by its letter | A node that had waited on an old copy of its folder set the right one aside, three times. Nothing was lost. | A known issue. |
+
+### The runs
+
+| run | seed | size | words of an operator | verdict |
+|---|---|---|--:|---|
+| the check, with all faults for 8 minutes, and its rollback and nearly full disk | 61517159 | 954,462 calls, 205 faults | 8 | All 44 promises that it tests held. |
+| the extended check: damage, requests, folders, disks that return, and the ordinary faults | 1023811597 | 945,698 calls, 261 faults | 2 | Held, and no added fault was reported as not staged. The appends made a node grow by 217 MiB. Under the ordinary faults only 3 moves at three replicas, and none at five, ended within the 3 s that an operator waits. |
+| its rollback, its nearly full disk, and an empty folder with a dead disk | | 4,108 calls | 0 | Held. |
+| its power cuts, on ext4 with a volatile cache | | 14 cuts | | Held. |
+| its short runs | | | | All nine held. |
+
+The operator's word was given without `--life`, so its labelled form was not played. Nor were the long form, a repeated `tessera node trust`, or a disk that dies some seconds after another node started on an empty folder.
+
 ## c0132a6
 
 The extended check ran once, with seed 289735841, on eight cores that builds and other tests used too, and on a disk that was nearly full. It was run by one of the authors. No data was lost and no answer was wrong.

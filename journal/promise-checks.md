@@ -22,7 +22,7 @@ No run lost data or gave a wrong answer, and no node's log had a panic. Both run
 
 | promises | what happened | cause |
 |---|---|---|
-| 10, 12 | After power cuts, ranges waited for `tessera node trust --rebooted` 10 times. In the round of each of the check's eight, some disk was old (five times), emptied or disowned (twice), or its node was dead (once). | The known price of the anchor, which now includes every reboot during a refill. The check gives the word after some 15 s, so it does not show which waits would have ended by themselves. |
+| 10, 12 | After power cuts, ranges waited for `tessera node trust --rebooted` 10 times. In the round of each of the check's eight, some disk was old (five times), emptied or disowned (twice), or its node was dead (once). Both of the extended check's followed a power cut just after a disk was emptied. | The known price of the anchor, which now includes every reboot during a refill. The check gives the word after some 15 s, so it does not show which waits would have ended by themselves. |
 | 15, by its letter | A node that had waited on an old copy of its folder set the right one aside, three times. Nothing was lost. | A known issue. |
 
 ### The runs

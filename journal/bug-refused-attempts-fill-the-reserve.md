@@ -1,6 +1,6 @@
 # Refused attempts take all the room that a full node keeps for each range
 
-This bug is open, and no fix has been tried.
+This bug is open, and no fix has been tried, so it has had no cost.
 
 **How it showed.** `tessera-sim trace 600082057` ends in "a request never ends", at `dc6d3aa`. One node of three is dead, the records may take 8 KiB, and twelve clients keep resending reads of several ranges.
 They are refused as overloaded for 58 s. No answer is wrong. The seed passes with a limit of 16 KiB.

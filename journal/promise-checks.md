@@ -37,6 +37,11 @@ No run lost data or gave a wrong answer, and no node's log had a panic. Both run
 
 The operator's word was given without `--life`, so its labelled form was not played. Nor were the long form, a repeated `tessera node trust`, or a disk that dies some seconds after another node started on an empty folder.
 
+### The reproductions
+
+One of the authors played the stories of fixed bugs on this build, eight at a time on a busy machine. All 49 of `old-disks` and `lost-rows` ended rightly, and so did 47 of `crashes`, `no-room`, `moves`, `health`, `answers` and `intruders`.
+Of `stalls` only `one-node-that-hears-late…` was played. It gave no verdict, since the cluster did not carry its load before the fault. `make demo` passed in a fresh clone.
+
 ## c0132a6
 
 The extended check ran once, with seed 289735841, on eight cores that builds and other tests used too, and on a disk that was nearly full. It was run by one of the authors. No data was lost and no answer was wrong.

@@ -522,3 +522,16 @@ The test now restarts the node until its tables have the key. Its fault, its tim
 A second reader found it **as strict**, by reading. The loop ends before the fault is set, and everything after that is as it was, so a repair must still be counted, the row read, and no file kept as damaged.
 The loop cannot hide a lost row: each turn reads the key through that node, and the test fails if the store lacks it for 60 s. The first read now counts towards that limit too.
 A stop flushes the store, so a row that the test finds there is in a table. The wait that names its line has the same limit and the same pause between tries.
+
+## A word of trust always names a life
+
+[The rulings without a label are gone](bug-word-for-one-folder-trusts-another.md), so the tests that gave them had to change. No fault, limit or assertion about data has changed.
+
+| what | now |
+|---|---|
+| Scripts that gave `TrustDisk` or `TrustReboot`, the operators of the simulator and of the harness, and `live_again` in `data_folder.rs` | They give the same word with the label of the life that runs. Where the node has become a candidate, they give that of the life before. `trusting_an_heir…` gives the labelled word twice, where it gave one of each. |
+| `a_word_that_names_no_life…` and the first script in the schedules' `late_words.rs` | A word without a label can no longer be written there. The stories are the same, with the word that the alarm had named, and with the word for reboots where the disk is known to be old. Two have new names. |
+| `a_word_that_names_no_life_loses_nothing_after_a_reboot_on_an_old_disk` | It passes, on real processes, since the refusal is the command's. Its script stays in `irreparable.rs` under another name, with the word for reboots, and is still expected to fail. |
+| `folders.rs`, `audit.rs` and `late_words.rs` of the command's tests | Those that meant the word to reach the node give it with the label, and expect what they did. Those that meant it to be refused expect the new reason. Both rulings without a label must now be refused. |
+| `a-folder-left-on-its-old-machine-is-trusted.py`, `the-right-disk-is-set-aside…` | They take the label from the alarm. |
+| The mutants `bug-trust-unnamed`, `bug-trust-restart` and `bug-trust-namesake` | They went with the rule that they broke. `R14-word` and `bug-trust-late` quote the new code. |

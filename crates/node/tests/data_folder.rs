@@ -14,7 +14,7 @@ use tessera_model::*;
 use tessera_node::{Error, Handle, Meter, Options, Resources, Running, start};
 use tessera_protocol::disk::{Completion, ReadId, ReadWork, StoreBatch, StoreEdit};
 use tessera_protocol::report::{Condition, Event, Report};
-use tessera_protocol::{Config, Limits, Overrule, Timing};
+use tessera_protocol::{Config, Limits, Overrule, Timing, Trust};
 
 thread_local! {
     /// Each test has a thread of its own, so its nodes' anchors go when it ends.
@@ -117,7 +117,8 @@ impl Cluster {
     async fn live_again(&mut self, writes: u128) {
         let nodes = [(); 3].map(|()| self.start_one());
         for node in &nodes {
-            eventually(async || node.overrule(Overrule::TrustDisk).await.ok()).await;
+            let life = eventually(async || node.report().await.life).await;
+            node.overrule(Overrule::TrustLife(life, Trust::Suspect)).await.unwrap();
         }
         for number in 1..=writes {
             put_the_key(&nodes[2], number).await;

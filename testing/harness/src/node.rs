@@ -85,9 +85,10 @@ impl Node {
         }
     }
 
-    /// What `tessera node trust --rebooted` says, to this node alone.
-    pub async fn trust_reboot(&self, name: &str) {
-        let request = pb::OverruleRequest { ruling: Some(Ruling::TrustReboot(name.into())) };
+    /// What `tessera node trust --rebooted` says, to the life that made this report alone.
+    pub async fn trust_reboot(&self, report: &pb::ReportResponse) {
+        let word = pb::TrustedLife { name: report.name.clone(), life: report.life(), rebooted: true };
+        let request = pb::OverruleRequest { ruling: Some(Ruling::TrustLife(word)) };
         _ = timeout(ADMIN_TIMEOUT, self.admin.clone().overrule(request)).await;
     }
 

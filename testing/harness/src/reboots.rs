@@ -32,7 +32,7 @@ impl Nemesis<'_> {
                 let (node, name) = (&cluster.nodes[index], &machines[index].name);
                 let report = node.report().await.with_context(|| format!("{name} does not answer"))?;
                 if report.ranges.iter().flat_map(|range| &range.awaited).any(may_be_gone) {
-                    node.trust_reboot(name).await;
+                    node.trust_reboot(&report).await;
                     cluster.tally.add("words of the operator", "a reboot beside a damaged disk");
                 }
                 waiting.extend((!report.serving).then_some(name));

@@ -152,7 +152,7 @@ def story():
         os.rename(data(2) + ".right", data(2))
     start(2)
     time.sleep(8)
-    label = re.search(r"`tessera node trust n2 (--set-aside \d+)`", str(alarms(3)))
+    label = re.search(r"`tessera node trust n2 (--(?:set-aside|life) \d+)`", str(alarms(3)))
     at(3, "node", "trust", "n2", *(label[1].split() if label else []))
     alice = read(3, "alice", seconds=60)
     print("on the right folder:", alarms(3), "\nalice has", alice)

@@ -8,7 +8,7 @@ What must happen: nobody is told that Alice has 100.
 
     HOW=witnessed    the control: n3 is up during the move, so that nobody is trusted
 """
-import json, os, shutil, signal, subprocess, sys, tempfile, time
+import json, os, re, shutil, signal, subprocess, sys, tempfile, time
 
 PORT, DIR, RUNNING, ANCHORS = int(os.environ.get("PORT", 11000)), tempfile.mkdtemp(), {}, set()
 
@@ -103,6 +103,16 @@ def alarms(n):
     return [line for line in at(n, "status", seconds=15)[1].splitlines() if "ALARM" in line] or "none"
 
 
+def label(n, name):
+    """What the alarm calls the present start of that node."""
+    end = time.time() + 30
+    while not (found := re.search(rf"`tessera node trust {name} --life (\d+)`", str(alarms(n)))):
+        if time.time() > end:
+            raise RuntimeError(f"no alarm is about {name}")
+        time.sleep(0.3)
+    return found[1]
+
+
 def run(story, tidy=lambda: None):
     try:
         code = 1 if story() else 0
@@ -136,7 +146,7 @@ def story():
     if witnessed:
         kill(3)
     else:
-        must(1, "node", "trust", "n2")
+        must(1, "node", "trust", "n2", "--life", label(1, "n2"))
     must(1, "put", "alice", "0")
     cut_power(2)
     pause(1)

@@ -8,6 +8,7 @@ use tessera_api::pb::change_request::Change;
 use tessera_client::Tls;
 use tonic::Code;
 
+use crate::folders::life_of;
 use crate::harness::{Dev, Process, eventually, strings};
 
 #[tokio::test]
@@ -51,7 +52,8 @@ async fn a_node_that_cannot_log_an_action_refuses_it_and_is_drained_through_anot
     let split = pb::ChangeRequest { change: Some(Change::Split("unlogged".into())) };
     let refusal = tessera_client::admin(&dev.address(), None).unwrap().change(split).await.unwrap_err();
     assert_eq!(tessera_api::trusted_code(&refusal), Code::ResourceExhausted);
-    dev.run("node trust n1").fails(4, "cannot write its audit log");
+    dev.run(&format!("node trust n1 --life {}", life_of(&dev, "n1").await))
+        .fails(4, "cannot write its audit log");
 
     dev.run("node drain n1").succeeds();
     let logs = ["n2", "n3", "n4"].map(|name| dev.log(name)).concat();

@@ -1,6 +1,7 @@
 //! An operator vouches for the right folder, and the node is on an old one when the command comes.
 
 use std::fs;
+use std::net::TcpListener;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -8,8 +9,8 @@ use rustix::process::Signal;
 use tessera_api::pb;
 use tessera_api::pb::overrule_request::Ruling;
 
-use crate::folders::{anchor_of, await_status, await_word, kill, refuses, shell};
-use crate::harness::{Dev, eventually};
+use crate::folders::{anchor_of, await_status, await_word, kill, life_of, refuses, shell};
+use crate::harness::{Dev, Process, eventually};
 
 fn answer(dev: &Dev, line: &str) -> String {
     eventually(line, || Some(dev.run(line)).filter(|it| it.code == Some(0))).succeeds()
@@ -51,7 +52,7 @@ fn a_word_for_the_right_folder_does_not_trust_an_old_one_that_no_peer_can_expose
     for _ in 0..2 {
         let _on_the_old_folder = dev.start_again("n2");
         await_word(&dev, "node trust n2");
-        dev.run("node trust n2").fails(4, "has run on more than one folder");
+        dev.run("node trust n2").fails(4, "without --life");
         dev.run(&for_reboots.replace("--rebooted", "n2")).fails(4, "has been restarted since");
         dev.run(&for_reboots).fails(4, "no node that answers waits");
     }
@@ -96,7 +97,7 @@ fn a_word_for_a_folder_that_is_then_set_aside_does_not_trust_an_old_one() {
 
     exchange();
     let mut right = dev.start_again("n2");
-    await_word(&dev, "node trust n2");
+    let word = await_word(&dev, "node trust n2");
     dev.revive("n3");
     eventually("it is set aside", || right.stderr().contains("data cannot be trusted").then_some(()));
     right.stop();
@@ -104,19 +105,63 @@ fn a_word_for_a_folder_that_is_then_set_aside_does_not_trust_an_old_one() {
     exchange();
     dev.revive("n2");
     await_word(&dev, "node trust n2");
-    let said = dev.run("node trust n2");
-    if said.code == Some(0) {
-        assert_eq!(answer(&dev, "get a/alice"), "0", "a confirmed write was lost");
-    }
-    said.fails(4, "has run on more than one folder");
+    is_refused(&dev, "node trust n2", "without --life");
+    is_refused(&dev, &word, "has been restarted since");
 }
 
-/// The command asks for the node's label first, and must be as patient for that as for the word itself.
+#[track_caller]
+fn is_refused(dev: &Dev, word: &str, reason: &str) {
+    let said = dev.run(word);
+    if said.code == Some(0) {
+        assert_eq!(answer(dev, "get a/alice"), "0", "a confirmed write was lost");
+    }
+    said.fails(4, reason);
+}
+
+/// The second reboot takes all trace of the start that the operator has looked at.
 #[test]
-fn a_node_that_is_slow_to_answer_can_be_trusted() {
+fn a_word_that_names_no_life_loses_nothing_after_a_reboot_on_an_old_disk() {
+    let mut dev = Dev::start("--nodes 3 --ranges 1");
+    let anchor = anchor_of(&dev, "n2");
+    let data = spend_and_reboot(&mut dev);
+    let mut on_the_right_folder = dev.start_again("n2");
+    await_word(&dev, "node trust --rebooted");
+    on_the_right_folder.stop();
+
+    fs::remove_file(anchor).unwrap();
+    shell(&format!("rm -r {data}; mv {data}.old {data}"));
+    ["n2", "n3"].into_iter().for_each(|name| dev.revive(name));
+    await_word(&dev, "node trust n2");
+    is_refused(&dev, "node trust n2", "`tessera status`");
+    assert!(refuses(&dev, "get a/alice"));
+}
+
+/// The command is held up by addresses that do not answer. A disk could have been restored meanwhile.
+#[test]
+fn a_word_for_all_reboots_leaves_a_start_waiting_that_came_after_it_was_given() {
+    let mut dev = Dev::start("--nodes 3 --ranges 1");
+    spend_and_reboot(&mut dev);
+    let deaf = TcpListener::bind("127.0.0.1:0").unwrap();
+    let addresses = format!("{},", deaf.local_addr().unwrap()).repeat(500) + &dev.address();
+    let mut command = Process::start(["node", "trust", "--rebooted", "--addr", &addresses]);
+    deaf.accept().unwrap();
+
+    ["n2", "n3"].into_iter().for_each(|name| dev.revive(name));
+    await_word(&dev, "node trust --rebooted");
+    drop(deaf);
+    command.wait().fails(4, "may have started after this command was given: n2");
+    assert!(refuses(&dev, "get a/alice"));
+    dev.run("node trust --rebooted").succeeds();
+    assert_eq!(answer(&dev, "get a/alice"), "0");
+}
+
+/// The command asks for the node's report first, and must be as patient for that as for the word itself.
+#[tokio::test]
+async fn a_node_that_is_slow_to_answer_can_be_trusted() {
     let dev = Dev::start("--nodes 3 --ranges 1");
+    let life = life_of(&dev, "n2").await.to_string();
     dev.signal("n2", Signal::STOP);
-    let mut command = dev.spawn(["node", "trust", "n2"]);
+    let mut command = dev.spawn(["node", "trust", "n2", "--life", &life]);
     sleep(Duration::from_millis(1500));
     dev.signal("n2", Signal::CONT);
     command.wait().succeeds();
@@ -134,7 +179,10 @@ async fn a_ruling_that_names_no_life_is_told_why_it_has_changed_nothing() {
     dev.revive("n2");
     await_word(&dev, "node trust n2");
 
-    let word = pb::OverruleRequest { ruling: Some(Ruling::TrustDisk("n2".into())) };
-    let refusal = tessera_client::admin(&dev.address(), None).unwrap().overrule(word).await.unwrap_err();
-    assert!(refusal.message().contains("--life"), "{refusal}");
+    let mut admin = tessera_client::admin(&dev.address(), None).unwrap();
+    for ruling in [Ruling::TrustDisk("n2".into()), Ruling::TrustReboot("n2".into())] {
+        let refusal = admin.overrule(pb::OverruleRequest { ruling: Some(ruling) }).await.unwrap_err();
+        assert!(refusal.message().contains("--life"), "{refusal}");
+    }
+    assert!(admin.report(pb::ReportRequest::default()).await.unwrap().into_inner().needs_label);
 }

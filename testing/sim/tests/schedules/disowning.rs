@@ -1,7 +1,6 @@
 //! A disk with a reprieve (R18) is disowned by force, while another replica doubts its own (R14).
 
 use tessera_map::Change;
-use tessera_protocol::Overrule;
 
 use super::reprieves::{is_refused, start_on_the_other_folder, stray, trust_after_the_wait};
 use super::*;
@@ -52,7 +51,7 @@ fn a_disk_from_before_a_lost_members_return_waits_although_that_member_is_then_d
     let outage = cluster.cut(&[1, 2, 3], &[4, 5, 6, 7, 8, 9, 10, 11, 12]);
     let absence = cluster.isolate(&[2]);
     start_on_the_other_folder(&mut cluster);
-    cluster.overrule(1, Overrule::TrustReboot);
+    cluster.overrule(1, cluster.word_for_reboot(1));
     cluster.run_for(ms(5000));
     cluster.commit(3, &["k0"]);
     cluster.swap_disks(1);

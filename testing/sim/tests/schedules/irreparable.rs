@@ -1,8 +1,6 @@
 //! What no design can prevent. Each story ends as a user would want, and is expected to fail.
 //! `journal/bug-what-no-anchor-can-close.md` has the proofs.
 
-use tessera_protocol::Overrule;
-
 use super::*;
 
 #[track_caller]
@@ -66,7 +64,7 @@ fn a_folder_that_was_left_beside_its_anchor_loses_nothing() {
     cluster.swap_machines(2);
     cluster.back_up(2);
     cluster.start(2);
-    cluster.overrule(2, Overrule::TrustDisk);
+    cluster.overrule(2, cluster.word_for(2));
     assert!(serves(&mut cluster, 2));
     cluster.commit(1, &["k0"]);
     cluster.kill(1);
@@ -102,14 +100,15 @@ fn a_folder_that_was_left_beside_its_anchor_loses_nothing_with_a_later_replica()
     has_both_writes_or_refuses(&mut cluster);
 }
 
-/// The operator reads the alarm about the right disk, and leaves its label out. The reboot takes all trace of that life.
+/// The operator reads the alarm about the right disk, and says without its label that no disk was restored. By then one
+/// was, and the reboot has taken all trace of the life that the alarm was about.
 #[test]
 #[should_panic(expected = "a write is lost")]
-fn a_word_that_names_no_life_loses_nothing_after_a_reboot_on_an_old_disk() {
+fn a_word_for_all_reboots_loses_nothing_if_a_disk_was_restored_since_the_alarm() {
     let mut cluster = strict(&[1, 2, 3]);
     late_words::change_disks_after_the_alarm(&mut cluster);
     cluster.crash(2);
     cluster.start(2);
-    cluster.overrule(2, Overrule::TrustDisk);
+    cluster.overrule(2, cluster.word_for_reboot(2));
     has_both_writes_or_refuses(&mut cluster);
 }

@@ -35,21 +35,23 @@ fn a_word_for_the_right_disk_does_not_trust_an_old_one_that_no_peer_can_expose()
     let mut cluster = strict(&[1, 2, 3]);
     let named = change_disks_after_the_alarm(&mut cluster);
     cluster.start(2);
-    for word in [Overrule::TrustDisk, Overrule::TrustReboot, named] {
+    for word in [cluster.word_for_reboot(2), named] {
         loses_nothing_at(&mut cluster, word);
     }
 }
 
 /// By its second start the anchor is the old disk's own.
 #[test]
-fn a_word_that_names_no_life_does_not_trust_an_old_disk_that_has_started_twice() {
+fn no_word_trusts_an_old_disk_that_has_started_twice() {
     let mut cluster = strict(&[1, 2, 3]);
-    change_disks_after_the_alarm(&mut cluster);
+    let named = change_disks_after_the_alarm(&mut cluster);
     cluster.start(2);
     cluster.run_for(ms(100));
     cluster.kill(2);
     cluster.start(2);
-    loses_nothing_at(&mut cluster, Overrule::TrustDisk);
+    for word in [cluster.word_for_reboot(2), named] {
+        loses_nothing_at(&mut cluster, word);
+    }
 }
 
 #[test]
@@ -80,9 +82,9 @@ fn the_right_disk_is_trusted_by_its_life_after_an_old_one_has_waited_unseen() {
     assert_eq!(cluster.read(3, "k0"), "1,2,");
 }
 
-/// Each member has an anchor of its own, so only the map tells that the node has another folder. Range 2 has passed to that one.
+/// Each member has an anchor of its own, so none tells that the node has another folder. Range 2 has passed to that one.
 #[test]
-fn a_word_that_names_no_life_trusts_neither_folder_of_a_node_that_has_two() {
+fn a_word_for_one_folder_of_a_node_that_has_two_does_not_trust_the_other() {
     let mut cluster = unattended(&[&[1, 2, 3], &[1, 2, 3]]);
     let range = cluster.map().range(RangeId(1)).unwrap().current[0].id;
     cluster.discard_messages(move |_, message| {
@@ -95,14 +97,14 @@ fn a_word_that_names_no_life_trusts_neither_folder_of_a_node_that_has_two() {
     cluster.start(2);
     cluster.run_until(|cluster| cluster.map().held_by(NodeId(2)).count() == 1);
     cluster.run_for(ms(1000));
-    assert!(cluster.report(2).has_several_disks && !cluster.report(3).has_several_disks);
+    let word = cluster.word_for(2);
     cluster.kill(1);
     cluster.roll_back(2);
     cluster.start(2);
     cluster.run_for(ms(1000));
     let doubts = |cluster: &Script| cluster.report(2).ranges.iter().any(|replica| replica.doubt.is_some());
     assert!(doubts(&cluster));
-    cluster.overrule(2, Overrule::TrustDisk);
+    cluster.overrule(2, word);
     cluster.run_for(ms(1000));
     assert!(doubts(&cluster), "a folder was trusted that the operator may never have seen");
 }

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use tessera_map::{Change, Step};
-use tessera_protocol::Overrule;
 use tessera_protocol::disk::Headroom;
 use tessera_protocol::message::Decision;
 use tessera_protocol::report::Event;
@@ -318,7 +317,7 @@ fn a_disk_from_before_a_lost_members_return_does_not_go_on_without_it() {
         let outage = cluster.cut(&[1, 2, 3], &[4, 5, 6, 7, 8, 9, 10, 11, 12]);
         let absence = cluster.isolate(&[2]);
         start_on_the_other_folder(&mut cluster);
-        cluster.overrule(1, Overrule::TrustReboot);
+        cluster.overrule(1, cluster.word_for_reboot(1));
         cluster.run_for(ms(5000));
         cluster.commit(3, &["k0"]);
         cluster.swap_disks(1);
@@ -546,7 +545,7 @@ fn a_reboot_waits_for_no_heir_whose_namesake_has_returned() {
 pub fn trust_after_the_wait(cluster: &mut Script) {
     assert!(!serves(cluster, 3));
     assert!(cluster.report(3).ranges.iter().any(|replica| !replica.awaited.is_empty()), "no alarm is raised");
-    cluster.overrule(3, Overrule::TrustReboot);
+    cluster.overrule(3, cluster.word_for_reboot(3));
     assert!(serves(cluster, 3), "the word does not end the wait");
 }
 
@@ -600,7 +599,7 @@ fn a_word_ends_the_wait_after_a_power_cut_of_all_at_each_step_of_a_refill() {
         cluster.run_for(ms(5000));
         for machine in 1..=3 {
             if cluster.report(machine).ranges.iter().any(|replica| !replica.awaited.is_empty()) {
-                cluster.overrule(machine, Overrule::TrustReboot);
+                cluster.overrule(machine, cluster.word_for_reboot(machine));
             }
         }
         cluster.run_until(|cluster| cluster.map().member(NodeId(1)).is_none());

@@ -1,8 +1,8 @@
 //! Another life has run in a node's name, and its own disk must not be lost for that.
 
 use tessera_map::Change;
-use tessera_protocol::Overrule;
 use tessera_protocol::report::Event;
+use tessera_protocol::{Overrule, Trust};
 use tessera_sim::RuleId;
 
 use super::*;
@@ -79,7 +79,8 @@ fn the_right_disk_keeps_its_place_after_an_old_one_has_only_waited() {
 #[test]
 fn a_word_for_reboots_takes_no_disk_back() {
     let mut cluster = back_on_the_right_disk();
-    cluster.overrule(2, Overrule::TrustReboot);
+    let life = cluster.report(2).shelved.unwrap().label;
+    cluster.overrule(2, Overrule::TrustLife(life, Trust::Unproven));
     assert!(!serves(&mut cluster, 2) && cluster.report(2).candidate);
 }
 
@@ -125,9 +126,10 @@ fn start_on_an_old_copy(cluster: &mut Script) -> RuleId {
 
 /// 1 returns and exposes the disk, just before the operator trusts that.
 fn expose_and_trust(cluster: &mut Script, absence: RuleId) {
+    let word = cluster.word_for(2);
     cluster.lift(absence);
     cluster.run_until(|cluster| cluster.is_running(2) && cluster.report(2).candidate);
-    cluster.overrule(2, Overrule::TrustDisk);
+    cluster.overrule(2, word);
     cluster.run_for(ms(1000));
     assert!(cluster.report(2).candidate, "an old disk was taken back");
 }
@@ -212,7 +214,7 @@ fn trust_an_heir_beside_an_old_disk(times: usize) -> (Option<NodeId>, u64) {
     let word = cluster.word_for(1);
     for _ in 0..times {
         cluster.overrule(1, word);
-        cluster.overrule(1, Overrule::TrustDisk);
+        cluster.overrule(1, word);
         cluster.run_for(ms(5000));
     }
     assert!(cluster.report(1).ranges.iter().all(|replica| replica.awaited.is_empty()));

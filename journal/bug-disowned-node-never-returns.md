@@ -13,7 +13,10 @@ and address answers, and a map now knows those of a disowned node that it has fo
 
 **Fixes that would not do.** Taking the old members for seeds would let the node join any cluster that has come to have one of their addresses.
 
-**What is left.** The addresses are kept in memory. A process that is restarted after it has set its disk aside, and before it has a place, is an empty node like any other, and needs `--join`.
-`a_disowned_node_that_is_restarted_before_it_has_a_place_returns_without_seeds` shows that, and is expected to fail.
+**After a restart.** At first the addresses were kept in memory only. A process that was restarted after it had set its disk aside, and before it had a place, was an empty node like any other, and never joined without `--join`.
+They are now also in the file `PEERS` of the data folder, beside the disks. It is written in the background whenever the members change, and waited for before a disk is set aside.
+Under TLS a node hears whoever answers where it asks, and the file may be older than a removal. So a new process uses it only if it has no seeds, and a node that has seeds behaves as it did.
+The tests are `a_disowned_node_that_is_restarted_before_it_has_a_place_returns_without_seeds`, its twin under TLS, and `the_folder_follows_the_members_of_the_map`.
 
-**Cost.** One more small message for each application of such a node.
+**Cost.** One more small message for each application of such a node, and one small synced write on every node when the members change. The folder's format is the same, since earlier releases ignore the file.
+A node without seeds whose `current/` is deleted by hand asks its former cluster for a place, so empty the whole folder to use it elsewhere. If the file could not be written, the node warns that it may need `--join`.

@@ -535,3 +535,5 @@ A stop flushes the store, so a row that the test finds there is in a table. The 
 | `folders.rs`, `audit.rs` and `late_words.rs` of the command's tests | Those that meant the word to reach the node give it with the label, and expect what they did. Those that meant it to be refused expect the new reason. Both rulings without a label must now be refused. |
 | `a-folder-left-on-its-old-machine-is-trusted.py`, `the-right-disk-is-set-aside…` | They take the label from the alarm. |
 | The mutants `bug-trust-unnamed`, `bug-trust-restart` and `bug-trust-namesake` | They went with the rule that they broke. `R14-word` and `bug-trust-late` quote the new code. |
+
+`a_disowned_node_that_is_restarted_before_it_has_a_place_returns_without_seeds` is no longer expected to fail. Its body is the same, and is now also run under TLS.

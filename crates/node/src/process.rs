@@ -30,6 +30,7 @@ impl Process {
         let previous = self.map.send_replace(map.cloned());
         let Some(map) = map else { return };
         let name = &self.options.config.profile.name;
+        self.folder.fellows.lock().follow(map);
         self.folder.forget_exposed(|disk| !disk.may_come_back(map));
         if previous.is_some() {
             debug!(epoch = %map.epoch(), "new map");

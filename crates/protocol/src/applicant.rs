@@ -24,7 +24,7 @@ pub(crate) struct Applicant {
     /// A member that has written to the node that was at this address before. It is the way back for a
     /// node that has no seeds, or whose seeds are gone.
     contact: Option<Address>,
-    /// The other members of the last map that this process had. Nobody writes to a node that was disowned.
+    /// The other members of the last map that this node had. Nobody writes to a node that was disowned.
     fellows: Vec<Address>,
     vacancy: Vacancy,
     /// The most that any offer has told of. A place in an older map may have been removed, and applied for again.

@@ -81,11 +81,9 @@ fn a_node_that_was_disowned_and_forgotten_while_down_returns_without_seeds_under
     a_disowned_node_returns_without_seeds(" --tls", true);
 }
 
-/// An open bug. See "Known issues" in the README. The folder is as a process leaves it that ends just after it has set its disk aside.
-#[test]
-#[should_panic(expected = "n4 never joins again")]
-fn a_disowned_node_that_is_restarted_before_it_has_a_place_returns_without_seeds() {
-    let dev = Dev::start("--nodes 4 --ranges 2");
+/// The folder is as a process leaves it that ends just after it has set its disk aside.
+fn a_disowned_node_returns_without_seeds_after_a_restart(options: &str) {
+    let dev = Dev::start(&format!("--nodes 4 --ranges 2{options}"));
     dev.signal("n4", Signal::TERM);
     dev.wait_for_end("n4");
     dev.run("node disown n4 --force").succeeds();
@@ -97,4 +95,26 @@ fn a_disowned_node_that_is_restarted_before_it_has_a_place_returns_without_seeds
     thread::sleep(Duration::from_secs(5));
     assert!(!n4.has_ended(), "n4 has ended");
     assert!(n4.stderr().contains("a member of the cluster"), "n4 never joins again");
+}
+
+#[test]
+fn a_disowned_node_that_is_restarted_before_it_has_a_place_returns_without_seeds() {
+    a_disowned_node_returns_without_seeds_after_a_restart("");
+}
+
+#[test]
+fn a_disowned_node_that_is_restarted_before_it_has_a_place_returns_without_seeds_under_tls() {
+    a_disowned_node_returns_without_seeds_after_a_restart(" --tls");
+}
+
+/// Whoever answers at a listed address is heard, so a removed node must not stay listed.
+#[test]
+fn the_folder_follows_the_members_of_the_map() {
+    let dev = Dev::start("--nodes 4 --ranges 2");
+    let listed =
+        || Some(fs::read_to_string(format!("{}/PEERS", dev.text("n1", "data_dir"))).ok()?.lines().count());
+    eventually("all are listed", || (listed() == Some(4)).then_some(()));
+    dev.run("node drain n4").succeeds();
+    dev.run("node remove n4").succeeds();
+    eventually("the removed node is not listed", || (listed() == Some(3)).then_some(()));
 }

@@ -537,3 +537,4 @@ A stop flushes the store, so a row that the test finds there is in a table. The 
 | The mutants `bug-trust-unnamed`, `bug-trust-restart` and `bug-trust-namesake` | They went with the rule that they broke. `R14-word` and `bug-trust-late` quote the new code. |
 
 `a_disowned_node_that_is_restarted_before_it_has_a_place_returns_without_seeds` is no longer expected to fail. Its body is the same, and is now also run under TLS.
+`the_system_range_grows_although_its_first_replica_hears_too_few_nodes` is no longer expected to fail either, and is otherwise the same. The mutant `bug-two-sizes` breaks the new rule, and is caught by the same script.

@@ -200,6 +200,12 @@ fn retreat(map: &Map, range: &Range) -> Option<Change> {
     is_hopeless.then_some(Change::Cancel(range.id, movement.since))
 }
 
+/// How many replicas the system range should have if every node answers that the map takes to be up. Unlike a
+/// [`plan`], this is the same whoever asks.
+pub fn system_size(map: &Map) -> usize {
+    Ledger::open(map, &|_| false).shape(map.system_range()).replicas
+}
+
 /// How many replicas the system range has when it can choose among nodes in these zones. Five outlast the loss of
 /// more nodes than three, but not at the price of a majority in one zone.
 fn system_replicas(zones: &Zones) -> usize {

@@ -36,6 +36,8 @@ pub(super) struct Planner {
     horizon: Option<(Timestamp, Instant)>,
     /// Since when each range has rested with newcomers that may not be tried.
     barred_since: BTreeMap<RangeId, Instant>,
+    /// Since when every plan would have shrunk the system range.
+    shrinking_since: Option<Instant>,
 }
 
 impl Member {
@@ -130,6 +132,7 @@ impl Member {
         let expiry = self.due_expiry();
         let planners = map.system_range().replicas();
         if !planners.contains(&self.context.me) {
+            self.planner.shrinking_since = None;
             return self.pilot.stand_down();
         }
         self.replicas.note_if_stranded(&mut self.context, map.system_range().id);
@@ -156,14 +159,8 @@ impl Member {
             context.links.iter().map(|(node, _)| node).filter(|&node| context.is_quiet(node)).collect();
         let newcomers = map.moving().filter_map(|range| range.newcomer());
         silent.into_iter().chain(newcomers).for_each(|node| context.suspect(node));
-        if rank > 0 {
-            // How many replicas the system range should have depends on whom the planner can hear, so
-            // two might undo each other's moves for ever.
-            let system = map.system_range().id;
-            changes.retain(|change| {
-                !matches!(change, Change::Move { range, reason: Reason::ReplicaCount, .. } if *range == system)
-            });
-        } else if changes.is_empty() {
+        self.hold_back_resizing(&mut changes, rank == 0);
+        if rank == 0 && changes.is_empty() {
             // Optional moves are drawn at random, so those of two planners would add up.
             changes = self.steer();
         }
@@ -173,6 +170,28 @@ impl Member {
             .chain(overdue)
             .chain(expiry)
             .for_each(|change| self.amender.wish(&mut self.context, None, change));
+    }
+
+    /// How many replicas a plan gives the system range depends on whom the planner can hear, so two might undo each
+    /// other's moves for ever. Each therefore resizes it only towards the size that the map alone calls for.
+    ///
+    /// A paused autopilot leaves dead nodes up in the map. So the first planner shrinks the range all the same, once the
+    /// others have had time to grow it.
+    fn hold_back_resizing(&mut self, changes: &mut Vec<Change>, is_first: bool) {
+        let (context, since) = (&self.context, self.planner.shrinking_since.take());
+        let system = context.map.system_range();
+        let size = LazyCell::new(|| placement::system_size(&context.map));
+        changes.retain(|change| match *change {
+            Change::Move { range, to, reason: Reason::ReplicaCount, .. } if range == system.id => {
+                if to.is_some() {
+                    return system.replicas().len() < *size;
+                }
+                let since = *self.planner.shrinking_since.insert(since.unwrap_or(context.now()));
+                let is_overdue = context.now() - since >= context.timing.shrink_patience();
+                is_first && (system.replicas().len() > *size || is_overdue)
+            }
+            _ => true,
+        });
     }
 
     /// Every member times the horizon, so that none of that time is lost when another has to plan.

@@ -45,6 +45,11 @@ impl Timing {
         self.newcomer
     }
 
+    /// How long the first planner leaves the others to grow the system range. Each of them plans at least twice in it.
+    pub(crate) fn shrink_patience(&self) -> Duration {
+        self.request * 8
+    }
+
     /// The first pause before newcomers that were turned back are tried again.
     pub(crate) fn barred_newcomer_pause(&self) -> Duration {
         self.newcomer

@@ -207,9 +207,7 @@ fn transfers_commit_and_are_forgotten_although_a_bare_majority_has_a_broken_link
     cluster.finish();
 }
 
-/// An open bug. See "Known issues" in the README. Only the first replica of the system range resizes it.
 #[test]
-#[should_panic(expected = "the system range stays at three")]
 fn the_system_range_grows_although_its_first_replica_hears_too_few_nodes() {
     let mut plan = Plan::calm(5, &[&[1, 2, 3]]);
     plan.layout.last_mut().unwrap().1.truncate(3);
@@ -218,4 +216,22 @@ fn the_system_range_grows_although_its_first_replica_hears_too_few_nodes() {
     [4, 5].into_iter().for_each(|machine| cluster.break_connection(1, machine));
     cluster.run_for(ms(120_000));
     assert_eq!(cluster.map().system_range().replicas().len(), 5, "the system range stays at three");
+}
+
+/// The autopilot is paused, so the map never learns that the fifth node is dead.
+#[test]
+fn a_system_range_that_loses_its_fifth_node_while_it_grows_goes_back_to_three() {
+    let mut plan = Plan::calm(5, &[&[1, 2, 3]]);
+    plan.layout.last_mut().unwrap().1.truncate(3);
+    let mut cluster = Script::traced(plan, Trace::default());
+    cluster.run_until(|cluster| cluster.map().system_range().newcomer().is_some());
+    let fifth = if cluster.map().system_range().newcomer() == Some(NodeId(4)) { 5 } else { 4 };
+    cluster.crash(fifth);
+    cluster.run_for(ms(120_000));
+    for _ in 0..6000 {
+        cluster.run_for(ms(100));
+        let system = cluster.map().system_range();
+        assert!(system.replicas().len() == 3 && system.movement.is_none(), "{system:?}");
+    }
+    cluster.finish();
 }

@@ -12,7 +12,7 @@ old folder, which n3 could not expose. The command ended the doubt about that fo
   The command of an earlier release would fill in a label by itself, unless a node's report tells it not to, so every report does.
 - `tessera node trust --rebooted` still works without labels, since scripts give it so after a power cut. It is the operator's word that no disk at all had been restored when it was given.
   It asks each node for its label and for the age of that life, and sends the label back only if the life is older than the command. So neither a command that is held up nor a call that is delayed reaches a later life.
-  It compares two lengths of time, and so needs no agreement between clocks. It has never covered a disk that is a copy or is short of its anchor.
+  It compares two lengths of time, and so needs no agreement between clocks. A node that looks too young is asked again by itself, since its first report may have lain waiting for a slower one. It has never covered a disk that is a copy or is short of its anchor.
 
 **A fix that failed.** At first `tessera node trust NAME` was refused without a label only if the node knew that it had run on several folders. The anchor kept a note of a change of disks, a mark kept that note when a disk was set aside, and the map told of a second folder.
 A reboot or another machine left none of these, so the word still trusted an old folder there, and a confirmed write was lost. The note, the mark and the rule are gone.
@@ -37,9 +37,9 @@ Only the operator knows which start was meant, and did not say. To refuse in bot
 - `--rebooted` takes one digest of all the lives that wait. A single node that restarts would then void the word for all.
 - The refusal of `tessera node trust NAME` gives the present label. It would be pasted without a look at the folder.
 
-**Cost.** Every script that gives `tessera node trust NAME` must now take the label from the alarm. The command makes one more call, and fails if the node does not answer that. `--rebooted` without labels must be repeated for a node that started less than a second or so before it.
+**Cost.** Every script that gives `tessera node trust NAME` must now take the label from the alarm. The command makes one more call, and fails if the node does not answer that. `--rebooted` without labels must be repeated for a node that started while it ran, or within the time of one answer before.
 The alarm about reboots grows by a label for each node. The admin API has one more ruling and three more fields in a report, and refuses the two rulings that name no life. A node that is too old to have a label cannot be trusted by this command, and one that is too old to report its age needs its label.
 The wire version and the folder format are unchanged, and an anchor that has the former note is read as before.
 
 **Tests.** `late_words.rs` of the schedules, with the mutants `bug-trust-life` and `bug-trust-unsynced`. `late_words.rs` of the command's tests plays the story on real processes. There `a_word_that_names_no_life_loses_nothing_after_a_reboot_on_an_old_disk`
-shows what the first fix left, and `a_word_for_all_reboots_leaves_a_start_waiting_that_came_after_it_was_given` holds the command up while a node starts.
+shows what the first fix left, and `a_word_for_all_reboots_leaves_a_start_waiting_that_came_after_it_was_given` holds the command up while a node starts. `a_word_for_all_reboots_covers_a_start_that_came_just_before_it` guards the other side.

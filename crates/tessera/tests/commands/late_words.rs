@@ -155,6 +155,25 @@ fn a_word_for_all_reboots_leaves_a_start_waiting_that_came_after_it_was_given() 
     assert_eq!(answer(&dev, "get a/alice"), "0");
 }
 
+/// The command waits longer for the report of n3 than n2 has run.
+#[tokio::test]
+async fn a_word_for_all_reboots_covers_a_start_that_came_just_before_it() {
+    let mut dev = Dev::start("--nodes 3 --ranges 1");
+    spend_and_reboot(&mut dev);
+    let _deaf = TcpListener::bind(dev.text("n3", "addr")).unwrap();
+    dev.revive("n2");
+    let waits = async || loop {
+        let report =
+            tessera_client::admin(&dev.address(), None).unwrap().report(pb::ReportRequest::default()).await;
+        if report.is_ok_and(|report| report.get_ref().ranges.iter().any(|range| !range.awaited.is_empty())) {
+            break;
+        }
+        sleep(Duration::from_millis(10));
+    };
+    tokio::time::timeout(Duration::from_secs(60), waits()).await.expect("n2 waits");
+    assert!(dev.run("node trust --rebooted").succeeds().contains("no longer waiting"));
+}
+
 /// The command asks for the node's report first, and must be as patient for that as for the word itself.
 #[tokio::test]
 async fn a_node_that_is_slow_to_answer_can_be_trusted() {

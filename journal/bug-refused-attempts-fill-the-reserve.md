@@ -1,6 +1,4 @@
-# Refused attempts take all the room that a full node keeps for each range
-
-This bug is open, and no fix has been tried, so it has had no cost.
+# Refused attempts took all the room that a full node keeps for each range
 
 **How it showed.** `tessera-sim trace 600082057` ends in "a request never ends", at `dc6d3aa`. One node of three is dead, the records may take 8 KiB, and twelve clients keep resending reads of several ranges.
 They are refused as overloaded for 58 s. No answer is wrong. The seed passes with a limit of 16 KiB.
@@ -12,6 +10,9 @@ With so small a limit, the refused attempts also keep the records over it.
 **How far it reaches.** In a script, clients sent 50 reads of four ranges a second, with one node dead. Of the last 500, none was answered with a limit of 8 KiB, 83 with 64 KiB, and all with 1 MiB. The limit that ships is 1 GiB.
 So a real node must be kept full by something else, or by large bodies, which use the same four places. That has not been tried on real processes.
 
-**What a fix needs.** An invalid attempt should give up its place. If it kept its body meanwhile, a flood would pass the bound on memory. So the body must go too, and it must first be shown that nothing reads the body of an invalid attempt.
+**Fix.** A full node uses [the draw that large shares have](bug-wide-requests-lose-to-streams.md). The routes that ask in one period draw lots, which come out the same in every range, and the winner has a place in each of them in the next.
+A range keeps four more places for those winners. An invalid attempt could instead give up its place, but then its body must go too, and nothing shows that no replica will ask for it.
 
-**Test.** `a_node_whose_records_are_full_still_answers_some_reads_of_several_ranges` in `testing/sim/tests/schedules/bystanders.rs` is expected to fail.
+**Cost.** A full node can hold eight bodies in each range, where it held four. Attempts over several ranges still get through only about twice a second while it is full. No format changes.
+
+**Test.** `a_node_whose_records_are_full_still_answers_some_reads_of_several_ranges` in `testing/sim/tests/schedules/bystanders.rs`, with the mutant `bug-full-draw`. Seed 600082057 now passes. The bug was never seen on real processes.

@@ -71,13 +71,18 @@ impl Reserve {
         if room == usize::MAX || bulk_bytes(context) <= room {
             return true;
         }
-        self.renew(context, period(context, share.id));
-        let is_drawn = share.route.len() > 1 && self.draw.enter(self.period, share);
+        let is_drawn = self.is_drawn(context, share);
         if share.is_large() {
             is_drawn || is_room_free(context, share, last_large())
         } else {
             is_drawn || self.allow_medium(context, share)
         }
+    }
+
+    /// Enters a share that is short of room for the next draw, and says whether it has won the last.
+    pub(super) fn is_drawn(&mut self, context: &Context, share: &Share) -> bool {
+        self.renew(context, period(context, share.id));
+        share.route.len() > 1 && self.draw.enter(self.period, share)
     }
 
     /// The replica's own clock ends a period that an attempt from the far future began.

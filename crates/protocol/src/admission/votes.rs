@@ -9,15 +9,22 @@ use crate::replica::Replica;
 
 /// A replica always has room for this many, so that a full node starves none of its ranges.
 const BODIES_RESERVED: usize = 4;
+/// And for so many more that have won a draw. An attempt that finds room in only some of its ranges is refused, and keeps
+/// those places until it is forgotten, so the others are never free in several ranges at once.
+const BODIES_DRAWN: usize = 4;
 
 /// The system range always has room, since the moves that would end the trouble depend on it.
 pub(crate) fn has_room_for_attempt(context: &Context, replica: &mut Replica, share: &Share) -> bool {
     let (reserve, records) = replica.reserve_and_records();
-    let full = context.memory.bytes() > context.limits.record_bytes
+    let (bodies, is_over_limit) = (records.bodies(), context.memory.bytes() > context.limits.record_bytes);
+    if is_over_limit && reserve.is_drawn(context, share) && bodies < BODIES_RESERVED + BODIES_DRAWN {
+        return true;
+    }
+    let full = is_over_limit
         || !reserve.admit(context, share, || records.last_large())
         || context.disk_is_swamped()
         || spares_its_disk(context, replica, share.id.generation);
-    !(full && replica.records().bodies() >= BODIES_RESERVED) || replica.range().is_system()
+    !(full && bodies >= BODIES_RESERVED) || replica.range().is_system()
 }
 
 /// The coordinator would leave its attempts undecided for far longer than one among the quorum would.

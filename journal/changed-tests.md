@@ -522,3 +522,13 @@ The test now restarts the node until its tables have the key. Its fault, its tim
 A second reader found it **as strict**, by reading. The loop ends before the fault is set, and everything after that is as it was, so a repair must still be counted, the row read, and no file kept as damaged.
 The loop cannot hide a lost row: each turn reads the key through that node, and the test fails if the store lacks it for 60 s. The first read now counts towards that limit too.
 A stop flushes the store, so a row that the test finds there is in a table. The wait that names its line has the same limit and the same pause between tries.
+
+## Two mistakes of the simulator's own
+
+Both were found by new seeds on `53d2c8e`, and both seeds pass on the same protocol once the simulator is corrected.
+
+- **Its operator trusted an old disk beside a witness that was only cut off.** In seed 700026375, without late fences, one range of a relapsed node waited for a removed node, and its other ranges for one that was cut off.
+  The operator gave `node trust` because of the first, and that word covers all of a node's ranges. Writes were lost, as the alarm warns, and the run ended in "decided twice".
+  The operator's rule has always been to overrule only a wait for a disk that is gone. It now speaks only if every witness that the node awaits is gone, so more waits must end by themselves. The trace now shows each word.
+- **`bereavement` left a link blocked for good** when the victim did not hear of the loss in time. In seed 760003705 a second replica then died, and the two that remained could not talk, so a request never ended.
+  That link is now opened, as it always was when the victim did hear.

@@ -538,3 +538,13 @@ A stop flushes the store, so a row that the test finds there is in a table. The 
 
 `a_disowned_node_that_is_restarted_before_it_has_a_place_returns_without_seeds` is no longer expected to fail. Its body is the same, and is now also run under TLS.
 `the_system_range_grows_although_its_first_replica_hears_too_few_nodes` is no longer expected to fail either, and is otherwise the same. The mutant `bug-two-sizes` breaks the new rule, and is caught by the same script.
+
+## Two mistakes of the simulator's own
+
+Both were found by new seeds on `53d2c8e`, and both seeds pass on the same protocol once the simulator is corrected.
+
+- **Its operator trusted an old disk beside a witness that was only cut off.** In seed 700026375, without late fences, one range of a relapsed node waited for a removed node, and its other ranges for one that was cut off.
+  The operator gave `node trust` because of the first, and that word covers all of a node's ranges. Writes were lost, as the alarm warns, and the run ended in "decided twice".
+  The operator's rule has always been to overrule only a wait for a disk that is gone. It now speaks only if every witness that the node awaits is gone, so more waits must end by themselves. The trace now shows each word.
+- **`bereavement` left a link blocked for good** when the victim did not hear of the loss in time. In seed 760003705 a second replica then died, and the two that remained could not talk, so a request never ended.
+  That link is now opened, as it always was when the victim did hear.

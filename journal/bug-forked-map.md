@@ -16,5 +16,10 @@ so that stopping one side is all that the operator has to do.
 **What failed.** A first form kept the hashes only in memory. Restarting a node that has stopped is the first thing that an operator tries, and the node that was ahead then no longer knew of the fork. So a checkpoint now has the
 hashes of the last 1,024 epochs, which adds up to 13 KB to it and changes its format. The test is `a_fork_is_found_again_after_the_node_that_is_ahead_has_been_restarted`, with the mutant `map-fork-restart`.
 
-**What is left.** A node has no hashes of the epochs that it leapt over, nor after a start of those that its checkpoint left out. A peer that is behind by such an epoch is not checked, and takes the newer map.
-`a_fork_is_found_by_a_node_that_has_leapt_over_its_epoch` shows that no alarm is raised, and is expected to fail.
+**Epochs that a node has never had.** A node had no hashes of the epochs that it leapt over, or that came before it joined. A peer that was behind by such an epoch was not checked, and took the newer map.
+Now a whole map comes with the hashes that its taker leaps over, in the same letter. A node that still lacks one of the last 1,024, as a newcomer does, asks a peer in each round of gossip. It takes a list only if the list ends
+in a map that it has had itself, and journals the result. The tests are `a_fork_is_found_by_a_node_that_has_leapt_over_its_epoch` and the two after it, with the mutants `map-fork-leap` and `map-fork-joined`.
+This adds two messages and one kind of fact, in wire version 7 and folder format 6. A whole map takes about 12 more bytes for each epoch that it leaps, up to 200 KB.
+
+**What is left.** A peer is not checked if it is over 16,384 epochs behind, or over 1,024 once the node that is ahead has restarted, or if it writes to a newcomer before that has had its answer.
+To keep every hash would make each checkpoint grow for as long as the cluster lives. `a_fork_is_found_after_a_thousand_epochs_and_a_restart` is expected to fail.

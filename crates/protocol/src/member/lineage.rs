@@ -2,7 +2,8 @@
 //!
 //! Only a majority of the system range that has lost a promise can write two maps for one epoch. Each would then give
 //! other meanings to the same generations and nodes, and nothing tells which is right. So a node reads no letters and
-//! takes no requests for as long as it hears from a peer whose map is not one that it has had itself.
+//! takes no requests for as long as it hears from a peer whose map is not one of those that led to its own.
+//! It gets the hashes of the maps that it has leapt over, or that came before it joined, from its peers.
 //!
 //! A node that was removed can make up a map too, and give it to a member that has missed the removal. But it does not know
 //! the removal's seal. So a letter that does not show all the reader's seals is not read, and stops nobody. Its sender
@@ -17,12 +18,14 @@ use tessera_model::{Epoch, Instant, NodeId};
 use super::Member;
 use crate::context::Link;
 use crate::envelope::{Letter, Seals};
+use crate::journal::Fact;
+use crate::message::Message;
 
 /// A peer that is further behind than this cannot be checked.
 const EPOCHS_MAX: usize = 16_384;
 
 pub(super) struct Lineage {
-    /// The hashes of the maps that this node has had, oldest first.
+    /// The hashes of the maps that led to this node's, oldest first.
     hashes: VecDeque<(Epoch, u64)>,
     /// Those of the newest, and their sum.
     seals: BTreeSet<u64>,
@@ -76,8 +79,32 @@ impl Lineage {
         self.hashes.range(newest.saturating_sub(count)..newest).copied().collect()
     }
 
-    pub fn restore(&mut self, earlier: Vec<(Epoch, u64)>) {
-        earlier.into_iter().rev().for_each(|entry| self.hashes.push_front(entry));
+    /// Takes on the hashes that it lacks. Returns whether there were any.
+    pub fn restore(&mut self, earlier: Vec<(Epoch, u64)>) -> bool {
+        let (known, newest) = (self.hashes.len(), self.hashes.back().expect("a member has a map").0);
+        let earlier = earlier.into_iter().filter(|&(epoch, _)| epoch < newest);
+        let all: BTreeMap<_, _> = earlier.chain(self.hashes.drain(..)).collect();
+        self.hashes = all.iter().skip(all.len().saturating_sub(EPOCHS_MAX)).map(|(&e, &h)| (e, h)).collect();
+        all.len() > known
+    }
+
+    /// The epoch that follows the latest whose hash is missing, if that is among the last so many.
+    fn gap(&self, count: usize) -> Option<Epoch> {
+        let mut epochs = self.hashes.iter().rev().map(|&(epoch, _)| epoch);
+        let (mut oldest, mut run) = (epochs.next()?, 0);
+        for epoch in epochs {
+            if epoch.next() != oldest || run == count {
+                break;
+            }
+            (oldest, run) = (epoch, run + 1);
+        }
+        (run < count && oldest > Epoch(1)).then_some(oldest)
+    }
+
+    /// At most so many hashes, up to that of this epoch.
+    fn up_to(&self, last: Epoch, count: usize) -> Vec<(Epoch, u64)> {
+        let end = self.hashes.partition_point(|&(epoch, _)| epoch <= last);
+        self.hashes.range(end.saturating_sub(count)..end).copied().collect()
     }
 
     pub fn newest(&self) -> u64 {
@@ -109,6 +136,37 @@ fn sum(seals: impl Iterator<Item = u64>) -> u64 {
     seals.fold(0, u64::wrapping_add)
 }
 
+/// Filling the gaps.
+impl Member {
+    /// Goes with a whole map, for a peer that leaps over so many epochs.
+    pub(super) fn send_lineage(&mut self, node: NodeId, count: usize) {
+        let hashes = self.lineage.up_to(self.context.map.epoch(), count);
+        self.context.send(node, Message::Lineage(hashes));
+    }
+
+    pub(super) fn ask_for_lineage(&mut self, node: NodeId) {
+        if let Some(epoch) = self.lineage.gap(self.context.limits.journaled_epochs()) {
+            self.context.send(node, Message::AskLineage(epoch));
+        }
+    }
+
+    pub(super) fn on_ask_lineage(&mut self, from: NodeId, epoch: Epoch) {
+        let hashes = self.lineage.up_to(epoch, self.context.limits.journaled_epochs() + 1);
+        if matches!(hashes[..], [.., (before, _), _] if before.next() == epoch) {
+            self.context.send(from, Message::Lineage(hashes));
+        }
+    }
+
+    pub(super) fn on_lineage(&mut self, hashes: Vec<(Epoch, u64)>) {
+        let is_ours = hashes.last().is_some_and(|last| self.lineage.hashes.binary_search(last).is_ok());
+        if is_ours && self.lineage.restore(hashes) {
+            let earlier = self.lineage.earlier(self.context.limits.journaled_epochs());
+            self.context.write(Fact::EarlierMaps(earlier));
+        }
+    }
+}
+
+/// Judging letters.
 impl Member {
     /// Takes note of the sender's map. A letter that this stops counts as lost.
     pub(super) fn is_stopped_by_fork(&mut self, letter: &Letter) -> bool {

@@ -10,6 +10,16 @@
 
 **Cost.** None. No sound node sends such a route.
 
-**What is left.** Ten other forgeries were tried in the simulator. Three ended the node, each by an overflow of the highest timestamp: in an attempt's id, in an accept and in a notice.
-A body under another generation's id left its call without an answer. A bound on timestamps would not close the family, since a forged effect can also write an outcome row that does not decode.
-`a_share_from_the_end_of_time…` stands for them, and is expected to fail.
+**The rest of the family.** Ten other forgeries were tried in the simulator. Three ended the node, each by an overflow of the highest timestamp: in an attempt's id, in an accept and in a notice.
+A body under another generation's id left its call without an answer.
+
+Now every message is checked once, where its letter is read (`message/possible.rs`), and one that fails counts as lost, with the rest of its letter. Timestamps and ballots must leave a quarter of their range
+to count on, a share must be the one that its message names and lie on its own route, and the outcome rows in effects and in the tail of a copy must decode. Floors and fences may be the end of time, as before.
+A throwaway fuzzer then changed one message in each of 30,000 simulated runs, during commits, moves, restarts and recoveries. It ended a node in only two ways. One was a transaction that wrote a delta which does not
+decode, and such a delta is now ignored. The other was a chunk of rows that the simulator's own store could not read.
+
+The tests are in `schedules/impossible.rs`, with the mutants `impossible-read` and `impossible-delta`. The check costs a few comparisons for each message, and was not measured.
+
+**What is left.** The rows of a copy are in the store's own format, which the protocol does not read, so an outcome row among them that does not decode still ends the node that loads it.
+To answer for such a row instead would turn a row that was spoilt in memory into a wrong answer, so that was not done. `a_copy_with_an_outcome_row_that_does_not_decode_ends_no_node` is expected to fail.
+Maps and deltas that decode are not checked either, and the fuzzer did not change them. A lie that is possible still passes: a timestamp just within the bound drags the cluster's time along, and a second decision halts its range.

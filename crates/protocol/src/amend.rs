@@ -28,10 +28,10 @@ const PENDING_MAX: usize = 4096;
 /// Every member pays for every epoch, so a large cluster gathers more steps into fewer of them.
 const REST_PER_MEMBER: Duration = Duration::from_micros(200);
 
-/// The delta that a transaction on the system range wrote.
+/// The delta that a transaction on the system range wrote. One that does not decode is a lie, and changes no map.
 pub(crate) fn delta_in(writes: &Writes) -> Option<Delta> {
     let write = writes.iter().find(|write| write.cell.key() == DELTA_KEY)?;
-    Some(postcard::from_bytes(write.value?).expect("the system range holds a delta"))
+    postcard::from_bytes(write.value?).ok()
 }
 
 /// Commits only while `epoch` is the newest, and then makes the delta the next.

@@ -1,7 +1,7 @@
 //! Letters that are well formed, but that no sound node writes.
 
-use tessera_model::Timestamp;
-use tessera_protocol::message::Share;
+use tessera_model::{Key, Opaque, Operation, Request, Timestamp, Transaction, Value};
+use tessera_protocol::message::{Ballot, Decision, Notice, Piece, Share};
 
 use super::*;
 
@@ -40,12 +40,83 @@ fn a_share_that_cannot_be_decoded_counts_as_lost() {
     });
 }
 
-/// An open bug. See "Known issues" in the README. It stands for many such letters.
 #[test]
-#[should_panic(expected = "attempt to add with overflow")]
 fn a_share_from_the_end_of_time_does_not_end_the_node() {
     survives(|mut share| {
         share.id.attempt.time = Timestamp::MAX;
         Message::Share(share.id, ToShare::PreAccept(share))
     });
+}
+
+#[test]
+fn no_other_number_at_the_end_of_its_range_ends_the_node() {
+    let (end, last) = (Timestamp::MAX, Ballot { round: u32::MAX, ..Ballot::default() });
+    for message in [
+        ToShare::Accept(Ballot::default(), Decision::Commit(end)),
+        ToShare::Decide(Decision::Commit(end)),
+        ToShare::Prepare(last),
+    ] {
+        survives(|share| Message::Share(share.id, message.clone()));
+    }
+    survives(|Share { id, .. }| {
+        Message::Range(id.generation, ToRange::Notice(Notice::Witnessed { id, at: end, voted: false }))
+    });
+}
+
+#[test]
+fn a_body_under_another_generations_id_counts_as_lost() {
+    survives(|share| {
+        let mut id = share.id;
+        id.generation = id.generation.next();
+        Message::Share(id, ToShare::Body(share))
+    });
+}
+
+/// No client may write that key, so this stands for a coordinator that lies.
+#[test]
+fn a_delta_that_does_not_decode_ends_no_node() {
+    let mut cluster = Script::new(3, &[&[1, 2, 3]]);
+    cluster.run_for(ms(100));
+    let operations = vec![Operation::Put(Key::new(b"\xffdelta"), Value::new("?"))];
+    let call = cluster.submit(1, Request::Transact(Transaction { operations, ..Transaction::default() }));
+    assert!(cluster.await_reply(call).is_ok());
+    cluster.commit(2, &["k0"]);
+}
+
+/// An open bug. See "Known issues" in the README. Only a store can read the rows of a copy.
+#[test]
+#[should_panic(expected = "an outcome row holds an outcome")]
+fn a_copy_with_an_outcome_row_that_does_not_decode_ends_no_node() {
+    let mut cluster = Script::new(4, &[&[1, 2, 3]]);
+    cluster.run_for(ms(100));
+    let call = cluster.append(1, &["k0"]);
+    cluster.run_for(FORGETTING);
+    let rows = cluster.hold_messages(|_, message| match message {
+        Message::Range(_, ToRange::Piece { piece, .. }) => matches!(**piece, Piece::Rows(..)),
+        _ => false,
+    });
+    cluster.begin_move(1, 1, 3, 4);
+    cluster.run_until(|cluster| !cluster.held(rows).is_empty());
+    let letters = cluster.held(rows).to_vec();
+    let originals = cluster.discard(|_| true);
+    cluster.lift(rows);
+    cluster.lift(originals);
+    for mut letter in letters {
+        letter.envelope.rewrite(|mut message| {
+            if let Message::Range(_, ToRange::Piece { piece, .. }) = &mut message
+                && let Piece::Rows(rows, _) = &mut **piece
+            {
+                // The row has 35 bytes, of which the first says that a digest follows.
+                let mut bytes = rows.to_vec();
+                let row = bytes.windows(2).position(|start| start == [35, 1]).unwrap();
+                bytes[row + 1] = 7;
+                *rows = Opaque::new(bytes);
+            }
+            Some(message)
+        });
+        cluster.deliver(letter);
+    }
+    cluster.run_until(|cluster| cluster.map().moving().next().is_none());
+    let again = cluster.submit(4, cluster.request(call));
+    _ = cluster.await_reply(again);
 }

@@ -1,0 +1,191 @@
+//! Telling what a sound node may write from what is only well formed.
+//!
+//! The rest of the protocol counts on from the timestamps and numbers that it is sent, and decodes the rows that it is
+//! given. So each message is checked here, once, and one that fails counts as lost. A lie that is possible passes.
+
+use tessera_model::{CellView, Timestamp};
+
+use super::{
+    Ballot, Decision, Memory, Message, Notice, Piece, Progress, Share, ShareId, Stance, ToProposer, ToRange,
+    ToShare, Vote,
+};
+use crate::attempt::Effect;
+use crate::disk::Writes;
+use crate::envelope::Letter;
+use crate::evaluate::is_outcome_row;
+
+/// No clock passes half of all numbers, and counting by ones covers no further quarter.
+const COUNT_MAX: u64 = 3 << 62;
+const ROUND_MAX: u32 = 3 << 30;
+
+pub(crate) trait Possible {
+    fn is_possible(&self) -> bool;
+}
+
+/// Its messages are checked as they are read.
+impl Possible for Letter {
+    fn is_possible(&self) -> bool {
+        self.sequence > 0 && self.recipient.is_none_or(|seen| seen.number <= COUNT_MAX)
+    }
+}
+
+impl Possible for Message {
+    #[inline(always)]
+    fn is_possible(&self) -> bool {
+        match self {
+            Self::Share(id, ToShare::PreAccept(share) | ToShare::Body(share)) => {
+                share.id == *id && share.is_possible()
+            }
+            Self::Share(id, message) => id.is_possible() && message.is_possible(),
+            Self::Proposer(id, reply) => id.is_possible() && reply.is_possible(),
+            Self::Range(_, ToRange::Notice(notice)) => notice.is_possible(),
+            Self::Range(_, message) => message.is_possible(),
+            _ => true,
+        }
+    }
+}
+
+impl Possible for ToShare {
+    #[inline]
+    fn is_possible(&self) -> bool {
+        match self {
+            Self::Prepare(ballot) => ballot.is_possible(),
+            Self::Accept(ballot, decision) => (*ballot, *decision).is_possible(),
+            Self::Decide(decision) => decision.is_possible(),
+            Self::Applied { at, .. } => at.is_possible(),
+            _ => true,
+        }
+    }
+}
+
+impl Possible for ToProposer {
+    #[inline]
+    fn is_possible(&self) -> bool {
+        match *self {
+            Self::Vote(at) | Self::Late(at) | Self::Gone(at) => at.is_possible(),
+            Self::Promise { ballot, vote, accepted } => (ballot, (vote, accepted)).is_possible(),
+            Self::Accepted(ballot, decision) => (ballot, decision).is_possible(),
+            Self::Outbid(ballot) => ballot.is_possible(),
+            Self::Known(decision) => decision.is_possible(),
+            Self::Busy(_) | Self::Confirmed(_) => true,
+        }
+    }
+}
+
+impl Possible for ToRange {
+    fn is_possible(&self) -> bool {
+        match self {
+            Self::Recollected(_, memory) => memory.is_possible(),
+            Self::Subscribed { progress, notices, .. } => progress.is_possible() && notices.is_possible(),
+            Self::Progress(progress) => progress.is_possible(),
+            Self::Block(_, found) => found.as_ref().is_none_or(|found| found.1.effects.is_possible()),
+            Self::Piece { piece, .. } => match &**piece {
+                Piece::Tail(writes) => writes.is_possible(),
+                Piece::Remembered(effects) => effects.is_possible(),
+                Piece::End(history) => history.progress.is_possible(),
+                Piece::Estimate(bytes) => *bytes <= COUNT_MAX,
+                Piece::Rows(..) => true,
+            },
+            _ => true,
+        }
+    }
+}
+
+impl Possible for Notice {
+    #[inline]
+    fn is_possible(&self) -> bool {
+        if let Self::Witnessed { id, at, .. } = *self { (id, at).is_possible() } else { true }
+    }
+}
+
+impl Possible for Memory {
+    fn is_possible(&self) -> bool {
+        self.progress.is_possible()
+            && self.witnessed.is_possible()
+            && self.stances.is_possible()
+            && self.bodies.is_possible()
+    }
+}
+
+impl Possible for Stance {
+    fn is_possible(&self) -> bool {
+        let Self { vote, promised, accepted, decision, .. } = *self;
+        ((vote.and_then(Vote::time), promised), (accepted, decision)).is_possible()
+    }
+}
+
+/// A floor or a fence may be the end of time, since a closing generation is fenced whole.
+impl Possible for Progress {
+    fn is_possible(&self) -> bool {
+        (self.votes_above, (self.halt.raised, self.halt.lifted)).is_possible()
+    }
+}
+
+impl Possible for Share {
+    #[inline]
+    fn is_possible(&self) -> bool {
+        self.id.is_possible() && self.route.contains(&self.id.generation)
+    }
+}
+
+impl Possible for Effect {
+    fn is_possible(&self) -> bool {
+        (self.id, self.at).is_possible()
+            && self.route.contains(&self.id.generation)
+            && self.writes.is_possible()
+    }
+}
+
+impl Possible for Writes {
+    fn is_possible(&self) -> bool {
+        let outcomes = self.iter().filter(|write| matches!(write.cell, CellView::Outcome(..)));
+        outcomes.flat_map(|write| write.value).all(is_outcome_row)
+    }
+}
+
+impl Possible for ShareId {
+    #[inline]
+    fn is_possible(&self) -> bool {
+        self.attempt.time.is_possible()
+    }
+}
+
+impl Possible for Decision {
+    #[inline]
+    fn is_possible(&self) -> bool {
+        if let Self::Commit(at) = self { at.is_possible() } else { true }
+    }
+}
+
+impl Possible for Ballot {
+    #[inline]
+    fn is_possible(&self) -> bool {
+        self.round <= ROUND_MAX
+    }
+}
+
+impl Possible for Timestamp {
+    #[inline]
+    fn is_possible(&self) -> bool {
+        self.0 <= COUNT_MAX
+    }
+}
+
+impl<A: Possible, B: Possible> Possible for (A, B) {
+    #[inline]
+    fn is_possible(&self) -> bool {
+        self.0.is_possible() && self.1.is_possible()
+    }
+}
+
+impl<T: Possible> Possible for Option<T> {
+    fn is_possible(&self) -> bool {
+        self.as_ref().is_none_or(T::is_possible)
+    }
+}
+
+impl<T: Possible> Possible for [T] {
+    fn is_possible(&self) -> bool {
+        self.iter().all(T::is_possible)
+    }
+}

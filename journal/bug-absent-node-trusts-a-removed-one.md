@@ -1,6 +1,6 @@
 # A node that was away during a removal still trusts the removed node's key
 
-The removed node can no longer stop the other members by a fork, or have them change the map. The rest of this bug is open.
+The removed node can no longer stop the other members by a fork, or have them change the map. Nor do its lies reach them, if they can do without the member that it deceived until that has [fresh copies](bug-absent-node-passes-on-lies.md). The rest of this bug is open.
 
 **How it showed.** Under TLS, n3 is down while n4 is removed. Whoever has the key of n4 reaches n3 before any member does, and gives it a forged map.
 - If that map makes n3 the only replica of a range, n3 answers a client with a balance that was spent while it was away.
@@ -34,16 +34,16 @@ In a true fork, a branch that has a seal which the other lacks goes on, and only
 
 **What is left.** Until n3 hears from a member, it can be made to give wrong answers, as proved above. A forged map that has a seal of its own, or lacks the others, keeps n3 from ever stopping, though nobody listens to it.
 
-n4 can also leave n3's map alone, and tell it false rows, decisions or restarts. n3 passes those on once it has the true map. No rule can mend all of that while votes are not signed, clocks decide nothing, and a range commits with any majority that its coordinator reaches.
+n4 can also leave n3's map alone, and tell it false rows, decisions or restarts. n3 used to pass those on once it had the true map, and still does if its ranges need it. No rule can mend all of that while votes are not signed, clocks decide nothing, and a range commits with any majority that its coordinator reaches.
 Take a range on n1, n2 and n3, with the system range on other nodes, in which n2 hears nothing for a while, and n3 hears only n4. In one history n4 has a write decided by n1 and n3, and confirms it. Then n4 is removed, and the disk of n1 dies.
 In the other, that disk dies and n4 is removed first, and whoever has its key sends n3 the same bytes. In both, n1 is heard by n4 alone. When n2 and n3 meet again, they know the same in both histories. They must serve, and keep the write, in the first, so they keep it in the second.
 The same holds for rows that n4 gave as the last replica to have them, and for a restart of which n4 was the only witness. Signed votes would expose a decision that was made up, but not false rows, or a false vote of n4's own.
 
 A second reader found that this argument holds, once it names its third premise, and that it proves less than it first claimed. Two designs need neither signatures nor clocks, and each gives up some of [promise 7](../docs/promises.md#7-progress-with-a-majority-refusal-without).
 Replicas could tell each other their votes before a write is confirmed, which costs a round, and stops a bare majority that has a broken link. Or n2 and n3 could wait for an operator whenever something rests on the word of a removed node alone.
-Nor does the argument cover the case in which n1 and n2 both live, and could be asked. The scripts below stage that case. It is open because nothing records on whose word a replica believes a thing, and not because no mend exists.
+Nor does the argument cover the case in which n1 and n2 both live, and could be asked. That case [has been mended](bug-absent-node-passes-on-lies.md).
 
-The nearest thing to a mend would be for n3 to give up its disk if it has heard from n4 since the removal. But n3 cannot tell when it heard, except by a clock, and an honest n4 that returns unaware would cost the disk of every such member,
+Another mend would be for n3 to give up its disk if it has heard from n4 since the removal. But n3 cannot tell when it heard, except by a clock, and an honest n4 that returns unaware would cost the disk of every such member,
 perhaps of a range's majority. That would risk confirmed writes in a run with no intruder, so it was not built. Replacing the authority before n3 returns closes all of this.
 
 **Tests.** In `crates/tessera/tests/commands/revocation.rs`, `a_removed_node_does_not_stop_the_cluster_through_one_that_was_away` and `a_node_that_was_given_a_map_far_ahead_stops…` pass, and
@@ -54,8 +54,7 @@ A node that has missed three removals returns on a sound, an old and an empty di
 The simulator can now seal its removals (`testing/sim/tests/seals.rs`). A machine whose name is refused as spent takes a new one, as an operator would give it. With only that change, seeds 0 to 999 pass with sealed removals,
 so a spent name explains the failures of an earlier trial. So do 2,000 seeds with many more drains and joins, which sealed about 10,000 removals.
 
-Two more tests in `forks.rs` are expected to fail. In one, n3 takes a false row from the removed node, and a later move copies it. In the other, the forged map has a seal of its own, and n3 goes on serving after it has heard from a member.
-No rule about seals can stop n3 there: each side sees a map that lacks one of its seals and has another, so the rule would stop the true members too.
-
-`a_node_that_was_away_passes_on_no_votes_that_a_removed_node_made_up` and `…no_restart_that_a_removed_node_made_up` are expected to fail too. In the first, n1 applies a write that it never voted for.
-In the second, n3 has just started, and is told that n1 has restarted. It tells n2, which then no longer hears n1, so the two commit nothing once n3 is dead.
+**A forged map with a seal of its own.** `a_node_whose_forged_map_has_a_seal_of_its_own_stops_when_it_hears_from_a_member` in `forks.rs` is expected to fail, and no rule can make it pass. Its two clusters are both true runs,
+which differ in the node that they removed, and only the test calls one of them forged. A rule that stops the reader in one, and not in the other, fails the same test with the names exchanged.
+Nor does it help to count the members that n3 hears on each side. The forged map may remove every true member under a seal. n3 then sees exactly what it would in a true history in which those nodes were removed
+and their keys were stolen, and there it must refuse them, however many they are.

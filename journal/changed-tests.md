@@ -522,3 +522,9 @@ The test now restarts the node until its tables have the key. Its fault, its tim
 A second reader found it **as strict**, by reading. The loop ends before the fault is set, and everything after that is as it was, so a repair must still be counted, the row read, and no file kept as damaged.
 The loop cannot hide a lost row: each turn reads the key through that node, and the test fails if the store lacks it for 60 s. The first read now counts towards that limit too.
 A stop flushes the store, so a row that the test finds there is in a table. The wait that names its line has the same limit and the same pause between tries.
+
+## The mutants `map-fork-restart`, `seal-wishes` and `steady-message`
+
+A node now asks its peers for the hashes that it lacks, so `a_fork_is_found_again_after_the_node_that_is_ahead_has_been_restarted` can pass though a checkpoint has none. That test is unchanged.
+The mutant `map-fork-restart` now names `a_node_that_has_leapt_finds_a_fork_by_itself_even_after_a_restart`, in which those questions are lost. The other two quote code that has moved, and break the same rules as before.
+Five tests in `forks.rs` and `impossible.rs` are no longer expected to fail, and their bodies are unchanged. No second reader has checked this yet.

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tessera_model::{BootId, Epoch, Position};
+use tessera_model::{BootId, Epoch, Instant, Position};
 
 use crate::boot::Sighting;
 use crate::envelope::Letter;
@@ -12,6 +12,8 @@ use crate::envelope::Letter;
 pub(crate) struct Session {
     /// The last letter that was read.
     pub(super) received: Option<u64>,
+    /// When one was last read that had not piled up.
+    pub(super) read_at: Option<Instant>,
     /// Letters that wait for a newer map, and their weight.
     pub(super) parked: VecDeque<Box<Letter>>,
     pub(super) parked_bytes: usize,

@@ -1,7 +1,7 @@
 //! A replica is *stranded* while its node answers probes, but it can see no attempt through.
 //!
-//! It waits for a witness that is absent, its range has halted, no replica has the rows to execute, it has no room
-//! for what it has missed, or it has long heard no quorum of the range. An attempt
+//! It waits for a witness that is absent, its range has halted, it is in quarantine, no replica has the rows to execute,
+//! it has no room for what it has missed, or it has long heard no quorum of the range. An attempt
 //! that needed it would stay in doubt, and hold its keys in healthy ranges for as long as that lasts. So each letter
 //! lists the ranges in which its sender is stranded, and coordinators do not count on its vote there. One that has yet
 //! to read such a letter gets a refusal, in a letter that tells it.
@@ -18,6 +18,7 @@ impl Replica {
     pub(super) fn note_if_stranded(&mut self, context: &mut Context) -> Option<Plight> {
         let is_unable = self.awaits_witness(context)
             || self.standing.is_halted()
+            || self.quarantine.is_some()
             || self.is_crowded_out(context)
             || self.catch_up.is_beyond_help(context, &self.group);
         let plight = (is_unable || self.is_cut_off(context))

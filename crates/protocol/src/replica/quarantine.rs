@@ -1,0 +1,126 @@
+//! A replica is in *quarantine* while its records and rows may rest on the word of a removed node (`member/hearsay.rs`).
+//!
+//! It stays unvouched, as if it were still away, and asks the other holders to fence all that it has heard of. When they
+//! have forgotten that without it, each true attempt is in their rows, and no other can ever commit. It then takes a copy,
+//! which replaces its rows and ends those records.
+//!
+//! It keeps every promise meanwhile, and its old rows until the copy is installed. So it can go back at any time, and
+//! does when the others need it, or cannot give that copy. Nobody can then tell what it was told from the truth.
+
+use tessera_model::{Instant, NodeId, Timestamp};
+
+use super::Replica;
+use super::catch_up::Holdings;
+use crate::context::{Context, Haste};
+use crate::journal::Fact;
+use crate::message::{Message, Notice, Possible, Progress, ToRange};
+
+pub(super) struct Quarantine {
+    /// Above every attempt and floor that the replica had when it began.
+    bound: Timestamp,
+    fenced_at: Option<Instant>,
+    /// When the other voters last could do without it, and when a copy last seemed to be had.
+    spared_at: Instant,
+    hopeful_at: Instant,
+}
+
+impl Replica {
+    pub(super) fn enter_quarantine(&mut self, context: &mut Context) {
+        self.steady = None;
+        self.standing.unvouch();
+        self.streams.break_all();
+        self.catch_up.stop_copies(context, &self.group);
+        self.catch_up.pass_trial();
+        for node in self.group.others(context) {
+            context.send(node, Message::Unsubscribed(self.group.id()));
+        }
+        self.restore_quarantine(context, true);
+        self.save_quarantine(context);
+    }
+
+    /// Begins it afresh, from what the replica has now.
+    pub(super) fn restore_quarantine(&mut self, context: &Context, is_on: bool) {
+        self.quarantine = is_on.then(|| {
+            let attempts = self.records.stances().map(|(id, _)| id.attempt.time);
+            let floors = self.floors.reached().iter().map(|(_, floor)| floor.bound);
+            let highest = attempts.chain(floors).filter(Timestamp::is_possible).max().unwrap_or_default();
+            let now = context.now();
+            Box::new(Quarantine { bound: highest.next(), fenced_at: None, spared_at: now, hopeful_at: now })
+        });
+    }
+
+    pub(super) fn save_quarantine(&self, context: &mut Context) {
+        context.write(Fact::Quarantine(self.group.id(), self.quarantine.is_some()));
+    }
+
+    pub(super) fn leave_quarantine(&mut self, context: &mut Context) {
+        if self.quarantine.take().is_some() {
+            self.catch_up.abandon_copy(context, &self.group);
+            self.save_quarantine(context);
+        }
+    }
+
+    /// Whether it leaves this message unread. A voter that has restarted waits for every holder that is up, and so needs it.
+    pub(super) fn shuns(&mut self, context: &mut Context, from: NodeId, message: &ToRange) -> bool {
+        if self.quarantine.is_none() || !matches!(message, ToRange::Recollect(_)) {
+            return false;
+        } else if self.group.range.generations().any(|open| open.has_voter(from)) {
+            self.leave_quarantine(context);
+        }
+        self.quarantine.is_some()
+    }
+
+    /// Whether the message is part of the copy that ends its quarantine.
+    pub(super) fn is_remedy(&self, message: &ToRange) -> bool {
+        use ToRange::{Holes, NoCopy, Outrun, Piece};
+        self.quarantine.is_some() && matches!(message, Piece { .. } | NoCopy(_) | Holes(..) | Outrun(_))
+    }
+
+    /// All that it does in a turn.
+    pub(super) fn sit_out(&mut self, context: &mut Context) {
+        let Some(mut quarantine) = self.quarantine.take() else { return };
+        self.check_vouchers(context);
+        let may_act = self.standing.is_vouched();
+        self.standing.unvouch();
+
+        let (now, range) = (context.now(), self.group.range.clone());
+        let is_past = |report: &Progress| {
+            range.generations().all(|open| report.forgotten.of(open.id).bound >= quarantine.bound)
+        };
+        if may_act && (self.catch_up.is_copying() || self.floors.quorum_reports(&self.group, is_past)) {
+            let Self { group, records, floors, catch_up, .. } = self;
+            if catch_up.seek_copy(context, Holdings { group, floors, records }) {
+                quarantine.hopeful_at = now;
+            }
+        } else if may_act && quarantine.fenced_at.is_none_or(|at| now - at >= context.timing.fence) {
+            quarantine.fenced_at = Some(now);
+            // A later fence each time has idle holders report again.
+            self.ask_for_fence(
+                context,
+                quarantine.bound.max(context.clock.time() - context.timing.down_after()),
+            );
+        }
+        let serves =
+            |node| node != context.me && !context.is_down(node) && !context.is_stranded(node, range.id);
+        if range.generations().all(|open| open.quorum(serves)) {
+            quarantine.spared_at = now;
+        }
+        let is_in_vain = now - quarantine.spared_at >= context.timing.stranded_after()
+            || now - quarantine.hopeful_at >= context.timing.quarantine_patience()
+            || self.catch_up.failure().is_some();
+        self.quarantine = Some(quarantine);
+        if is_in_vain {
+            self.leave_quarantine(context);
+        }
+    }
+
+    /// The others follow a fence whether or not they follow the stream.
+    fn ask_for_fence(&mut self, context: &mut Context, bound: Timestamp) {
+        for generation in self.group.range.clone().generations().map(|open| open.id) {
+            self.fence(context, generation, bound);
+            let fence = self.acceptor.fence(generation);
+            self.group.announce(context, generation, Notice::Fenced { generation, fence }, |_| Haste::Now);
+        }
+        context.journal.hurry();
+    }
+}

@@ -1,0 +1,43 @@
+# A node that was away passed on what a removed node had told it
+
+This is the part of [a larger bug](bug-absent-node-trusts-a-removed-one.md) in which the other members live, and could be asked.
+
+**How it showed.** n3 is away while n4 is removed under TLS, and then hears from whoever has the key of n4. Once n3 had the true map, n1 applied a write that it had never voted for, a move copied a false row,
+or n2 stopped hearing n1, because n3 told it of a restart that never was.
+
+**Cause.** Nothing recorded on whose word n3 believed a thing.
+
+**Fix.** It still does not record that for each thing, but for the node as a whole (`member/hearsay.rs`). A peer that speaks of attempts, rows or restarts while n3 has read no quorum without it for a second is an *informant*,
+until n3 reads such a quorum again. A member that knew of a removal could not be read before n3 had its seal. So if n3 gets a new seal first, and an informant is gone from the map, it may have been lied to.
+
+- Each of its replicas goes into *quarantine* (`replica/quarantine.rs`). It stays unvouched, and has the others fence all that it knows of. Once they have forgotten that, it takes a copy from them. A made-up attempt
+  is then below their floors, and its record is dropped.
+- n3 takes back the restarts that it had from that informant alone. One that it had taken on, to pass to others, is dropped for good once an earlier life of that node has met this life of n3.
+  No earlier life of n3 can then have vouched for it, which is the only reason to pass it on.
+
+The informants and the quarantine are journaled, so a restart ends neither.
+
+**Why it risks nothing without an intruder.** A replica in quarantine keeps its promises and its rows, and does only what any replica may: it is silent, raises a fence, and takes a copy that adds (R11).
+It goes back to work when the other voters have been no quorum for 2 s, when one of them restarts, when the copy does not fit or is too slow, or after 10 s without hope of one. A restart that is not refuted by then is passed on as before.
+So no operator is needed. As a trial, the simulator's nodes were put into quarantine at random, in one round of gossip in 6 or 15, and 2,400 seeds passed.
+
+**Fixes that would not do.** These were thought through, and not built.
+- Giving up the disk, or dropping the rows first, would leave a range short of a majority if a second replica failed during a false alarm.
+- Forgetting only the decisions that n4 gave would leave its accepts, which a recovery must honour, and its bodies, parts and blocks.
+- Dropping a restart without asking would break R14 where n4 was its only witness.
+
+**What failed.** A first form gave each change of the informants a sync of its own. That added syncs to every cluster, and failed two scripts that have nothing to do with removals. The fact now rides on batches that are written anyway.
+
+**Cost.** An honest node that is removed and returns unaware can set off a false alarm in a member that is out of touch, or has just started. So can the first request in an idle second, if it comes through that node
+within milliseconds of its removal. The member then copies all its ranges. Until a range has its copy, the member does not vote there, and it is not ready. A range that needs it waits for up to 2 s longer.
+Each letter about a range costs a look at a quorum's links, which was not measured. The journal has three more kinds of fact, in folder format 6.
+
+**Tests.** The three tests `a_node_that_was_away_passes_on_no_…` in `forks.rs`, and `quarantine.rs`, with the mutants `quarantine-…`. Only the simulator can make up such letters.
+
+**What is left.** Three tests in `quarantine.rs` are expected to fail.
+- If the replica that could deny a vote is dead, or the member that could deny a restart is silent, the lie is passed on. These are the cases that the larger bug proves to be beyond any rule.
+- If another voter restarts during the quarantine, that ends it, since a recollection waits for every holder that is up. This one is not proved impossible. A recollection could go without a replica in quarantine,
+  but with three replicas the restarted one would then rest on a single witness while a second is up.
+
+By reading, there are these too. A quarantine that has been cut short does not begin again. Members that were away together, and are a quorum of some range, take themselves to be in touch. A lie that is told within a second
+of the last contact goes unnoticed. And a quarantine does not hold back a halt, a fence or a timestamp far ahead, if the removed node gave one.

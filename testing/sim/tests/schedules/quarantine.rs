@@ -1,0 +1,196 @@
+//! Node 3 was away while node 4 was removed, and has heard from it since. `forks.rs` has the first stories of this kind.
+
+use tessera_protocol::report::{Condition, Event};
+use tessera_sim::RuleId;
+
+use super::forks::{revoke, with_letters_of_a_removed_node};
+use super::*;
+
+const PASSED_ON: &str = "the removed node's write has been passed on";
+
+/// Node 3 has been told that a write is decided which 1 and 2 never saw. It is away until the rule is lifted.
+fn with_made_up_votes() -> (Script, RuleId) {
+    let (mut cluster, away, letters) = with_letters_of_a_removed_node(|other| other.commit(4, &["k0"]));
+    letters.into_iter().for_each(|letter| cluster.deliver(letter));
+    cluster.run_for(ms(100));
+    (cluster, away)
+}
+
+/// Node 3 has taken on a restart of node 1 that never was.
+fn with_a_made_up_restart() -> (Script, RuleId) {
+    let (mut cluster, away, letters) = with_letters_of_a_removed_node(|other| {
+        restart(other, &[1]);
+        other.run_for(ms(1000));
+        other.commit(4, &["k0"]);
+    });
+    cluster.crash(3);
+    cluster.start(3);
+    cluster.run_for(ms(100));
+    for mut letter in letters {
+        letter.envelope.retain(nothing);
+        cluster.deliver(letter);
+    }
+    cluster.run_for(ms(100));
+    (cluster, away)
+}
+
+fn knows_of_the_removal(cluster: &Script) -> bool {
+    cluster.node(3).map().unwrap().has_removed("m4")
+}
+
+/// The third start reads a checkpoint that the second has written.
+fn kill_node_3(cluster: &mut Script, times: usize) {
+    for _ in 0..times {
+        cluster.kill(3);
+        cluster.start(3);
+        cluster.run_for(ms(100));
+    }
+}
+
+/// Brings node 3 back, with so many kills before and after it learns of the removal.
+fn bring_back(cluster: &mut Script, away: RuleId, (before, after): (usize, usize)) {
+    kill_node_3(cluster, before);
+    cluster.lift(away);
+    cluster.run_until(knows_of_the_removal);
+    let again = cluster.isolate(&[3]);
+    cluster.run_for(ms(100));
+    kill_node_3(cluster, after);
+    cluster.lift(again);
+    cluster.run_for(ms(10_000));
+}
+
+const KILLS: [(usize, usize); 5] = [(0, 0), (1, 0), (4, 0), (0, 1), (0, 4)];
+
+#[test]
+fn made_up_votes_are_dropped_whenever_the_node_restarts() {
+    for kills in KILLS {
+        let (mut cluster, away) = with_made_up_votes();
+        bring_back(&mut cluster, away, kills);
+        assert_eq!(replica(&cluster, 3).unwrap().condition, Condition::Current, "{kills:?}");
+        cluster.destroy(2);
+        assert_eq!([1, 3].map(|node| cluster.read(node, "k0")), ["1,"; 2], "{PASSED_ON}: {kills:?}");
+    }
+}
+
+#[test]
+fn a_made_up_restart_is_dropped_whenever_the_node_restarts() {
+    for kills in KILLS {
+        let (mut cluster, away) = with_a_made_up_restart();
+        bring_back(&mut cluster, away, kills);
+        kill_node_3(&mut cluster, 1);
+        cluster.run_for(ms(3000));
+        cluster.destroy(3);
+        cluster.commit(2, &["k0"]);
+    }
+}
+
+#[test]
+fn a_node_hears_the_member_that_a_removed_node_said_had_restarted() {
+    let (mut cluster, away) = with_a_made_up_restart();
+    bring_back(&mut cluster, away, (0, 0));
+    cluster.destroy(2);
+    cluster.commit(3, &["k0"]);
+}
+
+/// An honest node 4 has had a write confirmed by 1 and 3, and has then been removed. Node 3 has heard nobody else.
+fn with_a_true_write() -> (Script, [RuleId; 2]) {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    cluster.commit(4, &["k0"]);
+    cluster.run_for(FORGETTING);
+    let absences = [cluster.isolate(&[2]), cluster.cut(&[3], &[1, 2, 5, 6, 7, 8, 9, 10, 11, 12])];
+    cluster.run_for(ms(1100));
+    cluster.append(4, &["k0"]);
+    cluster.run_for(ms(100));
+    cluster.destroy(4);
+    revoke(&mut cluster, 4);
+    (cluster, absences)
+}
+
+#[test]
+fn a_replica_leaves_its_quarantine_when_its_range_needs_it() {
+    for delay in [0, 500, 1500] {
+        let (mut cluster, absences) = with_a_true_write();
+        absences.into_iter().for_each(|absence| cluster.lift(absence));
+        cluster.run_until(knows_of_the_removal);
+        assert_eq!(replica(&cluster, 3).unwrap().condition, Condition::Unvouched);
+        cluster.run_for(ms(delay));
+        cluster.destroy(1);
+        cluster.run_for(ms(4000));
+        assert_eq!(cluster.read(2, "k0"), "1,2,");
+    }
+}
+
+#[test]
+fn a_false_alarm_costs_a_copy_and_nothing_else() {
+    let (mut cluster, absences) = with_a_true_write();
+    absences.into_iter().for_each(|absence| cluster.lift(absence));
+    cluster.run_until(knows_of_the_removal);
+    // The other two were cut off from each other, and take a moment to find that over.
+    cluster.run_until(|cluster| cluster.stored_value(2, "k0").unwrap() == "1,2,");
+    cluster.run_for(ms(100));
+    assert_eq!(replica(&cluster, 3).unwrap().condition, Condition::Unvouched);
+    for _ in 0..30 {
+        cluster.commit(2, &["k0"]);
+        cluster.run_for(ms(200));
+    }
+    assert_eq!(cluster.count(Event::CopyInstalled), 1);
+    assert_eq!(replica(&cluster, 3).unwrap().condition, Condition::Current);
+}
+
+#[test]
+fn a_removal_costs_no_copy_if_nobody_hears_the_node_while_out_of_touch() {
+    for is_away in [false, true] {
+        let mut cluster = cluster(&[&[1, 2, 3]]);
+        cluster.run_for(ms(5000));
+        (0..20).for_each(|_| cluster.commit(4, &["k0"]));
+        if is_away {
+            cluster.run_for(ms(2000));
+            cluster.kill(3);
+        } else {
+            cluster.append(4, &["k0"]);
+        }
+        revoke(&mut cluster, 4);
+        cluster.run_for(ms(100));
+        if is_away {
+            cluster.start(3);
+        }
+        cluster.run_for(ms(10_000));
+        assert_eq!(cluster.count(Event::CopyInstalled), 0);
+    }
+}
+
+/// An open bug. See "Known issues" in the README. Nodes 2 and 3 know no more than if node 1 had voted, and then died.
+#[test]
+#[should_panic(expected = "the removed node's write has been passed on")]
+fn made_up_votes_are_dropped_when_the_replica_that_could_deny_them_is_dead() {
+    let (mut cluster, away) = with_made_up_votes();
+    cluster.destroy(1);
+    bring_back(&mut cluster, away, (0, 0));
+    assert_eq!(cluster.stored_value(2, "k0").unwrap(), "1,", "{PASSED_ON}");
+}
+
+/// An open bug. See "Known issues" in the README. Node 3 knows no more than if node 1 had restarted, and then died.
+#[test]
+#[should_panic(expected = "a majority is up, and does not commit")]
+fn a_made_up_restart_is_dropped_when_the_member_that_could_deny_it_is_cut_off() {
+    let (mut cluster, away) = with_a_made_up_restart();
+    let absence = cluster.isolate(&[1]);
+    bring_back(&mut cluster, away, (0, 0));
+    cluster.lift(absence);
+    cluster.run_for(ms(3000));
+    cluster.destroy(3);
+    let call = cluster.append(2, &["k0"]);
+    assert!(cluster.await_reply(call).is_ok(), "a majority is up, and does not commit");
+}
+
+/// An open bug. See "Known issues" in the README. Node 1 recollects from every holder that is up.
+#[test]
+#[should_panic(expected = "the removed node's write has been passed on")]
+fn made_up_votes_are_dropped_though_another_replica_restarts() {
+    let (mut cluster, away) = with_made_up_votes();
+    cluster.lift(away);
+    cluster.run_until(knows_of_the_removal);
+    restart(&mut cluster, &[1]);
+    cluster.run_for(ms(10_000));
+    assert_eq!(cluster.stored_value(2, "k0").unwrap(), "1,", "{PASSED_ON}");
+}

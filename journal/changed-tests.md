@@ -548,3 +548,9 @@ Both were found by new seeds on `53d2c8e`, and both seeds pass on the same proto
   The operator's rule has always been to overrule only a wait for a disk that is gone. It now speaks only if every witness that the node awaits is gone, so more waits must end by themselves. The trace now shows each word.
 - **`bereavement` left a link blocked for good** when the victim did not hear of the loss in time. In seed 760003705 a second replica then died, and the two that remained could not talk, so a request never ended.
   That link is now opened, as it always was when the victim did hear.
+## The mutants `map-fork-restart`, `seal-wishes` and `steady-message`
+
+A node now asks its peers for the hashes that it lacks, so `a_fork_is_found_again_after_the_node_that_is_ahead_has_been_restarted` can pass though a checkpoint has none. That test is unchanged.
+The mutant `map-fork-restart` now names `a_node_that_has_leapt_finds_a_fork_by_itself_even_after_a_restart`, in which those questions are lost. The other two quote code that has moved, and break the same rules as before.
+In `a_map_that_lacks_a_seal_stops_only_the_node_that_has_it`, the node that leaps now has the hashes too, so that test no longer catches `seal-missed`. It is unchanged, and `…stops_its_node_though_no_hash_shows_the_fork` was added for that mutant.
+Five tests in `forks.rs` and `impossible.rs` are no longer expected to fail, and their bodies are unchanged. No second reader has checked this yet.

@@ -507,6 +507,10 @@ Its faults, its draws up to that point and its check of the answers are unchange
 
 The narrower excuse in `homecoming`, which asks whose disk was freed, is **stricter**. Every run that it excuses was excused before, and it draws no number.
 
+## Repairs and stragglers
+
+`open_seeds.rs` ran seed 630086159, and was expected to fail. [Its bug is fixed](bug-mended-hole-returns.md), the seed passes, and three scripts in `damage.rs` replace it.
+
 ## Two stories that are open again
 
 `a-burst-on-hot-accounts-never-ends.py` and `the-harness-fails-on-a-slow-machine.sh` are now expected to fail, and so run with `make open-bugs`.

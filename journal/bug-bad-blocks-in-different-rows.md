@@ -80,16 +80,40 @@ in which over 3,000 whole copies extended one. Two scripts now guard the note fr
 Two of the storms that must not end stuck did, with and without the fix: seed 10156 of `Prey::Gaps` and seed 10328 of `Prey::SpareRows`. In both, a second disk dies during a refill, and the simulator goes on failing one in twelve
 of the reads for a copy while it waits for an answer. The only source so restarts before any long copy ends. Both pass if the reads stop failing after a while. The simulator was left as it is.
 
+## A straggler that has missed a generation, and takers that were behind
+
+**How it showed.** In one script, the only replica that was up to date lost a row that nobody had written for long. The straggler had that row, but had missed a split, and gave nothing.
+In another, each damaged replica of a range of five had once been behind, and had taken a copy. Neither knew where the writes lay that its copy had brought, so the straggler could patch neither.
+
+**Cause.** The note of missed writes spoke in floors, which exist only for open generations, and it never left its node. A replica that missed a generation kept its rows, but not what they amounted to.
+
+**Fix.** A *frontier* (`protocol/src/frontier.rs`) says for each span the oldest generation of which something may be lacking, and the floors from there on. The generations of one key have rising ids, so any two frontiers can be compared.
+
+- A replica that misses a generation journals the frontier of its *stale* rows. It applies nothing from then on, so that stays true until it takes a copy or drops the rows.
+- The note goes from one frontier to another. When a generation retires, the effects that were not yet forgotten are added to it. It is dropped only once every holder has reached floors of the open generations.
+- A source says the frontier of its rows when it refuses a whole copy, and again at the end of a patch. The taker accepts the patch only if that includes the start of its note, the note reaches all that it has forgotten, and no stretch touches the patch.
+- Every copy brings its source's note. A taker that has not had all those effects itself takes it over. So a newcomer can be patched by a replica that has missed its whole move.
+
+Whatever makes a replica forget without a note leaves the note short of what is forgotten, and such a note spares nothing. So a path that was overlooked costs a patch, and gives no stale row.
+
+**What failed.** At first a source that missed a generation in the midst of a whole copy went on with it, since it could still give those rows as a patch. The taker would have installed stale rows. Reading found that, and a script now guards it.
+
+**Tests.** `a_straggler_that_has_missed_a_split_patches_a_hole` and `a_straggler_patches_a_hole_in_replicas_that_were_behind_when_they_took_a_copy` were expected to fail, and now pass.
+`stale_rows.rs` has a merge, a move, a chain of five changes, and a write that is retired before it is forgotten. In each, a row that is unchanged must come back, and one that was written must not.
+The mutants are those whose names begin with `R11-stale`, and `R11-copy-brings-no-note`, `R11-joined-note-has-no-key`, `R11-retired-unnoted` and `R11-note-ends-with-its-generation`.
+`scattered_damage.rs` has a further kind of storm, in which the last copy of a span may be on a replica that goes on to miss a generation. None of this was played on real processes.
+
+**Cost.** The peers' protocol is now version 7, and the data folder has format 6. A note has two frontiers in place of two floors, each with a span for every range that it was made from.
+It is no longer empty between a retirement and the next time that all holders forget something together. The end of a copy is longer by the note, which is at most about 8 KB beside those spans.
+
 ## What is left
 
-- A straggler that has missed a whole generation gives no rows, since its floors speak of generations that are gone. A cure needs it to keep those floors with its stale rows, and its peers to note missed writes across generations.
-  Those floors would have to be journaled and sent, which changes both the folder's format and the peers' protocol. This was not tried.
-  `a_straggler_that_has_missed_a_split_patches_a_hole` is expected to fail.
-- The straggler may have missed a write within the same stretch as the hole, and the backlog may have lost it to its budget or to a power cut. If that write was to a lost row, no disk has it. If it was only close, nothing shows that.
-  Twice as many stretches were tried. The script then passes, but that only moves the limit, and doubles an entry that is journaled again and again. No note of bounded size can do: an absence
-  can miss more sets of keys than the note has values, so it must confuse two of them, and take in a key that one of them has not written.
+- The straggler may have missed a write within the same stretch as the hole. If that write was to a lost row, only a backlog has it. If it was only close, only a backlog shows that.
+  The backlog may have lost it to its budget or to a power cut, and a straggler replays no block of a generation that has retired.
   `a_straggler_patches_a_hole_among_many_writes_that_it_has_missed` is expected to fail.
-- A taker that has not reached all that its source has forgotten cannot note those writes, since it never had them. A replica that lacks them too can then patch none of its holes.
-  The two must both have been left out of the quorum that forgot, which takes more than three replicas, or each must have missed other writes. A cure is for a copy to bring its source's note along, which changes the peers' protocol. This was not tried.
-  `a_straggler_patches_a_hole_in_replicas_that_were_behind_when_they_took_a_copy` is expected to fail. If one of its damaged replicas was never behind, the range comes back.
+  - Twice as many stretches were tried. The script then passes, but that only moves the limit, and doubles an entry that is journaled again and again.
+  - No note of bounded size can do if it is made from the writes alone, even with the help of the rows that survive. Let the straggler miss writes to any subset of N keys, and then to all of them but one, whose row is then lost.
+    Every other row is now the same whatever the subset was, so only the note can say whether the lost key was in it. The lost key was chosen after the subset was noted, so the note must have had N bits.
+  - That leaves two designs, neither of which was tried. An exact note could be kept in the store, and would grow with every key that is written, deleted ones too. Or the note could be a checksum of the rows, against which
+    a patch is tested. That needs the old row at every write, which a blind write or a write into a hole does not have, and it would have to leave out outcomes, which each replica drops in its own time.
 - Attempts that were voted for before the replicas counted as stranded hold their keys until the range is back.

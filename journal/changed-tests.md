@@ -511,6 +511,14 @@ The narrower excuse in `homecoming`, which asks whose disk was freed, is **stric
 
 `open_seeds.rs` ran seed 630086159, and was expected to fail. [Its bug is fixed](bug-mended-hole-returns.md), the seed passes, and three scripts in `damage.rs` replace it.
 
+Two scripts in `damage.rs` are no longer expected to fail, [since their bugs are fixed](bug-bad-blocks-in-different-rows.md). Their stories are the same.
+
+The simulator failed any read by a replica that had missed a generation. It now allows one kind: a chunk of a part of the range, within the spans that the replica reports as stale. That is the fix itself.
+A read of lost rows, of the whole range or for a transaction still fails, and so does any patch that makes a row older. `nothing_is_spared_across_floors_that_were_not_noted` makes the same three assertions with frontiers in place of floors.
+
+These mutants quote code that has changed, and break the same rules as before: `R11-half-complete`, `R11-no-patch`, `R11-old-patch`, `R11-patch-in-merge`, `R11-straggler-gives-nothing`, `R11-half-gives-no-patch`, `R11-copy-notes-nothing`,
+`R11-copy-notes-unseen` and `R17-still-filled`.
+
 ## Two stories that are open again
 
 `a-burst-on-hot-accounts-never-ends.py` and `the-harness-fails-on-a-slow-machine.sh` are now expected to fail, and so run with `make open-bugs`.

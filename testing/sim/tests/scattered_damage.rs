@@ -55,12 +55,13 @@ fn compound_plan(prey: Prey, seed: u64) -> Plan {
     plan
 }
 
-/// `SIM_SEED` traces one storm.
+/// `SIM_SEED` traces one storm, and `SIM_FIRST_SEED` is where a campaign begins.
 fn compound(prey: Prey, seeds: u64) {
     let seeds = std::env::var("SIM_SEEDS").map_or(seeds, |seeds| seeds.parse().unwrap());
     let (mut breaches, mut overlaps) = (vec![], 0);
     let only = std::env::var("SIM_SEED").ok().map(|seed| seed.parse().unwrap());
-    for seed in only.map_or(0..seeds, |seed| seed..seed + 1) {
+    let first = std::env::var("SIM_FIRST_SEED").map_or(0, |seed| seed.parse().unwrap());
+    for seed in only.map_or(first..first + seeds, |seed| seed..seed + 1) {
         let plan = compound_plan(prey, seed);
         let trace = Trace::new(Duration::ZERO..=Duration::MAX, |line| println!("{line}"));
         let run = run(plan, if only.is_some() { trace } else { Trace::default() });
@@ -80,6 +81,11 @@ fn ranges_come_back_from_second_faults_while_every_row_has_a_copy() {
 #[test]
 fn ranges_come_back_without_backlogs_if_no_missed_write_is_in_a_hole() {
     compound(Prey::Gaps, 100);
+}
+
+#[test]
+fn ranges_come_back_though_the_last_copy_of_a_gap_may_miss_a_generation() {
+    compound(Prey::StaleGaps, 100);
 }
 
 #[test]

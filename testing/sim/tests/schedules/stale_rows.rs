@@ -1,0 +1,162 @@
+//! A straggler that has missed whole generations has the last copy of some rows (R11).
+//!
+//! In each story 3 is away while `k0.b` is written and the range changes. Then 1 dies, and 2 loses rows.
+
+use tessera_map::Change;
+use tessera_model::Key;
+use tessera_protocol::report::{Condition, Event};
+
+use super::damage::{conditions, only_two_has_the_last_write, three_lists, write_elsewhere};
+use super::*;
+
+fn change(cluster: &mut Script, change: Change) {
+    let epoch = cluster.map().epoch();
+    cluster.propose(OPERATOR, change);
+    cluster.run_until(|cluster| {
+        cluster.map().epoch() > epoch && cluster.map().ranges().all(|range| range.step().is_none())
+    });
+}
+
+fn split(cluster: &mut Script) {
+    change(cluster, Change::Split(Key::new("k0.c")));
+}
+
+fn merge(cluster: &mut Script) {
+    change(cluster, cluster.merge_of(1));
+}
+
+fn missing(changes: fn(&mut Script)) -> Script {
+    only_two_has_the_last_write(three_lists(), changes).0
+}
+
+fn is_patched(mut cluster: Script, machine: u32, start: &str, end: &str) -> bool {
+    cluster.lose_keys(machine, start, end);
+    [machine, 3].into_iter().for_each(|machine| cluster.start(machine));
+    cluster.run_for(FORGETTING * 3);
+    let is_patched = !conditions(&cluster, machine).contains(&Condition::Damaged);
+    if is_patched {
+        cluster.finish();
+    }
+    is_patched
+}
+
+/// Of the rows that 3 has, only those that nobody has written since may come back.
+fn check(changes: fn(&mut Script)) {
+    assert!(is_patched(missing(changes), 2, "k0.a", "k0.b"));
+    assert!(!is_patched(missing(changes), 2, "k0.b", "k0.c"));
+}
+
+#[test]
+fn a_straggler_that_has_missed_a_merge_gives_only_the_rows_that_are_unchanged() {
+    check(|cluster| {
+        merge(cluster);
+        write_elsewhere(cluster);
+    });
+}
+
+#[test]
+fn a_straggler_that_has_missed_many_generations_gives_only_the_rows_that_are_unchanged() {
+    check(|cluster| {
+        for _ in 0..2 {
+            split(cluster);
+            cluster.commit(1, &["k0.c"]);
+            cluster.run_for(FORGETTING);
+            merge(cluster);
+        }
+        merge(cluster);
+        write_elsewhere(cluster);
+    });
+}
+
+/// The range leaves 2 for 4, which has never had the write that 3 lacks.
+#[test]
+fn a_newcomer_takes_only_the_unchanged_rows_of_a_straggler_that_has_missed_its_move() {
+    let moved = || {
+        let mut cluster = missing(|cluster| {
+            move_range(cluster, 1, 2, 4);
+            for _ in 0..20 {
+                cluster.commit(1, &["k0.z"]);
+                cluster.run_for(ms(500));
+            }
+        });
+        cluster.run_for(ms(100));
+        cluster
+    };
+    assert!(is_patched(moved(), 4, "k0.a", "k0.b"));
+    assert!(!is_patched(moved(), 4, "k0.b", "k0.c"));
+}
+
+/// The first start of 3 makes its rows stale, and a checkpoint then ends all that its journal had of the time before.
+#[test]
+fn stale_rows_outlast_restarts() {
+    let mut cluster = missing(split);
+    cluster.lose_keys(2, "k0.a", "k0.b");
+    let no_copies = cluster.discard_messages(|_, message| asks_for_help(message));
+    cluster.start(2);
+    for _ in 0..4 {
+        cluster.kill(3);
+        cluster.start(3);
+        cluster.run_for(FORGETTING);
+    }
+    assert_eq!(conditions(&cluster, 3)[0], Condition::Unfilled);
+    cluster.lift(no_copies);
+    cluster.finish();
+}
+
+/// 2 has applied a write to `k0.a`, and hears that its generation is retired before it hears that it may forget it.
+#[test]
+fn a_write_that_is_retired_before_it_is_forgotten_is_not_patched_away() {
+    let mut plan = plan(&[&[1, 2, 3, 4, 5], &[1, 2, 3, 4, 5]]);
+    plan.limits.checkpoint_bytes = 1 << 10;
+    let retired = || {
+        let mut cluster = Script::with(plan.clone());
+        cluster.commit(1, &["k0.a", "k0.aa"]);
+        write_elsewhere(&mut cluster);
+        cluster.crash(3);
+        let no_reports = cluster.hold_messages(|parcel, message| {
+            let is_final = |floors: &tessera_protocol::message::Progress| {
+                floors.forgotten.iter().any(|(_, floor)| floor.is_complete())
+            };
+            parcel.to.0 == 2
+                && matches!(message, Message::Range(_, ToRange::Progress(theirs)) if is_final(theirs))
+        });
+        cluster.commit(1, &["k0.a"]);
+        split(&mut cluster);
+        cluster.lift(no_reports);
+        write_elsewhere(&mut cluster);
+        assert_eq!(cluster.count(Event::CopyInstalled), 0);
+        [1, 5].into_iter().for_each(|machine| cluster.destroy(machine));
+        cluster.lose_rows(4, 1);
+        cluster.start(4);
+        cluster
+    };
+    assert!(is_patched(retired(), 2, "k0.aa", "k0.b"));
+    assert!(!is_patched(retired(), 2, "k0.a", "k0.aa"));
+}
+
+/// Here 2 is the straggler. It hears only 3, to which it is giving the whole range.
+#[test]
+fn a_source_that_misses_a_generation_ends_no_copy_of_the_whole_range() {
+    let mut plan = plan(&[&[1, 2, 3, 4, 5]]);
+    plan.backlog_bytes = 0;
+    let mut cluster = Script::with(plan);
+    cluster.crash(3);
+    cluster.commit(1, &["k0.a"]);
+    cluster.run_for(FORGETTING * 2);
+    cluster.discard_messages(|parcel, message| {
+        parcel.from.0 == 3 && parcel.to.0 != 2 && matches!(message, Message::Range(_, ToRange::WantCopy(_)))
+    });
+    cluster.hang_chunks(2, ms(9000));
+    cluster.start(3);
+    cluster.run_until(|cluster| {
+        replica(cluster, 3)
+            .and_then(|report| report.copy)
+            .is_some_and(|copy| copy.elapsed > ms(300) && copy.source == NodeId(2))
+    });
+    cluster.cut(&[2], &[1, 4, 5, 6]);
+    cluster.commit(1, &["k0.a"]);
+    move_range(&mut cluster, 1, 5, 6);
+    cluster.run_for(ms(9000));
+    assert_eq!([2, 3].map(|machine| conditions(&cluster, machine)[0]), [Condition::Unfilled; 2]);
+    cluster.finish();
+}

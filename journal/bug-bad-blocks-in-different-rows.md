@@ -78,7 +78,7 @@ A temporary check kept every effect that any replica forgot, and compared each n
 in which over 3,000 whole copies extended one. Two scripts now guard the note from the other side, with the mutants `R11-copy-notes-no-key` and `R11-copy-notes-unseen`, under which a stale row is installed.
 
 Two of the storms that must not end stuck did, with and without the fix: seed 10156 of `Prey::Gaps` and seed 10328 of `Prey::SpareRows`. In both, a second disk dies during a refill, and the simulator goes on failing one in twelve
-of the reads for a copy while it waits for an answer. The only source so restarts before any long copy ends. Both pass if the reads stop failing after a while. The simulator was left as it is.
+of the reads for a copy while it waits for an answer. The only source so restarts before any long copy ends. Both pass if the reads stop failing after a while. The simulator was left as it is, and [copies now go on after a restart](bug-source-keeps-restarting.md).
 
 ## A straggler that has missed a generation, and takers that were behind
 

@@ -1,0 +1,96 @@
+//! Going on with a copy after its source has restarted.
+//!
+//! A tail lives in the source's memory, so a copy usually ends with its source's life. A source that restarts more often than a
+//! copy takes would then give none, and may be the only one. So a taker whose copies keep breaking off asks for *bookmarks*.
+//! One follows each chunk, with the whole tail so far, and the taker stages nothing but up to a bookmark. What it has
+//! staged before the cursor is then exactly the rows of the moment that the bookmark describes.
+//!
+//! The source can go on from there if it has applied all of that moment, and still remembers all that it has applied since.
+//! Those effects begin the new tail. A range that needs the taker forgets nothing without it, so there that always holds in time.
+
+use std::collections::BTreeSet;
+
+use tessera_model::{Instant, Opaque};
+
+use super::Holdings;
+use crate::attempt::ShareId;
+use crate::context::Context;
+use crate::disk::{BulkWork, Writes};
+use crate::floor::Floors;
+use crate::message::Bookmark;
+
+impl Holdings<'_> {
+    pub(super) fn applied(&self) -> Vec<ShareId> {
+        self.records.stances().filter(|(_, stance)| stance.applied).map(|(id, _)| id).collect()
+    }
+
+    /// Whether it has applied all that these floors cover, and those attempts.
+    pub(super) fn include(&self, reached: &Floors, applied: &[ShareId]) -> bool {
+        let Self { group, floors, records } = self;
+        let has = |&id: &ShareId| {
+            !group.is_open(id.generation)
+                || floors.reached().covers(id)
+                || records.stance(id).is_some_and(|stance| stance.applied)
+        };
+        floors.reached().includes_within(reached, &group.range) && applied.iter().all(has)
+    }
+
+    pub(super) fn bookmark(&self, cursor: Opaque) -> Bookmark {
+        let (range, reached) = (self.group.range.clone(), self.floors.reached().clone());
+        Bookmark { cursor, range, reached, applied: self.applied() }
+    }
+
+    /// What it has written since, oldest first. `None` if it cannot tell, or has yet to come that far.
+    pub(super) fn writes_since(&self, context: &Context, bookmark: &Bookmark) -> Option<Vec<Writes>> {
+        let Bookmark { reached, applied, .. } = bookmark;
+        if bookmark.is_outdated(self, self.floors.forgotten()) || !self.include(reached, applied) {
+            return None;
+        }
+        let applied = BTreeSet::from_iter(applied);
+        let effects = self.records.effects_in_order(&context.journal, |_| true).into_iter();
+        let later = effects.filter(|effect| !applied.contains(&effect.id) && !reached.covers(effect.id));
+        Some(later.map(|effect| effect.writes).collect())
+    }
+}
+
+impl Bookmark {
+    /// A source that has `forgotten` this much may have no record of a later write.
+    fn is_outdated(&self, ours: &Holdings, forgotten: &Floors) -> bool {
+        self.range != ours.group.range || !self.reached.includes(forgotten)
+    }
+}
+
+/// The taker's end.
+#[derive(Default)]
+pub(super) struct Bookmarks {
+    /// The last, and when it came.
+    last: Option<(Bookmark, Instant)>,
+    /// What has come since.
+    pub unmarked: Vec<BulkWork>,
+    /// The source no longer knows the copy.
+    pub is_interrupted: bool,
+}
+
+impl Bookmarks {
+    pub fn last(&self) -> Option<&Bookmark> {
+        self.last.as_ref().map(|(bookmark, _)| bookmark)
+    }
+
+    pub fn rewind(&mut self) {
+        (self.unmarked, self.is_interrupted) = Default::default();
+    }
+
+    /// Returns what may now be staged.
+    pub fn pass(&mut self, bookmark: Bookmark, now: Instant) -> Vec<BulkWork> {
+        self.last = Some((bookmark, now));
+        std::mem::take(&mut self.unmarked)
+    }
+
+    /// Whether a source that has `forgotten` this much may yet go on from the last.
+    pub fn are_worth_a_wait(&self, context: &Context, ours: Holdings, forgotten: &Floors) -> bool {
+        self.last.as_ref().is_some_and(|(bookmark, at)| {
+            context.now() - *at < context.timing.bookmark_patience()
+                && !bookmark.is_outdated(&ours, forgotten)
+        })
+    }
+}

@@ -1,0 +1,124 @@
+//! A copy goes on from its last bookmark when its only source keeps restarting.
+
+use tessera_protocol::message::Piece;
+use tessera_protocol::report::Event;
+
+use super::*;
+
+const LISTS: usize = 100;
+
+fn is_installed(cluster: &Script) -> bool {
+    cluster.count(Event::CopyInstalled) > 0
+}
+
+fn copied(cluster: &Script) -> u64 {
+    replica(cluster, 3).and_then(|report| report.copy).map_or(0, |copy| copy.bytes)
+}
+
+/// Kills 2 when it has given about a tenth of the range in this life.
+fn interrupt(cluster: &mut Script) {
+    let before = copied(cluster);
+    cluster.run_until(|cluster| {
+        is_installed(cluster) || copied(cluster) < before || copied(cluster) > before + 1000
+    });
+    let base = if copied(cluster) < before { 0 } else { before };
+    cluster.run_until(|cluster| is_installed(cluster) || copied(cluster) > base + 1000);
+    cluster.kill(2);
+}
+
+/// 3 needs a copy, and only 2 gives it one. That has been interrupted four times, so 3 has a bookmark.
+fn interrupted() -> Script {
+    let mut plan = plan(&[&[1, 2, 3]]);
+    (plan.limits.chunk_bytes, plan.backlog_bytes) = (128, 0);
+    let mut cluster = Script::with(plan);
+    cluster.crash(3);
+    (0..LISTS).for_each(|number| cluster.commit(1, &[&format!("k0.{number}")]));
+    cluster.run_for(FORGETTING * 2);
+    cluster.cut(&[1], &[3]);
+    cluster.start(3);
+    interrupt(&mut cluster);
+    for _ in 0..3 {
+        cluster.start(2);
+        interrupt(&mut cluster);
+    }
+    cluster
+}
+
+/// 1 is dead. `k0.0` is in the first chunk, and is written again in every life.
+#[test]
+fn a_copy_ends_though_its_only_source_keeps_restarting() {
+    let mut cluster = interrupted();
+    cluster.destroy(1);
+    let mut lives = 0;
+    while !is_installed(&cluster) {
+        lives += 1;
+        assert!(lives < 30, "no copy ends");
+        cluster.start(2);
+        cluster.run_until(|cluster| cluster.report(2).serving);
+        cluster.append(2, &["k0.0"]);
+        interrupt(&mut cluster);
+    }
+    cluster.finish();
+}
+
+/// Starts 2, and keeps 3 from asking it to go on until `meanwhile` is over.
+fn resume_after(mut cluster: Script, meanwhile: impl Fn(&mut Script)) {
+    let no_copies = cluster.discard_messages(|_, message| asks_for_help(message));
+    cluster.start(2);
+    cluster.run_until(|cluster| cluster.report(2).serving);
+    meanwhile(&mut cluster);
+    cluster.lift(no_copies);
+    cluster.run_until(is_installed);
+    cluster.finish();
+}
+
+#[test]
+fn a_copy_that_goes_on_has_what_was_written_behind_its_bookmark() {
+    let mut cluster = interrupted();
+    cluster.destroy(1);
+    resume_after(cluster, |cluster| cluster.commit(2, &["k0.0"]));
+}
+
+/// 3 does not hear how much 2 has forgotten, so only 2 can tell that the bookmark is of no use.
+#[test]
+fn a_copy_begins_anew_if_a_write_behind_its_bookmark_is_forgotten() {
+    let mut cluster = interrupted();
+    cluster.discard_messages(|parcel, message| {
+        let has_floors =
+            matches!(message, Message::Range(_, ToRange::Progress(_) | ToRange::Subscribed { .. }));
+        parcel.to.0 == 3 && has_floors
+    });
+    resume_after(cluster, |cluster| {
+        cluster.commit(2, &["k0.0"]);
+        cluster.run_for(FORGETTING * 2);
+    });
+}
+
+/// 2 has told 3 of a write that it had not synced, and is asked to go on before it has applied that again.
+#[test]
+fn a_copy_does_not_go_on_from_a_source_that_has_less_than_its_bookmark() {
+    let mut cluster = interrupted();
+    cluster.destroy(1);
+    cluster.start(2);
+    let before = copied(&cluster);
+    cluster.run_until(|cluster| copied(cluster) > before + 200);
+    cluster.hang_chunks(2, ms(100));
+    cluster.commit(2, &["k0.0"]);
+    cluster.back_up(2);
+    cluster.stall_journal(2, ms(500));
+    let tails = cluster.hold_messages(|_, message| {
+        matches!(message, Message::Range(_, ToRange::Piece { piece, .. }) if matches!(**piece, Piece::Tail(_)))
+    });
+    cluster.run_until(|cluster| !cluster.held(tails).is_empty());
+    cluster.lift(tails);
+    cluster.run_for(ms(2));
+    cluster.roll_back(2);
+    // Without the stream of 3, it has no certificate for the write.
+    cluster.discard_messages(|parcel, message| {
+        parcel.to.0 == 2 && matches!(message, Message::Range(_, ToRange::Subscribed { .. }))
+    });
+    cluster.start(2);
+    cluster.run_for(FORGETTING);
+    assert!(!is_installed(&cluster));
+    cluster.finish();
+}

@@ -115,7 +115,7 @@ fn a_write_that_is_retired_before_it_is_forgotten_is_not_patched_away() {
         cluster.crash(3);
         let no_reports = cluster.hold_messages(|parcel, message| {
             let is_final = |floors: &tessera_protocol::message::Progress| {
-                floors.forgotten.iter().any(|(_, floor)| floor.is_complete())
+                floors.reached.iter().any(|(_, floor)| floor.is_complete())
             };
             parcel.to.0 == 2
                 && matches!(message, Message::Range(_, ToRange::Progress(theirs)) if is_final(theirs))

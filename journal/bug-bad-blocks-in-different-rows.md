@@ -101,7 +101,7 @@ Whatever makes a replica forget without a note leaves the note short of what is 
 **Tests.** `a_straggler_that_has_missed_a_split_patches_a_hole` and `a_straggler_patches_a_hole_in_replicas_that_were_behind_when_they_took_a_copy` were expected to fail, and now pass.
 `stale_rows.rs` has a merge, a move, a chain of five changes, and a write that is retired before it is forgotten. In each, a row that is unchanged must come back, and one that was written must not.
 The mutants are those whose names begin with `R11-stale`, and `R11-copy-brings-no-note`, `R11-joined-note-has-no-key`, `R11-retired-unnoted` and `R11-note-ends-with-its-generation`.
-`scattered_damage.rs` has a further kind of storm, in which the last copy of a span may be on a replica that goes on to miss a generation. None of this was played on real processes.
+The storms of `scattered_damage.rs` hardly ever come to such a patch: they pass with these mutants. So `stale_rows.rs` also draws stories of writes, changes, kills and absences at random. None of this was played on real processes.
 
 **Cost.** The peers' protocol is now version 7, and the data folder has format 6. A note has two frontiers in place of two floors, each with a span for every range that it was made from.
 It is no longer empty between a retirement and the next time that all holders forget something together. The end of a copy is longer by the note, which is at most about 8 KB beside those spans.

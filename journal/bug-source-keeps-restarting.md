@@ -24,4 +24,8 @@ The simulator's faults and waits are unchanged. This was not played on real proc
 **Cost.** The peers' protocol has one more kind of piece and two more fields in a request, within version 7. A copy with bookmarks lists the attempts that its source remembers with each chunk, and its taker holds a chunk and its tail in memory until the
 bookmark comes. Such a taker waits up to 30 s after its last bookmark for a source that refuses to go on, or that is down while no other answers. Other copies are as they were.
 
-**What is not covered.** A patch or a half of a merge has no bookmarks, and a restart of the taker still ends its copy. Like a source that never lives for one chunk, these need a stretch without a fault that is as long as the copy.
+## What is left
+
+A restart of the taker still ends its copy, and a patch or a half of a merge has no bookmarks. These need a stretch without a restart that is as long as the copy.
+One of 1,500 new storms, of a variant of `Prey::Gaps` that was not kept, ended so: with one node dead, two others each gave one range and took another, and each kept failing its reads.
+`a_copy_ends_though_its_taker_keeps_restarting` is expected to fail. A cure needs the store to sync what is staged at each bookmark, keep it at a start, and go on with its half-written tables. That was not tried.

@@ -84,11 +84,6 @@ fn ranges_come_back_without_backlogs_if_no_missed_write_is_in_a_hole() {
 }
 
 #[test]
-fn ranges_come_back_though_the_last_copy_of_a_gap_may_miss_a_generation() {
-    compound(Prey::StaleGaps, 100);
-}
-
-#[test]
 fn no_answer_is_wrong_though_the_last_copy_of_a_row_is_lost() {
     compound(Prey::AnyRows, 30);
 }

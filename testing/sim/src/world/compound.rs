@@ -25,11 +25,8 @@ impl World {
         for _ in 0..self.rng.one_of(&[1, 2, 8]) {
             let (id, pair) = (self.any_running()?, self.rng.pick(keys.windows(2))?);
             let after_key = Key::new([&pair[0][..], &[0]].concat());
-            let start = if matches!(self.plan.compounds_damage, Some(Prey::Gaps | Prey::StaleGaps)) {
-                after_key
-            } else {
-                pair[0].clone()
-            };
+            let start =
+                if self.plan.compounds_damage == Some(Prey::Gaps) { after_key } else { pair[0].clone() };
             let span = Span { start, end: pair[1].clone() };
             let others = losses.iter().filter(|(_, other)| other.overlaps(&span)).map(|(other, _)| *other);
             if !span.is_empty() && self.is_spare(&span, &Vec::from_iter(others.chain([id]))) {
@@ -53,9 +50,7 @@ impl World {
         let Some(map) = &self.monitor.newest else { return false };
         let survives = |range: &Range| {
             // An open bug: one that misses the end of a generation replays no backlog. See "Known issues" in the README.
-            let is_one_enough =
-                range.closing.is_empty() || self.plan.compounds_damage == Some(Prey::StaleGaps);
-            let needed = if is_one_enough { 1 } else { range.replicas().len() / 2 + 1 };
+            let needed = if range.closing.is_empty() { 1 } else { range.replicas().len() / 2 + 1 };
             let others = self.machines.iter().filter(|other| !victims.contains(&other.id));
             others
                 .filter(|other| self.has_last_writes(other, map, range, &span.intersect(&range.span)))

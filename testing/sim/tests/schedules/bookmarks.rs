@@ -61,6 +61,22 @@ fn a_copy_ends_though_its_only_source_keeps_restarting() {
     cluster.finish();
 }
 
+/// An open bug: what 3 has staged does not outlast its own restart. See "Known issues" in the README.
+#[test]
+#[should_panic(expected = "no copy ends")]
+fn a_copy_ends_though_its_taker_keeps_restarting() {
+    let mut cluster = interrupted();
+    cluster.destroy(1);
+    cluster.start(2);
+    for _ in 0..30 {
+        cluster.kill(3);
+        cluster.start(3);
+        cluster.run_until(|cluster| is_installed(cluster) || copied(cluster) > 1000);
+    }
+    assert!(is_installed(&cluster), "no copy ends");
+    cluster.finish();
+}
+
 /// Starts 2, and keeps 3 from asking it to go on until `meanwhile` is over.
 fn resume_after(mut cluster: Script, meanwhile: impl Fn(&mut Script)) {
     let no_copies = cluster.discard_messages(|_, message| asks_for_help(message));

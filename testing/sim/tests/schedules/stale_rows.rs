@@ -2,9 +2,10 @@
 //!
 //! In each story 3 is away while `k0.b` is written and the range changes. Then 1 dies, and 2 loses rows.
 
-use tessera_map::Change;
+use tessera_map::{Change, Reason};
 use tessera_model::Key;
 use tessera_protocol::report::{Condition, Event};
+use tessera_sim::Trace;
 
 use super::damage::{conditions, only_two_has_the_last_write, three_lists, write_elsewhere};
 use super::*;
@@ -159,4 +160,64 @@ fn a_source_that_misses_a_generation_ends_no_copy_of_the_whole_range() {
     cluster.run_for(ms(9000));
     assert_eq!([2, 3].map(|machine| conditions(&cluster, machine)[0]), [Condition::Unfilled; 2]);
     cluster.finish();
+}
+
+/// 3 comes and goes while lists are written, ranges change and nodes are killed. Then 1 dies, and the others lose one list.
+/// It must come back if nobody has written it, and must never come back stale.
+fn random_story(seed: u64, trace: Trace) {
+    let mut random = fastrand::Rng::with_seed(seed);
+    let mut plan = Plan { seed, ..plan(&[&[1, 2, 3], &[1, 2, 3]]) };
+    (plan.limits.checkpoint_bytes, plan.backlog_bytes) = (1 << 10, if random.bool() { 0 } else { 1 << 20 });
+    let mut cluster = Script::traced(plan, trace);
+    let lists = ["k0.a", "k0.b", "k0.c", "k1.a", "k1.b", "k1.c"];
+    cluster.commit(1, &lists);
+    cluster.run_for(FORGETTING);
+    let (mut absence, mut written) = (None, vec![]);
+    for _ in 0..random.u32(5..30) {
+        let list = lists[random.usize(..lists.len())];
+        let (range, roll) = (cluster.map().range_of(list.as_bytes()).clone(), random.u32(..12));
+        match roll {
+            0 | 1 if absence.is_none() => absence = Some(cluster.isolate(&[3])),
+            0 => cluster.lift(absence.take().unwrap()),
+            1..=3 => {
+                written.push(list);
+                cluster.append(1, &[list]);
+            }
+            4 | 5 => cluster.propose(OPERATOR, Change::Split(Key::new(list))),
+            6 | 7 => cluster.propose(OPERATOR, cluster.merge_of(range.id.0)),
+            8 => {
+                let (from, to) = if range.replicas().contains(&NodeId(2)) { (2, 4) } else { (4, 2) };
+                let (from, to) = (Some(NodeId(from)), Some(NodeId(to)));
+                cluster
+                    .propose(OPERATOR, Change::Move { range: range.id, from, to, reason: Reason::Operator });
+            }
+            _ => {
+                cluster.kill(roll - 7);
+                cluster.start(roll - 7);
+            }
+        }
+        let longest = random.choice([5, 200, 4000]).unwrap();
+        cluster.run_for(ms(random.u64(..longest)));
+    }
+    cluster.run_for(FORGETTING * 2);
+    cluster.run_until(|cluster| cluster.map().ranges().all(|range| range.step().is_none()));
+    cluster.destroy(1);
+    cluster.crash(3);
+    absence.into_iter().for_each(|rule| cluster.lift(rule));
+    let list = lists[random.usize(..lists.len())];
+    let holder = if cluster.map().range_of(list.as_bytes()).replicas().contains(&NodeId(2)) { 2 } else { 4 };
+    assert!(is_patched(cluster, holder, list, &format!("{list}0")) || written.contains(&list));
+}
+
+/// `SIM_SEED` traces one story.
+#[test]
+fn in_random_stories_a_straggler_gives_every_row_that_is_unchanged_and_no_other() {
+    let number = |name, usual| std::env::var(name).map_or(usual, |number| number.parse().unwrap());
+    if std::env::var("SIM_SEED").is_ok() {
+        let trace = Trace::new(Duration::ZERO..=Duration::MAX, |line| println!("{line}"));
+        return random_story(number("SIM_SEED", 0), trace);
+    }
+    let seeds = (number("SIM_FIRST_SEED", 0)..).take(number("SIM_SEEDS", 25) as usize);
+    let fails = |&seed: &u64| std::panic::catch_unwind(|| random_story(seed, Trace::default())).is_err();
+    assert_eq!(Vec::from_iter(seeds.filter(fails)), [0_u64; 0]);
 }

@@ -28,4 +28,5 @@ bookmark comes. Such a taker waits up to 30 s after its last bookmark for a sour
 
 A restart of the taker still ends its copy, and a patch or a half of a merge has no bookmarks. These need a stretch without a restart that is as long as the copy.
 One of 1,500 new storms, of a variant of `Prey::Gaps` that was not kept, ended so: with one node dead, two others each gave one range and took another, and each kept failing its reads.
+One of 1,200 more did too, seed 740004272 of `Prey::SpareRows`, in which every taker was restarted about fifty times by failed reads and fresh bad blocks. The trace of that one was only skimmed.
 `a_copy_ends_though_its_taker_keeps_restarting` is expected to fail. A cure needs the store to sync what is staged at each bookmark, keep it at a start, and go on with its half-written tables. That was not tried.

@@ -55,12 +55,13 @@ fn compound_plan(prey: Prey, seed: u64) -> Plan {
     plan
 }
 
-/// `SIM_SEED` traces one storm.
+/// `SIM_SEED` traces one storm, and `SIM_FIRST_SEED` is where a campaign begins.
 fn compound(prey: Prey, seeds: u64) {
     let seeds = std::env::var("SIM_SEEDS").map_or(seeds, |seeds| seeds.parse().unwrap());
     let (mut breaches, mut overlaps) = (vec![], 0);
     let only = std::env::var("SIM_SEED").ok().map(|seed| seed.parse().unwrap());
-    for seed in only.map_or(0..seeds, |seed| seed..seed + 1) {
+    let first = std::env::var("SIM_FIRST_SEED").map_or(0, |seed| seed.parse().unwrap());
+    for seed in only.map_or(first..first + seeds, |seed| seed..seed + 1) {
         let plan = compound_plan(prey, seed);
         let trace = Trace::new(Duration::ZERO..=Duration::MAX, |line| println!("{line}"));
         let run = run(plan, if only.is_some() { trace } else { Trace::default() });

@@ -164,6 +164,5 @@ And if nearly all keys are lost, nearly all the bytes are needed in any form. De
 - Nor is it taken back through a chain of more than four folders, or if the note of authors was given up in tables that held no batch yet, and the journal has since forgotten the boot that it needs.
   The latter takes two losses of all tables and 32 starts. Of 140 stories of the model, whose journal names only four boots, one ended so (`SEEDS=140`). None gave a wrong row.
   `rows_come_back_though_all_tables_were_given_up_four_times_since` and `rows_come_back_after_many_starts_though_their_empty_successors_were_given_up_too` in `given_up.rs` are expected to fail.
-- A copy whose install fails on a checksum, and not on a failed read, is not kept.
 - The originals can still use up the room, as described above.
 - A bad sector in the file system's own records still ends the node.

@@ -10,23 +10,23 @@ use super::bad_sectors::{ALL, Fault, SECTOR};
 use super::*;
 
 /// Gives up some rows of the newer values. Returns the fault, which lasts until it is dropped.
-fn hide(disk: &mut Disk) -> Fault {
+pub fn hide(disk: &mut Disk) -> Fault {
     let fault = Fault::new(&disk.tables()[0], SECTOR..8 * SECTOR);
     disk.reopen(&[]);
     assert!((100..200).contains(&disk.count_lost()));
     fault
 }
 
-fn span(numbers: std::ops::Range<u32>) -> Span {
+pub fn span(numbers: std::ops::Range<u32>) -> Span {
     Span { start: Key::new(numbers.start.to_be_bytes()), end: Key::new(numbers.end.to_be_bytes()) }
 }
 
-fn delete(numbers: std::ops::Range<u32>) -> Writes {
+pub fn delete(numbers: std::ops::Range<u32>) -> Writes {
     Writes::of(Version::default(), cells(numbers).map(|cell| (cell, None)))
 }
 
 /// The first byte of the value of each of those keys, which must be that of its outcome too.
-fn labels(disk: &Disk, numbers: std::ops::Range<usize>) -> Vec<Option<u8>> {
+pub fn labels(disk: &Disk, numbers: std::ops::Range<usize>) -> Vec<Option<u8>> {
     let all: Vec<_> = disk.load().unwrap().into_iter().map(|(_, row)| row.map(|row| row.value[0])).collect();
     numbers.map(|key| all[2 * key].inspect(|_| assert_eq!(all[2 * key], all[2 * key + 1]))).collect()
 }
@@ -311,7 +311,7 @@ fn no_row_is_ever_wrong_and_all_come_back_in_the_end() {
 }
 
 /// Gives up every row, for a bit in an index. The bit is then flipped back in the file that was kept.
-fn hide_all(disk: &mut Disk) {
+pub fn hide_all(disk: &mut Disk) {
     disk.store = None;
     let table = disk.tables().remove(0);
     let place = find(&table, b"rocksdb.").unwrap() - 30;

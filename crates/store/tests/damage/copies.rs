@@ -1,0 +1,54 @@
+//! A copy that cannot be installed may be all that a node has of its span, so it is kept.
+
+use super::taking_back::{delete, labels};
+use super::*;
+
+/// The bit is wrong for longer than the journal has the install, as a failing cable or controller may make it.
+#[test]
+fn a_copy_that_failed_a_checksum_is_taken_back_once_it_passes() {
+    for (file, place) in [("seal", 3), ("1.sst", -20), ("2.sst", -20)] {
+        let (mut disk, aside) = (Disk::new(), tempfile::tempdir().unwrap());
+        disk.write(StoreEdit::Write(put(0..ROWS, 9))).unwrap();
+        disk.store().flush().unwrap();
+        let mut install = disk.stage(1);
+        install[0].edits.insert(0, StoreEdit::Write(put(0..9, 8)));
+        install[0].edits.push(StoreEdit::Write(put(1..3, 3)));
+        let bad = aside.path().join(file);
+        fs::hard_link(&disk.files("staged/1", file)[0], &bad).unwrap();
+        flip(&bad, place);
+        disk.repair(&disk.store().write(&install).unwrap_err(), &install);
+        disk.write(StoreEdit::Write(delete(2..3))).unwrap();
+        disk.store().flush().unwrap();
+        disk.reopen(&[]);
+        assert_eq!(disk.lost, [Span::data()]);
+
+        flip(&bad, place);
+        disk.reopen(&[]);
+        assert!(disk.lost.is_empty(), "its rows stay lost");
+        assert_eq!(labels(&disk, 0..4), [Some(2), Some(3), None, Some(2)]);
+        assert!(disk.files("damaged", "originals").is_empty());
+    }
+}
+
+/// An install looks for old rows in its span, and here meets a bad block of those.
+#[test]
+fn a_sound_copy_is_not_dropped_for_damage_to_the_rows_that_it_replaces() {
+    let mut disk = Disk::new();
+    disk.write(StoreEdit::Write(put(0..ROWS, 9))).unwrap();
+    disk.store().flush().unwrap();
+    let install = disk.stage(1);
+    disk.store = None;
+    flip(&disk.tables()[0], 10);
+    let store = Store::open(disk.folder.path(), &Options::small()).unwrap();
+    store.write(&install).unwrap();
+    store.flush().unwrap();
+    // This may meet the block again.
+    let replayed = store.finish_replay();
+    drop(store);
+    match replayed {
+        Ok(_) => disk.reopen(&[]),
+        Err(report) => disk.repair(&report, &[]),
+    }
+    assert!(disk.lost.is_empty(), "its rows stay lost");
+    assert_eq!(labels(&disk, 0..ROWS as usize), [Some(2); ROWS as usize]);
+}

@@ -117,7 +117,7 @@ noted with its position. At the end of each later replay the old tables are trie
 
 - The notes must begin no later than the old tables' mark. Only the writes after that mark are laid over them, so the result is what a replay onto those tables would have given.
 - Their reach must lie within the journal, and must have the author that the journal names for that batch. So they are no other node's, and hold no batch that the journal has lost.
-  A journal names only its last 32 boots, so each start adds those to a note. At first that note was lost if the tables were given up a second time, which the model found. Now the second folder's note vouches for the first.
+  A journal names only its last 32 boots, so each start adds those to a note. At first that note was lost if the tables were given up a second time, which the model found. Now the second folder's note [vouches for the first](bug-long-ways-back-forget-their-authors.md).
 - Keys that were lost in them, by their own note or by the list of losses, are not taken from them.
 - The list is durable before the tables are moved, and the notes become durable in order with the mark. A crash before the first mark repeats the whole replay. The rest is as above.
 
@@ -135,7 +135,7 @@ Tables that an earlier version gave up have no list, and are not taken back.
 
 **Fix.** A repair now only renames a damaged file of a copy. When the replay fails to install that copy, it keeps links to all its files, and notes the writes from that very edit on. The copy then serves as the originals of its span.
 A repair that is about to empty a block of noted writes first links the tables as they are. Rows are then rebuilt from a chain: the first originals, the notes in each later folder, and the live notes. Each link must begin where the one
-before it ends. The chain also leads through tables that were given up while some of their rows were lost. It has at most four folders, which bounds the search for it.
+before it ends. The chain also leads through tables that were given up while some of their rows were lost. At first it could have [only four folders](bug-long-ways-back.md).
 
 **Tests.** `a_table_of_a_copy_that_is_installed_again_gives_its_rows_back` and `rows_whose_later_writes_were_hidden_too_come_back` were expected to fail, and now pass. There are also `later_writes_lie_above_a_copy_that_is_taken_back` and
 `rows_come_back_through_the_notes_of_tables_that_were_given_up_in_turn`. These cases were not played on real processes.
@@ -161,8 +161,5 @@ And if nearly all keys are lost, nearly all the bytes are needed in any form. De
 ## What is left
 
 - A span is not taken back while any block in it stays bad, or while any of the tables that were all given up cannot be opened.
-- Nor is it taken back through a chain of more than four folders, or if the note of authors was given up in tables that held no batch yet, and the journal has since forgotten the boot that it needs.
-  The latter takes two losses of all tables and 32 starts. Of 140 stories of the model, whose journal names only four boots, one ended so (`SEEDS=140`). None gave a wrong row.
-  `rows_come_back_though_all_tables_were_given_up_four_times_since` and `rows_come_back_after_many_starts_though_their_empty_successors_were_given_up_too` in `given_up.rs` are expected to fail.
 - The originals can still use up the room, as described above.
 - A bad sector in the file system's own records still ends the node.

@@ -7,10 +7,11 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use rocksdb::{DB, DEFAULT_COLUMN_FAMILY_NAME, IngestExternalFileOptions, LiveFile};
+use rocksdb::{DB, IngestExternalFileOptions, LiveFile};
 use serde::{Deserialize, Serialize};
 use tessera_budget::DiskBudget;
 use tessera_model::{Position, Span};
+use tessera_protocol::Author;
 
 use super::later_writes::{self, Since};
 use super::{Losses, damaged_files};
@@ -112,8 +113,8 @@ impl Kept {
         budget.remove_folder(&self.folder)
     }
 
-    /// The `journal` has these authors, and goes as far as `last`. A folder that holds any other batch is refused.
-    pub fn open(self, journal: &Authors, last: Position) -> Result<Source, Error> {
+    /// It must then be [compared](Source::compare) with the journal.
+    pub fn open(self) -> Result<Source, Error> {
         let Self { folder, list: List { kind, whole, noted } } = self;
         if let Kind::Copy(since) = kind {
             return Ok(Source {
@@ -121,6 +122,8 @@ impl Kept {
                 is_vouched_for: false,
                 kind,
                 mark: since.mark,
+                reach: Position(0),
+                author: None,
                 whole,
                 watched: vec![],
             });
@@ -131,20 +134,11 @@ impl Kept {
         options.set_paranoid_checks(kind == Kind::GivenUp);
         let db = DB::open_cf_for_read_only(&options, &folder, Family::ALL.map(Family::name), false)?;
         let (mark, reach) = (tables::mark_of(&db)?, tables::reach_of(&db)?);
-        let author = journal.of(reach);
-        let is_vouched_for = author.is_some() && author == tables::authors_of(&db)?.of(reach);
-        // Linked tables need no such word as long as their successors, which each replay checks, are the live ones.
-        let agrees = is_vouched_for || kind == Kind::Linked && author.is_none();
-        if !agrees || reach > last {
-            return Err(Error::Corrupt(format!("{} has batches that the journal has not", folder.display())));
-        }
-        if kind == Kind::GivenUp {
-            touch_each_table(&db)?;
-        }
+        let author = tables::authors_of(&db)?.of(reach);
         let whole = without(whole, &Losses::noted_in(&db)?);
         let watched = later_writes::watched_in(&db)?;
         let watched = noted.iter().flat_map(|span| within(&watched, span)).collect();
-        Ok(Source { db, is_vouched_for, kind, mark, whole, watched })
+        Ok(Source { db, is_vouched_for: false, kind, mark, reach, author, whole, watched })
     }
 }
 
@@ -152,14 +146,31 @@ impl Kept {
 pub struct Source {
     pub db: DB,
     /// The journal names the same author for its last batch.
-    pub is_vouched_for: bool,
+    is_vouched_for: bool,
     kind: Kind,
     mark: Position,
+    reach: Position,
+    /// Of that batch.
+    author: Option<Author>,
     pub whole: Vec<Span>,
     pub watched: Vec<(Span, Since)>,
 }
 
 impl Source {
+    /// Returns whether it holds no batch but those of a `journal` with these authors, which goes as far as `last`.
+    pub fn compare(&mut self, journal: &Authors, last: Position) -> bool {
+        let author = journal.of(self.reach);
+        self.is_vouched_for = author.is_some() && author == self.author;
+        let agrees = match self.kind {
+            Kind::GivenUp => self.is_vouched_for,
+            // These need no such word as long as their successors, which each replay checks, are the live ones.
+            Kind::Linked => self.is_vouched_for || author.is_none(),
+            // The notes name the very copy.
+            Kind::Copy(_) => true,
+        };
+        agrees && self.reach <= last
+    }
+
     /// Whether it lacks no change but the writes that were noted since then.
     pub fn is_continued(&self, since: Since) -> bool {
         match self.kind {
@@ -200,19 +211,6 @@ fn is_needed(table: &LiveFile, named: &[LiveFile], spans: &[Span]) -> bool {
         table.end_key.as_ref().is_none_or(|end| *end >= keys.start)
             && previous.is_none_or(|start| *start <= keys.end)
     })
-}
-
-/// A table that still cannot be opened shows here, and not after much of the store has been written again.
-fn touch_each_table(db: &DB) -> Result<(), Error> {
-    for table in
-        db.live_files()?.iter().filter(|table| table.column_family_name != DEFAULT_COLUMN_FAMILY_NAME)
-    {
-        let family = db.cf_handle(&table.column_family_name).expect("every family was opened");
-        let mut iterator = db.raw_iterator_cf(family);
-        iterator.seek(table.start_key.as_deref().unwrap_or_default());
-        iterator.status()?;
-    }
-    Ok(())
 }
 
 /// Installs the copy in tables of its own, which link to its files.

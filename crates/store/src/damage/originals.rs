@@ -6,13 +6,13 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use rocksdb::{DB, DBRawIterator, ReadOptions, WriteBatch};
+use rocksdb::WriteBatch;
 use tessera_budget::{DiskBudget, Work};
 use tessera_model::{Position, Span};
 use tessera_protocol::Author;
 
-use super::kept::{Kept, Kind, ORIGINALS, Source, within, without};
-use super::later_writes::Since;
+use super::kept::{Kept, Kind, ORIGINALS, Source, within};
+use super::ways::Ways;
 use super::{LaterWrites, Losses};
 use crate::cell::Family;
 use crate::rows::Rows;
@@ -21,8 +21,6 @@ use crate::{Error, Options, headroom};
 
 /// The note of the journal's authors. The journal itself forgets all but the latest.
 const AUTHORS: &[u8] = b"past-authors";
-/// Rows are rebuilt from at most so many kept folders.
-const SOURCES_MAX: usize = 4;
 /// A rebuilt table is at most this many times as large as one that a compaction writes, since all may land in level 0.
 const TABLES_IN_ONE: u64 = 4;
 
@@ -63,75 +61,55 @@ impl Originals {
             return Ok((taken, failures));
         }
         let last = tables.reach()?.max(rows.newest().mark());
-        let mut authors = Authors::default();
-        if kept.iter().any(|kept| kept.list.kind == Kind::GivenUp) {
-            authors = note_authors(tables, last, author_of)?;
-        }
+        let has_given_up = kept.iter().any(|kept| kept.list.kind == Kind::GivenUp);
         // What cannot be read now, or has no room, is tried again at the next start.
-        let mut sources = Vec::new();
-        for kept in kept.into_iter().rev() {
-            let Ok(source) = kept.open(&authors, last) else { continue };
-            // Its note of authors was given up with it, and vouches for the folders before it.
-            if source.is_vouched_for {
-                authors.reach_back(&tables::note(&source.db, AUTHORS).unwrap_or_default());
-            }
-            sources.push(source);
+        let mut sources: Vec<_> = kept.into_iter().rev().filter_map(|kept| kept.open().ok()).collect();
+        let mut authors = Authors::default();
+        if has_given_up {
+            authors = note_authors(tables, &sources, last, author_of)?;
         }
+        sources.retain_mut(|source| source.compare(&authors, last));
         let watched = later.watched();
-        let watched: Vec<_> = losses.spans().iter().flat_map(|lost| within(&watched, lost)).collect();
-        for (span, way) in watched.iter().flat_map(|(span, since)| ways(&sources, span, *since, &[])) {
-            for span in without(vec![span], &taken) {
-                match rebuild(&way, rows, &span, &workspace, options) {
-                    Ok(rebuilt) => {
-                        let adopt = |(family, paths): &(_, Vec<_>)| tables.adopt(*family, paths);
-                        rows.replace(&span, || rebuilt.iter().try_for_each(adopt))?;
-                        taken.push(span);
-                    }
-                    Err(error) => failures.push(error),
+        let watched = losses.spans().iter().flat_map(|lost| within(&watched, lost)).collect();
+        let mut ways = Ways::new(&sources, watched);
+        while let Some((span, way)) = ways.next(&taken, &mut failures) {
+            match rebuild(&way, rows, &span, &workspace, options) {
+                Ok(rebuilt) => {
+                    let adopt = |(family, paths): &(_, Vec<_>)| tables.adopt(*family, paths);
+                    rows.replace(&span, || rebuilt.iter().try_for_each(adopt))?;
+                    taken.push(span);
                 }
-                tables.budget.remove_folder(&workspace)?;
+                Err(error) => failures.push(error),
             }
+            tables.budget.remove_folder(&workspace)?;
         }
         Ok((taken, failures))
     }
 }
 
-/// Adds those that the journal names now to those that it has named at earlier starts.
+/// Those that the journal names now, and before them those that it has named at earlier starts. The note of those may have
+/// been given up with its tables, and it counts wherever it lies.
 fn note_authors(
     tables: &Tables,
+    sources: &[Source],
     last: Position,
     author_of: impl Fn(Position) -> Option<Author>,
 ) -> Result<Authors, Error> {
     let previous = |author: &Author| author_of(Position(author.first.0.checked_sub(1)?));
     let named: Vec<_> = std::iter::successors(author_of(last), previous).collect();
-    let mut authors: Authors = tables::note(&tables.db, AUTHORS)?;
+    let mut authors = Authors::default();
+    if named.is_empty() {
+        return Ok(authors);
+    }
     named.into_iter().rev().for_each(|author| authors.push(author));
+    let mut notes: Vec<Authors> = vec![tables::note(&tables.db, AUTHORS)?];
+    notes.extend(sources.iter().filter_map(|source| tables::note(&source.db, AUTHORS).ok()));
+    while notes.iter().any(|earlier| authors.reach_back(earlier)) {}
     let mut batch = WriteBatch::default();
     batch.put(AUTHORS, postcard::to_stdvec(&authors).expect("authors can be encoded"));
     tables.write(batch)?;
     tables.flush()?;
     Ok(authors)
-}
-
-/// The parts of the span that can be rebuilt beneath the notes of the `later` sources, and from what. The first source of
-/// each way has the rows, and the others have writes to them, oldest first.
-fn ways<'a>(
-    sources: &'a [Source],
-    span: &Span,
-    since: Since,
-    later: &[&'a Source],
-) -> Vec<(Span, Vec<&'a Source>)> {
-    let is_unused = |source: &Source| later.iter().all(|used| !std::ptr::eq(*used, source));
-    let mut found = Vec::new();
-    for source in sources.iter().filter(|source| source.is_continued(since) && is_unused(source)) {
-        let way = [&[source], later].concat();
-        let whole = source.whole.iter().map(|whole| whole.intersect(span));
-        found.extend(whole.filter(|part| !part.is_empty()).map(|part| (part, way.clone())));
-        for (part, since) in within(&source.watched, span).filter(|_| way.len() < SOURCES_MAX) {
-            found.extend(ways(sources, &part, since, &way));
-        }
-    }
-    found
 }
 
 /// What rebuilt rows may take. They lie above the old ones until a compaction writes them again, so each byte counts twice.
@@ -148,12 +126,9 @@ fn rebuild(
     workspace: &Path,
     options: &Options,
 ) -> Result<Rebuilt, Error> {
-    // Damage that is still there mostly shows here, before anything is written.
-    let sources = Family::ALL.into_iter().map(|family| Ok((family, seek(&way[0].db, family, span)?)));
-    let sources = sources.collect::<Result<Vec<_>, Error>>()?;
     fs::create_dir(workspace)?;
     let (tables, mut room_bytes, mut rebuilt) = (&rows.tables, room_bytes(rows, options)?, Vec::new());
-    for (family, mut source) in sources {
+    for family in Family::ALL {
         let mut layers = Layers {
             tables,
             files: TableFiles::new(&tables.budget, Work::Flush),
@@ -166,11 +141,8 @@ fn rebuild(
         };
         layers.file()?.delete_all(&family.bounds(span))?;
         layers.finish_file()?;
-        while let Some((key, stored)) = source.item() {
-            layers.add(key, Some(stored))?;
-            source.next();
-        }
-        source.status()?;
+        let add = |key: &[u8], stored: &[u8]| layers.add(key, Some(stored));
+        tables::for_each(&way[0].db, family.name(), family.bounds(span), add)?;
         layers.finish_file()?;
         let notes = way[1..].iter().map(|source| &source.db).chain([&tables.db]);
         for (beneath, notes) in way.iter().zip(notes) {
@@ -181,16 +153,6 @@ fn rebuild(
         rebuilt.push((family, layers.paths));
     }
     Ok(rebuilt)
-}
-
-fn seek<'a>(db: &'a DB, family: Family, span: &Span) -> Result<DBRawIterator<'a>, Error> {
-    let mut options = ReadOptions::default();
-    options.set_iterate_range(family.bounds(span));
-    let handle = db.cf_handle(family.name()).expect("every family was opened");
-    let mut iterator = db.raw_iterator_cf_opt(handle, options);
-    iterator.seek_to_first();
-    iterator.status()?;
-    Ok(iterator)
 }
 
 /// The table files of one family. Each is created only when it gets an entry, since RocksDB has no empty ones.

@@ -21,10 +21,12 @@ impl Authors {
         self.0.push(author);
     }
 
-    /// Adds the authors that came before all of these. The two lists must have a batch in common.
-    pub(crate) fn reach_back(&mut self, earlier: &Self) {
-        let Some(oldest) = self.0.first().map(|author| author.first) else { return };
-        self.0.splice(..0, earlier.0.iter().filter(|author| author.first < oldest).copied());
+    /// Adds those that came before the oldest of these, if the other list names that one too. A boot has only one past,
+    /// so it does not matter where that list was found. Returns whether there were any.
+    pub(crate) fn reach_back(&mut self, other: &Self) -> bool {
+        let earlier = other.0.iter().position(|author| Some(author) == self.0.first()).unwrap_or(0);
+        self.0.splice(..0, other.0[..earlier].iter().copied());
+        earlier > 0
     }
 
     /// An author beyond the reach is left out, since its first batch may not be in the journal yet.

@@ -221,13 +221,61 @@ fn no_flipped_bit_in_the_end_of_a_table_makes_a_row_wrong() {
     }
 }
 
-/// Faults in any file overlap, and come and go among writes, clears, trims and crashes. `SEEDS` says how many stories are played.
+/// With ten folders or more, the order of their names is not that of their ages.
+#[test]
+fn rows_come_back_through_a_dozen_folders_and_more_boots_than_any_of_them_saw() {
+    let mut node = Node::new();
+    let mut faults = vec![node.hide("MANIFEST", b"short")];
+    for byte in 3..15 {
+        (0..BOOTS_MAX).for_each(|_| node.start());
+        node.write(Step::Put(0..200 / u32::from(byte), byte)).unwrap();
+        node.write(Step::Delete(u32::from(byte)..u32::from(byte) + 1)).unwrap();
+        node.write(Step::Put(0..0, 0)).unwrap();
+        node.trim().unwrap();
+        faults.push(node.hide("MANIFEST", b"short"));
+    }
+    node.start();
+    faults.clear();
+    node.start();
+    assert!(!node.has_lost_rows(), "its rows stay lost");
+}
+
+/// The note in the second tables names the author of a batch that the journal has lost since, and so would vouch for it.
+#[test]
+fn a_note_of_authors_from_a_history_that_the_journal_has_lost_vouches_for_nothing() {
+    let mut node = Node::new();
+    let (batches, authors, rows) = (node.journal.len(), node.authors.clone(), node.rows.clone());
+    node.start();
+    node.write(Step::Put(10..20, 3)).unwrap();
+    node.disk.store().flush().unwrap();
+    let first = node.hide("MANIFEST", b"short");
+    node.start();
+    let second = node.hide("MANIFEST", b"short");
+    node.journal.truncate(batches);
+    (node.authors, node.rows) = (authors, rows);
+    node.start();
+    // The node starts many times without these folders, and keeps no note of those boots.
+    let folder = node.disk.folder.path().to_owned();
+    node.disk.store = None;
+    fs::remove_dir_all(folder.join("rows-v2")).unwrap();
+    fs::rename(folder.join("damaged"), folder.join("aside")).unwrap();
+    (0..=BOOTS_MAX).for_each(|_| node.start());
+    node.disk.store = None;
+    fs::remove_dir_all(folder.join("rows-v2")).unwrap();
+    fs::rename(folder.join("aside"), folder.join("damaged")).unwrap();
+    drop((first, second));
+    node.start();
+    assert!(node.has_lost_rows());
+}
+
+/// Faults in any file overlap, and come and go among writes, clears, trims and crashes. `SEEDS` says how many stories are played,
+/// and `FAULTS` how many faults each may have.
 #[test]
 fn no_row_is_ever_wrong_whichever_files_are_hidden() {
     for seed in 0..std::env::var("SEEDS").map_or(4, |seeds| seeds.parse().unwrap()) {
         let (mut node, mut random) = (Node::new(), Rng::with_seed(seed));
         println!("seed {seed}");
-        let mut faults_left = 3;
+        let mut faults_left = std::env::var("FAULTS").map_or(3, |faults| faults.parse().unwrap());
         for byte in 3..50 {
             let first = random.u32(..ROWS);
             let keys = first..ROWS.min(first + random.choice([1, 10, 300]).unwrap());
@@ -264,9 +312,8 @@ fn no_row_is_ever_wrong_whichever_files_are_hidden() {
     }
 }
 
-/// An open bug: the way back leads through five folders. See "Known issues" in the README.
+/// The way back leads through five folders.
 #[test]
-#[should_panic(expected = "its rows stay lost")]
 fn rows_come_back_though_all_tables_were_given_up_four_times_since() {
     let mut node = Node::new();
     node.disk.store = None;
@@ -284,10 +331,8 @@ fn rows_come_back_though_all_tables_were_given_up_four_times_since() {
     assert!(!node.has_lost_rows(), "its rows stay lost");
 }
 
-/// An open bug: the second tables held no batch, so their note of authors cannot vouch for the first, and the journal
-/// has forgotten the boot that wrote those.
+/// The second tables held no batch, and only their note of authors still has the boot that wrote the first.
 #[test]
-#[should_panic(expected = "its rows stay lost")]
 fn rows_come_back_after_many_starts_though_their_empty_successors_were_given_up_too() {
     let mut node = Node::new();
     let first = node.hide("MANIFEST", b"short");

@@ -1,0 +1,15 @@
+# Tables that were given up were refused once the journal had forgotten their author
+
+**How it showed.** A node gave up all its tables, started 32 times without storing a batch, and gave up its tables again. When both folders could be read, the rows stayed lost. One of 140 stories of the model in `given_up.rs` ended so.
+
+**Cause.** Tables that were given up count only if the journal names the boot that wrote their last batch. It names just its last 32 boots, so each start adds those to a note in the live tables.
+When that note was given up in turn, it counted only if the journal vouched for the last batch of its own tables, and these had none.
+The folders' notes were also joined in the order of their names, in which the tenth comes before the second.
+
+**Fix.** A boot is drawn at random and has only one past. So a note of authors counts, wherever it lies, if it names the oldest boot that is known to be the journal's. It then adds the boots before that one.
+This is repeated until no note adds any, and the result becomes the live note. The live note is held to the same rule, so it can no longer have a gap in which a batch would be put down to the wrong boot.
+
+**Tests.** `rows_come_back_after_many_starts_though_their_empty_successors_were_given_up_too` was expected to fail and now passes. `rows_come_back_through_a_dozen_folders_and_more_boots_than_any_of_them_saw` has the tenth folder.
+`a_note_of_authors_from_a_history_that_the_journal_has_lost_vouches_for_nothing` finds a wrong row if a note is believed without a boot in common. None was played on real processes.
+
+**Cost.** None. No format has changed.

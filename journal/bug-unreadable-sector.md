@@ -94,7 +94,7 @@ They stay if a range stays damaged, or if a span has keys that the node does not
 A start with lost rows reads the bad sectors once more. The store has two more kinds of note, and while any span is lost each write costs one more lookup.
 
 **A second reader's attack** found no wrong row. It damaged, cut and deleted each file of the originals (`originals_that_are_themselves_damaged_give_no_wrong_row`), and went through crashes at each step, copies, clears, second repairs and old folders by reading.
-It found three faults, each now mended, with a test in `taking_back.rs` that fails without the mend.
+It found three faults, each now mended, with a test in `taking_back.rs` or `room.rs` that fails without the mend.
 
 - The rebuild ignored the reserve and the quota. A bad index in level 0 loses nearly every key, so a start could copy the whole store into the last of the disk, and leave no room for the compaction that frees the old rows.
   It now takes at most half of what is spare beyond the reserve, or a quarter of all that is spare if that is more. Otherwise the rows stay lost until a start with more room (`rows_are_not_taken_back_into_the_last_of_the_room`).

@@ -7,13 +7,14 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use rocksdb::{DB, IngestExternalFileOptions, LiveFile};
+use rocksdb::{DB, DEFAULT_COLUMN_FAMILY_NAME, IngestExternalFileOptions};
 use serde::{Deserialize, Serialize};
 use tessera_budget::DiskBudget;
 use tessera_model::{Position, Span};
 use tessera_protocol::Author;
 
 use super::later_writes::{self, Since};
+use super::sought::Sought;
 use super::{Losses, damaged_files};
 use crate::cell::Family;
 use crate::copy::staging;
@@ -91,8 +92,12 @@ impl Kept {
     pub fn link(rows: &Path, place: &Path, list: &List) -> Result<(), Error> {
         let named = tables::named_in(rows)?;
         fs::create_dir(place)?;
-        let needed = named.iter().filter(|table| is_needed(table, &named, &list.whole));
-        let mut files: Vec<_> = needed.map(|table| tables::path_of(table, rows)).collect();
+        let mut needed: Vec<_> =
+            named.iter().filter(|table| table.column_family_name == DEFAULT_COLUMN_FAMILY_NAME).collect();
+        for sought in Family::ALL.map(|family| Sought::by(&list.whole, family, &named, rows)) {
+            needed.extend(sought.tables.iter().filter(|table| sought.opens(table)));
+        }
+        let mut files: Vec<_> = needed.into_iter().map(|table| tables::path_of(table, rows)).collect();
         files.retain(|file| file.exists());
         let describes = |file: &PathBuf| {
             let name = file.file_name().unwrap_or_default().to_string_lossy();
@@ -196,21 +201,6 @@ pub fn within<'a>(watched: &'a [(Span, Since)], span: &'a Span) -> impl Iterator
 
 pub fn without(spans: Vec<Span>, holes: &[Span]) -> Vec<Span> {
     holes.iter().fold(spans, |rest, hole| rest.iter().flat_map(|span| span.without(hole)).collect())
-}
-
-/// A read opens all of level 0. Of any other level it opens the tables in which its keys lie, and at most the next.
-fn is_needed(table: &LiveFile, named: &[LiveFile], spans: &[Span]) -> bool {
-    let family = Family::ALL.into_iter().find(|family| family.name() == table.column_family_name);
-    let Some(family) = family.filter(|_| table.level > 0) else { return true };
-    let is_peer = |other: &&LiveFile| {
-        other.level == table.level && other.column_family_name == table.column_family_name
-    };
-    let starts = named.iter().filter(is_peer).map(|other| &other.start_key);
-    let previous = starts.filter(|start| **start < table.start_key).max().and_then(Option::as_ref);
-    spans.iter().map(|span| family.bounds(span)).any(|keys| {
-        table.end_key.as_ref().is_none_or(|end| *end >= keys.start)
-            && previous.is_none_or(|start| *start <= keys.end)
-    })
 }
 
 /// Installs the copy in tables of its own, which link to its files.

@@ -3,9 +3,6 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use tessera_protocol::disk::Headroom;
-use tessera_store::{Quota, bytes_under};
-
 use super::bad_sectors::{ALL, Fault, SECTOR};
 use super::*;
 
@@ -322,66 +319,6 @@ pub fn hide_all(disk: &mut Disk) {
     flip(&disk.files("damaged", ".sst")[0], place);
 }
 
-/// The rebuilt rows lie beside the old until a compaction, which needs as much room again.
-#[test]
-fn rows_are_not_taken_back_into_the_last_of_the_room() {
-    let mut disk = Disk::new();
-    hide_all(&mut disk);
-    let folder = disk.folder.path().to_owned();
-    let tables: u64 = disk.files("rows-v2", ".sst").iter().map(|table| table.metadata().unwrap().len()).sum();
-    let comes_back = |spare_bytes: &u64| {
-        let quota =
-            Some(Quota { folder: folder.clone(), bytes: bytes_under(&folder) + tables + spare_bytes });
-        let store = Store::open(&folder, &Options { quota, reserve_bytes: 100_000, ..Options::small() });
-        store.unwrap().finish_replay().unwrap().is_empty()
-    };
-    let enough = (100_000..1_500_000).step_by(100_000).find(comes_back).expect("they never come back");
-    // The tables have every row twice. RocksDB's other files count as work that is done, and so as spare.
-    assert!(enough > tables * 3 / 4, "they came back into {enough} spare bytes, beside tables of {tables}");
-    disk.reopen(&[]);
-    assert_eq!(disk.count_lost(), 0);
-}
-
-#[test]
-fn a_start_that_lacks_the_room_for_lost_rows_says_so() {
-    let mut disk = Disk::new();
-    hide_all(&mut disk);
-    let folder = disk.folder.path().to_owned();
-    let quota = Some(Quota { folder: folder.clone(), bytes: bytes_under(&folder) + 300_000 });
-    let store = Store::open(&folder, &Options { quota, reserve_bytes: 100_000, ..Options::small() }).unwrap();
-    let mut said = String::new();
-    assert!(!store.finish_replay_reporting(|_| None, |error| said += &error.to_string()).unwrap().is_empty());
-    assert!(said.contains("there is no room for the lost rows"), "{said}");
-}
-
-/// An open bug: the originals keep whole tables, and here each of those has some of the lost rows. See "Known issues" in the README.
-#[test]
-#[should_panic(expected = "the originals have used up the room")]
-fn rows_that_stay_lost_leave_room_for_the_others() {
-    let mut disk = Disk::new();
-    let (before, _fault) = (disk.tables(), hide(&mut disk));
-    while before.iter().any(|table| table.exists()) {
-        disk.write(StoreEdit::Write(put(0..1, 2))).unwrap();
-        disk.write(StoreEdit::Write(put(300..ROWS, 2))).unwrap();
-        disk.store().flush().unwrap();
-    }
-    disk.store = None;
-    let folder = disk.folder.path().to_owned();
-    let originals = disk.files("damaged", "originals").remove(0);
-    let is_ample = |bytes| {
-        let quota = Some(Quota { folder: folder.clone(), bytes });
-        let store =
-            Store::open(&folder, &Options { quota, reserve_bytes: 100_000, ..Options::small() }).unwrap();
-        assert!(!store.finish_replay().unwrap().is_empty());
-        store.measure_headroom().unwrap().headroom == Headroom::Ample
-    };
-    let (elsewhere, kept) = (tempfile::tempdir().unwrap(), bytes_under(&originals));
-    fs::rename(&originals, elsewhere.path().join("originals")).unwrap();
-    let enough = (bytes_under(&folder)..).step_by(50_000).find(|&bytes| is_ample(bytes)).unwrap();
-    fs::rename(elsewhere.path().join("originals"), &originals).unwrap();
-    assert!(is_ample(enough + kept / 2), "the originals have used up the room");
-}
-
 /// Otherwise the filter of one table, and any later repair of it, would take memory in proportion to the whole store.
 #[test]
 fn a_wide_span_is_rebuilt_in_tables_of_bounded_size() {
@@ -516,29 +453,4 @@ fn rows_whose_later_writes_were_hidden_too_come_back() {
         labels(&disk, 0..ROWS as usize),
         Vec::from_iter((0..ROWS).map(|key| (key != 50).then_some(3)))
     );
-}
-
-#[test]
-fn the_originals_of_a_large_store_hold_on_to_few_of_its_tables() {
-    let mut disk = Disk { folder: tempfile::tempdir().unwrap(), store: None, lost: vec![] };
-    disk.reopen(&[]);
-    // Each copy sinks to the last level, in tables of its own.
-    for (copy, first) in (1..).map(CopyId).zip((0..ROWS).step_by(60)) {
-        disk.store().bulk(BulkWork::StageTail(copy, vec![put(first..first + 60, 2)])).unwrap();
-        disk.store().bulk(BulkWork::Seal(copy)).unwrap();
-        disk.write(StoreEdit::Install(copy, span(first..first + 60))).unwrap();
-    }
-    disk.store().flush().unwrap();
-    disk.store = None;
-    let tables = disk.tables();
-    let fault = Fault::new(&tables[tables.len() / 2], 0..SECTOR);
-    disk.reopen(&[]);
-    assert!(disk.count_lost() > 0);
-    let held = tables.iter().filter(|table| {
-        disk.folder.path().join("damaged/1-originals").join(table.file_name().unwrap()).exists()
-    });
-    assert!(held.count() <= tables.len() / 3, "the originals have used up the room");
-    drop(fault);
-    disk.reopen(&[]);
-    assert_eq!(disk.count_lost(), 0);
 }

@@ -154,12 +154,12 @@ That the previous release and this one can read each other's lists and notes, an
 **What was done.** They now link only to what a read of the lost spans opens: the notes, level 0, and in each other level the tables in which the spans lie, and the next. That needs no manifest of its own, since RocksDB can be told
 to open without the others. A read that needed one of them would fail, and give no wrong row. `the_originals_of_a_large_store_hold_on_to_few_of_its_tables` shows the gain. So a bad block holds on to a few tables, however large the store is.
 
-**Where that fails.** It gains nothing if every table has some of the lost keys, as in a small store, or when a bad index in level 0 loses nearly all keys. `rows_that_stay_lost_leave_room_for_the_others` is such a case, and is still expected to fail.
+**Where that fails.** It gains nothing if every table has some of the lost keys, as in a small store, or when a bad index in level 0 loses nearly all keys. `rows_that_stay_lost_leave_room_for_the_others` is such a case, which [holes in those tables](bug-originals-keep-whole-tables.md) have since mended.
 Copying just the lost spans out of those tables was rejected. Which of two tables has the newer version of a row shows only in RocksDB's sequence numbers, which a copy does not keep, and the hidden block cannot be read to decide it now.
 And if nearly all keys are lost, nearly all the bytes are needed in any form. Deleting them would give up confirmed rows for the sake of room.
 
 ## What is left
 
 - A span is not taken back while any block in it stays bad, or while any of the tables that were all given up cannot be opened.
-- The originals can still use up the room, as described above.
+- The originals can still [use up the room](bug-originals-keep-whole-tables.md) if most rows are lost.
 - A bad sector in the file system's own records still ends the node.

@@ -8,6 +8,8 @@ use std::path::{Path, PathBuf};
 
 /// Deep enough for a disk that was set aside, and no deeper, in case of a loop.
 const DEPTH_MAX: usize = 8;
+/// The unit in which a file's status gives its room, on any file system.
+const BLOCK_BYTES: u64 = 512;
 
 /// The most that a folder may take, with all that is in it. It then counts as a disk of that size.
 #[derive(Clone, Debug)]
@@ -38,13 +40,16 @@ impl Space {
     }
 }
 
-/// A file with several names counts once. Files come and go during the walk, so one that cannot be read counts as empty.
+/// A file with several names counts once, and the holes of a table do not count. Files come and go during the walk, so one that cannot be read counts as empty.
 pub fn bytes_under(folder: &Path) -> u64 {
     fn walk(folder: &Path, depth: usize, linked: &mut HashSet<(u64, u64)>) -> u64 {
         let entries = fs::read_dir(folder).into_iter().flatten().flatten();
         let sizes = entries.map(|entry| match entry.metadata() {
             Ok(file) if file.is_dir() && depth > 0 => walk(&entry.path(), depth - 1, linked),
-            Ok(file) if file.nlink() == 1 || linked.insert((file.dev(), file.ino())) => file.len(),
+            Ok(file) if file.nlink() == 1 || linked.insert((file.dev(), file.ino())) => {
+                let is_table = entry.path().extension() == Some("sst".as_ref());
+                if is_table { file.len().min(file.blocks() * BLOCK_BYTES) } else { file.len() }
+            }
             _ => 0,
         });
         sizes.sum()

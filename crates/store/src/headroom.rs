@@ -40,7 +40,10 @@ impl Store {
         let reserve = self.options.reserve_bytes;
         let mut headroom = self.headroom.lock();
         let ample = if *headroom == Headroom::Ample { reserve } else { reserve + reserve / RESUME_PARTS };
-        let spare = spare_bytes(&self.rows, ample)?;
+        let mut spare = spare_bytes(&self.rows, ample)?;
+        if spare < ample && self.thinning.lock().thin(&self.folder, self.losses.spans()) {
+            spare = spare_bytes(&self.rows, ample)?;
+        }
         *headroom = match spare {
             _ if self.options.is_exhausted(self.rows.tables.db.path())? => Headroom::Exhausted,
             _ if spare < reserve / CRITICAL_PARTS => Headroom::Critical,

@@ -1,5 +1,6 @@
 //! What RocksDB reads of its tables for a read of some spans. The rest of them is not needed to take those spans back.
 
+use std::ops::Range;
 use std::path::Path;
 
 use rocksdb::LiveFile;
@@ -12,7 +13,7 @@ use crate::tables;
 /// The keys of one family to which the read comes, with both ends included.
 pub struct Sought<'a> {
     pub tables: Vec<&'a LiveFile>,
-    keys: Vec<Bounds>,
+    pub keys: Vec<Bounds>,
 }
 
 impl<'a> Sought<'a> {
@@ -45,6 +46,23 @@ impl<'a> Sought<'a> {
         let previous = starts.filter(|start| **start < table.start_key).max().and_then(Option::as_deref);
         table.level == 0 || touches(&self.keys, previous.unwrap_or_default(), &tables::keys_of(table).end)
     }
+}
+
+/// The bytes of a table to which no read of the `sought` keys comes. It reads the blocks in which they lie, and at most the next.
+pub fn unread_bytes(table: &Path, sought: &[Bounds]) -> Vec<Range<usize>> {
+    let blocks = Outline::of(table).and_then(|mut outline| outline.blocks()).unwrap_or_default();
+    let (mut unread, mut continues) = (Vec::<Range<usize>>::new(), false);
+    for (index, (last, place)) in blocks.iter().enumerate() {
+        let before_previous = index.checked_sub(2).map_or(&[][..], |index| &blocks[index].0);
+        let is_unread = !touches(sought, before_previous, last);
+        match unread.last_mut() {
+            Some(run) if is_unread && continues => run.end = place.end,
+            _ if is_unread => unread.push(place.clone()),
+            _ => {}
+        }
+        continues = is_unread;
+    }
+    unread
 }
 
 fn touches(sought: &[Bounds], first: &[u8], last: &[u8]) -> bool {

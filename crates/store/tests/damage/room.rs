@@ -1,10 +1,12 @@
 //! What the way back to lost rows takes of the disk, and that it never gives up what those rows need.
 
+use std::collections::BTreeMap;
+
 use tessera_protocol::disk::Headroom;
 use tessera_store::{Quota, bytes_under};
 
 use super::bad_sectors::{Fault, SECTOR};
-use super::taking_back::{hide, hide_all, labels, span};
+use super::taking_back::{Step, hide, hide_all, labels, span};
 use super::*;
 
 /// It is closed.
@@ -68,9 +70,8 @@ fn a_start_that_lacks_the_room_for_lost_rows_says_so() {
     assert!(said.contains("there is no room for the lost rows"), "{said}");
 }
 
-/// An open bug: the originals keep whole tables, and here each of those has some of the lost rows. See "Known issues" in the README.
+/// Each of the tables that the originals link to has some of the lost rows.
 #[test]
-#[should_panic(expected = "the originals have used up the room")]
 fn rows_that_stay_lost_leave_room_for_the_others() {
     let mut disk = Disk::new();
     let (before, _fault) = (disk.tables(), hide(&mut disk));
@@ -137,4 +138,120 @@ fn the_originals_have_the_tables_in_which_a_tombstone_above_them_ends() {
     let mut disk = large_store();
     drop(hide_rows_above_tombstones(&mut disk));
     assert_back_above_tombstones(&mut disk);
+}
+
+/// Has the live tables let go of all their files, as compactions would.
+fn part_from_the_originals(disk: &mut Disk) {
+    disk.store = None;
+    for table in disk.files("rows-v2", ".sst") {
+        let copy = table.with_extension("copy");
+        // One that cannot be read stays shared.
+        fs::read(&table).into_iter().for_each(|bytes| {
+            fs::write(&copy, bytes).unwrap();
+            fs::rename(&copy, &table).unwrap();
+        });
+    }
+}
+
+/// Returns how many bytes that frees.
+fn run_short_of_room(disk: &mut Disk) -> u64 {
+    open_without_room(disk);
+    let kept_bytes = || bytes_under(&disk.folder.path().join("damaged"));
+    let before = kept_bytes();
+    assert!(disk.store().measure_headroom().unwrap().headroom < Headroom::Ample);
+    before - kept_bytes()
+}
+
+#[test]
+fn rows_above_tombstones_come_back_from_originals_that_have_given_up_room() {
+    let mut disk = large_store();
+    let fault = hide_rows_above_tombstones(&mut disk);
+    part_from_the_originals(&mut disk);
+    assert!(run_short_of_room(&mut disk) > 100_000);
+    drop(fault);
+    assert_back_above_tombstones(&mut disk);
+}
+
+#[test]
+fn no_table_gets_holes_that_the_store_or_anyone_else_links_to() {
+    let (mut disk, backup) = (Disk::new(), tempfile::tempdir().unwrap());
+    let _fault = hide(&mut disk);
+    assert_eq!(run_short_of_room(&mut disk), 0);
+    for table in disk.files("rows-v2", ".sst") {
+        fs::hard_link(&table, backup.path().join(table.file_name().unwrap())).unwrap();
+    }
+    part_from_the_originals(&mut disk);
+    assert_eq!(run_short_of_room(&mut disk), 0);
+    drop(backup);
+    assert!(run_short_of_room(&mut disk) > 0);
+}
+
+/// The tables lie in several levels, with deletions, tombstones and old versions, and several originals share them.
+/// `SEEDS` says how many stories are played.
+#[test]
+fn all_rows_come_back_from_originals_that_have_given_up_room() {
+    let mut freed_bytes = 0;
+    for seed in 0..std::env::var("SEEDS").map_or(6, |seeds| seeds.parse().unwrap()) {
+        let (mut random, mut faults) = (Rng::with_seed(seed), vec![]);
+        let mut disk = if seed % 3 == 0 { large_store() } else { Disk::new() };
+        if seed % 3 == 2 {
+            let (first, _scans) = (disk.tables(), disk.begin_scan());
+            disk.write(StoreEdit::Clear(span(1..300))).unwrap();
+            disk.compact_away(&first);
+        }
+        let mut rows = BTreeMap::from_iter(cells(0..ROWS).map(|cell| (cell, 2)));
+        open_without_room(&mut disk);
+        for byte in 3..15 {
+            let first = random.u32(..ROWS);
+            let keys = first..ROWS.min(first + random.choice([1, 40, 300]).unwrap());
+            let step = match random.u8(..6) {
+                0 => Step::Clear(keys),
+                1 => Step::Delete(keys),
+                2 | 3 => Step::Put(keys, byte),
+                _ => {
+                    install(&disk, 20 + u64::from(byte), keys.clone(), byte);
+                    Step::Put(keys, byte).apply_to(&mut rows);
+                    continue;
+                }
+            };
+            step.apply_to(&mut rows);
+            disk.store().write(&[step.batch(disk.store().mark().next())]).unwrap();
+            disk.store().flush().unwrap();
+        }
+        for _ in 0..3 {
+            disk.store = None;
+            let mut tables = disk.files("rows-v2", ".sst");
+            tables.retain(|table| table.metadata().unwrap().len() > 3 * SECTOR as u64);
+            let table = random.choice(tables).unwrap();
+            let start = random.i64(0..table.metadata().unwrap().len() as i64 / SECTOR - 2) * SECTOR;
+            faults.push(Fault::new(&table, start..start + 1));
+            repair(disk.folder.path(), &Options::small(), &Error::Corrupt("a compaction met it".into()))
+                .unwrap();
+            open_without_room(&mut disk);
+        }
+        part_from_the_originals(&mut disk);
+        freed_bytes += run_short_of_room(&mut disk);
+        faults.clear();
+        disk.reopen(&[]);
+        assert_eq!(disk.lost, [], "seed {seed}");
+        for (cell, (_, row)) in cells(0..ROWS).zip(disk.load().unwrap()) {
+            assert_eq!(row.map(|row| row.value[0]), rows.get(&cell).copied(), "seed {seed}");
+        }
+    }
+    assert!(freed_bytes > 500_000, "only {freed_bytes} bytes were freed");
+}
+
+/// An open bug: all the rows are lost, so the originals need all their blocks. See "Known issues" in the README.
+#[test]
+#[should_panic(expected = "the originals have used up the room")]
+fn a_store_that_has_lost_most_of_its_rows_takes_little_more_room_than_before() {
+    let mut disk = Disk::new();
+    disk.store = None;
+    let (before, table) = (bytes_under(disk.folder.path()), disk.tables().remove(0));
+    flip(&table, find(&table, b"rocksdb.").unwrap() - 30);
+    disk.reopen(&[]);
+    assert_eq!(disk.count_lost(), ROWS as usize);
+    part_from_the_originals(&mut disk);
+    run_short_of_room(&mut disk);
+    assert!(bytes_under(disk.folder.path()) < before * 3 / 2, "the originals have used up the room");
 }

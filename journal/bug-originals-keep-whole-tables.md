@@ -1,0 +1,28 @@
+# A few lost rows kept whole tables, and could fill the disk
+
+**How it showed.** While a range is damaged on all its nodes, each keeps [the originals](bug-unreadable-sector.md) of its lost rows, which link to every table that has any of those keys, and to all of level 0.
+As compactions replaced those tables the disk filled, and the node's other ranges refused to grow.
+
+**Cause.** A link keeps a whole file, though only a block or two of it may ever be read again.
+
+**Fix.** A store that is short of room punches holes into the tables that only originals still link to (`store/src/damage/thinning.rs`). It keeps what describes a table, the blocks in which the lost keys lie, the next block,
+and those in which [a tombstone above them ends](bug-originals-lack-the-end-of-a-tombstone.md). The files keep their names, lengths and sequence numbers, so RocksDB reads the lost spans as before.
+A quota and `tessera_data_bytes` no longer count the holes of a table.
+
+**Why no row is stale or given up.**
+
+- A hole reads as zeros, which fail the block's checksum. A read that came to one would leave its span lost.
+- A file is touched only if each of its names lies in a folder of originals, and each of those folders could be opened and has said which keys it needs. So no live table, staged or kept copy, table that was given up, or backup made of links is.
+- The tables of notes stay whole, and so does the damaged table itself, which the repair keeps under a name of its own.
+- Only whole blocks of the file system are freed, so no needed byte is written again, and a crash leaves each hole made or not.
+
+**Tests.** In `crates/store/tests/damage/room.rs`, `rows_that_stay_lost_leave_room_for_the_others` was expected to fail and now passes. `all_rows_come_back_from_originals_that_have_given_up_room` compares the store with a model,
+and there are `rows_above_tombstones_come_back_from_originals_that_have_given_up_room` and `no_table_gets_holes_that_the_store_or_anyone_else_links_to`. None was played on real processes.
+
+**Cost.** While a disk is short and has originals, each measure of its room lists them, and the first after a compaction reads the index of each table that was let go. The holes are made outside the disk's budget for background work.
+A file system without holes gains nothing. No format has changed.
+
+## What is left
+
+If most rows are lost, as after a bad index in level 0, most blocks are needed. The store can then take twice its room. `a_store_that_has_lost_most_of_its_rows_takes_little_more_room_than_before` is expected to fail.
+No row is lost by it. The live tables' rows of those spans could be cleared instead, since nothing is taken back from them. That was not tried.

@@ -522,3 +522,12 @@ The test now restarts the node until its tables have the key. Its fault, its tim
 A second reader found it **as strict**, by reading. The loop ends before the fault is set, and everything after that is as it was, so a repair must still be counted, the row read, and no file kept as damaged.
 The loop cannot hide a lost row: each turn reads the key through that node, and the test fails if the store lacks it for 60 s. The first read now counts towards that limit too.
 A stop flushes the store, so a row that the test finds there is in a table. The wait that names its line has the same limit and the same pause between tries.
+
+## Two tests that demanded a larger loss than is needed
+
+Since [a bad block keeps only its own rows lost](bug-one-bad-block-keeps-a-span-lost.md), two tests of the store lose less than they demanded. Their faults are the same.
+
+- `a_damaged_copy_costs_its_span_and_is_not_installed_again` demanded that a bad data block cost the copy's whole span. For that case it now demands that a read meets no damage, that 1 to 24 keys are lost, and that every other row is right.
+- `a_bad_block_among_the_later_writes_costs_only_the_way_back` demanded that the whole hole stay lost. It now demands that one span of 1 to 24 keys within it does, and that every other row has its last write. It compared no row before.
+
+The tests of room moved from `taking_back.rs` to `room.rs` with the same faults and assertions. The model in `given_up.rs` takes its number of faults from `FAULTS`, which is three as before unless it is set.

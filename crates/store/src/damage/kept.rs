@@ -135,8 +135,8 @@ impl Kept {
         }
         let mut options = rocksdb::Options::default();
         options.set_max_open_files(OPEN_FILES_MAX);
-        // Otherwise every table must be there. A read that needs a missing one fails all the same.
-        options.set_paranoid_checks(kind == Kind::GivenUp);
+        // Otherwise every table must be there, and sound at its end. A read that needs any other fails all the same.
+        options.set_paranoid_checks(false);
         let db = DB::open_cf_for_read_only(&options, &folder, Family::ALL.map(Family::name), false)?;
         let (mark, reach) = (tables::mark_of(&db)?, tables::reach_of(&db)?);
         let author = tables::authors_of(&db)?.of(reach);

@@ -12,6 +12,7 @@ use tessera_model::{Position, Span};
 use tessera_protocol::Author;
 
 use super::kept::{Kept, Kind, ORIGINALS, Source, within};
+use super::readable::{Entries, readable};
 use super::ways::Ways;
 use super::{LaterWrites, Losses};
 use crate::cell::Family;
@@ -69,8 +70,11 @@ impl Originals {
             authors = note_authors(tables, &sources, last, author_of)?;
         }
         sources.retain_mut(|source| source.compare(&authors, last));
-        let watched = later.watched();
-        let watched = losses.spans().iter().flat_map(|lost| within(&watched, lost)).collect();
+        let (noted, mut watched) = (later.watched(), Vec::new());
+        for (span, since) in losses.spans().iter().flat_map(|lost| within(&noted, lost)) {
+            let parts = readable(&tables.db, Entries::LaterWrites, span, &mut failures);
+            watched.extend(parts.into_iter().map(|part| (part, since)));
+        }
         let mut ways = Ways::new(&sources, watched);
         while let Some((span, way)) = ways.next(&taken, &mut failures) {
             match rebuild(&way, rows, &span, &workspace, options) {

@@ -6,13 +6,12 @@
 
 use std::collections::VecDeque;
 
-use rocksdb::{DB, DEFAULT_COLUMN_FAMILY_NAME};
 use tessera_model::Span;
 
 use super::kept::{Source, within, without};
-use super::later_writes::{self, Since};
-use crate::cell::Family;
-use crate::{Error, tables};
+use super::later_writes::Since;
+use super::readable::{Entries, readable};
+use crate::Error;
 
 /// The first source has the rows, and the others have writes to them, oldest first.
 pub type Way<'a> = Vec<&'a Source>;
@@ -44,11 +43,12 @@ impl<'a> Ways<'a> {
                 let way = [&[*source], &later[..]].concat();
                 for span in without(wanted.clone(), asked) {
                     let whole = source.whole.iter().map(|whole| whole.intersect(&span));
-                    let rows = readable(&source.db, Entries::Rows, whole.collect(), failures);
+                    let rows: Vec<_> =
+                        whole.flat_map(|part| readable(&source.db, Entries::Rows, part, failures)).collect();
                     wanted = without(wanted, &rows);
                     self.found.extend(rows.into_iter().map(|part| (part, way.clone())));
                     for (part, since) in within(&source.watched, &span) {
-                        let noted = readable(&source.db, Entries::Notes, vec![part], failures);
+                        let noted = readable(&source.db, Entries::LaterWrites, part, failures);
                         self.leads.extend(noted.into_iter().map(|part| (part, since, way.clone())));
                     }
                     asked.push(span);
@@ -57,24 +57,4 @@ impl<'a> Ways<'a> {
         }
         self.found.pop_front()
     }
-}
-
-#[derive(Clone, Copy)]
-enum Entries {
-    Rows,
-    Notes,
-}
-
-fn readable(db: &DB, entries: Entries, mut spans: Vec<Span>, failures: &mut Vec<Error>) -> Vec<Span> {
-    let read = |family: Family, span: &Span| match entries {
-        Entries::Rows => tables::for_each(db, family.name(), family.bounds(span), |_, _| Ok(())),
-        Entries::Notes => {
-            tables::for_each(db, DEFAULT_COLUMN_FAMILY_NAME, later_writes::names(family, span), |_, _| Ok(()))
-        }
-    };
-    spans.retain(|span| !span.is_empty());
-    for family in Family::ALL {
-        spans.retain(|span| read(family, span).map_err(|error| failures.push(error)).is_ok());
-    }
-    spans
 }

@@ -52,3 +52,20 @@ fn a_sound_copy_is_not_dropped_for_damage_to_the_rows_that_it_replaces() {
     assert!(disk.lost.is_empty(), "its rows stay lost");
     assert_eq!(labels(&disk, 0..ROWS as usize), [Some(2); ROWS as usize]);
 }
+
+#[test]
+fn a_block_of_a_copy_that_stays_bad_keeps_only_its_own_rows_lost() {
+    let mut disk = Disk::new();
+    disk.write(StoreEdit::Write(put(0..ROWS, 9))).unwrap();
+    disk.store().flush().unwrap();
+    let install = disk.stage(1);
+    for (file, place) in [("1.sst", 30_000), ("1.sst", 100_000), ("2.sst", 60_000)] {
+        flip(&disk.files("staged/1", file)[0], place);
+    }
+    let report = disk.store().write(&install).and_then(|()| disk.load()).unwrap_err();
+    disk.repair(&report, &install);
+    for _ in 0..2 {
+        assert!((3..100).contains(&disk.count_lost()) && disk.lost.len() == 3, "its rows stay lost");
+        disk.reopen(&[]);
+    }
+}

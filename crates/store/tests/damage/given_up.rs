@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tessera_protocol::Author;
 
 use super::bad_sectors::{ALL, Fault, SECTOR};
-use super::taking_back::Step;
+use super::taking_back::{Step, span};
 use super::*;
 
 /// A journal names only so many authors.
@@ -22,12 +22,17 @@ struct Node {
 }
 
 impl Node {
-    /// The tables have every row, and the journal has nothing that is older than the mark.
-    fn new() -> Self {
+    fn empty() -> Self {
         let disk = Disk { folder: tempfile::tempdir().unwrap(), store: None, lost: vec![] };
         let mut node =
             Self { disk, journal: vec![], authors: vec![], boots: 0, faults: vec![], rows: BTreeMap::new() };
         node.start();
+        node
+    }
+
+    /// The tables have every row, and the journal has nothing that is older than the mark.
+    fn new() -> Self {
+        let mut node = Self::empty();
         for byte in [1, 2] {
             node.write(Step::Put(0..ROWS, byte)).unwrap();
             node.disk.store().flush().unwrap();
@@ -109,7 +114,11 @@ impl Node {
     }
 
     fn has_lost_rows(&self) -> bool {
-        cells(0..ROWS).any(|cell| self.disk.lost.iter().any(|span| span.contains(cell.key())))
+        self.count_lost() > 0
+    }
+
+    fn count_lost(&self) -> usize {
+        cells(0..ROWS).filter(|cell| self.disk.lost.iter().any(|span| span.contains(cell.key()))).count() / 2
     }
 }
 
@@ -205,6 +214,56 @@ fn rows_come_back_through_the_notes_of_tables_that_were_given_up_in_turn() {
     faults.clear();
     node.start();
     assert_eq!(node.disk.lost, []);
+}
+
+#[test]
+fn a_block_that_stays_bad_in_tables_that_were_given_up_keeps_only_its_own_rows_lost() {
+    let mut node = Node::new();
+    node.disk.store = None;
+    flip(&node.disk.tables()[0], 50_000);
+    let outage = node.hide("MANIFEST", b"short");
+    node.start();
+    drop(outage);
+    node.start();
+    assert!((1..25).contains(&node.count_lost()), "its rows stay lost");
+}
+
+/// Flips a bit in the very end of the table with those rows, which costs all the tables. Returns how many rows stay lost.
+fn cost_of_the_end_of_a_table(mut node: Node, byte: u8) -> usize {
+    node.write(Step::Put(0..0, 0)).unwrap();
+    node.trim().unwrap();
+    node.disk.store = None;
+    let table =
+        node.disk.files("rows-v2", ".sst").into_iter().find(|table| find(table, &label(byte)).is_some());
+    flip(&table.unwrap(), -20);
+    node.start();
+    assert_eq!(node.disk.files("damaged", "rows-v2").len(), 1);
+    node.count_lost()
+}
+
+#[test]
+fn a_deep_table_that_cannot_be_opened_keeps_only_its_own_rows_lost() {
+    let mut node = Node::empty();
+    // Each copy sinks to the last level, in tables of its own.
+    for (byte, first) in (3..).zip((0..ROWS).step_by(60)) {
+        let (copy, keys) = (CopyId(byte.into()), first..first + 60);
+        node.disk.store().bulk(BulkWork::StageTail(copy, vec![put(keys.clone(), byte)])).unwrap();
+        node.disk.store().bulk(BulkWork::Seal(copy)).unwrap();
+        Step::Put(keys.clone(), byte).apply_to(&mut node.rows);
+        node.journal
+            .push(StoreBatch { position: node.next(), edits: vec![StoreEdit::Install(copy, span(keys))] });
+        node.disk.store().write(&node.journal[node.journal.len() - 1..]).unwrap();
+    }
+    assert!((60..=61).contains(&cost_of_the_end_of_a_table(node, 7)), "its rows stay lost");
+}
+
+/// An open bug: RocksDB opens all of level 0 for any read. See "Known issues" in the README.
+#[test]
+#[should_panic(expected = "its rows stay lost")]
+fn a_table_of_level_zero_that_cannot_be_opened_keeps_only_its_own_rows_lost() {
+    let mut node = Node::new();
+    node.write(Step::Put(100..160, 7)).unwrap();
+    assert!(cost_of_the_end_of_a_table(node, 7) <= 61, "its rows stay lost");
 }
 
 /// The damage stays, so whatever is taken back was read around it.

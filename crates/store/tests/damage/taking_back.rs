@@ -139,8 +139,30 @@ fn a_bad_block_among_the_later_writes_costs_only_the_way_back() {
     repair(disk.folder.path(), &Options::small(), &Error::Corrupt("a compaction met it".into())).unwrap();
     for _ in 0..2 {
         disk.reopen(&[]);
-        assert_eq!((disk.store().mark(), &disk.lost), (mark, &lost));
+        assert_eq!(disk.store().mark(), mark);
+        // The keys of that block stay lost, and all the others have their last write.
+        let [left] = &disk.lost[..] else { panic!("{:?}", disk.lost) };
+        assert!(lost[0].intersect(left) == *left);
+        let rows = cells(0..ROWS).zip(disk.load().unwrap());
+        let (lost, others): (Vec<_>, Vec<_>) = rows.partition(|(cell, _)| left.contains(cell.key()));
+        assert!((2..50).contains(&lost.len()));
+        assert!(others.into_iter().all(|(_, (_, row))| row.is_some_and(|row| row.value[0] == 4)));
     }
+}
+
+#[test]
+fn the_sectors_that_return_give_their_rows_back_though_one_between_them_stays_bad() {
+    let mut disk = Disk::new();
+    let fault = hide(&mut disk);
+    disk.write(StoreEdit::Write(put(0..ROWS, 2))).unwrap();
+    disk.store().flush().unwrap();
+    drop(fault);
+    let last = Fault::new(&disk.files("damaged", ".sst")[0], 4 * SECTOR..5 * SECTOR);
+    disk.reopen(&[]);
+    assert!((1..50).contains(&disk.count_lost()), "its rows stay lost");
+    drop(last);
+    disk.reopen(&[]);
+    assert_eq!(disk.count_lost(), 0);
 }
 
 /// The bit is flipped back in the file that was kept.

@@ -371,6 +371,57 @@ fn no_row_is_ever_wrong_whichever_files_are_hidden() {
     }
 }
 
+/// Single sectors of live and kept tables fail too, so rows come back in pieces and by many ways. `SEEDS` says how many
+/// stories are played.
+#[test]
+fn no_row_is_ever_wrong_however_many_sectors_and_manifests_are_hidden() {
+    for seed in 0..std::env::var("SEEDS").map_or(2, |seeds| seeds.parse().unwrap()) {
+        let (mut node, mut random) = (Node::new(), Rng::with_seed(seed));
+        println!("seed {seed}");
+        for byte in 3..60 {
+            let first = random.u32(..ROWS);
+            let keys = first..ROWS.min(first + random.choice([1, 10, 300]).unwrap());
+            let is_running = match random.u8(..14) {
+                0..3 => node.write(Step::Put(keys, byte)).is_ok(),
+                3..5 => node.write(Step::Delete(keys)).is_ok(),
+                5 => node.write(Step::Clear(keys)).is_ok(),
+                6..8 => node.trim().is_ok(),
+                8..10 if !node.faults.is_empty() => {
+                    node.faults.swap_remove(random.usize(..node.faults.len()));
+                    false
+                }
+                10 => {
+                    let outage = node.hide("MANIFEST", b"short");
+                    node.faults.push(outage);
+                    false
+                }
+                _ => {
+                    node.disk.store = None;
+                    let mut folders = tessera_store::damaged_files(node.disk.folder.path());
+                    folders.retain(|folder| folder.is_dir() && random.bool());
+                    let folder = random.choice(folders).unwrap_or("rows-v2".into());
+                    let tables = node.disk.files(folder.to_str().unwrap(), ".sst");
+                    if let Some(table) = random.choice(tables) {
+                        let start = random.i64(0..table.metadata().unwrap().len() as i64);
+                        node.faults.push(Fault::new(&table, start..start + 1));
+                    }
+                    false
+                }
+            };
+            if !is_running {
+                node.start();
+                // A node does so at every other start, so its journal never forgets who wrote the live tables.
+                while node.boots % 2 == 0 && node.disk.store().flush().is_err() {
+                    node.start();
+                }
+            }
+        }
+        node.faults.clear();
+        node.start();
+        assert!(!node.has_lost_rows(), "seed {seed}");
+    }
+}
+
 /// The way back leads through five folders.
 #[test]
 fn rows_come_back_though_all_tables_were_given_up_four_times_since() {

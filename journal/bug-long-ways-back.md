@@ -11,6 +11,8 @@ It reads a folder's rows or notes before it relies on them. Otherwise a folder t
 the first folder's mark on, and the topmost note of a cell is its last write.
 
 **Tests.** In `crates/store/tests/damage/given_up.rs`, `rows_come_back_though_all_tables_were_given_up_four_times_since` was expected to fail and now passes.
-`rows_come_back_through_a_dozen_folders_and_more_boots_than_any_of_them_saw` is new. The model in that file now takes the number of faults from `FAULTS`. No such chain was played on real processes.
+`rows_come_back_through_a_dozen_folders_and_more_boots_than_any_of_them_saw` is new. The model in that file now takes the number of faults from `FAULTS`. With many, rows can stay lost in it because it starts again and again without a flush,
+so that its journal forgets who wrote the live tables. A node flushes at every other start at the latest.
+On real processes, `rows-that-were-unreadable-for-a-while-stay-lost.sh` with `HIDES=manifest AGAIN=5` fails without the fix and passes with it.
 
 **Cost.** A start that takes rows back reads them twice. No format has changed.

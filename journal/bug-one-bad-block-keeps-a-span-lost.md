@@ -14,7 +14,7 @@ Tables that were given up are now opened even if one of them is missing or bad a
 **Tests.** These fail without the fix: `a_block_of_a_copy_that_stays_bad_keeps_only_its_own_rows_lost`, `the_sectors_that_return_give_their_rows_back_though_one_between_them_stays_bad`,
 `a_block_that_stays_bad_in_tables_that_were_given_up_keeps_only_its_own_rows_lost` and `a_deep_table_that_cannot_be_opened_keeps_only_its_own_rows_lost`, all under `crates/store/tests/damage/`.
 `no_row_is_ever_wrong_however_many_sectors_and_manifests_are_hidden` compares the store with a model while sectors of live and kept tables come and go.
-Two tests that demanded the larger loss [were changed](changed-tests.md). None of these cases was played on real processes.
+Two tests that demanded the larger loss [were changed](changed-tests.md). On real processes, `rows-that-were-unreadable-for-a-while-stay-lost.sh` with `HIDES=manifest STAYS=1` fails without the fix and passes with it.
 
 **Cost.** The last key before a bad block stays lost with it, since a read looks one key ahead. Each start reads every bad block once, and the first of each run twice.
 A start may now write most of a store again where it used to leave it to copies from peers, and takes that much longer. No format has changed.

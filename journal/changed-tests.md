@@ -531,3 +531,4 @@ Since [a bad block keeps only its own rows lost](bug-one-bad-block-keeps-a-span-
 - `a_bad_block_among_the_later_writes_costs_only_the_way_back` demanded that the whole hole stay lost. It now demands that one span of 1 to 24 keys within it does, and that every other row has its last write. It compared no row before.
 
 The tests of room moved from `taking_back.rs` to `room.rs` with the same faults and assertions. The model in `given_up.rs` takes its number of faults from `FAULTS`, which is three as before unless it is set.
+`rows-that-were-unreadable-for-a-while-stay-lost.sh` has two more stories, `AGAIN` and `STAYS`. Without those variables it does what it did.

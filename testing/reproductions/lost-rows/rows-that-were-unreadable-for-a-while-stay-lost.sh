@@ -7,7 +7,8 @@
 #
 # It needs a C compiler. KILL=1 first kills n2 many times while it starts.
 #     HIDES=end hides the last kilobyte of a table instead, and HIDES=manifest the manifest. Each node then gives up all
-#     its tables.
+#     its tables. With HIDES=manifest, AGAIN=5 has n2 give up its tables so many more times meanwhile. And STAYS=1 also flips
+#     a bit for good on each node, in different rows. All three are then restarted.
 set -u; exec 2>&1
 PORT=${PORT:-11000}; DIR=$(mktemp -d); pids=(); declare -A pid
 trap 'kill "${pids[@]}" 2>/dev/null; wait; rm -rf "$DIR"' EXIT
@@ -72,6 +73,9 @@ for n in 1 2 3; do
     end) ln "$(ls -S "$rows"/*.sst | head -1)" "$DIR/outage.$n" ;;
     manifest) ln "$rows/$(cat "$rows/CURRENT")" "$DIR/outage.$n" ;;
   esac
+  [ -z "${STAYS:-}" ] || python3 -c "
+with open('$(ls -S "$rows"/*.sst | head -1)', 'r+b') as table:
+    table.seek($n * 120000); byte = table.read(1)[0]; table.seek(-1, 1); table.write(bytes([byte ^ 1]))"
   start $n
 done
 [ -n "${HIDES:-}" ] || answers || exit 2
@@ -82,7 +86,19 @@ gave_up || exit 2
 [ -n "${HIDES:-}" ] || tessera put acct/90000001 1 >/dev/null      # the other range goes on
 grep -h -o -m1 'the store has lost rows.*' "$DIR"/n?.log | cut -c1-200
 
+store=$DIR/c/n2/data/current/store
+restart_damaged() {
+  : >"$DIR/n2.log"; start 2
+  for _ in $(seq 100); do grep -q 'the store has lost rows' "$DIR/n2.log" && break; sleep 0.2; done; sleep 2
+}
+for again in $(seq "${AGAIN:-0}"); do
+  for _ in 1 2; do stop 2; restart_damaged; done            # so the journal is trimmed
+  stop 2; mv "$store/rows-v2/CURRENT" "$DIR/current$again"; restart_damaged
+done
+
 rm "$DIR/outage"; stop 2
+for again in $(seq "${AGAIN:-0}"); do mv "$DIR/current$again" "$store/damaged/$((again + 1))-rows-v2/CURRENT" || exit 2; done
+for n in ${STAYS:+1 3}; do stop $n; start $n; done
 for delay in ${KILL:+$(seq 0.01 0.003 0.15)}; do start 2; sleep "$delay"; stop 2 -KILL; done 2>/dev/null
 start 2
 answers || { tessera status | sed -n '/^RANGE/,$p' | cut -c1-200; echo "the range stays down"; exit 1; }

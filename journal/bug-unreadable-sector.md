@@ -162,4 +162,4 @@ And if nearly all keys are lost, nearly all the bytes are needed in any form. De
 
 - Of tables that were all given up, [nothing is taken back](bug-one-bad-block-keeps-a-span-lost.md) while one in level 0 cannot be opened.
 - The originals can still [use up the room](bug-originals-keep-whole-tables.md) if most rows are lost.
-- A bad sector in the file system's own records still ends the node.
+- A bad sector in the file system's own records [still ends the node](bug-unreadable-inode.md).

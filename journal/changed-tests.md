@@ -532,3 +532,4 @@ Since [a bad block keeps only its own rows lost](bug-one-bad-block-keeps-a-span-
 
 The tests of room moved from `taking_back.rs` to `room.rs` with the same faults and assertions. The model in `given_up.rs` takes its number of faults from `FAULTS`, which is three as before unless it is set.
 `rows-that-were-unreadable-for-a-while-stay-lost.sh` has two more stories, `AGAIN` and `STAYS`. Without those variables it does what it did.
+The store's tests of damage now also stand in for `open`, which passes every call on but those for one file of one new test.

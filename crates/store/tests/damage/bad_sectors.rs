@@ -2,7 +2,7 @@
 
 #![expect(unsafe_code, reason = "they stand in for the C library's")]
 
-use std::ffi::{c_int, c_void};
+use std::ffi::{CStr, c_char, c_int, c_void};
 use std::fs::File;
 use std::mem::MaybeUninit;
 use std::ops::Range;
@@ -90,6 +90,28 @@ unsafe extern "C" fn fread_unlocked(
         *from.cast::<c_int>() |= ERROR_SEEN;
         0
     }
+}
+
+/// A file that cannot be opened, as when the sector with its inode is bad.
+static UNOPENABLE: Mutex<Option<PathBuf>> = Mutex::new(None);
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn open64(path: *const c_char, flags: c_int, mode: libc::mode_t) -> c_int {
+    // SAFETY: the arguments are the caller's, and `errno` is this thread's.
+    unsafe {
+        let name = CStr::from_ptr(path).to_str().ok();
+        if UNOPENABLE.lock().unwrap().as_ref().is_none_or(|file| file.to_str() != name) {
+            return libc::syscall(libc::SYS_openat, libc::AT_FDCWD, path, flags, mode) as c_int;
+        }
+        *libc::__errno_location() = libc::EIO;
+        -1
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: libc::mode_t) -> c_int {
+    // SAFETY: the arguments are the caller's.
+    unsafe { open64(path, flags, mode) }
 }
 
 /// No fault here passes by itself, so a repair's pauses are skipped.
@@ -191,4 +213,17 @@ fn an_unreadable_copy_costs_its_span_and_is_not_installed_again() {
         disk.reopen(&[]);
         assert_eq!(disk.count_lost(), 0);
     }
+}
+
+/// An open bug: only a failed read counts as damage. See "Known issues" in the README.
+#[test]
+#[should_panic(expected = "the node ends at every start")]
+fn a_table_whose_inode_is_unreadable_does_not_end_the_node() {
+    let mut disk = Disk::new();
+    disk.store = None;
+    *UNOPENABLE.lock().unwrap() = Some(disk.tables().remove(0));
+    if let Err(error @ Error::Io(_)) = Store::open(disk.folder.path(), &Options::small()) {
+        assert!(!error.to_string().contains("Input/output error"), "the node ends at every start: {error}");
+    }
+    disk.reopen(&[]);
 }

@@ -40,7 +40,8 @@ impl Space {
     }
 }
 
-/// A file with several names counts once, and the holes of a table do not count. Files come and go during the walk, so one that cannot be read counts as empty.
+/// A file with several names counts once, and the holes of a table do not count. Files come and go during the walk,
+/// so one that cannot be read counts as empty.
 pub fn bytes_under(folder: &Path) -> u64 {
     fn walk(folder: &Path, depth: usize, linked: &mut HashSet<(u64, u64)>) -> u64 {
         let entries = fs::read_dir(folder).into_iter().flatten().flatten();

@@ -7,7 +7,7 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use rocksdb::{DB, DEFAULT_COLUMN_FAMILY_NAME, IngestExternalFileOptions};
+use rocksdb::{DB, DEFAULT_COLUMN_FAMILY_NAME, IngestExternalFileOptions, LiveFile};
 use serde::{Deserialize, Serialize};
 use tessera_budget::DiskBudget;
 use tessera_model::{Position, Span};
@@ -138,6 +138,11 @@ impl Kept {
         // Otherwise every table must be there, and sound at its end. A read that needs any other fails all the same.
         options.set_paranoid_checks(false);
         let db = DB::open_cf_for_read_only(&options, &folder, Family::ALL.map(Family::name), false)?;
+        // A table that is named and gone may be the only sign that the manifest has lost some of its records.
+        let is_missing = |table: &LiveFile| !tables::path_of(table, &folder).exists();
+        if kind == Kind::GivenUp && db.live_files()?.iter().any(is_missing) {
+            return Err(Error::Corrupt(format!("{} lacks a table", folder.display())));
+        }
         let (mark, reach) = (tables::mark_of(&db)?, tables::reach_of(&db)?);
         let author = tables::authors_of(&db)?.of(reach);
         let whole = without(whole, &Losses::noted_in(&db)?);

@@ -228,23 +228,22 @@ fn a_block_that_stays_bad_in_tables_that_were_given_up_keeps_only_its_own_rows_l
     assert!((1..25).contains(&node.count_lost()), "its rows stay lost");
 }
 
-/// Flips a bit in the very end of the table with those rows, which costs all the tables. Returns how many rows stay lost.
-fn cost_of_the_end_of_a_table(mut node: Node, byte: u8) -> usize {
+/// The harm to the table with those rows must cost all the tables. Returns how many rows stay lost.
+fn cost_of_harm_to_a_table(mut node: Node, byte: u8, harm: fn(&PathBuf)) -> usize {
     node.write(Step::Put(0..0, 0)).unwrap();
     node.trim().unwrap();
     node.disk.store = None;
     let table =
         node.disk.files("rows-v2", ".sst").into_iter().find(|table| find(table, &label(byte)).is_some());
-    flip(&table.unwrap(), -20);
+    harm(&table.unwrap());
     node.start();
     assert_eq!(node.disk.files("damaged", "rows-v2").len(), 1);
     node.count_lost()
 }
 
-#[test]
-fn a_deep_table_that_cannot_be_opened_keeps_only_its_own_rows_lost() {
+/// Each copy sinks to the last level, in tables of its own.
+fn node_with_deep_tables() -> Node {
     let mut node = Node::empty();
-    // Each copy sinks to the last level, in tables of its own.
     for (byte, first) in (3..).zip((0..ROWS).step_by(60)) {
         let (copy, keys) = (CopyId(byte.into()), first..first + 60);
         node.disk.store().bulk(BulkWork::StageTail(copy, vec![put(keys.clone(), byte)])).unwrap();
@@ -254,7 +253,20 @@ fn a_deep_table_that_cannot_be_opened_keeps_only_its_own_rows_lost() {
             .push(StoreBatch { position: node.next(), edits: vec![StoreEdit::Install(copy, span(keys))] });
         node.disk.store().write(&node.journal[node.journal.len() - 1..]).unwrap();
     }
-    assert!((60..=61).contains(&cost_of_the_end_of_a_table(node, 7)), "its rows stay lost");
+    node
+}
+
+#[test]
+fn a_deep_table_that_cannot_be_opened_keeps_only_its_own_rows_lost() {
+    let lost = cost_of_harm_to_a_table(node_with_deep_tables(), 7, |table| flip(table, -20));
+    assert!((60..=61).contains(&lost), "its rows stay lost");
+}
+
+/// RocksDB passes over zeros in a manifest. A table that is named and gone may be the only sign that records are missing.
+#[test]
+fn a_manifest_that_names_a_missing_table_is_not_believed() {
+    let lost = cost_of_harm_to_a_table(node_with_deep_tables(), 7, |table| fs::remove_file(table).unwrap());
+    assert_eq!(lost, ROWS as usize);
 }
 
 /// An open bug: RocksDB opens all of level 0 for any read. See "Known issues" in the README.
@@ -263,7 +275,7 @@ fn a_deep_table_that_cannot_be_opened_keeps_only_its_own_rows_lost() {
 fn a_table_of_level_zero_that_cannot_be_opened_keeps_only_its_own_rows_lost() {
     let mut node = Node::new();
     node.write(Step::Put(100..160, 7)).unwrap();
-    assert!(cost_of_the_end_of_a_table(node, 7) <= 61, "its rows stay lost");
+    assert!(cost_of_harm_to_a_table(node, 7, |table| flip(table, -20)) <= 61, "its rows stay lost");
 }
 
 /// The damage stays, so whatever is taken back was read around it.

@@ -205,6 +205,8 @@ fn all_rows_come_back_from_originals_that_have_given_up_room() {
             let first = random.u32(..ROWS);
             let keys = first..ROWS.min(first + random.choice([1, 40, 300]).unwrap());
             let step = match random.u8(..6) {
+                // So some table is large, however soon what was cleared is compacted away.
+                _ if byte == 14 => Step::Put(first / 2..first / 2 + 200, byte),
                 0 => Step::Clear(keys),
                 1 => Step::Delete(keys),
                 2 | 3 => Step::Put(keys, byte),

@@ -68,6 +68,10 @@ number! {
     Position(u64)
 }
 number! {
+    /// A running hash of a journal's batches, from its first up to one of them. It names that history.
+    JournalHash(u64)
+}
+number! {
     /// Chosen by the caller, and handed back with the reply.
     Ticket(u64)
 }

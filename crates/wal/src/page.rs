@@ -4,17 +4,21 @@
 //! and therefore that all earlier groups were synced. A page's number is under its checksum and is
 //! never used twice, so what a recycled segment still holds is never taken for news.
 //!
+//! Every page also names its journal and that one's history, by the running hash of all records before its
+//! group and after it. So a page of another journal never follows on, even if its number does.
+//!
 //! ```text
-//! page    checksum, number, group's first page, group's end, start page, start position,
-//!         the file's identity, payload length (each a little-endian u64), payload, zeros
+//! page    checksum, number, start position, hash before the group, hash after it, the file's identity
+//!         (each a little-endian u64), its index in the group, the group's pages, the pages from
+//!         the start to the group, payload length (each a little-endian u32), payload, zeros
 //! group   the payloads of its pages, joined: any number of records
 //! record  position, length (each a little-endian u64), bytes
 //! ```
 
 use std::ops::Range;
 
-use tessera_model::Position;
-use xxhash_rust::xxh3::xxh3_64;
+use tessera_model::{JournalHash, Position};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const WORD_BYTES: usize = size_of::<u64>();
 pub const HEADER_BYTES: usize = 8 * WORD_BYTES;
@@ -40,14 +44,37 @@ pub struct Header {
     pub start: Start,
     /// The identity of the file that the page was written into.
     pub file: u64,
+    pub before: JournalHash,
+    pub after: JournalHash,
+}
+
+impl Header {
+    /// Whether the page just before this one is of the same journal, in the same history.
+    pub fn follows(&self, previous: &Self) -> bool {
+        if self.number == self.group.start {
+            (self.number, self.before) == (previous.group.end, previous.after)
+        } else {
+            (&self.group, self.before, self.after) == (&previous.group, previous.before, previous.after)
+        }
+    }
+}
+
+/// The hash of a journal that has one more record.
+pub fn extend(hash: JournalHash, record: &[u8]) -> JournalHash {
+    JournalHash(xxh3_64_with_seed(record, hash.0))
 }
 
 pub fn encode(page: &mut [u8], header: &Header, payload: &[u8]) {
-    let Header { number, group, start, file } = header;
-    let words = [*number, group.start, group.end, start.page, start.position.0, *file, payload.len() as u64];
+    let Header { number, group, start, file, before, after } = header;
+    let words = [*number, start.position.0, before.0, after.0, *file];
+    let counts =
+        [number - group.start, group.end - group.start, group.start - start.page, payload.len() as u64]
+            .map(|count| u32::try_from(count).expect("a journal is trimmed long before it has 2^32 pages"));
     let (checksum, covered) = page.split_at_mut(WORD_BYTES);
     let (head, body) = covered.split_at_mut(HEADER_BYTES - WORD_BYTES);
-    head.copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
+    let (wide, narrow) = head.split_at_mut(size_of_val(&words));
+    wide.copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
+    narrow.copy_from_slice(counts.map(u32::to_le_bytes).as_flattened());
     body[..payload.len()].copy_from_slice(payload);
     body[payload.len()..].fill(0);
     checksum.copy_from_slice(&xxh3_64(covered).to_le_bytes());
@@ -55,13 +82,17 @@ pub fn encode(page: &mut [u8], header: &Header, payload: &[u8]) {
 
 /// `None` if the page is unused, torn or damaged.
 pub fn decode(page: &[u8]) -> Option<(Header, &[u8])> {
-    let ([checksum, number, first, end, start_page, position, file, length], body) = split_words(page)?;
-    let sensible = (first..end).contains(&number) && start_page <= first && position > 0;
-    if !sensible || end.max(position) > NUMBER_MAX || checksum != xxh3_64(&page[WORD_BYTES..]) {
+    let ([checksum, number, position, before, after, file], rest) = split_words(page)?;
+    let ([index, pages, since_start, length], body) = split_counts(rest)?;
+    let first = number.checked_sub(index)?;
+    let group = first..first.checked_add(pages)?;
+    let sensible = index < pages && position > 0 && group.end.max(position) <= NUMBER_MAX;
+    if !sensible || checksum != xxh3_64(&page[WORD_BYTES..]) {
         return None;
     }
-    let start = Start { page: start_page, position: Position(position) };
-    Some((Header { number, group: first..end, start, file }, body.get(..length as usize)?))
+    let start = Start { page: first.checked_sub(since_start)?, position: Position(position) };
+    let (before, after) = (JournalHash(before), JournalHash(after));
+    Some((Header { number, group, start, file, before, after }, body.get(..length as usize)?))
 }
 
 pub fn push_record(group: &mut Vec<u8>, position: Position, record: &[u8]) {
@@ -80,6 +111,12 @@ fn split_words<const N: usize>(bytes: &[u8]) -> Option<([u64; N], &[u8])> {
     let (head, rest) = bytes.split_at_checked(N * WORD_BYTES)?;
     let (words, _) = head.as_chunks();
     Some((std::array::from_fn(|index| u64::from_le_bytes(words[index])), rest))
+}
+
+fn split_counts<const N: usize>(bytes: &[u8]) -> Option<([u64; N], &[u8])> {
+    let (head, rest) = bytes.split_at_checked(N * size_of::<u32>())?;
+    let (counts, _) = head.as_chunks();
+    Some((std::array::from_fn(|index| u32::from_le_bytes(counts[index]).into()), rest))
 }
 
 /// Memory that is aligned as direct I/O demands.

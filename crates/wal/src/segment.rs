@@ -1,6 +1,6 @@
 //! A file that holds a run of pages.
 //!
-//! Its name gives only the format. Which pages it holds is written in the pages themselves, so
+//! Its name says nothing of what is in it. Which pages it holds is written in the pages themselves, so
 //! putting it to new use takes no change to the folder.
 
 use std::io;

@@ -67,7 +67,7 @@ pub fn segments(mut bytes: &[u8]) {
     const NEW_FILE: u8 = 1;
     const TORN: u8 = 2;
     /// The file's identity may be any number, so the input leaves it out.
-    const IDENTITY_AT: usize = 5 * size_of::<u64>();
+    const IDENTITY_AT: usize = 4 * size_of::<u64>();
     let mut files = vec![vec![]];
     while let [flags, length, rest @ ..] = bytes {
         let given;

@@ -28,12 +28,7 @@ The last row was a bug of its own: with that one file deleted or swapped, a mend
 
 **Cost.** The store has two more notes, of a few dozen bytes. A store without the authors' note is refused, which is part of format 5 of the data folder.
 
-**What is left.** A machine that is set back together with its memory goes on under the same boot, so its two histories have one author. A store from one of them would pass beside
-the journal of the other. The pages of the journal do not name their journal, so a segment of another node would pass if both its pages and its batches happened to follow on exactly.
-Both can happen, and each has a test that is expected to fail. `a_store_from_another_history_of_the_same_boot_is_refused` in `data_folder.rs` makes such a store by hand, and the node starts on it.
-In `a_segment_of_another_journal_is_refused_though_its_pages_and_records_follow_on`, in `crates/wal/tests/crashes.rs`, two journals have records of like sizes, and one replays the other's.
-Only a batch that begins a boot names its author, so the pairing check cannot see that either. A cure for the first is a running hash of the batches in the store's note, and for the second a journal's id in each page.
-Each changes the folder's format, and neither was tried.
+**What was left.** Two histories of one boot have one author, and no page named its journal. [A running hash](bug-parts-that-fit.md) has since taken the place of the comparison of each batch's author.
 
 **A bug that the fix caused.** A node that had repaired its store from nothing, and was killed in the replay that followed, refused that store as another's at its next start, with exit code 65.
 The harness showed it with `--faults data-flip,power-cut-all`. The replay compared the author of the batch before the journal's first, which such a store has never had. That batch is now compared only if it is the store's mark;

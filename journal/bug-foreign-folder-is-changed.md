@@ -11,7 +11,17 @@ If it is empty or damaged the journal decides, as before. A node that merely fin
 
 **Fixes that failed.** None.
 
-**What is left.** A node's own folder in which only the journal or the store is another's is refused after both have been opened. The store is given none of the other's rows.
-`a_folder_with_another_nodes_store_is_refused_before_any_of_its_files_is_changed` in `crates/node/tests/data_folder.rs` is expected to fail. A cure must read the store's notes and the journal without opening either for writing, which was not tried.
-
 **Cost.** One more sync, once in the life of a disk. The content of that file is new in the folder's format.
+
+## Only the store or the journal is another's
+
+**How it showed.** Such a folder was refused too, but only after both halves had been opened, which changed their files. Another node's journal was even replayed into an empty store.
+
+**Fix.** A start now only reads until it has judged the folder. It reads the journal through for its [hashes](bug-parts-that-fit.md), learns from the first batch whose it is, and reads the store's notes with RocksDB opened read-only.
+Only then is the store opened, and judged once more, since some notes can be read only after that.
+
+**Tests.** `a_folder_with_another_nodes_store_is_refused_before_any_of_its_files_is_changed` and `a_folder_with_another_nodes_journal_is_left_as_it_is_whichever_store_it_has` in `crates/node/tests/data_folder/foreign_parts.rs`.
+
+**Limit.** A folder that is also damaged may be repaired first, since it cannot be judged while its journal has a bad sector or its store's notes cannot be read.
+
+**Cost.** A start opens the store's notes twice.

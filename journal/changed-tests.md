@@ -522,3 +522,14 @@ The test now restarts the node until its tables have the key. Its fault, its tim
 A second reader found it **as strict**, by reading. The loop ends before the fault is set, and everything after that is as it was, so a repair must still be counted, the row read, and no file kept as damaged.
 The loop cannot hide a lost row: each turn reads the key through that node, and the test fails if the store lacks it for 60 s. The first read now counts towards that limit too.
 A stop flushes the store, so a row that the test finds there is in a table. The wait that names its line has the same limit and the same pause between tries.
+
+## Parts that fit
+
+These changed with [the journal's running hash](bug-parts-that-fit.md).
+
+- `a_store_from_another_history_of_the_same_boot_is_refused` now gives its hand-made store another hash, as a real second history would have. Without any hash it would be refused for a lesser reason.
+  It and `a_folder_with_another_nodes_store_is_refused_before_any_of_its_files_is_changed` have moved to `data_folder/foreign_parts.rs`. Their assertions are unchanged.
+- `a_store_that_holds_the_batch_of_a_busy_nodes_checkpoint_is_whole` writes a batch to the store by hand, and now gives it the journal's hash of that batch first.
+- `a_store_that_was_killed_while_it_began_anew_is_not_asked_about_a_batch_that_it_never_had` listed the batches whose authors are compared, and that function is gone. It now asks for the verdict on the same store.
+  Its other cases of a mark and a reach are in the test after it, but for a journal that starts at batch 1.
+- The `segments` decoder puts the file's identity at its new place in a page. The kept inputs stay, and a copy of each in the new layout was added to the corpus and to `crashes.hex`.

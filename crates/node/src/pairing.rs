@@ -1,70 +1,78 @@
 //! Whether a store was written from the journal that lies beside it.
 //!
-//! The store names the author of every batch from its mark to its reach. The journal must name the same, and each batch is
-//! compared before it is written, so a store that is refused has been given none of another's rows.
+//! The store has the journal's running hash at its mark and at its reach, and each stands for all batches up to there.
+//! Where the journal has neither of the two, the store's rows are never used, and it only remains to ask whose they are.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
-use tessera_model::Position;
-use tessera_protocol::{Author, Replay};
-use tessera_store::{Authors, Store};
+use tessera_model::{JournalHash, Position};
+use tessera_protocol::AnchorKey;
+use tessera_store::Origin;
 
 use crate::Error;
+use crate::error::Fault;
 
-/// What a store held when it was opened.
-pub struct Pairing<'a> {
-    store: &'a Store,
-    path: &'a Path,
-    pub mark: Position,
-    pub reach: Position,
-    authors: Authors,
-    signed: Option<Author>,
+/// What a journal says of itself.
+pub struct Pairing {
+    /// `None` if it is empty.
+    pub member: Option<AnchorKey>,
+    /// At each of its batches, and at the one before them.
+    pub hashes: BTreeMap<Position, JournalHash>,
 }
 
-impl<'a> Pairing<'a> {
-    pub fn new(store: &'a Store, path: &'a Path) -> Result<Self, tessera_store::Error> {
-        let (mark, reach, authors) = (store.mark(), store.reach()?, store.authors());
-        Ok(Self { store, path, mark, reach, authors, signed: None })
+impl Pairing {
+    pub fn last(&self) -> Position {
+        self.hashes.keys().next_back().copied().unwrap_or_default()
     }
 
-    /// Call it for each batch, once it is replayed and before the store is given it.
-    pub fn admit(&mut self, state: &Replay, position: Position) -> Result<(), Error> {
-        let author = state.author_of(position).expect("a batch has been replayed");
-        // This holds too where the journal starts beyond the reach, or ends before the mark.
-        let is_ours = self.reach == Position(0)
-            || self.authors.of(self.reach).is_some_and(|last| last.member == author.member);
-        let agrees = to_compare(position, self.mark, self.reach)
-            .all(|position| self.authors.of(position) == state.author_of(position));
-        if !is_ours || !agrees {
-            return Err(Error::Mismatched(self.path.into()));
+    pub fn check(&self, store: &Origin, path: &Path) -> Result<(), Fault> {
+        let (reach, last) = (store.reach, self.last());
+        let is_ours = reach == Position(0) || self.member.is_none() || self.member == store.member;
+        if !is_ours || !store.agrees_with(&self.hashes) {
+            Err(Error::Mismatched(path.into()).into())
+        } else if reach > last {
+            Err(Fault::Untrusted(format!("the store holds batch {reach}, but the journal ends at {last}")))
+        } else {
+            Ok(())
         }
-        if position > self.reach && self.signed.replace(author) != Some(author) {
-            self.store.sign(author);
-        }
-        Ok(())
     }
-}
-
-/// A journal may start just after the mark, and then names the mark's author. If it starts later, the store gives up all
-/// its rows, and need not know who wrote the batches in between.
-fn to_compare(position: Position, mark: Position, reach: Position) -> impl Iterator<Item = Position> {
-    let previous = (position == mark.next() && mark > Position(0)).then_some(mark);
-    previous.into_iter().chain((mark..=reach).contains(&position).then_some(position))
 }
 
 #[cfg(test)]
 mod tests {
+    use tessera_model::ClusterId;
+
     use super::*;
+
+    /// Of a store beside a journal that has the batches from 86 to 200. It is from a history that is another from `fork` on.
+    fn verdict(mark: u64, reach: u64, fork: u64) -> &'static str {
+        let member = Some((ClusterId(1), 1));
+        let hashes = (85..=200).map(|at| (Position(at), JournalHash(at))).collect();
+        let theirs = [mark, reach].into_iter().filter(|&at| at > 0);
+        let theirs = theirs.map(|at| (Position(at), JournalHash(if at < fork { at } else { !at }))).collect();
+        let store = Origin { member, mark: Position(mark), reach: Position(reach), hashes: theirs };
+        match (Pairing { member, hashes }).check(&store, Path::new("store")) {
+            Ok(()) => "taken",
+            Err(Fault::Fatal(Error::Mismatched(_))) => "refused",
+            Err(_) => "the journal is old",
+        }
+    }
 
     #[test]
     fn a_store_that_was_killed_while_it_began_anew_is_not_asked_about_a_batch_that_it_never_had() {
-        let compared = |position, mark, reach| {
-            Vec::from_iter(to_compare(Position(position), Position(mark), Position(reach)).map(|it| it.0))
-        };
-        assert_eq!(compared(86, 0, 200), [86]);
-        assert_eq!(compared(86, 85, 200), [85, 86]);
-        assert_eq!(compared(86, 85, 85), [85]);
-        assert_eq!(compared(86, 86, 86), [86]);
-        assert_eq!(compared(1, 0, 200), [1]);
+        assert_eq!(verdict(0, 200, u64::MAX), "taken");
+        assert_eq!(verdict(0, 200, 200), "refused");
+    }
+
+    #[test]
+    fn another_history_shows_at_the_mark_or_the_reach_wherever_the_journal_has_either() {
+        for (mark, reach) in [(85, 85), (85, 200), (86, 86), (50, 85), (100, 150), (200, 200)] {
+            assert_eq!(verdict(mark, reach, reach + 1), "taken");
+            assert_eq!(verdict(mark, reach, reach), "refused");
+            assert_eq!(verdict(mark, reach, 2), "refused");
+        }
+        assert_eq!(verdict(200, 201, 200), "refused");
+        assert_eq!(verdict(200, 201, 201), "the journal is old");
     }
 }

@@ -130,6 +130,7 @@ impl Kept {
         // Otherwise every table must be there. A read that needs a missing one fails all the same.
         options.set_paranoid_checks(kind == Kind::GivenUp);
         let db = DB::open_cf_for_read_only(&options, &folder, Family::ALL.map(Family::name), false)?;
+        super::history::check(&folder, &db)?;
         let (mark, reach) = (tables::mark_of(&db)?, tables::reach_of(&db)?);
         let author = journal.of(reach);
         let is_vouched_for = author.is_some() && author == tables::authors_of(&db)?.of(reach);

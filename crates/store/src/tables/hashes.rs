@@ -1,0 +1,67 @@
+//! Which history of its journal the tables hold.
+//!
+//! Two histories of one boot have the same [authors](super::authors). So the journal's running hashes at the mark and
+//! at the reach are stored with those two as well.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use rocksdb::DB;
+use serde::{Deserialize, Serialize};
+use tessera_model::{JournalHash, Position};
+use tessera_protocol::AnchorKey;
+
+use super::{FOLDER, authors_of, mark_of, note, reach_of};
+use crate::Error;
+
+pub(super) const HASHES: &[u8] = b"hashes";
+
+/// In memory, those of all batches from the mark on, since any of them may become the next mark or reach.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Hashes(BTreeMap<Position, JournalHash>);
+
+impl Hashes {
+    pub fn add(&mut self, position: Position, hash: JournalHash) {
+        self.0.insert(position, hash);
+    }
+
+    pub(super) fn only(&self, positions: [Position; 2]) -> Self {
+        Self(positions.into_iter().filter_map(|position| Some((position, *self.0.get(&position)?))).collect())
+    }
+
+    pub(super) fn forget_before(&mut self, mark: Position) {
+        self.0 = self.0.split_off(&mark);
+    }
+}
+
+/// What a store says of the journal that it was written from.
+pub struct Origin {
+    /// The author of the reach. `None` if the tables hold no batch.
+    pub member: Option<AnchorKey>,
+    pub mark: Position,
+    pub reach: Position,
+    /// At those two.
+    pub hashes: BTreeMap<Position, JournalHash>,
+}
+
+impl Origin {
+    /// Reads it from a closed store, and changes nothing. `None` if that takes more than a look, as after damage.
+    pub fn peek(store: &Path) -> Option<Self> {
+        let mut options = rocksdb::Options::default();
+        options.set_paranoid_checks(false);
+        // Only the family of the notes is opened.
+        Self::of(&DB::open_for_read_only(&options, store.join(FOLDER), false).ok()?).ok()
+    }
+
+    /// Whether a journal with these hashes has the same at the mark and at the reach, wherever it has one.
+    pub fn agrees_with(&self, journal: &BTreeMap<Position, JournalHash>) -> bool {
+        let mut ends = [self.mark, self.reach].into_iter().filter(|end| *end > Position(0));
+        ends.all(|end| journal.get(&end).is_none_or(|hash| self.hashes.get(&end) == Some(hash)))
+    }
+
+    pub(crate) fn of(db: &DB) -> Result<Self, Error> {
+        let (mark, reach, Hashes(hashes)) = (mark_of(db)?, reach_of(db)?, note(db, HASHES)?);
+        let member = authors_of(db)?.of(reach).map(|author| author.member);
+        Ok(Self { member, mark, reach, hashes })
+    }
+}

@@ -1,0 +1,32 @@
+# Parts of another journal or history passed if they happened to fit
+
+**How it showed.** Only in tests that made such parts by hand. A journal replayed a segment of another journal whose pages and batches followed on exactly. And a node started on a store from the other history of a machine
+that had been set back with its memory. Either could give wrong answers.
+
+**Cause.** A page had a number and a checksum, but did not say whose it was. A store named the [boot that had journaled its batches](bug-another-nodes-store.md), and a machine that is set back with its memory goes on in the same boot.
+
+**Fix.** A journal is known by what is in it. Its *hash* at a batch is a hash of that batch, seeded with its hash at the one before. The first batch has the member's random token and boot, so no two journals have the same.
+A random id would not have done, since two histories of one journal share it.
+
+- Each page has the hash before its group and the hash after it. A replay demands that each page agrees with the one before, so a mixture shows even within one group. That is damage to the journal, and the disk is set aside.
+  A recycled segment needs no more care than it did, since its old pages have old numbers.
+- The store notes the hashes at its mark and its reach, in the same atomic flush as those two. A start compares both with the journal's, and ends with code 65 if either differs or is missing (`node/src/pairing.rs`).
+  If the journal starts too late to have either, the store's rows are not used, and it is only asked whose they are.
+- A store that cannot be read has its tables given up without that comparison, and they could be taken back at a later start on the word of their author. So the first start that finds such tables leaves the journal's hashes
+  beside them, in `journal-hashes`, and they are not taken back if they disagree (`store/src/damage/history.rs`).
+
+A sound folder is never refused. The store is given only batches that are synced, so every hash that it has noted is of batches that any replay has too. A torn group is erased before another takes its pages.
+
+**Tests.** In `crates/wal/tests/crashes.rs`: `a_segment_of_another_journal_is_refused_though_its_pages_and_records_follow_on`, `pages_of_two_histories_of_one_journal_are_never_replayed_together`, and, for sound journals,
+`a_replay_gives_the_hashes_that_the_writer_gave_whatever_was_trimmed_or_torn`. In `crates/node`: `a_store_from_another_history_of_the_same_boot_is_refused`, the tests in `pairing.rs`, and
+`tables_of_another_history_are_not_taken_back_although_they_were_given_up_before_any_start_could_read_them`. No machine was really set back with its memory.
+
+**Fixes that failed.** None.
+
+**Cost.** The data folder has format 6. A page's header still has 64 bytes, since four of its numbers now take 32 bits, and the page's number is where it was. The segments keep their names, so only `FORMAT` says which layout they have.
+Each batch is hashed once more, and the store keeps the hashes of the batches since its mark in memory. A start reads the part of the journal that is in use once more, before the replay.
+
+**What is left.** Inside a store, files are still known by names and ids that are drawn at random, and a machine that is set back with its memory draws the same again. So a staged copy from the other history is installed if it is put
+in the place of the store's own while the journal still has that install. `a_staged_copy_from_another_history_is_not_installed_although_it_has_the_same_name` in `crates/store/tests/foreign_parts.rs` shows that, and is expected to fail.
+By reading, the same holds for a single table of the same number and size, and for a folder under `damaged/`. Given-up tables also fall back on their author if `journal-hashes` cannot be written or read.
+A cure needs a hash of each copy's rows in the journal, and of each table's bytes in RocksDB's manifest. Neither was tried.

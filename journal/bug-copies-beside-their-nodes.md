@@ -17,4 +17,9 @@ node then suspected its own disk. With two such nodes the cluster waited for an 
 **What is left.** A copy that is started on the same machine while its node is down finds the anchor free, and takes it. The node then suspects its disk, and waits for its witnesses. Give such a copy another `--anchors` folder.
 `a_copy_that_runs_while_its_node_is_down_leaves_it_its_anchor` shows that, and is expected to fail.
 
+A cure was tried, and taken out again because it lost a write. A life that began on a whole disk left the anchor at the end of the last life until it had had a letter. The node then came back without a wait. But suppose that the copy,
+once it has been tried out, is moved to another machine while n3 is down, is rightly trusted there, and commits a write with n1. Then n1 is absent, and the folder that was left is started beside n3. To that machine and to n3 the two stories
+are the same, so any cure that spares the wait in the first loses the write in the second. On real processes this one did, and `a_folder_stays_in_doubt_if_its_copy_was_tried_out_beside_it_and_then_moved` in `moved_folders.rs` now holds that
+the folder waits. A copy that never ran on the first machine, or had other anchors there, leaves [no such protection](bug-what-no-anchor-can-close.md).
+
 **Cost.** After a start, a node's first letters to each peer are read one round trip later. Each letter has one more byte.

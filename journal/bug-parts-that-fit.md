@@ -25,6 +25,7 @@ A sound folder is never refused. The store is given only batches that are synced
 
 **Cost.** The data folder has format 6. A page's header still has 64 bytes, since four of its numbers now take 32 bits, and the page's number is where it was. The segments keep their names, so only `FORMAT` says which layout they have.
 Each batch is hashed once more, and the store keeps the hashes of the batches since its mark in memory. A start reads the part of the journal that is in use once more, before the replay.
+With journals of about 110 MB, five starts took 0.8 to 1.2 s both before and after, on a busy machine with a fast disk. A slow disk will show the extra read.
 
 **What is left.** Inside a store, files are still known by names and ids that are drawn at random, and a machine that is set back with its memory draws the same again. So a staged copy from the other history is installed if it is put
 in the place of the store's own while the journal still has that install. `a_staged_copy_from_another_history_is_not_installed_although_it_has_the_same_name` in `crates/store/tests/foreign_parts.rs` shows that, and is expected to fail.

@@ -533,3 +533,14 @@ Since [a bad block keeps only its own rows lost](bug-one-bad-block-keeps-a-span-
 The tests of room moved from `taking_back.rs` to `room.rs` with the same faults and assertions. The model in `given_up.rs` takes its number of faults from `FAULTS`, which is three as before unless it is set.
 `rows-that-were-unreadable-for-a-while-stay-lost.sh` has two more stories, `AGAIN` and `STAYS`. Without those variables it does what it did.
 The store's tests of damage now also stand in for `open`, which passes every call on but those for one file of one new test.
+
+## Parts that fit
+
+These changed with [the journal's running hash](bug-parts-that-fit.md).
+
+- `a_store_from_another_history_of_the_same_boot_is_refused` now gives its hand-made store another hash, as a real second history would have. Without any hash it would be refused for a lesser reason.
+  It and `a_folder_with_another_nodes_store_is_refused_before_any_of_its_files_is_changed` have moved to `data_folder/foreign_parts.rs`. Their assertions are unchanged.
+- `a_store_that_holds_the_batch_of_a_busy_nodes_checkpoint_is_whole` writes a batch to the store by hand, and now gives it the journal's hash of that batch first.
+- `a_store_that_was_killed_while_it_began_anew_is_not_asked_about_a_batch_that_it_never_had` listed the batches whose authors are compared, and that function is gone. It now asks for the verdict on the same store.
+  Its other cases of a mark and a reach are in the test after it, but for a journal that starts at batch 1.
+- The `segments` decoder puts the file's identity at its new place in a page. The kept inputs stay, and a copy of each in the new layout was added to the corpus and to `crashes.hex`.

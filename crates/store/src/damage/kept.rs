@@ -143,6 +143,7 @@ impl Kept {
         if kind == Kind::GivenUp && db.live_files()?.iter().any(is_missing) {
             return Err(Error::Corrupt(format!("{} lacks a table", folder.display())));
         }
+        super::history::check(&folder, &db)?;
         let (mark, reach) = (tables::mark_of(&db)?, tables::reach_of(&db)?);
         let author = tables::authors_of(&db)?.of(reach);
         let whole = without(whole, &Losses::noted_in(&db)?);

@@ -94,7 +94,7 @@ They stay if a range stays damaged, or if a span has keys that the node does not
 A start with lost rows reads the bad sectors once more. The store has two more kinds of note, and while any span is lost each write costs one more lookup.
 
 **A second reader's attack** found no wrong row. It damaged, cut and deleted each file of the originals (`originals_that_are_themselves_damaged_give_no_wrong_row`), and went through crashes at each step, copies, clears, second repairs and old folders by reading.
-It found three faults, each now mended, with a test in `taking_back.rs` that fails without the mend.
+It found three faults, each now mended, with a test in `taking_back.rs` or `room.rs` that fails without the mend.
 
 - The rebuild ignored the reserve and the quota. A bad index in level 0 loses nearly every key, so a start could copy the whole store into the last of the disk, and leave no room for the compaction that frees the old rows.
   It now takes at most half of what is spare beyond the reserve, or a quarter of all that is spare if that is more. Otherwise the rows stay lost until a start with more room (`rows_are_not_taken_back_into_the_last_of_the_room`).
@@ -117,7 +117,7 @@ noted with its position. At the end of each later replay the old tables are trie
 
 - The notes must begin no later than the old tables' mark. Only the writes after that mark are laid over them, so the result is what a replay onto those tables would have given.
 - Their reach must lie within the journal, and must have the author that the journal names for that batch. So they are no other node's, and hold no batch that the journal has lost.
-  A journal names only its last 32 boots, so each start adds those to a note. At first that note was lost if the tables were given up a second time, which the model found. Now the second folder's note vouches for the first.
+  A journal names only its last 32 boots, so each start adds those to a note. At first that note was lost if the tables were given up a second time, which the model found. Now the second folder's note [vouches for the first](bug-long-ways-back-forget-their-authors.md).
 - Keys that were lost in them, by their own note or by the list of losses, are not taken from them.
 - The list is durable before the tables are moved, and the notes become durable in order with the mark. A crash before the first mark repeats the whole replay. The rest is as above.
 
@@ -135,7 +135,7 @@ Tables that an earlier version gave up have no list, and are not taken back.
 
 **Fix.** A repair now only renames a damaged file of a copy. When the replay fails to install that copy, it keeps links to all its files, and notes the writes from that very edit on. The copy then serves as the originals of its span.
 A repair that is about to empty a block of noted writes first links the tables as they are. Rows are then rebuilt from a chain: the first originals, the notes in each later folder, and the live notes. Each link must begin where the one
-before it ends. The chain also leads through tables that were given up while some of their rows were lost. It has at most four folders, which bounds the search for it.
+before it ends. The chain also leads through tables that were given up while some of their rows were lost. At first it could have [only four folders](bug-long-ways-back.md).
 
 **Tests.** `a_table_of_a_copy_that_is_installed_again_gives_its_rows_back` and `rows_whose_later_writes_were_hidden_too_come_back` were expected to fail, and now pass. There are also `later_writes_lie_above_a_copy_that_is_taken_back` and
 `rows_come_back_through_the_notes_of_tables_that_were_given_up_in_turn`. These cases were not played on real processes.
@@ -154,16 +154,12 @@ That the previous release and this one can read each other's lists and notes, an
 **What was done.** They now link only to what a read of the lost spans opens: the notes, level 0, and in each other level the tables in which the spans lie, and the next. That needs no manifest of its own, since RocksDB can be told
 to open without the others. A read that needed one of them would fail, and give no wrong row. `the_originals_of_a_large_store_hold_on_to_few_of_its_tables` shows the gain. So a bad block holds on to a few tables, however large the store is.
 
-**Where that fails.** It gains nothing if every table has some of the lost keys, as in a small store, or when a bad index in level 0 loses nearly all keys. `rows_that_stay_lost_leave_room_for_the_others` is such a case, and is still expected to fail.
+**Where that fails.** It gains nothing if every table has some of the lost keys, as in a small store, or when a bad index in level 0 loses nearly all keys. `rows_that_stay_lost_leave_room_for_the_others` is such a case, which [holes in those tables](bug-originals-keep-whole-tables.md) have since mended.
 Copying just the lost spans out of those tables was rejected. Which of two tables has the newer version of a row shows only in RocksDB's sequence numbers, which a copy does not keep, and the hidden block cannot be read to decide it now.
 And if nearly all keys are lost, nearly all the bytes are needed in any form. Deleting them would give up confirmed rows for the sake of room.
 
 ## What is left
 
-- A span is not taken back while any block in it stays bad, or while any of the tables that were all given up cannot be opened.
-- Nor is it taken back through a chain of more than four folders, or if the note of authors was given up in tables that held no batch yet, and the journal has since forgotten the boot that it needs.
-  The latter takes two losses of all tables and 32 starts. Of 140 stories of the model, whose journal names only four boots, one ended so (`SEEDS=140`). None gave a wrong row.
-  `rows_come_back_though_all_tables_were_given_up_four_times_since` and `rows_come_back_after_many_starts_though_their_empty_successors_were_given_up_too` in `given_up.rs` are expected to fail.
-- A copy whose install fails on a checksum, and not on a failed read, is not kept.
-- The originals can still use up the room, as described above.
-- A bad sector in the file system's own records still ends the node.
+- Of tables that were all given up, [nothing is taken back](bug-one-bad-block-keeps-a-span-lost.md) while one in level 0 cannot be opened.
+- The originals can still [use up the room](bug-originals-keep-whole-tables.md) if most rows are lost.
+- A bad sector in the file system's own records [still ends the node](bug-unreadable-inode.md).

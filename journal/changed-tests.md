@@ -566,3 +566,25 @@ A node now asks its peers for the hashes that it lacks, so `a_fork_is_found_agai
 The mutant `map-fork-restart` now names `a_node_that_has_leapt_finds_a_fork_by_itself_even_after_a_restart`, in which those questions are lost. The other two quote code that has moved, and break the same rules as before.
 In `a_map_that_lacks_a_seal_stops_only_the_node_that_has_it`, the node that leaps now has the hashes too, so that test no longer catches `seal-missed`. It is unchanged, and `…stops_its_node_though_no_hash_shows_the_fork` was added for that mutant.
 Five tests in `forks.rs` and `impossible.rs` are no longer expected to fail, and their bodies are unchanged. No second reader has checked this yet.
+
+## Two tests that demanded a larger loss than is needed
+
+Since [a bad block keeps only its own rows lost](bug-one-bad-block-keeps-a-span-lost.md), two tests of the store lose less than they demanded. Their faults are the same.
+
+- `a_damaged_copy_costs_its_span_and_is_not_installed_again` demanded that a bad data block cost the copy's whole span. For that case it now demands that a read meets no damage, that 1 to 24 keys are lost, and that every other row is right.
+- `a_bad_block_among_the_later_writes_costs_only_the_way_back` demanded that the whole hole stay lost. It now demands that one span of 1 to 24 keys within it does, and that every other row has its last write. It compared no row before.
+
+The tests of room moved from `taking_back.rs` to `room.rs` with the same faults and assertions. The model in `given_up.rs` takes its number of faults from `FAULTS`, which is three as before unless it is set.
+`rows-that-were-unreadable-for-a-while-stay-lost.sh` has two more stories, `AGAIN` and `STAYS`. Without those variables it does what it did.
+The store's tests of damage now also stand in for `open`, which passes every call on but those for one file of one new test.
+
+## Parts that fit
+
+These changed with [the journal's running hash](bug-parts-that-fit.md).
+
+- `a_store_from_another_history_of_the_same_boot_is_refused` now gives its hand-made store another hash, as a real second history would have. Without any hash it would be refused for a lesser reason.
+  It and `a_folder_with_another_nodes_store_is_refused_before_any_of_its_files_is_changed` have moved to `data_folder/foreign_parts.rs`. Their assertions are unchanged.
+- `a_store_that_holds_the_batch_of_a_busy_nodes_checkpoint_is_whole` writes a batch to the store by hand, and now gives it the journal's hash of that batch first.
+- `a_store_that_was_killed_while_it_began_anew_is_not_asked_about_a_batch_that_it_never_had` listed the batches whose authors are compared, and that function is gone. It now asks for the verdict on the same store.
+  Its other cases of a mark and a reach are in the test after it, but for a journal that starts at batch 1.
+- The `segments` decoder puts the file's identity at its new place in a page. The kept inputs stay, and a copy of each in the new layout was added to the corpus and to `crashes.hex`.

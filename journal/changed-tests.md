@@ -522,3 +522,10 @@ The test now restarts the node until its tables have the key. Its fault, its tim
 A second reader found it **as strict**, by reading. The loop ends before the fault is set, and everything after that is as it was, so a repair must still be counted, the row read, and no file kept as damaged.
 The loop cannot hide a lost row: each turn reads the key through that node, and the test fails if the store lacks it for 60 s. The first read now counts towards that limit too.
 A stop flushes the store, so a row that the test finds there is in a table. The wait that names its line has the same limit and the same pause between tries.
+
+## A left folder, and a restart that is made up
+
+`a_folder_that_was_left_beside_its_anchor_loses_nothing_with_a_later_replica` has moved from `irreparable.rs` to `left_folders.rs`, and is no longer expected to fail. Its steps are the same, but are now in helpers that other scripts share.
+
+`a_node_that_was_away_passes_on_no_restart_that_a_removed_node_made_up` in `forks.rs` has one more line, `expect_doubt(1)`. The restart that is made up is [an arrival](bug-left-folder-meets-a-later-replica.md), so node 1 now doubts its disk, which the monitor
+would call needless before the script had reached its assertion. It is still expected to fail, with the same message.

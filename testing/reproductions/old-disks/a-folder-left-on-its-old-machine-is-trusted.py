@@ -7,6 +7,7 @@ here only in their anchors.
 What must happen: nobody is told that Alice has 100.
 
     HOW=witnessed    the control: n3 is up during the move, so that nobody is trusted
+    HOW=later        the same, and then n4 takes the place of n3 while n2 is down, and so never meets its other life
 """
 import json, os, shutil, signal, subprocess, sys, tempfile, time
 
@@ -24,7 +25,7 @@ def data(n):
 def start(*nodes):
     for n in nodes:
         os.makedirs(f"{DIR}/n{n}", exist_ok=True)
-        argv = ["tessera", "serve", "--name", f"n{n}", "--zone", f"z{(n - 1) % 3 + 1}", "--data-dir", data(n),
+        argv = ["tessera", "serve", "--name", f"n{n}", "--zone", f"z{min(n, 3)}", "--data-dir", data(n),
                 "--listen", addr(n), "--join", ",".join(addr(m, 1) for m in (1, 2, 3) if m != n)]
         RUNNING[n] = subprocess.Popen(argv, stdout=subprocess.DEVNULL, stderr=open(f"{DIR}/n{n}.log", "a"))
 
@@ -118,8 +119,21 @@ def run(story, tidy=lambda: None):
     sys.exit(code)
 
 
+def replace_n3_by_n4():
+    kill(2)
+    start(4)
+    must(4, "get", "alice")
+    code, text = at(1, "node", "drain", "n3", seconds=120)
+    if code != 0:
+        raise RuntimeError(f"drain: {text}")
+    time.sleep(4)
+    kill(3, 4)
+    start(2)
+
+
 def story():
-    witnessed = os.environ.get("HOW") == "witnessed"
+    is_replaced = os.environ.get("HOW") == "later"
+    witnessed, third = is_replaced or os.environ.get("HOW") == "witnessed", 4 if is_replaced else 3
     found(3)
     must(1, "put", "alice", "100")
     time.sleep(4)
@@ -133,7 +147,9 @@ def story():
     shutil.copytree(data(2) + ".left", data(2))
     start(2)
     time.sleep(6)
-    if witnessed:
+    if is_replaced:
+        replace_n3_by_n4()
+    elif witnessed:
         kill(3)
     else:
         must(1, "node", "trust", "n2")
@@ -143,9 +159,9 @@ def story():
     shutil.rmtree(data(2))
     os.rename(data(2) + ".left", data(2))
     os.rename(anchor + ".left", anchor)
-    start(2, 3)
-    alice = read(3, "alice", seconds=20)
-    print("while n1 is paused, alice has", alice, "\nalarms:", alarms(3))
+    start(2, third)
+    alice = read(third, "alice", seconds=20)
+    print("while n1 is paused, alice has", alice, "\nalarms:", alarms(third))
     wake(1)
     return alice == "100"
 

@@ -6,7 +6,7 @@ use tessera_protocol::Overrule;
 use super::*;
 
 #[track_caller]
-fn has_both_writes_or_refuses(cluster: &mut Script) {
+pub fn has_both_writes_or_refuses(cluster: &mut Script) {
     cluster.run_for(ms(5000));
     let read = cluster.get(3, &["k0"]);
     assert!(cluster.await_reply(read).is_err() || cluster.read(3, "k0") == "1,2,", "a write is lost");
@@ -74,31 +74,6 @@ fn a_folder_that_was_left_beside_its_anchor_loses_nothing() {
     cluster.swap_machines(2);
     cluster.run_for(ms(1));
     [2, 3].into_iter().for_each(|machine| cluster.start(machine));
-    has_both_writes_or_refuses(&mut cluster);
-}
-
-/// It needs no word at all. 1 and 4 meet the second life, but 3 takes the place of 4 and never does.
-#[test]
-#[should_panic(expected = "a write is lost")]
-fn a_folder_that_was_left_beside_its_anchor_loses_nothing_with_a_later_replica() {
-    let mut cluster = strict(&[1, 2, 4]);
-    cluster.run_for(ms(10));
-    let apart = cluster.cut(&[2], &[3]);
-    cluster.swap_machines(2);
-    cluster.back_up(2);
-    cluster.start(2);
-    assert!(serves(&mut cluster, 2));
-    move_range(&mut cluster, 1, 4, 3);
-    cluster.run_for(FORGETTING);
-    cluster.isolate(&[1, 2, 3]);
-    let missed = cluster.isolate(&[3]);
-    cluster.commit(1, &["k0"]);
-    cluster.kill(1);
-    cluster.swap_disks(2);
-    cluster.swap_machines(2);
-    cluster.run_for(ms(1));
-    [apart, missed].into_iter().for_each(|rule| cluster.lift(rule));
-    cluster.start(2);
     has_both_writes_or_refuses(&mut cluster);
 }
 

@@ -57,12 +57,17 @@ impl Replica {
         }
         if self.standing.is_halted() && !was_halted {
             context.count(Event::RangeHalted);
-            self.standing.unvouch();
-            self.streams.break_all();
-            self.catch_up.stop_copies(context, &self.group);
+            self.stand_down(context);
         }
         self.save(context);
         self.spread_halt(context);
+    }
+
+    /// It does nothing more until it is vouched for again.
+    pub(super) fn stand_down(&mut self, context: &mut Context) {
+        self.standing.unvouch();
+        self.streams.break_all();
+        self.catch_up.stop_copies(context, &self.group);
     }
 
     pub(in crate::replica) fn spread_halt(&self, context: &mut Context) {

@@ -1,0 +1,144 @@
+//! A node has moved to another machine, and is started on the first again, where its folder and its anchor were left.
+
+use tessera_protocol::Trust;
+use tessera_protocol::report::Event;
+use tessera_sim::RuleId;
+
+use super::irreparable::has_both_writes_or_refuses;
+use super::*;
+
+/// 1 and 4 meet the second life of 2. The rule that is returned keeps the strangers from doing so.
+fn move_to_another_machine(cluster: &mut Script, strangers: &[u32]) -> RuleId {
+    cluster.run_for(ms(10));
+    let apart = cluster.cut(&[2], strangers);
+    cluster.swap_machines(2);
+    cluster.back_up(2);
+    cluster.start(2);
+    assert!(serves(cluster, 2));
+    apart
+}
+
+/// 1 and 2 commit a write that 3 misses. Then 1 is absent, and 2 is about to start on the folder that it had left.
+fn write_and_move_back(cluster: &mut Script, apart: RuleId) {
+    cluster.run_for(FORGETTING);
+    cluster.isolate(&[1, 2, 3]);
+    let missed = cluster.isolate(&[3]);
+    cluster.commit(1, &["k0"]);
+    cluster.kill(1);
+    cluster.swap_disks(2);
+    cluster.swap_machines(2);
+    cluster.run_for(ms(1));
+    [apart, missed].into_iter().for_each(|rule| cluster.lift(rule));
+}
+
+/// 3 takes the place of 4, and never meets the second life.
+fn with_a_later_replica() -> Script {
+    let mut cluster = strict(&[1, 2, 4]);
+    let apart = move_to_another_machine(&mut cluster, &[3]);
+    move_range(&mut cluster, 1, 4, 3);
+    write_and_move_back(&mut cluster, apart);
+    cluster
+}
+
+#[test]
+fn a_folder_that_was_left_beside_its_anchor_loses_nothing_with_a_later_replica() {
+    let mut cluster = with_a_later_replica();
+    cluster.start(2);
+    has_both_writes_or_refuses(&mut cluster);
+}
+
+#[test]
+fn a_later_replica_remembers_a_move_through_its_own_restart() {
+    let mut cluster = with_a_later_replica();
+    // An idle node is slow to sync its map, and the range would wait for 4 if 3 lost the last one.
+    cluster.run_for(ms(30_000));
+    cluster.kill(3);
+    [2, 3].into_iter().for_each(|machine| cluster.start(machine));
+    has_both_writes_or_refuses(&mut cluster);
+    cluster.start(1);
+    cluster.run_for(FORGETTING);
+    assert_eq!((cluster.read(3, "k0"), cluster.count(Event::RangeHalted)), ("1,2,".into(), 0));
+    cluster.finish();
+}
+
+/// They are more than a chain of boots holds.
+#[test]
+fn a_left_folder_is_suspect_however_often_it_has_started_unheard() {
+    let mut cluster = with_a_later_replica();
+    let unheard = cluster.isolate(&[2]);
+    for _ in 0..40 {
+        cluster.start(2);
+        cluster.run_for(ms(10));
+        cluster.kill(2);
+    }
+    cluster.lift(unheard);
+    cluster.start(2);
+    has_both_writes_or_refuses(&mut cluster);
+}
+
+#[test]
+fn a_left_folder_that_has_been_told_goes_on_waiting_after_a_kill() {
+    let mut cluster = with_a_later_replica();
+    cluster.start(2);
+    assert!(!serves(&mut cluster, 2));
+    cluster.kill(2);
+    cluster.start(2);
+    has_both_writes_or_refuses(&mut cluster);
+    let report = replica(&cluster, 2).unwrap();
+    assert!(report.doubt == Some(Trust::Suspect) && report.awaited.contains(&NodeId(1)));
+}
+
+/// The word is true, since the second life has done nothing. It must not have to be given again after each kill.
+#[test]
+fn a_left_folder_that_an_operator_has_trusted_is_not_suspected_again() {
+    let mut cluster = strict(&[1, 2, 4]);
+    let apart = move_to_another_machine(&mut cluster, &[3]);
+    move_range(&mut cluster, 1, 4, 3);
+    cluster.run_for(FORGETTING);
+    cluster.isolate(&[1, 2, 3]);
+    cluster.kill(1);
+    cluster.swap_disks(2);
+    cluster.swap_machines(2);
+    cluster.run_for(ms(1));
+    cluster.lift(apart);
+    cluster.start(2);
+    assert!(!serves(&mut cluster, 2));
+    cluster.overrule(2, cluster.word_for(2));
+    for _ in 0..2 {
+        assert!(serves(&mut cluster, 2));
+        cluster.kill(2);
+        cluster.start(2);
+    }
+}
+
+/// 3 hears neither from the second life nor from 1 and 4, who alone have met it.
+#[test]
+fn a_node_that_has_heard_of_a_move_only_at_third_hand_passes_it_on() {
+    let mut cluster = strict(&[1, 2, 4]);
+    cluster.cut(&[3], &[1, 4]);
+    let apart = move_to_another_machine(&mut cluster, &[3, 5, 6, 7, 8, 9, 10, 11, 12]);
+    move_range(&mut cluster, 1, 4, 5);
+    cluster.kill(1);
+    cluster.swap_disks(2);
+    cluster.swap_machines(2);
+    cluster.isolate(&[2, 3]);
+    cluster.run_for(ms(1));
+    cluster.lift(apart);
+    cluster.start(2);
+    cluster.get(3, &["k0"]);
+    cluster.run_for(ms(5000));
+    assert_eq!(replica(&cluster, 2).unwrap().doubt, Some(Trust::Suspect));
+}
+
+/// The first machine was only paused when its disk was copied, and so its node never starts again.
+#[test]
+fn a_life_that_was_left_paused_loses_nothing_with_a_later_replica() {
+    let [paused, mut cluster] = [(); 2].map(|()| strict(&[1, 2, 4]));
+    let apart = move_to_another_machine(&mut cluster, &[3]);
+    move_range(&mut cluster, 1, 4, 3);
+    write_and_move_back(&mut cluster, apart);
+    cluster.kill(3);
+    cluster.start(3);
+    cluster.set_back_to(2, paused);
+    has_both_writes_or_refuses(&mut cluster);
+}

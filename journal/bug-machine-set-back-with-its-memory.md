@@ -7,6 +7,38 @@ once the witness was away a read missed 20 acknowledged writes.
 
 **Fix.** A sighting of the current boot beyond what is synced counts as a rollback, and the disk is set aside. It costs one comparison for each letter.
 
-**Test.** `a_machine_that_is_set_back_with_its_memory_is_found_out_by_a_witness_that_is_up`, with the mutant `R14-set-back`.
+**Test.** `a_machine_that_is_set_back_with_its_memory_is_found_out_by_a_witness_that_is_up`. The fix below now passes that too, so the mutant `R14-set-back` is left to
+`a_witness_that_has_only_listened_is_heeded_while_the_journal_is_short_of_what_it_saw`.
 
-**What is left.** The witness must be heard before the journal has grown past what it saw. Beside an absent witness [nothing can show it](bug-what-no-anchor-can-close.md).
+## A witness that was heard late
+
+**How it showed.** In the simulator, the node's other ranges made its journal longer than it had ever been before its witness was heard. It then took no notice, and a read missed the lost writes once that witness was away.
+A set-back that was found halted nothing either, although the node had by then committed other writes with the third replica.
+
+**Cause.** Both histories have the same boot, and use the same positions. And only a replica that had recollected without a holder was ever halted, while one that is set back with its memory never recollects.
+
+**Fix.** The node needs a number that it cannot raise without the witness. Whenever it reads a letter in a turn that will be synced anyway, it notes the sender in that batch. It tells each peer the last batch with such a note of it, and the peer keeps that with its sighting.
+After a set-back, only a letter from that peer could raise the number, and the first one that comes shows how high it was. Whoever asks for a vote is thus a witness of it, however late it is heard. The notes are in the journal, so a kill after the set-back hides nothing.
+
+A peer reads no letter that is behind its sighting, and answers it, so the node finds out within a round trip. It then waits a second for further witnesses, and halts each range in which it could have made a quorum without any of them.
+So a machine that is resumed while all its fellows are up, and have seen it go on, is only refilled.
+
+**What was weighed and dropped.**
+
+- *A hash of the journal in each sighting.* The node would have to remember one for each position that an absent peer might name, and a peer would lose its evidence to the first letter from the other history.
+- *Counting the peer's letters in memory.* A kill after the set-back would have lost the count.
+
+**Cost.** A batch has two or three more bytes for each peer that was heard while it was open, and a letter has two more positions. No sync is added. Both are part of wire version 7 and folder format 6.
+A range now halts after a set-back if a majority of its replicas, the node included, has not shown it, even if the range had lost nothing. The node then keeps its disk until another replica has heard of the halt, or until `tessera range resume`.
+
+**Tests.** `set_back.rs` in the schedules, with the mutants `R14-set-back-*`. It has not been played on real processes, which cannot be set back with their memory.
+
+## What is left
+
+Beside an absent witness [nothing can show it](bug-what-no-anchor-can-close.md). A witness that has restarted knows only what it had journaled, which it does four times a second at most.
+
+A peer from which the node had no letter between the snapshot and the set-back, as over a link that works one way, still knows only the journal's length. If it has the lost writes, and whoever asked for the votes is gone, they can be lost as before.
+`a_witness_that_has_only_listened_is_heeded_after_the_journal_has_grown_past_what_it_saw` shows that, and is expected to fail. Nothing that this peer has said has reached either history, so there is nothing of its own to compare.
+The node would have to tell any of its own letters from any that the other history wrote, without knowing which of them arrived. That takes memory for each unanswered letter, or trust in a clock that was set back too. Neither was built.
+
+A node that is killed after the set-back, while its journal is still short of what the witness saw, looks like one with an old disk. It is found out, but halts only the ranges that have gone on without a holder since that kill.

@@ -529,3 +529,5 @@ A stop flushes the store, so a row that the test finds there is in a table. The 
 
 `a_node_that_was_away_passes_on_no_restart_that_a_removed_node_made_up` in `forks.rs` has one more line, `expect_doubt(1)`. The restart that is made up is [an arrival](bug-left-folder-meets-a-later-replica.md), so node 1 now doubts its disk, which the monitor
 would call needless before the script had reached its assertion. It is still expected to fail, with the same message.
+
+`Script::set_back_to` gave the machine a fork of the earlier disk, while the process went on writing its journal to the first. No script had started such a machine again. The machine now gets the disk that its process writes to.

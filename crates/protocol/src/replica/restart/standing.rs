@@ -77,10 +77,13 @@ impl Standing {
         std::mem::replace(&mut self.halt, halt) != halt
     }
 
-    /// The halt that is due if the replica has gone on without a holder, in this boot of its node or a later one.
-    pub fn halt_if_spoilt_since(&self, context: &Context, boot: u64) -> Option<Halt> {
-        let is_spoilt = self.went_without.is_some_and(|last| last >= boot);
-        is_spoilt.then(|| self.halt_at(context.clock.time().max(self.halt.lifted.next())))
+    /// Whether the replica has gone on without a holder, in this boot of its node or a later one.
+    pub fn is_spoilt_since(&self, boot: u64) -> bool {
+        self.went_without.is_some_and(|last| last >= boot)
+    }
+
+    pub fn halt_now(&self, context: &Context) -> Halt {
+        self.halt_at(context.clock.time().max(self.halt.lifted.next()))
     }
 
     pub fn halt_at(&self, raised: Timestamp) -> Halt {

@@ -52,6 +52,18 @@ impl Replicas {
         concerned.for_each(|replica| replica.halt_if_spoilt_since(context, boot));
     }
 
+    pub fn could_any_do_without(&self, context: &Context, witnesses: &[NodeId]) -> bool {
+        self.all.values().any(|replica| replica.could_do_without(context, witnesses))
+    }
+
+    pub fn halt_those_that_could_do_without(&mut self, context: &mut Context, witnesses: &[NodeId]) {
+        for replica in self.all.values_mut() {
+            if replica.could_do_without(context, witnesses) {
+                replica.halt(context);
+            }
+        }
+    }
+
     pub fn alone_know_of_a_halt(&self, context: &Context) -> bool {
         self.all.values().any(|replica| replica.standing.alone_knows_of_halt(context, &replica.floors))
     }

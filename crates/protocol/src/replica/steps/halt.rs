@@ -11,9 +11,20 @@ use crate::report::Event;
 
 impl Replica {
     pub(in crate::replica) fn halt_if_spoilt_since(&mut self, context: &mut Context, boot: u64) {
-        if let Some(halt) = self.standing.halt_if_spoilt_since(context, boot) {
-            self.change_halt(context, halt);
+        if self.standing.is_spoilt_since(boot) {
+            self.halt(context);
         }
+    }
+
+    /// Whether it votes, and makes a quorum with other holders of which none is among these.
+    pub(in crate::replica) fn could_do_without(&self, context: &Context, witnesses: &[NodeId]) -> bool {
+        let is_left = |node| !witnesses.contains(&node);
+        self.group.others(context).into_iter().any(is_left)
+            && self.group.range.generations().any(|open| open.has_voter(context.me) && open.quorum(is_left))
+    }
+
+    pub(in crate::replica) fn halt(&mut self, context: &mut Context) {
+        self.change_halt(context, self.standing.halt_now(context));
     }
 
     /// Another replica has a different decision. An operator who had the range resume has accepted that of

@@ -1,0 +1,140 @@
+//! The machine of 2 is set back with its memory, and loses writes that only 1 has too.
+
+use tessera_protocol::Overrule;
+use tessera_protocol::report::{Condition, Event};
+use tessera_sim::RuleId;
+
+use super::irreparable::has_both_writes_or_refuses;
+use super::*;
+
+/// The first is the snapshot.
+fn twins() -> [Script; 2] {
+    [(); 2].map(|()| {
+        let mut cluster = unattended(&[&[1, 2, 3], &[2, 4, 5]]);
+        cluster.commit(1, &["k0"]);
+        cluster.run_for(FORGETTING);
+        cluster
+    })
+}
+
+/// 1 and 2 commit so many writes without 3, of which one is to `k0`. The rules that are returned keep 1 and 3 away.
+fn set_back_after(writes: usize) -> (Script, [RuleId; 2]) {
+    let [snapshot, mut cluster] = twins();
+    let missed = cluster.isolate(&[3]);
+    let apart = cluster.isolate(&[1, 2]);
+    cluster.commit(1, &["k0"]);
+    (1..writes).for_each(|_| cluster.commit(1, &["k0.lost"]));
+    let absence = cluster.isolate(&[1]);
+    cluster.run_for(ms(1));
+    cluster.set_back_to(2, snapshot);
+    cluster.lift(apart);
+    (cluster, [absence, missed])
+}
+
+/// Range 2 makes the journal of 2 longer than it ever was.
+fn outgrow_the_witness(cluster: &mut Script) {
+    (0..300).for_each(|_| cluster.commit(4, &["k1"]));
+}
+
+/// 1 is heard for three seconds, and then 3 returns.
+fn hear_the_witness_for_a_while(cluster: &mut Script, [absence, missed]: [RuleId; 2]) {
+    cluster.lift(absence);
+    cluster.run_for(ms(3000));
+    cluster.isolate(&[1]);
+    cluster.lift(missed);
+}
+
+#[test]
+fn a_witness_is_heeded_after_the_journal_has_grown_past_what_it_saw() {
+    let (mut cluster, rules) = set_back_after(100);
+    outgrow_the_witness(&mut cluster);
+    hear_the_witness_for_a_while(&mut cluster, rules);
+    has_both_writes_or_refuses(&mut cluster);
+}
+
+#[test]
+fn a_witness_is_heeded_after_the_node_has_outgrown_it_and_been_killed() {
+    for kills in 1..4 {
+        let (mut cluster, rules) = set_back_after(100);
+        outgrow_the_witness(&mut cluster);
+        for _ in 0..kills {
+            cluster.kill(2);
+            cluster.start(2);
+            cluster.run_for(ms(100));
+        }
+        hear_the_witness_for_a_while(&mut cluster, rules);
+        has_both_writes_or_refuses(&mut cluster);
+        assert!(cluster.count(Event::RollbackFound) > 0);
+    }
+}
+
+/// 2 and 3 commit without the lost writes. The journal of 2 is shorter than what 1 saw in one run, and longer in the other.
+#[test]
+fn a_range_that_has_gone_on_after_a_set_back_halts_when_the_witness_returns() {
+    for (lost, later) in [(50, 1), (1, 50)] {
+        let (mut cluster, [absence, missed]) = set_back_after(lost);
+        cluster.lift(missed);
+        (0..later).for_each(|_| cluster.commit(3, &["k0.later"]));
+        cluster.cut(&[1], &[3]);
+        cluster.lift(absence);
+        cluster.run_for(ms(5000));
+        assert_eq!(replica(&cluster, 3).unwrap().condition, Condition::Halted);
+        assert!(cluster.report(2).id != Some(NodeId(2)), "the disk was not set aside");
+    }
+}
+
+#[test]
+fn a_set_back_that_every_fellow_has_seen_halts_nothing() {
+    let [snapshot, mut cluster] = [(); 2].map(|()| strict(&[1, 2, 3]));
+    (0..20).for_each(|_| cluster.commit(1, &["k0"]));
+    cluster.run_for(FORGETTING);
+    cluster.set_back_to(2, snapshot);
+    cluster.run_until(|cluster| cluster.map().member(NodeId(2)).is_none());
+    assert_eq!(cluster.count(Event::RangeHalted), 0);
+    cluster.finish();
+}
+
+/// 3 never returns, so nobody can hear of the halt.
+#[test]
+fn a_halt_that_nobody_has_heard_of_ends_at_an_operators_word() {
+    let (mut cluster, [absence, _]) = set_back_after(20);
+    cluster.lift(absence);
+    cluster.run_for(ms(5000));
+    assert_eq!(replica(&cluster, 2).unwrap().condition, Condition::Halted);
+    cluster.overrule(2, Overrule::Resume(RangeId(1)));
+    cluster.run_until(|cluster| cluster.is_running(2) && cluster.report(2).may_reinstate);
+}
+
+/// 2 loses writes of which 1 has heard over a link that works one way. 6 has asked for the votes, and is dead.
+fn set_back_beside_a_listener() -> (Script, [RuleId; 2]) {
+    let [snapshot, mut cluster] = twins();
+    let missed = cluster.isolate(&[3]);
+    let apart = cluster.isolate(&[1, 2, 6]);
+    let unheard = cluster.discard(|parcel| (parcel.from.0, parcel.to.0) == (1, 2));
+    cluster.commit(6, &["k0"]);
+    (0..100).for_each(|index| cluster.commit(6, &[&format!("k0.{index}")]));
+    cluster.destroy(6);
+    let absence = cluster.isolate(&[1]);
+    cluster.run_for(ms(1));
+    cluster.set_back_to(2, snapshot);
+    [apart, unheard].into_iter().for_each(|rule| cluster.lift(rule));
+    (cluster, [absence, missed])
+}
+
+#[test]
+fn a_witness_that_has_only_listened_is_heeded_while_the_journal_is_short_of_what_it_saw() {
+    let (mut cluster, rules) = set_back_beside_a_listener();
+    hear_the_witness_for_a_while(&mut cluster, rules);
+    has_both_writes_or_refuses(&mut cluster);
+    assert!(cluster.count(Event::RollbackFound) > 0);
+}
+
+/// An open bug. See "Known issues" in the README.
+#[test]
+#[should_panic(expected = "a write is lost")]
+fn a_witness_that_has_only_listened_is_heeded_after_the_journal_has_grown_past_what_it_saw() {
+    let (mut cluster, rules) = set_back_beside_a_listener();
+    outgrow_the_witness(&mut cluster);
+    hear_the_witness_for_a_while(&mut cluster, rules);
+    has_both_writes_or_refuses(&mut cluster);
+}

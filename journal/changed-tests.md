@@ -588,3 +588,12 @@ These changed with [the journal's running hash](bug-parts-that-fit.md).
 - `a_store_that_was_killed_while_it_began_anew_is_not_asked_about_a_batch_that_it_never_had` listed the batches whose authors are compared, and that function is gone. It now asks for the verdict on the same store.
   Its other cases of a mark and a reach are in the test after it, but for a journal that starts at batch 1.
 - The `segments` decoder puts the file's identity at its new place in a page. The kept inputs stay, and a copy of each in the new layout was added to the corpus and to `crashes.hex`.
+
+## A left folder, and a restart that is made up
+
+`a_folder_that_was_left_beside_its_anchor_loses_nothing_with_a_later_replica` has moved from `irreparable.rs` to `left_folders.rs`, and is no longer expected to fail. Its steps are the same, but are now in helpers that other scripts share.
+
+`a_node_that_was_away_passes_on_no_restart_that_a_removed_node_made_up` in `forks.rs` has one more line, `expect_doubt(1)`. The restart that is made up is [an arrival](bug-left-folder-meets-a-later-replica.md), so node 1 now doubts its disk, which the monitor
+would call needless before the script had reached its assertion. It is still expected to fail, with the same message.
+
+`Script::set_back_to` gave the machine a fork of the earlier disk, while the process went on writing its journal to the first. No script had started such a machine again. The machine now gets the disk that its process writes to.

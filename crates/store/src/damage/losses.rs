@@ -43,15 +43,16 @@ impl Losses {
         Ok(Self { path, keys: Mutex::new(spans.into_iter().map(|span| span.start..span.end).collect()) })
     }
 
-    /// Gives the file and the note what only the other has.
-    pub fn reconcile(&self, tables: &Tables) -> Result<(), Error> {
+    /// Gives the file and the note what only the other has. Returns whether the note has changed.
+    pub fn reconcile(&self, tables: &Tables) -> Result<bool, Error> {
         let noted = Self::noted_in(&tables.db)?;
         noted.iter().try_for_each(|span| self.add(span))?;
-        if self.spans() != noted {
+        let has_changed = self.spans() != noted;
+        if has_changed {
             self.note_in(tables)?;
             tables.flush()?;
         }
-        Ok(())
+        Ok(has_changed)
     }
 
     pub fn noted_in(db: &DB) -> Result<Vec<Span>, Error> {

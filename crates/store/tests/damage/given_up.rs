@@ -12,12 +12,12 @@ use super::*;
 const BOOTS_MAX: usize = 4;
 
 /// A store beside a journal that is trimmed, and what the journal's batches make of a store that never fails.
-struct Node {
-    disk: Disk,
+pub struct Node {
+    pub disk: Disk,
     journal: Vec<StoreBatch>,
     authors: Vec<Author>,
     boots: u32,
-    faults: Vec<Fault>,
+    pub faults: Vec<Fault>,
     rows: BTreeMap<Cell, u8>,
 }
 
@@ -31,7 +31,7 @@ impl Node {
     }
 
     /// The tables have every row, and the journal has nothing that is older than the mark.
-    fn new() -> Self {
+    pub fn new() -> Self {
         let mut node = Self::empty();
         for byte in [1, 2] {
             node.write(Step::Put(0..ROWS, byte)).unwrap();
@@ -46,13 +46,13 @@ impl Node {
         self.journal.last().map_or(Position(0), |batch| batch.position).next()
     }
 
-    fn write(&mut self, step: Step) -> Result<(), Error> {
+    pub fn write(&mut self, step: Step) -> Result<(), Error> {
         step.apply_to(&mut self.rows);
         self.journal.push(step.batch(self.next()));
         self.disk.store().write(&self.journal[self.journal.len() - 1..])
     }
 
-    fn trim(&mut self) -> Result<(), Error> {
+    pub fn trim(&mut self) -> Result<(), Error> {
         self.disk.store().flush()?;
         self.journal.drain(..self.journal.len() - 1);
         Ok(())
@@ -92,7 +92,7 @@ impl Node {
     }
 
     /// Crashes and starts again, and compares every row that is not reported lost.
-    fn start(&mut self) {
+    pub fn start(&mut self) {
         loop {
             self.disk.store = None;
             let Err(report) = self.try_to_start() else { return };
@@ -107,13 +107,13 @@ impl Node {
     }
 
     /// Hides the whole of the last file with that in its name and these bytes in it.
-    fn hide(&mut self, name: &str, bytes: &[u8]) -> Fault {
+    pub fn hide(&mut self, name: &str, bytes: &[u8]) -> Fault {
         self.disk.store = None;
         let has_them = |file: &PathBuf| fs::read(file).is_ok() && find(file, bytes).is_some();
         Fault::new(&self.disk.files("rows-v2", name).into_iter().rfind(has_them).unwrap(), ALL)
     }
 
-    fn has_lost_rows(&self) -> bool {
+    pub fn has_lost_rows(&self) -> bool {
         self.count_lost() > 0
     }
 

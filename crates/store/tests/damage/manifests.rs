@@ -1,0 +1,87 @@
+//! RocksDB takes a manifest that was cut short, or ends in zeros, for one that a crash has left. No row may be wrong for that.
+
+use super::bad_sectors::{ALL, Fault, SECTOR};
+use super::given_up::Node;
+use super::taking_back::Step;
+use super::*;
+
+/// Where the records of a small manifest begin. Each has a checksum, a length and a type.
+fn records(manifest: &[u8]) -> Vec<usize> {
+    let next =
+        |at: &usize| Some(at + 7 + usize::from(u16::from_le_bytes(*manifest.get(at + 4..)?.first_chunk()?)));
+    std::iter::successors(Some(0), next).take_while(|at| *at < manifest.len()).collect()
+}
+
+/// Returns whether it had more records than are to be `left`.
+fn lose_the_end(manifest: &PathBuf, left: usize, as_zeros: bool) -> bool {
+    let mut bytes = fs::read(manifest).unwrap();
+    let Some(&end) = records(&bytes).get(left) else { return false };
+    if as_zeros {
+        bytes[end..].fill(0)
+    } else {
+        bytes.truncate(end)
+    }
+    fs::write(manifest, bytes).unwrap();
+    true
+}
+
+/// Plays the story once for each record at which the manifest may end, with live tables and with tables that are given up.
+/// Each start compares the rows.
+fn lose_each_end_after(story: fn(&mut Node)) {
+    for is_given_up in [false, true] {
+        for left in 1.. {
+            let mut node = Node::new();
+            story(&mut node);
+            node.disk.store = None;
+            let manifest = node.disk.files("rows-v2", "MANIFEST").pop().unwrap();
+            if !lose_the_end(&manifest, left, left % 2 == 0) {
+                break;
+            }
+            if is_given_up {
+                let _outage = Fault::new(&manifest, ALL);
+                node.start();
+            }
+            node.faults.clear();
+            (0..2).for_each(|_| node.start());
+        }
+    }
+}
+
+/// The node is stopped.
+fn repair_a_bad_sector(node: &mut Node, table: &PathBuf, sector: i64) -> Fault {
+    let fault = Fault::new(table, sector * SECTOR..(sector + 1) * SECTOR);
+    repair(node.disk.folder.path(), &Options::small(), &Error::Corrupt("a compaction met it".into()))
+        .unwrap();
+    fault
+}
+
+/// The first records name the mended table, but neither the note of its hole nor the rows that were taken back.
+#[test]
+fn a_manifest_that_loses_its_end_does_not_open_a_hole_whose_rows_were_taken_back() {
+    lose_each_end_after(|node| {
+        node.disk.store = None;
+        let table = node.disk.tables().remove(0);
+        drop(repair_a_bad_sector(node, &table, 4));
+        node.start();
+        assert!(!node.has_lost_rows());
+    });
+}
+
+/// The first records name the mended table of notes, but not the deletion of all that it has left.
+#[test]
+fn a_manifest_that_loses_its_end_does_not_bring_back_notes_that_have_a_hole() {
+    lose_each_end_after(|node| {
+        node.disk.store = None;
+        let table = node.disk.tables().remove(0);
+        let rows = Fault::new(&table, SECTOR..8 * SECTOR);
+        node.start();
+        node.write(Step::Put(0..ROWS, 3)).unwrap();
+        node.disk.store().flush().unwrap();
+        node.disk.store = None;
+        let has_them = |table: &PathBuf| fs::read(table).is_ok() && find(table, b"written/").is_some();
+        let table = node.disk.files("rows-v2", ".sst").into_iter().rfind(has_them).unwrap();
+        let notes = repair_a_bad_sector(node, &table, 4);
+        node.start();
+        node.faults.extend([rows, notes]);
+    });
+}

@@ -26,3 +26,11 @@ A file system without holes gains nothing. No format has changed.
 
 If most rows are lost, as after a bad index in level 0, most blocks are needed. The store can then take twice its room. `a_store_that_has_lost_most_of_its_rows_takes_little_more_room_than_before` is expected to fail.
 No row is lost by it. The live tables' rows of those spans could be cleared instead, since nothing is taken back from them. That was not tried.
+
+## A second reader's attack
+
+It found one fault. A kept folder without a list counted as originals that need no row, so tables that had been given up lost all their blocks if their list was missing for a while.
+Now only a folder that is named as originals gets holes. `tables_that_were_given_up_get_no_holes_while_their_list_is_missing` in `room.rs` fails without that.
+
+Otherwise the fix holds, by reading. RocksDB unlinks a table only once no scan or compaction can read it, a folder that is deleted meanwhile leaves a name uncounted and so the table whole, and a table whose index or tombstones cannot be read keeps more and not less.
+A backup that links to a table between the count of its names and the punching gets the holes, but none in the rows that are lost at that moment. No crash was staged in the middle of the punching.

@@ -109,6 +109,11 @@ impl Kept {
         list.write(place)
     }
 
+    /// By its name, which holds even if its list is missing. Tables that were given up are never deleted or thinned here.
+    pub fn is_originals(&self) -> bool {
+        self.folder.to_string_lossy().ends_with(ORIGINALS)
+    }
+
     pub fn is_needed(&self, losses: &Losses) -> bool {
         self.list.whole.iter().chain(&self.list.noted).any(|span| losses.overlap(span))
     }

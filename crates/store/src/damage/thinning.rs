@@ -40,7 +40,8 @@ impl Thinning {
         if lost != self.lost {
             *self = Self { lost, done: BTreeSet::new() };
         }
-        let originals: Vec<_> = Kept::all(store).filter(|kept| kept.list.kind == Kind::Linked).collect();
+        let is_linked = |kept: &Kept| kept.is_originals() && kept.list.kind == Kind::Linked;
+        let originals: Vec<_> = Kept::all(store).filter(is_linked).collect();
         let mut unshared = unshared_in(&originals);
         unshared.retain(|inode, _| self.done.insert(*inode));
         if unshared.is_empty() {

@@ -6,6 +6,7 @@ use tessera_protocol::disk::Headroom;
 use tessera_store::{Quota, bytes_under};
 
 use super::bad_sectors::{Fault, SECTOR};
+use super::given_up::Node;
 use super::taking_back::{Step, hide, hide_all, labels, span};
 use super::*;
 
@@ -184,6 +185,22 @@ fn no_table_gets_holes_that_the_store_or_anyone_else_links_to() {
     assert_eq!(run_short_of_room(&mut disk), 0);
     drop(backup);
     assert!(run_short_of_room(&mut disk) > 0);
+}
+
+/// A check of the file system may move a file away, and an operator put it back.
+#[test]
+fn tables_that_were_given_up_get_no_holes_while_their_list_is_missing() {
+    let mut node = Node::new();
+    let outage = node.hide("MANIFEST", b"short");
+    node.start();
+    drop(outage);
+    let (list, aside) =
+        (node.disk.files("damaged/1-rows-v2", "spans").remove(0), tempfile::tempdir().unwrap());
+    fs::rename(&list, aside.path().join("spans")).unwrap();
+    run_short_of_room(&mut node.disk);
+    fs::rename(aside.path().join("spans"), list).unwrap();
+    node.start();
+    assert!(!node.has_lost_rows(), "its rows stay lost");
 }
 
 /// The tables lie in several levels, with deletions, tombstones and old versions, and several originals share them.

@@ -13,3 +13,7 @@ This is repeated until no note adds any, and the result becomes the live note. T
 `a_note_of_authors_from_a_history_that_the_journal_has_lost_vouches_for_nothing` finds a wrong row if a note is believed without a boot in common. None was played on real processes.
 
 **Cost.** None. No format has changed.
+
+**A second reader's attack** found no way to make a note vouch for a batch of a history that the journal has lost: the boot that follows a setback begins at or before that batch, and so is named in place of its author.
+It found one fault. A start added to the note only if it could read the list of the tables that were given up. After 32 starts that could not, the note had no boot in common with the journal, and the rows stayed lost.
+Now the folder's name is enough. `rows_come_back_though_the_list_of_their_tables_was_hidden_for_many_starts` fails without that.

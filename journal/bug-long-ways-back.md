@@ -11,8 +11,9 @@ It reads a folder's rows or notes before it relies on them. Otherwise a folder t
 the first folder's mark on, and the topmost note of a cell is its last write.
 
 **Tests.** In `crates/store/tests/damage/given_up.rs`, `rows_come_back_though_all_tables_were_given_up_four_times_since` was expected to fail and now passes.
-`rows_come_back_through_a_dozen_folders_and_more_boots_than_any_of_them_saw` is new. The model in that file now takes the number of faults from `FAULTS`. With many, rows can stay lost in it because it starts again and again without a flush,
-so that its journal forgets who wrote the live tables. A node flushes at every other start at the latest.
+`rows_come_back_through_a_dozen_folders_and_more_boots_than_any_of_them_saw` is new. The model in that file now takes the number of faults from `FAULTS`. With 12, seed 8 left rows lost, because the model started again and again without a flush,
+so that its journal of four boots forgot who wrote the live tables. A node cannot get there. Unless its journal was trimmed since its last start, which takes a flush, it flushes before it adds a boot (`Replay::will_trim`), so the author
+of its tables is among the last three of its 32 boots. A second reader saw that seed pass with a journal of 32 boots, and 40 seeds pass with such flushes, which the model now makes whenever `FAULTS` is set.
 On real processes, `rows-that-were-unreadable-for-a-while-stay-lost.sh` with `HIDES=manifest AGAIN=5` fails without the fix and passes with it.
 
 **Cost.** A start that takes rows back reads them twice. No format has changed.

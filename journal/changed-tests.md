@@ -544,3 +544,15 @@ These changed with [the journal's running hash](bug-parts-that-fit.md).
 - `a_store_that_was_killed_while_it_began_anew_is_not_asked_about_a_batch_that_it_never_had` listed the batches whose authors are compared, and that function is gone. It now asks for the verdict on the same store.
   Its other cases of a mark and a reach are in the test after it, but for a journal that starts at batch 1.
 - The `segments` decoder puts the file's identity at its new place in a page. The kept inputs stay, and a copy of each in the new layout was added to the corpus and to `crashes.hex`.
+
+## A second reading of the tests of kept folders
+
+A second reader compared [the changes above](#two-tests-that-demanded-a-larger-loss-than-is-needed) with the tests as they were.
+
+- `a_damaged_copy_costs_its_span_and_is_not_installed_again` is **as strict**. The two other faults demand what they did. For the third, a read without an error shows that the bad table was not installed again, and each row that is no longer reported lost is compared.
+- `a_bad_block_among_the_later_writes_costs_only_the_way_back` is **stricter**. It still demands the same mark and a loss within the hole, and now compares every other row, so a key of the bad block that came back without its last write would fail it.
+- The four tests that moved to `room.rs` are **as strict**, with the same faults, limits and assertions. Those that were expected to fail have only lost that mark.
+- The model, the script and the stand-in for `open` are **as strict**, since they do what they did unless a variable or the one new test says otherwise.
+- Two new tests were changed so as not to depend on a compaction. `a_block_of_a_copy_that_stays_bad_keeps_only_its_own_rows_lost` no longer demands that the install or a read reports the damage, which the first test here does. Its verdict is the same.
+
+That reader also changed the model in `given_up.rs`: if `FAULTS` is set, [its starts flush as a node's do](bug-long-ways-back.md). Without that variable, as in CI, it plays what it did. No other reader has checked this.

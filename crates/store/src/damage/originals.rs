@@ -11,10 +11,10 @@ use tessera_budget::{DiskBudget, Work};
 use tessera_model::{Position, Span};
 use tessera_protocol::Author;
 
-use super::kept::{Kept, Kind, ORIGINALS, Source, within};
+use super::kept::{Kept, Source, within};
 use super::readable::{Entries, readable};
 use super::ways::Ways;
-use super::{LaterWrites, Losses};
+use super::{LaterWrites, Losses, damaged_files};
 use crate::cell::Family;
 use crate::rows::Rows;
 use crate::tables::{self, Authors, TableFile, TableFiles, Tables};
@@ -34,15 +34,15 @@ impl Originals {
     /// They would hold on to tables that a compaction replaces. One that cannot be deleted only takes room.
     pub fn drop_unneeded(store: &Path, losses: &Losses, budget: &DiskBudget) {
         for kept in Kept::all(store) {
-            if kept.folder.to_string_lossy().ends_with(ORIGINALS) && !kept.is_needed(losses) {
+            if kept.is_originals() && !kept.is_needed(losses) {
                 _ = kept.delete(budget);
             }
         }
     }
 
-    /// Whether a repair has given up all the tables, and they are still kept.
+    /// Whether a repair has given up all the tables, and they are still kept. Their list may be unreadable just now.
     pub fn has_given_up_tables(store: &Path) -> bool {
-        Kept::all(store).any(|kept| kept.list.kind == Kind::GivenUp)
+        damaged_files(store).iter().any(|place| place.to_string_lossy().ends_with(tables::FOLDER))
     }
 
     /// Puts the right rows into the tables wherever it can, and returns those spans. They stay lost until the caller has
@@ -58,11 +58,11 @@ impl Originals {
         let (mut taken, mut failures) = (Vec::new(), Vec::new());
         tables.budget.remove_folder(&workspace)?;
         let kept: Vec<_> = Kept::all(store).filter(|kept| kept.is_needed(losses)).collect();
-        if kept.is_empty() {
+        let has_given_up = Self::has_given_up_tables(store) && !losses.spans().is_empty();
+        if kept.is_empty() && !has_given_up {
             return Ok((taken, failures));
         }
         let last = tables.reach()?.max(rows.newest().mark());
-        let has_given_up = kept.iter().any(|kept| kept.list.kind == Kind::GivenUp);
         // What cannot be read now, or has no room, is tried again at the next start.
         let mut sources: Vec<_> = kept.into_iter().rev().filter_map(|kept| kept.open().ok()).collect();
         let mut authors = Authors::default();

@@ -106,6 +106,13 @@ impl Node {
         }
     }
 
+    /// A node flushes at every other start, so its journal never forgets who wrote the live tables.
+    fn flush_as_a_start_does(&mut self) {
+        while self.boots.is_multiple_of(2) && self.disk.store().flush().is_err() {
+            self.start();
+        }
+    }
+
     /// Hides the whole of the last file with that in its name and these bytes in it.
     pub fn hide(&mut self, name: &str, bytes: &[u8]) -> Fault {
         self.disk.store = None;
@@ -340,7 +347,7 @@ fn a_note_of_authors_from_a_history_that_the_journal_has_lost_vouches_for_nothin
 }
 
 /// Faults in any file overlap, and come and go among writes, clears, trims and crashes. `SEEDS` says how many stories are played,
-/// and `FAULTS` how many faults each may have.
+/// and `FAULTS` how many faults each may have. With that, the starts also flush as a node's do.
 #[test]
 fn no_row_is_ever_wrong_whichever_files_are_hidden() {
     for seed in 0..std::env::var("SEEDS").map_or(4, |seeds| seeds.parse().unwrap()) {
@@ -375,6 +382,9 @@ fn no_row_is_ever_wrong_whichever_files_are_hidden() {
             };
             if !is_running {
                 node.start();
+                if std::env::var("FAULTS").is_ok() {
+                    node.flush_as_a_start_does();
+                }
             }
         }
         node.faults.clear();
@@ -422,10 +432,7 @@ fn no_row_is_ever_wrong_however_many_sectors_and_manifests_are_hidden() {
             };
             if !is_running {
                 node.start();
-                // A node does so at every other start, so its journal never forgets who wrote the live tables.
-                while node.boots % 2 == 0 && node.disk.store().flush().is_err() {
-                    node.start();
-                }
+                node.flush_as_a_start_does();
             }
         }
         node.faults.clear();
@@ -462,6 +469,18 @@ fn rows_come_back_after_many_starts_though_their_empty_successors_were_given_up_
     let second = node.hide("MANIFEST", b"short");
     node.start();
     drop((first, second));
+    node.start();
+    assert!(!node.has_lost_rows(), "its rows stay lost");
+}
+
+#[test]
+fn rows_come_back_though_the_list_of_their_tables_was_hidden_for_many_starts() {
+    let mut node = Node::new();
+    let outage = node.hide("MANIFEST", b"short");
+    node.start();
+    let list = Fault::new(&node.disk.files("damaged/1-rows-v2", "spans")[0], ALL);
+    (0..=BOOTS_MAX).for_each(|_| node.start());
+    drop((outage, list));
     node.start();
     assert!(!node.has_lost_rows(), "its rows stay lost");
 }

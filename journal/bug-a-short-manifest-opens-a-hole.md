@@ -12,5 +12,6 @@ A manifest that is cut within its first state does not open, so every state that
 
 **Tests.** `a_manifest_that_loses_its_end_does_not_open_a_hole_whose_rows_were_taken_back` and `a_manifest_that_loses_its_end_does_not_bring_back_notes_that_have_a_hole` in `crates/store/tests/damage/manifests.rs`
 each find a wrong row without the fix. They play each cut with live tables, and with tables that are then given up.
+It was also staged by hand on three processes, with the deletion of compacted tables held back. Without the fix one replica lacked a row and said nothing, until `tessera check` found it. With the fix it reported its rows lost after each of four cuts, and got them from its peers.
 
 **Cost.** The first start after a repair opens the tables twice. No format has changed.

@@ -14,6 +14,7 @@ the first folder's mark on, and the topmost note of a cell is its last write.
 `rows_come_back_through_a_dozen_folders_and_more_boots_than_any_of_them_saw` is new. The model in that file now takes the number of faults from `FAULTS`. With 12, seed 8 left rows lost, because the model started again and again without a flush,
 so that its journal of four boots forgot who wrote the live tables. A node cannot get there. Unless its journal was trimmed since its last start, which takes a flush, it flushes before it adds a boot (`Replay::will_trim`), so the author
 of its tables is among the last three of its 32 boots. A second reader saw that seed pass with a journal of 32 boots, and 40 seeds pass with such flushes, which the model now makes whenever `FAULTS` is set.
+The models flush only after they have added the boot, and go on if that fails. So a long run of failed flushes can still make their journal forget, as it did in one of about 460 stories of a wider model that also cut manifests and made holes. None gave a wrong row.
 On real processes, `rows-that-were-unreadable-for-a-while-stay-lost.sh` with `HIDES=manifest AGAIN=5` fails without the fix and passes with it.
 
 **Cost.** A start that takes rows back reads them twice. No format has changed.

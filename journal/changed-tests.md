@@ -555,4 +555,6 @@ A second reader compared [the changes above](#two-tests-that-demanded-a-larger-l
 - The model, the script and the stand-in for `open` are **as strict**, since they do what they did unless a variable or the one new test says otherwise.
 - Two new tests were changed so as not to depend on a compaction. `a_block_of_a_copy_that_stays_bad_keeps_only_its_own_rows_lost` no longer demands that the install or a read reports the damage, which the first test here does. Its verdict is the same.
 
-That reader also changed the model in `given_up.rs`: if `FAULTS` is set, [its starts flush as a node's do](bug-long-ways-back.md). Without that variable, as in CI, it plays what it did. No other reader has checked this.
+That reader also changed the model in `given_up.rs`: if `FAULTS` is set, [its starts flush as a node's do](bug-long-ways-back.md). Without that variable, as in CI, it plays what it did.
+And `a_bad_block_costs_only_its_rows_after_a_compaction` failed twice on a busy machine. It chose and damaged its table in an open store, where a further compaction had just deleted it. It and its sibling now do so while the store is closed,
+and `find` finds nothing in a table that is gone, but still panics on any other error. The bit and the assertions are the same. No other reader has checked these changes.

@@ -597,3 +597,17 @@ These changed with [the journal's running hash](bug-parts-that-fit.md).
 would call needless before the script had reached its assertion. It is still expected to fail, with the same message.
 
 `Script::set_back_to` gave the machine a fork of the earlier disk, while the process went on writing its journal to the first. No script had started such a machine again. The machine now gets the disk that its process writes to.
+
+## A second reading of the tests of kept folders
+
+A second reader compared [the changes above](#two-tests-that-demanded-a-larger-loss-than-is-needed) with the tests as they were.
+
+- `a_damaged_copy_costs_its_span_and_is_not_installed_again` is **as strict**. The two other faults demand what they did. For the third, a read without an error shows that the bad table was not installed again, and each row that is no longer reported lost is compared.
+- `a_bad_block_among_the_later_writes_costs_only_the_way_back` is **stricter**. It still demands the same mark and a loss within the hole, and now compares every other row, so a key of the bad block that came back without its last write would fail it.
+- The four tests that moved to `room.rs` are **as strict**, with the same faults, limits and assertions. Those that were expected to fail have only lost that mark.
+- The model, the script and the stand-in for `open` are **as strict**, since they do what they did unless a variable or the one new test says otherwise.
+- Two new tests were changed so as not to depend on a compaction. `a_block_of_a_copy_that_stays_bad_keeps_only_its_own_rows_lost` no longer demands that the install or a read reports the damage, which the first test here does. Its verdict is the same.
+
+That reader also changed the model in `given_up.rs`: if `FAULTS` is set, [its starts flush as a node's do](bug-long-ways-back.md). Without that variable, as in CI, it plays what it did.
+And `a_bad_block_costs_only_its_rows_after_a_compaction` failed twice on a busy machine. It chose and damaged its table in an open store, where a further compaction had just deleted it. It and its sibling now do so while the store is closed,
+and `find` finds nothing in a table that is gone, but still panics on any other error. The bit and the assertions are the same. No other reader has checked these changes.

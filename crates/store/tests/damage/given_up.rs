@@ -12,12 +12,12 @@ use super::*;
 const BOOTS_MAX: usize = 4;
 
 /// A store beside a journal that is trimmed, and what the journal's batches make of a store that never fails.
-struct Node {
-    disk: Disk,
+pub struct Node {
+    pub disk: Disk,
     journal: Vec<StoreBatch>,
     authors: Vec<Author>,
     boots: u32,
-    faults: Vec<Fault>,
+    pub faults: Vec<Fault>,
     rows: BTreeMap<Cell, u8>,
 }
 
@@ -31,7 +31,7 @@ impl Node {
     }
 
     /// The tables have every row, and the journal has nothing that is older than the mark.
-    fn new() -> Self {
+    pub fn new() -> Self {
         let mut node = Self::empty();
         for byte in [1, 2] {
             node.write(Step::Put(0..ROWS, byte)).unwrap();
@@ -46,13 +46,13 @@ impl Node {
         self.journal.last().map_or(Position(0), |batch| batch.position).next()
     }
 
-    fn write(&mut self, step: Step) -> Result<(), Error> {
+    pub fn write(&mut self, step: Step) -> Result<(), Error> {
         step.apply_to(&mut self.rows);
         self.journal.push(step.batch(self.next()));
         self.disk.store().write(&self.journal[self.journal.len() - 1..])
     }
 
-    fn trim(&mut self) -> Result<(), Error> {
+    pub fn trim(&mut self) -> Result<(), Error> {
         self.disk.store().flush()?;
         self.journal.drain(..self.journal.len() - 1);
         Ok(())
@@ -92,7 +92,7 @@ impl Node {
     }
 
     /// Crashes and starts again, and compares every row that is not reported lost.
-    fn start(&mut self) {
+    pub fn start(&mut self) {
         loop {
             self.disk.store = None;
             let Err(report) = self.try_to_start() else { return };
@@ -106,14 +106,21 @@ impl Node {
         }
     }
 
+    /// A node flushes at every other start, so its journal never forgets who wrote the live tables.
+    fn flush_as_a_start_does(&mut self) {
+        while self.boots.is_multiple_of(2) && self.disk.store().flush().is_err() {
+            self.start();
+        }
+    }
+
     /// Hides the whole of the last file with that in its name and these bytes in it.
-    fn hide(&mut self, name: &str, bytes: &[u8]) -> Fault {
+    pub fn hide(&mut self, name: &str, bytes: &[u8]) -> Fault {
         self.disk.store = None;
         let has_them = |file: &PathBuf| fs::read(file).is_ok() && find(file, bytes).is_some();
         Fault::new(&self.disk.files("rows-v2", name).into_iter().rfind(has_them).unwrap(), ALL)
     }
 
-    fn has_lost_rows(&self) -> bool {
+    pub fn has_lost_rows(&self) -> bool {
         self.count_lost() > 0
     }
 
@@ -340,7 +347,7 @@ fn a_note_of_authors_from_a_history_that_the_journal_has_lost_vouches_for_nothin
 }
 
 /// Faults in any file overlap, and come and go among writes, clears, trims and crashes. `SEEDS` says how many stories are played,
-/// and `FAULTS` how many faults each may have.
+/// and `FAULTS` how many faults each may have. With that, the starts also flush as a node's do.
 #[test]
 fn no_row_is_ever_wrong_whichever_files_are_hidden() {
     for seed in 0..std::env::var("SEEDS").map_or(4, |seeds| seeds.parse().unwrap()) {
@@ -375,6 +382,9 @@ fn no_row_is_ever_wrong_whichever_files_are_hidden() {
             };
             if !is_running {
                 node.start();
+                if std::env::var("FAULTS").is_ok() {
+                    node.flush_as_a_start_does();
+                }
             }
         }
         node.faults.clear();
@@ -422,10 +432,7 @@ fn no_row_is_ever_wrong_however_many_sectors_and_manifests_are_hidden() {
             };
             if !is_running {
                 node.start();
-                // A node does so at every other start, so its journal never forgets who wrote the live tables.
-                while node.boots % 2 == 0 && node.disk.store().flush().is_err() {
-                    node.start();
-                }
+                node.flush_as_a_start_does();
             }
         }
         node.faults.clear();
@@ -462,6 +469,18 @@ fn rows_come_back_after_many_starts_though_their_empty_successors_were_given_up_
     let second = node.hide("MANIFEST", b"short");
     node.start();
     drop((first, second));
+    node.start();
+    assert!(!node.has_lost_rows(), "its rows stay lost");
+}
+
+#[test]
+fn rows_come_back_though_the_list_of_their_tables_was_hidden_for_many_starts() {
+    let mut node = Node::new();
+    let outage = node.hide("MANIFEST", b"short");
+    node.start();
+    let list = Fault::new(&node.disk.files("damaged/1-rows-v2", "spans")[0], ALL);
+    (0..=BOOTS_MAX).for_each(|_| node.start());
+    drop((outage, list));
     node.start();
     assert!(!node.has_lost_rows(), "its rows stay lost");
 }

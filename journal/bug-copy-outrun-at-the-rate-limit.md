@@ -34,5 +34,8 @@ A copy beside heavy overwrites, of a range whose size is underestimated more tha
 - `bug-underestimate` is [as strict as it was](changed-tests.md#a-copy-that-is-outrun).
 
 A third reader compared the new count with the layout of a chunk, by reading alone. A row of a chunk has 9 bytes of header and usually 14 of version, and is counted with at least 35, so the count holds for values.
-It decides only when a copy is given up or passes the limit, and the bound on the tail's memory does not use it. One case is still counted too low. A chunk doubles each zero byte of an outcome's home key,
-so outcomes whose homes are mostly zeros, and a hundred bytes long or more, can take up to twice what is counted. A range that grows by those alone, at less than twice the speed of its copy, could outrun it unnoticed. That was not staged.
+It decides only when a copy is given up or passes the limit, and the bound on the tail's memory does not use it. One case was counted too low, and is mended.
+
+**Outcomes with long homes.** A chunk doubles each zero byte of an outcome's home key, so outcomes whose homes are mostly zeros took up to twice what was counted. A range that grew by those, at less than twice the speed of its copy,
+outran it unnoticed: the copy neither ended nor was given up. Each such zero now counts twice, and the simulator's chunks are as much larger as the store's.
+`a_drain_ends_although_outcomes_with_long_homes_outgrow_the_rate_limit` fails without that, and its mutant is `copy-long-homes`. The cost is one more pass over the home of each outcome that is written during a copy.

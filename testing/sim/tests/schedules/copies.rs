@@ -1,7 +1,7 @@
 //! A copy that can end does, and one that cannot is given up: with too little room, many overwrites, or a source that hangs.
 
 use tessera_map::{Cause, Change};
-use tessera_model::{Key, Operation, Request, Transaction, Value};
+use tessera_model::{Key, Operation, Request, RequestId, Transaction, Value};
 use tessera_protocol::report::{Condition, CopyProgress, Event};
 use tessera_sim::Trace;
 
@@ -247,6 +247,24 @@ fn a_drain_ends_although_batches_of_small_rows_outgrow_the_rate_limit() {
         let operations = (0..45).map(add).collect();
         cluster.submit(1, Request::Transact(Transaction { operations, ..Transaction::default() }));
         cluster.run_for(ms(10));
+        if has_moved(&cluster) {
+            return assert_eq!(cluster.count(Event::CopyOutrun), 1);
+        }
+    }
+    panic!("the move never ends: {} copies were given up", cluster.count(Event::CopyOutrun));
+}
+
+/// A chunk doubles each zero of a home, so these outcomes too are faster than the copy although their tail is slower.
+#[test]
+fn a_drain_ends_although_outcomes_with_long_homes_outgrow_the_rate_limit() {
+    let mut cluster = loaded(|plan| plan.timing.newcomer = ms(500));
+    cluster.propose(1, Change::Drain(NodeId(3)));
+    let home = Key::new([&b"k0"[..], &[0; 2000]].concat());
+    for row in 0..3000 {
+        let id = Some(RequestId { home: home.clone(), uuid: cluster.fresh_uuid() });
+        let operations = vec![Operation::Append(Key::new(format!("k0.z{row:04}")), Value::new(","))];
+        cluster.submit(1, Request::Transact(Transaction { id, guards: vec![], operations }));
+        cluster.run_for(ms(25));
         if has_moved(&cluster) {
             return assert_eq!(cluster.count(Event::CopyOutrun), 1);
         }

@@ -1,6 +1,6 @@
 # A move spread a wrong row
 
-Moves are mended. The bug is open for copies that have no leaver to come from.
+Moves are mended, and so are [all copies of a row that went wrong in a store](bug-repair-spreads-a-flipped-bit.md). The bug is open for a row that was wrong before it was stored, and a copy that has no leaver to come from.
 
 **How it showed.** One replica had a wrong balance with a valid checksum. A move copied the range from it and dropped a right replica, so the wrong balance had the majority. A second move could drop the last right one.
 `testing/reproductions/lost-rows/a-move-spreads-a-wrong-row-and-check-erases-the-right-one.sh` plays it.
@@ -27,7 +27,7 @@ The wrong row then has two votes. Later moves keep the right one, and `tessera c
 
 With three replicas of which one is gone, no rule can choose. The two that remain differ, each with valid checksums, and a run in which the first is wrong looks just like one in which the second is.
 `the_repair_of_a_dead_replica_spreads_no_wrong_row` plays both, and is expected to fail. Refusing the repair would not keep clients from reading the wrong replica, and would leave every other row of the range on two disks.
-Where three or more remain, a comparison could choose, and has not been built. Nor has a checksum in each row, which would catch a bit that flips after the row was first stored.
+Where three or more remain, a comparison could choose, and has not been built. [A checksum in each row](bug-repair-spreads-a-flipped-bit.md) catches a bit that flips after the row was first stored, so this is about rows that were wrong before.
 
 **A second reader's verdict.** The fix stands, but [a leaver with a slow link had its move turned back](bug-slow-leaver-turns-its-move-back.md), which is mended. Moves also end when the leaver is heard only now and then,
 has no room, or has lost its rows; `wrong_rows.rs` has those scripts.

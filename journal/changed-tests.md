@@ -513,6 +513,14 @@ The narrower excuse in `homecoming`, which asks whose disk was freed, is **stric
 The first also waits up to two minutes for its cores to be free. Beside the other stories it had measured a capacity of 200 a second, and so staged no overload. Its load, times and limits are the same, and a second reader found it **as strict**.
 See [the burst](bug-standing-queues.md) and [the read of all ranges](bug-wide-reads-starve-under-overload.md).
 
+## A checksum in each row
+
+`a-move-spreads-a-wrong-row…` flipped a bit in a balance and made the block's checksum hold again. [The row's own checksum](bug-repair-spreads-a-flipped-bit.md) now finds that at the first check, so no move would meet a wrong row,
+and `STORY=kept` would find no difference to show. The script now makes the row's checksum hold too. Its moves and its demands are unchanged. `a-repair-spreads-a-row-whose-bit-has-flipped.sh` plants its rows in the old way.
+
+The simulator's chunks now have one more byte for each zero in an outcome's home, as the store's have. No seed's workload has such a home.
+The mutant `copy-small-rows` makes the same breakage in the code's new words.
+
 ## A failed read that was never made
 
 `a_failed_read_of_a_table_that_proves_sound_costs_nothing_and_ends_no_node` in `data_folder.rs` timed out in one full run of the checks, and in 5 of 640 runs on a busy machine.

@@ -92,7 +92,7 @@ impl Fault {
     pub fn of_store(action: &'static str, error: tessera_store::Error) -> Self {
         use tessera_store::Error::*;
         match error {
-            Corrupt(_) | LostCopy(_) => Self::Damaged(error),
+            Corrupt(_) | LostCopy(_) | WrongRow(_) => Self::Damaged(error),
             Locked(path) => Error::Locked(path.into()).into(),
             UnknownFormat(format) => Error::UnknownFormat(format).into(),
             Io(cause) => Error::Disk { action, cause }.into(),

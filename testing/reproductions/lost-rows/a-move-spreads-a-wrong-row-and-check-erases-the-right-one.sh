@@ -1,6 +1,6 @@
 #!/bin/bash
-# One replica has a wrong balance with a valid checksum, as after a bit flip in memory: the very damage that
-# `tessera check` is for. An ordinary move then copies the range from that replica, and drops a right one. Then
+# One replica has a wrong balance with valid checksums, as after a bit flip before it was stored: the very damage
+# that `tessera check` is for. An ordinary move then copies the range from that replica, and drops a right one. Then
 # the operator runs `tessera check`.
 #
 # What must happen: the balance that was acknowledged, 100, is not lost. A copy and its source are not two
@@ -27,6 +27,9 @@ for path in sys.argv[1:]:
         checksum = lambda end: (xxhash.xxh3_64_intdigest(bytes(table[:end])) + salt & 0xFFFFFFFF).to_bytes(4, "little")
         end = next(end for end in range(at, len(table)) if checksum(end) == table[end + 1:end + 5])      # of the first block
         table[at + 8] ^= 8                                                                               # 100 becomes 900
+        row, row_end = table.rindex(b"a/alice", 0, at) + len("a/alice") + 8, at + len("balance=100")
+        sum = xxhash.xxh3_64_intdigest(bytes(table[row:row_end]), seed=xxhash.xxh3_64_intdigest(b"a/alice"))
+        table[row_end:row_end + 4] = (sum & 0xFFFFFFFF).to_bytes(4, "little")                            # the row's own
         table[end + 1:end + 5] = checksum(end)
         open(path, "r+b").write(table)
         sys.exit(0)

@@ -1,6 +1,6 @@
 //! The pieces in which a span travels from one store to another: one family after another.
 //!
-//! Rows travel as they are stored, so neither end decodes them. Each chunk is read afresh and no
+//! Rows travel as they are stored, so neither end decodes them, and both check their checksums. Each chunk is read afresh and no
 //! snapshot is held: the copy's tail makes up for whatever changes meanwhile.
 //!
 //! ```text
@@ -16,7 +16,7 @@ use crate::read::Walk;
 use crate::rows::Rows;
 use crate::{Error, checksum};
 
-const FORMAT: u8 = 3;
+const FORMAT: u8 = 4;
 const DAMAGED: Error = Error::BadCopy("arrived damaged");
 
 pub type StoredRow<'a> = (Family, &'a [u8], &'a [u8]);

@@ -4,9 +4,9 @@ use rocksdb::ReadOptions;
 use tessera_model::{Cell, READ_BYTES_MAX, Row, VALUE_BYTES_MAX};
 use tessera_protocol::disk::{Completion, ReadId};
 
-use crate::Error;
 use crate::cell::{self, Family};
 use crate::rows::Rows;
+use crate::{Error, row_checksum};
 
 /// Loads cells until their values exceed what one transaction may read.
 pub fn load_first(rows: &Rows, cells: &[(ReadId, Cell)]) -> Result<Completion, Error> {
@@ -33,7 +33,10 @@ pub fn load(rows: &Rows, cells: &[(ReadId, Cell)]) -> Result<Vec<(ReadId, Option
             continue;
         }
         let (family, key) = (Family::of(cell), cell::key(cell));
-        match buffers.iter().find_map(|buffer| buffer.get(family, &key, |stored| family.decode_row(stored))) {
+        match buffers
+            .iter()
+            .find_map(|buffer| buffer.get(family, &key, |stored| checked(family, &key, stored)))
+        {
             Some(buffered) => *row = buffered.transpose()?,
             None if rows.tables.may_hold(cell) => unbuffered[family as usize].push((key, row)),
             None => {}
@@ -46,9 +49,14 @@ pub fn load(rows: &Rows, cells: &[(ReadId, Cell)]) -> Result<Vec<(ReadId, Option
         let keys = wanted.iter().map(|(key, _)| key);
         let found =
             rows.tables.db.batched_multi_get_cf_opt(rows.tables.family(family), keys, false, &options);
-        for ((_, row), stored) in wanted.into_iter().zip(found) {
-            *row = stored?.map(|stored| family.decode_row(&stored)).transpose()?;
+        for ((key, row), stored) in wanted.into_iter().zip(found) {
+            *row = stored?.map(|stored| checked(family, &key, &stored)).transpose()?;
         }
     }
     Ok(loaded)
+}
+
+fn checked(family: Family, key: &[u8], stored: &[u8]) -> Result<Row, Error> {
+    row_checksum::check(key, stored)?;
+    family.decode_row(stored)
 }

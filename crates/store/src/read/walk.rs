@@ -2,9 +2,9 @@
 
 use rocksdb::{DBRawIterator, ReadOptions};
 
-use crate::Error;
 use crate::cell::{Bounds, Family};
 use crate::rows::{Cursor, Record, Rows, Snapshot};
+use crate::{Error, row_checksum};
 
 pub struct Walk<'a> {
     /// Their keys must compare with each other, and no key may be in two.
@@ -15,7 +15,7 @@ pub struct Walk<'a> {
 }
 
 impl Walk<'_> {
-    /// Gives each key and stored row to `visit` until it returns false. Call it within [`Rows::steadily`].
+    /// Gives each key and stored row, checked, to `visit` until it returns false. Call it within [`Rows::steadily`].
     pub fn run(
         self,
         rows: &Rows,
@@ -63,6 +63,7 @@ impl Walk<'_> {
                 if is_ahead { other } else { first }
             });
             let Some((key, stored)) = next else { return Ok(()) };
+            stored.map(|stored| row_checksum::check(key, stored)).transpose()?;
             if !stored.map_or(Ok(true), |stored| visit(key, stored))? {
                 return Ok(());
             }

@@ -58,6 +58,8 @@ impl Workspace {
     fn write(&self, tables: &Tables, buffer: &Buffer, family: Family) -> Result<Option<Drained>, Error> {
         self.empty()?;
         buffer.take_removals(family);
+        // Until the mark has passed a row that has gone wrong here, the journal has the right one.
+        buffer.check(family)?;
         let mut drained = Drained { paths: vec![], times: Times::default() };
         let (mut table, mut deleted_runs) = (None, DeletedRuns::default());
         let mut unread: Bounds = Vec::new()..buffer.end(family);

@@ -11,8 +11,10 @@ use rocksdb::{DB, DEFAULT_COLUMN_FAMILY_NAME, IngestExternalFileOptions, LiveFil
 use serde::{Deserialize, Serialize};
 use tessera_budget::DiskBudget;
 use tessera_model::{Position, Span};
+use tessera_protocol::Author;
 
 use super::later_writes::{self, Since};
+use super::sought::Sought;
 use super::{Losses, damaged_files};
 use crate::cell::Family;
 use crate::copy::staging;
@@ -90,8 +92,12 @@ impl Kept {
     pub fn link(rows: &Path, place: &Path, list: &List) -> Result<(), Error> {
         let named = tables::named_in(rows)?;
         fs::create_dir(place)?;
-        let needed = named.iter().filter(|table| is_needed(table, &named, &list.whole));
-        let mut files: Vec<_> = needed.map(|table| tables::path_of(table, rows)).collect();
+        let mut needed: Vec<_> =
+            named.iter().filter(|table| table.column_family_name == DEFAULT_COLUMN_FAMILY_NAME).collect();
+        for sought in Family::ALL.map(|family| Sought::by(&list.whole, family, &named, rows)) {
+            needed.extend(sought.tables.iter().filter(|table| sought.opens(table)));
+        }
+        let mut files: Vec<_> = needed.into_iter().map(|table| tables::path_of(table, rows)).collect();
         files.retain(|file| file.exists());
         let describes = |file: &PathBuf| {
             let name = file.file_name().unwrap_or_default().to_string_lossy();
@@ -112,8 +118,8 @@ impl Kept {
         budget.remove_folder(&self.folder)
     }
 
-    /// The `journal` has these authors, and goes as far as `last`. A folder that holds any other batch is refused.
-    pub fn open(self, journal: &Authors, last: Position) -> Result<Source, Error> {
+    /// It must then be [compared](Source::compare) with the journal.
+    pub fn open(self) -> Result<Source, Error> {
         let Self { folder, list: List { kind, whole, noted } } = self;
         if let Kind::Copy(since) = kind {
             return Ok(Source {
@@ -121,30 +127,29 @@ impl Kept {
                 is_vouched_for: false,
                 kind,
                 mark: since.mark,
+                reach: Position(0),
+                author: None,
                 whole,
                 watched: vec![],
             });
         }
         let mut options = rocksdb::Options::default();
         options.set_max_open_files(OPEN_FILES_MAX);
-        // Otherwise every table must be there. A read that needs a missing one fails all the same.
-        options.set_paranoid_checks(kind == Kind::GivenUp);
+        // Otherwise every table must be there, and sound at its end. A read that needs any other fails all the same.
+        options.set_paranoid_checks(false);
         let db = DB::open_cf_for_read_only(&options, &folder, Family::ALL.map(Family::name), false)?;
+        // A table that is named and gone may be the only sign that the manifest has lost some of its records.
+        let is_missing = |table: &LiveFile| !tables::path_of(table, &folder).exists();
+        if kind == Kind::GivenUp && db.live_files()?.iter().any(is_missing) {
+            return Err(Error::Corrupt(format!("{} lacks a table", folder.display())));
+        }
+        super::history::check(&folder, &db)?;
         let (mark, reach) = (tables::mark_of(&db)?, tables::reach_of(&db)?);
-        let author = journal.of(reach);
-        let is_vouched_for = author.is_some() && author == tables::authors_of(&db)?.of(reach);
-        // Linked tables need no such word as long as their successors, which each replay checks, are the live ones.
-        let agrees = is_vouched_for || kind == Kind::Linked && author.is_none();
-        if !agrees || reach > last {
-            return Err(Error::Corrupt(format!("{} has batches that the journal has not", folder.display())));
-        }
-        if kind == Kind::GivenUp {
-            touch_each_table(&db)?;
-        }
+        let author = tables::authors_of(&db)?.of(reach);
         let whole = without(whole, &Losses::noted_in(&db)?);
         let watched = later_writes::watched_in(&db)?;
         let watched = noted.iter().flat_map(|span| within(&watched, span)).collect();
-        Ok(Source { db, is_vouched_for, kind, mark, whole, watched })
+        Ok(Source { db, is_vouched_for: false, kind, mark, reach, author, whole, watched })
     }
 }
 
@@ -152,14 +157,31 @@ impl Kept {
 pub struct Source {
     pub db: DB,
     /// The journal names the same author for its last batch.
-    pub is_vouched_for: bool,
+    is_vouched_for: bool,
     kind: Kind,
     mark: Position,
+    reach: Position,
+    /// Of that batch.
+    author: Option<Author>,
     pub whole: Vec<Span>,
     pub watched: Vec<(Span, Since)>,
 }
 
 impl Source {
+    /// Returns whether it holds no batch but those of a `journal` with these authors, which goes as far as `last`.
+    pub fn compare(&mut self, journal: &Authors, last: Position) -> bool {
+        let author = journal.of(self.reach);
+        self.is_vouched_for = author.is_some() && author == self.author;
+        let agrees = match self.kind {
+            Kind::GivenUp => self.is_vouched_for,
+            // These need no such word as long as their successors, which each replay checks, are the live ones.
+            Kind::Linked => self.is_vouched_for || author.is_none(),
+            // The notes name the very copy.
+            Kind::Copy(_) => true,
+        };
+        agrees && self.reach <= last
+    }
+
     /// Whether it lacks no change but the writes that were noted since then.
     pub fn is_continued(&self, since: Since) -> bool {
         match self.kind {
@@ -185,34 +207,6 @@ pub fn within<'a>(watched: &'a [(Span, Since)], span: &'a Span) -> impl Iterator
 
 pub fn without(spans: Vec<Span>, holes: &[Span]) -> Vec<Span> {
     holes.iter().fold(spans, |rest, hole| rest.iter().flat_map(|span| span.without(hole)).collect())
-}
-
-/// A read opens all of level 0. Of any other level it opens the tables in which its keys lie, and at most the next.
-fn is_needed(table: &LiveFile, named: &[LiveFile], spans: &[Span]) -> bool {
-    let family = Family::ALL.into_iter().find(|family| family.name() == table.column_family_name);
-    let Some(family) = family.filter(|_| table.level > 0) else { return true };
-    let is_peer = |other: &&LiveFile| {
-        other.level == table.level && other.column_family_name == table.column_family_name
-    };
-    let starts = named.iter().filter(is_peer).map(|other| &other.start_key);
-    let previous = starts.filter(|start| **start < table.start_key).max().and_then(Option::as_ref);
-    spans.iter().map(|span| family.bounds(span)).any(|keys| {
-        table.end_key.as_ref().is_none_or(|end| *end >= keys.start)
-            && previous.is_none_or(|start| *start <= keys.end)
-    })
-}
-
-/// A table that still cannot be opened shows here, and not after much of the store has been written again.
-fn touch_each_table(db: &DB) -> Result<(), Error> {
-    for table in
-        db.live_files()?.iter().filter(|table| table.column_family_name != DEFAULT_COLUMN_FAMILY_NAME)
-    {
-        let family = db.cf_handle(&table.column_family_name).expect("every family was opened");
-        let mut iterator = db.raw_iterator_cf(family);
-        iterator.seek(table.start_key.as_deref().unwrap_or_default());
-        iterator.status()?;
-    }
-    Ok(())
 }
 
 /// Installs the copy in tables of its own, which link to its files.

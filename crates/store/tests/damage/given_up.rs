@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tessera_protocol::Author;
 
 use super::bad_sectors::{ALL, Fault, SECTOR};
-use super::taking_back::Step;
+use super::taking_back::{Step, span};
 use super::*;
 
 /// A journal names only so many authors.
@@ -22,12 +22,17 @@ struct Node {
 }
 
 impl Node {
-    /// The tables have every row, and the journal has nothing that is older than the mark.
-    fn new() -> Self {
+    fn empty() -> Self {
         let disk = Disk { folder: tempfile::tempdir().unwrap(), store: None, lost: vec![] };
         let mut node =
             Self { disk, journal: vec![], authors: vec![], boots: 0, faults: vec![], rows: BTreeMap::new() };
         node.start();
+        node
+    }
+
+    /// The tables have every row, and the journal has nothing that is older than the mark.
+    fn new() -> Self {
+        let mut node = Self::empty();
         for byte in [1, 2] {
             node.write(Step::Put(0..ROWS, byte)).unwrap();
             node.disk.store().flush().unwrap();
@@ -109,7 +114,11 @@ impl Node {
     }
 
     fn has_lost_rows(&self) -> bool {
-        cells(0..ROWS).any(|cell| self.disk.lost.iter().any(|span| span.contains(cell.key())))
+        self.count_lost() > 0
+    }
+
+    fn count_lost(&self) -> usize {
+        cells(0..ROWS).filter(|cell| self.disk.lost.iter().any(|span| span.contains(cell.key()))).count() / 2
     }
 }
 
@@ -207,6 +216,68 @@ fn rows_come_back_through_the_notes_of_tables_that_were_given_up_in_turn() {
     assert_eq!(node.disk.lost, []);
 }
 
+#[test]
+fn a_block_that_stays_bad_in_tables_that_were_given_up_keeps_only_its_own_rows_lost() {
+    let mut node = Node::new();
+    node.disk.store = None;
+    flip(&node.disk.tables()[0], 50_000);
+    let outage = node.hide("MANIFEST", b"short");
+    node.start();
+    drop(outage);
+    node.start();
+    assert!((1..25).contains(&node.count_lost()), "its rows stay lost");
+}
+
+/// The harm to the table with those rows must cost all the tables. Returns how many rows stay lost.
+fn cost_of_harm_to_a_table(mut node: Node, byte: u8, harm: fn(&PathBuf)) -> usize {
+    node.write(Step::Put(0..0, 0)).unwrap();
+    node.trim().unwrap();
+    node.disk.store = None;
+    let table =
+        node.disk.files("rows-v2", ".sst").into_iter().find(|table| find(table, &label(byte)).is_some());
+    harm(&table.unwrap());
+    node.start();
+    assert_eq!(node.disk.files("damaged", "rows-v2").len(), 1);
+    node.count_lost()
+}
+
+/// Each copy sinks to the last level, in tables of its own.
+fn node_with_deep_tables() -> Node {
+    let mut node = Node::empty();
+    for (byte, first) in (3..).zip((0..ROWS).step_by(60)) {
+        let (copy, keys) = (CopyId(byte.into()), first..first + 60);
+        node.disk.store().bulk(BulkWork::StageTail(copy, vec![put(keys.clone(), byte)])).unwrap();
+        node.disk.store().bulk(BulkWork::Seal(copy)).unwrap();
+        Step::Put(keys.clone(), byte).apply_to(&mut node.rows);
+        node.journal
+            .push(StoreBatch { position: node.next(), edits: vec![StoreEdit::Install(copy, span(keys))] });
+        node.disk.store().write(&node.journal[node.journal.len() - 1..]).unwrap();
+    }
+    node
+}
+
+#[test]
+fn a_deep_table_that_cannot_be_opened_keeps_only_its_own_rows_lost() {
+    let lost = cost_of_harm_to_a_table(node_with_deep_tables(), 7, |table| flip(table, -20));
+    assert!((60..=61).contains(&lost), "its rows stay lost");
+}
+
+/// RocksDB passes over zeros in a manifest. A table that is named and gone may be the only sign that records are missing.
+#[test]
+fn a_manifest_that_names_a_missing_table_is_not_believed() {
+    let lost = cost_of_harm_to_a_table(node_with_deep_tables(), 7, |table| fs::remove_file(table).unwrap());
+    assert_eq!(lost, ROWS as usize);
+}
+
+/// An open bug: RocksDB opens all of level 0 for any read. See "Known issues" in the README.
+#[test]
+#[should_panic(expected = "its rows stay lost")]
+fn a_table_of_level_zero_that_cannot_be_opened_keeps_only_its_own_rows_lost() {
+    let mut node = Node::new();
+    node.write(Step::Put(100..160, 7)).unwrap();
+    assert!(cost_of_harm_to_a_table(node, 7, |table| flip(table, -20)) <= 61, "its rows stay lost");
+}
+
 /// The damage stays, so whatever is taken back was read around it.
 #[test]
 fn no_flipped_bit_in_the_end_of_a_table_makes_a_row_wrong() {
@@ -221,13 +292,61 @@ fn no_flipped_bit_in_the_end_of_a_table_makes_a_row_wrong() {
     }
 }
 
-/// Faults in any file overlap, and come and go among writes, clears, trims and crashes. `SEEDS` says how many stories are played.
+/// With ten folders or more, the order of their names is not that of their ages.
+#[test]
+fn rows_come_back_through_a_dozen_folders_and_more_boots_than_any_of_them_saw() {
+    let mut node = Node::new();
+    let mut faults = vec![node.hide("MANIFEST", b"short")];
+    for byte in 3..15 {
+        (0..BOOTS_MAX).for_each(|_| node.start());
+        node.write(Step::Put(0..200 / u32::from(byte), byte)).unwrap();
+        node.write(Step::Delete(u32::from(byte)..u32::from(byte) + 1)).unwrap();
+        node.write(Step::Put(0..0, 0)).unwrap();
+        node.trim().unwrap();
+        faults.push(node.hide("MANIFEST", b"short"));
+    }
+    node.start();
+    faults.clear();
+    node.start();
+    assert!(!node.has_lost_rows(), "its rows stay lost");
+}
+
+/// The note in the second tables names the author of a batch that the journal has lost since, and so would vouch for it.
+#[test]
+fn a_note_of_authors_from_a_history_that_the_journal_has_lost_vouches_for_nothing() {
+    let mut node = Node::new();
+    let (batches, authors, rows) = (node.journal.len(), node.authors.clone(), node.rows.clone());
+    node.start();
+    node.write(Step::Put(10..20, 3)).unwrap();
+    node.disk.store().flush().unwrap();
+    let first = node.hide("MANIFEST", b"short");
+    node.start();
+    let second = node.hide("MANIFEST", b"short");
+    node.journal.truncate(batches);
+    (node.authors, node.rows) = (authors, rows);
+    node.start();
+    // The node starts many times without these folders, and keeps no note of those boots.
+    let folder = node.disk.folder.path().to_owned();
+    node.disk.store = None;
+    fs::remove_dir_all(folder.join("rows-v2")).unwrap();
+    fs::rename(folder.join("damaged"), folder.join("aside")).unwrap();
+    (0..=BOOTS_MAX).for_each(|_| node.start());
+    node.disk.store = None;
+    fs::remove_dir_all(folder.join("rows-v2")).unwrap();
+    fs::rename(folder.join("aside"), folder.join("damaged")).unwrap();
+    drop((first, second));
+    node.start();
+    assert!(node.has_lost_rows());
+}
+
+/// Faults in any file overlap, and come and go among writes, clears, trims and crashes. `SEEDS` says how many stories are played,
+/// and `FAULTS` how many faults each may have.
 #[test]
 fn no_row_is_ever_wrong_whichever_files_are_hidden() {
     for seed in 0..std::env::var("SEEDS").map_or(4, |seeds| seeds.parse().unwrap()) {
         let (mut node, mut random) = (Node::new(), Rng::with_seed(seed));
         println!("seed {seed}");
-        let mut faults_left = 3;
+        let mut faults_left = std::env::var("FAULTS").map_or(3, |faults| faults.parse().unwrap());
         for byte in 3..50 {
             let first = random.u32(..ROWS);
             let keys = first..ROWS.min(first + random.choice([1, 10, 300]).unwrap());
@@ -264,9 +383,59 @@ fn no_row_is_ever_wrong_whichever_files_are_hidden() {
     }
 }
 
-/// An open bug: the way back leads through five folders. See "Known issues" in the README.
+/// Single sectors of live and kept tables fail too, so rows come back in pieces and by many ways. `SEEDS` says how many
+/// stories are played.
 #[test]
-#[should_panic(expected = "its rows stay lost")]
+fn no_row_is_ever_wrong_however_many_sectors_and_manifests_are_hidden() {
+    for seed in 0..std::env::var("SEEDS").map_or(2, |seeds| seeds.parse().unwrap()) {
+        let (mut node, mut random) = (Node::new(), Rng::with_seed(seed));
+        println!("seed {seed}");
+        for byte in 3..60 {
+            let first = random.u32(..ROWS);
+            let keys = first..ROWS.min(first + random.choice([1, 10, 300]).unwrap());
+            let is_running = match random.u8(..14) {
+                0..3 => node.write(Step::Put(keys, byte)).is_ok(),
+                3..5 => node.write(Step::Delete(keys)).is_ok(),
+                5 => node.write(Step::Clear(keys)).is_ok(),
+                6..8 => node.trim().is_ok(),
+                8..10 if !node.faults.is_empty() => {
+                    node.faults.swap_remove(random.usize(..node.faults.len()));
+                    false
+                }
+                10 => {
+                    let outage = node.hide("MANIFEST", b"short");
+                    node.faults.push(outage);
+                    false
+                }
+                _ => {
+                    node.disk.store = None;
+                    let mut folders = tessera_store::damaged_files(node.disk.folder.path());
+                    folders.retain(|folder| folder.is_dir() && random.bool());
+                    let folder = random.choice(folders).unwrap_or("rows-v2".into());
+                    let tables = node.disk.files(folder.to_str().unwrap(), ".sst");
+                    if let Some(table) = random.choice(tables) {
+                        let start = random.i64(0..table.metadata().unwrap().len() as i64);
+                        node.faults.push(Fault::new(&table, start..start + 1));
+                    }
+                    false
+                }
+            };
+            if !is_running {
+                node.start();
+                // A node does so at every other start, so its journal never forgets who wrote the live tables.
+                while node.boots % 2 == 0 && node.disk.store().flush().is_err() {
+                    node.start();
+                }
+            }
+        }
+        node.faults.clear();
+        node.start();
+        assert!(!node.has_lost_rows(), "seed {seed}");
+    }
+}
+
+/// The way back leads through five folders.
+#[test]
 fn rows_come_back_though_all_tables_were_given_up_four_times_since() {
     let mut node = Node::new();
     node.disk.store = None;
@@ -284,10 +453,8 @@ fn rows_come_back_though_all_tables_were_given_up_four_times_since() {
     assert!(!node.has_lost_rows(), "its rows stay lost");
 }
 
-/// An open bug: the second tables held no batch, so their note of authors cannot vouch for the first, and the journal
-/// has forgotten the boot that wrote those.
+/// The second tables held no batch, and only their note of authors still has the boot that wrote the first.
 #[test]
-#[should_panic(expected = "its rows stay lost")]
 fn rows_come_back_after_many_starts_though_their_empty_successors_were_given_up_too() {
     let mut node = Node::new();
     let first = node.hide("MANIFEST", b"short");

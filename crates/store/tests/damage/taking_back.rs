@@ -3,30 +3,27 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use tessera_protocol::disk::Headroom;
-use tessera_store::{Quota, bytes_under};
-
 use super::bad_sectors::{ALL, Fault, SECTOR};
 use super::*;
 
 /// Gives up some rows of the newer values. Returns the fault, which lasts until it is dropped.
-fn hide(disk: &mut Disk) -> Fault {
+pub fn hide(disk: &mut Disk) -> Fault {
     let fault = Fault::new(&disk.tables()[0], SECTOR..8 * SECTOR);
     disk.reopen(&[]);
     assert!((100..200).contains(&disk.count_lost()));
     fault
 }
 
-fn span(numbers: std::ops::Range<u32>) -> Span {
+pub fn span(numbers: std::ops::Range<u32>) -> Span {
     Span { start: Key::new(numbers.start.to_be_bytes()), end: Key::new(numbers.end.to_be_bytes()) }
 }
 
-fn delete(numbers: std::ops::Range<u32>) -> Writes {
+pub fn delete(numbers: std::ops::Range<u32>) -> Writes {
     Writes::of(Version::default(), cells(numbers).map(|cell| (cell, None)))
 }
 
 /// The first byte of the value of each of those keys, which must be that of its outcome too.
-fn labels(disk: &Disk, numbers: std::ops::Range<usize>) -> Vec<Option<u8>> {
+pub fn labels(disk: &Disk, numbers: std::ops::Range<usize>) -> Vec<Option<u8>> {
     let all: Vec<_> = disk.load().unwrap().into_iter().map(|(_, row)| row.map(|row| row.value[0])).collect();
     numbers.map(|key| all[2 * key].inspect(|_| assert_eq!(all[2 * key], all[2 * key + 1]))).collect()
 }
@@ -142,8 +139,30 @@ fn a_bad_block_among_the_later_writes_costs_only_the_way_back() {
     repair(disk.folder.path(), &Options::small(), &Error::Corrupt("a compaction met it".into())).unwrap();
     for _ in 0..2 {
         disk.reopen(&[]);
-        assert_eq!((disk.store().mark(), &disk.lost), (mark, &lost));
+        assert_eq!(disk.store().mark(), mark);
+        // The keys of that block stay lost, and all the others have their last write.
+        let [left] = &disk.lost[..] else { panic!("{:?}", disk.lost) };
+        assert!(lost[0].intersect(left) == *left);
+        let rows = cells(0..ROWS).zip(disk.load().unwrap());
+        let (lost, others): (Vec<_>, Vec<_>) = rows.partition(|(cell, _)| left.contains(cell.key()));
+        assert!((2..50).contains(&lost.len()));
+        assert!(others.into_iter().all(|(_, (_, row))| row.is_some_and(|row| row.value[0] == 4)));
     }
+}
+
+#[test]
+fn the_sectors_that_return_give_their_rows_back_though_one_between_them_stays_bad() {
+    let mut disk = Disk::new();
+    let fault = hide(&mut disk);
+    disk.write(StoreEdit::Write(put(0..ROWS, 2))).unwrap();
+    disk.store().flush().unwrap();
+    drop(fault);
+    let last = Fault::new(&disk.files("damaged", ".sst")[0], 4 * SECTOR..5 * SECTOR);
+    disk.reopen(&[]);
+    assert!((1..50).contains(&disk.count_lost()), "its rows stay lost");
+    drop(last);
+    disk.reopen(&[]);
+    assert_eq!(disk.count_lost(), 0);
 }
 
 /// The bit is flipped back in the file that was kept.
@@ -311,7 +330,7 @@ fn no_row_is_ever_wrong_and_all_come_back_in_the_end() {
 }
 
 /// Gives up every row, for a bit in an index. The bit is then flipped back in the file that was kept.
-fn hide_all(disk: &mut Disk) {
+pub fn hide_all(disk: &mut Disk) {
     disk.store = None;
     let table = disk.tables().remove(0);
     let place = find(&table, b"rocksdb.").unwrap() - 30;
@@ -320,66 +339,6 @@ fn hide_all(disk: &mut Disk) {
     assert_eq!(disk.count_lost(), ROWS as usize);
     disk.store = None;
     flip(&disk.files("damaged", ".sst")[0], place);
-}
-
-/// The rebuilt rows lie beside the old until a compaction, which needs as much room again.
-#[test]
-fn rows_are_not_taken_back_into_the_last_of_the_room() {
-    let mut disk = Disk::new();
-    hide_all(&mut disk);
-    let folder = disk.folder.path().to_owned();
-    let tables: u64 = disk.files("rows-v2", ".sst").iter().map(|table| table.metadata().unwrap().len()).sum();
-    let comes_back = |spare_bytes: &u64| {
-        let quota =
-            Some(Quota { folder: folder.clone(), bytes: bytes_under(&folder) + tables + spare_bytes });
-        let store = Store::open(&folder, &Options { quota, reserve_bytes: 100_000, ..Options::small() });
-        store.unwrap().finish_replay().unwrap().is_empty()
-    };
-    let enough = (100_000..1_500_000).step_by(100_000).find(comes_back).expect("they never come back");
-    // The tables have every row twice. RocksDB's other files count as work that is done, and so as spare.
-    assert!(enough > tables * 3 / 4, "they came back into {enough} spare bytes, beside tables of {tables}");
-    disk.reopen(&[]);
-    assert_eq!(disk.count_lost(), 0);
-}
-
-#[test]
-fn a_start_that_lacks_the_room_for_lost_rows_says_so() {
-    let mut disk = Disk::new();
-    hide_all(&mut disk);
-    let folder = disk.folder.path().to_owned();
-    let quota = Some(Quota { folder: folder.clone(), bytes: bytes_under(&folder) + 300_000 });
-    let store = Store::open(&folder, &Options { quota, reserve_bytes: 100_000, ..Options::small() }).unwrap();
-    let mut said = String::new();
-    assert!(!store.finish_replay_reporting(|_| None, |error| said += &error.to_string()).unwrap().is_empty());
-    assert!(said.contains("there is no room for the lost rows"), "{said}");
-}
-
-/// An open bug: the originals keep whole tables, and here each of those has some of the lost rows. See "Known issues" in the README.
-#[test]
-#[should_panic(expected = "the originals have used up the room")]
-fn rows_that_stay_lost_leave_room_for_the_others() {
-    let mut disk = Disk::new();
-    let (before, _fault) = (disk.tables(), hide(&mut disk));
-    while before.iter().any(|table| table.exists()) {
-        disk.write(StoreEdit::Write(put(0..1, 2))).unwrap();
-        disk.write(StoreEdit::Write(put(300..ROWS, 2))).unwrap();
-        disk.store().flush().unwrap();
-    }
-    disk.store = None;
-    let folder = disk.folder.path().to_owned();
-    let originals = disk.files("damaged", "originals").remove(0);
-    let is_ample = |bytes| {
-        let quota = Some(Quota { folder: folder.clone(), bytes });
-        let store =
-            Store::open(&folder, &Options { quota, reserve_bytes: 100_000, ..Options::small() }).unwrap();
-        assert!(!store.finish_replay().unwrap().is_empty());
-        store.measure_headroom().unwrap().headroom == Headroom::Ample
-    };
-    let (elsewhere, kept) = (tempfile::tempdir().unwrap(), bytes_under(&originals));
-    fs::rename(&originals, elsewhere.path().join("originals")).unwrap();
-    let enough = (bytes_under(&folder)..).step_by(50_000).find(|&bytes| is_ample(bytes)).unwrap();
-    fs::rename(elsewhere.path().join("originals"), &originals).unwrap();
-    assert!(is_ample(enough + kept / 2), "the originals have used up the room");
 }
 
 /// Otherwise the filter of one table, and any later repair of it, would take memory in proportion to the whole store.
@@ -516,29 +475,4 @@ fn rows_whose_later_writes_were_hidden_too_come_back() {
         labels(&disk, 0..ROWS as usize),
         Vec::from_iter((0..ROWS).map(|key| (key != 50).then_some(3)))
     );
-}
-
-#[test]
-fn the_originals_of_a_large_store_hold_on_to_few_of_its_tables() {
-    let mut disk = Disk { folder: tempfile::tempdir().unwrap(), store: None, lost: vec![] };
-    disk.reopen(&[]);
-    // Each copy sinks to the last level, in tables of its own.
-    for (copy, first) in (1..).map(CopyId).zip((0..ROWS).step_by(60)) {
-        disk.store().bulk(BulkWork::StageTail(copy, vec![put(first..first + 60, 2)])).unwrap();
-        disk.store().bulk(BulkWork::Seal(copy)).unwrap();
-        disk.write(StoreEdit::Install(copy, span(first..first + 60))).unwrap();
-    }
-    disk.store().flush().unwrap();
-    disk.store = None;
-    let tables = disk.tables();
-    let fault = Fault::new(&tables[tables.len() / 2], 0..SECTOR);
-    disk.reopen(&[]);
-    assert!(disk.count_lost() > 0);
-    let held = tables.iter().filter(|table| {
-        disk.folder.path().join("damaged/1-originals").join(table.file_name().unwrap()).exists()
-    });
-    assert!(held.count() <= tables.len() / 3, "the originals have used up the room");
-    drop(fault);
-    disk.reopen(&[]);
-    assert_eq!(disk.count_lost(), 0);
 }

@@ -113,6 +113,12 @@ impl Kept {
         self.list.whole.iter().chain(&self.list.noted).any(|span| losses.overlap(span))
     }
 
+    /// Makes it vouch no longer for its rows of these spans.
+    pub fn disown(self, spans: &[Span]) -> Result<(), Error> {
+        let whole = without(self.list.whole.clone(), spans);
+        if whole == self.list.whole { Ok(()) } else { List { whole, ..self.list }.write(&self.folder) }
+    }
+
     pub fn delete(self, budget: &DiskBudget) -> std::io::Result<()> {
         budget.remove_folder(&self.folder.join(INSTALLED))?;
         budget.remove_folder(&self.folder)

@@ -9,6 +9,7 @@
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::slice;
 
 use parking_lot::Mutex;
 use rangemap::RangeSet;
@@ -82,23 +83,27 @@ impl Losses {
     }
 
     pub fn add(&self, span: &Span) -> io::Result<()> {
-        self.change(span, RangeSet::insert)
+        self.add_all(slice::from_ref(span))
+    }
+
+    pub fn add_all(&self, spans: &[Span]) -> io::Result<()> {
+        self.change(spans, RangeSet::insert)
     }
 
     /// A crash may undo it in the note, until the replay comes to the same batch again.
     pub fn remove(&self, span: &Span, tables: &Tables) -> Result<(), Error> {
         if self.overlap(span) {
-            self.change(span, RangeSet::remove)?;
+            self.change(slice::from_ref(span), RangeSet::remove)?;
             self.note_in(tables)?;
         }
         Ok(())
     }
 
     /// Durable when it returns.
-    fn change(&self, span: &Span, change: fn(&mut RangeSet<Key>, std::ops::Range<Key>)) -> io::Result<()> {
+    fn change(&self, spans: &[Span], change: fn(&mut RangeSet<Key>, std::ops::Range<Key>)) -> io::Result<()> {
         let mut keys = self.keys.lock();
         let before = keys.clone();
-        if !span.is_empty() {
+        for span in spans.iter().filter(|span| !span.is_empty()) {
             change(&mut keys, span.start.clone()..span.end.clone());
         }
         if *keys == before {

@@ -3,6 +3,7 @@
 use rocksdb::DB;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::bad_sectors::{Fault, SECTOR};
 use super::*;
 
 /// Changes the row that is so far into its family, and has RocksDB write it again.
@@ -18,6 +19,23 @@ fn change(disk: &mut Disk, family: &str, index: usize, change: impl FnOnce(&mut 
     db.put_cf(family, key, stored).unwrap();
     db.flush_cf(family).unwrap();
     drop(db);
+    disk.reopen(&[]);
+}
+
+/// Changes the first block of a table as it was before it got its checksum. The table's index and filter know nothing of that.
+fn change_block(disk: &mut Disk, table: &PathBuf, change: impl FnOnce(&mut [u8])) {
+    disk.store = None;
+    let mut bytes = fs::read(table).unwrap();
+    let salt = u32::from_le_bytes(*bytes[bytes.len() - 44..].first_chunk().unwrap());
+    let checksum = |bytes: &[u8], end: usize| {
+        let sum = xxh3_64(&bytes[..end]) as u32 ^ u32::from(bytes[end]).wrapping_mul(0x6b90_83d9);
+        sum.wrapping_add(salt).to_le_bytes()
+    };
+    let end = (1..).find(|end| bytes[end + 1..][..4] == checksum(&bytes, *end)).unwrap();
+    change(&mut bytes[..end]);
+    let sum = checksum(&bytes, end);
+    bytes[end + 1..][..4].copy_from_slice(&sum);
+    fs::write(table, bytes).unwrap();
     disk.reopen(&[]);
 }
 
@@ -66,6 +84,89 @@ fn a_key_that_has_changed_costs_both_keys_or_all_if_the_first_cannot_be_told() {
         assert!(cells(300..301).all(|cell| is_lost(&cell)));
         assert_eq!(disk.count_lost() as u32, lost);
     }
+}
+
+/// A search cannot find such a row, since the filter lacks its key, or it is out of order. The first key is at byte 4
+/// of its block, and the next fifteen share its beginning.
+#[test]
+fn a_key_that_has_changed_within_its_block_costs_that_block() {
+    for (place, bit) in [(4, 1), (6, 1), (6, 128), (7, 1), (7, 64)] {
+        let mut disk = Disk::new();
+        let table = disk.tables()[0].clone();
+        change_block(&mut disk, &table, |block| block[place] ^= bit);
+        let report = chunk(&disk).unwrap_err();
+        mend(&mut disk, &report);
+        assert!((1..50).contains(&disk.count_lost()));
+        disk.reopen(&[]);
+        assert!(disk.count_lost() > 0);
+
+        disk.store().write(&disk.stage(1)).unwrap();
+        disk.reopen(&[]);
+        assert_eq!(disk.count_lost(), 0);
+    }
+}
+
+/// RocksDB stops writing, and calls that damage, although every block passes its checksum.
+#[test]
+fn a_key_that_a_compaction_finds_out_of_order_costs_its_block() {
+    let mut disk = Disk::new();
+    let table = disk.tables()[0].clone();
+    change_block(&mut disk, &table, |block| block[4] ^= 1);
+    let write = |_| disk.write(StoreEdit::Write(put(0..ROWS, 2))).and_then(|()| disk.store().flush()).err();
+    let report = (0..1000).find_map(write).unwrap();
+    disk.repair(&report, &[]);
+    disk.compact_away(&[table]);
+    assert!((1..50).contains(&disk.count_lost()));
+}
+
+/// Each repair stops the node for a while. In a compressed block, many rows are made from the same bytes.
+#[test]
+fn one_repair_drops_all_the_wrong_rows_of_a_table() {
+    for table in [0, 1] {
+        let mut disk = Disk::new();
+        let table = disk.tables()[table].clone();
+        change_block(&mut disk, &table, |block| {
+            while let Some(place) = block.windows(7).position(|bytes| bytes == b"version") {
+                block[place] ^= 1;
+            }
+        });
+        let report = disk.load().unwrap_err();
+        mend(&mut disk, &report);
+        assert!((10..25).contains(&disk.count_lost()));
+    }
+}
+
+/// The row was missing from its span before that was lost, so the originals lack it too.
+#[test]
+fn a_row_that_is_known_to_be_missing_is_not_taken_back() {
+    let mut disk = Disk::new();
+    let tables = disk.tables();
+    change(&mut disk, "short", 50, |key, _| key[2] ^= 2);
+    let fault = Fault::new(&tables[0], SECTOR..8 * SECTOR);
+    disk.reopen(&[]);
+    let first = ReadWork::Load((0..).map(ReadId).zip(cells(0..300)).collect());
+    disk.repair(&disk.store().read(first).unwrap_err(), &[]);
+    let report = chunk(&disk).unwrap_err();
+    mend(&mut disk, &report);
+    drop(fault);
+    disk.reopen(&[]);
+    assert_eq!(disk.count_lost(), 2);
+}
+
+#[test]
+fn a_wrong_row_that_is_taken_back_is_found_and_then_stays_lost() {
+    let mut disk = Disk::new();
+    let table = disk.tables()[0].clone();
+    change_block(&mut disk, &table, |block| block[100] ^= 1);
+    let fault = Fault::new(&table, 0..SECTOR);
+    disk.reopen(&[]);
+    assert!(disk.count_lost() > 1);
+    drop(fault);
+    disk.reopen(&[]);
+    let report = disk.load().unwrap_err();
+    mend(&mut disk, &report);
+    disk.reopen(&[]);
+    assert_eq!(disk.count_lost(), 1);
 }
 
 #[test]

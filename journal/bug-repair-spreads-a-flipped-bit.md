@@ -37,9 +37,13 @@ The simulator's store has no bytes to sum. To the protocol this is a loss of row
 - The data folder's format is now 6, that of rows and chunks 4, and the protocol's version 7.
 - A range whose last up-to-date replica has such a row now stops, as for a bad block, where it served the wrong row.
 
+**A second reader's verdict.** No sound row was judged wrong, and no path gives a wrong row a fresh checksum. But [a key that changes within its block](bug-key-out-of-order.md) was handled badly,
+and each repair dropped only one row. That note has the fixes.
+
 **What is left.**
 - A row that is wrong when it reaches the store gets a checksum that holds. `the_repair_of_a_dead_replica_spreads_no_wrong_row` shows that, and no rule can choose there.
 - A load looks only under the true key. If a row's key has changed, the load finds no row or an older one, until a scan, a copy or `tessera check` meets the changed key. A copy of a range that the changed key has left does not meet it.
   `a_row_whose_key_has_changed_is_not_read_as_absent` shows that, and is expected to fail. A drain checks every row, so this lasts only if the key changes while a table is written.
   A deletion has no checksum at all, since RocksDB keeps no value for one. To prove that a row is absent would take a checksum over all the keys of a span, kept up by every write. That was not built.
+- The checksum does not cover a row's family, which a chunk names in one byte. That byte is unguarded from the moment it is written until the chunk has its own checksum.
 - Nothing reads cold rows unasked, so a wrong one stays until it is read.

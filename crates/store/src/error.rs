@@ -10,7 +10,7 @@ pub enum Error {
     /// The same, but it was found by an install, whose span is already among the lost.
     #[error("a copy of a range could not be installed: {0}")]
     LostCopy(String),
-    /// The same, for the row with this key in RocksDB. [Flush](crate::Store::flush) the store first if it can be, or a
+    /// The same, for the row with this key in RocksDB, or one near it. [Flush](crate::Store::flush) the store first if it can be, or a
     /// replay may install the copy again that has the row.
     #[error("the store is damaged: a row fails its own checksum, as after a fault of the machine's memory")]
     WrongRow(Vec<u8>),

@@ -9,11 +9,14 @@
 //! cursor   family, the next key
 //! ```
 
+use rocksdb::ReadOptions;
 use tessera_model::{Opaque, Span};
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::cell::Family;
+use crate::cell::{Bounds, Family};
 use crate::read::Walk;
 use crate::rows::Rows;
+use crate::tables::Tables;
 use crate::{Error, checksum};
 
 const FORMAT: u8 = 4;
@@ -39,9 +42,11 @@ pub fn read(
             _ => {}
         }
         let mut cursor = None;
-        Walk { families: &[family], keys, reverse: false, fill_cache: false }.run(rows, |key, stored| {
+        let walk = Walk { families: &[family], keys: keys.clone(), reverse: false, fill_cache: false };
+        walk.run(rows, |key, stored| {
             if chunk.len() > bytes.max(size_of_val(&FORMAT)) {
                 cursor = Some(Opaque::new([&[family as u8], key].concat()));
+                keys.end = [key, &[0]].concat();
                 return Ok(false);
             }
             chunk.push(family as u8);
@@ -52,11 +57,34 @@ pub fn read(
             chunk.extend_from_slice(stored);
             Ok(true)
         })?;
+        check_order(&rows.tables, family, keys)?;
         if cursor.is_some() {
             return Ok((Opaque::new(checksum::append(chunk)), cursor));
         }
     }
     Ok((Opaque::new(checksum::append(chunk)), None))
+}
+
+/// A key that has changed to a higher one hides the rest of its table from a walk, which never comes to it, and finds
+/// older rows or none in their place. A walk backwards skips only that key, so the two differ.
+fn check_order(tables: &Tables, family: Family, keys: Bounds) -> Result<(), Error> {
+    let mut options = ReadOptions::default();
+    options.fill_cache(false);
+    // One iterator sees the same tables on both ways.
+    let (mut iterator, mut difference) = (tables.iterator(family, keys.clone(), options), 0);
+    iterator.seek_to_first();
+    while let Some(stored) = iterator.value() {
+        difference ^= xxh3_64(stored);
+        iterator.next();
+    }
+    iterator.status()?;
+    iterator.seek_to_last();
+    while let Some(stored) = iterator.value() {
+        difference ^= xxh3_64(stored);
+        iterator.prev();
+    }
+    iterator.status()?;
+    if difference == 0 { Ok(()) } else { Err(Error::WrongRow(keys.start)) }
 }
 
 pub fn for_each_row(

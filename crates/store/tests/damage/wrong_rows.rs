@@ -4,6 +4,7 @@ use rocksdb::DB;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::bad_sectors::{Fault, SECTOR};
+use super::taking_back::span;
 use super::*;
 
 /// Changes the row that is so far into its family, and has RocksDB write it again.
@@ -106,6 +107,40 @@ fn a_key_that_has_changed_within_its_block_costs_that_block() {
     }
 }
 
+/// A read in key order takes the table to have nothing more before the changed key, and gives the older rows of other tables.
+#[test]
+fn a_key_that_has_changed_within_its_block_hides_no_other_rows_from_a_copy() {
+    for (place, bit, bytes) in [(4, 1, 1 << 20), (4, 1, 10_000), (7, 128, 10_000)] {
+        let mut disk = Disk::new();
+        let table = disk.tables()[0].clone();
+        change_block(&mut disk, &table, |block| block[place] ^= bit);
+        let (span, mut cursor) = (span(0..ROWS), None);
+        let report = loop {
+            match disk.store().read(ReadWork::Chunk { copy: CopyId(0), span: span.clone(), cursor, bytes }) {
+                Ok(Completion::Chunk { cursor: next @ Some(_), .. }) => cursor = next,
+                end => break end.map(drop).expect_err("old rows were copied"),
+            }
+        };
+        mend(&mut disk, &report);
+        assert!((1..50).contains(&disk.count_lost()));
+    }
+}
+
+/// It has no checksum, but its place gives it away.
+#[test]
+fn a_deletion_that_is_out_of_order_is_not_copied_and_costs_its_block() {
+    let mut disk = Disk::new();
+    let cells = cells(0..ROWS).filter(|cell| matches!(cell, Cell::Value(_)));
+    let first_deleted = cells.zip(0..).map(|(cell, at)| (cell, (at > 0).then(|| Value::new(label(2)))));
+    disk.write(StoreEdit::Write(Writes::of(Version::default(), first_deleted))).unwrap();
+    disk.store().flush().unwrap();
+    let table = disk.tables().pop().unwrap();
+    change_block(&mut disk, &table, |block| block[6] ^= 128);
+    let report = chunk(&disk).unwrap_err();
+    mend(&mut disk, &report);
+    assert!((1..200).contains(&disk.count_lost()) && disk.lost[0].contains(&span(0..1).start));
+}
+
 /// RocksDB stops writing, and calls that damage, although every block passes its checksum.
 #[test]
 fn a_key_that_a_compaction_finds_out_of_order_costs_its_block() {
@@ -187,4 +222,20 @@ fn a_row_whose_key_has_changed_is_not_read_as_absent() {
     let mut disk = Disk::new();
     change(&mut disk, "short", 300, |key, _| key[0] ^= 1);
     assert!(disk.load().map_or(true, |rows| rows[600].1.is_some()), "the row is read as absent");
+}
+
+/// The same open bug. A scan takes the table to have nothing more before the changed key, which it never reaches.
+#[test]
+#[should_panic(expected = "an old row is scanned")]
+fn a_key_that_has_changed_within_its_block_hides_no_other_rows_from_a_scan() {
+    let mut disk = Disk::new();
+    let table = disk.tables()[0].clone();
+    change_block(&mut disk, &table, |block| block[4] ^= 1);
+    let scan = ScanRead { span: span(0..ROWS), reverse: false, rows_max: 100, unstored: vec![] };
+    let budget = ScanBudget { rows: 100, bytes: 1 << 20 };
+    let Ok(Completion::Scanned(_, pages)) = disk.store().begin_scans(ReadId(0), vec![scan], budget).run()
+    else {
+        return;
+    };
+    assert!(pages[0].rows.iter().all(|(_, row)| row.value[0] == 2), "an old row is scanned");
 }

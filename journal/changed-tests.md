@@ -521,6 +521,9 @@ and `STORY=kept` would find no difference to show. The script now makes the row'
 The simulator's chunks now have one more byte for each zero in an outcome's home, as the store's have. No seed's workload has such a home.
 The mutant `copy-small-rows` makes the same breakage in the code's new words.
 
+A second reader found all three **as strict**. The script differs only in the row's checksum, and `STORY=kept` still passes, which it can only if the wrong row is there to the end.
+In its old form the first check repairs the row, and no move meets it. The simulator's chunks only grow, and the seeds' keys are text. The mutant still drops all that a row adds to a chunk, in a script whose homes have no zeros.
+
 ## A failed read that was never made
 
 `a_failed_read_of_a_table_that_proves_sound_costs_nothing_and_ends_no_node` in `data_folder.rs` timed out in one full run of the checks, and in 5 of 640 runs on a busy machine.

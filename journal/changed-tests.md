@@ -525,6 +525,17 @@ These mutants quote code that has changed, and break the same rules as before: `
 The first also waits up to two minutes for its cores to be free. Beside the other stories it had measured a capacity of 200 a second, and so staged no overload. Its load, times and limits are the same, and a second reader found it **as strict**.
 See [the burst](bug-standing-queues.md) and [the read of all ranges](bug-wide-reads-starve-under-overload.md).
 
+## A checksum in each row
+
+`a-move-spreads-a-wrong-row…` flipped a bit in a balance and made the block's checksum hold again. [The row's own checksum](bug-repair-spreads-a-flipped-bit.md) now finds that at the first check, so no move would meet a wrong row,
+and `STORY=kept` would find no difference to show. The script now makes the row's checksum hold too. Its moves and its demands are unchanged. `a-repair-spreads-a-row-whose-bit-has-flipped.sh` plants its rows in the old way.
+
+The simulator's chunks now have one more byte for each zero in an outcome's home, as the store's have. No seed's workload has such a home.
+The mutant `copy-small-rows` makes the same breakage in the code's new words.
+
+A second reader found all three **as strict**. The script differs only in the row's checksum, and `STORY=kept` still passes, which it can only if the wrong row is there to the end.
+In its old form the first check repairs the row, and no move meets it. The simulator's chunks only grow, and the seeds' keys are text. The mutant still drops all that a row adds to a chunk, in a script whose homes have no zeros.
+
 ## A failed read that was never made
 
 `a_failed_read_of_a_table_that_proves_sound_costs_nothing_and_ends_no_node` in `data_folder.rs` timed out in one full run of the checks, and in 5 of 640 runs on a busy machine.
@@ -610,4 +621,4 @@ A second reader compared [the changes above](#two-tests-that-demanded-a-larger-l
 
 That reader also changed the model in `given_up.rs`: if `FAULTS` is set, [its starts flush as a node's do](bug-long-ways-back.md). Without that variable, as in CI, it plays what it did.
 And `a_bad_block_costs_only_its_rows_after_a_compaction` failed twice on a busy machine. It chose and damaged its table in an open store, where a further compaction had just deleted it. It and its sibling now do so while the store is closed,
-and `find` finds nothing in a table that is gone, but still panics on any other error. The bit and the assertions are the same. No other reader has checked these changes.
+and `find` finds nothing in a table that is gone, but still panics on any other error. The bit and the assertions are the same. No other reader has checked these changes. A third reader found both changes as strict: the fault, the read that meets it and the limits are the same.

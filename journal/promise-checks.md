@@ -11,6 +11,58 @@ has every run, the failed ones too. The tools share no code with `testing/`, and
 
 All runs were on one machine, on five to eight cores that they often shared with each other.
 
+## 53d2c8e, checked again
+
+This is the build whose last change was "Say why a kill undoes a repair that was just reported". Each run below was made once, by someone who wrote none of the code, and none is left out.
+They had eight cores of a machine that was busy with other work, and all but the last five rows shared those with the long check. The earlier extended check had been lost, so its faults and the short runs were written anew.
+
+### What was broken
+
+Apart from the two controls, which are meant to fail, no run lost data or gave a wrong answer. No log had a panic. The checks passed only because they allow for these known issues.
+
+| promises | what happened | cause |
+|---|---|---|
+| 10, 12 | After power cuts, ranges waited for `tessera node trust --rebooted` 36 times, beside the waits that were staged on purpose. The stories of the long check's 19 were read. In the round of each, some disk was old (ten times), or emptied, disowned or damaged in its journal (five times), or its node was dead (four times). | The known price of the anchor. The check gives the word after some 15 s, so it does not show which waits would have ended by themselves. |
+| 15, by its letter | A node that had waited on an old copy of its folder set the right one aside, all five times. Nothing was lost. | A known issue. |
+| 6, 12, 14, 17, 22, 39, 45, 46, in a control | `tessera node trust --rebooted` was given without its labels, after the node had been set back and had rebooted again. An id that had a verdict was then reported as not seen, and a range halted. With the labels, the same late word changed nothing all ten times. | [A known issue](bug-word-for-one-folder-trusts-another.md), here seen on real processes. |
+
+### The runs
+
+| run | seed | size | words of an operator | verdict |
+|---|---|---|--:|---|
+| the check's long form in full: 30 minutes, with pauses of 90 s | 882943218 | 2,965,380 calls, 582 faults | 19 | All 44 promises that it tests held. One node slept through 1,051 epochs. |
+| its rollback in place beside paused witnesses, and its nearly full disk | | 14,243 calls | 0 | Held. |
+| the extended check: every added fault, at three replicas | 843197098 | 120,430 calls, 23 added faults | 2 | Held, and all were staged. The appends made a node grow by 197 MiB. |
+| the same at five replicas, beside a cluster of three with mostly dead disks and stragglers | 202709452 | 234,723 calls, 42 added faults | 3 | Held. One repair beside a straggler was not staged, since the second replica did not come upon its bad bit in time. The appends made a node grow by 228 MiB. |
+| words, folders and damage, some of them two or three times | 1023729566 | 227,637 calls, 32 added faults | 1 | Held, and all were staged. |
+| bad bits, kills after repairs, and empty folders with dead disks | 494566976 | 164,429 calls, 22 added faults | 0 | Held. One repair beside a straggler was not staged, in the same way. |
+| four added faults, for a record to falsify | 1006074945 | 32,636 calls | 0 | Held. The judge caught all 29 ways of falsifying it. |
+| two controls: a late word without its labels, and a damaged end of the journal after a reboot with `--strict-restarts false` | 400576349 | 182,956 calls | 1 | **Both failed in their first round, as they must.** A range halted in each, so the final reads failed and the answers were not replayed. |
+| power cuts on ext4 with a volatile cache | 599875828 | 34 cuts | | Held. |
+| the short runs | 72078391 | | | Eight held. **52 failed by the run's own mistake:** it looked for the word `settings`, and the audit log, which had the lines, calls that action `Configure(SettingsChange …)`. |
+| the four reproductions in `testing/reproductions/health`, each in its default story | | | | All ended rightly. |
+| the check, with all faults for 6 minutes | 975839583 | 819,684 calls, 228 faults | 6 | All 44 held. |
+| its rollback, and its nearly full disk | | 14,919 calls | 0 | Held. |
+| the extended check, in two clusters of three replicas and one of five | 729824901 | 224,327 calls, 43 added faults | 5 | Held, and all were staged. The appends made a node grow by 194 MiB. |
+| power cuts on ext4 with a volatile cache | 941166296 | 19 cuts | | Held. |
+| the short runs, with that of 52 corrected | 541730616 | | | All nine held. |
+
+### The added faults
+
+Each round has one added fault, often beside changes of the map, and then a fault that passes. The load is 150 to 300 pieces of work a second, against the check's 400.
+Each node has its own anchors, a power cut takes all of them, and the operator's word is given exactly as `tessera status` spells it, with its `--life`.
+
+- *Damage:* a bad bit on every replica, each in another row; a kill or a power cut during or just after a repair; a second replica that then loses the same row, with and without a third that is cut off;
+  kills, pauses, cut links, power cuts or a bad bit during a refill; and a journal whose end is zeroed, cut short, flipped or deleted beside paused witnesses, with and without a reboot.
+- *Folders:* an old copy and then the right folder; copies beside their nodes, which are sent requests too; another node's store, rows, journal or one segment of it;
+  and an empty folder, a dead disk at once or seconds later, and then the runbook's steps for a node with two disks. Those steps made the cluster whole all 27 times, with at most three changes of folders.
+- *Words:* after a reboot and for a folder that was moved, each given twice; for a start that has since been replaced by an old disk; and repeated for a node that lost power during its refill.
+- *Requests:* 120 transactions that each append to four values of 900 kB, beside reads; and writes with 100 to 400 scans.
+
+The kill after a repair beside a straggler was staged 15 times and always held, so it is too weak to show the known issue that one simulated run had. No build without the fixes was run, so only the late word and the damaged end of the journal are known to be able to fail a run.
+These were not played: a word with `--set-aside`, which no alarm asked for at a moment when the check would give it; a cluster of three nodes with an empty folder and a dead disk; unreadable sectors; wrong rows with a valid checksum; overload; and xfs.
+No Prometheus ran, so of the alerts only some series were checked. The short run of 50 does not forge a peer's frames, and that of 51 sends garbage and a few hundred large reads, but no lasting flood.
+
 ## 1036f7d
 
 This is the build whose last change was "Record the second reading of the rule for the journal's first batch". It is the first to be checked since [the heir's word was withdrawn](bug-one-address-two-machines.md).

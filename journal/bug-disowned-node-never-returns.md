@@ -20,3 +20,7 @@ The tests are `a_disowned_node_that_is_restarted_before_it_has_a_place_returns_w
 
 **Cost.** One more small message for each application of such a node, and one small synced write on every node when the members change. The folder's format is the same, since earlier releases ignore the file.
 A node without seeds whose `current/` is deleted by hand asks its former cluster for a place, so empty the whole folder to use it elsewhere. If the file could not be written, the node warns that it may need `--join`.
+
+**What a second reader found.** On a full disk the file was tried only once more, although the setting aside then waits for room. It is now tried with each repeat of that step, as `the_peers_are_noted_once_there_is_room_to_set_a_disk_aside` shows.
+The rest was judged by reading. The file is replaced by a rename, and one that cannot be read counts as empty and is written again from the next map. Another cluster at a listed address answers only if it knows a node of this name at this address.
+A removed node at a listed address is heard by a node that missed the removal, as it would be by that node's old map, and `docs/security.md` now says so.

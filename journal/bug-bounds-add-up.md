@@ -55,7 +55,7 @@ No test needs the replica's own clock to end a period.
 `a_flood_of_small_shares_stays_within_a_few_times_the_account` in `schedules/weight.rs` shows that their records outgrow the account, and is expected to fail.
 Such a flood looks like ordinary transfers, whose shares take about half a KiB. With one node down and the default fence, 30,800 transfers a second held 132 MiB of records, and grew a node by 340 MiB.
 A bound that kept a node under 1 GB would therefore refuse transfers in an outage at about three times that rate, so none was set.
-Nor is the sum proved for large requests: each range may keep four bodies, or eight on a full node, whatever the account says, which adds up if large requests reach many ranges. Fetched bodies, computed writes, unread answers and the caches are not refused by it either.
+Nor is the sum proved for large requests: each range may keep four bodies, or twelve on a full node, whatever the account says, which adds up if large requests reach many ranges. Fetched bodies, computed writes, unread answers and the caches are not refused by it either.
 
 **Tests.** `large_blocks_go_back_to_the_kernel…` in `tessera`, `small_rows_bring_on_a_drain_sooner…` in `store`, and `scanned_rows_count_as_loaded_ones_do` in `node`. In `schedules/weight.rs`, `large_shares_go_by_the_sum…`,
 `a_range_without_a_majority_keeps_no_large_share…` and `large_requests_have_a_smaller_room…`, with the mutants `bulk-votes`, `bulk-reserve` and `bulk-requests`. No test shows that an effect is allocated at its size, or that unwritten blocks are counted.

@@ -26,5 +26,11 @@ That alone would leave a range of four for good if its fifth node died while the
 
 **The tests** are `the_system_range_grows_although_its_first_replica_hears_too_few_nodes` and `a_system_range_that_loses_its_fifth_node_while_it_grows_goes_back_to_three`, with the mutants `bug-system-range-stays-small` and `bug-system-range-stays-even`. `bug-two-sizes` now lets the first planner shrink the range at once.
 
-**What it cost.** While the autopilot is paused and a spare node is dead, the system range can have four replicas for 40 s longer. By reasoning, two planners can still undo each other's moves, though only every 40 s:
-if a later one hears a fifth node that cannot take the range, or hears five nodes in only two of three zones. Any such move is safe.
+**What it cost.** While the autopilot is paused and a spare node is dead, the system range can have four replicas for 40 s longer.
+
+**What a second reader found.** The size that the map calls for is not steady. With the autopilot on, a fifth node that only the first planner does not hear is marked quiet by that one, and up again by itself. If its disk is full as well, the range gets a fourth replica
+and no fifth. In a script it was grown and shrunk again every few seconds, without end.
+
+Every member now counts how often a growth was undone, and as a planner waits 2 s before the next, and twice as long each time, up to 68 minutes. A range with fewer replicas than the data ranges does not wait.
+So planners can still undo each other's moves, but in the end only about once an hour, and any such move is safe. The count is kept in memory and never lowered, so after a long dispute the range may get its five replicas that much later.
+The test is `a_fifth_node_that_cannot_take_the_system_range_has_it_resized_ever_more_rarely`, with the mutant `bug-regrowth`.

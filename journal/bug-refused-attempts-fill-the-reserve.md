@@ -11,8 +11,12 @@ With so small a limit, the refused attempts also keep the records over it.
 So a real node must be kept full by something else, or by large bodies, which use the same four places. That has not been tried on real processes.
 
 **Fix.** A full node uses [the draw that large shares have](bug-wide-requests-lose-to-streams.md). The routes that ask in one period draw lots, which come out the same in every range, and the winner has a place in each of them in the next.
-A range keeps four more places for those winners. An invalid attempt could instead give up its place, but then its body must go too, and nothing shows that no replica will ask for it.
+A range keeps eight more places for those winners. An invalid attempt could instead give up its place, but then its body must go too, and nothing shows that no replica will ask for it.
 
-**Cost.** A full node can hold eight bodies in each range, where it held four. Attempts over several ranges still get through only about twice a second while it is full. No format changes.
+**What a second reader found.** At first the winners also counted against the four places of all other attempts, and an attempt of one range is in no draw. With one node dead and 150 ms for each sync, two wide reads a second kept more than four
+bodies in every range, and two writes in 1,500 to a single range got through, where 46 had without the draw. The winners' places are now their own. Four of them were too few, since the wide reads then fell from 20 in ten seconds to about 5, and one place for all others let only 12 writes through. With places of their own, 41 do.
+`the_winners_of_draws_leave_room_for_writers_of_one_range` shows it, with the mutant `bug-winners-places`.
+
+**Cost.** A full node can hold twelve bodies in each range, where it held four. Attempts over several ranges still get through only about twice a second while it is full. No format changes.
 
 **Test.** `a_node_whose_records_are_full_still_answers_some_reads_of_several_ranges` in `testing/sim/tests/schedules/bystanders.rs`, with the mutant `bug-full-draw`. Seed 600082057 now passes. The bug was never seen on real processes.

@@ -26,4 +26,4 @@ The floor for all others stays, since it is what lets requests in while slow dis
 The reproduction has a race to win, since it measures its own load. A copy with the load fixed at 1,500 transfers a second, and six nodes on one core, was run once on each build.
 30 to 40 s after the burst, `53d2c8e` answered 1.5% as many transfers as were new. With the fix it answered 119%, as it was still working off the resends.
 
-**Cost.** Where answers take longer than an eighth of a second, a coordinator has only 32 writers of hot keys under way for 5 s after a jam, though their queues might have carried more. That was not measured. No format changes.
+**Cost.** Where answers take longer than an eighth of a second, a coordinator has only 32 writers of hot keys under way for 5 s after a jam, though their queues might have carried more. [A second reader measured that](bug-flooded-key-commits-nothing.md), and added a bound for each key. No format changes.

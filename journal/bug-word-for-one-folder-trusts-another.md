@@ -43,3 +43,6 @@ The wire version and the folder format are unchanged, and an anchor that has the
 
 **Tests.** `late_words.rs` of the schedules, with the mutants `bug-trust-life` and `bug-trust-unsynced`. `late_words.rs` of the command's tests plays the story on real processes. There `a_word_that_names_no_life_loses_nothing_after_a_reboot_on_an_old_disk`
 shows what the first fix left, and `a_word_for_all_reboots_leaves_a_start_waiting_that_came_after_it_was_given` holds the command up while a node starts. `a_word_for_all_reboots_covers_a_start_that_came_just_before_it` guards the other side.
+
+**A second reader of the present fix** found, by reading, no word that is true when given and loses a write, and no wait that no word can end. Where no alarm gives a label, the node's log does.
+Dropping the mark lost nothing. The mark vouched for no disk and accused none, so at `53d2c8e` too a snapshot that was restored after a disk was set aside looked like a reboot, and `--rebooted` covered it with or without labels. It only refused a word that is now always refused.

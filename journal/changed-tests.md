@@ -548,3 +548,18 @@ Both were found by new seeds on `53d2c8e`, and both seeds pass on the same proto
   The operator's rule has always been to overrule only a wait for a disk that is gone. It now speaks only if every witness that the node awaits is gone, so more waits must end by themselves. The trace now shows each word.
 - **`bereavement` left a link blocked for good** when the victim did not hear of the loss in time. In seed 760003705 a second replica then died, and the two that remained could not talk, so a request never ended.
   That link is now opened, as it always was when the victim did hear.
+
+## A second reading of the two sections above
+
+**The words of trust** are as strict. Each changed script gives the word that the command would now send, and keeps its faults and its assertions about data. The three mutants that went had no code left to break.
+The two reproductions differ from their first forms in how they find the label, in their comments, and in skipping an anchor that is gone. Both were run, with their controls. `a-folder-left-on-its-old-machine-is-trusted.py` still shows its lost write,
+and ends as unable to run if no alarm gives a label. `the-right-disk-is-set-aside…` passes only if Alice has 0, whichever word it gives.
+
+**The two scripts that are no longer expected to fail**, about the system range and a full node, and the test of the disowned node, have the bodies that they had. The mutants `bug-budget`, `bug-refusals` and `bulk-draw` break what they broke.
+`bug-hot-room` now also lifts [the bound for each key](bug-flooded-key-commits-nothing.md), which would otherwise hide it, and `bug-full-draw` and `bug-system-range-stays-small` quote the new code.
+
+**Both diagnoses of the simulator hold**, by the traces of `53d2c8e`.
+
+- In seed 700026375, the relapsed m2 ends its doubt in all three ranges in one batch at 2,861 ms, and has no letter from the witness m4 until 2,938 ms, when that exposes it. Only the word can have done that.
+  The operator now speaks in fewer cases and no check was changed, so every wait that had to end by itself still must. It can in principle still speak too soon, since a report names a living witness only once that has been silent for a while. That would fail a sound run, and pass no broken one.
+- In seed 760003705, every letter from m4 to m3 is held from 1.7 s to the end of the run, by a rule that nothing lifts. With m1 dead, no system could have answered. The fault still lasts for as long as the victim is awaited.

@@ -56,6 +56,8 @@ pub(crate) struct Reserve {
     /// Of the medium shares that were taken in this period.
     medium_bytes: usize,
     draw: Draw,
+    /// The winners that were taken while the node's records were full, until they are forgotten.
+    pub(super) winners: Vec<ShareId>,
 }
 
 impl Reserve {

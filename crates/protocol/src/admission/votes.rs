@@ -11,15 +11,20 @@ use crate::replica::Replica;
 const BODIES_RESERVED: usize = 4;
 /// And for so many more that have won a draw. An attempt that finds room in only some of its ranges is refused, and keeps
 /// those places until it is forgotten, so the others are never free in several ranges at once.
-const BODIES_DRAWN: usize = 4;
+const BODIES_DRAWN: usize = 8;
 
 /// The system range always has room, since the moves that would end the trouble depend on it.
 pub(crate) fn has_room_for_attempt(context: &Context, replica: &mut Replica, share: &Share) -> bool {
     let (reserve, records) = replica.reserve_and_records();
-    let (bodies, is_over_limit) = (records.bodies(), context.memory.bytes() > context.limits.record_bytes);
-    if is_over_limit && reserve.is_drawn(context, share) && bodies < BODIES_RESERVED + BODIES_DRAWN {
+    let is_over_limit = context.memory.bytes() > context.limits.record_bytes;
+    reserve.winners.retain(|&id| records.stance(id).is_some());
+    let has_place = reserve.winners.len() < BODIES_DRAWN && records.bodies() < BODIES_RESERVED + BODIES_DRAWN;
+    if is_over_limit && reserve.is_drawn(context, share) && has_place {
+        reserve.winners.push(share.id);
         return true;
     }
+    // Attempts of one range are in no draw, so the winners must not take their places.
+    let bodies = records.bodies().saturating_sub(reserve.winners.len());
     let full = is_over_limit
         || !reserve.admit(context, share, || records.last_large())
         || context.disk_is_swamped()

@@ -23,6 +23,8 @@ use crate::message::Message;
 
 /// The pause between two rounds of a range's newcomers doubles this many times.
 const DOUBLINGS_MAX: u32 = 6;
+/// The same for the pause before the system range grows again, which so comes to about an hour.
+const REGROWTH_DOUBLINGS_MAX: u32 = 12;
 
 #[derive(Default)]
 pub(super) struct Planner {
@@ -38,6 +40,39 @@ pub(super) struct Planner {
     barred_since: BTreeMap<RangeId, Instant>,
     /// Since when every plan would have shrunk the system range.
     shrinking_since: Option<Instant>,
+    regrowth: Regrowth,
+}
+
+/// A fifth node that only some planners hear, and that cannot take the system range, has that grown half way and shrunk
+/// again for as long as this lasts. Every try costs a copy, so they lie further and further apart.
+#[derive(Default)]
+struct Regrowth {
+    /// How many replicas the range had when this node last looked.
+    replicas: Option<usize>,
+    has_grown: bool,
+    /// How often a growth was undone.
+    setbacks: u32,
+    not_before: Instant,
+}
+
+impl Regrowth {
+    fn watch(&mut self, context: &Context) {
+        let replicas = context.map.system_range().replicas().len();
+        let Some(before) = self.replicas.replace(replicas).filter(|&before| before != replicas) else {
+            return;
+        };
+        if self.has_grown && replicas < before {
+            self.setbacks = (self.setbacks + 1).min(REGROWTH_DOUBLINGS_MAX);
+            self.not_before = context.now() + context.timing.regrowth_pause() * (1 << self.setbacks);
+        }
+        self.has_grown = replicas > before;
+    }
+
+    /// It never waits for as many replicas as any other range has.
+    fn is_due(&self, context: &Context) -> bool {
+        context.now() >= self.not_before
+            || context.map.system_range().replicas().len() < context.map.settings().replicas
+    }
 }
 
 impl Member {
@@ -130,6 +165,7 @@ impl Member {
         self.planner.plan_at = None;
         let (map, now) = (self.context.map.clone(), self.context.now());
         let expiry = self.due_expiry();
+        self.planner.regrowth.watch(&self.context);
         let planners = map.system_range().replicas();
         if !planners.contains(&self.context.me) {
             self.planner.shrinking_since = None;
@@ -184,7 +220,7 @@ impl Member {
         changes.retain(|change| match *change {
             Change::Move { range, to, reason: Reason::ReplicaCount, .. } if range == system.id => {
                 if to.is_some() {
-                    return system.replicas().len() < *size;
+                    return system.replicas().len() < *size && self.planner.regrowth.is_due(context);
                 }
                 let since = *self.planner.shrinking_since.insert(since.unwrap_or(context.now()));
                 let is_overdue = context.now() - since >= context.timing.shrink_patience();

@@ -50,6 +50,11 @@ impl Timing {
         self.request * 8
     }
 
+    /// The pause before the system range grows again, which doubles whenever its growth is undone.
+    pub(crate) fn regrowth_pause(&self) -> Duration {
+        self.straggler
+    }
+
     /// The first pause before newcomers that were turned back are tried again.
     pub(crate) fn barred_newcomer_pause(&self) -> Duration {
         self.newcomer

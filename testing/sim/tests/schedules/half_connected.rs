@@ -2,6 +2,7 @@
 
 use tessera_map::{Autopilot, Cause, Change, Reason};
 use tessera_model::Key;
+use tessera_protocol::disk::Headroom;
 use tessera_sim::Trace;
 
 use super::*;
@@ -234,4 +235,31 @@ fn a_system_range_that_loses_its_fifth_node_while_it_grows_goes_back_to_three() 
         assert!(system.replicas().len() == 3 && system.movement.is_none(), "{system:?}");
     }
     cluster.finish();
+}
+
+/// 5 has no room, and 1 does not hear it. So the map has it up and quiet in turn, and calls for five replicas and for three.
+#[test]
+fn a_fifth_node_that_cannot_take_the_system_range_has_it_resized_ever_more_rarely() {
+    let mut plan = Plan::calm(5, &[&[1, 2, 3]]);
+    plan.layout.last_mut().unwrap().1.truncate(3);
+    plan.settings.autopilot = Autopilot { balance: true, ..Autopilot::OFF };
+    let mut cluster = Script::traced(plan, Trace::default());
+    cluster.fill(5, Headroom::Tight, ms(1_500_000));
+    let absence = cluster.isolate(&[5]);
+    cluster.run_for(ms(200_000));
+    cluster.lift(absence);
+    cluster.cut(&[1], &[5]);
+    cluster.break_connection(1, 5);
+    cluster.run_for(ms(600_000));
+    let size = |cluster: &Script| cluster.map().system_range().replicas().len();
+    let mut resizes = 0;
+    for _ in 0..3000 {
+        let before = size(&cluster);
+        cluster.run_for(ms(100));
+        resizes += usize::from(size(&cluster) != before);
+    }
+    assert!(resizes <= 2, "it was resized {resizes} times in five minutes");
+
+    cluster.run_for(ms(1_500_000));
+    assert_eq!(size(&cluster), 5, "it does not grow although 5 has room again");
 }

@@ -27,3 +27,15 @@ The reproduction has a race to win, since it measures its own load. A copy with 
 30 to 40 s after the burst, `53d2c8e` answered 1.5% as many transfers as were new. With the fix it answered 119%, as it was still working off the resends.
 
 **Cost.** Where answers take longer than an eighth of a second, a coordinator has only 32 writers of hot keys under way for 5 s after a jam, though their queues might have carried more. [A second reader measured that](bug-flooded-key-commits-nothing.md), and added a bound for each key. No format changes.
+
+**A second reader's runs.** These are all of them, on six cores that other work shared. The unchanged reproduction measures another capacity each time, and offers half of it. The last column must be at least 50%.
+
+| build | load | answered 30 to 40 s after the burst |
+|---|---|---|
+| `53d2c8e` | 986/s and 3,304/s | 100% and **6%** |
+| with this fix | 2,073/s and 1,796/s | 100% and 100% |
+| with the bound for each key too | 1,581/s, 1,004/s and 1,587/s | 110%, 100% and 100% |
+| `53d2c8e`, in a copy with the load fixed | 3,304/s | 77%, and still uneven at the end |
+| with both, in that copy | 3,304/s, twice | 100% and 151%. They were over the burst after about 15 s and 36 s |
+
+So no run failed with the fix, but the margin on slow nodes is not large. `overload-answers-nobody-in-time.sh` passed on both fixed builds, with 58% and 66% of their capacity where 20% is demanded.

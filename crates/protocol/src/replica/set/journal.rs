@@ -1,0 +1,92 @@
+//! Saving all a node's replicas in its journal, and reading them back.
+
+use std::collections::VecDeque;
+
+use tessera_model::{Position, RangeId, Span, Timestamp};
+
+use super::{Replica, Replicas};
+use crate::attempt::ShareId;
+use crate::boot::Trust;
+use crate::context::Context;
+use crate::disk::BlockId;
+use crate::journal::{Durable, Fact, Offset};
+use crate::message::Block;
+use crate::replica::catch_up::Holdings;
+
+impl Replicas {
+    pub fn durable(&self) -> Vec<(RangeId, Durable)> {
+        self.all.values().map(|replica| (replica.group.id(), replica.durable())).collect()
+    }
+
+    pub fn expire_outcomes(&mut self, context: &mut Context) {
+        self.all.values_mut().for_each(|replica| replica.expire_outcomes(context, Timestamp::default()));
+    }
+
+    /// The records that a trim to the last checkpoint, which is in this batch, would damage.
+    pub fn lingering(&self, context: &Context, checkpoint: Position) -> VecDeque<ShareId> {
+        self.all
+            .values()
+            .flat_map(|replica| replica.records.lingering(&context.journal, checkpoint))
+            .collect()
+    }
+
+    /// Journals about so many bytes of those records again. After the last it saves each replica, with all else
+    /// that it had witnessed as one timestamp.
+    pub fn rewrite(&mut self, context: &mut Context, lingering: &mut VecDeque<ShareId>, bytes: usize) {
+        let start = context.journal.total_bytes();
+        while let Some(id) = lingering.pop_front_if(|_| context.journal.total_bytes() - start < bytes as u64)
+        {
+            self.by_generation
+                .get(&id.generation)
+                .into_iter()
+                .for_each(|&replica| self.all[replica].rewrite(context, id));
+        }
+        if lingering.is_empty() {
+            self.all.values().for_each(|replica| replica.save(context));
+        }
+    }
+
+    /// The earliest of the journal's ring that any record refers to.
+    pub fn oldest_archived(&self) -> Option<Offset> {
+        self.all.values().filter_map(|replica| replica.records.oldest_archived()).min()
+    }
+
+    pub fn unarchive_before(&mut self, context: &Context, offset: Offset) {
+        self.all.values_mut().for_each(|replica| replica.records.unarchive_before(&context.journal, offset));
+    }
+
+    /// Replays a fact about a range or a record.
+    pub fn restore(&mut self, context: &mut Context, position: Position, fact: Fact) {
+        let replica = match &fact {
+            Fact::Range(range, _) | Fact::Witnessed(range, _) => self.mark_dirty(*range),
+            Fact::Installed(range, ..) | Fact::Cleared(range, _) => self.mark_dirty(*range),
+            Fact::Quarantine(range, _) => self.mark_dirty(*range),
+            Fact::Voted(share, _) => self.holding(share.id.generation),
+            Fact::Promised(id, _)
+            | Fact::Accepted(id, ..)
+            | Fact::Decided(id, ..)
+            | Fact::Rewritten(id, _)
+            | Fact::Evaluated(id, _) => self.holding(id.generation),
+            Fact::Applied(effect) | Fact::Remembered(effect) => self.holding(effect.id.generation),
+            _ => unreachable!("other facts are the member's"),
+        };
+        replica
+            .expect("a fact is journaled under a map that gives the node its range")
+            .restore(context, position, fact);
+    }
+
+    pub fn lose_rows(&mut self, context: &Context, lost: &[Span]) {
+        self.all.values_mut().for_each(|replica| replica.catch_up.lose_rows(context, &replica.group, lost));
+    }
+
+    pub fn recover_run(&mut self, id: BlockId, last: &Block) {
+        for replica in self.all.values_mut() {
+            let Replica { group, records, floors, catch_up, .. } = &mut **replica;
+            catch_up.backlog.recover(Holdings { group, floors, records }, id, last);
+        }
+    }
+
+    pub fn end_replay(&mut self, context: &mut Context, trust: Trust) {
+        self.all.values_mut().for_each(|replica| replica.end_replay(context, trust));
+    }
+}

@@ -18,7 +18,7 @@ until n3 reads such a quorum again. A member that knew of a removal could not be
 The informants and the quarantine are journaled, so a restart ends neither.
 
 **Why it risks nothing without an intruder.** A replica in quarantine keeps its promises and its rows, and does only what any replica may: it is silent, raises a fence, and takes a copy that adds (R11).
-It goes back to work when the other voters have been no quorum for 2 s, when one of them restarts, when the copy does not fit or is too slow, or after 10 s without hope of one. A restart that is not refuted by then is passed on as before.
+It goes back to work when the other voters have been no quorum for 2 s, when a coordinator or a rebooted voter has [called for it](bug-quarantine-ignores-a-need.md) for as long, when the copy does not fit or is too slow, or after 10 s without hope of one. A restart that is not refuted by then is passed on as before.
 So no operator is needed. As a trial, the simulator's nodes were put into quarantine at random, in one round of gossip in 6 or 15, and 2,400 seeds passed.
 
 **Fixes that would not do.** These were thought through, and not built.
@@ -36,8 +36,8 @@ Each letter about a range costs a look at a quorum's links, which was not measur
 
 **What is left.** Three tests in `quarantine.rs` are expected to fail.
 - If the replica that could deny a vote is dead, or the member that could deny a restart is silent, the lie is passed on. These are the cases that the larger bug proves to be beyond any rule.
-- If another voter restarts during the quarantine, that ends it, since a recollection waits for every holder that is up. This one is not proved impossible. A recollection could go without a replica in quarantine,
-  but with three replicas the restarted one would then rest on a single witness while a second is up.
+- If another voter is rebooted during the quarantine, that ends it. The same proof applies: that voter's disk may be old, and have lost a true vote for the write, of which the replica in quarantine is then the only witness.
+  `a_replica_in_quarantine_is_the_witness_for_an_old_disk` in `false_alarms.rs` is that history, and must keep the write. A voter that was only killed has a whole disk, and does not end the quarantine.
 
 By reading, there are these too. A quarantine that has been cut short does not begin again. Members that were away together, and are a quorum of some range, take themselves to be in touch. A lie that is told within a second
 of the last contact goes unnoticed. And a quarantine does not hold back a halt, a fence or a timestamp far ahead, if the removed node gave one.

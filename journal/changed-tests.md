@@ -528,4 +528,10 @@ A stop flushes the store, so a row that the test finds there is in a table. The 
 A node now asks its peers for the hashes that it lacks, so `a_fork_is_found_again_after_the_node_that_is_ahead_has_been_restarted` can pass though a checkpoint has none. That test is unchanged.
 The mutant `map-fork-restart` now names `a_node_that_has_leapt_finds_a_fork_by_itself_even_after_a_restart`, in which those questions are lost. The other two quote code that has moved, and break the same rules as before.
 In `a_map_that_lacks_a_seal_stops_only_the_node_that_has_it`, the node that leaps now has the hashes too, so that test no longer catches `seal-missed`. It is unchanged, and `…stops_its_node_though_no_hash_shows_the_fork` was added for that mutant.
-Five tests in `forks.rs` and `impossible.rs` are no longer expected to fail, and their bodies are unchanged. No second reader has checked this yet.
+Five tests in `forks.rs` and `impossible.rs` are no longer expected to fail, and their bodies are unchanged.
+
+A second reader found the five tests **as strict**: only their marks and comments have changed, and two helpers of `forks.rs` have become visible to other files. `map-fork-restart`, `seal-missed` and `steady-message` are **as strict** too.
+The first two make the same edits as before, and each names a new test that isolates its rule. `seal-wishes` had become **weaker**: its edit also switched off the quarantine, so a test could have caught it for that alone.
+It now breaks only its own rule again.
+
+The mutant that quotes `may_vote` has since been given that function's new wording, and breaks the same rule. `made_up_votes_are_dropped_though_another_replica_restarts` has a new comment. No second reader has checked these two.

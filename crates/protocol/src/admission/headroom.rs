@@ -8,6 +8,7 @@
 use tessera_map::Electorate;
 use tessera_model::{NodeId, RangeId};
 
+use super::attempts::call_on_holders;
 use crate::attempt::Share;
 use crate::context::Context;
 use crate::disk::Headroom;
@@ -49,7 +50,7 @@ pub(super) fn full_voter(context: &mut Context, electorate: &Electorate, share: 
     if electorate.is_system || electorate.quorum(|node| context.may_vote_with(node, range, needed)) {
         return None;
     }
-    electorate.holders().iter().for_each(|&node| context.suspect(node));
+    call_on_holders(context, electorate, share);
     let is_full = |&node: &NodeId| context.may_vote(node, range) && context.headroom_of(node) < needed;
     electorate.nodes(electorate.voters()).find(is_full)
 }

@@ -22,6 +22,8 @@ pub(super) struct Quarantine {
     /// When the other voters last could do without it, and when a copy last seemed to be had.
     spared_at: Instant,
     hopeful_at: Instant,
+    /// When the latest calls for it began.
+    needed_since: Option<Instant>,
 }
 
 impl Replica {
@@ -45,7 +47,13 @@ impl Replica {
             let floors = self.floors.reached().iter().map(|(_, floor)| floor.bound);
             let highest = attempts.chain(floors).filter(Timestamp::is_possible).max().unwrap_or_default();
             let now = context.now();
-            Box::new(Quarantine { bound: highest.next(), fenced_at: None, spared_at: now, hopeful_at: now })
+            Box::new(Quarantine {
+                bound: highest.next(),
+                fenced_at: None,
+                spared_at: now,
+                hopeful_at: now,
+                needed_since: None,
+            })
         });
     }
 
@@ -60,12 +68,24 @@ impl Replica {
         }
     }
 
-    /// Whether it leaves this message unread. A voter that has restarted waits for every holder that is up, and so needs it.
+    /// The copy that it sought was not one that it needed, so the lack of room or speed for it is held against nobody.
+    fn give_up_quarantine(&mut self, context: &mut Context) {
+        self.leave_quarantine(context);
+        self.catch_up.pass_trial();
+    }
+
+    /// Whether it leaves this message unread. It comes back for a coordinator, or a voter that has restarted, if they go on asking.
     pub(super) fn shuns(&mut self, context: &mut Context, from: NodeId, message: &ToRange) -> bool {
-        if self.quarantine.is_none() || !matches!(message, ToRange::Recollect(_)) {
-            return false;
-        } else if self.group.range.generations().any(|open| open.has_voter(from)) {
-            self.leave_quarantine(context);
+        let Some(quarantine) = &mut self.quarantine else { return false };
+        match message {
+            ToRange::Needed => {}
+            ToRange::Recollect(_) if self.group.range.generations().any(|open| open.has_voter(from)) => {}
+            other => return matches!(other, ToRange::Recollect(_)),
+        }
+        let (now, timing) = (context.now(), &context.timing);
+        quarantine.needed_since.take_if(|since| now - *since > timing.call_memory());
+        if now - *quarantine.needed_since.get_or_insert(now) >= timing.stranded_after() {
+            self.give_up_quarantine(context);
         }
         self.quarantine.is_some()
     }
@@ -110,7 +130,7 @@ impl Replica {
             || self.catch_up.failure().is_some();
         self.quarantine = Some(quarantine);
         if is_in_vain {
-            self.leave_quarantine(context);
+            self.give_up_quarantine(context);
         }
     }
 

@@ -21,8 +21,11 @@ impl Replica {
             || self.quarantine.is_some()
             || self.is_crowded_out(context)
             || self.catch_up.is_beyond_help(context, &self.group);
-        let plight = (is_unable || self.is_cut_off(context))
-            .then(|| if !is_unable && self.has_a_carrier(context) { Plight::Carried } else { Plight::Alone });
+        let plight = (is_unable || self.is_cut_off(context)).then(|| match self {
+            _ if self.quarantine.is_some() && !self.standing.is_halted() => Plight::Quarantined,
+            _ if !is_unable && self.has_a_carrier(context) => Plight::Carried,
+            _ => Plight::Alone,
+        });
         if plight.is_some() {
             self.steady = None;
             self.group.suspect_all(context);

@@ -183,7 +183,21 @@ fn a_made_up_restart_is_dropped_when_the_member_that_could_deny_it_is_cut_off() 
     assert!(cluster.await_reply(call).is_ok(), "a majority is up, and does not commit");
 }
 
-/// An open bug. See "Known issues" in the README. Node 1 recollects from every holder that is up.
+/// Its anchor shows that its disk is whole, so it needs no witness.
+#[test]
+fn made_up_votes_are_dropped_though_another_replica_is_killed_and_started() {
+    let (mut cluster, away) = with_made_up_votes();
+    cluster.lift(away);
+    cluster.run_until(knows_of_the_removal);
+    cluster.kill(1);
+    cluster.start(1);
+    cluster.run_for(ms(10_000));
+    assert_eq!(replica(&cluster, 3).unwrap().condition, Condition::Current);
+    cluster.destroy(2);
+    assert_eq!([1, 3].map(|node| cluster.read(node, "k0")), ["1,"; 2], "{PASSED_ON}");
+}
+
+/// An open bug. See "Known issues" in the README. After a power cut, node 1 may have lost a vote that only node 3 knows of.
 #[test]
 #[should_panic(expected = "the removed node's write has been passed on")]
 fn made_up_votes_are_dropped_though_another_replica_restarts() {

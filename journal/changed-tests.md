@@ -576,7 +576,7 @@ Both were found by new seeds on `53d2c8e`, and both seeds pass on the same proto
 A node now asks its peers for the hashes that it lacks, so `a_fork_is_found_again_after_the_node_that_is_ahead_has_been_restarted` can pass though a checkpoint has none. That test is unchanged.
 The mutant `map-fork-restart` now names `a_node_that_has_leapt_finds_a_fork_by_itself_even_after_a_restart`, in which those questions are lost. The other two quote code that has moved, and break the same rules as before.
 In `a_map_that_lacks_a_seal_stops_only_the_node_that_has_it`, the node that leaps now has the hashes too, so that test no longer catches `seal-missed`. It is unchanged, and `…stops_its_node_though_no_hash_shows_the_fork` was added for that mutant.
-Five tests in `forks.rs` and `impossible.rs` are no longer expected to fail, and their bodies are unchanged. No second reader has checked this yet.
+Five tests in `forks.rs` and `impossible.rs` are no longer expected to fail, and their bodies are unchanged.
 
 ## Two tests that demanded a larger loss than is needed
 
@@ -637,3 +637,10 @@ and ends as unable to run if no alarm gives a label. `the-right-disk-is-set-asid
 - In seed 700026375, the relapsed m2 ends its doubt in all three ranges in one batch at 2,861 ms, and has no letter from the witness m4 until 2,938 ms, when that exposes it. Only the word can have done that.
   The operator now speaks in fewer cases and no check was changed, so every wait that had to end by itself still must. It can in principle still speak too soon, since a report names a living witness only once that has been silent for a while. That would fail a sound run, and pass no broken one.
 - In seed 760003705, every letter from m4 to m3 is held from 1.7 s to the end of the run, by a rule that nothing lifts. With m1 dead, no system could have answered. The fault still lasts for as long as the victim is awaited.
+Five tests in `forks.rs` and `impossible.rs` are no longer expected to fail, and their bodies are unchanged.
+
+A second reader found the five tests **as strict**: only their marks and comments have changed, and two helpers of `forks.rs` have become visible to other files. `map-fork-restart`, `seal-missed` and `steady-message` are **as strict** too.
+The first two make the same edits as before, and each names a new test that isolates its rule. `seal-wishes` had become **weaker**: its edit also switched off the quarantine, so a test could have caught it for that alone.
+It now breaks only its own rule again.
+
+The mutant that quotes `may_vote` has since been given that function's new wording, and breaks the same rule. `made_up_votes_are_dropped_though_another_replica_restarts` has a new comment. Another reader found both as strict.

@@ -27,7 +27,23 @@ A sound folder is never refused. The store is given only batches that are synced
 Each batch is hashed once more, and the store keeps the hashes of the batches since its mark in memory. A start reads the part of the journal that is in use once more, before the replay.
 With journals of about 110 MB, five starts took 0.8 to 1.2 s both before and after, on a busy machine with a fast disk. A slow disk will show the extra read.
 
-**What is left.** Inside a store, files are still known by names and ids that are drawn at random, and a machine that is set back with its memory draws the same again. So a staged copy from the other history is installed if it is put
-in the place of the store's own while the journal still has that install. `a_staged_copy_from_another_history_is_not_installed_although_it_has_the_same_name` in `crates/store/tests/foreign_parts.rs` shows that, and is expected to fail.
-By reading, the same holds for a single table of the same number and size, and for a folder under `damaged/`. Given-up tables also fall back on their author if `journal-hashes` cannot be written or read.
-A cure needs a hash of each copy's rows in the journal, and of each table's bytes in RocksDB's manifest. Neither was tried.
+## A staged copy of the other history
+
+**How it showed.** In a test that made one by hand. A machine that is set back with its memory draws the same random ids again, or is in the middle of the same copy, so both histories can seal other rows under one id. A replay installed
+whichever it found. A *whole* store of the other history could bring such a copy too, and pass: staging moves neither the mark nor the reach, so both may lie before the point at which the histories part.
+
+**Fix.** A seal has a hash of the rows of each of its tables, and the journal has the hash of the seal, in the batch of the install (`Fact::Sealed`). A replay discards a copy with another hash, and the install then finds its span lost,
+as if the copy had been deleted. The replica takes a fresh copy.
+
+**Tests.** `a_staged_copy_from_another_history_is_not_installed_although_it_has_the_same_name` in `crates/store/tests/foreign_parts.rs`. The simulator's store refuses any replayed install that has not been verified,
+which catches the mutant `copy-unverified`. Real processes cannot stage it without a machine that is set back.
+
+**Cost.** Each row of a copy is hashed once, and each install takes about 20 bytes more of the journal. The new fact and the seal's new field are part of format 6.
+
+## What is left
+
+Tables are still known by names and ids that are drawn at random. So a single table of the other history passes, in a staged copy or, by reading, in `rows-v2` if it has the same number and size. So does a folder under `damaged/`,
+which may bring its own `journal-hashes`, and given-up tables fall back on their author if that file cannot be written or read.
+`a_single_table_from_another_history_is_not_installed_although_it_has_the_same_name` shows the first, and is expected to fail.
+
+No cure for those was tried. A hash of a table's bytes would not be one by itself: it cannot tell a foreign table from one with a bad block, which today costs only the rows of that block. For `rows-v2`, each start would also have to read the whole store.

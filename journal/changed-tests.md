@@ -533,3 +533,14 @@ These changed with [the journal's running hash](bug-parts-that-fit.md).
 - `a_store_that_was_killed_while_it_began_anew_is_not_asked_about_a_batch_that_it_never_had` listed the batches whose authors are compared, and that function is gone. It now asks for the verdict on the same store.
   Its other cases of a mark and a reach are in the test after it, but for a journal that starts at batch 1.
 - The `segments` decoder puts the file's identity at its new place in a page. The kept inputs stay, and a copy of each in the new layout was added to the corpus and to `crashes.hex`.
+
+A second reader found each **as strict**, by reading.
+
+- The first store differs from the node's own only in its hash, so that alone can refuse it. The two tests that moved have the same assertions and limits.
+- The second test is given only what the journal's thread gives a real store, and still demands that no row is lost.
+- The third asks for the verdict on the store that was once wrongly refused, and also demands that its twin of another history is refused. The old lists named comparisons that no longer exist. The case of a journal
+  that starts at batch 1 guarded against asking about batch 0. `agrees_with` leaves that out, and every restart before the first trim goes through it.
+- The decoder's assertions are unchanged. The old inputs no longer spell the pages that they did, which the added copies make up for.
+
+With the hash of a staged copy, `a_staged_copy_from_another_history_is_not_installed_although_it_has_the_same_name` lost its `should_panic`, and its batch has the `Verify` that a replay now puts before each install.
+It demands more than it did: that the span is reported lost, also with the whole store of the other history, and that a copy with the same rows is installed. **This change has had no second reader.**

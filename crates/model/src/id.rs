@@ -72,6 +72,10 @@ number! {
     JournalHash(u64)
 }
 number! {
+    /// A hash of all that a sealed copy holds.
+    CopyHash(u64)
+}
+number! {
     /// Chosen by the caller, and handed back with the reply.
     Ticket(u64)
 }

@@ -1,4 +1,5 @@
-//! Single parts of another store, put into this one.
+//! Single parts of another store, put into this one. A machine that is set back with its memory draws the same random
+//! names again, so the parts of its two histories have the same names.
 
 use std::fs;
 
@@ -6,26 +7,48 @@ use tessera_model::{Cell, CopyId, Key, Position, Span, Value, Version};
 use tessera_protocol::disk::{BulkWork, Completion, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
 use tessera_store::{Options, Store};
 
-/// An open bug: a machine that is set back with its memory draws the same random names again. See "Known issues" in the README.
-#[test]
-#[should_panic(expected = "the other history's row is served")]
-fn a_staged_copy_from_another_history_is_not_installed_although_it_has_the_same_name() {
-    let (folder, cell) = (tempfile::tempdir().unwrap(), Cell::Value(Key::new("key")));
+/// Two stores seal a copy of one row, and ours is given that `part` of the other before it replays its install.
+/// Returns what it then has for the row, or `None` if it reports it as lost.
+fn replay_with(part: &str, their_value: Option<&str>) -> Option<Option<Value>> {
+    let (folder, cell, copy) = (tempfile::tempdir().unwrap(), Cell::Value(Key::new("key")), CopyId(1));
     let open = |history: &str| Store::open(&folder.path().join(history), &Options::small()).unwrap();
-    for history in ["ours", "theirs"] {
-        let (store, cells) = (open(history), [(cell.clone(), Some(Value::new(history)))]);
-        store.bulk(BulkWork::StageTail(CopyId(1), vec![Writes::of(Version::default(), cells)])).unwrap();
-        store.bulk(BulkWork::Seal(CopyId(1))).unwrap();
-    }
-    fs::remove_dir_all(folder.path().join("ours/staged")).unwrap();
-    fs::rename(folder.path().join("theirs/staged"), folder.path().join("ours/staged")).unwrap();
+    let [hash, _] = [("ours", Some("ours")), ("theirs", their_value)].map(|(history, value)| {
+        let (store, cells) = (open(history), [(cell.clone(), value.map(Value::new))]);
+        store.bulk(BulkWork::StageTail(copy, vec![Writes::of(Version::default(), cells)])).unwrap();
+        let Some(Completion::Sealed(_, hash)) = store.bulk(BulkWork::Seal(copy)).unwrap() else {
+            panic!("a seal gives a hash")
+        };
+        hash
+    });
+    let [ours, theirs] = ["ours", "theirs"].map(|history| folder.path().join(history).join(part));
+    fs::rename(&ours, folder.path().join("replaced")).unwrap();
+    fs::rename(theirs, ours).unwrap();
 
-    let (store, edits) = (open("ours"), vec![StoreEdit::Install(CopyId(1), Span::data())]);
+    let edits = vec![StoreEdit::Verify(copy, hash), StoreEdit::Install(copy, Span::data())];
+    let store = open("ours");
     store.write(&[StoreBatch { position: Position(1), edits }]).unwrap();
-    let is_lost = !store.finish_replay().unwrap().is_empty();
-    let Completion::Loaded(rows) = store.read(ReadWork::Load(vec![(ReadId(0), cell)])).unwrap() else {
+    let is_whole = store.finish_replay().unwrap().is_empty();
+    let Completion::Loaded(mut rows) = store.read(ReadWork::Load(vec![(ReadId(0), cell)])).unwrap() else {
         panic!("a load gives rows")
     };
-    let is_theirs = rows[0].1.as_ref().is_some_and(|row| row.value == Value::new("theirs"));
-    assert!(is_lost || !is_theirs, "the other history's row is served");
+    is_whole.then(|| rows.remove(0).1.map(|row| row.value))
+}
+
+#[test]
+fn a_staged_copy_from_another_history_is_not_installed_although_it_has_the_same_name() {
+    // The second is the whole store.
+    for part in ["staged", ""] {
+        for their_value in [Some("theirs"), Some("same"), Some(""), None] {
+            assert_eq!(replay_with(part, their_value), None, "the other history's row is served");
+        }
+        assert_eq!(replay_with(part, Some("ours")), Some(Some(Value::new("ours"))));
+    }
+}
+
+/// An open bug: nothing compares a table's rows with the hash that was noted of them. See "Known issues" in the README.
+#[test]
+#[should_panic(expected = "the other history's row is served")]
+fn a_single_table_from_another_history_is_not_installed_although_it_has_the_same_name() {
+    let row = replay_with("staged/1/1.sst", Some("theirs"));
+    assert_ne!(row, Some(Some(Value::new("theirs"))), "the other history's row is served");
 }

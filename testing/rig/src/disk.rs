@@ -77,7 +77,9 @@ impl Disk {
         match edit {
             StoreEdit::Write(writes) => self.store.write(writes),
             StoreEdit::Expire(..) => {}
-            StoreEdit::Clear(_) | StoreEdit::Install(..) => unreachable!("{NO_MOVES}"),
+            StoreEdit::Clear(_) | StoreEdit::Install(..) | StoreEdit::Verify(..) => {
+                unreachable!("{NO_MOVES}")
+            }
         }
     }
 

@@ -25,3 +25,6 @@ Only then is the store opened, and judged once more, since some notes can be rea
 **Limit.** A folder that is also damaged may be repaired first, since it cannot be judged while its journal has a bad sector or its store's notes cannot be read.
 
 **Cost.** A start opens the store's notes twice.
+
+[An attack](bug-parts-that-fit.md#an-attack-on-the-fix) found no sound folder that the new order refuses. The owner is judged by the first batch alone, which is right since a member's name, addresses and token never change.
+Where `rows-v2` is missing, the look at the notes leaves an empty folder of that name.

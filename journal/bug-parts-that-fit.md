@@ -47,3 +47,16 @@ which may bring its own `journal-hashes`, and given-up tables fall back on their
 `a_single_table_from_another_history_is_not_installed_although_it_has_the_same_name` shows the first, and is expected to fail.
 
 No cure for those was tried. A hash of a table's bytes would not be one by itself: it cannot tell a foreign table from one with a bad block, which today costs only the rows of that block. For `rows-v2`, each start would also have to read the whole store.
+
+## An attack on the fix
+
+A second person tried to have a sound folder refused or set aside, **and could not**. Two other bugs came of it: the whole store with a staged copy, above, and [a manifest that was read for ever](bug-manifest-read-for-ever.md).
+
+- One node of three was killed or stopped 332 times under load, mostly within a second of its start. Before about half of the starts its store was harmed: a manifest flipped or cut, a table flipped or deleted, its tables given up
+  and made readable again, or the store deleted or replaced by an older one of its own. It never ended by itself or set its disk aside, and all replicas agreed afterwards. 343 more such starts were on an idle cluster.
+- `a_look_at_a_damaged_store_gives_nothing_or_an_origin_that_it_once_had` flips, cuts and zeroes a store's files, and `Origin::peek` never says anything false.
+- The `segments` decoder, with the pass for the hashes added, took 380,000 inputs in seven minutes, with overflow checks and without AddressSanitizer.
+- Of 52 stories in `old-disks` and `lost-rows`, 48 passed and three open bugs showed. `a-resumed-range-leaves-other-ranges-stuck-for-ever.py` could not stage its fault on three crowded cores.
+  Those that look for a page's number still find it.
+
+Power cuts and full disks during a start were only reasoned about, beyond what those stories and the existing tests do.

@@ -129,6 +129,7 @@ impl Kept {
         options.set_max_open_files(OPEN_FILES_MAX);
         // Otherwise every table must be there. A read that needs a missing one fails all the same.
         options.set_paranoid_checks(kind == Kind::GivenUp);
+        tables::manifest::check(&folder)?;
         let db = DB::open_cf_for_read_only(&options, &folder, Family::ALL.map(Family::name), false)?;
         super::history::check(&folder, &db)?;
         let (mark, reach) = (tables::mark_of(&db)?, tables::reach_of(&db)?);

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tessera_model::{JournalHash, Position};
 use tessera_protocol::AnchorKey;
 
-use super::{FOLDER, authors_of, mark_of, note, reach_of};
+use super::{FOLDER, authors_of, manifest, mark_of, note, reach_of};
 use crate::Error;
 
 pub(super) const HASHES: &[u8] = b"hashes";
@@ -47,8 +47,10 @@ pub struct Origin {
 impl Origin {
     /// Reads it from a closed store, and changes nothing. `None` if that takes more than a look, as after damage.
     pub fn peek(store: &Path) -> Option<Self> {
+        manifest::check(&store.join(FOLDER)).ok()?;
         let mut options = rocksdb::Options::default();
         options.set_paranoid_checks(false);
+        options.set_max_file_opening_threads(1);
         // Only the family of the notes is opened.
         Self::of(&DB::open_for_read_only(&options, store.join(FOLDER), false).ok()?).ok()
     }

@@ -56,7 +56,7 @@ A second person tried to have a sound folder refused or set aside, **and could n
   and made readable again, or the store deleted or replaced by an older one of its own. It never ended by itself or set its disk aside, and all replicas agreed afterwards. 343 more such starts were on an idle cluster.
 - `a_look_at_a_damaged_store_gives_nothing_or_an_origin_that_it_once_had` flips, cuts and zeroes a store's files, and `Origin::peek` never says anything false.
 - The `segments` decoder, with the pass for the hashes added, took 380,000 inputs in seven minutes, with overflow checks and without AddressSanitizer.
-- Of 52 stories in `old-disks` and `lost-rows`, 48 passed and three open bugs showed. `a-resumed-range-leaves-other-ranges-stuck-for-ever.py` could not stage its fault on three crowded cores.
+- Of 52 stories in `old-disks` and `lost-rows`, 48 passed and three open bugs showed. `a-resumed-range-leaves-other-ranges-stuck-for-ever.py` could not stage its fault on three crowded cores, with this build or the one before the hashes.
   Those that look for a page's number still find it.
 
 Power cuts and full disks during a start were only reasoned about, beyond what those stories and the existing tests do.

@@ -148,6 +148,7 @@ impl Kept {
         options.set_max_open_files(OPEN_FILES_MAX);
         // Otherwise every table must be there, and sound at its end. A read that needs any other fails all the same.
         options.set_paranoid_checks(false);
+        tables::manifest::check(&folder)?;
         let db = DB::open_cf_for_read_only(&options, &folder, Family::ALL.map(Family::name), false)?;
         // A table that is named and gone may be the only sign that the manifest has lost some of its records.
         let is_missing = |table: &LiveFile| !tables::path_of(table, &folder).exists();

@@ -60,3 +60,6 @@ A second person tried to have a sound folder refused or set aside, **and could n
   Those that look for a page's number still find it.
 
 Power cuts and full disks during a start were only reasoned about, beyond what those stories and the existing tests do.
+
+**A third reader** found that the hash of a staged copy also had a replay delete a copy whose seal had only a bad bit, where [such a copy must be kept](bug-unreadable-sector.md). Only a seal that passes its own checksum now counts as another history's.
+`a_copy_whose_seal_has_a_bad_bit_is_not_taken_for_another_historys`, in the store's `damage/copies.rs`, fails without that.

@@ -30,6 +30,29 @@ fn a_copy_that_failed_a_checksum_is_taken_back_once_it_passes() {
     }
 }
 
+/// A replay first compares the seal with the journal's hash of it, which a bad bit changes too.
+#[test]
+fn a_copy_whose_seal_has_a_bad_bit_is_not_taken_for_another_historys() {
+    let (mut disk, aside) = (Disk::new(), tempfile::tempdir().unwrap());
+    disk.store().bulk(BulkWork::StageTail(CopyId(1), vec![put(0..3, 2)])).unwrap();
+    let Some(Completion::Sealed(copy, hash)) = disk.store().bulk(BulkWork::Seal(CopyId(1))).unwrap() else {
+        panic!("a seal gives a hash")
+    };
+    let edits = vec![StoreEdit::Verify(copy, hash), StoreEdit::Install(copy, Span::data())];
+    let replay = [StoreBatch { position: disk.store().mark().next(), edits }];
+    let bad = aside.path().join("seal");
+    fs::hard_link(&disk.files("staged/1", "seal")[0], &bad).unwrap();
+    flip(&bad, 3);
+    disk.reopen(&replay);
+    disk.store().flush().unwrap();
+    assert_eq!(disk.lost, [Span::data()]);
+
+    flip(&bad, 3);
+    disk.reopen(&[]);
+    assert!(disk.lost.is_empty(), "its rows stay lost");
+    assert_eq!(labels(&disk, 0..4), [Some(2), Some(2), Some(2), None]);
+}
+
 /// An install looks for old rows in its span, and here meets a bad block of those.
 #[test]
 fn a_sound_copy_is_not_dropped_for_damage_to_the_rows_that_it_replaces() {

@@ -519,6 +519,22 @@ A read of lost rows, of the whole range or for a transaction still fails, and so
 These mutants quote code that has changed, and break the same rules as before: `R11-half-complete`, `R11-no-patch`, `R11-old-patch`, `R11-patch-in-merge`, `R11-straggler-gives-nothing`, `R11-half-gives-no-patch`, `R11-copy-notes-nothing`,
 `R11-copy-notes-unseen` and `R17-still-filled`.
 
+A second reader, who had written none of this, found:
+
+| change | verdict |
+|---|---|
+| `open_seeds.rs` is deleted | **Sound.** It asked for a script before a seed is taken out, and there are three. The seed's story needs a report that comes before the sync, which the first script forbids at the very step. |
+| Two scripts are no longer expected to fail | **Stricter.** Their bodies are unchanged. |
+| `nothing_is_spared_across_floors_that_were_not_noted` | **As strict.** |
+| The check of reads | **Weaker by just what the fix needs.** It takes the replica's word for which spans are stale, as it does for which ranges are damaged, and does not look at how stale they are. What a taker installs is judged apart from that: a row that goes back fails at once. A row that is missing fails only when it is read, or when the replicas are compared at the end, so it could pass in a range that stays down. That was so before. |
+| The mutants | **The same rules.** `R11-half-complete` now breaks both halves of a check that was one expression. `R11-copy-notes-nothing` drops the note of a patch too, so it is coarser, but its script is the same. |
+
+## A homecoming that took the last copy of some rows
+
+In seed 741200223 of `Prey::SpareRows`, two replicas lose the same rows, and the homecoming then switches off the third. It demanded an answer without that one, which no system could give, so **the test was wrong**.
+It now excuses a run in which every other replica of a range has lost the very same rows. It draws no number for that, and every range must still come back once the third is switched on.
+`a_range_comes_back_with_the_last_copy_of_its_rows` runs the seed, which failed before. This change has had no second reader yet.
+
 ## Two stories that are open again
 
 `a-burst-on-hot-accounts-never-ends.py` and `the-harness-fails-on-a-slow-machine.sh` are now expected to fail, and so run with `make open-bugs`.

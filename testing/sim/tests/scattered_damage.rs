@@ -78,6 +78,13 @@ fn ranges_come_back_from_second_faults_while_every_row_has_a_copy() {
     compound(Prey::SpareRows, 200);
 }
 
+/// In this storm two replicas lose the same rows, and a homecoming then switches the third off for a while.
+#[test]
+fn a_range_comes_back_with_the_last_copy_of_its_rows() {
+    let breach = run(compound_plan(Prey::SpareRows, 741_200_223), Trace::default()).breach;
+    assert!(breach.is_none(), "{breach:?}");
+}
+
 #[test]
 fn ranges_come_back_without_backlogs_if_no_missed_write_is_in_a_hole() {
     compound(Prey::Gaps, 100);

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use tessera_map::{Map, Range};
-use tessera_model::{Cell, Key, Span};
+use tessera_model::{Cell, Key, NodeId, Span};
 use tessera_protocol::disk::ReadWork;
 
 use super::monitor::Past;
@@ -44,6 +44,22 @@ impl World {
     pub fn has_spare_rows(&self, id: MachineId) -> bool {
         let mut holes = self.machines.iter().flat_map(|machine| machine.disk.store.lost());
         self.plan.compounds_damage.is_none() || holes.all(|hole| self.is_spare(hole, &[id]))
+    }
+
+    /// Whether all other replicas of some range have lost the very same rows.
+    pub fn has_last_copy(&self, id: MachineId) -> bool {
+        let (Some(map), Some(node)) = (&self.monitor.newest, self.machines[id].node) else { return false };
+        let also_lost_by = |spans: Vec<Span>, other: &NodeId| {
+            let machines = self.machines.iter().filter(|machine| machine.node == Some(*other));
+            let holes = machines.flat_map(|machine| machine.disk.store.lost());
+            let shared = holes.flat_map(|hole| spans.iter().map(|span| span.intersect(hole)));
+            shared.filter(|span| !span.is_empty()).collect()
+        };
+        map.held_by(node).any(|range| {
+            let replicas = range.replicas();
+            let others = replicas.iter().filter(|other| **other != node);
+            replicas.contains(&node) && !others.fold(vec![range.span.clone()], also_lost_by).is_empty()
+        })
     }
 
     fn is_spare(&self, span: &Span, victims: &[MachineId]) -> bool {

@@ -18,8 +18,17 @@ The taker stages nothing but up to a bookmark, so the rows that it has staged ar
 A range that cannot do without the taker forgets nothing meanwhile. In any other the copy may have to begin anew, as before, and the range goes on serving.
 Only the same source is asked, so that no copy mixes the rows of two replicas.
 
-**Tests.** `testing/sim/tests/schedules/bookmarks.rs` kills the source after every few chunks, and has a script for the new tail and for each of the first two conditions. Their mutants' names begin with `R11-bookmark`.
-The simulator's faults and waits are unchanged. This was not played on real processes.
+**Tests.** `testing/sim/tests/schedules/bookmarks.rs` kills the source after every few chunks, and has a script for the new tail and for each of the three conditions. Their mutants' names begin with `R11-bookmark`.
+The simulator's faults and waits are unchanged.
+
+`testing/reproductions/moves/a-source-that-keeps-restarting-never-ends-a-copy.py` plays the story on real processes, under audited transfers, writes and deletes. At `53d2c8e` no copy had ended after 40 kills.
+With bookmarks one ended after 13, the audit passed, and `tessera check` found that all replicas agree. Power cuts and old disks were played in the simulator only.
+
+**A second reading** looked for a stale or missing row, here and in [the notes of missed writes](bug-bad-blocks-in-different-rows.md), and found none. Three of its arguments rest on code that lies elsewhere:
+
+- A source that takes a request for a half or a patch does not check its bookmark. No taker can install such a copy as a whole one: its range would have to share a generation with the source's wider one, in a map at least as new (R15).
+- A replay notes the retired writes from the records that the journal still has. A trim may have taken some, but only after every replica was saved with its note (`Replicas::rewrite`).
+- A chunk may lack an outcome that has expired. Every attempt that could still claim its id was applied by then, so the next bookmark names it.
 
 **Cost.** The peers' protocol has one more kind of piece and two more fields in a request, within version 7. A copy with bookmarks lists the attempts that its source remembers with each chunk, and its taker holds a chunk and its tail in memory until the
 bookmark comes. Such a taker waits up to 30 s after its last bookmark for a source that refuses to go on, or that is down while no other answers. Other copies are as they were.
@@ -28,5 +37,23 @@ bookmark comes. Such a taker waits up to 30 s after its last bookmark for a sour
 
 A restart of the taker still ends its copy, and a patch or a half of a merge has no bookmarks. These need a stretch without a restart that is as long as the copy.
 One of 1,500 new storms, of a variant of `Prey::Gaps` that was not kept, ended so: with one node dead, two others each gave one range and took another, and each kept failing its reads.
-One of 1,200 more did too, seed 740004272 of `Prey::SpareRows`, in which every taker was restarted about fifty times by failed reads and fresh bad blocks. The trace of that one was only skimmed.
-`a_copy_ends_though_its_taker_keeps_restarting` is expected to fail. A cure needs the store to sync what is staged at each bookmark, keep it at a start, and go on with its half-written tables. That was not tried.
+`a_copy_ends_though_its_taker_keeps_restarting` and `a_small_hole_is_mended_though_its_replica_keeps_restarting` are expected to fail.
+
+**Why a storm ends so.** About one storm of `Prey::SpareRows` in 2,000 to 4,000 does, such as the seeds 740004272 and 741010171. The one that was traced, and one of a variant below, are stuck in the `homecoming`, which waits for an answer while a replica is dead.
+Unlike every other fault, failed reads go on during that wait, and they feed on the repair. One chunk in twelve fails. Each failure restarts the source, and half of them also give other nodes fresh bad blocks, which restarts those and calls for more copies.
+In seed 740004272 a range had 28 chunks, so that only one pass in eleven could end. In 31 s there were 123 failed reads and 193 new holes, and 32 requests for that range led to one whole copy.
+A taker's restart loses what it has staged, and its count of broken copies too, so it seldom gets as far as a bookmark.
+
+**What failed.** A replica with holes was made to ask for patches first, which are short, and which no restart undoes once they are installed. That cures the script with the small hole, and all other scripts still passed.
+It does not cure the storms. The outcomes of one busy key can be dozens of chunks, and a hole cannot be cut within a key. Each variant ran the same 1,049 storms, all of which drew a homecoming and small chunks:
+
+| variant | failed reads | stuck for this reason |
+|---|---|---|
+| as it is | 5,114 | 2 |
+| patches first, until three copies have broken off | 5,285 | 2 |
+| patches first, until one has, and bookmarks in every whole copy | 4,533 | 1 |
+
+Each variant also had one more in the seeds that only it had reached. Neither change was kept, since each makes patches the usual repair, for no gain that these numbers show.
+
+A cure needs the store to sync what is staged at each bookmark, keep it at a start, and go on with its half-written tables, and it needs bookmarks in patches. That was not tried.
+A bookmark in a patch would also have to name its source's frontier, since stale rows can be replaced without any change of the floors.

@@ -1,7 +1,7 @@
 //! A copy goes on from its last bookmark when its only source keeps restarting.
 
 use tessera_protocol::message::Piece;
-use tessera_protocol::report::Event;
+use tessera_protocol::report::{Condition, Event};
 
 use super::*;
 
@@ -77,6 +77,58 @@ fn a_copy_ends_though_its_taker_keeps_restarting() {
     cluster.finish();
 }
 
+/// 1 is dead, and 3 has lost these lists of a range that takes ten of its lives to copy.
+fn with_a_hole(start: &str, end: &str) -> Script {
+    let mut plan = plan(&[&[1, 2, 3]]);
+    (plan.limits.chunk_bytes, plan.limits.checkpoint_bytes) = (128, 1 << 10);
+    let mut cluster = Script::with(plan);
+    (0..LISTS).for_each(|number| cluster.commit(1, &[&format!("k0.{number}")]));
+    cluster.run_for(FORGETTING);
+    for _ in 0..20 {
+        cluster.commit(1, &["k0.z"]);
+        cluster.run_for(ms(500));
+    }
+    cluster.destroy(1);
+    cluster.lose_keys(3, start, end);
+    cluster.start(3);
+    cluster
+}
+
+fn is_repaired(cluster: &Script) -> bool {
+    cluster.count(Event::LostRowsReplaced) > 0
+}
+
+/// The same open bug: 3 copies the whole range for one hole.
+#[test]
+#[should_panic(expected = "no copy ends")]
+fn a_small_hole_is_mended_though_its_replica_keeps_restarting() {
+    let mut cluster = with_a_hole("k0.50", "k0.52");
+    for lives in 1.. {
+        cluster.run_until(|cluster| is_repaired(cluster) || copied(cluster) > 1000);
+        if is_repaired(&cluster) {
+            break;
+        }
+        assert!(lives < 30, "no copy ends");
+        cluster.kill(3);
+        cluster.start(3);
+    }
+    cluster.finish();
+}
+
+#[test]
+fn a_large_hole_is_mended_though_its_only_source_keeps_restarting() {
+    let mut cluster = with_a_hole("k0.1", "k0.9");
+    for lives in 1.. {
+        interrupt(&mut cluster);
+        cluster.start(2);
+        if is_installed(&cluster) {
+            break;
+        }
+        assert!(lives < 30, "no copy ends");
+    }
+    cluster.finish();
+}
+
 /// Starts 2, and keeps 3 from asking it to go on until `meanwhile` is over.
 fn resume_after(mut cluster: Script, meanwhile: impl Fn(&mut Script)) {
     let no_copies = cluster.discard_messages(|_, message| asks_for_help(message));
@@ -108,6 +160,23 @@ fn a_copy_begins_anew_if_a_write_behind_its_bookmark_is_forgotten() {
         cluster.commit(2, &["k0.0"]);
         cluster.run_for(FORGETTING * 2);
     });
+}
+
+/// The write's record ends with its generation, and no floor of the next shows that it was there.
+#[test]
+fn a_copy_begins_anew_if_a_write_behind_its_bookmark_is_retired() {
+    let mut cluster = interrupted();
+    let no_copies = cluster.discard_messages(|parcel, message| parcel.from.0 == 3 && asks_for_help(message));
+    cluster.start(2);
+    cluster.run_until(|cluster| cluster.report(2).serving);
+    cluster.commit(2, &["k0.0"]);
+    cluster.cut(&[4], &[3]);
+    move_range(&mut cluster, 1, 1, 4);
+    cluster.lift(no_copies);
+    cluster.run_until(|cluster| {
+        replica(cluster, 3).is_some_and(|report| report.condition != Condition::Unfilled)
+    });
+    cluster.finish();
 }
 
 /// 2 has told 3 of a write that it had not synced, and is asked to go on before it has applied that again.

@@ -24,7 +24,7 @@ The simulator's faults and waits are unchanged.
 `testing/reproductions/moves/a-source-that-keeps-restarting-never-ends-a-copy.py` plays the story on real processes, under audited transfers, writes and deletes. At `53d2c8e` no copy had ended after 40 kills.
 With bookmarks one ended after 13, the audit passed, and `tessera check` found that all replicas agree. Power cuts and old disks were played in the simulator only.
 
-**A second reading** looked for a stale or missing row, here and in [the notes of missed writes](bug-bad-blocks-in-different-rows.md), and found none. Three of its arguments rest on code that lies elsewhere:
+**A second reading** looked for a stale or missing row, here and in [the notes of missed writes](bug-bad-blocks-in-different-rows.md), and found none. Nor did 1,800 new storms with small chunks, in which every whole copy had bookmarks. Three of its arguments rest on code that lies elsewhere:
 
 - A source that takes a request for a half or a patch does not check its bookmark. No taker can install such a copy as a whole one: its range would have to share a generation with the source's wider one, in a map at least as new (R15).
 - A replay notes the retired writes from the records that the journal still has. A trim may have taken some, but only after every replica was saved with its note (`Replicas::rewrite`).
@@ -39,7 +39,7 @@ A restart of the taker still ends its copy, and a patch or a half of a merge has
 One of 1,500 new storms, of a variant of `Prey::Gaps` that was not kept, ended so: with one node dead, two others each gave one range and took another, and each kept failing its reads.
 `a_copy_ends_though_its_taker_keeps_restarting` and `a_small_hole_is_mended_though_its_replica_keeps_restarting` are expected to fail.
 
-**Why a storm ends so.** About one storm of `Prey::SpareRows` in 2,000 to 4,000 does, such as the seeds 740004272 and 741010171. The one that was traced, and one of a variant below, are stuck in the `homecoming`, which waits for an answer while a replica is dead.
+**Why a storm ends so.** About one storm of `Prey::SpareRows` in a few thousand does, such as the seeds 740004272 and 741010171. The one that was traced, and one of a variant below, are stuck in the `homecoming`, which waits for an answer while a replica is dead.
 Unlike every other fault, failed reads go on during that wait, and they feed on the repair. One chunk in twelve fails. Each failure restarts the source, and half of them also give other nodes fresh bad blocks, which restarts those and calls for more copies.
 In seed 740004272 a range had 28 chunks, so that only one pass in eleven could end. In 31 s there were 123 failed reads and 193 new holes, and 32 requests for that range led to one whole copy.
 A taker's restart loses what it has staged, and its count of broken copies too, so it seldom gets as far as a bookmark.
@@ -47,13 +47,13 @@ A taker's restart loses what it has staged, and its count of broken copies too, 
 **What failed.** A replica with holes was made to ask for patches first, which are short, and which no restart undoes once they are installed. That cures the script with the small hole, and all other scripts still passed.
 It does not cure the storms. The outcomes of one busy key can be dozens of chunks, and a hole cannot be cut within a key. Each variant ran the same 1,049 storms, all of which drew a homecoming and small chunks:
 
-| variant | failed reads | stuck for this reason |
+| variant | failed reads | stuck after 70 failed reads or more |
 |---|---|---|
 | as it is | 5,114 | 2 |
 | patches first, until three copies have broken off | 5,285 | 2 |
 | patches first, until one has, and bookmarks in every whole copy | 4,533 | 1 |
 
-Each variant also had one more in the seeds that only it had reached. Neither change was kept, since each makes patches the usual repair, for no gain that these numbers show.
+Each variant also had one more in the few storms that it ran beyond those. Neither change was kept, since each makes patches the usual repair, for no gain that these numbers show.
 
 A cure needs the store to sync what is staged at each bookmark, keep it at a start, and go on with its half-written tables, and it needs bookmarks in patches. That was not tried.
 A bookmark in a patch would also have to name its source's frontier, since stale rows can be replaced without any change of the floors.

@@ -533,7 +533,7 @@ A second reader, who had written none of this, found:
 
 In seed 741200223 of `Prey::SpareRows`, two replicas lose the same rows, and the homecoming then switches off the third. It demanded an answer without that one, which no system could give, so **the test was wrong**.
 It now excuses a run in which every other replica of a range has lost the very same rows. It draws no number for that, and every range must still come back once the third is switched on.
-`a_range_comes_back_with_the_last_copy_of_its_rows` runs the seed, which failed before. This change has had no second reader yet.
+`a_range_comes_back_with_the_last_copy_of_its_rows` runs the seed, which failed before. A second reader found it **weaker only where no system could pass**: a replica that no machine runs counts as having the rows.
 
 ## Two stories that are open again
 

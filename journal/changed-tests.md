@@ -670,4 +670,4 @@ A second reader found each **as strict**, by reading.
 - The decoder's assertions are unchanged. The old inputs no longer spell the pages that they did, which the added copies make up for.
 
 With the hash of a staged copy, `a_staged_copy_from_another_history_is_not_installed_although_it_has_the_same_name` lost its `should_panic`, and its batch has the `Verify` that a replay now puts before each install.
-It demands more than it did: that the span is reported lost, also with the whole store of the other history, and that a copy with the same rows is installed. **This change has had no second reader.**
+It demands more than it did: that the span is reported lost, also with the whole store of the other history, and that a copy with the same rows is installed. A second reader found it **stricter**.

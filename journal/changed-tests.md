@@ -622,3 +622,7 @@ A second reader compared [the changes above](#two-tests-that-demanded-a-larger-l
 That reader also changed the model in `given_up.rs`: if `FAULTS` is set, [its starts flush as a node's do](bug-long-ways-back.md). Without that variable, as in CI, it plays what it did.
 And `a_bad_block_costs_only_its_rows_after_a_compaction` failed twice on a busy machine. It chose and damaged its table in an open store, where a further compaction had just deleted it. It and its sibling now do so while the store is closed,
 and `find` finds nothing in a table that is gone, but still panics on any other error. The bit and the assertions are the same. No other reader has checked these changes. A third reader found both changes as strict: the fault, the read that meets it and the limits are the same.
+
+## The number of a fact
+
+Three tests in `node/src/replay.rs` spell out the encoding of a `Cleared` fact. Two facts have been added before it, so its number there is now 19 instead of 17. The helper still asserts that the bytes decode to that fact, and nothing else has changed.

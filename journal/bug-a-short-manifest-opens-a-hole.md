@@ -15,3 +15,5 @@ each find a wrong row without the fix. They play each cut with live tables, and 
 It was also staged by hand on three processes, with the deletion of compacted tables held back. Without the fix one replica lacked a row and said nothing, until `tessera check` found it. With the fix it reported its rows lost after each of four cuts, and got them from its peers.
 
 **Cost.** The first start after a repair opens the tables twice. No format has changed.
+
+**A second reading** of the code found no fault. A crash between the two openings leaves `spoilt` in place, and the next start begins a manifest that has the note. It staged no new case.

@@ -30,3 +30,8 @@ A bit that flips while a block is being filled does neither. A second reader fli
 - Where a chunk begins or ends among the 16 or 64 keys that share a beginning with the changed one, a search can go astray both ways alike, and those rows can be copied as they were before.
 - RocksDB can read a table back after a compaction, and can guard each entry of a cached block (`paranoid_file_checks`, `block_protection_bytes_per_key`). With a like check of the tables that drains and copies write,
   those might close both. They were not tried.
+
+**A second reading** found no false alarm. The two ways use one iterator, so drains, compactions, tombstones and expiry cannot come between them.
+`store/tests/damage/sound_rows.rs` copies random spans during all of those, with and without a scan's snapshot, and then has a repair read every block. It passed with 25 seeds.
+Five real nodes kept every promise through 386 moves under load, and their logs of 165 of those report no damage. Three million short random inputs made neither `lz4.rs` nor the parser of entries panic or hang. A block expands at most 255-fold.
+The reading did find that [a malformed block was never repaired](bug-malformed-block.md).

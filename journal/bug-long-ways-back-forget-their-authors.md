@@ -17,3 +17,5 @@ This is repeated until no note adds any, and the result becomes the live note. T
 **A second reader's attack** found no way to make a note vouch for a batch of a history that the journal has lost: the boot that follows a setback begins at or before that batch, and so is named in place of its author.
 It found one fault. A start added to the note only if it could read the list of the tables that were given up. After 32 starts that could not, the note had no boot in common with the journal, and the rows stayed lost.
 Now the folder's name is enough. `rows_come_back_though_the_list_of_their_tables_was_hidden_for_many_starts` fails without that.
+
+A further reader of the code found no fault in telling given-up tables by the name of their folder, and staged no new case.

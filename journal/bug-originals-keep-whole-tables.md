@@ -34,3 +34,5 @@ Now only a folder that is named as originals gets holes. `tables_that_were_given
 
 Otherwise the fix holds, by reading. RocksDB unlinks a table only once no scan or compaction can read it, a folder that is deleted meanwhile leaves a name uncounted and so the table whole, and a table whose index or tombstones cannot be read keeps more and not less.
 A backup that links to a table between the count of its names and the punching gets the holes, but none in the rows that are lost at that moment. No crash was staged in the middle of the punching.
+
+A further reader of the code found no fault in telling given-up tables by the name of their folder, and staged no new case.

@@ -4,7 +4,7 @@
 //! and deleted. No later read can give the right row, so there are no originals to keep, but only the rows as they were found.
 //!
 //! A key that has changed after its block was filled is out of order, or unknown to the table's filter. No search finds it and no
-//! deletion hides it, so its block is emptied like a bad one.
+//! deletion hides it, so its block is emptied like a bad one. So is a block that is malformed.
 
 use std::ops::Range;
 
@@ -18,12 +18,12 @@ use crate::cell::Family;
 use crate::tables::{self, Tables};
 use crate::{Error, Options, all_keys, folder, row_checksum};
 
-/// A block that has wrong rows, or keys that are out of order.
+/// A block that has wrong rows or keys that are out of order, or is malformed.
 struct WrongBlock {
     place: Range<usize>,
     /// What it may hold.
     span: Span,
-    is_in_order: bool,
+    is_searchable: bool,
     rows: Vec<WrongRow>,
 }
 
@@ -64,7 +64,7 @@ impl Repair<'_> {
         for (table, blocks) in &found {
             let mut places = Vec::new();
             for block in blocks {
-                let mut is_searchable = block.is_in_order;
+                let mut is_searchable = block.is_searchable;
                 for row in &block.rows {
                     let missing_from = row.missing_from();
                     if is_found(&closed, row)? {
@@ -113,14 +113,18 @@ impl Repair<'_> {
         let Some(mut outline) = Outline::of(&tables::path_of(table, &self.rows)) else { return wrong };
         for (last, place) in outline.blocks().unwrap_or_default() {
             let (mut previous, mut is_in_order, mut rows) = (first.clone(), true, Vec::new());
-            outline.for_each(&place, |key, stored| {
+            let is_well_formed = outline.for_each(&place, |key, stored| {
                 is_in_order &= (&previous[..]..=&last[..]).contains(&key);
                 key.clone_into(&mut previous);
                 let stored = stored.filter(|stored| !row_checksum::holds(key, stored));
                 rows.extend(stored.map(|stored| WrongRow { family, key: key.into(), stored: stored.into() }));
             });
-            if !is_in_order || !rows.is_empty() {
-                wrong.push(WrongBlock { place, span: family.span_over(&first, &last), is_in_order, rows });
+            let span = family.span_over(&first, &last);
+            if is_well_formed == Some(false) {
+                // RocksDB might fail a search for any of its rows.
+                wrong.push(WrongBlock { place, span, is_searchable: false, rows: vec![] });
+            } else if !is_in_order || !rows.is_empty() {
+                wrong.push(WrongBlock { place, span, is_searchable: is_in_order, rows });
             }
             // A key may have versions in two blocks.
             first = last;

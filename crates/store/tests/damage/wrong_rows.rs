@@ -141,6 +141,27 @@ fn a_deletion_that_is_out_of_order_is_not_copied_and_costs_its_block() {
     assert!((1..200).contains(&disk.count_lost()) && disk.lost[0].contains(&span(0..1).start));
 }
 
+/// The bit is in a length, in a row's type, in a restart's offset or in their count. The second table is compressed.
+#[test]
+fn a_block_that_is_malformed_though_its_checksum_holds_costs_its_rows() {
+    let plain = [(0, 1), (1, 1), (2, 1), (3, 64), (8, 64), (-8, 1), (-1, 1)].map(|flip| (0, flip));
+    let compressed = [(0, 1), (2, 64), (3, 1), (-8, 1), (-1, 64)].map(|flip| (1, flip));
+    for (table, (place, bit)) in plain.into_iter().chain(compressed) {
+        let mut disk = Disk::new();
+        let table = disk.tables()[table].clone();
+        change_block(&mut disk, &table, |block| {
+            block[block.len().wrapping_add_signed(place) % block.len()] ^= bit
+        });
+        let report = chunk(&disk).and_then(|_| disk.load()).unwrap_err();
+        disk.store = None;
+        repair(disk.folder.path(), &Options::small(), &report).unwrap();
+        let again = repair(disk.folder.path(), &Options::small(), &report);
+        assert!(matches!(again, Err(Error::Unfounded(_))), "the emptied block is well formed");
+        disk.reopen(&[]);
+        assert!((1..50).contains(&disk.count_lost()));
+    }
+}
+
 /// RocksDB stops writing, and calls that damage, although every block passes its checksum.
 #[test]
 fn a_key_that_a_compaction_finds_out_of_order_costs_its_block() {
@@ -222,6 +243,16 @@ fn a_row_whose_key_has_changed_is_not_read_as_absent() {
     let mut disk = Disk::new();
     change(&mut disk, "short", 300, |key, _| key[0] ^= 1);
     assert!(disk.load().map_or(true, |rows| rows[600].1.is_some()), "the row is read as absent");
+}
+
+/// The same open bug. The type that follows a key says whether it is deleted, and a deletion has no checksum.
+#[test]
+#[should_panic(expected = "the row is read as absent")]
+fn a_row_whose_type_has_changed_is_not_read_as_absent() {
+    let mut disk = Disk::new();
+    let table = disk.tables()[0].clone();
+    change_block(&mut disk, &table, |block| block[8] ^= 1);
+    assert!(disk.load().map_or(true, |rows| rows[0].1.is_some()), "the row is read as absent");
 }
 
 /// The same open bug. A scan takes the table to have nothing more before the changed key, which it never reaches.

@@ -25,8 +25,16 @@ If its machine reboots instead, it has no anchor, and waits anyway.
 **Cost.** The wire has version 7, and the data folder format 6. Each reboot of a member costs every node a few bytes of journal and at most one sync, and the list of restarts goes once more over each link that is in use.
 That list has about seven more bytes for each member that has ever rebooted. A kill costs nothing more.
 A sound disk that starts after another life has arrived in its name now waits for its absent witnesses, even if no node that is up has met that life.
-An arrival that a removed node makes up has the same effect on a member that runs.
+An arrival that a removed node makes up has the same effect on a member that runs, [unless it is withheld](bug-made-up-arrival-ends-a-quarantine.md).
 
-**Tests.** `left_folders.rs` in the schedules, with the mutants `R14-arrival*`, and `a-folder-left-on-its-old-machine-is-trusted.py` with `HOW=later`. No script plays the rule that a list is confirmed only once it is synced.
+**Tests.** `left_folders.rs` in the schedules, with the mutants `R14-arrival*`, and `a-folder-left-on-its-old-machine-is-trusted.py` with `HOW=later`.
+
+## A second reading
+
+- *A suspicion in mid-life.* A trial build had nodes suspect their disks at random, during the storms and moves of 400 seeds. None gave a wrong answer or a panic. 78 did not settle, and each of the 37 that were traced ended with at least two suspect replicas, which need an operator's word.
+- *A map without the list.* A replica that such a map creates begins as suspect, and a newcomer cannot be filled without reading a holder's list. `a_node_is_told_of_a_move_until_it_has_synced_it` now plays the rule that a list is confirmed only once it is synced.
+- *Ties.* A tie makes a disk suspect, so `tessera node trust --rebooted` does not cover a left folder whose machine has rebooted once. One that has rebooted twice, unheard, outranks the other life and is only unproven, as it was before there were arrivals.
+  A folder that is taken back leaps from its own rank, so a second one of the same member can tie with the first, and then needs one more word. These were read, and not played.
+- *Size.* The list has one entry for each member, so 600 members that have all rebooted add some 4 KB to it. It is on every letter to a peer until that peer has confirmed it. This was not measured.
 
 **What is left.** If an operator trusts the moved folder while P is down, P has heard nothing, and [no design can help](bug-what-no-anchor-can-close.md#a-folder-that-was-left-on-its-old-machine).

@@ -596,4 +596,9 @@ These changed with [the journal's running hash](bug-parts-that-fit.md).
 `a_node_that_was_away_passes_on_no_restart_that_a_removed_node_made_up` in `forks.rs` has one more line, `expect_doubt(1)`. The restart that is made up is [an arrival](bug-left-folder-meets-a-later-replica.md), so node 1 now doubts its disk, which the monitor
 would call needless before the script had reached its assertion. It is still expected to fail, with the same message.
 
+A second reader found the moved test **as strict**, by comparing its steps one by one, and the reproduction too, whose first two stories are unchanged. The line `expect_doubt(1)` was **weaker**, once the quarantine had made that test pass:
+it allowed the very doubt that [ended the quarantine](bug-made-up-arrival-ends-a-quarantine.md). The line and the method are gone, so the test is as it was before.
+
 `Script::set_back_to` gave the machine a fork of the earlier disk, while the process went on writing its journal to the first. No script had started such a machine again. The machine now gets the disk that its process writes to.
+A second reader found that **as strict**, by reading: the process and its journal are the same as before, and only a later start sees a difference.
+The mutant `R14-set-back` is now held to another script, since the first has two defences. Two mutants quote a rule that has moved to `Chain::lacks_note`, and break it as before.

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tessera_model::{Instant, NodeId};
 
 use super::Member;
+use super::arrivals::ArrivalRumours;
 use crate::journal::Fact;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -21,8 +22,9 @@ pub(crate) struct Hearsay {
     informants: BTreeMap<NodeId, Informant>,
     /// The boots that this node had taken on from a removed one (R14), and has yet to pass on or see refuted.
     withheld: BTreeMap<NodeId, u64>,
+    pub(super) arrivals: ArrivalRumours,
     #[serde(skip)]
-    is_unsaved: bool,
+    pub(super) is_unsaved: bool,
     /// When the last informant was added, and when all were last looked at.
     #[serde(skip)]
     noted_at: Instant,
@@ -37,6 +39,12 @@ struct Informant {
     heard_at: Instant,
     /// The nodes of whose restarts it has told, each with the latest boot that is known without it.
     rumours: BTreeMap<NodeId, u64>,
+}
+
+impl Hearsay {
+    pub(super) fn is_informant(&self, node: NodeId) -> bool {
+        self.informants.contains_key(&node)
+    }
 }
 
 /// Keeping track.
@@ -87,6 +95,7 @@ impl Member {
         let count = informants.len();
         informants.retain(|&teller, informant| !self.was_in_touch(teller, informant.heard_at));
         self.hearsay.is_unsaved |= informants.len() < count;
+        self.hearsay.arrivals.keep_only(|teller| informants.contains_key(&teller));
         self.hearsay.informants = informants;
     }
 
@@ -107,7 +116,8 @@ impl Member {
 
     /// For a checkpoint, which has none of this.
     pub(super) fn repeat_hearsay(&mut self) {
-        if !self.hearsay.informants.is_empty() || !self.hearsay.withheld.is_empty() {
+        let Hearsay { informants, withheld, arrivals, .. } = &self.hearsay;
+        if !informants.is_empty() || !withheld.is_empty() || arrivals.are_any_withheld() {
             self.hearsay.is_unsaved = true;
         }
         self.replicas.repeat_quarantines(&mut self.context);
@@ -127,6 +137,7 @@ impl Member {
         self.recoveries.clear();
         self.context.links.lose_outboxes();
         self.replicas.quarantine(&mut self.context);
+        self.withhold_arrivals();
         for (node, known) in removed.into_iter().flat_map(|(_, informant)| informant.rumours) {
             let known = known.max(self.sighted_boot(node).unwrap_or_default());
             self.boots.latest.entry(node).and_modify(|latest| *latest = known.min(*latest));

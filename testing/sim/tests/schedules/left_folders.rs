@@ -4,6 +4,7 @@ use tessera_protocol::Trust;
 use tessera_protocol::report::Event;
 use tessera_sim::RuleId;
 
+use super::forks::{revoke, with_letters_of_a_removed_node};
 use super::irreparable::has_both_writes_or_refuses;
 use super::*;
 
@@ -141,4 +142,86 @@ fn a_life_that_was_left_paused_loses_nothing_with_a_later_replica() {
     cluster.start(3);
     cluster.set_back_to(2, paused);
     has_both_writes_or_refuses(&mut cluster);
+}
+
+/// 3 loses the arrival to a power cut. All that it hears afterwards is a letter that 1 wrote to its earlier boot.
+#[test]
+fn a_node_is_told_of_a_move_until_it_has_synced_it() {
+    let mut cluster = strict(&[1, 2, 4]);
+    cluster.read(3, "k0");
+    cluster.run_for(FORGETTING);
+    cluster.stall_journal(3, ms(5000));
+    let apart = cluster.cut(&[2], &[3]);
+    cluster.swap_machines(2);
+    cluster.back_up(2);
+    cluster.start(2);
+    cluster.run_for(ms(100));
+    (0..3).for_each(|_| _ = cluster.read(3, "k0"));
+    let late = cluster.hold(|parcel| [1, 4].contains(&parcel.from.0) && parcel.to.0 == 3);
+    cluster.get(3, &["k0"]);
+    cluster.run_for(ms(20));
+    let letters = cluster.held(late).to_vec();
+    assert!(!letters.is_empty());
+    cluster.crash(3);
+    cluster.swap_disks(2);
+    cluster.swap_machines(2);
+    [1, 4].into_iter().for_each(|machine| cluster.kill(machine));
+    cluster.isolate(&[1, 2, 3, 4]);
+    cluster.lift(late);
+    cluster.run_for(ms(5000));
+    cluster.start(3);
+    cluster.run_for(ms(100));
+    letters.into_iter().for_each(|letter| cluster.deliver(letter));
+    cluster.run_for(ms(100));
+    cluster.lift(apart);
+    cluster.start(2);
+    cluster.get(3, &["k0"]);
+    cluster.run_for(ms(5000));
+    assert_eq!(replica(&cluster, 2).unwrap().doubt, Some(Trust::Suspect));
+}
+
+/// If 3 told 1 of the arrival, it would have to leave its quarantine to be a witness.
+#[test]
+fn made_up_votes_are_dropped_though_an_arrival_is_made_up_with_them() {
+    let (mut cluster, away, letters) = with_letters_of_a_removed_node(|other| {
+        restart(other, &[1]);
+        other.run_for(ms(1000));
+        other.commit(4, &["k0"]);
+    });
+    cluster.run_for(ms(3000));
+    letters.into_iter().for_each(|letter| cluster.deliver(letter));
+    cluster.run_for(ms(100));
+    cluster.lift(away);
+    cluster.run_for(ms(20_000));
+    assert_eq!(cluster.stored_value(2, "k0").unwrap(), "1,", "the removed node's write has been passed on");
+}
+
+/// 3 has heard of the move from 4 alone, which is then removed. Those who tell it so have not heard of the move.
+#[test]
+fn a_true_arrival_from_a_removed_node_is_passed_on_if_no_other_voter_is_heard() {
+    let mut cluster = strict(&[1, 2, 3]);
+    cluster.run_for(FORGETTING);
+    let others = cluster.isolate(&[1, 2, 3, 4]);
+    let deaf = cluster.isolate(&[3]);
+    cluster.swap_machines(2);
+    cluster.back_up(2);
+    cluster.start(2);
+    cluster.run_for(ms(5000));
+    cluster.overrule(2, cluster.word_for(2));
+    cluster.commit(4, &["k0"]);
+    cluster.kill(1);
+    cluster.swap_disks(2);
+    cluster.swap_machines(2);
+    cluster.run_for(ms(1));
+    cluster.lift(deaf);
+    cluster.get(4, &["k0"]);
+    cluster.run_for(ms(3000));
+    cluster.destroy(4);
+    revoke(&mut cluster, 4);
+    cluster.lift(others);
+    cluster.run_until(|cluster| cluster.node(3).map().unwrap().has_removed("m4"));
+    cluster.run_for(ms(10));
+    cluster.start(2);
+    has_both_writes_or_refuses(&mut cluster);
+    assert_eq!(replica(&cluster, 2).unwrap().doubt, Some(Trust::Suspect));
 }

@@ -33,6 +33,16 @@ A range now halts after a set-back if a majority of its replicas, the node inclu
 
 **Tests.** `set_back.rs` in the schedules, with the mutants `R14-set-back-*`. It has not been played on real processes, which cannot be set back with their memory.
 
+## Two ways round it, by a kill
+
+**A witness that had missed a removal.** Its letters are not read, but they count as proof that the node runs at its address. A node that had outgrown the witness and been killed could thus show it a new boot unchecked, and the witness gave up its sighting for that one.
+The witness now makes the same comparison as the node, and takes on no boot whose disk lacks the last note of it. It also asks for the map of a sender that it will not read, since its answer would otherwise go unread in turn.
+
+**A kill while the journal was still short.** The node was found out, but as an old disk, so a range that had gone on before the kill did not halt. An old disk has no anchor that fits it.
+So if a boot ends short of what a witness saw, and no start since has been an [arrival](bug-left-folder-meets-a-later-replica.md), the anchor was set back too, and that counts as a set-back.
+
+Neither changes a format. The tests are `a_witness_that_has_missed_a_removal_is_heeded_after_the_node_has_been_killed` and `a_range_that_has_gone_on_after_a_set_back_halts_though_the_node_was_killed`, with the mutants `R14-set-back-unsealed`, `-news` and `-short`.
+
 ## What is left
 
 Beside an absent witness [nothing can show it](bug-what-no-anchor-can-close.md). A witness that has restarted knows only what it had journaled, which it does four times a second at most.
@@ -41,4 +51,7 @@ A peer from which the node had no letter between the snapshot and the set-back, 
 `a_witness_that_has_only_listened_is_heeded_after_the_journal_has_grown_past_what_it_saw` shows that, and is expected to fail. Nothing that this peer has said has reached either history, so there is nothing of its own to compare.
 The node would have to tell any of its own letters from any that the other history wrote, without knowing which of them arrived. That takes memory for each unanswered letter, or trust in a clock that was set back too. Neither was built.
 
-A node that is killed after the set-back, while its journal is still short of what the witness saw, looks like one with an old disk. It is found out, but halts only the ranges that have gone on without a holder since that kill.
+An old letter of the witness raises the number too, if it comes after the journal has outgrown what the witness saw, and before any newer one. It must have been delayed past later letters, or delivered twice, which one connection never does.
+`a_witness_is_heeded_after_one_of_its_old_letters_has_come_again` shows that, and is expected to fail. The note would have to name the letter and not the batch, which changes both formats, and was not tried.
+
+A node whose machine reboots after the set-back, while its journal is still short of what the witness saw, looks like one with an old disk. It is found out, but halts only the ranges that have gone on without a holder since that reboot.

@@ -43,10 +43,11 @@ impl Member {
     /// Whether the peer has seen one of this disk's boots do what it has not done here.
     pub(super) fn is_set_back_from(&self, peer: NodeId, seen: Sighting) -> bool {
         let context = &self.context;
-        let lacks_note = context.links.get(peer).is_some_and(|link| link.last_heard < seen.last_heard);
-        // A note that a kill has taken was in a batch that a later boot has written anew.
-        let has_that_batch = || context.chain.of(seen.last_heard).is_some_and(|boot| boot.id == seen.boot);
-        seen.boot == context.boot && seen.synced > context.journal.synced() || lacks_note && has_that_batch()
+        let (chain, arrival) = (&context.chain, self.boots.restarts.arrivals.get(&context.me).copied());
+        seen.boot == context.boot && seen.synced > context.journal.synced()
+            || context.links.get(peer).is_some_and(|link| chain.lacks_note(seen, link.last_heard))
+            // An anchor has proved each later start whole, so the anchor was set back too.
+            || chain.is_cut_short_unnoticed(seen, arrival)
     }
 
     pub(super) fn note_witness_of_set_back(&mut self, node: NodeId) {

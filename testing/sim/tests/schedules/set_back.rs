@@ -4,6 +4,7 @@ use tessera_protocol::Overrule;
 use tessera_protocol::report::{Condition, Event};
 use tessera_sim::RuleId;
 
+use super::forks::revoke;
 use super::irreparable::has_both_writes_or_refuses;
 use super::*;
 
@@ -137,4 +138,61 @@ fn a_witness_that_has_only_listened_is_heeded_after_the_journal_has_grown_past_w
     outgrow_the_witness(&mut cluster);
     hear_the_witness_for_a_while(&mut cluster, rules);
     has_both_writes_or_refuses(&mut cluster);
+}
+
+/// 1 has missed a removal, so 2 reads none of its letters. It answers them, which tells 1 that its new boot is at its address.
+#[test]
+fn a_witness_that_has_missed_a_removal_is_heeded_after_the_node_has_been_killed() {
+    let (mut cluster, rules) = set_back_after(100);
+    revoke(&mut cluster, 7);
+    outgrow_the_witness(&mut cluster);
+    cluster.kill(2);
+    cluster.start(2);
+    cluster.run_for(ms(100));
+    let unheard = cluster.discard(|parcel| (parcel.from.0, parcel.to.0) == (2, 1));
+    cluster.cut(&[1], &[3, 4, 5, 6, 7, 8, 9, 10, 11, 12]);
+    cluster.lift(rules[0]);
+    cluster.run_for(ms(3000));
+    hear_the_witness_for_a_while(&mut cluster, [unheard, rules[1]]);
+    has_both_writes_or_refuses(&mut cluster);
+    assert!(cluster.count(Event::RollbackFound) > 0);
+}
+
+/// 2 and 3 commit without the lost writes. 2 is killed while its journal is short, and starts when 1 is back.
+#[test]
+fn a_range_that_has_gone_on_after_a_set_back_halts_though_the_node_was_killed() {
+    let (mut cluster, [absence, missed]) = set_back_after(50);
+    cluster.lift(missed);
+    cluster.commit(3, &["k0.later"]);
+    cluster.kill(2);
+    cluster.cut(&[1], &[3]);
+    cluster.lift(absence);
+    cluster.start(2);
+    cluster.run_for(ms(5000));
+    assert_eq!(replica(&cluster, 3).unwrap().condition, Condition::Halted);
+}
+
+/// An open bug. See "Known issues" in the README. 2 gets once more the first letter that 1 wrote after the snapshot.
+#[test]
+#[should_panic(expected = "the set-back is not found")]
+fn a_witness_is_heeded_after_one_of_its_old_letters_has_come_again() {
+    let [snapshot, mut cluster] = twins();
+    cluster.isolate(&[3]);
+    let apart = cluster.isolate(&[1, 2]);
+    let late = cluster.hold(|parcel| (parcel.from.0, parcel.to.0) == (1, 2));
+    cluster.append(1, &["k0"]);
+    cluster.run_for(ms(5));
+    let letters = cluster.held(late).to_vec();
+    cluster.lift(late);
+    (0..100).for_each(|_| cluster.commit(1, &["k0.lost"]));
+    cluster.commit(1, &["k0"]);
+    let absence = cluster.isolate(&[1]);
+    cluster.run_for(ms(1));
+    cluster.set_back_to(2, snapshot);
+    cluster.lift(apart);
+    outgrow_the_witness(&mut cluster);
+    cluster.lift(absence);
+    letters.into_iter().for_each(|letter| cluster.deliver(letter));
+    cluster.run_for(ms(3000));
+    assert!(cluster.count(Event::RollbackFound) > 0, "the set-back is not found");
 }

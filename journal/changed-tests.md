@@ -676,8 +676,5 @@ With the hash of a staged copy, `a_staged_copy_from_another_history_is_not_insta
 It demands more than it did: that the span is reported lost, also with the whole store of the other history, and that a copy with the same rows is installed. A second reader found it **stricter**.
 and `find` finds nothing in a table that is gone, but still panics on any other error. The bit and the assertions are the same. No other reader has checked these changes. A third reader found both changes as strict: the fault, the read that meets it and the limits are the same.
 
-## The number of a fact
-
-Three tests in `node/src/replay.rs` spell out the encoding of a `Cleared` fact. Two facts have been added before it, so its number there is now 19 instead of 17. The helper still asserts that the bytes decode to that fact, and nothing else has changed.
 A second reader found that **as strict**, by reading: the process and its journal are the same as before, and only a later start sees a difference.
 The mutant `R14-set-back` is now held to another script, since the first has two defences. Two mutants quote a rule that has moved to `Chain::lacks_note`, and break it as before.

@@ -578,6 +578,16 @@ A stop flushes the store, so a row that the test finds there is in a table. The 
 `a_disowned_node_that_is_restarted_before_it_has_a_place_returns_without_seeds` is no longer expected to fail. Its body is the same, and is now also run under TLS.
 `the_system_range_grows_although_its_first_replica_hears_too_few_nodes` is no longer expected to fail either, and is otherwise the same. The mutant `bug-two-sizes` breaks the new rule, and is caught by the same script.
 
+A second reader, who also read the next section, found this.
+
+**The words of trust** are as strict. Each changed script gives the word that the command would now send, and keeps its faults and its assertions about data. The three mutants that went had no code left to break.
+The two reproductions differ from their first forms in how they find the label, in their comments, and in skipping an anchor that is gone. Both were run, with their controls. `a-folder-left-on-its-old-machine-is-trusted.py` still shows its lost write,
+and ends as unable to run if no alarm gives a label. `the-right-disk-is-set-aside…` passes only if Alice has 0, whichever word it gives.
+
+**The two scripts that are no longer expected to fail**, about the system range and a full node, and the test of the disowned node, have the bodies that they had. The mutants `bug-budget`, `bug-refusals` and `bulk-draw` break what they broke.
+`bug-hot-room` now also lifts [the bound for each key](bug-flooded-key-commits-nothing.md), which would otherwise hide it, and `bug-full-draw` and `bug-system-range-stays-small` quote the new code.
+Another reader found those last two **as strict**. `bug-hot-room` now breaks two rules together, so **the room that all hot keys share has no mutant of its own**.
+
 ## Two mistakes of the simulator's own
 
 Both were found by new seeds on `53d2c8e`, and both seeds pass on the same protocol once the simulator is corrected.
@@ -587,12 +597,25 @@ Both were found by new seeds on `53d2c8e`, and both seeds pass on the same proto
   The operator's rule has always been to overrule only a wait for a disk that is gone. It now speaks only if every witness that the node awaits is gone, so more waits must end by themselves. The trace now shows each word.
 - **`bereavement` left a link blocked for good** when the victim did not hear of the loss in time. In seed 760003705 a second replica then died, and the two that remained could not talk, so a request never ended.
   That link is now opened, as it always was when the victim did hear.
+
+A second reader found that **both diagnoses of the simulator hold**, by the traces of `53d2c8e`.
+
+- In seed 700026375, the relapsed m2 ends its doubt in all three ranges in one batch at 2,861 ms, and has no letter from the witness m4 until 2,938 ms, when that exposes it. Only the word can have done that.
+  The operator now speaks in fewer cases and no check was changed, so every wait that had to end by itself still must. It can in principle still speak too soon, since a report names a living witness only once that has been silent for a while. That would fail a sound run, and pass no broken one.
+- In seed 760003705, every letter from m4 to m3 is held from 1.7 s to the end of the run, by a rule that nothing lifts. With m1 dead, no system could have answered. The fault still lasts for as long as the victim is awaited.
+
 ## The mutants `map-fork-restart`, `seal-wishes` and `steady-message`
 
 A node now asks its peers for the hashes that it lacks, so `a_fork_is_found_again_after_the_node_that_is_ahead_has_been_restarted` can pass though a checkpoint has none. That test is unchanged.
 The mutant `map-fork-restart` now names `a_node_that_has_leapt_finds_a_fork_by_itself_even_after_a_restart`, in which those questions are lost. The other two quote code that has moved, and break the same rules as before.
 In `a_map_that_lacks_a_seal_stops_only_the_node_that_has_it`, the node that leaps now has the hashes too, so that test no longer catches `seal-missed`. It is unchanged, and `…stops_its_node_though_no_hash_shows_the_fork` was added for that mutant.
 Five tests in `forks.rs` and `impossible.rs` are no longer expected to fail, and their bodies are unchanged.
+
+A second reader found the five tests **as strict**: only their marks and comments have changed, and two helpers of `forks.rs` have become visible to other files. `map-fork-restart`, `seal-missed` and `steady-message` are **as strict** too.
+The first two make the same edits as before, and each names a new test that isolates its rule. `seal-wishes` had become **weaker**: its edit also switched off the quarantine, so a test could have caught it for that alone.
+It now breaks only its own rule again.
+
+The mutant that quotes `may_vote` has since been given that function's new wording, and breaks the same rule. `made_up_votes_are_dropped_though_another_replica_restarts` has a new comment. Another reader found both as strict.
 
 ## Two tests that demanded a larger loss than is needed
 
@@ -605,6 +628,18 @@ The tests of room moved from `taking_back.rs` to `room.rs` with the same faults 
 `rows-that-were-unreadable-for-a-while-stay-lost.sh` has two more stories, `AGAIN` and `STAYS`. Without those variables it does what it did.
 The store's tests of damage now also stand in for `open`, which passes every call on but those for one file of one new test.
 
+A second reader compared these changes with the tests as they were.
+
+- `a_damaged_copy_costs_its_span_and_is_not_installed_again` is **as strict**. The two other faults demand what they did. For the third, a read without an error shows that the bad table was not installed again, and each row that is no longer reported lost is compared.
+- `a_bad_block_among_the_later_writes_costs_only_the_way_back` is **stricter**. It still demands the same mark and a loss within the hole, and now compares every other row, so a key of the bad block that came back without its last write would fail it.
+- The four tests that moved to `room.rs` are **as strict**, with the same faults, limits and assertions. Those that were expected to fail have only lost that mark.
+- The model, the script and the stand-in for `open` are **as strict**, since they do what they did unless a variable or the one new test says otherwise.
+- Two new tests were changed so as not to depend on a compaction. `a_block_of_a_copy_that_stays_bad_keeps_only_its_own_rows_lost` no longer demands that the install or a read reports the damage, which the first test here does. Its verdict is the same.
+
+That reader also changed the model in `given_up.rs`: if `FAULTS` is set, [its starts flush as a node's do](bug-long-ways-back.md). Without that variable, as in CI, it plays what it did.
+And `a_bad_block_costs_only_its_rows_after_a_compaction` failed twice on a busy machine. It chose and damaged its table in an open store, where a further compaction had just deleted it. It and its sibling now do so while the store is closed,
+and `find` finds nothing in a table that is gone, but still panics on any other error. The bit and the assertions are the same. A third reader found both changes as strict: the fault, the read that meets it and the limits are the same.
+
 ## Parts that fit
 
 These changed with [the journal's running hash](bug-parts-that-fit.md).
@@ -615,6 +650,17 @@ These changed with [the journal's running hash](bug-parts-that-fit.md).
 - `a_store_that_was_killed_while_it_began_anew_is_not_asked_about_a_batch_that_it_never_had` listed the batches whose authors are compared, and that function is gone. It now asks for the verdict on the same store.
   Its other cases of a mark and a reach are in the test after it, but for a journal that starts at batch 1.
 - The `segments` decoder puts the file's identity at its new place in a page. The kept inputs stay, and a copy of each in the new layout was added to the corpus and to `crashes.hex`.
+
+A second reader found each **as strict**, by reading.
+
+- The first store differs from the node's own only in its hash, so that alone can refuse it. The two tests that moved have the same assertions and limits.
+- The second test is given only what the journal's thread gives a real store, and still demands that no row is lost.
+- The third asks for the verdict on the store that was once wrongly refused, and also demands that its twin of another history is refused. The old lists named comparisons that no longer exist. The case of a journal
+  that starts at batch 1 guarded against asking about batch 0. `agrees_with` leaves that out, and every restart before the first trim goes through it.
+- The decoder's assertions are unchanged. The old inputs no longer spell the pages that they did, which the added copies make up for.
+
+With the hash of a staged copy, `a_staged_copy_from_another_history_is_not_installed_although_it_has_the_same_name` lost its `should_panic`, and its batch has the `Verify` that a replay now puts before each install.
+It demands more than it did: that the span is reported lost, also with the whole store of the other history, and that a copy with the same rows is installed. A second reader found it **stricter**.
 
 ## A left folder, and a restart that is made up
 
@@ -627,54 +673,5 @@ A second reader found the moved test **as strict**, by comparing its steps one b
 it allowed the very doubt that [ended the quarantine](bug-made-up-arrival-ends-a-quarantine.md). The line and the method are gone, so the test is as it was before.
 
 `Script::set_back_to` gave the machine a fork of the earlier disk, while the process went on writing its journal to the first. No script had started such a machine again. The machine now gets the disk that its process writes to.
-
-## A second reading of the tests of kept folders
-
-A second reader compared [the changes above](#two-tests-that-demanded-a-larger-loss-than-is-needed) with the tests as they were.
-
-- `a_damaged_copy_costs_its_span_and_is_not_installed_again` is **as strict**. The two other faults demand what they did. For the third, a read without an error shows that the bad table was not installed again, and each row that is no longer reported lost is compared.
-- `a_bad_block_among_the_later_writes_costs_only_the_way_back` is **stricter**. It still demands the same mark and a loss within the hole, and now compares every other row, so a key of the bad block that came back without its last write would fail it.
-- The four tests that moved to `room.rs` are **as strict**, with the same faults, limits and assertions. Those that were expected to fail have only lost that mark.
-- The model, the script and the stand-in for `open` are **as strict**, since they do what they did unless a variable or the one new test says otherwise.
-- Two new tests were changed so as not to depend on a compaction. `a_block_of_a_copy_that_stays_bad_keeps_only_its_own_rows_lost` no longer demands that the install or a read reports the damage, which the first test here does. Its verdict is the same.
-
-That reader also changed the model in `given_up.rs`: if `FAULTS` is set, [its starts flush as a node's do](bug-long-ways-back.md). Without that variable, as in CI, it plays what it did.
-And `a_bad_block_costs_only_its_rows_after_a_compaction` failed twice on a busy machine. It chose and damaged its table in an open store, where a further compaction had just deleted it. It and its sibling now do so while the store is closed,
-and `find` finds nothing in a table that is gone, but still panics on any other error. The bit and the assertions are the same. A third reader found both changes as strict: the fault, the read that meets it and the limits are the same.
-
-## A second reading of the two sections above
-
-**The words of trust** are as strict. Each changed script gives the word that the command would now send, and keeps its faults and its assertions about data. The three mutants that went had no code left to break.
-The two reproductions differ from their first forms in how they find the label, in their comments, and in skipping an anchor that is gone. Both were run, with their controls. `a-folder-left-on-its-old-machine-is-trusted.py` still shows its lost write,
-and ends as unable to run if no alarm gives a label. `the-right-disk-is-set-aside…` passes only if Alice has 0, whichever word it gives.
-
-**The two scripts that are no longer expected to fail**, about the system range and a full node, and the test of the disowned node, have the bodies that they had. The mutants `bug-budget`, `bug-refusals` and `bulk-draw` break what they broke.
-`bug-hot-room` now also lifts [the bound for each key](bug-flooded-key-commits-nothing.md), which would otherwise hide it, and `bug-full-draw` and `bug-system-range-stays-small` quote the new code.
-
-**Both diagnoses of the simulator hold**, by the traces of `53d2c8e`.
-
-- In seed 700026375, the relapsed m2 ends its doubt in all three ranges in one batch at 2,861 ms, and has no letter from the witness m4 until 2,938 ms, when that exposes it. Only the word can have done that.
-  The operator now speaks in fewer cases and no check was changed, so every wait that had to end by itself still must. It can in principle still speak too soon, since a report names a living witness only once that has been silent for a while. That would fail a sound run, and pass no broken one.
-- In seed 760003705, every letter from m4 to m3 is held from 1.7 s to the end of the run, by a rule that nothing lifts. With m1 dead, no system could have answered. The fault still lasts for as long as the victim is awaited.
-Five tests in `forks.rs` and `impossible.rs` are no longer expected to fail, and their bodies are unchanged.
-
-A second reader found the five tests **as strict**: only their marks and comments have changed, and two helpers of `forks.rs` have become visible to other files. `map-fork-restart`, `seal-missed` and `steady-message` are **as strict** too.
-The first two make the same edits as before, and each names a new test that isolates its rule. `seal-wishes` had become **weaker**: its edit also switched off the quarantine, so a test could have caught it for that alone.
-It now breaks only its own rule again.
-
-The mutant that quotes `may_vote` has since been given that function's new wording, and breaks the same rule. `made_up_votes_are_dropped_though_another_replica_restarts` has a new comment. Another reader found both as strict.
-
-A second reader found each **as strict**, by reading.
-
-- The first store differs from the node's own only in its hash, so that alone can refuse it. The two tests that moved have the same assertions and limits.
-- The second test is given only what the journal's thread gives a real store, and still demands that no row is lost.
-- The third asks for the verdict on the store that was once wrongly refused, and also demands that its twin of another history is refused. The old lists named comparisons that no longer exist. The case of a journal
-  that starts at batch 1 guarded against asking about batch 0. `agrees_with` leaves that out, and every restart before the first trim goes through it.
-- The decoder's assertions are unchanged. The old inputs no longer spell the pages that they did, which the added copies make up for.
-
-With the hash of a staged copy, `a_staged_copy_from_another_history_is_not_installed_although_it_has_the_same_name` lost its `should_panic`, and its batch has the `Verify` that a replay now puts before each install.
-It demands more than it did: that the span is reported lost, also with the whole store of the other history, and that a copy with the same rows is installed. A second reader found it **stricter**.
-and `find` finds nothing in a table that is gone, but still panics on any other error. The bit and the assertions are the same. No other reader has checked these changes. A third reader found both changes as strict: the fault, the read that meets it and the limits are the same.
-
 A second reader found that **as strict**, by reading: the process and its journal are the same as before, and only a later start sees a difference.
 The mutant `R14-set-back` is now held to another script, since the first has two defences. Two mutants quote a rule that has moved to `Chain::lacks_note`, and break it as before.

@@ -675,3 +675,15 @@ it allowed the very doubt that [ended the quarantine](bug-made-up-arrival-ends-a
 `Script::set_back_to` gave the machine a fork of the earlier disk, while the process went on writing its journal to the first. No script had started such a machine again. The machine now gets the disk that its process writes to.
 A second reader found that **as strict**, by reading: the process and its journal are the same as before, and only a later start sees a difference.
 The mutant `R14-set-back` is now held to another script, since the first has two defences. Two mutants quote a rule that has moved to `Chain::lacks_note`, and break it as before.
+
+## Changes that the sections above left out
+
+Someone who wrote none of these compared them with `53d2c8e`, by reading.
+
+- `a_segment_of_another_journal_is_refused_though_its_pages_and_records_follow_on`, and two tests of long ways back in `given_up.rs`, are no longer expected to fail. Their bodies are unchanged, so they are **stricter**.
+- `a-burst-on-hot-accounts-never-ends.py` has left the table of open bugs, since [its bug is fixed](bug-resends-keep-slow-nodes-overloaded.md). The script is unchanged and must now pass, which is **stricter**.
+- The simulator's store fails a replay that installs a copy without verifying it. That is one more check, and so **stricter**.
+- `scattered_damage.rs` takes its first seed from `SIM_FIRST_SEED`. Without that variable it plays what it did, so it is **as strict**.
+
+**No second reader has given a verdict** on these mutants: `bug-two-sizes`, which breaks a new rule; `R14-set-back`, which is held to another script; `R14-set-back-outgrown` and `R14-set-back-killed`, which quote `Chain::lacks_note`;
+and `quarantine-checkpoint`, which quotes a condition that now covers withheld arrivals too.

@@ -34,10 +34,11 @@ Each letter about a range costs a look at a quorum's links, which was not measur
 
 **Tests.** The three tests `a_node_that_was_away_passes_on_no_…` in `forks.rs`, and `quarantine.rs`, with the mutants `quarantine-…`. Only the simulator can make up such letters.
 
-**What is left.** Three tests in `quarantine.rs` are expected to fail.
+**What is left.** Five tests in `quarantine.rs` are expected to fail.
 - If the replica that could deny a vote is dead, or the member that could deny a restart is silent, the lie is passed on. These are the cases that the larger bug proves to be beyond any rule.
 - If another voter is rebooted during the quarantine, that ends it. The same proof applies: that voter's disk may be old, and have lost a true vote for the write, of which the replica in quarantine is then the only witness.
   `a_replica_in_quarantine_is_the_witness_for_an_old_disk` in `false_alarms.rs` is that history, and must keep the write. A voter that was only killed has a whole disk, and does not end the quarantine.
+- A lie that is told within a second of the last contact goes unnoticed. In the test, n3 passes on its made-up decision, and n2 halts, since it has heard another.
+- Members that were away together, and are a quorum of some range, take themselves to be in touch. In the test, n2 and n3 apply the made-up write, and n1 does not.
 
-By reading, there are these too. A quarantine that has been cut short does not begin again. Members that were away together, and are a quorum of some range, take themselves to be in touch. A lie that is told within a second
-of the last contact goes unnoticed. And a quarantine does not hold back a halt, a fence or a timestamp far ahead, if the removed node gave one.
+By reading, there are these too. A quarantine that has been cut short does not begin again. And a quarantine does not hold back a halt, a fence or a timestamp far ahead, if the removed node gave one.

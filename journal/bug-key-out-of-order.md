@@ -28,6 +28,7 @@ A bit that flips while a block is being filled does neither. A second reader fli
 - A scan walks only one way, so it gives old rows or none for the rest of such a table, until a copy, a compaction or a scan to the changed key finds it.
   `a_key_that_has_changed_within_its_block_hides_no_other_rows_from_a_scan` shows that, and is expected to fail. The same comparison would triple the reading of every scan, and was not built.
 - Where a chunk begins or ends among the 16 or 64 keys that share a beginning with the changed one, a search can go astray both ways alike, and those rows can be copied as they were before.
+  `a_key_that_has_changed_at_the_edge_of_a_chunk_hides_no_rows_from_a_copy` shows that, and is expected to fail.
 - RocksDB can read a table back after a compaction, and can guard each entry of a cached block (`paranoid_file_checks`, `block_protection_bytes_per_key`). With a like check of the tables that drains and copies write,
   those might close both. They were not tried.
 

@@ -26,3 +26,4 @@ RocksDB opens every table of level 0 for any read of its family. So while one of
 Most tables of level 0 span nearly all keys, and then nothing could be. `a_table_of_level_zero_that_cannot_be_opened_keeps_only_its_own_rows_lost` is expected to fail.
 To pass over it, the manifest would have to be written again without that table. That was not tried.
 Nor is anything taken back from a kept copy while its seal or the end of one of its tables stays bad, or from tables that were given up while one is missing.
+`a_copy_whose_seal_stays_bad_gives_its_rows_back` and `a_table_of_a_copy_whose_end_stays_bad_keeps_only_its_own_rows_lost` show the first, and are expected to fail.

@@ -44,7 +44,8 @@ which catches the mutant `copy-unverified`. Real processes cannot stage it witho
 
 Tables are still known by names and ids that are drawn at random. So a single table of the other history passes, in a staged copy or, by reading, in `rows-v2` if it has the same number and size. So does a folder under `damaged/`,
 which may bring its own `journal-hashes`, and given-up tables fall back on their author if that file cannot be written or read.
-`a_single_table_from_another_history_is_not_installed_although_it_has_the_same_name` shows the first, and is expected to fail.
+`a_single_table_from_another_history_is_not_installed_although_it_has_the_same_name` shows the first, and `a_kept_folder_from_another_history_is_not_taken_back_although_it_has_the_same_name`
+shows such a folder. Both are expected to fail.
 
 No cure for those was tried. A hash of a table's bytes would not be one by itself: it cannot tell a foreign table from one with a bad block, which today costs only the rows of that block. For `rows-v2`, each start would also have to read the whole store.
 

@@ -46,4 +46,5 @@ and each repair dropped only one row. That note has the fixes.
   `a_row_whose_key_has_changed_is_not_read_as_absent` shows that, and is expected to fail. A drain checks every row, so this lasts only if the key changes while a table is written.
   A deletion has no checksum at all, since RocksDB keeps no value for one. To prove that a row is absent would take a checksum over all the keys of a span, kept up by every write. That was not built.
 - The checksum does not cover a row's family, which a chunk names in one byte. That byte is unguarded from the moment it is written until the chunk has its own checksum.
+  The taker then stores the row where no load looks for it. `a_row_whose_family_changed_before_its_chunk_got_a_checksum_is_not_read_as_absent` shows that, and is expected to fail.
 - Nothing reads cold rows unasked, so a wrong one stays until it is read.

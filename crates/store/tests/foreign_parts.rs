@@ -3,9 +3,10 @@
 
 use std::fs;
 
-use tessera_model::{Cell, CopyId, Key, Position, Span, Value, Version};
+use tessera_model::{BootId, Cell, ClusterId, CopyId, JournalHash, Key, Position, Span, Value, Version};
+use tessera_protocol::Author;
 use tessera_protocol::disk::{BulkWork, Completion, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
-use tessera_store::{Options, Store};
+use tessera_store::{Options, Store, repair};
 
 /// Two stores seal a copy of one row, and ours is given that `part` of the other before it replays its install.
 /// Returns what it then has for the row, or `None` if it reports it as lost.
@@ -51,4 +52,57 @@ fn a_staged_copy_from_another_history_is_not_installed_although_it_has_the_same_
 fn a_single_table_from_another_history_is_not_installed_although_it_has_the_same_name() {
     let row = replay_with("staged/1/1.sst", Some("theirs"));
     assert_ne!(row, Some(Some(Value::new("theirs"))), "the other history's row is served");
+}
+
+/// Both histories have their tables given up, and ours is given that `part` of the other's kept folder. Returns what it
+/// then takes back for the row, or `None` if that stays lost.
+fn take_back_with(part: Option<&str>) -> Option<Value> {
+    let (folder, cell) = (tempfile::tempdir().unwrap(), Cell::Value(Key::new("key")));
+    let author = Author { member: (ClusterId(1), 1), boot: BootId(1), first: Position(1) };
+    let open = |history: &str| Store::open(&folder.path().join(history), &Options::small());
+    let start = |history: &str| {
+        let store = open(history).unwrap();
+        store.begin_replay(&[(Position(1), JournalHash(history.len() as u64))].into());
+        store.sign(author);
+        store
+    };
+    let author_of = |position| (position >= author.first).then_some(author);
+    let finish = |store: &Store| store.finish_replay_reporting(author_of, drop).unwrap();
+    let [ours, theirs] = ["ours", "theirs"].map(|history| {
+        let (store, place) = (start(history), folder.path().join(history));
+        let cells = [(cell.clone(), Some(Value::new(history)))];
+        let edits = vec![StoreEdit::Write(Writes::of(Version::default(), cells))];
+        store.write(&[StoreBatch { position: Position(1), edits }]).and_then(|()| store.flush()).unwrap();
+        drop(store);
+        fs::rename(place.join("rows-v2/CURRENT"), place.join("hidden")).unwrap();
+        let kept = repair(&place, &Options::small(), &open(history).err().unwrap()).unwrap().unwrap();
+
+        let store = start(history);
+        store.lose_all_before(Position(2)).unwrap();
+        store.write(&[StoreBatch { position: Position(2), edits: vec![] }]).unwrap();
+        assert_ne!(finish(&store), []);
+        store.flush().unwrap();
+        fs::rename(place.join("hidden"), kept.join("CURRENT")).unwrap();
+        kept
+    });
+    if let Some(part) = part {
+        fs::rename(ours.join(part), folder.path().join("replaced")).unwrap();
+        fs::rename(theirs.join(part), ours.join(part)).unwrap();
+    }
+
+    let store = start("ours");
+    let is_whole = finish(&store).is_empty();
+    let Completion::Loaded(mut rows) = store.read(ReadWork::Load(vec![(ReadId(0), cell)])).unwrap() else {
+        panic!("a load gives rows")
+    };
+    is_whole.then(|| rows.remove(0).1.unwrap().value)
+}
+
+/// The same open bug: the folder brings the hashes of its own journal, and nothing compares those with ours.
+#[test]
+#[should_panic(expected = "the other history's row is served")]
+fn a_kept_folder_from_another_history_is_not_taken_back_although_it_has_the_same_name() {
+    assert_eq!(take_back_with(None), Some(Value::new("ours")));
+    assert_eq!(take_back_with(Some("journal-hashes")), None);
+    assert_ne!(take_back_with(Some("")), Some(Value::new("theirs")), "the other history's row is served");
 }

@@ -93,3 +93,35 @@ fn a_block_of_a_copy_that_stays_bad_keeps_only_its_own_rows_lost() {
         disk.reopen(&[]);
     }
 }
+
+/// The copy has two tables with all the rows, and then two with a tail of sixty. Returns how many rows stay lost.
+fn cost_of_a_lasting_flip_in_a_copy(file: &str, place: isize) -> usize {
+    let mut disk = Disk::new();
+    let all = ReadWork::Chunk { copy: CopyId(1), span: Span::data(), cursor: None, bytes: 1 << 20 };
+    let Completion::Chunk { copy, rows, .. } = disk.store().read(all).unwrap() else { unreachable!() };
+    let tail = BulkWork::StageTail(copy, vec![put(100..160, 2)]);
+    for work in [BulkWork::StageChunk(copy, rows), tail, BulkWork::Seal(copy)] {
+        disk.store().bulk(work).unwrap();
+    }
+    let edits = vec![StoreEdit::Install(copy, Span::data())];
+    let install = [StoreBatch { position: disk.store().mark().next(), edits }];
+    flip(&disk.files("staged/1", file)[0], place);
+    disk.repair(&disk.store().write(&install).unwrap_err(), &install);
+    disk.store().flush().unwrap();
+    disk.reopen(&[]);
+    disk.count_lost()
+}
+
+/// An open bug. See "Known issues" in the README. The seal says which keys the bad table has.
+#[test]
+#[should_panic(expected = "its rows stay lost")]
+fn a_table_of_a_copy_whose_end_stays_bad_keeps_only_its_own_rows_lost() {
+    assert!(cost_of_a_lasting_flip_in_a_copy("3.sst", -20) <= 61, "its rows stay lost");
+}
+
+/// The same open bug. Every table of the copy is sound.
+#[test]
+#[should_panic(expected = "its rows stay lost")]
+fn a_copy_whose_seal_stays_bad_gives_its_rows_back() {
+    assert_eq!(cost_of_a_lasting_flip_in_a_copy("seal", 3), 0, "its rows stay lost");
+}

@@ -270,3 +270,60 @@ fn a_key_that_has_changed_within_its_block_hides_no_other_rows_from_a_scan() {
     };
     assert!(pages[0].rows.iter().all(|(_, row)| row.value[0] == 2), "an old row is scanned");
 }
+
+/// The same open bug. The block's two restarts become none, and RocksDB takes such a block for empty.
+#[test]
+#[should_panic(expected = "an old row is loaded")]
+fn a_changed_count_of_restarts_does_not_hide_its_block() {
+    let mut disk = Disk::new();
+    let table = disk.tables()[0].clone();
+    change_block(&mut disk, &table, |block| {
+        let count = &mut block[block.len() - 4];
+        assert_eq!(*count, 2);
+        *count ^= 2;
+    });
+    let Ok(rows) = disk.load() else { return };
+    assert!(rows[0].1.as_ref().is_none_or(|row| row.value[0] != 1), "an old row is loaded");
+    assert!(rows[0].1.is_some());
+}
+
+/// What an empty store has for the first key once it has installed the chunk, unless it refuses that.
+fn first_row_after_a_copy(chunk: Opaque) -> Result<Option<u8>, Error> {
+    let mut taker = Disk { folder: tempfile::tempdir().unwrap(), store: None, lost: vec![] };
+    taker.reopen(&[]);
+    taker.store().bulk(BulkWork::StageChunk(CopyId(1), chunk))?;
+    taker.store().bulk(BulkWork::Seal(CopyId(1)))?;
+    taker.write(StoreEdit::Install(CopyId(1), Span::data()))?;
+    Ok(taker.load()?.remove(0).1.map(|row| row.value[0]))
+}
+
+/// The same open bug. The first sixteen keys have all moved beyond the span's end, so both ways miss them alike.
+#[test]
+#[should_panic(expected = "an old row is copied")]
+fn a_key_that_has_changed_at_the_edge_of_a_chunk_hides_no_rows_from_a_copy() {
+    let copy = |disk: &Disk| {
+        let work = ReadWork::Chunk { copy: CopyId(0), span: span(0..8), cursor: None, bytes: 1 << 20 };
+        let Completion::Chunk { rows, .. } = disk.store().read(work)? else { unreachable!() };
+        first_row_after_a_copy(rows)
+    };
+    let mut disk = Disk::new();
+    assert_eq!(copy(&disk).unwrap(), Some(2));
+    let table = disk.tables()[0].clone();
+    change_block(&mut disk, &table, |block| block[6] ^= 1);
+    let Ok(row) = copy(&disk) else { return };
+    assert_ne!(row, Some(1), "an old row is copied");
+    assert_eq!(row, Some(2));
+}
+
+/// The same open bug. A row's checksum leaves out its family, so the row is put where no load looks for it.
+#[test]
+#[should_panic(expected = "the row is read as absent")]
+fn a_row_whose_family_changed_before_its_chunk_got_a_checksum_is_not_read_as_absent() {
+    let sound = chunk(&Disk::new()).unwrap();
+    let mut bytes = sound[..sound.len() - 8].to_vec();
+    assert_eq!(first_row_after_a_copy(sound).unwrap(), Some(2));
+    bytes[1] ^= 1;
+    bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    let Ok(row) = first_row_after_a_copy(Opaque::new(bytes)) else { return };
+    assert!(row.is_some(), "the row is read as absent");
+}

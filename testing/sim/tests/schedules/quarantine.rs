@@ -208,3 +208,83 @@ fn made_up_votes_are_dropped_though_another_replica_restarts() {
     cluster.run_for(ms(10_000));
     assert_eq!(cluster.stored_value(2, "k0").unwrap(), "1,", "{PASSED_ON}");
 }
+
+/// Two clusters with the same past. The second writes the letters of the removed node.
+fn twins() -> [Script; 2] {
+    [(); 2].map(|()| {
+        let mut cluster = cluster(&[&[1, 2, 3]]);
+        cluster.commit(4, &["k0"]);
+        cluster.run_for(FORGETTING);
+        cluster
+    })
+}
+
+/// Node 4 is removed while those are away. The rule that is returned keeps them so, but lets node 4's letters through.
+fn remove_node_4(cluster: &mut Script, away: &[u32]) -> RuleId {
+    let absence = cluster.isolate(away);
+    revoke(cluster, 4);
+    cluster.destroy(4);
+    cluster.lift(absence);
+    cluster.isolate(&[away, &[4]].concat())
+}
+
+/// After `meanwhile`, node 3 is told of a write that nobody voted for. Returns what node 2 has once all have met again.
+fn after_a_lie_to_node_3(away: &[u32], meanwhile: impl FnOnce(&mut Script)) -> String {
+    let [mut cluster, mut other] = twins();
+    let letters = other.hold(|parcel| (parcel.from.0, parcel.to.0) == (4, 3));
+    other.commit(4, &["k0"]);
+    other.run_for(ms(10));
+    cluster.read(3, "k0");
+    let absence = remove_node_4(&mut cluster, away);
+    meanwhile(&mut cluster);
+    assert!(!knows_of_the_removal(&cluster));
+    other.held(letters).iter().for_each(|letter| cluster.deliver(letter.clone()));
+    cluster.run_for(ms(100));
+    bring_back(&mut cluster, absence, (0, 0));
+    cluster.stored_value(2, "k0").unwrap()
+}
+
+#[test]
+fn made_up_votes_are_dropped_if_they_come_two_seconds_after_the_last_contact() {
+    assert_eq!(after_a_lie_to_node_3(&[3], |cluster| cluster.run_for(ms(2000))), "1,", "{PASSED_ON}");
+}
+
+/// An open bug. See "Known issues" in the README. Node 3 still takes itself to be in touch, and its word halts node 2.
+#[test]
+#[should_panic(expected = "m2 has heard two decisions for one attempt")]
+fn made_up_votes_are_dropped_though_they_come_just_after_the_last_contact() {
+    assert_eq!(after_a_lie_to_node_3(&[3], |_| {}), "1,", "{PASSED_ON}");
+}
+
+/// An open bug. See "Known issues" in the README. Nodes 2 and 3 are a quorum, so each keeps the other in touch.
+#[test]
+#[should_panic(expected = "the removed node's write has been passed on")]
+fn made_up_votes_are_dropped_though_a_quorum_was_away_together() {
+    let stored = after_a_lie_to_node_3(&[2, 3], |cluster| {
+        cluster.run_for(ms(2000));
+        cluster.read(3, "k0");
+    });
+    assert_eq!(stored, "1,", "{PASSED_ON}");
+}
+
+/// An open bug. See "Known issues" in the README. A folder that was left behind would be told the same.
+#[test]
+#[should_panic(expected = "m3 has a sound disk and its anchor, but doubts")]
+fn a_node_trusts_its_disk_though_a_removed_node_has_made_up_its_arrival() {
+    let [mut cluster, mut other] = twins();
+    let letters = other.hold(|parcel| (parcel.from.0, parcel.to.0) == (4, 3));
+    other.discard(|parcel| (parcel.from.0, parcel.to.0) == (3, 4));
+    restart(&mut other, &[3]);
+    other.run_for(ms(1000));
+    other.commit(4, &["k0"]);
+    let away = remove_node_4(&mut cluster, &[3]);
+    cluster.run_for(ms(3000));
+    for mut letter in other.held(letters).iter().cloned() {
+        letter.envelope.retain(nothing);
+        cluster.deliver(letter);
+    }
+    cluster.run_for(ms(100));
+    cluster.destroy(1);
+    bring_back(&mut cluster, away, (0, 0));
+    cluster.commit(2, &["k0"]);
+}

@@ -46,3 +46,6 @@ shows what the first fix left, and `a_word_for_all_reboots_leaves_a_start_waitin
 
 **A second reader of the present fix** found, by reading, no word that is true when given and loses a write, and no wait that no word can end. Where no alarm gives a label, the node's log does.
 Dropping the mark lost nothing. The mark vouched for no disk and accused none, so at `53d2c8e` too a snapshot that was restored after a disk was set aside looked like a reboot, and `--rebooted` covered it with or without labels. It only refused a word that is now always refused.
+
+**A bug that the fix caused.** The node refused a ruling without a life before it had looked at the caller's role or the cluster's name, and wrote no audit line. The short runs of promises 32 and 49 found that. The refusal now comes after those checks,
+and `a_ruling_that_names_no_life_is_told_why_it_has_changed_nothing` demands its line.

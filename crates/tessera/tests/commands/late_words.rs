@@ -203,5 +203,8 @@ async fn a_ruling_that_names_no_life_is_told_why_it_has_changed_nothing() {
         let refusal = admin.overrule(pb::OverruleRequest { ruling: Some(ruling) }).await.unwrap_err();
         assert!(refusal.message().contains("--life"), "{refusal}");
     }
+    let is_audited = |line: &&str| line.contains("node trust") && line.contains("failed");
+    let logs = ["n1", "n2", "n3"].map(|name| dev.log(name)).concat();
+    assert_eq!(logs.lines().filter(is_audited).count(), 2, "a refusal is not in the audit log");
     assert!(admin.report(pb::ReportRequest::default()).await.unwrap().into_inner().needs_label);
 }

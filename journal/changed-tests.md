@@ -687,3 +687,7 @@ Someone who wrote none of these compared them with `53d2c8e`, by reading.
 
 **No second reader has given a verdict** on these mutants: `bug-two-sizes`, which breaks a new rule; `R14-set-back`, which is held to another script; `R14-set-back-outgrown` and `R14-set-back-killed`, which quote `Chain::lacks_note`;
 and `quarantine-checkpoint`, which quotes a condition that now covers withheld arrivals too.
+
+## Two mutants of the late coordinator
+
+`bug-late-coordinator` and `bug-late-coordinator-starved` quote the rule as it reads since [one slow echo is not enough](bug-one-slow-echo.md). They make the same two breakages.

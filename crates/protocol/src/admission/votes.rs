@@ -35,14 +35,15 @@ pub(crate) fn has_room_for_attempt(context: &Context, replica: &mut Replica, sha
 /// The coordinator would leave its attempts undecided for far longer than one among the quorum would.
 /// It gets one vote at a time, so that its own clients still get through, and is probed until that is over.
 pub(crate) fn must_take_turns(context: &mut Context, replica: &Replica, coordinator: NodeId) -> bool {
-    let delay = context.round_trip(coordinator);
-    let is_late = delay >= context.timing.late_coordinator()
-        && !replica.range().is_system()
-        && replica.quorum_is_faster_than(context, delay);
+    let (delay, limit) = (context.round_trip(coordinator), context.timing.late_coordinator());
+    let is_late =
+        delay >= limit && !replica.range().is_system() && replica.quorum_is_faster_than(context, delay);
     if is_late {
         context.suspect(coordinator);
     }
-    is_late && replica.has_undecided_attempt_of(coordinator)
+    is_late
+        && context.links.liveness(coordinator).is_some_and(|peer| peer.has_stayed_as_slow_as(limit))
+        && replica.has_undecided_attempt_of(coordinator)
 }
 
 /// It is a voter, but needs the disk to catch up more than the range needs its votes.

@@ -195,7 +195,7 @@ async fn a_ruling_that_names_no_life_is_told_why_it_has_changed_nothing() {
     await_word(&dev, "node trust --rebooted");
     on_the_right_folder.stop();
     shell(&format!("rm -r {data}; mv {data}.old {data}"));
-    dev.revive("n2");
+    let on_the_old_folder = dev.start_again("n2");
     await_word(&dev, "node trust n2");
 
     let mut admin = tessera_client::admin(&dev.address(), None).unwrap();
@@ -204,7 +204,7 @@ async fn a_ruling_that_names_no_life_is_told_why_it_has_changed_nothing() {
         assert!(refusal.message().contains("--life"), "{refusal}");
     }
     let is_audited = |line: &&str| line.contains("node trust") && line.contains("failed");
-    let logs = ["n1", "n2", "n3"].map(|name| dev.log(name)).concat();
+    let logs = on_the_old_folder.stderr();
     assert_eq!(logs.lines().filter(is_audited).count(), 2, "a refusal is not in the audit log");
     assert!(admin.report(pb::ReportRequest::default()).await.unwrap().into_inner().needs_label);
 }

@@ -11,6 +11,41 @@ has every run, the failed ones too. The tools share no code with `testing/`, and
 
 All runs were on one machine, on five to eight cores that they often shared with each other.
 
+## f3e2be9
+
+This is the build whose last change was "Number the new facts after the old ones, so that those keep their encodings". It has folder format 6 and a checksum in each row, and `tessera node trust NAME` demands `--life`.
+Each run was made once, by someone who wrote none of the code, and none is left out. They had eight cores of a machine that was busy with other work. The extended check shared those with the short runs and the power cuts.
+
+### What was broken
+
+No run lost data or gave a wrong answer. No log had a panic, and no range halted. **The check failed, and so did three short runs.**
+
+| promises | what happened | cause |
+|---|---|---|
+| 35 | 37 calls of the Python client outlasted their timeouts by over half a minute. | The whole machine stood still for 13 s and then for 45 s, because a test that was no part of the check took 123 GiB of memory. The records of both clusters have no start or end of any call in the same two gaps, to within 10 ms. All 37 calls ended within about a second of the kernel's killing that test. The same stop made one trial take 48 s. The run was not repeated, so this build has no clean run of the check. |
+| 32, 49 | `Admin/Overrule` with `trust_disk` got INVALID_ARGUMENT. The runs wanted NOT_FOUND for a call that named another cluster, and PERMISSION_DENIED for three callers who were no admins. Nothing was changed. | That ruling is now always refused, since it names no life. The refusal comes before the role and the cluster's name are looked at, and before the audit log is written. So 32 is broken by its letter, for this one ruling. No role did more than it may. |
+| 52 | `tessera node trust n2` ended with 4, and left no line in the audit log. | The run is out of date. Without `--life` the command itself refuses, and asks no node for a change. |
+| 10, 12 | After power cuts, ranges waited for `tessera node trust --rebooted` 11 times, beside the waits that were staged on purpose. In the round of each, some disk was old (eight times), or disowned or damaged in its journal (twice), or its node was dead (once). | The known price of the anchor. The check gives the word after some 15 s, so it does not show which waits would have ended by themselves. |
+| 15, by its letter | A node that had waited on an old copy of its folder set the right one aside, both times. Nothing was lost. | A known issue. |
+
+Each of the 28 disks that the nodes of the checks set aside, and each of their 22 repairs, was compared with the faults. Apart from the two disks above, each had been set back, damaged or disowned, or its node had meanwhile run on an empty folder.
+One node repaired the same bad bit twice in one start. The bit lay in a staged copy, which the replay of the journal seems to have installed again. Nodes warned of a copied folder about as often as in the runs of 53d2c8e.
+
+### The runs
+
+| run | seed | size | words of an operator | verdict |
+|---|---|---|--:|---|
+| the check, with all faults for 6 minutes | 951299155 | 659,827 calls, 184 faults | 7 | **35 broken**, while the machine stood still. The other 43 that it tests held. The stop took a minute of the six. |
+| its rollback, and its nearly full disk | | 15,680 calls | 0 | Held. |
+| the extended check, in two clusters of three replicas and one of five | 794402024 | 228,698 calls, 43 added faults | 4 | All 41 promises that it tested held, 35 included, and all faults were staged. The appends made a node grow by 207 MiB. |
+| power cuts on ext4 with a volatile cache | 603196173 | 23 cuts | | Held. |
+| the short runs | 24361382 | | | **32, 49 and 52 failed**, each only where it gave a word of trust without a life. The other six held. |
+| those of 32 and 49, changed to send `trust_life` | 801265888 | | | Held. |
+| that of 52, changed to give `--life` | 90294518 | | | Held. |
+
+The added faults are those of "53d2c8e, checked again", and what was not played there was not played here. Three late words with their labels changed nothing, and `tessera node trust NAME` without `--life` was refused each time.
+The bad bits are flipped on the disk, where the checksum of a block finds them first, so no run shows that a row's own checksum finds anything. The long form, the controls and the falsified records were not run for this build.
+
 ## 53d2c8e, checked again
 
 This is the build whose last change was "Say why a kill undoes a repair that was just reported". Each run below was made once, by someone who wrote none of the code, and none is left out.

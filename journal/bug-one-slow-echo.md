@@ -12,3 +12,5 @@ and refused a sound coordinator until the next echo. The test pauses two replica
 On two cores, the replicas now refused 2 requests in 96 runs of the real test. On so few cores 17 of the 96 runs fail with or without the fix, mostly with no refusal, and those were not examined. With 32 copies on four cores, all 96 passed.
 
 **Cost.** A coordinator that really hears late holds up keys for one more round trip before it must take turns. No format changes.
+
+**A second reader** found that it can only make a replica refuse fewer votes. Two pauses that strike two echoes in a row still look like a late coordinator, and one whose echoes are slow and fast in turn never has to take turns.

@@ -685,9 +685,11 @@ Someone who wrote none of these compared them with `53d2c8e`, by reading.
 - The simulator's store fails a replay that installs a copy without verifying it. That is one more check, and so **stricter**.
 - `scattered_damage.rs` takes its first seed from `SIM_FIRST_SEED`. Without that variable it plays what it did, so it is **as strict**.
 
-**No second reader has given a verdict** on these mutants: `bug-two-sizes`, which breaks a new rule; `R14-set-back`, which is held to another script; `R14-set-back-outgrown` and `R14-set-back-killed`, which quote `Chain::lacks_note`;
-and `quarantine-checkpoint`, which quotes a condition that now covers withheld arrivals too.
+A second reader accepted these mutants, by reading: `bug-two-sizes`, which breaks a new rule; `R14-set-back`, which is held to another script; `R14-set-back-outgrown` and `R14-set-back-killed`, which quote `Chain::lacks_note`;
+and `quarantine-checkpoint`, which quotes a condition that now covers withheld arrivals too. `R14-set-back-outgrown` is a little **broader** than it was, since it now also takes out the rule of `R14-set-back-unsealed`. No mutant takes out the term for withheld arrivals alone.
 
 ## Two mutants of the late coordinator
 
-`bug-late-coordinator` and `bug-late-coordinator-starved` quote the rule as it reads since [one slow echo is not enough](bug-one-slow-echo.md). They make the same two breakages.
+`bug-late-coordinator` and `bug-late-coordinator-starved` quote the rule as it reads since [one slow echo is not enough](bug-one-slow-echo.md). They make the same two breakages, and a second reader found them **as strict**.
+
+`a_ruling_that_names_no_life_is_told_why_it_has_changed_nothing` now also demands an audit line for each refusal, which makes it stricter.

@@ -11,6 +11,35 @@ has every run, the failed ones too. The tools share no code with `testing/`, and
 
 All runs were on one machine, on five to eight cores that they often shared with each other.
 
+## 138c112
+
+This is the build whose last change was "Take a coordinator for late only after two slow round trips, since one may be the replica's own pause".
+Each run was made once, by someone who wrote none of the code, and none is left out. They had eight cores of a machine that was busy with other work. The extended check shared those with the short runs and the power cuts, and the first minute of the check shared them with the changed short runs.
+
+### What was broken
+
+No run lost data or gave a wrong answer, and no log had a panic. Promises 32, 35 and 49, which the runs of f3e2be9 broke, held in the unchanged runs. **One short run failed.**
+
+| promises | what happened | cause |
+|---|---|---|
+| 52 | `tessera node trust n2` ended with 4, and left no line in the audit log. | The run is out of date. Without `--life` the command itself refuses, and asks no node for a change. |
+| 10, 12 | After power cuts, progress needed an operator's word 10 times, 6 in the check and 4 in the extended one. | The known price of the anchor. These waits were not compared with the faults one by one. |
+| 15, by its letter | A node that had waited on an old copy of its folder set the right one aside, both times. Nothing was lost. | A known issue. |
+
+### The runs
+
+| run | seed | size | words of an operator | verdict |
+|---|---|---|--:|---|
+| the check, with all faults for 6 minutes | 402402119 | 758,080 calls, 237 faults | 6 | All 44 promises that it tests held. |
+| its rollback, and its nearly full disk | | 15,718 calls | | Held. |
+| the extended check, in two clusters of three replicas and one of five | 652376813 | 215,912 calls, 43 added faults | 4 | All 41 promises that it tested held, and all faults were staged. The appends made a node grow by 202 MiB. |
+| power cuts on ext4 with a volatile cache | 667877220 | 20 cuts | | Held. |
+| the short runs | 295505811 | | | **52 failed**, only where it gave a word of trust without a life. The other eight held. |
+| the short runs, changed to name a life | 886040678 | | | All nine held. |
+
+The changed short runs differ in two lines: those of 32 and 49 send `trust_life` for `trust_disk`, and that of 52 gives `--life`. They make as many checks, and expect the same of each. They were started before the result of the unchanged ones was known.
+The disks that nodes set aside, and their repairs, were not compared with the faults. The long form, the controls and the falsified records were not run for this build.
+
 ## f3e2be9
 
 This is the build whose last change was "Number the new facts after the old ones, so that those keep their encodings". It has folder format 6 and a checksum in each row, and `tessera node trust NAME` demands `--life`.

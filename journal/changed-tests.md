@@ -693,3 +693,9 @@ and `quarantine-checkpoint`, which quotes a condition that now covers withheld a
 `bug-late-coordinator` and `bug-late-coordinator-starved` quote the rule as it reads since [one slow echo is not enough](bug-one-slow-echo.md). They make the same two breakages, and a second reader found them **as strict**.
 
 `a_ruling_that_names_no_life_is_told_why_it_has_changed_nothing` now also demands an audit line for each refusal, which makes it stricter.
+
+## A bad sector that gave the wrong error
+
+`a_row_that_is_known_to_be_missing_is_not_taken_back` failed once in a full run, because a read gave EAGAIN where the test had staged EIO. The store rightly does not take that for a bad sector.
+The stand-in for `pread` in `bad_sectors.rs` set `errno` and then took a lock that all the tests of that program share, and a wait for that lock can set `errno` to EAGAIN. It now sets `errno` last.
+The same reads fail as before, and no assertion has changed. The cause was found by reading: the test alone, with nobody to contend for the lock, passed 144 times of 144.

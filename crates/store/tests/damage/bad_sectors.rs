@@ -47,8 +47,10 @@ fn fails(file: c_int, offset: i64, length: usize) -> bool {
                 && offset < bytes.end
                 && bytes.start < offset + length as i64
         };
+        let is_hidden = UNREADABLE.lock().unwrap().iter().any(hides);
+        // A wait for the lock may set `errno` too.
         *libc::__errno_location() = libc::EIO;
-        UNREADABLE.lock().unwrap().iter().any(hides)
+        is_hidden
     }
 }
 

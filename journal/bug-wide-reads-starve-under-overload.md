@@ -23,4 +23,5 @@ The rest after wide attempts and the account for large requests are both younger
 **What was tried.** Nothing was changed. [Credit for stalled calls](bug-wide-transactions.md) had raised the chance of a wide request before. A mend would have to keep room for one in every range that it reaches, or waste less work under
 [overload](bug-standing-queues.md). The harness was not loosened.
 
-**Test.** The reproduction is expected to fail. It can pass where half a core is fast enough.
+**Test.** The reproduction is expected to fail. It can pass where half a core is fast enough, so it is also played with `BUSY=6`, on a seventh of a core.
+On `cd7b700` it failed with 3, 6 and 12 busy loops, in one run of each, on a busy machine.

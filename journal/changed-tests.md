@@ -699,3 +699,4 @@ and `quarantine-checkpoint`, which quotes a condition that now covers withheld a
 `a_row_that_is_known_to_be_missing_is_not_taken_back` failed once in a full run, because a read gave EAGAIN where the test had staged EIO. The store rightly does not take that for a bad sector.
 The stand-in for `pread` in `bad_sectors.rs` set `errno` and then took a lock that all the tests of that program share, and a wait for that lock can set `errno` to EAGAIN. It now sets `errno` last.
 The same reads fail as before, and no assertion has changed. The cause was found by reading: the test alone, with nobody to contend for the lock, passed 144 times of 144.
+A second reader found the corrected test **as strict**, and reproduced the cause in a program of its own: 11,588 of 1,044,034 staged errors were overwritten before, and none of 956,618 after.

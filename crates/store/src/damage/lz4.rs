@@ -20,8 +20,11 @@ pub fn expand(block: &[u8]) -> Option<Vec<u8>> {
         };
         unread = rest;
         let start = expanded.len().checked_sub(u16::from_le_bytes(*back).into())?;
-        for from in start..start + MATCH_BYTES_MIN + take_length(lengths & 0xF, &mut unread)? {
-            expanded.push(*expanded.get(from)?);
+        let end = expanded.len() + MATCH_BYTES_MIN + take_length(lengths & 0xF, &mut unread)?;
+        // A match may run on into the bytes that it adds.
+        while expanded.len() < end {
+            let bytes = (end - expanded.len()).min(expanded.len().checked_sub(start + 1)? + 1);
+            expanded.extend_from_within(start..start + bytes);
         }
     }
 }

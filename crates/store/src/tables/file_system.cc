@@ -1,4 +1,4 @@
-// RocksDB's half of file_system.rs. It only forwards: the writes of table files, the reads of compactions and
+// RocksDB's half of file_system.rs. It only forwards: the writes and checks of table files, the reads of compactions and
 // the deletion of table files go to Rust, and all else goes to the ordinary file system.
 
 #include <fcntl.h>
@@ -26,6 +26,7 @@ struct Hooks {
   void* context;
   int (*write)(void* context, Cause, int file, uint64_t offset, const char* bytes, size_t length);
   void (*read)(void* context, void (*run)(void* read), void* read);
+  int (*check)(const char* path, bool* is_sound);
   int (*remove)(void* context, const char* path);
   void (*release)(void* context);
 };
@@ -57,15 +58,21 @@ class TableWriter : public FSWritableFile {
 
   using FSWritableFile::Append;
   IOStatus Append(const Slice& bytes, const IOOptions& options, IODebugContext*) override {
-    const int error = hooks_.write(hooks_.context, CauseOf(options), file_, size_, bytes.data(), bytes.size());
+    cause_ = CauseOf(options);
+    const int error = hooks_.write(hooks_.context, cause_, file_, size_, bytes.data(), bytes.size());
     if (error == 0) size_ += bytes.size();
     return StatusOf(error, "appending to", path_);
   }
 
   IOStatus Flush(const IOOptions&, IODebugContext*) override { return IOStatus::OK(); }
 
+  // A table is synced once, when it is whole. Those that are written outside RocksDB are checked by their writer.
   IOStatus Sync(const IOOptions&, IODebugContext*) override {
-    return StatusOf(fsync(file_) == 0 ? 0 : errno, "syncing", path_);
+    if (fsync(file_) != 0) return StatusOf(errno, "syncing", path_);
+    bool is_sound = true;
+    const int error = cause_ == Cause::kOther ? 0 : hooks_.check(path_.c_str(), &is_sound);
+    if (!is_sound) return IOStatus::Corruption("a new table is malformed, as after a fault of the machine's memory");
+    return StatusOf(error, "pread of", path_);
   }
 
   IOStatus Close(const IOOptions&, IODebugContext*) override {
@@ -80,6 +87,7 @@ class TableWriter : public FSWritableFile {
   const std::string path_;
   int file_;
   uint64_t size_ = 0;
+  Cause cause_ = Cause::kOther;
 };
 
 class TableReader : public FSRandomAccessFileOwnerWrapper {

@@ -3,6 +3,8 @@
 //! RocksDB's own rate limiter neither waits for the disk nor can be steered through the binding, and its interface
 //! for file systems exists only in C++. So `file_system.cc` implements that, and calls the hooks here.
 //! The manifest and the log, which are small and written under locks, are left alone.
+//!
+//! It is also the only place at which a table that RocksDB has made can be [read back](read_back) before it is used.
 #![expect(unsafe_code, reason = "this is the border with C++")]
 
 use std::ffi::{CStr, OsStr, c_char, c_int, c_void};
@@ -17,11 +19,13 @@ use rocksdb::Env;
 use rustix::io::Errno;
 use tessera_budget::{DiskBudget, Work};
 
+use crate::damage::read_back;
+
 /// Tables that neither a flush nor a compaction writes count as `work`.
 pub fn within(budget: &DiskBudget, work: Work) -> Env {
     let context = Box::new(Context { budget: budget.clone(), work });
     // SAFETY: the call returns a new environment that nobody else owns.
-    unsafe { Env::from_raw(tessera_budgeted_env(Hooks { context, write, read, remove, release })) }
+    unsafe { Env::from_raw(tessera_budgeted_env(Hooks { context, write, read, check, remove, release })) }
 }
 
 struct Context {
@@ -43,6 +47,7 @@ struct Hooks {
     context: Box<Context>,
     write: unsafe extern "C" fn(&Context, Cause, c_int, u64, *const u8, usize) -> c_int,
     read: unsafe extern "C" fn(&Context, unsafe extern "C" fn(*mut c_void), *mut c_void),
+    check: unsafe extern "C" fn(*const c_char, &mut bool) -> c_int,
     remove: unsafe extern "C" fn(&Context, *const c_char) -> c_int,
     release: extern "C" fn(Box<Context>),
 }
@@ -74,6 +79,12 @@ unsafe extern "C" fn write(
 unsafe extern "C" fn read(context: &Context, run: unsafe extern "C" fn(*mut c_void), read: *mut c_void) {
     // SAFETY: the caller gives a function and the argument that it is meant for.
     context.budget.read(Work::Compaction, || unsafe { run(read) });
+}
+
+unsafe extern "C" fn check(path: *const c_char, is_sound: &mut bool) -> c_int {
+    // SAFETY: the caller lends a C string for the length of the call.
+    let path = OsStr::from_bytes(unsafe { CStr::from_ptr(path) }.to_bytes());
+    errno(read_back(path.as_ref(), |_, _| {}).map(|tombstones| *is_sound = tombstones.is_some()))
 }
 
 unsafe extern "C" fn remove(context: &Context, path: *const c_char) -> c_int {

@@ -11,7 +11,7 @@
 
 use rocksdb::ReadOptions;
 use tessera_model::{Opaque, Span};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use crate::cell::{Bounds, Family};
 use crate::read::Walk;
@@ -24,6 +24,37 @@ const DAMAGED: Error = Error::BadCopy("arrived damaged");
 
 pub type StoredRow<'a> = (Family, &'a [u8], &'a [u8]);
 
+/// Its [checksum] is made from what is added, and so does not vouch for a bit that flips while the rest is read.
+struct Chunk {
+    bytes: Vec<u8>,
+    sum: Xxh3Default,
+}
+
+impl Chunk {
+    fn with_room_for(bytes: usize) -> Self {
+        let mut chunk = Self { bytes: Vec::with_capacity(bytes), sum: Xxh3Default::new() };
+        chunk.extend(&[FORMAT]);
+        chunk
+    }
+
+    fn add(&mut self, (family, key, stored): StoredRow) {
+        self.extend(&[family as u8]);
+        self.extend([key, stored].map(|part| (part.len() as u32).to_le_bytes()).as_flattened());
+        self.extend(key);
+        self.extend(stored);
+    }
+
+    fn extend(&mut self, bytes: &[u8]) {
+        self.sum.update(bytes);
+        self.bytes.extend_from_slice(bytes);
+    }
+
+    fn finish(mut self) -> Opaque {
+        self.bytes.extend(self.sum.digest().to_le_bytes());
+        Opaque::new(self.bytes)
+    }
+}
+
 /// Returns a chunk, and the cursor for the next one.
 pub fn read(
     rows: &Rows,
@@ -32,8 +63,7 @@ pub fn read(
     bytes: usize,
 ) -> Result<(Opaque, Option<Opaque>), Error> {
     let resume = cursor.map(|cursor| split_family(cursor).ok_or(DAMAGED)).transpose()?;
-    let mut chunk = Vec::with_capacity(bytes.min(16 << 20) + 4096);
-    chunk.push(FORMAT);
+    let mut chunk = Chunk::with_room_for(bytes.min(16 << 20) + 4096);
     for family in Family::ALL {
         let mut keys = family.bounds(span);
         match resume {
@@ -44,25 +74,20 @@ pub fn read(
         let mut cursor = None;
         let walk = Walk { families: &[family], keys: keys.clone(), reverse: false, fill_cache: false };
         walk.run(rows, |key, stored| {
-            if chunk.len() > bytes.max(size_of_val(&FORMAT)) {
+            if chunk.bytes.len() > bytes.max(size_of_val(&FORMAT)) {
                 cursor = Some(Opaque::new([&[family as u8], key].concat()));
                 keys.end = [key, &[0]].concat();
                 return Ok(false);
             }
-            chunk.push(family as u8);
-            chunk.extend_from_slice(
-                [key, stored].map(|part| (part.len() as u32).to_le_bytes()).as_flattened(),
-            );
-            chunk.extend_from_slice(key);
-            chunk.extend_from_slice(stored);
+            chunk.add((family, key, stored));
             Ok(true)
         })?;
         check_order(&rows.tables, family, keys)?;
         if cursor.is_some() {
-            return Ok((Opaque::new(checksum::append(chunk)), cursor));
+            return Ok((chunk.finish(), cursor));
         }
     }
-    Ok((Opaque::new(checksum::append(chunk)), None))
+    Ok((chunk.finish(), None))
 }
 
 /// A key that has changed to a higher one hides the rest of its table from a walk, which never comes to it, and finds
@@ -113,4 +138,22 @@ fn split_row(bytes: &[u8]) -> Option<(StoredRow<'_>, &[u8])> {
     let (key, rest) = rest.split_at_checked(u32::from_le_bytes(*key_length) as usize)?;
     let (stored, rest) = rest.split_at_checked(u32::from_le_bytes(*value_length) as usize)?;
     Some(((family, key, stored), rest))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bit_that_flips_while_a_chunk_is_filled_fails_its_checksum() {
+        let is_taken = |flipped: Option<usize>| {
+            let mut chunk = Chunk::with_room_for(0);
+            chunk.add((Family::Outcomes, b"key", b"row"));
+            flipped.inspect(|bit| chunk.bytes[bit / 8] ^= 1 << (bit % 8));
+            chunk.add((Family::Outcomes, b"later", &[0; 1000]));
+            for_each_row(&chunk.finish(), |_| Ok(())).is_ok()
+        };
+        assert!(is_taken(None));
+        assert_eq!((0..8 * 16).find(|bit| is_taken(Some(*bit))), None);
+    }
 }

@@ -315,9 +315,8 @@ fn a_key_that_has_changed_at_the_edge_of_a_chunk_hides_no_rows_from_a_copy() {
     assert_eq!(row, Some(2));
 }
 
-/// The same open bug. A row's checksum leaves out its family, so the row is put where no load looks for it.
+/// A row's checksum leaves out its family, so the row would be put where no load looks for it.
 #[test]
-#[should_panic(expected = "the row is read as absent")]
 fn a_row_whose_family_changed_before_its_chunk_got_a_checksum_is_not_read_as_absent() {
     let sound = chunk(&Disk::new()).unwrap();
     let mut bytes = sound[..sound.len() - 8].to_vec();

@@ -7,6 +7,7 @@ use tessera_model::{BootId, Cell, ClusterId, CopyId, JournalHash, Key, Position,
 use tessera_protocol::Author;
 use tessera_protocol::disk::{BulkWork, Completion, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
 use tessera_store::{Options, Store, repair};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Two stores seal a copy of one row, and ours is given that `part` of the other before it replays its install.
 /// Returns what it then has for the row, or `None` if it reports it as lost.
@@ -46,12 +47,12 @@ fn a_staged_copy_from_another_history_is_not_installed_although_it_has_the_same_
     }
 }
 
-/// An open bug: nothing compares a table's rows with the hash that was noted of them. See "Known issues" in the README.
 #[test]
-#[should_panic(expected = "the other history's row is served")]
 fn a_single_table_from_another_history_is_not_installed_although_it_has_the_same_name() {
     let row = replay_with("staged/1/1.sst", Some("theirs"));
     assert_ne!(row, Some(Some(Value::new("theirs"))), "the other history's row is served");
+    assert_eq!(replay_with("staged/1/1.sst", None), None);
+    assert_eq!(replay_with("staged/1/1.sst", Some("ours")), Some(Some(Value::new("ours"))));
 }
 
 /// Both histories have their tables given up, and ours is given that `part` of the other's kept folder. Returns what it
@@ -98,11 +99,39 @@ fn take_back_with(part: Option<&str>) -> Option<Value> {
     is_whole.then(|| rows.remove(0).1.unwrap().value)
 }
 
-/// The same open bug: the folder brings the hashes of its own journal, and nothing compares those with ours.
+/// The folder brings the hashes of its own journal.
 #[test]
-#[should_panic(expected = "the other history's row is served")]
 fn a_kept_folder_from_another_history_is_not_taken_back_although_it_has_the_same_name() {
     assert_eq!(take_back_with(None), Some(Value::new("ours")));
     assert_eq!(take_back_with(Some("journal-hashes")), None);
     assert_ne!(take_back_with(Some("")), Some(Value::new("theirs")), "the other history's row is served");
+}
+
+/// An open bug. See "Known issues" in the README. Both histories give a table the same identity and the same salt for its
+/// checksums, which two stores cannot be made to do. So ours is given the other's only block, with our salt.
+#[test]
+#[should_panic(expected = "the other history's row is served")]
+fn a_live_table_from_another_history_is_not_read_although_it_has_the_same_identity() {
+    let (folder, cell) = (tempfile::tempdir().unwrap(), Cell::Value(Key::new("key")));
+    let open = |history: &str| Store::open(&folder.path().join(history), &Options::small());
+    let [(table, mut ours), (_, theirs)] = ["first", "other"].map(|history| {
+        let (store, cells) = (open(history).unwrap(), [(cell.clone(), Some(Value::new(history)))]);
+        let edits = vec![StoreEdit::Write(Writes::of(Version::default(), cells))];
+        store.write(&[StoreBatch { position: Position(1), edits }]).and_then(|()| store.flush()).unwrap();
+        drop(store);
+        let files = fs::read_dir(folder.path().join(history).join("rows-v2")).unwrap();
+        let mut files =
+            files.map(|file| file.unwrap().path()).map(|file| (file.clone(), fs::read(file).unwrap()));
+        files.find(|(_, bytes)| bytes.get(3..6) == Some(b"key") && bytes[6] == 1).unwrap()
+    });
+    let salt = u32::from_le_bytes(*ours[ours.len() - 44..].first_chunk().unwrap());
+    let checksum = |block: &[u8]| (xxh3_64(block) as u32).wrapping_add(salt).to_le_bytes();
+    let end = (1..).find(|end| ours[end + 1..][..4] == checksum(&ours[..*end])).unwrap();
+    ours.splice(..end + 5, [&theirs[..=end], &checksum(&theirs[..end])].concat());
+    fs::write(table, ours).unwrap();
+
+    let loaded = open("first").and_then(|store| store.read(ReadWork::Load(vec![(ReadId(0), cell)])));
+    let Ok(Completion::Loaded(mut rows)) = loaded else { return };
+    let row = rows.remove(0).1.map(|row| row.value);
+    assert_ne!(row, Some(Value::new("other")), "the other history's row is served");
 }

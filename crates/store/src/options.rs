@@ -5,8 +5,8 @@ use crate::Quota;
 /// Memory is taken only as it is used.
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// An eighth for blocks, and the rest for small values, about 70 bytes for each balance. Indexes and
-    /// filters come on top.
+    /// An eighth is left to the kernel's cache of the tables, and the rest is for small values, about 70 bytes for
+    /// each balance. Indexes and filters come on top.
     pub cache_bytes: usize,
     /// The most rows that are gathered for one drain. While it lasts, about twice this is in memory.
     /// Rows of over 4 KiB, and those of a transaction beyond its first KiB, count four times.
@@ -48,11 +48,7 @@ impl Options {
         }
     }
 
-    pub(crate) fn block_cache_bytes(&self) -> usize {
-        self.cache_bytes / 8
-    }
-
     pub(crate) fn recent_bytes(&self) -> usize {
-        self.cache_bytes - self.block_cache_bytes()
+        self.cache_bytes - self.cache_bytes / 8
     }
 }

@@ -72,7 +72,7 @@ pub fn read(
             _ => {}
         }
         let mut cursor = None;
-        let walk = Walk { families: &[family], keys: keys.clone(), reverse: false, fill_cache: false };
+        let walk = Walk { families: &[family], keys: keys.clone(), reverse: false };
         walk.run(rows, |key, stored| {
             if chunk.bytes.len() > bytes.max(size_of_val(&FORMAT)) {
                 cursor = Some(Opaque::new([&[family as u8], key].concat()));
@@ -93,10 +93,8 @@ pub fn read(
 /// A key that has changed to a higher one hides the rest of its table from a walk, which never comes to it, and finds
 /// older rows or none in their place. A walk backwards skips only that key, so the two differ.
 fn check_order(tables: &Tables, family: Family, keys: Bounds) -> Result<(), Error> {
-    let mut options = ReadOptions::default();
-    options.fill_cache(false);
     // One iterator sees the same tables on both ways.
-    let (mut iterator, mut difference) = (tables.iterator(family, keys.clone(), options), 0);
+    let (mut iterator, mut difference) = (tables.iterator(family, keys.clone(), ReadOptions::default()), 0);
     iterator.seek_to_first();
     while let Some(stored) = iterator.value() {
         difference ^= xxh3_64(stored);

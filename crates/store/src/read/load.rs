@@ -1,6 +1,5 @@
 //! Searches for single cells: among the recent values, in the buffers, and then in RocksDB for all the others together.
 
-use rocksdb::ReadOptions;
 use tessera_model::{Cell, READ_BYTES_MAX, Row, VALUE_BYTES_MAX};
 use tessera_protocol::disk::{Completion, ReadId};
 
@@ -43,12 +42,8 @@ pub fn load(rows: &Rows, cells: &[(ReadId, Cell)]) -> Result<Vec<(ReadId, Option
         }
     }
     for (family, wanted) in Family::ALL.into_iter().zip(unbuffered).filter(|(_, wanted)| !wanted.is_empty()) {
-        // Rows are cached above the store and files below it, so a block is seldom wanted twice.
-        let mut options = ReadOptions::default();
-        options.fill_cache(false);
         let keys = wanted.iter().map(|(key, _)| key);
-        let found =
-            rows.tables.db.batched_multi_get_cf_opt(rows.tables.family(family), keys, false, &options);
+        let found = rows.tables.db.batched_multi_get_cf(rows.tables.family(family), keys, false);
         for ((key, row), stored) in wanted.into_iter().zip(found) {
             *row = stored?.map(|stored| checked(family, &key, &stored)).transpose()?;
         }

@@ -84,7 +84,7 @@ impl Scanner<'_> {
                 break;
             }
             let keys = gap.start.to_vec()..gap.end.to_vec();
-            let walk = Walk { families: self.families, keys, reverse, fill_cache: !filler.budget.is_spent() };
+            let walk = Walk { families: self.families, keys, reverse };
             walk.run_at(self.rows, Some(&self.snapshot), |key, stored| {
                 let is_due = |other: &[u8]| if reverse { other >= key } else { other <= key };
                 let mut replaced = false;

@@ -84,7 +84,7 @@ fn ends(rows: &Rows, span: &Span, families: &[Family]) -> Result<Option<(Key, Ke
     let mut ends = vec![];
     for &family in families {
         for reverse in [false, true] {
-            let walk = Walk { families: &[family], keys: family.bounds(span), reverse, fill_cache: true };
+            let walk = Walk { families: &[family], keys: family.bounds(span), reverse };
             walk.run(rows, |key, _| {
                 ends.push(family.span_over(key, key).start);
                 Ok(false)
@@ -100,13 +100,10 @@ pub fn measure(rows: &Rows, span: &Span) -> Result<u64, Error> {
 
 fn measure_family(rows: &Rows, family: Family, span: &Span) -> Result<u64, Error> {
     let (keys, mut counted) = (family.bounds(span), 0);
-    Walk { families: &[family], keys: keys.clone(), reverse: false, fill_cache: false }.run(
-        rows,
-        |key, stored| {
-            counted += (key.len() + stored.len()) as u64;
-            Ok(counted <= COUNTED_BYTES_MAX)
-        },
-    )?;
+    Walk { families: &[family], keys: keys.clone(), reverse: false }.run(rows, |key, stored| {
+        counted += (key.len() + stored.len()) as u64;
+        Ok(counted <= COUNTED_BYTES_MAX)
+    })?;
     Ok(if counted <= COUNTED_BYTES_MAX { counted } else { estimate(rows, family, &keys).max(counted) })
 }
 

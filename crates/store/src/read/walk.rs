@@ -11,7 +11,6 @@ pub struct Walk<'a> {
     pub families: &'a [Family],
     pub keys: Bounds,
     pub reverse: bool,
-    pub fill_cache: bool,
 }
 
 impl Walk<'_> {
@@ -43,7 +42,6 @@ impl Walk<'_> {
             if let Some(snapshot) = snapshot {
                 options.set_snapshot(&snapshot.tables);
             }
-            options.fill_cache(self.fill_cache);
             let mut iterator = rows.tables.iterator(family, self.keys.clone(), options);
             if self.reverse {
                 iterator.seek_to_last()

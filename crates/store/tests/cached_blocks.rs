@@ -1,0 +1,81 @@
+//! A bit flips in a block that RocksDB keeps in memory, long after its checksum was checked.
+//!
+//! The tests are a program of their own, since they search and change its memory.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::sync::Mutex;
+use std::thread;
+
+use tessera_model::*;
+use tessera_protocol::disk::{
+    Completion, ReadId, ReadWork, ScanBudget, ScanRead, StoreBatch, StoreEdit, Writes,
+};
+use tessera_store::{Options, Store};
+
+const KEY: &[u8] = b"the first key";
+/// In the table, whose only row has this key. Three lengths come before it, and its type after it.
+const TYPE: usize = 3 + KEY.len();
+/// It follows the row's block and the five bytes of that block's trailer. Only the key's bits are set in it.
+const FILTER: std::ops::Range<usize> = 60..124;
+
+static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+
+/// Wherever the memory has the opposite of each of these bytes, it clears the lowest bit that is set at that place.
+fn change_memory(inverted: &[u8], place: usize) {
+    let memory = File::options().read(true).write(true).open("/proc/self/mem").unwrap();
+    let (maps, mut piece) = (fs::read_to_string("/proc/self/maps").unwrap(), vec![0; 1 << 20]);
+    let changed = !inverted[place] & (!inverted[place] - 1);
+    for line in maps.lines().filter(|line| line.contains(" rw-p ")) {
+        let mut ends = line.split(['-', ' ']).map(|end| u64::from_str_radix(end, 16).unwrap());
+        let (start, end) = (ends.next().unwrap(), ends.next().unwrap());
+        for at in (start..end).step_by(piece.len() - 4096) {
+            let bytes = piece.len().min((end - at) as usize);
+            let bytes = memory.read_at(&mut piece[..bytes], at).unwrap_or_default();
+            for (found, at) in piece[..bytes].windows(inverted.len()).zip(at..).step_by(8) {
+                if found[place] == !inverted[place] && found.iter().zip(inverted).all(|(a, b)| *a == !b) {
+                    memory.write_all_at(&[changed], at + place as u64).unwrap();
+                }
+            }
+            piece.fill(0);
+        }
+    }
+}
+
+/// Scans the row, changes that part of its table in memory, and loads the row. `None` stands for the first byte that is not zero.
+fn load_after_a_flip(part: std::ops::Range<usize>, place: Option<usize>) {
+    let _alone = ONE_AT_A_TIME.lock();
+    let (folder, cell) = (tempfile::tempdir().unwrap(), Cell::Value(Key::new(KEY)));
+    let open = || Store::open(folder.path(), &Options::small()).unwrap();
+    let writes = Writes::of(Version::default(), [(cell.clone(), Some(Value::new("100")))]);
+    let (store, edits) = (open(), vec![StoreEdit::Write(writes)]);
+    store.write(&[StoreBatch { position: Position(1), edits }]).and_then(|()| store.flush()).unwrap();
+    drop(store);
+    let files = fs::read_dir(folder.path().join("rows-v2")).unwrap();
+    let mut files = files.map(|file| fs::read(file.unwrap().path()).unwrap());
+    let table = files.find(|bytes| bytes.get(3..TYPE) == Some(KEY) && bytes[TYPE] == 1).unwrap();
+    let inverted: Vec<_> = table[part].iter().map(|byte| !byte).collect();
+
+    let store = open();
+    let scan = ScanRead { span: Span::data(), reverse: false, rows_max: 10, unstored: vec![] };
+    store.begin_scans(ReadId(0), vec![scan], ScanBudget { rows: 10, bytes: 1 << 20 }).run().unwrap();
+    let place = place.or(inverted.iter().position(|byte| !byte != 0)).unwrap();
+    // This thread's stack may have an old copy of the block where its next calls would lie.
+    thread::spawn(move || change_memory(&inverted, place)).join().unwrap();
+    if let Ok(Completion::Loaded(rows)) = store.read(ReadWork::Load(vec![(ReadId(0), cell)])) {
+        assert!(rows[0].1.is_some(), "the row is read as absent");
+    }
+}
+
+#[test]
+fn a_row_whose_key_or_type_changes_in_memory_after_a_scan_is_not_read_as_absent() {
+    load_after_a_flip(0..TYPE + 1, Some(TYPE - 1));
+    load_after_a_flip(0..TYPE + 1, Some(TYPE));
+}
+
+/// An open bug. See "Known issues" in the README. A table's filter and index are read once, as it is opened.
+#[test]
+#[should_panic(expected = "the row is read as absent")]
+fn a_row_whose_filter_changes_in_memory_is_not_read_as_absent() {
+    load_after_a_flip(FILTER, None);
+}

@@ -29,8 +29,7 @@ A bit that flips while a block is being filled does neither. A second reader fli
   `a_key_that_has_changed_within_its_block_hides_no_other_rows_from_a_scan` shows that, and is expected to fail. The same comparison would triple the reading of every scan, and was not built.
 - Where a chunk begins or ends among the 16 or 64 keys that share a beginning with the changed one, a search can go astray both ways alike, and those rows can be copied as they were before.
   `a_key_that_has_changed_at_the_edge_of_a_chunk_hides_no_rows_from_a_copy` shows that, and is expected to fail.
-- RocksDB can read a table back after a compaction, and can guard each entry of a cached block (`paranoid_file_checks`, `block_protection_bytes_per_key`). With a like check of the tables that drains and copies write,
-  those might close both. They were not tried.
+- Since [each new table is read back, and no block is cached](bug-bits-that-hide-rows.md), both take a flip in the moment between a block's check and its use.
 
 **A second reading** found no false alarm. The two ways use one iterator, so drains, compactions, tombstones and expiry cannot come between them.
 `store/tests/damage/sound_rows.rs` copies random spans during all of those, with and without a scan's snapshot, and then has a repair read every block. It passed with 25 seeds.

@@ -40,14 +40,26 @@ which catches the mutant `copy-unverified`. Real processes cannot stage it witho
 
 **Cost.** Each row of a copy is hashed once, and each install takes about 20 bytes more of the journal. The new fact and the seal's new field are part of format 6.
 
+## A single staged table, and a folder of given-up tables
+
+**How it showed.** In tests that made them by hand. Nothing compared a staged table with the hash that its seal has of it. And a folder of given-up tables from the other history brought its own `journal-hashes`, with which it agreed.
+
+**Fix.** A replay reads each table of a copy that it is about to install. It discards the copy if a table is sound in every block and row, and has other rows than were sealed. A damaged table is left to the install, as before.
+And a start leaves the journal's hashes in the store's own folder `journal-hashes` too, under the name of the given-up folder. The tables must agree with both files.
+
+**Tests.** `a_single_table_from_another_history_is_not_installed_although_it_has_the_same_name` and `a_kept_folder_from_another_history_is_not_taken_back_although_it_has_the_same_name` were expected to fail, and now pass.
+
+**Cost.** A replay reads the copies that it installs again, which was not measured. The new folder changes no format: a store without it gets it at its next start, if it needs it.
+
 ## What is left
 
-Tables are still known by names and ids that are drawn at random. So a single table of the other history passes, in a staged copy or, by reading, in `rows-v2` if it has the same number and size. So does a folder under `damaged/`,
-which may bring its own `journal-hashes`, and given-up tables fall back on their author if that file cannot be written or read.
-`a_single_table_from_another_history_is_not_installed_although_it_has_the_same_name` shows the first, and `a_kept_folder_from_another_history_is_not_taken_back_although_it_has_the_same_name`
-shows such a folder. Both are expected to fail.
+Tables are still known by names and ids that are drawn at random. So a single table of the other history passes in `rows-v2`, if it has the same number and size.
+`a_live_table_from_another_history_is_not_read_although_it_has_the_same_identity` shows that, and is expected to fail. By reading, so do the folders of originals under `damaged/`, single tables within any kept folder,
+and a foreign staged table that also has a bad block. Given-up tables fall back on their author if neither file of hashes can be written or read.
 
-No cure for those was tried. A hash of a table's bytes would not be one by itself: it cannot tell a foreign table from one with a bad block, which today costs only the rows of that block. For `rows-v2`, each start would also have to read the whole store.
+No cure for those was built. The check of staged tables does not carry over to `rows-v2`: each start would have to read the whole store, and a mended table no longer has the rows that were noted of it.
+RocksDB's checksums of whole files have the same two faults, and cannot tell a foreign table from one with a bad block, which today costs only the rows of that block.
+An id that is made from a table's rows would do, but RocksDB makes the id itself, before the first row.
 
 ## An attack on the fix
 

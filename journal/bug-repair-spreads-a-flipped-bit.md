@@ -13,7 +13,7 @@ and again by the taker of a copy. So a replica can tell by itself that its row i
 | the row is wrong | what happens |
 |---|---|
 | among the recent values | The load goes on to the layers beneath. |
-| in a buffer or in RocksDB's cache | The node closes its store and finds its files sound. It replays its journal, and loses nothing. |
+| in a buffer | The node closes its store and finds its files sound. It replays its journal, and loses nothing. |
 | in a table | Its key is lost, as those of a bad block are, and comes back by a copy or a patch (`damage/wrong_row.rs`). The row is kept in `damaged/`. |
 | in a chunk that has arrived | The taker ends, as for a chunk that fails its own checksum. |
 
@@ -45,6 +45,5 @@ and each repair dropped only one row. That note has the fixes.
 - A load looks only under the true key. If a row's key has changed, the load finds no row or an older one, until a scan, a copy or `tessera check` meets the changed key. A copy of a range that the changed key has left does not meet it.
   `a_row_whose_key_has_changed_is_not_read_as_absent` shows that, and is expected to fail. A drain checks every row, so this lasts only if the key changes while a table is written.
   A deletion has no checksum at all, since RocksDB keeps no value for one. To prove that a row is absent would take a checksum over all the keys of a span, kept up by every write. That was not built.
-- The checksum does not cover a row's family, which a chunk names in one byte. That byte is unguarded from the moment it is written until the chunk has its own checksum.
-  The taker then stores the row where no load looks for it. `a_row_whose_family_changed_before_its_chunk_got_a_checksum_is_not_read_as_absent` shows that, and is expected to fail.
+- The checksum does not cover a row's family, which a chunk names in one byte. [That has since been mended, and the point above narrowed](bug-bits-that-hide-rows.md).
 - Nothing reads cold rows unasked, so a wrong one stays until it is read.

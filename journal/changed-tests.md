@@ -699,3 +699,8 @@ and `quarantine-checkpoint`, which quotes a condition that now covers withheld a
 `a_row_that_is_known_to_be_missing_is_not_taken_back` failed once in a full run, because a read gave EAGAIN where the test had staged EIO. The store rightly does not take that for a bad sector.
 The stand-in for `pread` in `bad_sectors.rs` set `errno` and then took a lock that all the tests of that program share, and a wait for that lock can set `errno` to EAGAIN. It now sets `errno` last.
 The same reads fail as before, and no assertion has changed. The cause was found by reading: the test alone, with nobody to contend for the lock, passed 144 times of 144.
+
+## Flipped bits and foreign parts that are now found
+
+Three tests are no longer expected to fail: `a_row_whose_family_changed_before_its_chunk_got_a_checksum_is_not_read_as_absent`, `a_kept_folder_from_another_history_is_not_taken_back_although_it_has_the_same_name`
+and `a_single_table_from_another_history_is_not_installed_although_it_has_the_same_name`. The last has two more assertions, for a foreign deletion and for a table with the same rows. Nothing else in them has changed.

@@ -35,6 +35,7 @@ An arrival that a removed node makes up has the same effect on a member that run
 - *A map without the list.* A replica that such a map creates begins as suspect, and a newcomer cannot be filled without reading a holder's list. `a_node_is_told_of_a_move_until_it_has_synced_it` now plays the rule that a list is confirmed only once it is synced.
 - *Ties.* A tie makes a disk suspect, so `tessera node trust --rebooted` does not cover a left folder whose machine has rebooted once. One that has rebooted twice, unheard, outranks the other life and is only unproven, as it was before there were arrivals.
   A folder that is taken back leaps from its own rank, so a second one of the same member can tie with the first, and then needs one more word. These were read, and not played.
+- *The highest rank.* A later reader found that a lie could [use up the ranks](bug-highest-rank-hides-a-move.md). No way was found in which kills and pauses alone make a disk miss an arrival.
 - *Size.* The list has one entry for each member, so 600 members that have all rebooted add some 4 KB to it. It is on every letter to a peer until that peer has confirmed it. This was not measured.
 
 **What is left.** If an operator trusts the moved folder while P is down, P has heard nothing, and [no design can help](bug-what-no-anchor-can-close.md#a-folder-that-was-left-on-its-old-machine).

@@ -19,3 +19,6 @@ and `no_arrival_is_still_missed_by_the_one_that_follows_it` in `boot.rs`.
 
 **What is left.** A member that is away, and is told of its own arrival by the removed node, suspects its disk and waits for its witnesses. So does one whose made-up arrival is passed on because the quarantine had to end.
 `a_node_trusts_its_disk_though_a_removed_node_has_made_up_its_arrival` in `quarantine.rs` shows the first, and is expected to fail. The second has no test.
+
+**A second reader** tried to have a true arrival dropped, by a letter of the other voter that was older than the move, and by one to an earlier boot, with and without a kill. No write was lost: a letter from before the removal lacks its seal, and is not read.
+The tie at the highest rank [did lose a write](bug-highest-rank-hides-a-move.md), and that is mended.

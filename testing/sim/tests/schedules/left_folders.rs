@@ -225,3 +225,32 @@ fn a_true_arrival_from_a_removed_node_is_passed_on_if_no_other_voter_is_heard() 
     has_both_writes_or_refuses(&mut cluster);
     assert_eq!(replica(&cluster, 2).unwrap().doubt, Some(Trust::Suspect));
 }
+
+/// No later arrival of 2 can outrank the one that was made up.
+#[test]
+fn a_left_folder_loses_nothing_after_an_arrival_of_the_highest_rank_was_made_up() {
+    let mut cluster = strict(&[1, 2, 4]);
+    let letters = cluster.hold(|parcel| (parcel.from.0, parcel.to.0) == (1, 2));
+    cluster.crash(2);
+    cluster.start(2);
+    cluster.run_for(ms(1000));
+    let mut lie = cluster.held(letters).last().unwrap().clone();
+    cluster.lift(letters);
+    let boot = cluster.report(2).life.unwrap();
+    let [told, made_up] = [1, u64::MAX].map(|rank| postcard::to_stdvec(&(NodeId(2), rank, boot)).unwrap());
+    let mut bytes = postcard::to_stdvec(&lie.envelope).unwrap();
+    let at = bytes.windows(told.len()).rposition(|part| part == told).unwrap();
+    bytes.splice(at..at + told.len(), made_up);
+    lie.envelope = postcard::from_bytes(&bytes).unwrap();
+    cluster.deliver(lie);
+    assert!(serves(&mut cluster, 2));
+
+    let apart = move_to_another_machine(&mut cluster, &[3]);
+    move_range(&mut cluster, 1, 4, 3);
+    write_and_move_back(&mut cluster, apart);
+    cluster.start(2);
+    has_both_writes_or_refuses(&mut cluster);
+    cluster.start(1);
+    assert!(serves(&mut cluster, 3));
+    assert_eq!(cluster.read(3, "k0"), "1,2,");
+}

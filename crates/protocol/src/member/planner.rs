@@ -49,8 +49,9 @@ pub(super) struct Planner {
 struct Regrowth {
     /// How many replicas the range had when this node last looked.
     replicas: Option<usize>,
-    has_grown: bool,
-    /// How often a growth was undone.
+    /// When it grew, unless it has shrunk since.
+    grown_at: Option<Instant>,
+    /// How often in a row a growth was soon undone.
     setbacks: u32,
     not_before: Instant,
 }
@@ -61,11 +62,13 @@ impl Regrowth {
         let Some(before) = self.replicas.replace(replicas).filter(|&before| before != replicas) else {
             return;
         };
-        if self.has_grown && replicas < before {
-            self.setbacks = (self.setbacks + 1).min(REGROWTH_DOUBLINGS_MAX);
-            self.not_before = context.now() + context.timing.regrowth_pause() * (1 << self.setbacks);
+        let now = context.now();
+        if let Some(grown_at) = self.grown_at.filter(|_| replicas < before) {
+            let has_lasted = now - grown_at >= context.timing.lasting_growth();
+            self.setbacks = if has_lasted { 0 } else { (self.setbacks + 1).min(REGROWTH_DOUBLINGS_MAX) };
+            self.not_before = now + context.timing.regrowth_pause() * (1 << self.setbacks);
         }
-        self.has_grown = replicas > before;
+        self.grown_at = (replicas > before).then_some(now);
     }
 
     /// It never waits for as many replicas as any other range has.

@@ -55,6 +55,11 @@ impl Timing {
         self.straggler
     }
 
+    /// A growth of the system range that lasts so long was in no dispute, and the pause starts afresh.
+    pub(crate) fn lasting_growth(&self) -> Duration {
+        self.shrink_patience() * 4
+    }
+
     /// The first pause before newcomers that were turned back are tried again.
     pub(crate) fn barred_newcomer_pause(&self) -> Duration {
         self.newcomer

@@ -263,3 +263,22 @@ fn a_fifth_node_that_cannot_take_the_system_range_has_it_resized_ever_more_rarel
     cluster.run_for(ms(1_500_000));
     assert_eq!(size(&cluster), 5, "it does not grow although 5 has room again");
 }
+
+/// Each outage takes the system range down to three replicas, but undoes no growth: that had long been finished.
+#[test]
+fn the_system_range_grows_back_promptly_after_each_of_many_outages() {
+    let mut plan = Plan::calm(5, &[&[1, 2, 3]]);
+    plan.settings.autopilot = Autopilot { repair: true, ..Autopilot::OFF };
+    let mut cluster = Script::traced(plan, Trace::default());
+    let size = |cluster: &Script| cluster.map().system_range().replicas().len();
+    for outage in 1..=13 {
+        cluster.run_for(ms(600_000));
+        cluster.kill(5);
+        while size(&cluster) > 3 {
+            cluster.run_for(ms(1000));
+        }
+        cluster.start(5);
+        cluster.run_for(ms(60_000));
+        assert_eq!(size(&cluster), 5, "it has not grown a minute after outage {outage}");
+    }
+}

@@ -186,6 +186,26 @@ async fn a_node_that_is_slow_to_answer_can_be_trusted() {
     command.wait().succeeds();
 }
 
+/// As when another node has taken over the address.
+#[tokio::test]
+async fn a_word_that_reaches_the_wrong_node_is_in_its_audit_log() {
+    let mut dev = Dev::start("--nodes 3 --ranges 1");
+    kill(&mut dev, "n2");
+    let node = dev.start_again("n2");
+    dev.via = "n2";
+    answer(&dev, "put a/alice 100");
+
+    let mut admin = tessera_client::admin(&dev.address(), None).unwrap();
+    let life = pb::TrustedLife { name: "n1".into(), life: 1, rebooted: false };
+    let disk = pb::SetAsideDisk { name: "n1".into(), label: 1 };
+    for ruling in [Ruling::TrustLife(life), Ruling::Reinstate(disk)] {
+        let refusal = admin.overrule(pb::OverruleRequest { ruling: Some(ruling) }).await.unwrap_err();
+        assert!(refusal.message().contains("this node"), "{refusal}");
+    }
+    let is_audited = |line: &&str| line.contains("node trust") && line.contains("failed");
+    assert_eq!(node.stderr().lines().filter(is_audited).count(), 2, "a refusal is not in the audit log");
+}
+
 /// The command of an earlier release takes "unchanged" to mean that the node has no doubt.
 #[tokio::test]
 async fn a_ruling_that_names_no_life_is_told_why_it_has_changed_nothing() {

@@ -18,3 +18,5 @@ with one node dead and 30 ms for each hop, some scripts got no write through the
 Without any smaller room it had committed about 115, though unevenly. A call keeps a list of its hot keys. No format changes.
 
 **Tests.** `a_flooded_key_on_slow_disks_still_commits` in `schedules/hold_ups.rs`, with the mutant `bug-flooded-key`. `a_key_that_is_flooded_through_all_its_distant_replicas_still_commits` is expected to fail.
+
+**A second reader** looked for a count of writers that is never given back, by reading and in 100 random scripts that flooded one key, and sent requests over several ranges, while nodes were killed and paused. In each, every coordinator could write the key again afterwards, and no answer was wrong.

@@ -14,3 +14,4 @@ On two cores, the replicas now refused 2 requests in 96 runs of the real test. O
 **Cost.** A coordinator that really hears late holds up keys for one more round trip before it must take turns. No format changes.
 
 **A second reader** found that it can only make a replica refuse fewer votes. Two pauses that strike two echoes in a row still look like a late coordinator, and one whose echoes are slow and fast in turn never has to take turns.
+Another ran 100 random scripts that flooded one key, and sent requests over several ranges, while nodes were killed and paused for up to two seconds. In the half whose nodes had room, a burst of twelve writes through each of three coordinators was then served in full, so no coordinator stayed late.

@@ -20,3 +20,5 @@ bodies in every range, and two writes in 1,500 to a single range got through, wh
 **Cost.** A full node can hold twelve bodies in each range, where it held four. Attempts over several ranges still get through only about twice a second while it is full. No format changes.
 
 **Test.** `a_node_whose_records_are_full_still_answers_some_reads_of_several_ranges` in `testing/sim/tests/schedules/bystanders.rs`, with the mutant `bug-full-draw`. Seed 600082057 now passes. The bug was never seen on real processes.
+
+**A later reader** tried to leave the winners' places taken for good, in 100 random scripts that flooded one key, and sent requests over several ranges, while nodes were killed and paused. In about half of them every node was full. Writes got through again afterwards in all, and no answer was wrong.

@@ -190,7 +190,7 @@ async fn a_node_that_is_slow_to_answer_can_be_trusted() {
 #[tokio::test]
 async fn a_word_that_reaches_the_wrong_node_is_in_its_audit_log() {
     let mut dev = Dev::start("--nodes 3 --ranges 1");
-    kill(&mut dev, "n2");
+    kill(&dev, "n2");
     let node = dev.start_again("n2");
     dev.via = "n2";
     answer(&dev, "put a/alice 100");

@@ -41,4 +41,19 @@ Each letter about a range costs a look at a quorum's links, which was not measur
 - A lie that is told within a second of the last contact goes unnoticed. In the test, n3 passes on its made-up decision, and n2 halts, since it has heard another.
 - Members that were away together, and are a quorum of some range, take themselves to be in touch. In the test, n2 and n3 apply the made-up write, and n1 does not.
 
-By reading, there are these too. A quarantine that has been cut short does not begin again. And a quarantine does not hold back a halt, a fence or a timestamp far ahead, if the removed node gave one.
+`lies.rs` and `forks.rs` have expected failures for these too.
+- A quarantine that has been cut short does not begin again, and a false row is then read. That is so if another replica is dead, a coordinator misses one, or the copy does not fit.
+- A quarantine does not hold back a halt, a fence or a timestamp far ahead, if the removed node gave one. A fence at the end of time stops its range for good.
+  Each is a promise that n3 has made, or a loss that it has been told of. An honest n4 may have told a client that a write failed because of that fence, or have been the only witness of an old disk, and been removed afterwards.
+  n3 sees the same in both histories, so it may not take them back. A limit on how far ahead a fence may be would let clocks decide.
+- The removed node can say that it has seen more of n3's life than n3's disk has, and n3 then sets that disk aside. An honest n4 would say the same of an old disk, and n3 does not know of the removal yet.
+
+**Three more rules that were built, and failed.** Each was run against the scripts of the quarantine.
+- *Every teller is an informant until a quorum has been read after it.* That drops the lie that comes just after the last contact. But the removal of an honest node that has a request under way then costs a copy,
+  so `a_removal_costs_no_copy_if_nobody_hears_the_node_while_out_of_touch` fails. Nor would it close the gap, since a letter that a quorum wrote before the removal can arrive after the lie.
+- *Only a quorum of the system range keeps a node in touch.* The members that were away together still apply the made-up write. They are a majority and must serve, and an honest n4 could have sent the same.
+  Six other scripts fail, since sound replicas seldom hear the system range and go into quarantine too.
+- *A quarantine ends only when its range needs it.* That drops the false row if the copy fits later. But after a false alarm a sound replica then stays out for as long as its disk is short of room, and
+  `a_replica_is_not_replaced_for_lack_of_room_for_a_copy_that_it_did_not_need` fails. Its range would keep new writes on two disks with no repair, which risks confirmed writes in a run with no intruder.
+
+Three ways in which a quarantine ended for no good reason [have been mended](bug-quarantine-ends-unneeded.md).

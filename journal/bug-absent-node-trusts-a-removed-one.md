@@ -58,3 +58,4 @@ so a spent name explains the failures of an earlier trial. So do 2,000 seeds wit
 which differ in the node that they removed, and only the test calls one of them forged. A rule that stops the reader in one, and not in the other, fails the same test with the names exchanged.
 Nor does it help to count the members that n3 hears on each side. The forged map may remove every true member under a seal. n3 then sees exactly what it would in a true history in which those nodes were removed
 and their keys were stolen, and there it must refuse them, however many they are.
+`a_node_whose_forged_map_has_removed_members_stops_when_it_hears_from_them` in `forged_maps.rs` plays such a map, and is expected to fail.

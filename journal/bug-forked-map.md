@@ -21,5 +21,5 @@ Now a whole map comes with the hashes that its taker leaps over, in the same let
 in a map that it has had itself, and journals the result. The tests are `a_fork_is_found_by_a_node_that_has_leapt_over_its_epoch` and the two after it, with the mutants `map-fork-leap` and `map-fork-joined`.
 This adds two messages and one kind of fact, in wire version 7 and folder format 6. A whole map takes about 12 more bytes for each epoch that it leaps, up to 200 KB.
 
-**What is left.** A peer is not checked if it is over 16,384 epochs behind, or over 1,024 once the node that is ahead has restarted, or if it writes to a newcomer before that has had its answer.
-To keep every hash would make each checkpoint grow for as long as the cluster lives. `a_fork_is_found_after_a_thousand_epochs_and_a_restart` is expected to fail.
+**What was left.** A peer was not checked if it was over 16,384 epochs behind, or over 1,024 once the node that was ahead had restarted, or if it wrote to a newcomer before that had had its answer.
+[A later fix](bug-map-without-its-past.md) closed the last, and raised both limits to 65,535.

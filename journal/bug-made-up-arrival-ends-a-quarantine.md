@@ -18,4 +18,5 @@ A limit in `message/possible.rs` would be worse: the member's next rank after a 
 and `no_arrival_is_still_missed_by_the_one_that_follows_it` in `boot.rs`.
 
 **What is left.** A member that is away, and is told of its own arrival by the removed node, suspects its disk and waits for its witnesses. So does one whose made-up arrival is passed on because the quarantine had to end.
-`a_node_trusts_its_disk_though_a_removed_node_has_made_up_its_arrival` in `quarantine.rs` shows the first, and is expected to fail. The second has no test.
+`a_node_trusts_its_disk_though_a_removed_node_has_made_up_its_arrival` in `quarantine.rs` shows the first, and is expected to fail. So is `a_made_up_arrival_is_dropped_though_the_replica_that_could_deny_it_is_dead` in `lies.rs`, which shows the second.
+Neither can be mended: a folder that was left behind would be told the same by an honest node that was removed later, and must not serve.

@@ -699,3 +699,9 @@ and `quarantine-checkpoint`, which quotes a condition that now covers withheld a
 `a_row_that_is_known_to_be_missing_is_not_taken_back` failed once in a full run, because a read gave EAGAIN where the test had staged EIO. The store rightly does not take that for a bad sector.
 The stand-in for `pread` in `bad_sectors.rs` set `errno` and then took a lock that all the tests of that program share, and a wait for that lock can set `errno` to EAGAIN. It now sets `errno` last.
 The same reads fail as before, and no assertion has changed. The cause was found by reading: the test alone, with nobody to contend for the lock, passed 144 times of 144.
+
+## The hashes of earlier maps, and false rows
+
+- `a_fork_is_found_after_a_thousand_epochs_and_a_restart` is no longer expected to fail. Its story is the same.
+- The first part of `a_node_that_was_away_passes_on_no_row_that_a_removed_node_gave_it` is now the function `with_a_false_row`, which other tests share. Its steps and its assertion are the same.
+- The mutant `map-fork-joined` makes the same edit, but names `a_node_asks_for_the_hashes_that_did_not_come_with_its_map`, since a newcomer no longer has to ask. The test that it named before is kept.

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use tessera_map::{Address, Candidate, Map, Vacancy};
-use tessera_model::{Instant, Now};
+use tessera_model::{Epoch, Instant, Now};
 
 use crate::envelope::Contents;
 use crate::member::Member;
@@ -78,9 +78,8 @@ impl Applicant {
 
     pub fn receive(&mut self, Envelope(contents): Envelope) -> Option<Box<Member>> {
         match contents {
-            Contents::Invite(map) if map.vacancy(&self.config.profile.name).removals >= self.removals => {
-                return self.join(*map);
-            }
+            Contents::Invite(map) if self.is_current(&map) => return self.join(*map, vec![]),
+            Contents::InviteLate(map, hashes) if self.is_current(&map) => return self.join(*map, hashes),
             Contents::Letter(letter) => self.contact = Some(letter.reply_to),
             Contents::Offer(vacancy) if vacancy != self.vacancy => {
                 (self.vacancy, self.apply_at) = (vacancy, self.now.monotonic);
@@ -94,8 +93,12 @@ impl Applicant {
         None
     }
 
+    fn is_current(&self, map: &Map) -> bool {
+        map.vacancy(&self.config.profile.name).removals >= self.removals
+    }
+
     pub fn found(&mut self, map: Map) -> Option<Box<Member>> {
-        let mut member = self.join(map.clone())?;
+        let mut member = self.join(map.clone(), vec![])?;
         let is_other = |other: &&Arc<tessera_map::Member>| other.token != self.candidate.token;
         let onward = map.members().skip_while(is_other).skip(1).chain(map.members().take_while(is_other));
         let others = onward.take(INVITES_MAX);
@@ -104,13 +107,14 @@ impl Applicant {
         Some(member)
     }
 
-    fn join(&mut self, map: Map) -> Option<Box<Member>> {
+    fn join(&mut self, map: Map, earlier_maps: Vec<(Epoch, u64)>) -> Option<Box<Member>> {
         let me = map.members().find(|member| member.token == self.candidate.token)?.id;
         if !map.is_present(me) {
             self.output.exit = Some(Exit::Disowned);
             return None;
         }
-        let mut member = Box::new(Member::join(&self.config, me, map, self.random.fork(), self.now));
+        let mut member =
+            Box::new(Member::join(&self.config, me, map, earlier_maps, self.random.fork(), self.now));
         member.shelf.disks = self.shelved.clone();
         member.context.output = std::mem::take(&mut self.output);
         Some(member)

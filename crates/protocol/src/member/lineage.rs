@@ -3,7 +3,7 @@
 //! Only a majority of the system range that has lost a promise can write two maps for one epoch. Each would then give
 //! other meanings to the same generations and nodes, and nothing tells which is right. So a node reads no letters and
 //! takes no requests for as long as it hears from a peer whose map is not one of those that led to its own.
-//! It gets the hashes of the maps that it has leapt over, or that came before it joined, from its peers.
+//! A whole map comes with the hashes of the maps that its taker has missed, and a node that still lacks some asks its peers.
 //!
 //! A node that was removed can make up a map too, and give it to a member that has missed the removal. But it does not know
 //! the removal's seal. So a letter that does not show all the reader's seals is not read, and stops nobody. Its sender
@@ -11,18 +11,22 @@
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
-use tessera_map::Map;
+use tessera_map::{Delta, Map};
 use tessera_model::{Epoch, Instant, NodeId};
 
 use super::Member;
+use crate::Limits;
 use crate::context::Link;
-use crate::envelope::{Letter, Seals};
+use crate::envelope::{Contents, Letter, Seals};
 use crate::journal::Fact;
-use crate::message::Message;
+use crate::message::{Message, Packed};
 
-/// A peer that is further behind than this cannot be checked.
-const EPOCHS_MAX: usize = 16_384;
+/// The newest, and all that a checkpoint may have. A peer that is further behind cannot be checked.
+const EPOCHS_MAX: usize = 1 + Limits::JOURNALED_EPOCHS_MAX;
+/// The hashes in one answer to a peer that lacks some.
+const ANSWER_MAX: usize = 1024;
 
 pub(super) struct Lineage {
     /// The hashes of the maps that led to this node's, oldest first.
@@ -31,6 +35,8 @@ pub(super) struct Lineage {
     seals: BTreeSet<u64>,
     seal_sum: u64,
     forks: BTreeMap<NodeId, Fork>,
+    /// A peer with more seals has had another map than the newest in that epoch, whatever their hashes say.
+    is_dead_end: bool,
 }
 
 /// A peer on another branch.
@@ -42,8 +48,13 @@ struct Fork {
 
 impl Lineage {
     pub fn new(map: &Map) -> Self {
-        let mut lineage =
-            Self { hashes: VecDeque::new(), seals: BTreeSet::new(), seal_sum: 0, forks: BTreeMap::new() };
+        let mut lineage = Self {
+            hashes: VecDeque::new(),
+            seals: BTreeSet::new(),
+            seal_sum: 0,
+            forks: BTreeMap::new(),
+            is_dead_end: false,
+        };
         lineage.extend(map);
         lineage
     }
@@ -53,6 +64,7 @@ impl Lineage {
             self.hashes.pop_front();
         }
         self.hashes.push_back((map.epoch(), map.hash()));
+        self.is_dead_end = false;
         self.seals = map.seals().collect();
         self.seal_sum = sum(map.seals());
     }
@@ -144,6 +156,23 @@ impl Member {
         self.context.send(node, Message::Lineage(hashes));
     }
 
+    /// A letter's map is adopted even if its messages are never read.
+    pub(super) fn take_lineage_from(&mut self, letter: &Letter) {
+        for message in letter.messages.iter().flat_map(Packed::unpack) {
+            if let Message::Lineage(hashes) = message {
+                self.on_lineage(hashes);
+            }
+        }
+    }
+
+    /// The map, for a node that reads no letters under it yet, and has none after this epoch.
+    pub(super) fn invitation(&self, known: Epoch) -> Contents {
+        let map = &self.context.map;
+        let missed = map.epoch().0.saturating_sub(known.0) as usize;
+        let hashes = self.lineage.up_to(map.epoch(), missed.min(self.context.limits.journaled_epochs() + 1));
+        Contents::InviteLate(Box::new(map.clone()), hashes)
+    }
+
     pub(super) fn ask_for_lineage(&mut self, node: NodeId) {
         if let Some(epoch) = self.lineage.gap(self.context.limits.journaled_epochs()) {
             self.context.send(node, Message::AskLineage(epoch));
@@ -151,7 +180,7 @@ impl Member {
     }
 
     pub(super) fn on_ask_lineage(&mut self, from: NodeId, epoch: Epoch) {
-        let hashes = self.lineage.up_to(epoch, self.context.limits.journaled_epochs() + 1);
+        let hashes = self.lineage.up_to(epoch, self.context.limits.journaled_epochs().min(ANSWER_MAX) + 1);
         if matches!(hashes[..], [.., (before, _), _] if before.next() == epoch) {
             self.context.send(from, Message::Lineage(hashes));
         }
@@ -159,15 +188,23 @@ impl Member {
 
     pub(super) fn on_lineage(&mut self, hashes: Vec<(Epoch, u64)>) {
         let is_ours = hashes.last().is_some_and(|last| self.lineage.hashes.binary_search(last).is_ok());
-        if is_ours && self.lineage.restore(hashes) {
-            let earlier = self.lineage.earlier(self.context.limits.journaled_epochs());
-            self.context.write(Fact::EarlierMaps(earlier));
+        if is_ours && hashes.len() <= EPOCHS_MAX && self.lineage.restore(hashes.clone()) {
+            self.context.write(Fact::EarlierMaps(hashes));
         }
     }
 }
 
 /// Judging letters.
 impl Member {
+    /// A forged map may have the hash of a true one, but the delta with the next seal does not apply to it.
+    pub(super) fn note_dead_end(&mut self, letter: &Letter, offered: &[Arc<Delta>]) {
+        let map = &self.context.map;
+        let is_stray =
+            |delta: &Arc<Delta>| delta.epoch() == map.epoch().next() && map.advance(delta).is_none();
+        self.lineage.is_dead_end |=
+            offered.iter().any(is_stray) && self.lineage.weigh_seals(&letter.seals).is_gt();
+    }
+
     /// Takes note of the sender's map. A letter that this stops counts as lost.
     pub(super) fn is_stopped_by_fork(&mut self, letter: &Letter) -> bool {
         let contradicts = self.lineage.contradicts(letter.epoch, letter.map_hash);
@@ -180,7 +217,7 @@ impl Member {
         }
         // No map loses a seal, so one that has more is a later one, or of another branch.
         let is_caught = contradicts || seals.is_gt() && letter.epoch <= self.context.map.epoch();
-        if is_caught || letter.is_forked {
+        if is_caught || letter.is_forked || seals.is_gt() && self.lineage.is_dead_end {
             let fork = Fork { heard_at: self.context.now(), is_caught };
             if self.lineage.forks.insert(letter.from, fork).is_none() {
                 self.context.write_to(letter.from);

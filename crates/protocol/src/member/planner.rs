@@ -81,7 +81,7 @@ impl Member {
             (&self.context.map, candidate.profile.peer_address.clone(), candidate.token);
         let offered = map.vacancy(&candidate.profile.name);
         let answer = if map.members().any(|member| member.token == token) {
-            Contents::Invite(Box::new(map.clone()))
+            self.invitation(Epoch(0))
         } else if offered != vacancy {
             Contents::Offer(offered)
         } else {

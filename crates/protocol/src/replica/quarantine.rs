@@ -7,6 +7,8 @@
 //! It keeps every promise meanwhile, and its old rows until the copy is installed. So it can go back at any time, and
 //! does when the others need it, or cannot give that copy. Nobody can then tell what it was told from the truth.
 
+use std::collections::BTreeMap;
+
 use tessera_model::{Instant, NodeId, Timestamp};
 
 use super::Replica;
@@ -22,8 +24,9 @@ pub(super) struct Quarantine {
     /// When the other voters last could do without it, and when a copy last seemed to be had.
     spared_at: Instant,
     hopeful_at: Instant,
-    /// When the latest calls for it began.
-    needed_since: Option<Instant>,
+    looked_at: Instant,
+    /// When the latest calls for it began: those of all coordinators, and those of each recollection by its nonce.
+    needed_since: BTreeMap<Option<u64>, Instant>,
 }
 
 impl Replica {
@@ -52,7 +55,8 @@ impl Replica {
                 fenced_at: None,
                 spared_at: now,
                 hopeful_at: now,
-                needed_since: None,
+                looked_at: now,
+                needed_since: BTreeMap::new(),
             })
         });
     }
@@ -77,14 +81,16 @@ impl Replica {
     /// Whether it leaves this message unread. It comes back for a coordinator, or a voter that has restarted, if they go on asking.
     pub(super) fn shuns(&mut self, context: &mut Context, from: NodeId, message: &ToRange) -> bool {
         let Some(quarantine) = &mut self.quarantine else { return false };
-        match message {
-            ToRange::Needed => {}
-            ToRange::Recollect(_) if self.group.range.generations().any(|open| open.has_voter(from)) => {}
-            other => return matches!(other, ToRange::Recollect(_)),
-        }
+        let is_voter = || self.group.range.generations().any(|open| open.has_voter(from));
+        let caller = match *message {
+            ToRange::Needed => None,
+            // Every start asks once, before it has heard of the quarantine. So two starts are no lasting need.
+            ToRange::Recollect(nonce) if is_voter() => Some(nonce),
+            _ => return matches!(message, ToRange::Recollect(_)),
+        };
         let (now, timing) = (context.now(), &context.timing);
-        quarantine.needed_since.take_if(|since| now - *since > timing.call_memory());
-        if now - *quarantine.needed_since.get_or_insert(now) >= timing.stranded_after() {
+        quarantine.needed_since.retain(|_, since| now - *since <= timing.call_memory());
+        if now - *quarantine.needed_since.entry(caller).or_insert(now) >= timing.stranded_after() {
             self.give_up_quarantine(context);
         }
         self.quarantine.is_some()
@@ -125,6 +131,12 @@ impl Replica {
         if range.generations().all(|open| open.quorum(serves)) {
             quarantine.spared_at = now;
         }
+        // A node that stands still, or is cut off again, learns nothing of what the others need or can give.
+        let has_stood_still = now - quarantine.looked_at >= context.timing.stranded_after();
+        if has_stood_still || self.hears_nobody(context) {
+            (quarantine.spared_at, quarantine.hopeful_at) = (now, now);
+        }
+        quarantine.looked_at = now;
         let is_in_vain = now - quarantine.spared_at >= context.timing.stranded_after()
             || now - quarantine.hopeful_at >= context.timing.quarantine_patience()
             || self.catch_up.failure().is_some();
@@ -132,6 +144,13 @@ impl Replica {
         if is_in_vain {
             self.give_up_quarantine(context);
         }
+    }
+
+    /// Its node is cut off, and it is no quorum by itself. So it could do nothing if it went back to work.
+    fn hears_nobody(&self, context: &Context) -> bool {
+        let silence = context.timing.down_after();
+        self.group.range.generations().all(|open| !open.quorum(|node| !context.is_down(node)))
+            && context.links.iter().all(|(_, link)| context.now() - link.liveness.heard_at() >= silence)
     }
 
     /// The others follow a fence whether or not they follow the stream.

@@ -9,7 +9,7 @@ use super::*;
 const PASSED_ON: &str = "the removed node's write has been passed on";
 
 /// Node 3 has been told that a write is decided which 1 and 2 never saw. It is away until the rule is lifted.
-fn with_made_up_votes() -> (Script, RuleId) {
+pub(super) fn with_made_up_votes() -> (Script, RuleId) {
     let (mut cluster, away, letters) = with_letters_of_a_removed_node(|other| other.commit(4, &["k0"]));
     letters.into_iter().for_each(|letter| cluster.deliver(letter));
     cluster.run_for(ms(100));
@@ -34,7 +34,7 @@ fn with_a_made_up_restart() -> (Script, RuleId) {
     (cluster, away)
 }
 
-fn knows_of_the_removal(cluster: &Script) -> bool {
+pub(super) fn knows_of_the_removal(cluster: &Script) -> bool {
     cluster.node(3).map().unwrap().has_removed("m4")
 }
 
@@ -48,7 +48,7 @@ fn kill_node_3(cluster: &mut Script, times: usize) {
 }
 
 /// Brings node 3 back, with so many kills before and after it learns of the removal.
-fn bring_back(cluster: &mut Script, away: RuleId, (before, after): (usize, usize)) {
+pub(super) fn bring_back(cluster: &mut Script, away: RuleId, (before, after): (usize, usize)) {
     kill_node_3(cluster, before);
     cluster.lift(away);
     cluster.run_until(knows_of_the_removal);
@@ -210,7 +210,7 @@ fn made_up_votes_are_dropped_though_another_replica_restarts() {
 }
 
 /// Two clusters with the same past. The second writes the letters of the removed node.
-fn twins() -> [Script; 2] {
+pub(super) fn twins() -> [Script; 2] {
     [(); 2].map(|()| {
         let mut cluster = cluster(&[&[1, 2, 3]]);
         cluster.commit(4, &["k0"]);
@@ -220,7 +220,7 @@ fn twins() -> [Script; 2] {
 }
 
 /// Node 4 is removed while those are away. The rule that is returned keeps them so, but lets node 4's letters through.
-fn remove_node_4(cluster: &mut Script, away: &[u32]) -> RuleId {
+pub(super) fn remove_node_4(cluster: &mut Script, away: &[u32]) -> RuleId {
     let absence = cluster.isolate(away);
     revoke(cluster, 4);
     cluster.destroy(4);

@@ -705,3 +705,9 @@ A second reader found the corrected test **as strict**, and reproduced the cause
 
 Three tests are no longer expected to fail: `a_row_whose_family_changed_before_its_chunk_got_a_checksum_is_not_read_as_absent`, `a_kept_folder_from_another_history_is_not_taken_back_although_it_has_the_same_name`
 and `a_single_table_from_another_history_is_not_installed_although_it_has_the_same_name`. The last has two more assertions, for a foreign deletion and for a table with the same rows. Nothing else in them has changed.
+
+## The hashes of earlier maps, and false rows
+
+- `a_fork_is_found_after_a_thousand_epochs_and_a_restart` is no longer expected to fail. Its story is the same.
+- The first part of `a_node_that_was_away_passes_on_no_row_that_a_removed_node_gave_it` is now the function `with_a_false_row`, which other tests share. Its steps and its assertion are the same.
+- The mutant `map-fork-joined` makes the same edit, but names `a_node_asks_for_the_hashes_that_did_not_come_with_its_map`, since a newcomer no longer has to ask. The test that it named before is kept.

@@ -43,15 +43,41 @@ So if a boot ends short of what a witness saw, and no start since has been an [a
 
 Neither changes a format. The tests are `a_witness_that_has_missed_a_removal_is_heeded_after_the_node_has_been_killed` and `a_range_that_has_gone_on_after_a_set_back_halts_though_the_node_was_killed`, with the mutants `R14-set-back-unsealed`, `-news` and `-short`.
 
+## A witness that had only listened
+
+**How it showed.** A peer had the lost writes, but none of its letters had reached the node since the snapshot, over a link that worked one way. The node outgrew what that peer had seen, heard it for three seconds without noticing,
+and a read then missed the writes. The same happened if an old letter of the witness came again before its next, since that raised the note.
+
+**Cause.** All that was compared were numbers which the new history can reach too.
+
+**Fix.** The two histories do not write a letter in the same nanosecond, even if the clock is set back with the machine. So a letter's number and time are its *postmark*, and the node keeps those that the peer has not yet shown (`trail.rs`).
+Each letter shows the last postmark that its sender has had. Each also gives the time of the one before it, and where that does not fit, the reader keeps the end of the earlier run too, until the writer says that it has checked it.
+So no letter of the new history takes the evidence away. A postmark that the node knows it has not written is a set-back. Both sides journal all this with their sightings, so it outlasts restarts of either.
+
+The clock is only a source of differences. A clock that jumps or stands still can hide a set-back, and cannot make one up. Nor can a kill or an old disk: the journal says up to which batch it accounts for every letter, and a later one is passed over.
+A witness of this kind may have read letters of the new history, so it spares no range the halt.
+
+**What failed.** A first form kept the postmarks only in memory, to leave the folder's format alone. A restart of either node then hid the set-back, and a witness that was absent has often restarted.
+
+**Cost.** The wire has version 8, and the data folder format 7. By their fields, a letter has about 35 more bytes, and the journal about 60 more for each active peer, four times a second at most. No sync and no letter is added, and the speed was not measured.
+A peer that does not answer costs up to 400 KB of memory, and 200 KB in each checkpoint.
+
+**Tests.** The two in `set_back.rs` that were expected to fail, five more there, and those in `trail.rs`, with the mutants `R14-postmark*`. Real processes cannot stage it.
+
 ## What is left
 
 Beside an absent witness [nothing can show it](bug-what-no-anchor-can-close.md). A witness that has restarted knows only what it had journaled, which it does four times a second at most.
 
-A peer from which the node had no letter between the snapshot and the set-back, as over a link that works one way, still knows only the journal's length. If it has the lost writes, and whoever asked for the votes is gone, they can be lost as before.
-`a_witness_that_has_only_listened_is_heeded_after_the_journal_has_grown_past_what_it_saw` shows that, and is expected to fail. Nothing that this peer has said has reached either history, so there is nothing of its own to compare.
-The node would have to tell any of its own letters from any that the other history wrote, without knowing which of them arrived. That takes memory for each unanswered letter, or trust in a clock that was set back too. Neither was built.
+A witness that had only listened, or whose old letter comes again first, has only its postmarks to show. They fail it in three cases.
 
-An old letter of the witness raises the number too, if it comes after the journal has outgrown what the witness saw, and before any newer one. It must have been delayed past later letters, or delivered twice, which one connection never does.
-`a_witness_is_heeded_after_one_of_its_old_letters_has_come_again` shows that, and is expected to fail. The note would have to name the letter and not the batch, which changes both formats, and was not tried.
+- *The node is killed less than a quarter of a second after its journal has grown past what the witness saw,* or before its next sync after that. The next life cannot tell the witness's letter from one whose record the kill took.
+  `a_witness_that_has_only_listened_is_heeded_after_the_node_was_killed_just_as_it_outgrew_it` shows that, and is expected to fail. There the new life recollects the writes from the witness, but a range that had gone on without them would not halt.
+  A record in every batch would shrink that time to a batch or two, and was not built.
+- *16,384 letters to the witness were unanswered before the snapshot,* and the node has since written it as many as the other history did. `the_other_history_is_found_after_any_number_of_unanswered_letters` in `trail.rs` shows that, and is expected to fail.
+- *The witness has had 16 broken runs of letters from the new history* before one of its own gets through.
+
+No bound on memory can close the second. Let the node write n letters of which it does not know which arrived, each of which could have been one of two. The snapshot may lie before any of them.
+So the node must accept each of its own, and reject its alternative, and whoever had its memory could find out all n choices by asking about one after another. That memory therefore has at least n bits.
+The node could instead stop writing to a peer that does not answer, but that peer would then have no evidence at all.
 
 A node whose machine reboots after the set-back, while its journal is still short of what the witness saw, looks like one with an old disk. It is found out, but halts only the ranges that have gone on without a holder since that reboot.

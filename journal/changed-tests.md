@@ -699,3 +699,9 @@ and `quarantine-checkpoint`, which quotes a condition that now covers withheld a
 `a_row_that_is_known_to_be_missing_is_not_taken_back` failed once in a full run, because a read gave EAGAIN where the test had staged EIO. The store rightly does not take that for a bad sector.
 The stand-in for `pread` in `bad_sectors.rs` set `errno` and then took a lock that all the tests of that program share, and a wait for that lock can set `errno` to EAGAIN. It now sets `errno` last.
 The same reads fail as before, and no assertion has changed. The cause was found by reading: the test alone, with nobody to contend for the lock, passed 144 times of 144.
+
+## Postmarks
+
+- `a_witness_that_has_only_listened_is_heeded_after_the_journal_has_grown_past_what_it_saw` and `a_witness_is_heeded_after_one_of_its_old_letters_has_come_again` in `set_back.rs` are no longer expected to fail.
+  The body of the second has moved into a function that another test shares, with the same steps and the same check.
+- The mutants `R14-set-back` and `R14-set-back-outgrown` now switch off the postmarks too, which are a second guard in their stories. They name the same tests. `R14-set-back-note` is the second as it was, with the test that still needs the note.

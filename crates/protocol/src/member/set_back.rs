@@ -2,32 +2,39 @@
 //!
 //! The journal soon grows past what a witness saw of it, so its length shows that only for a while. But the node also
 //! notes in which batch it last had a letter from each peer, and tells that peer. Only another letter from the peer can
-//! raise that, and the first that comes says how high it once was.
+//! raise that, and the first that comes says how high it once was. A peer that was not heard meanwhile, or whose old
+//! letter comes first, still has the postmarks of the other history's letters (`trail.rs`).
 
 use tessera_map::Nodes;
 use tessera_model::{Instant, NodeId};
 
 use super::Member;
 use crate::boot::Sighting;
+use crate::envelope::Letter;
 use crate::journal::Fact;
 
 #[derive(Default)]
 pub(super) struct SetBack {
     /// Of the letters of this turn.
     senders: Vec<NodeId>,
+    is_found: bool,
     /// The peers that have shown it. It has read no letter from them since it was set back.
     witnesses: Nodes,
     /// Until then it waits for more of those.
     halts_at: Option<Instant>,
 }
 
-impl SetBack {
-    pub fn note_sender(&mut self, node: NodeId) {
-        self.senders.push(node);
-    }
-}
-
 impl Member {
+    /// The letter has shown nothing that this node lacks, and is from the sender's latest boot.
+    pub(super) fn note_letter(&mut self, letter: &Letter) {
+        self.set_back.senders.push(letter.from);
+        self.trails.receive(letter.from, letter.postmark(), &letter.trail);
+        // No other has been checked.
+        if letter.recipient.is_some() {
+            self.trails.forget_answered(letter.from, &letter.trail, &self.context.chain);
+        }
+    }
+
     /// Only when there is a sync anyway, as there is for every promise. An exposed disk must stay so after a kill.
     pub(super) fn journal_senders(&mut self) {
         let context = &mut self.context;
@@ -50,12 +57,12 @@ impl Member {
             || chain.is_cut_short_unnoticed(seen, arrival)
     }
 
-    pub(super) fn note_witness_of_set_back(&mut self, node: NodeId) {
-        if self.set_back.witnesses.is_empty() {
+    pub(super) fn note_set_back(&mut self, witness: Option<NodeId>) {
+        if !std::mem::replace(&mut self.set_back.is_found, true) {
             self.set_back.halts_at = Some(self.context.now() + self.context.timing.witness_patience());
             self.gossip_peers().into_iter().for_each(|node| self.context.probe(node));
         }
-        if !self.set_back.witnesses.contains(&node) {
+        if let Some(node) = witness.filter(|node| !self.set_back.witnesses.contains(node)) {
             self.set_back.witnesses.push(node);
         }
     }

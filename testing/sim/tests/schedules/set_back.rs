@@ -130,9 +130,7 @@ fn a_witness_that_has_only_listened_is_heeded_while_the_journal_is_short_of_what
     assert!(cluster.count(Event::RollbackFound) > 0);
 }
 
-/// An open bug. See "Known issues" in the README.
 #[test]
-#[should_panic(expected = "a write is lost")]
 fn a_witness_that_has_only_listened_is_heeded_after_the_journal_has_grown_past_what_it_saw() {
     let (mut cluster, rules) = set_back_beside_a_listener();
     outgrow_the_witness(&mut cluster);
@@ -172,10 +170,8 @@ fn a_range_that_has_gone_on_after_a_set_back_halts_though_the_node_was_killed() 
     assert_eq!(replica(&cluster, 3).unwrap().condition, Condition::Halted);
 }
 
-/// An open bug. See "Known issues" in the README. 2 gets once more the first letter that 1 wrote after the snapshot.
-#[test]
-#[should_panic(expected = "the set-back is not found")]
-fn a_witness_is_heeded_after_one_of_its_old_letters_has_come_again() {
+/// 2 gets once more the first letter that 1 wrote after the snapshot.
+fn hear_an_old_letter_first(afterwards: fn(&mut Script)) {
     let [snapshot, mut cluster] = twins();
     cluster.isolate(&[3]);
     let apart = cluster.isolate(&[1, 2]);
@@ -193,6 +189,99 @@ fn a_witness_is_heeded_after_one_of_its_old_letters_has_come_again() {
     outgrow_the_witness(&mut cluster);
     cluster.lift(absence);
     letters.into_iter().for_each(|letter| cluster.deliver(letter));
+    afterwards(&mut cluster);
     cluster.run_for(ms(3000));
     assert!(cluster.count(Event::RollbackFound) > 0, "the set-back is not found");
+}
+
+#[test]
+fn a_witness_is_heeded_after_one_of_its_old_letters_has_come_again() {
+    hear_an_old_letter_first(|_| {});
+}
+
+#[test]
+fn a_witness_is_heeded_after_an_old_letter_has_come_again_and_the_node_has_been_killed() {
+    hear_an_old_letter_first(|cluster| {
+        let absence = cluster.isolate(&[1]);
+        cluster.run_for(FORGETTING);
+        cluster.kill(2);
+        cluster.start(2);
+        cluster.run_for(ms(100));
+        cluster.lift(absence);
+    });
+}
+
+/// 2 commits more with 3 than it has lost, and has written more letters to 1, of which the last arrive before 1 is heard.
+fn outwrite_the_listener() -> (Script, RuleId) {
+    let (mut cluster, [absence, missed]) = set_back_beside_a_listener();
+    cluster.lift(missed);
+    (0..300).for_each(|_| cluster.commit(2, &["k0.later"]));
+    cluster.run_for(ms(200_000));
+    cluster.cut(&[1], &Vec::from_iter(3..=OPERATOR));
+    let unheard = cluster.discard(|parcel| (parcel.from.0, parcel.to.0) == (1, 2));
+    cluster.lift(absence);
+    cluster.run_for(ms(3000));
+    (cluster, unheard)
+}
+
+#[track_caller]
+fn halts_when_the_listener_is_heard(cluster: &mut Script, unheard: RuleId) {
+    cluster.lift(unheard);
+    cluster.run_for(ms(5000));
+    assert!(replica(cluster, 3).unwrap().condition == Condition::Halted, "the set-back is not found");
+    assert!(cluster.report(2).id != Some(NodeId(2)), "the disk was not set aside");
+}
+
+#[test]
+fn a_witness_that_has_only_listened_keeps_its_evidence_while_it_hears_both_histories() {
+    let (mut cluster, unheard) = outwrite_the_listener();
+    halts_when_the_listener_is_heard(&mut cluster, unheard);
+}
+
+#[test]
+fn a_witness_that_has_only_listened_is_heeded_after_the_node_has_been_killed() {
+    let (mut cluster, unheard) = outwrite_the_listener();
+    cluster.kill(2);
+    cluster.start(2);
+    halts_when_the_listener_is_heard(&mut cluster, unheard);
+}
+
+#[test]
+fn a_witness_that_has_only_listened_is_heeded_after_it_has_been_killed() {
+    let (mut cluster, unheard) = outwrite_the_listener();
+    cluster.kill(1);
+    cluster.start(1);
+    halts_when_the_listener_is_heard(&mut cluster, unheard);
+}
+
+/// 2 has written fewer letters to 1 than 1 has had, so only the journal can say that it wrote no more.
+#[test]
+fn a_witness_that_has_only_listened_is_heeded_after_the_node_has_outgrown_it_and_restarted() {
+    for kills in 1..4 {
+        let (mut cluster, rules) = set_back_beside_a_listener();
+        outgrow_the_witness(&mut cluster);
+        cluster.run_for(FORGETTING);
+        for _ in 0..kills {
+            cluster.kill(2);
+            cluster.start(2);
+            cluster.run_for(ms(100));
+        }
+        hear_the_witness_for_a_while(&mut cluster, rules);
+        has_both_writes_or_refuses(&mut cluster);
+        assert!(cluster.count(Event::RollbackFound) > 0);
+    }
+}
+
+/// An open bug. See "Known issues" in the README. 2 is killed before it has journaled which letters it wrote as it outgrew 1.
+#[test]
+#[should_panic(expected = "the set-back is not found")]
+fn a_witness_that_has_only_listened_is_heeded_after_the_node_was_killed_just_as_it_outgrew_it() {
+    for commits in (180..400).step_by(20) {
+        let (mut cluster, rules) = set_back_beside_a_listener();
+        (0..commits).for_each(|_| cluster.commit(4, &["k1"]));
+        cluster.kill(2);
+        cluster.start(2);
+        hear_the_witness_for_a_while(&mut cluster, rules);
+        assert!(cluster.count(Event::RollbackFound) > 0, "the set-back is not found");
+    }
 }

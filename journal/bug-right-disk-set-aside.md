@@ -20,3 +20,18 @@ The note that names the disk was first written after the disk had been moved, so
 **What is left.** The sound disk is still set aside, which breaks the letter of the promise that none is. `the_right_disk_keeps_its_place_after_an_old_one_has_only_waited` shows that, and is expected to fail.
 Beside an absent replica the disk must not vote, for the reason above. With all replicas up it could stay, if every holder of every range of either life said that the other life had done nothing. That was not built.
 The old copy may hold ranges that the right disk has never heard of, a peer has so far needed to remember only one line of boots, and a mistake here would let an old disk vote. The present cost is one refill, or one command.
+
+## A life that only waits could stay unknown
+
+**What was tried.** A peer adopts a boot only from a letter which says that this boot has heard from it. So a life whose replicas were all suspect left that out, until it had heard enough voters for one of its ranges to go on,
+or an operator had spoken. To its peers that is a lost letter, so it can lose no write. In the simulator the right disk was then no longer set aside.
+
+**Why it was not kept.** Peers read nothing from a life that they have not adopted, and that broke two other scripts.
+
+- *A node that should have gone on did not.* `a_newcomers_old_disk_does_not_wait_for_a_voter_that_it_knew_to_be_lost` failed. Whom a replica must hear depends on its doubt and on the newest map, and the trial went only by the voters
+  in the disk's own map. Peers also answer no request for a newer one from a life that they do not read.
+- *The alarm named a sound node.* No probe was echoed, so in `a_copied_disk_waits_for_every_witness_through_further_restarts` the replica said that it awaited the node that was up as well as the absent one.
+  An operator decides by that list whether to trust a disk.
+
+It would also have left the bug wherever one of the old copy's ranges can go on, or the copy is only unproven, as after a reboot. And the right disk still waits for the absent replica, since the old copy has taken its anchor.
+A whole fix needs a second kind of correspondence, in which a life gets maps and echoes without being adopted.

@@ -71,3 +71,12 @@ the admin API all assume one member for a process.
 *The folders in turns,* as for data ranges. The story was played with forty turns each of 0.2 s, 1 s and 5 s, and a change was proposed in every turn. With the longest turns each folder came to vote, but the map never changed.
 What is finished in turns for data ranges is an attempt that is already under way, and each of whose ranges has a whole quorum under one folder or the other. Here a new attempt must begin, and a single quorum must be made of answers from both folders.
 A coordinator admits no attempt on a range without a quorum in reach, and discounts the answers of an incomplete quorum at their node's next start (R14). Both rules would need an exception, and no argument was found that the second is safe, so it was not built.
+
+*The old set alone.* A third cure had both joint generations of the system range spare the new set from their start, as a step that is turned back does. The old folder and one other replica can then always change the map, and the last step still needs only the new set.
+
+- That ended the wait. The test above passed, and so did the same story at five moments of each of the three steps, and 600 seeds with homecomings, partitions and loss.
+- But two quorums of the second joint generation no longer meet. A script cut 2 off, and had the old folder and 3 agree on the last step before that folder had its name back. 2 heard of the new epoch, but not of the write that made it.
+  Then 3 was cut off, and 2 went on with the heir, as that epoch allows. When all three were up again, the system range ran tens of thousands of attempts, and the map never changed again.
+
+So a write of the map could be lost with no disk dead, and the cure was dropped. A replica would have to spare the old set only once it has itself applied the write that ends the step. Attempts under the older map could still be
+decided by the old set and fenced by the new, and no argument was found that this is harmless, so it was not built.

@@ -711,3 +711,9 @@ and `a_single_table_from_another_history_is_not_installed_although_it_has_the_sa
 - `a_fork_is_found_after_a_thousand_epochs_and_a_restart` is no longer expected to fail. Its story is the same.
 - The first part of `a_node_that_was_away_passes_on_no_row_that_a_removed_node_gave_it` is now the function `with_a_false_row`, which other tests share. Its steps and its assertion are the same.
 - The mutant `map-fork-joined` makes the same edit, but names `a_node_asks_for_the_hashes_that_did_not_come_with_its_map`, since a newcomer no longer has to ask. The test that it named before is kept.
+
+## Postmarks
+
+- `a_witness_that_has_only_listened_is_heeded_after_the_journal_has_grown_past_what_it_saw` and `a_witness_is_heeded_after_one_of_its_old_letters_has_come_again` in `set_back.rs` are no longer expected to fail.
+  The body of the second has moved into a function that another test shares, with the same steps and the same check.
+- The mutants `R14-set-back` and `R14-set-back-outgrown` now switch off the postmarks too, which are a second guard in their stories. They name the same tests. `R14-set-back-note` is the second as it was, with the test that still needs the note.

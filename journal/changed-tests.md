@@ -699,3 +699,9 @@ and `quarantine-checkpoint`, which quotes a condition that now covers withheld a
 `a_row_that_is_known_to_be_missing_is_not_taken_back` failed once in a full run, because a read gave EAGAIN where the test had staged EIO. The store rightly does not take that for a bad sector.
 The stand-in for `pread` in `bad_sectors.rs` set `errno` and then took a lock that all the tests of that program share, and a wait for that lock can set `errno` to EAGAIN. It now sets `errno` last.
 The same reads fail as before, and no assertion has changed. The cause was found by reading: the test alone, with nobody to contend for the lock, passed 144 times of 144.
+
+## A test that could crash its whole program
+
+`a_changed_count_of_restarts_does_not_hide_its_block` has RocksDB search a block without restarts. That search follows a pointer which is never set for such a block (`data_block_hash_index_` in `DataBlockIter`).
+So what the stack happened to hold decided whether the test got its old row, or ended all the tests of `damage.rs` with a segmentation fault, as it did in every run after an unrelated change.
+It has moved to `block_offsets.rs`, where it makes the same change and the same load in a process of its own. It is expected to fail by a crash or by a wrong row, so it is **as strict**. The other test there now starts only itself again.

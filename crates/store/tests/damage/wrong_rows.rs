@@ -271,22 +271,6 @@ fn a_key_that_has_changed_within_its_block_hides_no_other_rows_from_a_scan() {
     assert!(pages[0].rows.iter().all(|(_, row)| row.value[0] == 2), "an old row is scanned");
 }
 
-/// The same open bug. The block's two restarts become none, and RocksDB takes such a block for empty.
-#[test]
-#[should_panic(expected = "an old row is loaded")]
-fn a_changed_count_of_restarts_does_not_hide_its_block() {
-    let mut disk = Disk::new();
-    let table = disk.tables()[0].clone();
-    change_block(&mut disk, &table, |block| {
-        let count = &mut block[block.len() - 4];
-        assert_eq!(*count, 2);
-        *count ^= 2;
-    });
-    let Ok(rows) = disk.load() else { return };
-    assert!(rows[0].1.as_ref().is_none_or(|row| row.value[0] != 1), "an old row is loaded");
-    assert!(rows[0].1.is_some());
-}
-
 /// What an empty store has for the first key once it has installed the chunk, unless it refuses that.
 fn first_row_after_a_copy(chunk: Opaque) -> Result<Option<u8>, Error> {
     let mut taker = Disk { folder: tempfile::tempdir().unwrap(), store: None, lost: vec![] };

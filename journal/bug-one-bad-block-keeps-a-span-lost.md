@@ -9,8 +9,7 @@ kept all the rows of tables that had been given up. Sectors that had come back g
 A table whose end is bad is passed over by the keys that the manifest gives it. Only the keys that could be read in all families, and in every folder of the way, are rebuilt. The others stay lost, and are tried again at the next start.
 
 **Why no row is stale.** The first read only chooses the spans. Each is then rebuilt by the same rules as before, through RocksDB, which fails if any table that may have one of its keys cannot be read there.
-Tables that were given up are now opened even if one of them is bad at its end, as originals always were. They are still refused if one is missing, since that may be the only sign that their manifest
-has lost records, without which older rows would show (`a_manifest_that_names_a_missing_table_is_not_believed`).
+Tables that were given up are now opened even if one of them is bad at its end, as originals always were.
 
 **Tests.** These fail without the fix: `a_block_of_a_copy_that_stays_bad_keeps_only_its_own_rows_lost`, `the_sectors_that_return_give_their_rows_back_though_one_between_them_stays_bad`,
 `a_block_that_stays_bad_in_tables_that_were_given_up_keeps_only_its_own_rows_lost` and `a_deep_table_that_cannot_be_opened_keeps_only_its_own_rows_lost`, all under `crates/store/tests/damage/`.
@@ -22,8 +21,4 @@ A start may now write most of a store again where it used to leave it to copies 
 
 ## What is left
 
-RocksDB opens every table of level 0 for any read of its family. So while one of those cannot be opened, nothing is taken back from tables that were given up, not even the keys that lie outside it.
-Most tables of level 0 span nearly all keys, and then nothing could be. `a_table_of_level_zero_that_cannot_be_opened_keeps_only_its_own_rows_lost` is expected to fail.
-To pass over it, the manifest would have to be written again without that table. That was not tried.
-Nor is anything taken back from a kept copy while its seal or the end of one of its tables stays bad, or from tables that were given up while one is missing.
-`a_copy_whose_seal_stays_bad_gives_its_rows_back` and `a_table_of_a_copy_whose_end_stays_bad_keeps_only_its_own_rows_lost` show the first, and are expected to fail.
+At first nothing was taken back while a table was missing, or one of level 0 or of a copy was bad at its end. [Such a table is now passed over](bug-one-bad-table-keeps-all-rows-lost.md).

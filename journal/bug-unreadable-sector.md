@@ -160,6 +160,6 @@ And if nearly all keys are lost, nearly all the bytes are needed in any form. De
 
 ## What is left
 
-- Of tables that were all given up, [nothing is taken back](bug-one-bad-block-keeps-a-span-lost.md) while one in level 0 cannot be opened.
+- A table whose end stays bad [keeps all the keys that it spans lost](bug-one-bad-table-keeps-all-rows-lost.md).
 - The originals can still [use up the room](bug-originals-keep-whole-tables.md) if most rows are lost.
 - A bad sector in the file system's own records [still ends the node](bug-unreadable-inode.md).

@@ -705,3 +705,14 @@ The same reads fail as before, and no assertion has changed. The cause was found
 `a_changed_count_of_restarts_does_not_hide_its_block` has RocksDB search a block without restarts. That search follows a pointer which is never set for such a block (`data_block_hash_index_` in `DataBlockIter`).
 So what the stack happened to hold decided whether the test got its old row, or ended all the tests of `damage.rs` with a segmentation fault, as it did in every run after an unrelated change.
 It has moved to `block_offsets.rs`, where it makes the same change and the same load in a process of its own. It is expected to fail by a crash or by a wrong row, so it is **as strict**. The other test there now starts only itself again.
+
+## Tables that are passed over
+
+Since [a bad table keeps only its own keys lost](bug-one-bad-table-keeps-all-rows-lost.md), some tests of the store lose less than they demanded.
+
+- `a_manifest_that_names_a_missing_table_is_not_believed` demanded that a missing table keep all rows lost, as a sign that the manifest may lack records. It is now `a_deep_table_that_is_missing_keeps_only_its_own_rows_lost`.
+  What it guarded against is staged by `a_manifest_that_has_lost_records_from_its_midst_is_not_believed`, with a missing table and without, which is **stricter**.
+- Five tests damage the seal of a copy: `a_damaged_copy_costs_its_span_and_is_not_installed_again`, `an_unreadable_copy_costs_its_span_and_is_not_installed_again`, `later_writes_lie_above_a_copy_that_is_taken_back`,
+  `a_copy_that_failed_a_checksum_is_taken_back_once_it_passes` and `a_copy_whose_seal_has_a_bad_bit_is_not_taken_for_another_historys`. They now damage its spare too, and demand the same loss.
+  Where the first four damage a table instead, they demand the loss of that table's keys, which are all that have rows, and no longer of the empty keys around them. They are **as strict**.
+- Three tests of this bug are no longer expected to fail. Their bodies are unchanged, so they are **stricter**.

@@ -5,6 +5,7 @@
 
 use std::fs;
 use std::io::ErrorKind;
+use std::mem::take;
 use std::path::{Path, PathBuf};
 
 use rocksdb::{DB, DEFAULT_COLUMN_FAMILY_NAME, IngestExternalFileOptions, LiveFile};
@@ -13,9 +14,10 @@ use tessera_budget::DiskBudget;
 use tessera_model::{Position, Span};
 use tessera_protocol::Author;
 
-use super::later_writes::{self, Since};
+use super::blocks::Outline;
+use super::later_writes::{self, LaterWrites, Since};
 use super::sought::Sought;
-use super::{Losses, damaged_files};
+use super::{Losses, damaged_files, passing_over};
 use crate::cell::Family;
 use crate::copy::staging;
 use crate::tables::{self, Authors};
@@ -25,7 +27,7 @@ use crate::{Error, checksum, folder};
 pub const ORIGINALS: &str = "originals";
 /// The file with a folder's [`List`]. It is written last.
 const LIST: &str = "spans";
-/// The folder within a kept copy in which it is opened.
+/// The folder within a kept one in which a copy is opened, or what can be read of tables that were given up.
 const INSTALLED: &str = "installed";
 /// Otherwise RocksDB reads the index of every table as it opens.
 const OPEN_FILES_MAX: i32 = 64;
@@ -133,36 +135,45 @@ impl Kept {
     pub fn open(self) -> Result<Source, Error> {
         let Self { folder, list: List { kind, whole, noted } } = self;
         if let Kind::Copy(since) = kind {
+            let (db, holes) = open_copy(&folder)?;
             return Ok(Source {
-                db: open_copy(&folder)?,
+                db,
                 is_vouched_for: false,
                 kind,
                 mark: since.mark,
                 reach: Position(0),
                 author: None,
-                whole,
+                whole: without(whole, &holes),
                 watched: vec![],
             });
         }
-        let mut options = rocksdb::Options::default();
-        options.set_max_open_files(OPEN_FILES_MAX);
-        // Otherwise every table must be there, and sound at its end. A read that needs any other fails all the same.
-        options.set_paranoid_checks(false);
-        tables::manifest::check(&folder)?;
-        let db = DB::open_cf_for_read_only(&options, &folder, Family::ALL.map(Family::name), false)?;
-        // A table that is named and gone may be the only sign that the manifest has lost some of its records.
-        let is_missing = |table: &LiveFile| !tables::path_of(table, &folder).exists();
-        if kind == Kind::GivenUp && db.live_files()?.iter().any(is_missing) {
-            return Err(Error::Corrupt(format!("{} lacks a table", folder.display())));
-        }
+        let db = open_tables(&folder)?;
         super::history::check(&folder, &db)?;
         let (mark, reach) = (tables::mark_of(&db)?, tables::reach_of(&db)?);
         let author = tables::authors_of(&db)?.of(reach);
         let whole = without(whole, &Losses::noted_in(&db)?);
-        let watched = later_writes::watched_in(&db)?;
+        // Its own rows need no such note.
+        let watched = later_writes::watched_in(&db).unwrap_or_default();
         let watched = noted.iter().flat_map(|span| within(&watched, span)).collect();
-        Ok(Source { db, is_vouched_for: false, kind, mark, reach, author, whole, watched })
+        let mut source = Source { db, is_vouched_for: false, kind, mark, reach, author, whole, watched };
+        // The notes above were read with all the tables in place, so none is an older version.
+        if kind == Kind::GivenUp
+            && let Ok(Some((rest, bad))) = passing_over::open_the_rest(&source.db, &folder.join(INSTALLED))
+        {
+            source.db = rest;
+            bad.iter().for_each(|table| source.disown(table));
+        }
+        Ok(source)
     }
+}
+
+pub fn open_tables(folder: &Path) -> Result<DB, Error> {
+    let mut options = rocksdb::Options::default();
+    options.set_max_open_files(OPEN_FILES_MAX);
+    // Otherwise every table must be there, and sound at its end. A read that needs any other fails all the same.
+    options.set_paranoid_checks(false);
+    tables::manifest::check(folder)?;
+    Ok(DB::open_cf_for_read_only(&options, folder, Family::ALL.map(Family::name), false)?)
 }
 
 /// A kept folder that is open.
@@ -204,6 +215,18 @@ impl Source {
         }
     }
 
+    /// Makes it vouch for nothing that this table may have held.
+    fn disown(&mut self, table: &LiveFile) {
+        let keys = tables::keys_of(table);
+        match Family::named(&table.column_family_name) {
+            Some(family) => {
+                self.whole = without(take(&mut self.whole), &[family.span_over(&keys.start, &keys.end)]);
+            }
+            None if LaterWrites::are_all_from(&keys.end) => self.watched.clear(),
+            None => {}
+        }
+    }
+
     /// The noted writes up to this batch are in it already, and must not be laid over it.
     pub fn holds_until(&self) -> Position {
         if matches!(self.kind, Kind::Copy(_)) { Position(0) } else { self.mark }
@@ -221,8 +244,9 @@ pub fn without(spans: Vec<Span>, holes: &[Span]) -> Vec<Span> {
     holes.iter().fold(spans, |rest, hole| rest.iter().flat_map(|span| span.without(hole)).collect())
 }
 
-/// Installs the copy in tables of its own, which link to its files.
-fn open_copy(copy: &Path) -> Result<DB, Error> {
+/// Installs the copy in tables of its own, which link to its files. Also returns the spans of those that cannot be opened,
+/// which are left out.
+fn open_copy(copy: &Path) -> Result<(DB, Vec<Span>), Error> {
     let (place, offer) = (copy.join(INSTALLED), copy.join(INSTALLED).join("offered"));
     if place.try_exists()? {
         fs::remove_dir_all(&place)?;
@@ -236,10 +260,12 @@ fn open_copy(copy: &Path) -> Result<DB, Error> {
     let db = DB::open_cf_with_opts(&options, &place, families)?;
     let mut linking = IngestExternalFileOptions::default();
     linking.set_move_files(true);
-    for (family, table) in staging::tables_in(copy)? {
-        fs::hard_link(table, &offer)?;
-        let family = db.cf_handle(family.name()).expect("every family was opened");
+    let (sound, bad): (Vec<_>, Vec<_>) =
+        staging::tables_in(copy)?.into_iter().partition(|table| Outline::is_whole(&copy.join(&table.name)));
+    for table in sound {
+        fs::hard_link(copy.join(table.name), &offer)?;
+        let family = db.cf_handle(table.family.name()).expect("every family was opened");
         db.ingest_external_file_cf_opts(family, &linking, vec![&offer])?;
     }
-    Ok(db)
+    Ok((db, bad.iter().map(|table| table.family.span_over(&table.keys.start, &table.keys.end)).collect()))
 }

@@ -13,14 +13,12 @@ use std::slice;
 
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use rocksdb::{DB, WriteBatch};
+use rocksdb::DB;
 use tessera_model::{Key, Span};
 
 use super::sectors::{is_bad_sector, read_around_the_bad};
 use crate::tables::{self, Tables};
 use crate::{Error, checksum, folder};
-
-const NOTE: &[u8] = b"losses";
 
 pub struct Losses {
     path: PathBuf,
@@ -57,14 +55,12 @@ impl Losses {
     }
 
     pub fn noted_in(db: &DB) -> Result<Vec<Span>, Error> {
-        tables::note(db, NOTE)
+        tables::note(db, tables::LOSSES)
     }
 
     /// It is durable no later than the next mark.
     pub fn note_in(&self, tables: &Tables) -> Result<(), Error> {
-        let mut batch = WriteBatch::default();
-        batch.put(NOTE, postcard::to_stdvec(&self.spans()).expect("spans can be encoded"));
-        tables.write(batch)
+        tables.note_losses(&self.spans())
     }
 
     pub fn spans(&self) -> Vec<Span> {

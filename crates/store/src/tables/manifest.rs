@@ -1,34 +1,106 @@
-//! The one kind of damage to a manifest that RocksDB does not report.
+//! Just enough of RocksDB's manifest to find the damage that it does not report, and to leave tables out of a copy of it.
 //!
-//! It reads a record's type before its checksum. If that is a type of recycled logs, which no manifest is, it reads
-//! the same record again for ever. One flipped bit can make it so.
+//! ```text
+//! manifest   blocks of 32 KiB, each with whole pieces
+//! piece      checksum (u32), length (u16), type (u8), and all or part of a record
+//! ```
+//!
+//! RocksDB reads a piece's type before its checksum. If that is a type of recycled logs, which no manifest is, it reads
+//! the same piece again for ever. One flipped bit can make it so. And it takes zeros for padding, so it may go on with the
+//! records of a later block, although those before them are gone.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+
+use rocksdb::LiveFile;
 
 use crate::Error;
+use crate::cell::Family;
 
 const BLOCK_BYTES: usize = 32 << 10;
+const HEADER_BYTES: usize = 7;
+const PADDING: u8 = 0;
+const WHOLE_RECORD: u8 = 1;
+const END_OF_RECORD: u8 = 4;
 const RECYCLED_TYPES: [u8; 6] = [5, 6, 7, 8, 11, 131];
+/// The tags of a record's fields.
+const DELETED_TABLE: u32 = 6;
+const FAMILY: u32 = 200;
 
 /// Call it before RocksDB opens the tables in that folder. A manifest that cannot be read is left for RocksDB to report.
 pub fn check(rows: &Path) -> Result<(), Error> {
-    let Ok(name) = fs::read_to_string(rows.join("CURRENT")) else { return Ok(()) };
-    let path = rows.join(name.trim_end());
-    if fs::read(&path).is_ok_and(|manifest| manifest.chunks(BLOCK_BYTES).any(has_recycled_record)) {
+    let Ok((path, manifest)) = read(rows) else { return Ok(()) };
+    let types: Vec<_> = pieces(&manifest).map(|piece| piece.kind).collect();
+    if types.iter().any(|kind| RECYCLED_TYPES.contains(kind)) {
         return Err(Error::Corrupt(format!("{} has a record of an unknown type", path.display())));
+    }
+    if types.iter().skip_while(|kind| **kind != PADDING).any(|kind| *kind != PADDING) {
+        return Err(Error::Corrupt(format!("{} has zeros in the midst of its records", path.display())));
     }
     Ok(())
 }
 
-/// A record has four bytes of checksum, two of length and one of type. Zeros pad the rest of a block.
-fn has_recycled_record(mut block: &[u8]) -> bool {
-    while let Some((&[_, _, _, _, low, high, kind], rest)) = block.split_first_chunk() {
-        match (u16::from_le_bytes([low, high]), kind) {
-            _ if RECYCLED_TYPES.contains(&kind) => return true,
-            (0, 0) => break,
-            (length, _) => block = rest.get(length.into()..).unwrap_or_default(),
-        }
+pub fn read(rows: &Path) -> std::io::Result<(PathBuf, Vec<u8>)> {
+    let path = rows.join(fs::read_to_string(rows.join("CURRENT"))?.trim_end());
+    fs::read(&path).map(|manifest| (path, manifest))
+}
+
+/// Manifests that go on to delete these tables. A crash may have cut short the last record, or a flush's group of one for
+/// each family, and nothing may follow those. So the first has all the whole records, and each next has one less.
+pub fn without<'a>(manifest: &'a [u8], tables: &[LiveFile]) -> impl Iterator<Item = Vec<u8>> + use<'a> {
+    let deletions: Vec<_> = tables.iter().map(deletion_of).collect();
+    let is_end = |piece: &Piece| [WHOLE_RECORD, END_OF_RECORD].contains(&piece.kind);
+    let ends: Vec<_> = pieces(manifest).filter(is_end).map(|piece| piece.end).collect();
+    let whole = ends.into_iter().rev().filter_map(|end| manifest.get(..end));
+    whole.take(Family::ALL.len() + 2).map(move |records| {
+        let mut manifest = records.to_vec();
+        deletions.iter().for_each(|record| append(&mut manifest, record));
+        manifest
+    })
+}
+
+struct Piece {
+    kind: u8,
+    /// Its place in the manifest.
+    end: usize,
+}
+
+/// As RocksDB comes to them. Zeros pad the rest of a block.
+fn pieces(manifest: &[u8]) -> impl Iterator<Item = Piece> {
+    manifest.chunks(BLOCK_BYTES).zip((0..).step_by(BLOCK_BYTES)).flat_map(|(block, start)| {
+        let mut next = 0;
+        std::iter::from_fn(move || {
+            let &[_, _, _, _, low, high, kind] = block.get(next..)?.first_chunk()?;
+            let length = usize::from(u16::from_le_bytes([low, high]));
+            next = if (length, kind) == (0, PADDING) { BLOCK_BYTES } else { next + HEADER_BYTES + length };
+            Some(Piece { kind, end: start + next })
+        })
+    })
+}
+
+/// RocksDB numbers the families in the order in which they were created, and refuses to delete a table that one lacks.
+/// Its numbers of varying length are the same as postcard's.
+fn deletion_of(table: &LiveFile) -> Vec<u8> {
+    let family = Family::named(&table.column_family_name).map_or(0, |family| family as u32 + 1);
+    let number: u64 = table.name.trim_matches(|c: char| !c.is_ascii_digit()).parse().unwrap_or_default();
+    postcard::to_stdvec(&(DELETED_TABLE, table.level as u32, number, FAMILY, family))
+        .expect("numbers can be encoded")
+}
+
+/// The record must be far smaller than a block.
+fn append(manifest: &mut Vec<u8>, record: &[u8]) {
+    if manifest.len() % BLOCK_BYTES + HEADER_BYTES + record.len() > BLOCK_BYTES {
+        manifest.resize(manifest.len().next_multiple_of(BLOCK_BYTES), 0);
     }
-    false
+    let summed = [&[WHOLE_RECORD], record].concat();
+    manifest.extend(checksum(&summed).to_le_bytes());
+    manifest.extend((record.len() as u16).to_le_bytes());
+    manifest.extend(summed);
+}
+
+/// CRC-32C, masked as RocksDB stores it.
+fn checksum(bytes: &[u8]) -> u32 {
+    let shift = |sum: u32, _| (sum >> 1) ^ ((sum & 1) * 0x82f6_3b78);
+    let sum = !bytes.iter().fold(!0, |sum, byte| (0..8).fold(sum ^ u32::from(*byte), shift));
+    sum.rotate_right(15).wrapping_add(0xa282_ead8)
 }

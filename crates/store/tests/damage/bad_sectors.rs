@@ -207,10 +207,10 @@ fn an_unreadable_copy_costs_its_span_and_is_not_installed_again() {
     for file in ["seal", "1.sst"] {
         let mut disk = Disk::new();
         let install = disk.stage(1);
-        let _fault = Fault::new(&disk.files("staged/1", file)[0], ALL);
+        let _fault: Vec<_> = disk.files("staged/1", file).iter().map(|file| Fault::new(file, ALL)).collect();
         let report = disk.store().write(&install).unwrap_err();
         disk.repair(&report, &install);
-        assert_eq!(disk.lost, [Span::data()]);
+        disk.assert_copy_is_lost(file);
         disk.store().write(&disk.stage(2)).unwrap();
         disk.reopen(&[]);
         assert_eq!(disk.count_lost(), 0);

@@ -3,6 +3,16 @@
 use super::taking_back::{delete, labels};
 use super::*;
 
+/// To the files of the staged copy that have this in their names. It has two seals.
+fn links_to(disk: &Disk, name: &str, aside: &TempDir) -> Vec<PathBuf> {
+    let link = |file: &PathBuf| {
+        let link = aside.path().join(file.file_name().unwrap());
+        fs::hard_link(file, &link).unwrap();
+        link
+    };
+    disk.files("staged/1", name).iter().map(link).collect()
+}
+
 /// The bit is wrong for longer than the journal has the install, as a failing cable or controller may make it.
 #[test]
 fn a_copy_that_failed_a_checksum_is_taken_back_once_it_passes() {
@@ -13,16 +23,15 @@ fn a_copy_that_failed_a_checksum_is_taken_back_once_it_passes() {
         let mut install = disk.stage(1);
         install[0].edits.insert(0, StoreEdit::Write(put(0..9, 8)));
         install[0].edits.push(StoreEdit::Write(put(1..3, 3)));
-        let bad = aside.path().join(file);
-        fs::hard_link(&disk.files("staged/1", file)[0], &bad).unwrap();
-        flip(&bad, place);
+        let bad = links_to(&disk, file, &aside);
+        bad.iter().for_each(|file| flip(file, place));
         disk.repair(&disk.store().write(&install).unwrap_err(), &install);
         disk.write(StoreEdit::Write(delete(2..3))).unwrap();
         disk.store().flush().unwrap();
         disk.reopen(&[]);
-        assert_eq!(disk.lost, [Span::data()]);
+        disk.assert_copy_is_lost(file);
 
-        flip(&bad, place);
+        flip(&bad[0], place);
         disk.reopen(&[]);
         assert!(disk.lost.is_empty(), "its rows stay lost");
         assert_eq!(labels(&disk, 0..4), [Some(2), Some(3), None, Some(2)]);
@@ -40,14 +49,13 @@ fn a_copy_whose_seal_has_a_bad_bit_is_not_taken_for_another_historys() {
     };
     let edits = vec![StoreEdit::Verify(copy, hash), StoreEdit::Install(copy, Span::data())];
     let replay = [StoreBatch { position: disk.store().mark().next(), edits }];
-    let bad = aside.path().join("seal");
-    fs::hard_link(&disk.files("staged/1", "seal")[0], &bad).unwrap();
-    flip(&bad, 3);
+    let bad = links_to(&disk, "seal", &aside);
+    bad.iter().for_each(|file| flip(file, 3));
     disk.reopen(&replay);
     disk.store().flush().unwrap();
     assert_eq!(disk.lost, [Span::data()]);
 
-    flip(&bad, 3);
+    flip(&bad[0], 3);
     disk.reopen(&[]);
     assert!(disk.lost.is_empty(), "its rows stay lost");
     assert_eq!(labels(&disk, 0..4), [Some(2), Some(2), Some(2), None]);
@@ -112,16 +120,24 @@ fn cost_of_a_lasting_flip_in_a_copy(file: &str, place: isize) -> usize {
     disk.count_lost()
 }
 
-/// An open bug. See "Known issues" in the README. The seal says which keys the bad table has.
+/// The seal says which keys the bad table has.
 #[test]
-#[should_panic(expected = "its rows stay lost")]
 fn a_table_of_a_copy_whose_end_stays_bad_keeps_only_its_own_rows_lost() {
     assert!(cost_of_a_lasting_flip_in_a_copy("3.sst", -20) <= 61, "its rows stay lost");
 }
 
-/// The same open bug. Every table of the copy is sound.
+/// Every table of the copy is sound.
 #[test]
-#[should_panic(expected = "its rows stay lost")]
 fn a_copy_whose_seal_stays_bad_gives_its_rows_back() {
     assert_eq!(cost_of_a_lasting_flip_in_a_copy("seal", 3), 0, "its rows stay lost");
+}
+
+#[test]
+fn the_spare_seal_of_another_historys_copy_gives_no_row_back() {
+    let mut disk = Disk::new();
+    let mut install = disk.stage(1);
+    install[0].edits.insert(0, StoreEdit::Verify(CopyId(1), CopyHash(7)));
+    flip(&disk.files("staged/1", "seal")[0], 3);
+    disk.reopen(&install);
+    assert_eq!(disk.lost, [Span::data()]);
 }

@@ -107,7 +107,7 @@ impl Node {
     }
 
     /// A node flushes at every other start, so its journal never forgets who wrote the live tables.
-    fn flush_as_a_start_does(&mut self) {
+    pub fn flush_as_a_start_does(&mut self) {
         while self.boots.is_multiple_of(2) && self.disk.store().flush().is_err() {
             self.start();
         }
@@ -124,7 +124,7 @@ impl Node {
         self.count_lost() > 0
     }
 
-    fn count_lost(&self) -> usize {
+    pub fn count_lost(&self) -> usize {
         cells(0..ROWS).filter(|cell| self.disk.lost.iter().any(|span| span.contains(cell.key()))).count() / 2
     }
 }
@@ -236,7 +236,7 @@ fn a_block_that_stays_bad_in_tables_that_were_given_up_keeps_only_its_own_rows_l
 }
 
 /// The harm to the table with those rows must cost all the tables. Returns how many rows stay lost.
-fn cost_of_harm_to_a_table(mut node: Node, byte: u8, harm: fn(&PathBuf)) -> usize {
+pub fn cost_of_harm_to_a_table(mut node: Node, byte: u8, harm: fn(&PathBuf)) -> usize {
     node.write(Step::Put(0..0, 0)).unwrap();
     node.trim().unwrap();
     node.disk.store = None;
@@ -249,7 +249,7 @@ fn cost_of_harm_to_a_table(mut node: Node, byte: u8, harm: fn(&PathBuf)) -> usiz
 }
 
 /// Each copy sinks to the last level, in tables of its own.
-fn node_with_deep_tables() -> Node {
+pub fn node_with_deep_tables() -> Node {
     let mut node = Node::empty();
     for (byte, first) in (3..).zip((0..ROWS).step_by(60)) {
         let (copy, keys) = (CopyId(byte.into()), first..first + 60);
@@ -269,16 +269,14 @@ fn a_deep_table_that_cannot_be_opened_keeps_only_its_own_rows_lost() {
     assert!((60..=61).contains(&lost), "its rows stay lost");
 }
 
-/// RocksDB passes over zeros in a manifest. A table that is named and gone may be the only sign that records are missing.
 #[test]
-fn a_manifest_that_names_a_missing_table_is_not_believed() {
+fn a_deep_table_that_is_missing_keeps_only_its_own_rows_lost() {
     let lost = cost_of_harm_to_a_table(node_with_deep_tables(), 7, |table| fs::remove_file(table).unwrap());
-    assert_eq!(lost, ROWS as usize);
+    assert!((60..=61).contains(&lost), "its rows stay lost");
 }
 
-/// An open bug: RocksDB opens all of level 0 for any read. See "Known issues" in the README.
+/// RocksDB opens all of level 0 for any read.
 #[test]
-#[should_panic(expected = "its rows stay lost")]
 fn a_table_of_level_zero_that_cannot_be_opened_keeps_only_its_own_rows_lost() {
     let mut node = Node::new();
     node.write(Step::Put(100..160, 7)).unwrap();

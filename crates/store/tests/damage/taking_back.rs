@@ -439,12 +439,12 @@ fn later_writes_lie_above_a_copy_that_is_taken_back() {
         let mut install = disk.stage(1);
         install[0].edits.insert(0, StoreEdit::Write(put(0..9, 8)));
         install[0].edits.push(StoreEdit::Write(put(1..3, 3)));
-        let fault = Fault::new(&disk.files("staged/1", file)[0], ALL);
+        let fault: Vec<_> = disk.files("staged/1", file).iter().map(|file| Fault::new(file, ALL)).collect();
         disk.repair(&disk.store().write(&install).unwrap_err(), &install);
         disk.write(StoreEdit::Write(delete(2..3))).unwrap();
         disk.store().flush().unwrap();
         disk.reopen(&[]);
-        assert_eq!(disk.lost, [Span::data()]);
+        disk.assert_copy_is_lost(file);
         drop(fault);
         disk.reopen(&[]);
         assert!(disk.lost.is_empty() && disk.files("damaged", "originals").is_empty());

@@ -716,3 +716,5 @@ Since [a bad table keeps only its own keys lost](bug-one-bad-table-keeps-all-row
   `a_copy_that_failed_a_checksum_is_taken_back_once_it_passes` and `a_copy_whose_seal_has_a_bad_bit_is_not_taken_for_another_historys`. They now damage its spare too, and demand the same loss.
   Where the first four damage a table instead, they demand the loss of that table's keys, which are all that have rows, and no longer of the empty keys around them. They are **as strict**.
 - Three tests of this bug are no longer expected to fail. Their bodies are unchanged, so they are **stricter**.
+
+`a_table_whose_inode_is_unreadable_does_not_end_the_node` is [no longer expected to fail](bug-unreadable-inode.md). Its fault now follows the file under any name, and also fails a look at it and a new link to it, so it is **stricter**.

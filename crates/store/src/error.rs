@@ -61,6 +61,13 @@ impl From<rocksdb::Error> for Error {
 /// A disk reports a bad sector as a failed read. The repair reads it again, and gives up nothing if that succeeds.
 /// RocksDB gives the cause only as text, so a test of the node makes such a read fail.
 pub(crate) fn is_failed_read(cause: &str) -> bool {
-    let is_read = cause.contains("While pread") || cause.contains("While reading file sequentially");
-    is_read && cause.contains(": Input/output error")
+    const READS: [&str; 5] = [
+        "While pread",
+        "While reading file sequentially",
+        // These read the file's inode.
+        "While open a file for random read",
+        "While opening a file for sequentially reading",
+        "while stat a file for size",
+    ];
+    READS.iter().any(|read| cause.contains(read)) && cause.contains(": Input/output error")
 }

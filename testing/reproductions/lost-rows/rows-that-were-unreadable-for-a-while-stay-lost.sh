@@ -8,7 +8,7 @@
 # It needs a C compiler. KILL=1 first kills n2 many times while it starts.
 #     HIDES=end hides the last kilobyte of a table instead, and HIDES=manifest the manifest. Each node then gives up all
 #     its tables. With HIDES=manifest, AGAIN=5 has n2 give up its tables so many more times meanwhile. And STAYS=1 also flips
-#     a bit for good on each node, in different rows. All three are then restarted.
+#     a bit for good on each node, in different rows. All three are then restarted. HIDES=inode fails every open of a table.
 set -u; exec 2>&1
 PORT=${PORT:-11000}; DIR=$(mktemp -d); pids=(); declare -A pid
 trap 'kill "${pids[@]}" 2>/dev/null; wait; rm -rf "$DIR"' EXIT
@@ -22,6 +22,7 @@ cc -shared -fPIC -o "$DIR/outage.so" -xc - <<'C' || exit 2
 // With HIDES, it fails if it touches the last kilobyte of the file that OUTAGE.NODE links to.
 #define _GNU_SOURCE
 #include <errno.h>
+#include <linux/fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -47,6 +48,12 @@ ssize_t pread(int file, void *to, size_t length, off_t at) {
   ssize_t end = readlink(link, path, sizeof path);
   return end > 4 && !memcmp(path + end - 4, ".sst", 4) ? (errno = EIO, -1) : got;
 }
+int open(const char *path, int flags, int mode) {
+  int file = syscall(SYS_openat, AT_FDCWD, path, flags, mode);
+  if (file < 0 || strcmp(getenv("HIDES") ?: "", "inode") || !is_hidden(file, 1L << 60)) return file;
+  return close(file), errno = EIO, -1;
+}
+int open64(const char *path, int flags, int mode) { return open(path, flags, mode); }
 ssize_t pread64(int file, void *to, size_t length, off_t at) { return pread(file, to, length, at); }
 C
 tessera dev --nodes 3 --ranges 2 --dir "$DIR/c" --base-port "$PORT" >/dev/null 2>&1 & pids+=($!)
@@ -70,7 +77,7 @@ sleep 3; for n in 1 2 3; do stop $n -KILL; done 2>/dev/null; touch "$DIR/outage"
 for n in 1 2 3; do
   rows=$DIR/c/n$n/data/current/store/rows-v2
   case ${HIDES:-} in
-    end) ln "$(ls -S "$rows"/*.sst | head -1)" "$DIR/outage.$n" ;;
+    end | inode) ln "$(ls -S "$rows"/*.sst | head -1)" "$DIR/outage.$n" ;;
     manifest) ln "$rows/$(cat "$rows/CURRENT")" "$DIR/outage.$n" ;;
   esac
   [ -z "${STAYS:-}" ] || python3 -c "

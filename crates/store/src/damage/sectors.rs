@@ -18,6 +18,8 @@ use rustix::io::Errno;
 use crate::{Error, folder, tables};
 
 const SECTOR_BYTES: usize = 4096;
+/// As in ext4.
+const INODES_IN_SECTOR: usize = 16;
 /// So many of a table are given up without a pause.
 const FEW_SECTORS: usize = 16;
 /// A path that flaps fails reads by chance. Whatever their share, under one sector in a million then passes for bad.
@@ -38,16 +40,14 @@ pub struct Salvage {
 
 /// The file must be on the same disk as the store. This may take half a minute, and it fails if the disk does.
 pub fn read_around_the_bad(path: &Path, store: &Path) -> Result<Salvage, Error> {
-    let is_table = |file: &Path| file.extension() == Some("sst".as_ref());
     let file = File::open(path)?;
     // What is dirty would stay in the page cache, and answer for the disk.
     file.sync_data()?;
     let mut bytes = vec![0; file.metadata()?.len() as usize];
-    let mut others = folder::list(&store.join(tables::FOLDER))?;
-    others.retain(|other| other != path && is_table(other));
+    let others = tables_beside(path, store)?;
     let answers = |sound: Option<u64>| match sound {
         Some(offset) => is_on_disk(&file, offset),
-        None => others.iter().any(|other| File::open(other).is_ok_and(|other| is_on_disk(&other, 0))),
+        None => others.iter().any(|other| is_readable(other, 0)),
     };
     // A table alone can be done without. But the journal may be one file, and have a volume of its own.
     let mut siblings = folder::list(path.parent().expect("a file is in a folder"))?;
@@ -62,6 +62,49 @@ pub fn read_around_the_bad(path: &Path, store: &Path) -> Result<Salvage, Error> 
     let is_whole = fill(&mut bytes, read, answers, may_retry)
         .map_err(|error| Error::Io(format!("{} cannot be read: {error}", path.display())))?;
     Ok(Salvage { bytes, is_whole })
+}
+
+/// Whether the sector with the file's inode is bad, by the same rules. It has only a few others. This too may take half a
+/// minute, and it fails if the disk does.
+pub fn stays_unopenable(path: &Path, store: &Path) -> Result<bool, Error> {
+    let fails = |path: &Path| {
+        File::open(path).and_then(|file| file.metadata()).is_err_and(|error| is_bad_sector(&error))
+    };
+    if !fails(path) {
+        return Ok(false);
+    }
+    let others = tables_beside(path, store)?;
+    let is_steady = || {
+        let sound = others.iter().find(|other| is_readable(other, 0));
+        sound.is_some_and(|sound| (0..PROBES).all(|_| is_readable(sound, 0)))
+            && others.iter().filter(|other| fails(other)).nth(INODES_IN_SECTOR).is_none()
+            && are_mostly_readable(&others)
+    };
+    for _ in 0..RETRIES {
+        thread::sleep(PAUSE);
+        let was_steady = is_steady();
+        if !fails(path) {
+            return Ok(false);
+        }
+        if !was_steady || !is_steady() {
+            return Err(Error::Io(format!("{} cannot be opened, and other tables fail too", path.display())));
+        }
+    }
+    Ok(true)
+}
+
+fn tables_beside(path: &Path, store: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut others = folder::list(&store.join(tables::FOLDER))?;
+    others.retain(|other| other != path && is_table(other));
+    Ok(others)
+}
+
+fn is_table(file: &Path) -> bool {
+    file.extension() == Some("sst".as_ref())
+}
+
+fn is_readable(path: &Path, offset: u64) -> bool {
+    File::open(path).is_ok_and(|file| is_on_disk(&file, offset))
 }
 
 pub fn is_bad_sector(error: &io::Error) -> bool {
@@ -82,9 +125,7 @@ fn are_mostly_readable(files: &[PathBuf]) -> bool {
         })
     };
     let samples = sectors().step_by(sectors().count() / SAMPLES + 1);
-    let fails =
-        |&(path, offset): &(&PathBuf, u64)| !File::open(path).is_ok_and(|file| is_on_disk(&file, offset));
-    samples.filter(fails).nth(FEW_SECTORS).is_none()
+    samples.filter(|(path, offset)| !is_readable(path, *offset)).nth(FEW_SECTORS).is_none()
 }
 
 /// Returns whether every sector was read. `disk_answers` is given a sector of the file that was, if there is one.

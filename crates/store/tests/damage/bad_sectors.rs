@@ -2,15 +2,18 @@
 
 #![expect(unsafe_code, reason = "they stand in for the C library's")]
 
-use std::ffi::{CStr, c_char, c_int, c_void};
+use std::ffi::{c_char, c_int, c_long, c_void};
 use std::fs::File;
 use std::mem::MaybeUninit;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Mutex;
 
+use libc::AT_FDCWD;
 use tessera_store::zero_bad_sectors;
 
+use super::given_up::Node;
+use super::taking_back::Step;
 use super::*;
 
 pub const SECTOR: i64 = 4096;
@@ -94,20 +97,78 @@ unsafe extern "C" fn fread_unlocked(
     }
 }
 
-/// A file that cannot be opened, as when the sector with its inode is bad.
-static UNOPENABLE: Mutex<Option<PathBuf>> = Mutex::new(None);
+/// Inodes whose own sector is bad.
+static UNOPENABLE: Mutex<Vec<u64>> = Mutex::new(vec![]);
 
-#[unsafe(no_mangle)]
-unsafe extern "C" fn open64(path: *const c_char, flags: c_int, mode: libc::mode_t) -> c_int {
-    // SAFETY: the arguments are the caller's, and `errno` is this thread's.
+/// The file can be neither opened, nor looked at, nor linked, under any name. It lasts as a [`Fault`] does.
+pub struct BadInode {
+    inode: u64,
+    _file: File,
+}
+
+impl BadInode {
+    pub fn new(file: &PathBuf) -> Self {
+        let inode = file.metadata().unwrap().ino();
+        let fault = Self { inode, _file: File::open(file).unwrap() };
+        UNOPENABLE.lock().unwrap().push(inode);
+        fault
+    }
+}
+
+impl Drop for BadInode {
+    fn drop(&mut self) {
+        UNOPENABLE.lock().unwrap().retain(|other| *other != self.inode);
+    }
+}
+
+/// Makes the call unless the path leads to such a file.
+unsafe fn look_up(folder: c_int, path: *const c_char, call: impl FnOnce() -> c_long) -> c_int {
+    let mut status = MaybeUninit::<libc::stat>::zeroed();
+    // SAFETY: the path is the caller's, any bytes are a valid status, and `errno` is this thread's.
     unsafe {
-        let name = CStr::from_ptr(path).to_str().ok();
-        if UNOPENABLE.lock().unwrap().as_ref().is_none_or(|file| file.to_str() != name) {
-            return libc::syscall(libc::SYS_openat, libc::AT_FDCWD, path, flags, mode) as c_int;
+        libc::syscall(libc::SYS_newfstatat, folder, path, status.as_mut_ptr(), 0);
+        if !UNOPENABLE.lock().unwrap().contains(&status.assume_init().st_ino) {
+            return call() as c_int;
         }
         *libc::__errno_location() = libc::EIO;
         -1
     }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn stat(path: *const c_char, to: *mut libc::stat) -> c_int {
+    // SAFETY: the arguments are the caller's.
+    unsafe { look_up(AT_FDCWD, path, || libc::syscall(libc::SYS_newfstatat, AT_FDCWD, path, to, 0)) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn statx(
+    at: c_int,
+    path: *const c_char,
+    flags: c_int,
+    mask: u32,
+    to: *mut c_void,
+) -> c_int {
+    // SAFETY: the arguments are the caller's.
+    unsafe { look_up(at, path, || libc::syscall(libc::SYS_statx, at, path, flags, mask, to)) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn linkat(
+    at: c_int,
+    path: *const c_char,
+    to_at: c_int,
+    to: *const c_char,
+    flags: c_int,
+) -> c_int {
+    // SAFETY: the arguments are the caller's.
+    unsafe { look_up(at, path, || libc::syscall(libc::SYS_linkat, at, path, to_at, to, flags)) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn open64(path: *const c_char, flags: c_int, mode: libc::mode_t) -> c_int {
+    // SAFETY: the arguments are the caller's.
+    unsafe { look_up(AT_FDCWD, path, || libc::syscall(libc::SYS_openat, AT_FDCWD, path, flags, mode)) }
 }
 
 #[unsafe(no_mangle)]
@@ -217,15 +278,70 @@ fn an_unreadable_copy_costs_its_span_and_is_not_installed_again() {
     }
 }
 
-/// An open bug: only a failed read counts as damage. See "Known issues" in the README.
 #[test]
-#[should_panic(expected = "the node ends at every start")]
 fn a_table_whose_inode_is_unreadable_does_not_end_the_node() {
     let mut disk = Disk::new();
     disk.store = None;
-    *UNOPENABLE.lock().unwrap() = Some(disk.tables().remove(0));
+    let _fault = BadInode::new(&disk.tables()[0]);
     if let Err(error @ Error::Io(_)) = Store::open(disk.folder.path(), &Options::small()) {
         assert!(!error.to_string().contains("Input/output error"), "the node ends at every start: {error}");
     }
     disk.reopen(&[]);
+}
+
+#[test]
+fn a_bad_inode_costs_only_the_rows_of_its_file_and_only_while_it_lasts() {
+    for (name, bytes, lost) in [(".sst", &label(7)[..], 60..=61), ("MANIFEST", b"short", 600..=600)] {
+        let mut node = Node::new();
+        for step in [Step::Put(100..160, 7), Step::Put(0..0, 0)] {
+            node.write(step).unwrap();
+        }
+        node.trim().unwrap();
+        node.disk.store = None;
+        let file = node.disk.files("rows-v2", name).into_iter().find(|file| find(file, bytes).is_some());
+        let fault = BadInode::new(&file.unwrap());
+        for first in [90, 150] {
+            node.start();
+            assert!(lost.contains(&node.count_lost()));
+            node.write(Step::Delete(first..first + 20)).unwrap();
+            node.trim().unwrap();
+        }
+        drop(fault);
+        node.start();
+        assert_eq!(node.disk.lost, []);
+    }
+}
+
+/// The second outage spares one table, as a cache may.
+#[test]
+fn tables_that_cannot_be_opened_for_a_moment_or_in_an_outage_cost_no_row() {
+    let mut disk = Disk::new();
+    // Each leaves two tables of notes, too few for a compaction.
+    for _ in 0..10 {
+        disk.write(StoreEdit::Write(put(0..1, 2))).unwrap();
+        disk.store().flush().unwrap();
+    }
+    disk.store = None;
+    for spared in [0, 1] {
+        let outage: Vec<_> = disk.files("rows-v2", ".sst")[spared..].iter().map(BadInode::new).collect();
+        let report = Store::open(disk.folder.path(), &Options::small()).err().unwrap();
+        let repair = || repair(disk.folder.path(), &Options::small(), &report);
+        assert!(matches!(repair(), Err(Error::Io(_))));
+        drop(outage);
+        assert!(matches!(repair(), Err(Error::Unfounded(_))));
+    }
+    disk.reopen(&[]);
+    assert_eq!((disk.count_lost(), disk.store().mark() > Position(0)), (0, true));
+}
+
+/// An open bug: only tables and their manifest are done without. See "Known issues" in the README.
+#[test]
+#[should_panic(expected = "the node ends at every start")]
+fn another_file_whose_inode_is_unreadable_does_not_end_the_node() {
+    let mut disk = Disk::new();
+    disk.store = None;
+    let _fault = BadInode::new(&disk.folder.path().join("lock"));
+    if let Err(error @ Error::Io(_)) = Store::open(disk.folder.path(), &Options::small()) {
+        panic!("the node ends at every start: {error}");
+    }
 }

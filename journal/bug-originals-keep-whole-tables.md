@@ -25,7 +25,12 @@ A file system without holes gains nothing. No format has changed.
 ## What is left
 
 If most rows are lost, as after a bad index in level 0, most blocks are needed. The store can then take twice its room. `a_store_that_has_lost_most_of_its_rows_takes_little_more_room_than_before` is expected to fail.
-No row is lost by it. The live tables' rows of those spans could be cleared instead, since nothing is taken back from them. That was not tried.
+No row is lost by it.
+
+**A fix that was tried and left out.** Nothing is taken back from the live tables' rows of those spans, so a store that was short of room cleared them, if they took half of its tables and the originals and the notes had them all.
+The rows still came back afterwards, through a crash too. But a clear frees no table of level 0 without a compaction, and a disk with nothing to spare begins none, so the test's store still took twice its room.
+It shrank to 1.2 times only when the clear woke the compaction before that had learnt that the disk was short, which could fill the disk and stop the journal.
+A large store, most of whose tables lie deeper, should gain more. That was not measured, and did not seem worth a second thread that deletes live rows.
 
 ## A second reader's attack
 

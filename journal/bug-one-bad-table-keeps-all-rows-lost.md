@@ -26,6 +26,8 @@ The refusal above mends that, and `a_manifest_that_has_lost_records_from_its_mid
 **Tests.** Three tests in `given_up.rs` and `copies.rs` were expected to fail and now pass. `crates/store/tests/damage/passing_over.rs` has more, and `no_row_is_ever_wrong_whichever_tables_are_missing` compares the store with a model while tables of any kind vanish and return.
 Six tests that demanded the larger loss [were changed](changed-tests.md).
 
+**What failed.** The edited manifest was at first padded with zeros where a record did not fit its block, which the refusal above took for a gap. Records are now split as RocksDB splits them (`a_table_is_left_out_wherever_in_its_block_the_manifest_ends`).
+
 **Cost.** A seal takes one more small file and one more sync. Each mark reads and writes one more note. A start that has lost rows reads the index of each table of level 0 that was given up, and of each table of a kept copy.
 No format's version has changed: an earlier version reads the note as it is, and ignores the second seal. Copies and notes that it wrote have no spare, and are needed as before.
 

@@ -29,7 +29,7 @@ No row is lost by it.
 
 **A fix that was tried and left out.** Nothing is taken back from the live tables' rows of those spans, so a store that was short of room cleared them, if they took half of its tables and the originals and the notes had them all.
 The rows still came back afterwards, through a crash too. But a clear frees no table of level 0 without a compaction, and a disk with nothing to spare begins none, so the test's store still took twice its room.
-It shrank to 1.2 times only when the clear woke the compaction before that had learnt that the disk was short, which could fill the disk and stop the journal.
+In one run it shrank to 1.2 times. By reading, that was because the clear woke a compaction which had not yet learnt that the disk was short, and which could fill the disk and stop the journal.
 A large store, most of whose tables lie deeper, should gain more. That was not measured, and did not seem worth a second thread that deletes live rows.
 
 ## A second reader's attack

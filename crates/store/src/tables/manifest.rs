@@ -21,6 +21,7 @@ const BLOCK_BYTES: usize = 32 << 10;
 const HEADER_BYTES: usize = 7;
 const PADDING: u8 = 0;
 const WHOLE_RECORD: u8 = 1;
+const START_OF_RECORD: u8 = 2;
 const END_OF_RECORD: u8 = 4;
 const RECYCLED_TYPES: [u8; 6] = [5, 6, 7, 8, 11, 131];
 /// The tags of a record's fields.
@@ -87,14 +88,26 @@ fn deletion_of(table: &LiveFile) -> Vec<u8> {
         .expect("numbers can be encoded")
 }
 
-/// The record must be far smaller than a block.
+/// The record must be far smaller than a block. Only the room that is too small for a header is padded.
 fn append(manifest: &mut Vec<u8>, record: &[u8]) {
-    if manifest.len() % BLOCK_BYTES + HEADER_BYTES + record.len() > BLOCK_BYTES {
-        manifest.resize(manifest.len().next_multiple_of(BLOCK_BYTES), 0);
+    let room = BLOCK_BYTES - manifest.len() % BLOCK_BYTES;
+    match room.checked_sub(HEADER_BYTES) {
+        Some(fitting) if fitting >= record.len() => append_piece(manifest, WHOLE_RECORD, record),
+        Some(fitting) => {
+            append_piece(manifest, START_OF_RECORD, &record[..fitting]);
+            append_piece(manifest, END_OF_RECORD, &record[fitting..]);
+        }
+        None => {
+            manifest.resize(manifest.len() + room, 0);
+            append_piece(manifest, WHOLE_RECORD, record);
+        }
     }
-    let summed = [&[WHOLE_RECORD], record].concat();
+}
+
+fn append_piece(manifest: &mut Vec<u8>, kind: u8, bytes: &[u8]) {
+    let summed = [&[kind], bytes].concat();
     manifest.extend(checksum(&summed).to_le_bytes());
-    manifest.extend((record.len() as u16).to_le_bytes());
+    manifest.extend((bytes.len() as u16).to_le_bytes());
     manifest.extend(summed);
 }
 
@@ -103,4 +116,31 @@ fn checksum(bytes: &[u8]) -> u32 {
     let shift = |sum: u32, _| (sum >> 1) ^ ((sum & 1) * 0x82f6_3b78);
     let sum = !bytes.iter().fold(!0, |sum, byte| (0..8).fold(sum ^ u32::from(*byte), shift));
     sum.rotate_right(15).wrapping_add(0xa282_ead8)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Options;
+    use crate::tables::{self, Tables};
+
+    #[test]
+    fn a_table_is_left_out_wherever_in_its_block_the_manifest_ends() {
+        let folder = tempfile::tempdir().unwrap();
+        let tables = Tables::open(folder.path(), &Options::small(), &Default::default()).unwrap();
+        tables.store_mark(Default::default()).unwrap();
+        drop(tables);
+        let rows = folder.path().join(tables::FOLDER);
+        let ((path, manifest), named) = (read(&rows).unwrap(), tables::named_in(&rows).unwrap());
+        assert_eq!(named.len(), 1);
+        for room in 0..20 {
+            // RocksDB passes over a field with this tag. The tag takes three bytes, and so does its length.
+            let filler = vec![0_u8; BLOCK_BYTES - manifest.len() - HEADER_BYTES - 6 - room];
+            let mut filled = manifest.clone();
+            append(&mut filled, &postcard::to_stdvec(&(0x6000_u32, filler)).unwrap());
+            assert_eq!(filled.len(), BLOCK_BYTES - room);
+            fs::write(&path, without(&filled, &named).next().unwrap()).unwrap();
+            assert!(tables::named_in(&rows).unwrap().is_empty());
+        }
+    }
 }

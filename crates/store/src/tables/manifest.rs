@@ -143,4 +143,26 @@ mod tests {
             assert!(tables::named_in(&rows).unwrap().is_empty());
         }
     }
+
+    #[test]
+    fn a_table_is_left_out_wherever_a_crash_has_cut_the_records_of_a_flush() {
+        let folder = tempfile::tempdir().unwrap();
+        let tables = Tables::open(folder.path(), &Options::small(), &Default::default()).unwrap();
+        tables.store_mark(Default::default()).unwrap();
+        let (rows, first) = (tables.db.path().to_owned(), tables.db.live_files().unwrap());
+        let before = read(&rows).unwrap().1.len();
+        let mut batch = rocksdb::WriteBatch::default();
+        Family::ALL.into_iter().for_each(|family| batch.put_cf(tables.family(family), "key", "value"));
+        tables.write(batch).and_then(|()| tables.store_mark(Default::default())).unwrap();
+        drop(tables);
+        let (path, manifest) = read(&rows).unwrap();
+        for end in (before..manifest.len()).step_by(17) {
+            let is_left_out = |edited: Vec<u8>| {
+                fs::write(&path, edited).unwrap();
+                tables::named_in(&rows)
+                    .is_ok_and(|named| named.iter().all(|table| table.name != first[0].name))
+            };
+            assert!(without(&manifest[..end], &first).any(is_left_out), "cut at {end}");
+        }
+    }
 }

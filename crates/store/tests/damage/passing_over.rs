@@ -58,13 +58,13 @@ fn an_older_table_of_notes_that_stays_bad_costs_no_row() {
     assert!(!node.has_lost_rows(), "its rows stay lost");
 }
 
-/// A crash may leave any part of the records of a flush.
+/// A crash may leave any part of the records of a drain.
 #[test]
 fn a_table_is_passed_over_wherever_a_crash_has_cut_the_last_records() {
     for cut_bytes in (1..400).step_by(23) {
         let mut node = node_after([Step::Put(100..160, 7)]);
         node.start();
-        node.write(Step::Clear(500..510)).unwrap();
+        node.write(Step::Put(500..510, 8)).unwrap();
         node.disk.store().flush().unwrap();
         node.disk.store = None;
         let manifest = node.disk.files("rows-v2", "MANIFEST").pop().unwrap();
@@ -72,7 +72,7 @@ fn a_table_is_passed_over_wherever_a_crash_has_cut_the_last_records() {
         fs::write(manifest, &bytes[..bytes.len() - cut_bytes]).unwrap();
         flip(&tables_with(&node, &label(7))[0], -20);
         node.start();
-        assert!(node.count_lost() <= 71, "its rows stay lost after a cut of {cut_bytes} bytes");
+        assert!(node.count_lost() <= 61, "its rows stay lost after a cut of {cut_bytes} bytes");
     }
 }
 

@@ -18,3 +18,4 @@ with one node dead and 30 ms for each hop, some scripts got no write through the
 Without any smaller room it had committed about 115, though unevenly. A call keeps a list of its hot keys. No format changes.
 
 **Tests.** `a_flooded_key_on_slow_disks_still_commits` in `schedules/hold_ups.rs`, with the mutant `bug-flooded-key`. `a_key_that_is_flooded_through_all_its_distant_replicas_still_commits` is expected to fail.
+So is `a_range_that_is_flooded_through_its_full_and_distant_replicas_still_commits` in `schedules/bystanders.rs`, for the four places. Of 500 writes a second to different keys, none commits in ten seconds. With all three replicas up, 12 do.

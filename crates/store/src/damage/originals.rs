@@ -14,11 +14,11 @@ use tessera_protocol::Author;
 use super::kept::{Kept, Source, within};
 use super::readable::{Entries, readable};
 use super::ways::Ways;
-use super::{LaterWrites, Losses, damaged_files};
+use super::{LaterWrites, Losses, SHELF};
 use crate::cell::Family;
 use crate::rows::Rows;
 use crate::tables::{self, Authors, TableFile, TableFiles, Tables};
-use crate::{Error, Options, headroom};
+use crate::{Error, Options, folder, headroom};
 
 /// The note of the journal's authors. The journal itself forgets all but the latest.
 const AUTHORS: &[u8] = b"past-authors";
@@ -40,9 +40,11 @@ impl Originals {
         }
     }
 
-    /// Whether a repair has given up all the tables, and they are still kept. Their list may be unreadable just now.
+    /// Whether a repair has given up all the tables, and they are still kept. Their list may be unreadable just now,
+    /// and so may the folder that would have them.
     pub fn has_given_up_tables(store: &Path) -> bool {
-        damaged_files(store).iter().any(|place| place.to_string_lossy().ends_with(tables::FOLDER))
+        let is_given_up = |place: &PathBuf| place.to_string_lossy().ends_with(tables::FOLDER);
+        folder::list(&store.join(SHELF)).map_or(true, |places| places.iter().any(is_given_up))
     }
 
     /// Puts the right rows into the tables wherever it can, and returns those spans. They stay lost until the caller has

@@ -9,7 +9,7 @@ use super::taking_back::{Step, span};
 use super::*;
 
 /// A journal names only so many authors.
-const BOOTS_MAX: usize = 4;
+pub const BOOTS_MAX: usize = 4;
 
 /// A store beside a journal that is trimmed, and what the journal's batches make of a store that never fails.
 pub struct Node {

@@ -112,6 +112,8 @@ It is no longer empty between a retirement and the next time that all holders fo
   The backlog may have lost it to its budget or to a power cut, and a straggler replays no block of a generation that has retired.
   `a_straggler_patches_a_hole_among_many_writes_that_it_has_missed` is expected to fail.
   - Twice as many stretches were tried. The script then passes, but that only moves the limit, and doubles an entry that is journaled again and again.
+  - An exact note was tried, with no limit on its stretches. The script passes with it. But in a script in which a straggler missed 10,000 writes to different keys in 20 s, the note grew to 250 KB, and the range's entries took 41 MB
+    of the two other journals, where they had taken 0.6 MB. That grows with the square of the absence, so one dead node would stop the others. Journaling only its changes would still leave it unbounded in memory and in each checkpoint. It was not kept.
   - No note of bounded size can do if it is made from the writes alone, even with the help of the rows that survive. Let the straggler miss writes to any subset of N keys, and then to all of them but one, whose row is then lost.
     Every other row is now the same whatever the subset was, so only the note can say whether the lost key was in it. The lost key was chosen after the subset was noted, so the note must have had N bits.
   - That leaves two designs, neither of which was tried. An exact note could be kept in the store, and would grow with every key that is written, deleted ones too. Or the note could be a checksum of the rows, against which

@@ -33,11 +33,26 @@ With bookmarks one ended after 13, the audit passed, and `tessera check` found t
 **Cost.** The peers' protocol has one more kind of piece and two more fields in a request, within version 7. A copy with bookmarks lists the attempts that its source remembers with each chunk, and its taker holds a chunk and its tail in memory until the
 bookmark comes. Such a taker waits up to 30 s after its last bookmark for a source that refuses to go on, or that is down while no other answers. Other copies are as they were.
 
+## Patches, and a taker with small holes
+
+**How it showed.** In one script a replica is dead, the other two have each lost rows, and the source of a patch is killed whenever it has given a part of it. In another a replica has lost two rows, and restarts ten times as often as it can copy its range.
+
+**Fix.** A patch or a half of a merge has bookmarks too, and its source checks them as it does those of a whole copy. Its rows may be stale, and a copy can replace those without any change of the floors. So a bookmark also names
+the frontier of its rows. The source goes on only if its rows still include that, and if that includes all for which it has no effect: what it has forgotten, or all its stale rows. The end of the patch is judged as before.
+
+While another holder is silent, a replica with at most 16 holes also asks for patches first, until three copies have broken off. They are short, and no restart undoes one that is installed. It guesses that the source has all rows. A source that has not
+refuses, or says so at the patch's end, which is judged as that of any other patch. While all holders answer, a whole copy is still the usual repair.
+
+**Tests.** In `bookmarks.rs`, `a_patch_ends_though_its_only_source_keeps_restarting` and `a_small_hole_is_mended_though_its_replica_keeps_restarting` fail without the fixes. Two more scripts install a stale row if a patch goes on without
+the writes since, or from a bookmark that is outdated. The mutants are `R11-bookmark-no-patch`, `R11-bookmark-patch-unchecked` and `R11-no-shortcut`. No script needs the comparison of frontiers, and none resumes a half or a patch of stale rows.
+
+**Cost.** The peers' protocol is now version 8, since a bookmark has one more field. While a holder is silent, a repair may take up to 16 installs in place of one, and no longer replaces the rows outside the holes.
+
 ## What is left
 
-A restart of the taker still ends its copy, and a patch or a half of a merge has no bookmarks. These need a stretch without a restart that is as long as the copy.
+A restart of the taker still ends its copy or its patch, which needs a life that is as long as the copy.
 One of 1,500 new storms, of a variant of `Prey::Gaps` that was not kept, ended so: with one node dead, two others each gave one range and took another, and each kept failing its reads.
-`a_copy_ends_though_its_taker_keeps_restarting` and `a_small_hole_is_mended_though_its_replica_keeps_restarting` are expected to fail.
+`a_copy_ends_though_its_taker_keeps_restarting` is expected to fail.
 
 **Why a storm ends so.** About one storm of `Prey::SpareRows` in a few thousand does, such as the seeds 740004272 and 741010171. The one that was traced, and one of a variant below, are stuck in the `homecoming`, which waits for an answer while a replica is dead.
 Unlike every other fault, failed reads go on during that wait, and they feed on the repair. One chunk in twelve fails. Each failure restarts the source, and half of them also give other nodes fresh bad blocks, which restarts those and calls for more copies.
@@ -53,7 +68,6 @@ It does not cure the storms. The outcomes of one busy key can be dozens of chunk
 | patches first, until three copies have broken off | 5,285 | 2 |
 | patches first, until one has, and bookmarks in every whole copy | 4,533 | 1 |
 
-Each variant also had one more in the few storms that it ran beyond those. Neither change was kept, since each makes patches the usual repair, for no gain that these numbers show.
+Each variant also had one more in the few storms that it ran beyond those. Neither change was kept, since each makes patches the usual repair, for no gain that these numbers show. The first was later kept for the time in which a holder is silent, as told above, and is not known to cure the storms.
 
-A cure needs the store to sync what is staged at each bookmark, keep it at a start, and go on with its half-written tables, and it needs bookmarks in patches. That was not tried.
-A bookmark in a patch would also have to name its source's frontier, since stale rows can be replaced without any change of the floors.
+A cure needs the store to sync what is staged at each bookmark, keep it at a start, and go on with its half-written tables. That was not tried.

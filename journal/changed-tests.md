@@ -699,3 +699,11 @@ and `quarantine-checkpoint`, which quotes a condition that now covers withheld a
 `a_row_that_is_known_to_be_missing_is_not_taken_back` failed once in a full run, because a read gave EAGAIN where the test had staged EIO. The store rightly does not take that for a bad sector.
 The stand-in for `pread` in `bad_sectors.rs` set `errno` and then took a lock that all the tests of that program share, and a wait for that lock can set `errno` to EAGAIN. It now sets `errno` last.
 The same reads fail as before, and no assertion has changed. The cause was found by reading: the test alone, with nobody to contend for the lock, passed 144 times of 144.
+
+## Patches that go on, and a copy with impossible rows
+
+None of these has had a second reading yet.
+
+- `a_small_hole_is_mended_though_its_replica_keeps_restarting` and `a_copy_with_an_outcome_row_that_does_not_decode_ends_no_node` are no longer expected to fail. Their bodies are unchanged. The first half of `with_a_hole` is now a function of its own.
+- The simulator's disk refuses a chunk with an outcome that does not decode, as a node now does.
+- `R11-bookmark-none` quotes its condition as it now reads, and so takes the bookmarks from patches too.

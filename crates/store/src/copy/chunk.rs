@@ -11,13 +11,14 @@
 
 use rocksdb::ReadOptions;
 use tessera_model::{Opaque, Span};
+use tessera_protocol::disk::is_outcome_row;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::cell::{Bounds, Family};
+use crate::cell::{Bounds, Family, RowView};
 use crate::read::Walk;
 use crate::rows::Rows;
 use crate::tables::Tables;
-use crate::{Error, checksum};
+use crate::{Error, checksum, row_checksum};
 
 const FORMAT: u8 = 4;
 const DAMAGED: Error = Error::BadCopy("arrived damaged");
@@ -101,6 +102,17 @@ pub fn for_each_row(
     Ok(())
 }
 
+/// Whether it has a row that passes its checksum, and that no node could load. Damage is left to whoever stages it.
+pub fn has_impossible_row(chunk: &[u8]) -> bool {
+    let mut is_found = false;
+    _ = for_each_row(chunk, |(family, key, stored)| {
+        let is_loadable = |row: RowView| family != Family::Outcomes || is_outcome_row(row.value);
+        is_found |= !family.view_row(stored).is_ok_and(is_loadable) && row_checksum::holds(key, stored);
+        Ok(())
+    });
+    is_found
+}
+
 fn split_family(bytes: &[u8]) -> Option<(Family, &[u8])> {
     let (family, rest) = bytes.split_first()?;
     Some((*Family::ALL.get(usize::from(*family))?, rest))
@@ -113,4 +125,50 @@ fn split_row(bytes: &[u8]) -> Option<(StoredRow<'_>, &[u8])> {
     let (key, rest) = rest.split_at_checked(u32::from_le_bytes(*key_length) as usize)?;
     let (stored, rest) = rest.split_at_checked(u32::from_le_bytes(*value_length) as usize)?;
     Some(((family, key, stored), rest))
+}
+
+#[cfg(test)]
+mod tests {
+    use tessera_model::{CopyId, Version};
+    use tessera_protocol::disk::BulkWork;
+
+    use super::*;
+    use crate::row_checksum::KeySum;
+    use crate::{Options, Store};
+
+    fn chunk_of(family: Family, stored: &[u8]) -> Vec<u8> {
+        let lengths = [1, stored.len() as u32].map(u32::to_le_bytes);
+        checksum::append([&[FORMAT, family as u8], lengths.as_flattened(), b"k", stored].concat())
+    }
+
+    /// An open bug: such a chunk fails to be staged, which ends the node. See "Known issues" in the README.
+    #[test]
+    #[should_panic(expected = "the node ends")]
+    fn rows_that_are_out_of_order_are_found() {
+        let mut value = vec![];
+        Family::Short.append_row(
+            KeySum::of(b"k"),
+            RowView { value: &[], version: Version::default() },
+            &mut value,
+        );
+        let once = chunk_of(Family::Short, &value);
+        let once = checksum::strip(&once).unwrap();
+        let (twice, folder) = (checksum::append([once, &once[1..]].concat()), tempfile::tempdir().unwrap());
+        let store = Store::open(folder.path(), &Options::small()).unwrap();
+        let stage = || store.bulk(BulkWork::StageChunk(CopyId(1), Opaque::new(&twice)));
+        assert!(has_impossible_row(&twice) || stage().is_ok(), "the node ends");
+    }
+
+    #[test]
+    fn a_row_that_cannot_be_loaded_is_found_unless_it_is_merely_damaged() {
+        let (mut outcome, mut value) = (vec![], vec![]);
+        let row = RowView { value: &[7], version: Version::default() };
+        Family::Outcomes.append_row(KeySum::of(b"k"), row, &mut outcome);
+        Family::Short.append_row(KeySum::of(b"k"), row, &mut value);
+        assert!(!has_impossible_row(&chunk_of(Family::Short, &value)));
+        assert!(has_impossible_row(&chunk_of(Family::Outcomes, &outcome)));
+        assert!(has_impossible_row(&chunk_of(Family::Short, &outcome)), "it has no version");
+        outcome[0] ^= 1;
+        assert!(!has_impossible_row(&chunk_of(Family::Outcomes, &outcome)));
+    }
 }

@@ -77,8 +77,8 @@ fn a_copy_ends_though_its_taker_keeps_restarting() {
     cluster.finish();
 }
 
-/// 1 is dead, and 3 has lost these lists of a range that takes ten of its lives to copy.
-fn with_a_hole(start: &str, end: &str) -> Script {
+/// No replay writes them again.
+fn with_lists_on_disk() -> Script {
     let mut plan = plan(&[&[1, 2, 3]]);
     (plan.limits.chunk_bytes, plan.limits.checkpoint_bytes) = (128, 1 << 10);
     let mut cluster = Script::with(plan);
@@ -88,6 +88,12 @@ fn with_a_hole(start: &str, end: &str) -> Script {
         cluster.commit(1, &["k0.z"]);
         cluster.run_for(ms(500));
     }
+    cluster
+}
+
+/// 1 is dead, and 3 has lost these lists of a range that takes ten of its lives to copy.
+fn with_a_hole(start: &str, end: &str) -> Script {
+    let mut cluster = with_lists_on_disk();
     cluster.destroy(1);
     cluster.lose_keys(3, start, end);
     cluster.start(3);
@@ -98,9 +104,8 @@ fn is_repaired(cluster: &Script) -> bool {
     cluster.count(Event::LostRowsReplaced) > 0
 }
 
-/// The same open bug: 3 copies the whole range for one hole.
+/// A copy of the whole range would never end.
 #[test]
-#[should_panic(expected = "no copy ends")]
 fn a_small_hole_is_mended_though_its_replica_keeps_restarting() {
     let mut cluster = with_a_hole("k0.50", "k0.52");
     for lives in 1.. {
@@ -126,6 +131,25 @@ fn a_large_hole_is_mended_though_its_only_source_keeps_restarting() {
         }
         assert!(lives < 30, "no copy ends");
     }
+    cluster.finish();
+}
+
+/// 2 has lost a list too, and so can give no whole copy. It gets no patch meanwhile, since the reads of 3 hang.
+#[test]
+fn a_patch_ends_though_its_only_source_keeps_restarting() {
+    let mut cluster = with_a_hole("k0.1", "k0.9");
+    cluster.hang_chunks(3, ms(60_000));
+    cluster.lose_keys(2, "k0.95", "k0.96");
+    cluster.start(2);
+    for lives in 1.. {
+        interrupt(&mut cluster);
+        cluster.start(2);
+        if is_installed(&cluster) {
+            break;
+        }
+        assert!(lives < 30, "no patch ends");
+    }
+    cluster.run_for(ms(60_000));
     cluster.finish();
 }
 
@@ -206,4 +230,52 @@ fn a_copy_does_not_go_on_from_a_source_that_has_less_than_its_bookmark() {
     cluster.run_for(FORGETTING);
     assert!(!is_installed(&cluster));
     cluster.finish();
+}
+
+/// 3 has a bookmark in a patch from 2, which has lost a list too, and has missed what was done `before`. Then 2 gets its own
+/// rows back from 1, and `meanwhile` happens. Only then may 3 ask it to go on.
+fn resume_patch(before: impl Fn(&mut Script), meanwhile: impl Fn(&mut Script)) {
+    let mut cluster = with_lists_on_disk();
+    cluster.lose_keys(2, "k0.95", "k0.96");
+    before(&mut cluster);
+    cluster.lose_keys(3, "k0.1", "k0.9");
+    cluster.cut(&[1], &[3]);
+    let apart = cluster.cut(&[1], &[2]);
+    cluster.hang_chunks(3, ms(600_000));
+    cluster.start(3);
+    for _ in 0..4 {
+        cluster.start(2);
+        interrupt(&mut cluster);
+    }
+    assert!(!is_installed(&cluster));
+    let no_source = cluster.cut(&[2], &[3]);
+    cluster.lift(apart);
+    cluster.start(2);
+    cluster.run_until(is_repaired);
+    meanwhile(&mut cluster);
+    cluster.lift(no_source);
+    cluster.run_until(|cluster| cluster.count(Event::LostRowsReplaced) == 2);
+    cluster.finish();
+}
+
+/// `k0.1` is in the first chunk.
+#[test]
+fn a_patch_that_goes_on_has_what_was_written_since() {
+    resume_patch(|_| (), |cluster| cluster.commit(2, &["k0.1"]));
+}
+
+/// 3 has reached the write, so nothing at the end of the patch would show that its first chunk lacks it.
+#[test]
+fn a_patch_begins_anew_if_a_copy_has_brought_its_source_a_write_that_is_forgotten() {
+    let write = |cluster: &mut Script| {
+        cluster.commit(1, &["k0.1"]);
+        cluster.run_for(ms(1000));
+    };
+    resume_patch(write, |cluster| {
+        cluster.discard_messages(|parcel, message| {
+            let has_floors =
+                matches!(message, Message::Range(_, ToRange::Progress(_) | ToRange::Subscribed { .. }));
+            parcel.to.0 == 3 && has_floors
+        });
+    });
 }

@@ -83,9 +83,8 @@ fn a_delta_that_does_not_decode_ends_no_node() {
     cluster.commit(2, &["k0"]);
 }
 
-/// An open bug. See "Known issues" in the README. Only a store can read the rows of a copy.
+/// Only a store can read the rows of a copy.
 #[test]
-#[should_panic(expected = "an outcome row holds an outcome")]
 fn a_copy_with_an_outcome_row_that_does_not_decode_ends_no_node() {
     let mut cluster = Script::new(4, &[&[1, 2, 3]]);
     cluster.run_for(ms(100));

@@ -7,12 +7,14 @@
 //!
 //! The source can go on from there if it has applied all of that moment, and still remembers all that it has applied since.
 //! Those effects begin the new tail. A range that needs the taker forgets nothing without it, so there that always holds in time.
+//! The source of a patch may have stale rows. It goes on only if they are still those of the bookmark.
 
 use std::collections::BTreeSet;
 
-use tessera_model::{Instant, Opaque};
+use tessera_model::{Instant, Opaque, Span};
 
 use super::Holdings;
+use super::rows::Rows;
 use crate::attempt::ShareId;
 use crate::context::Context;
 use crate::disk::{BulkWork, Writes};
@@ -35,21 +37,32 @@ impl Holdings<'_> {
         floors.reached().includes_within(reached, &group.range) && applied.iter().all(has)
     }
 
-    pub(super) fn bookmark(&self, cursor: Opaque) -> Bookmark {
+    pub(super) fn bookmark(&self, rows: &Rows, cursor: Opaque) -> Bookmark {
         let (range, reached) = (self.group.range.clone(), self.floors.reached().clone());
-        Bookmark { cursor, range, reached, applied: self.applied() }
+        Bookmark { cursor, range, reached, applied: self.applied(), rows: rows.frontier(*self) }
     }
 
-    /// What it has written since, oldest first. `None` if it cannot tell, or has yet to come that far.
-    pub(super) fn writes_since(&self, context: &Context, bookmark: &Bookmark) -> Option<Vec<Writes>> {
+    /// What it has written to the span since, oldest first. `None` if it cannot tell, or has yet to come that far.
+    pub(super) fn writes_since(
+        &self,
+        context: &Context,
+        rows: &Rows,
+        span: &Span,
+        bookmark: &Bookmark,
+    ) -> Option<Vec<Writes>> {
         let Bookmark { reached, applied, .. } = bookmark;
         if bookmark.is_outdated(self, self.floors.forgotten()) || !self.include(reached, applied) {
+            return None;
+        }
+        if !rows.frontier(*self).includes(&bookmark.rows, span)
+            || !bookmark.rows.includes(&rows.unrecorded(*self), span)
+        {
             return None;
         }
         let applied = BTreeSet::from_iter(applied);
         let effects = self.records.effects_in_order(&context.journal, |_| true).into_iter();
         let later = effects.filter(|effect| !applied.contains(&effect.id) && !reached.covers(effect.id));
-        Some(later.map(|effect| effect.writes).collect())
+        Some(later.map(|effect| effect.writes.within(span)).collect())
     }
 }
 

@@ -152,6 +152,11 @@ impl LeftSources {
         true
     }
 
+    /// Rows that cannot be taken are as good as none.
+    pub fn distrust(&mut self, source: NodeId) {
+        self.0.entry(source).or_default().stalls += 1;
+    }
+
     /// The writers have outrun a newcomer's copy. Returns whether its leaver may be to blame, so that another source gets a try.
     pub fn blame_leaver(
         &mut self,

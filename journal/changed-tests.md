@@ -704,6 +704,8 @@ The same reads fail as before, and no assertion has changed. The cause was found
 
 None of these has had a second reading yet.
 
-- `a_small_hole_is_mended_though_its_replica_keeps_restarting` and `a_copy_with_an_outcome_row_that_does_not_decode_ends_no_node` are no longer expected to fail. Their bodies are unchanged. The first half of `with_a_hole` is now a function of its own.
+- `a_small_hole_is_mended_though_its_replica_keeps_restarting` and `a_copy_with_an_outcome_row_that_does_not_decode_ends_no_node` are no longer expected to fail. The second now ends with the final checks too. The first half of `with_a_hole` is now a function of its own.
 - The simulator's disk refuses a chunk with an outcome that does not decode, as a node now does.
 - `R11-bookmark-none` quotes its condition as it now reads, and so takes the bookmarks from patches too.
+- `R11-bookmark-outdated` and `R11-bookmark-retired` also take out the comparison of frontiers, which is now a second defence in their scripts.
+- `R11-patch-ends-backlog` and `R11-half-gives-no-patch` also keep a replica from asking for patches first. With that, their scripts get a patch before the broken rule matters.

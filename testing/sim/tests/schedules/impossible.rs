@@ -118,4 +118,5 @@ fn a_copy_with_an_outcome_row_that_does_not_decode_ends_no_node() {
     cluster.run_until(|cluster| cluster.map().moving().next().is_none());
     let again = cluster.submit(4, cluster.request(call));
     _ = cluster.await_reply(again);
+    cluster.finish();
 }

@@ -41,6 +41,8 @@ struct Stream {
     fences: Fences,
     /// The nonce with which the holder last asked for this replica's stream.
     subscribed_with: u64,
+    /// When it first used that nonce.
+    subscribed_at: Option<Instant>,
 }
 
 enum State {
@@ -81,6 +83,7 @@ impl Stream {
             notices: VecDeque::new(),
             fences: Fences::default(),
             subscribed_with: 0,
+            subscribed_at: None,
         }
     }
 
@@ -175,8 +178,9 @@ impl Streams {
         matches!(state, Some(State::Requested { nonce: asked, .. }) if *asked == nonce)
     }
 
-    /// Returns whether the request is a new one. A holder that asks can also answer, so a request of this
-    /// replica's that it has long left unanswered is repeated at once.
+    /// Returns whether the holder may have been away: its request is a new one, and is not hard on the heels
+    /// of its last, as on a link that keeps losing letters. A holder that asks can also answer, so a request of
+    /// this replica's that it has long left unanswered is repeated at once.
     pub fn on_subscriber(&mut self, context: &Context, node: NodeId, nonce: u64) -> bool {
         let Some(stream) = self.of_mut(node).filter(|stream| stream.subscribed_with != nonce) else {
             return false;
@@ -187,7 +191,8 @@ impl Streams {
         {
             *again_at = context.now();
         }
-        true
+        let last = stream.subscribed_at.replace(context.now());
+        last.is_none_or(|last| context.now() - last >= context.timing.quiet)
     }
 
     pub fn go_live(&mut self, node: NodeId) {

@@ -64,3 +64,6 @@ Power cuts and full disks during a start were only reasoned about, beyond what t
 
 **A third reader** found that the hash of a staged copy also had a replay delete a copy whose seal had only a bad bit, where [such a copy must be kept](bug-unreadable-sector.md). Only a seal that passes its own checksum now counts as another history's.
 `a_copy_whose_seal_has_a_bad_bit_is_not_taken_for_another_historys`, in the store's `damage/copies.rs`, fails without that.
+
+**A fourth reader** attacked those two mends together, and found that [a copy of the other history got through if its seal was bad only for a while](bug-bad-seal-hides-a-foreign-copy.md). That is fixed.
+[Random damage](bug-malformed-block.md#a-second-reading) to seals and staged tables, with the installs replayed, made no row wrong. By reading, a replay deletes only a copy whose seal passes its own checksum, so no damage has a sound one deleted.

@@ -1,12 +1,12 @@
 //! Bits that are wrong at one start and right at a later one, as a failing cable or controller may make them.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use tessera_model::*;
 use tessera_protocol::Author;
 use tessera_protocol::disk::{BulkWork, Completion, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
-use tessera_store::{Options, Store};
+use tessera_store::{Options, Store, repair};
 
 const AUTHOR: Author = Author { member: (ClusterId(1), 1), boot: BootId(1), first: Position(1) };
 
@@ -67,4 +67,78 @@ fn take_back_a_copy_of(their_value: &str) -> Option<Value> {
 fn a_copy_from_another_history_is_not_taken_back_because_its_seal_was_bad_during_the_replay() {
     assert_eq!(take_back_a_copy_of("ours"), Some(Value::new("ours")));
     assert_eq!(take_back_a_copy_of("theirs"), None, "the other history's row is served");
+}
+
+/// Where the records of a small manifest begin. Each has a checksum, a length and a type.
+fn records(manifest: &[u8]) -> Vec<usize> {
+    let next =
+        |at: &usize| Some(at + 7 + usize::from(u16::from_le_bytes(*manifest.get(at + 4..)?.first_chunk()?)));
+    std::iter::successors(Some(0), next).take_while(|at| *at < manifest.len()).collect()
+}
+
+/// A manifest is harmed at the start of each of its records in turn, for one start. The journal has been trimmed.
+fn harm_each_record(harm: fn(&mut [u8])) {
+    for record in 0.. {
+        let (folder, options) = (tempfile::tempdir().unwrap(), Options::small());
+        let [path, manifest] = ["store", "aside"].map(|name| folder.path().join(name));
+        fs::hard_link(save_a_row(&path), &manifest).unwrap();
+        let sound = fs::read(&manifest).unwrap();
+        let Some(&start) = records(&sound).get(record) else { return };
+
+        let start_with = |bytes: &[u8]| {
+            fs::write(&manifest, bytes).unwrap();
+            let store = Store::open(&path, &options).unwrap_or_else(|report| {
+                repair(&path, &options, &report).unwrap();
+                Store::open(&path, &options).unwrap()
+            });
+            if store.mark() == Position(0) {
+                store.lose_all_before(Position(2)).unwrap();
+            }
+            store.sign(AUTHOR);
+            if store.mark() < Position(2) {
+                store.write(&[StoreBatch { position: Position(2), edits: vec![] }]).unwrap();
+            }
+            let row = read(&store);
+            store.flush().unwrap();
+            row
+        };
+        let mut harmed = sound.clone();
+        harm(&mut harmed[start..]);
+        assert!(start_with(&harmed).is_none_or(|value| value == Value::new("saved")));
+        assert_eq!(start_with(&sound), Some(Value::new("saved")), "the row is lost for good");
+    }
+}
+
+/// Returns the manifest of the closed store.
+fn save_a_row(folder: &Path) -> PathBuf {
+    let (store, rows) = (Store::open(folder, &Options::small()).unwrap(), folder.join("rows-v2"));
+    store.sign(AUTHOR);
+    let edits = vec![StoreEdit::Write(row("saved"))];
+    store.write(&[StoreBatch { position: Position(1), edits }]).and_then(|()| store.flush()).unwrap();
+    rows.join(fs::read_to_string(rows.join("CURRENT")).unwrap().trim_end())
+}
+
+/// The length then points beyond the end of the file, as that of a record does which a crash has cut short.
+#[test]
+fn a_flipped_bit_in_the_length_of_a_manifests_record_has_no_table_deleted() {
+    harm_each_record(|records| records[5] ^= 64);
+}
+
+/// An open bug. See "Known issues" in the README. A crash can leave the same manifest.
+#[test]
+#[should_panic(expected = "the row is lost for good")]
+fn a_manifest_whose_end_is_read_as_zeros_has_no_table_deleted() {
+    harm_each_record(|records| records.fill(0));
+}
+
+/// A crash may end the manifest at any byte of its last record, which is no damage.
+#[test]
+fn a_manifest_whose_last_record_is_cut_short_opens() {
+    for missing in 1..12 {
+        let folder = tempfile::tempdir().unwrap();
+        let manifest = save_a_row(folder.path());
+        let bytes = fs::read(&manifest).unwrap();
+        fs::write(manifest, &bytes[..bytes.len() - missing]).unwrap();
+        Store::open(folder.path(), &Options::small()).unwrap();
+    }
 }

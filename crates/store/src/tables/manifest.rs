@@ -1,9 +1,11 @@
-//! The one kind of damage to a manifest that RocksDB does not report.
+//! The damage to a manifest that one flipped bit can do, and that RocksDB does not report.
 //!
 //! It reads a record's type before its checksum. If that is a type of recycled logs, which no manifest is, it reads
-//! the same record again for ever. One flipped bit can make it so.
+//! the same record again for ever. And it takes a length that points beyond the end of the file for the work of a crash,
+//! so it deletes the tables that only this record and the later ones name.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::Read;
 use std::path::Path;
 
 use crate::Error;
@@ -11,24 +13,44 @@ use crate::Error;
 const BLOCK_BYTES: usize = 32 << 10;
 const RECYCLED_TYPES: [u8; 6] = [5, 6, 7, 8, 11, 131];
 
-/// Call it before RocksDB opens the tables in that folder. A manifest that cannot be read is left for RocksDB to report.
+/// Call it before RocksDB opens the tables in that folder. What cannot be read is left for RocksDB to report.
 pub fn check(rows: &Path) -> Result<(), Error> {
     let Ok(name) = fs::read_to_string(rows.join("CURRENT")) else { return Ok(()) };
     let path = rows.join(name.trim_end());
-    if fs::read(&path).is_ok_and(|manifest| manifest.chunks(BLOCK_BYTES).any(has_recycled_record)) {
-        return Err(Error::Corrupt(format!("{} has a record of an unknown type", path.display())));
+    match readable_part(&path).chunks(BLOCK_BYTES).find_map(damage_in) {
+        Some(damage) => Err(Error::Corrupt(format!("{} has a record of {damage}", path.display()))),
+        None => Ok(()),
     }
-    Ok(())
+}
+
+/// RocksDB reads block by block, so it comes to all that lies before a bad sector.
+fn readable_part(path: &Path) -> Vec<u8> {
+    let mut manifest = Vec::new();
+    let Ok(file) = File::open(path) else { return manifest };
+    while (&file).take(BLOCK_BYTES as u64).read_to_end(&mut manifest).is_ok_and(|bytes| bytes > 0) {}
+    manifest
 }
 
 /// A record has four bytes of checksum, two of length and one of type. Zeros pad the rest of a block.
-fn has_recycled_record(mut block: &[u8]) -> bool {
+fn damage_in(mut block: &[u8]) -> Option<&'static str> {
     while let Some((&[_, _, _, _, low, high, kind], rest)) = block.split_first_chunk() {
-        match (u16::from_le_bytes([low, high]), kind) {
-            _ if RECYCLED_TYPES.contains(&kind) => return true,
+        match (usize::from(u16::from_le_bytes([low, high])), kind) {
+            _ if RECYCLED_TYPES.contains(&kind) => return Some("an unknown type"),
             (0, 0) => break,
-            (length, _) => block = rest.get(length.into()..).unwrap_or_default(),
+            (length, _) if length > rest.len() => return is_whole(block).then_some("a wrong length"),
+            (length, _) => block = &rest[length..],
         }
     }
-    false
+    None
+}
+
+/// Whether the checksum of the first record holds for any length, which it does not if a crash has cut the record short.
+/// It is a masked CRC-32C of the type and of all that follows.
+fn is_whole(records: &[u8]) -> bool {
+    let Some((&[stored @ .., _, _], summed)) = records.split_first_chunk::<6>() else { return false };
+    let (mut sum, shift) = (!0, |sum: u32, _| (sum >> 1) ^ ((sum & 1) * 0x82f6_3b78));
+    summed.iter().any(|byte| {
+        sum = (0..8).fold(sum ^ u32::from(*byte), shift);
+        (!sum).rotate_right(15).wrapping_add(0xa282_ead8).to_le_bytes() == stored
+    })
 }

@@ -85,3 +85,22 @@ fn a_manifest_that_loses_its_end_does_not_bring_back_notes_that_have_a_hole() {
         node.faults.extend([rows, notes]);
     });
 }
+
+/// RocksDB would never get as far as the bad sector.
+#[test]
+fn a_manifest_is_not_read_for_ever_because_a_bad_sector_follows_its_flipped_type() {
+    let mut disk = Disk::new();
+    disk.store = None;
+    let manifest = disk.files("rows-v2", "MANIFEST").pop().unwrap();
+    let mut bytes = fs::read(&manifest).unwrap();
+    let second = records(&bytes)[1];
+    bytes[second + 6] ^= 4;
+    bytes.resize(12 * SECTOR as usize, 0);
+    fs::write(&manifest, bytes).unwrap();
+    let _fault = Fault::new(&manifest, 10 * SECTOR..11 * SECTOR);
+
+    let ((done, end), store) = (std::sync::mpsc::channel(), disk.folder.path().to_owned());
+    std::thread::spawn(move || done.send(Store::open(&store, &Options::small()).err()));
+    let report = end.recv_timeout(Duration::from_secs(60)).expect("the manifest is read for ever");
+    disk.repair(&report.unwrap(), &[]);
+}

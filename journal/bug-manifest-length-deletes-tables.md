@@ -1,0 +1,26 @@
+# One flipped bit in the manifest had sound tables deleted
+
+This is fixed for a wrong length. It is open for a manifest whose end is read as zeros.
+
+**How it showed.** In a test by a second reader of [the check of the manifest](bug-manifest-read-for-ever.md). A bit in the length of one of its records was wrong for one start. The store opened without a report of damage, and its newer tables were gone.
+The journal had been trimmed, so their rows were reported lost, and no wrong row was served. But they stayed lost once the bit was right again, which matters if no other replica has them.
+
+**Cause.** A length that points beyond the end of the file is what a crash leaves, so RocksDB takes the records before it for the whole manifest, and never looks at the checksum. It then deletes the manifest, and every table that those records do not name.
+Any of the high bits of any length in the last 32 KiB can do that.
+
+**Fix.** If a record is too long for its block, `store/src/tables/manifest.rs` tries its checksum with each shorter length. If one holds, the record is whole and no crash has cut it, so the manifest is reported as damaged.
+The repair then keeps all the tables, and their rows are taken back at a start that reads the manifest rightly.
+
+**Tests.** In `crates/store/tests/passing_faults.rs`, `a_flipped_bit_in_the_length_of_a_manifests_record_has_no_table_deleted` fails without the fix, and `a_manifest_whose_last_record_is_cut_short_opens` shows that a crash is not taken for damage.
+The case was not played on real processes.
+
+**Fixes that failed.** None.
+
+**Cost.** Such a bit now costs all the node's rows until it passes or peers replace them, as any other bit of the manifest does. Before, it cost nothing if it was in one of the last records and the journal still had all that followed.
+A record that a crash has cut short passes for whole once in 2³² for each of its bytes. No format has changed.
+
+## What is left
+
+A manifest that is read as zeros from the start of a record to the end of the file has the same tables deleted, and so does one with other bytes in the whole of a header. A crash can leave just those bytes, so to refuse them would cost
+a sound node all its rows after a power cut. `a_manifest_whose_end_is_read_as_zeros_has_no_table_deleted` shows that, and is expected to fail.
+Only the journal can tell the two apart, since it never begins after the mark of a store that has merely crashed. A start could ask that before it opens the tables for writing, and give them up instead. That was not tried.

@@ -23,3 +23,13 @@ Of 362 random flips in a plain and a compressed block, many aimed at its end, 31
 - One bit turns a count of two restarts into none. The block then reads as empty, and older rows are given in its place with no report. `a_changed_count_of_restarts_does_not_hide_its_block` shows that, and is expected to fail.
 
 To parse each table as the repair does, before it is used, would find the offsets. It could find the type too, since only a mended block has a deletion with a value.
+
+## A second reading
+
+Someone else tried to make the mending of blocks serve a stale row, drop a sound one, panic or hang, and could not.
+
+- `store/tests/random_damage.rs` changes a store at random, with keys that are beginnings of each other, snapshots, clears and copies. Between starts it flips a bit, puts zeros, noise or another file's bytes into a sector, or changes a file's length.
+  Every row that is not reported lost must then load and scan as a model says. Over 450 stories passed, with about 7,200 harms to tables, 600 to manifests, 400 to `CURRENT` and 300 to seals. It does not measure how much is reported lost.
+- A copy of the parser with its checksums taken out, and of the check of the manifest, took 40 million inputs from libFuzzer in eight minutes, with overflow checks and without AddressSanitizer. It began from real tables.
+
+Neither tries RocksDB on a block that changed before it got its checksum.

@@ -699,3 +699,18 @@ and `quarantine-checkpoint`, which quotes a condition that now covers withheld a
 `a_row_that_is_known_to_be_missing_is_not_taken_back` failed once in a full run, because a read gave EAGAIN where the test had staged EIO. The store rightly does not take that for a bad sector.
 The stand-in for `pread` in `bad_sectors.rs` set `errno` and then took a lock that all the tests of that program share, and a wait for that lock can set `errno` to EAGAIN. It now sets `errno` last.
 The same reads fail as before, and no assertion has changed. The cause was found by reading: the test alone, with nobody to contend for the lock, passed 144 times of 144.
+
+## The fuzzers' corpora, before and after their renewals
+
+`scripts/fuzz` replaces a corpus, and little of those at `40a5ed0` was left at `cd7b700`. Someone who had not renewed them ran both through the fuzzers of `cd7b700`, and counted the edges that each reaches.
+
+| corpus | edges of the old | of the renewed | of the old alone | old inputs put back | edges now |
+|---|---|---|---|---|---|
+| `request` | 2,432 | 9,476 | 23 | 10 | 9,680 |
+| `frame` | 953 | 6,944 | 45 | 25 | 12,756 |
+| `entries` | 1,005 | 9,997 | 130 | 9 | 12,522 |
+| `segments` | 1,207 | 1,296 | 3 | 1 | 1,325 |
+| `chunk` | 270 | 342 | 0 | 0 | 395 |
+
+So each renewed corpus reached more than the old one, but **four were not supersets** of it. The old inputs that reach those edges are back. What ten more minutes of each fuzzer found was added too,
+and no input of `cd7b700` was removed. To add all the other old inputs reaches no further edge. The corpus of `frame` had fallen furthest behind the formats, and reached little over half of what it does now.

@@ -718,3 +718,18 @@ Since [a bad table keeps only its own keys lost](bug-one-bad-table-keeps-all-row
 - Three tests of this bug are no longer expected to fail. Their bodies are unchanged, so they are **stricter**.
 
 `a_table_whose_inode_is_unreadable_does_not_end_the_node` is [no longer expected to fail](bug-unreadable-inode.md). Its fault now follows the file under any name, and also fails a look at it and a new link to it, so it is **stricter**.
+
+## The fuzzers' corpora, before and after their renewals
+
+`scripts/fuzz` replaces a corpus, and little of those at `40a5ed0` was left at `cd7b700`. Someone who had not renewed them ran both through the fuzzers of `cd7b700`, and counted the edges that each reaches.
+
+| corpus | edges of the old | of the renewed | of the old alone | old inputs put back | edges now |
+|---|---|---|---|---|---|
+| `request` | 2,432 | 9,476 | 23 | 10 | 9,680 |
+| `frame` | 953 | 6,944 | 45 | 25 | 12,756 |
+| `entries` | 1,005 | 9,997 | 130 | 9 | 12,522 |
+| `segments` | 1,207 | 1,296 | 3 | 1 | 1,325 |
+| `chunk` | 270 | 342 | 0 | 0 | 395 |
+
+So each renewed corpus reached more than the old one, but **four were not supersets** of it. The old inputs that reach those edges are back. What ten more minutes of each fuzzer found was added too,
+and no input of `cd7b700` was removed. To add all the other old inputs reaches no further edge. The corpus of `frame` had fallen furthest behind the formats, and reached little over half of what it does now.

@@ -7,9 +7,11 @@
 //!
 //! RocksDB reads a piece's type before its checksum. If that is a type of recycled logs, which no manifest is, it reads
 //! the same piece again for ever. One flipped bit can make it so. And it takes zeros for padding, so it may go on with the
-//! records of a later block, although those before them are gone.
+//! records of a later block, although those before them are gone. It takes a length that points beyond the end of the file
+//! for the work of a crash, so it deletes the tables that only this piece and the later ones name.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use rocksdb::LiveFile;
@@ -27,9 +29,10 @@ const RECYCLED_TYPES: [u8; 6] = [5, 6, 7, 8, 11, 131];
 const DELETED_TABLE: u32 = 6;
 const FAMILY: u32 = 200;
 
-/// Call it before RocksDB opens the tables in that folder. A manifest that cannot be read is left for RocksDB to report.
+/// Call it before RocksDB opens the tables in that folder. What cannot be read is left for RocksDB to report.
 pub fn check(rows: &Path) -> Result<(), Error> {
-    let Ok((path, manifest)) = read(rows) else { return Ok(()) };
+    let Ok(path) = path_in(rows) else { return Ok(()) };
+    let manifest = readable_part(&path);
     let types: Vec<_> = pieces(&manifest).map(|piece| piece.kind).collect();
     if types.iter().any(|kind| RECYCLED_TYPES.contains(kind)) {
         return Err(Error::Corrupt(format!("{} has a record of an unknown type", path.display())));
@@ -37,12 +40,35 @@ pub fn check(rows: &Path) -> Result<(), Error> {
     if types.iter().skip_while(|kind| **kind != PADDING).any(|kind| *kind != PADDING) {
         return Err(Error::Corrupt(format!("{} has zeros in the midst of its records", path.display())));
     }
+    if pieces(&manifest).any(|piece| {
+        piece.kind != PADDING && piece.end > manifest.len() && is_whole(&manifest[piece.start..])
+    }) {
+        return Err(Error::Corrupt(format!("{} has a record of a wrong length", path.display())));
+    }
     Ok(())
 }
 
 pub fn read(rows: &Path) -> std::io::Result<(PathBuf, Vec<u8>)> {
-    let path = rows.join(fs::read_to_string(rows.join("CURRENT"))?.trim_end());
+    let path = path_in(rows)?;
     fs::read(&path).map(|manifest| (path, manifest))
+}
+
+fn path_in(rows: &Path) -> std::io::Result<PathBuf> {
+    Ok(rows.join(fs::read_to_string(rows.join("CURRENT"))?.trim_end()))
+}
+
+/// RocksDB reads block by block, so it comes to all that lies before a bad sector.
+fn readable_part(path: &Path) -> Vec<u8> {
+    let mut manifest = Vec::new();
+    let Ok(file) = File::open(path) else { return manifest };
+    while (&file).take(BLOCK_BYTES as u64).read_to_end(&mut manifest).is_ok_and(|bytes| bytes > 0) {}
+    manifest
+}
+
+/// Whether the checksum of the first piece holds for any length, which it does not if a crash has cut the piece short.
+fn is_whole(pieces: &[u8]) -> bool {
+    let Some((&[stored @ .., _, _], summed)) = pieces.split_first_chunk::<6>() else { return false };
+    checksums(summed).take(BLOCK_BYTES).any(|sum| sum.to_le_bytes() == stored)
 }
 
 /// Manifests that go on to delete these tables. A crash may have cut short the last record, or a flush's group of one for
@@ -62,6 +88,7 @@ pub fn without<'a>(manifest: &'a [u8], tables: &[LiveFile]) -> impl Iterator<Ite
 struct Piece {
     kind: u8,
     /// Its place in the manifest.
+    start: usize,
     end: usize,
 }
 
@@ -72,8 +99,9 @@ fn pieces(manifest: &[u8]) -> impl Iterator<Item = Piece> {
         std::iter::from_fn(move || {
             let &[_, _, _, _, low, high, kind] = block.get(next..)?.first_chunk()?;
             let length = usize::from(u16::from_le_bytes([low, high]));
+            let first = start + next;
             next = if (length, kind) == (0, PADDING) { BLOCK_BYTES } else { next + HEADER_BYTES + length };
-            Some(Piece { kind, end: start + next })
+            Some(Piece { kind, start: first, end: start + next })
         })
     })
 }
@@ -93,14 +121,16 @@ fn append(manifest: &mut Vec<u8>, record: &[u8]) {
         manifest.resize(manifest.len().next_multiple_of(BLOCK_BYTES), 0);
     }
     let summed = [&[WHOLE_RECORD], record].concat();
-    manifest.extend(checksum(&summed).to_le_bytes());
+    manifest.extend(checksums(&summed).last().expect("it has a type").to_le_bytes());
     manifest.extend((record.len() as u16).to_le_bytes());
     manifest.extend(summed);
 }
 
-/// CRC-32C, masked as RocksDB stores it.
-fn checksum(bytes: &[u8]) -> u32 {
+/// The CRC-32C of each beginning, masked as RocksDB stores it.
+fn checksums(bytes: &[u8]) -> impl Iterator<Item = u32> {
     let shift = |sum: u32, _| (sum >> 1) ^ ((sum & 1) * 0x82f6_3b78);
-    let sum = !bytes.iter().fold(!0, |sum, byte| (0..8).fold(sum ^ u32::from(*byte), shift));
-    sum.rotate_right(15).wrapping_add(0xa282_ead8)
+    bytes.iter().scan(!0, move |sum, byte| {
+        *sum = (0..8).fold(*sum ^ u32::from(*byte), shift);
+        Some((!*sum).rotate_right(15).wrapping_add(0xa282_ead8))
+    })
 }

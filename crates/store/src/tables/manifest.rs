@@ -23,6 +23,7 @@ const BLOCK_BYTES: usize = 32 << 10;
 const HEADER_BYTES: usize = 7;
 const PADDING: u8 = 0;
 const WHOLE_RECORD: u8 = 1;
+const START_OF_RECORD: u8 = 2;
 const END_OF_RECORD: u8 = 4;
 const RECYCLED_TYPES: [u8; 6] = [5, 6, 7, 8, 11, 131];
 /// The tags of a record's fields.
@@ -115,14 +116,26 @@ fn deletion_of(table: &LiveFile) -> Vec<u8> {
         .expect("numbers can be encoded")
 }
 
-/// The record must be far smaller than a block.
+/// The record must be far smaller than a block. Only the room that is too small for a header is padded.
 fn append(manifest: &mut Vec<u8>, record: &[u8]) {
-    if manifest.len() % BLOCK_BYTES + HEADER_BYTES + record.len() > BLOCK_BYTES {
-        manifest.resize(manifest.len().next_multiple_of(BLOCK_BYTES), 0);
+    let room = BLOCK_BYTES - manifest.len() % BLOCK_BYTES;
+    match room.checked_sub(HEADER_BYTES) {
+        Some(fitting) if fitting >= record.len() => append_piece(manifest, WHOLE_RECORD, record),
+        Some(fitting) => {
+            append_piece(manifest, START_OF_RECORD, &record[..fitting]);
+            append_piece(manifest, END_OF_RECORD, &record[fitting..]);
+        }
+        None => {
+            manifest.resize(manifest.len() + room, 0);
+            append_piece(manifest, WHOLE_RECORD, record);
+        }
     }
-    let summed = [&[WHOLE_RECORD], record].concat();
+}
+
+fn append_piece(manifest: &mut Vec<u8>, kind: u8, bytes: &[u8]) {
+    let summed = [&[kind], bytes].concat();
     manifest.extend(checksums(&summed).last().expect("it has a type").to_le_bytes());
-    manifest.extend((record.len() as u16).to_le_bytes());
+    manifest.extend((bytes.len() as u16).to_le_bytes());
     manifest.extend(summed);
 }
 
@@ -133,4 +146,53 @@ fn checksums(bytes: &[u8]) -> impl Iterator<Item = u32> {
         *sum = (0..8).fold(*sum ^ u32::from(*byte), shift);
         Some((!*sum).rotate_right(15).wrapping_add(0xa282_ead8))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Options;
+    use crate::tables::{self, Tables};
+
+    #[test]
+    fn a_table_is_left_out_wherever_in_its_block_the_manifest_ends() {
+        let folder = tempfile::tempdir().unwrap();
+        let tables = Tables::open(folder.path(), &Options::small(), &Default::default()).unwrap();
+        tables.store_mark(Default::default()).unwrap();
+        drop(tables);
+        let rows = folder.path().join(tables::FOLDER);
+        let ((path, manifest), named) = (read(&rows).unwrap(), tables::named_in(&rows).unwrap());
+        assert_eq!(named.len(), 1);
+        for room in 0..20 {
+            // RocksDB passes over a field with this tag. The tag takes three bytes, and so does its length.
+            let filler = vec![0_u8; BLOCK_BYTES - manifest.len() - HEADER_BYTES - 6 - room];
+            let mut filled = manifest.clone();
+            append(&mut filled, &postcard::to_stdvec(&(0x6000_u32, filler)).unwrap());
+            assert_eq!(filled.len(), BLOCK_BYTES - room);
+            fs::write(&path, without(&filled, &named).next().unwrap()).unwrap();
+            assert!(tables::named_in(&rows).unwrap().is_empty());
+        }
+    }
+
+    #[test]
+    fn a_table_is_left_out_wherever_a_crash_has_cut_the_records_of_a_flush() {
+        let folder = tempfile::tempdir().unwrap();
+        let tables = Tables::open(folder.path(), &Options::small(), &Default::default()).unwrap();
+        tables.store_mark(Default::default()).unwrap();
+        let (rows, first) = (tables.db.path().to_owned(), tables.db.live_files().unwrap());
+        let before = read(&rows).unwrap().1.len();
+        let mut batch = rocksdb::WriteBatch::default();
+        Family::ALL.into_iter().for_each(|family| batch.put_cf(tables.family(family), "key", "value"));
+        tables.write(batch).and_then(|()| tables.store_mark(Default::default())).unwrap();
+        drop(tables);
+        let (path, manifest) = read(&rows).unwrap();
+        for end in (before..manifest.len()).step_by(17) {
+            let is_left_out = |edited: Vec<u8>| {
+                fs::write(&path, edited).unwrap();
+                tables::named_in(&rows)
+                    .is_ok_and(|named| named.iter().all(|table| table.name != first[0].name))
+            };
+            assert!(without(&manifest[..end], &first).any(is_left_out), "cut at {end}");
+        }
+    }
 }

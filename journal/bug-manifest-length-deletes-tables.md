@@ -12,7 +12,7 @@ Any of the high bits of any length in the last 32 KiB can do that.
 The repair then keeps all the tables, and their rows are taken back at a start that reads the manifest rightly.
 
 **Tests.** In `crates/store/tests/passing_faults.rs`, `a_flipped_bit_in_the_length_of_a_manifests_record_has_no_table_deleted` fails without the fix, and `a_manifest_whose_last_record_is_cut_short_opens` shows that a crash is not taken for damage.
-The first also passed with each of the 56 bits of each header in turn. The case was not played on real processes.
+The first also passed with each of the 56 bits of each header in turn. On three real processes with the fix, each with such a bit, all kept their tables, and the range came back whole once the bit was right on one. The loss itself was not staged there.
 
 **Fixes that failed.** None.
 

@@ -9,14 +9,16 @@ The journal had been trimmed, so their rows were reported lost, and no wrong row
 Any of the high bits of any length in the last 32 KiB can do that.
 
 **Fix.** If a record is too long for its block, `store/src/tables/manifest.rs` tries its checksum with each shorter length. If one holds, the record is whole and no crash has cut it, so the manifest is reported as damaged.
-The repair then keeps all the tables, and their rows are taken back at a start that reads the manifest rightly.
+The repair then writes the manifest again with that length, and keeps the damaged file. No row is lost.
 
 **Tests.** In `crates/store/tests/passing_faults.rs`, `a_flipped_bit_in_the_length_of_a_manifests_record_has_no_table_deleted` fails without the fix, and `a_manifest_whose_last_record_is_cut_short_opens` shows that a crash is not taken for damage.
-The first also passed with each of the 56 bits of each header in turn. On three real processes with the fix, each with such a bit, all kept their tables, and the range came back whole once the bit was right on one. The loss itself was not staged there.
+`a_length_in_the_manifest_that_stays_wrong_costs_no_row` is for a bit that does not pass.
+Only the first form of the fix, below, was played on real processes, and the loss itself was not staged there.
 
-**Fixes that failed.** None.
+**A fix that failed.** At first the repair gave up all the tables, and took their rows back once the bit was right. On three real processes that stopped a range where the same bit had cost nothing before,
+since it was in the last record and the journal still had all that followed. A bit that stayed wrong would have stopped it for good.
 
-**Cost.** Such a bit now costs all the node's rows until it passes or peers replace them, as any other bit of the manifest does. Before, it cost nothing if it was in one of the last records and the journal still had all that followed.
+**Cost.** Such a bit now costs the node one repair.
 A record that a crash has cut short passes for whole once in 2³² for each of its bytes. No format has changed.
 
 ## What is left

@@ -124,6 +124,22 @@ fn a_flipped_bit_in_the_length_of_a_manifests_record_has_no_table_deleted() {
     harm_each_record(|records| records[5] ^= 64);
 }
 
+#[test]
+fn a_length_in_the_manifest_that_stays_wrong_costs_no_row() {
+    for from_end in 1..6 {
+        let (folder, options) = (tempfile::tempdir().unwrap(), Options::small());
+        let manifest = save_a_row(folder.path());
+        let mut bytes = fs::read(&manifest).unwrap();
+        let start = records(&bytes).into_iter().nth_back(from_end - 1).unwrap();
+        bytes[start + 5] ^= 64;
+        fs::write(manifest, bytes).unwrap();
+        repair(folder.path(), &options, &Store::open(folder.path(), &options).err().unwrap()).unwrap();
+        let store = Store::open(folder.path(), &options).unwrap();
+        assert_eq!(store.mark(), Position(1), "the tables were given up");
+        assert_eq!(read(&store), Some(Value::new("saved")));
+    }
+}
+
 /// An open bug. See "Known issues" in the README. A crash can leave the same manifest.
 #[test]
 #[should_panic(expected = "the row is lost for good")]

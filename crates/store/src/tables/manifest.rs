@@ -6,7 +6,7 @@
 
 use std::fs::{self, File};
 use std::io::Read;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use crate::Error;
 
@@ -20,6 +20,27 @@ pub fn check(rows: &Path) -> Result<(), Error> {
     match readable_part(&path).chunks(BLOCK_BYTES).find_map(damage_in) {
         Some(damage) => Err(Error::Corrupt(format!("{} has a record of {damage}", path.display()))),
         None => Ok(()),
+    }
+}
+
+/// The manifest with the length put right that its checksum vouches for, if one is wrong.
+pub fn mended(rows: &Path) -> Option<(PathBuf, Vec<u8>)> {
+    let path = rows.join(fs::read_to_string(rows.join("CURRENT")).ok()?.trim_end());
+    let mut manifest = fs::read(&path).ok()?;
+    manifest.chunks_mut(BLOCK_BYTES).find_map(mend_length).map(|()| (path, manifest))
+}
+
+fn mend_length(block: &mut [u8]) -> Option<()> {
+    let mut start = 0;
+    loop {
+        let &[_, _, _, _, low, high, _] = block[start..].first_chunk()?;
+        let end = start + 7 + usize::from(u16::from_le_bytes([low, high]));
+        if end > block.len() {
+            let length = true_length(&block[start..])? as u16;
+            block[start + 4..start + 6].copy_from_slice(&length.to_le_bytes());
+            return Some(());
+        }
+        start = end;
     }
 }
 
@@ -37,19 +58,19 @@ fn damage_in(mut block: &[u8]) -> Option<&'static str> {
         match (usize::from(u16::from_le_bytes([low, high])), kind) {
             _ if RECYCLED_TYPES.contains(&kind) => return Some("an unknown type"),
             (0, 0) => break,
-            (length, _) if length > rest.len() => return is_whole(block).then_some("a wrong length"),
+            (length, _) if length > rest.len() => return true_length(block).map(|_| "a wrong length"),
             (length, _) => block = &rest[length..],
         }
     }
     None
 }
 
-/// Whether the checksum of the first record holds for any length, which it does not if a crash has cut the record short.
-/// It is a masked CRC-32C of the type and of all that follows.
-fn is_whole(records: &[u8]) -> bool {
-    let Some((&[stored @ .., _, _], summed)) = records.split_first_chunk::<6>() else { return false };
+/// That for which the checksum of the first record holds. There is none if a crash has cut the record short.
+/// The checksum is a masked CRC-32C of the type and of all that follows.
+fn true_length(records: &[u8]) -> Option<usize> {
+    let (&[stored @ .., _, _], summed) = records.split_first_chunk::<6>()?;
     let (mut sum, shift) = (!0, |sum: u32, _| (sum >> 1) ^ ((sum & 1) * 0x82f6_3b78));
-    summed.iter().any(|byte| {
+    summed.iter().position(|byte| {
         sum = (0..8).fold(sum ^ u32::from(*byte), shift);
         (!sum).rotate_right(15).wrapping_add(0xa282_ead8).to_le_bytes() == stored
     })

@@ -41,9 +41,7 @@ pub fn check(rows: &Path) -> Result<(), Error> {
     if types.iter().skip_while(|kind| **kind != PADDING).any(|kind| *kind != PADDING) {
         return Err(Error::Corrupt(format!("{} has zeros in the midst of its records", path.display())));
     }
-    if pieces(&manifest).any(|piece| {
-        piece.kind != PADDING && piece.end > manifest.len() && is_whole(&manifest[piece.start..])
-    }) {
+    if wrong_length(&manifest).is_some() {
         return Err(Error::Corrupt(format!("{} has a record of a wrong length", path.display())));
     }
     Ok(())
@@ -66,10 +64,22 @@ fn readable_part(path: &Path) -> Vec<u8> {
     manifest
 }
 
-/// Whether the checksum of the first piece holds for any length, which it does not if a crash has cut the piece short.
-fn is_whole(pieces: &[u8]) -> bool {
-    let Some((&[stored @ .., _, _], summed)) = pieces.split_first_chunk::<6>() else { return false };
-    checksums(summed).take(BLOCK_BYTES).any(|sum| sum.to_le_bytes() == stored)
+/// The manifest with the length put right that its checksum vouches for, if one is wrong.
+pub fn mended(rows: &Path) -> Option<(PathBuf, Vec<u8>)> {
+    let (path, mut manifest) = read(rows).ok()?;
+    let (start, length) = wrong_length(&manifest)?;
+    manifest[start + 4..start + 6].copy_from_slice(&length.to_le_bytes());
+    Some((path, manifest))
+}
+
+/// The start of a piece that seems to go on beyond the end, and the length for which its checksum holds.
+/// There is none if a crash has cut the piece short.
+fn wrong_length(manifest: &[u8]) -> Option<(usize, u16)> {
+    pieces(manifest).filter(|piece| piece.kind != PADDING && piece.end > manifest.len()).find_map(|piece| {
+        let (&[stored @ .., _, _], summed) = manifest[piece.start..].split_first_chunk::<6>()?;
+        let length = checksums(summed).take(BLOCK_BYTES).position(|sum| sum.to_le_bytes() == stored)?;
+        Some((piece.start, length as u16))
+    })
 }
 
 /// Manifests that go on to delete these tables. A crash may have cut short the last record, or a flush's group of one for

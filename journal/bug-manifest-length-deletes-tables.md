@@ -13,7 +13,7 @@ The repair then writes the manifest again with that length, and keeps the damage
 
 **Tests.** In `crates/store/tests/passing_faults.rs`, `a_flipped_bit_in_the_length_of_a_manifests_record_has_no_table_deleted` fails without the fix, and `a_manifest_whose_last_record_is_cut_short_opens` shows that a crash is not taken for damage.
 `a_length_in_the_manifest_that_stays_wrong_costs_no_row` is for a bit that does not pass.
-Only the first form of the fix, below, was played on real processes, and the loss itself was not staged there.
+Three real processes that each had such a bit for good came back with every row. The loss itself was not staged there.
 
 **A fix that failed.** At first the repair gave up all the tables, and took their rows back once the bit was right. On three real processes that stopped a range where the same bit had cost nothing before,
 since it was in the last record and the journal still had all that followed. A bit that stayed wrong would have stopped it for good.

@@ -11,6 +11,38 @@ has every run, the failed ones too. The tools share no code with `testing/`, and
 
 All runs were on one machine, on five to eight cores that they often shared with each other.
 
+## cd7b700
+
+This has the product code of 138c112. Someone who wrote none of it ran the long form, and added 16 faults for the latest fixes. No run was repeated to get a pass, and no log had a panic.
+
+### What was broken
+
+| promises | what happened | cause |
+|---|---|---|
+| 1, 3, 4, 27, 39, 40 | One bit was flipped on one replica, in a block whose checksum was then made to hold. A confirmed row read as absent, or as its older value. | [A known issue](bug-malformed-block.md). |
+| 37 | A node ended with 74 though no read or write had failed, after a young store had lost `CURRENT` or the end of its first manifest. | New, and since fixed. |
+| 10 | A replica that kept restarting beside a dead one never finished its copy. | A known issue. |
+| 10, 12 | After power cuts, progress needed an operator's word 24 times in the long run, and 20 times in the others. | The known price of the anchor. |
+| 15, by its letter | A node that had waited on an old copy of its folder set the right one aside, both times. Nothing was lost. | A known issue. |
+| 52 | The short run gives `tessera node trust` no `--life`. | The run is out of date, as below. |
+
+### The runs
+
+| run | seed | calls | verdict |
+|---|---|--:|---|
+| the check's long form, with 589 faults | 62327062 | 3,099,927 | All 44 promises that it tests held. |
+| the check, for 6 minutes | 436017789 | 775,898 | All 43 that it came to test held. |
+| the extended check | 983332522 | 216,104 | All 42 that it tested held. |
+| 27 power cuts on ext4 with a volatile cache | 802244090 | 40,650 | Held. |
+| the short runs | 842249303 | | **52 failed.** The other eight held. |
+| the short runs, changed to name a life | 680116007 | | All nine held. |
+| the new faults, also under TLS and with five replicas | 108711040, 421340364, 450844157, 155983364 | 582,227 | Held. 98 of 108 faults were staged. |
+| the faults of known issues | 783032158, 75101031 | 25,126 | **1, 3, 4, 27, 37, 39 and 40 broken.** |
+| 54 harms to single files of a store, and 18 cuts of a manifest beside an offered copy | | | **37 broken**, by one of the first and three of the second. |
+| seven of the new faults on 53d2c8e, as a control | 356337141, 660512231 | 93,423 | Five showed their old bugs. The disowned node and the hidden manifest held there too, so they prove nothing. |
+
+Not played were forged letters, forks of the map, reads that fail, slow links, lasting overload, and a machine that is really set back with its memory.
+
 ## 138c112
 
 This is the build whose last change was "Take a coordinator for late only after two slow round trips, since one may be the replica's own pause".

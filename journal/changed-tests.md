@@ -761,3 +761,8 @@ None of these has had a second reading yet.
 
 So each renewed corpus reached more than the old one, but **four were not supersets** of it. The old inputs that reach those edges are back. What ten more minutes of each fuzzer found was added too,
 and no input of `cd7b700` was removed. To add all the other old inputs reaches no further edge. The corpus of `frame` had fallen furthest behind the formats, and reached little over half of what it does now.
+
+## A letter from a twin cluster, once letters have postmarks
+
+`a_fork_is_found_after_more_epochs_than_a_node_keeps_hashes_of` in `lineage.rs` now crashes node 5 before node 2 gets a letter from the node 5 of another run. That letter is read, which is the bug that the test shows.
+Node 2 then showed it to the true node 5, which had never written it, and so rightly [took itself to be set back](bug-machine-set-back-with-its-memory.md). That ended the test before its assertion. The assertion and the expected message are the same.

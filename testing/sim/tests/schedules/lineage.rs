@@ -96,5 +96,7 @@ fn a_fork_is_found_after_more_epochs_than_a_node_keeps_hashes_of() {
         restart(&mut ahead, &[2]);
         ahead.run_for(ms(3000));
     }
+    // Shown a letter in its name that it never wrote, the true node 5 would rightly conclude that it was set back.
+    ahead.crash(5);
     assert_finds_the_fork(&mut ahead);
 }

@@ -59,3 +59,7 @@ which differ in the node that they removed, and only the test calls one of them 
 Nor does it help to count the members that n3 hears on each side. The forged map may remove every true member under a seal. n3 then sees exactly what it would in a true history in which those nodes were removed
 and their keys were stolen, and there it must refuse them, however many they are.
 `a_node_whose_forged_map_has_removed_members_stops_when_it_hears_from_them` in `forged_maps.rs` plays such a map, and is expected to fail.
+
+**A newcomer with the removed node among its seeds.** It has no map, so it takes whichever that seed gives it. On real processes, a map that made it the only replica of a range had it tell a client that a key was absent.
+`a_removed_node_makes_a_newcomer_that_has_it_as_a_seed_give_a_wrong_answer` in `revocation.rs` is expected to fail. While it hears no other seed, the newcomer sees what it would if n4 were still a member.
+To wait for a second seed would keep a node out whenever only one is up, and would [fail against two removed nodes](bug-removed-node-takes-over.md), so that was not built.

@@ -12,6 +12,9 @@ At first it was not told of a fork either, and went on answering its own clients
 It then stops, with the alarm for a fork, while it hears such peers. A letter that lacks one of its seals marks nothing, so a deceived member cannot do this to a sound one. The mark is not journaled, so after a start the node serves until that delta comes again.
 A node that is over 64 epochs behind is given the whole true map instead, and takes it.
 
+A second reader looked for a false stop, and found none by reading. A true delta always applies to the true map before it, and one that is repeated or early marks nothing.
+A node whose map is a dead end no longer asks for the whole map, so it does not mend itself when the others get 64 epochs ahead.
+
 **What lost.** A cryptographic hash for every map. A sum of those is still open to the same search, and one pass over the map in each epoch is too dear.
 
 **Test.** `a_forged_map_with_the_hash_of_a_true_one_is_given_no_seal`, and `a_node_whose_forged_map_has_the_hash_of_a_true_one_stops_when_it_hears_from_a_member` with the mutant `map-fork-dead-end`.

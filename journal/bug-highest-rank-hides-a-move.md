@@ -16,3 +16,5 @@ Some time later its folder is moved, a new replica takes the place of a witness,
 **Test.** `a_left_folder_loses_nothing_after_an_arrival_of_the_highest_rank_was_made_up` in `left_folders.rs`, with the mutant `R14-arrival-last-rank`.
 
 **What is left.** Such a member's life that was only paused when its disk was copied has no start at which to be suspected. It is then no better off than [a machine that is set back with its memory](bug-machine-set-back-with-its-memory.md). This was read, and not played.
+
+**A second reader** looked, by reading, for a way to that rank without a lie, and for a lie just below it that hides a move, and found neither.

@@ -14,9 +14,13 @@ the letter is read. A node keeps the hashes of 65,535 earlier epochs, in memory 
 Asking remains for a node that still lacks some, 1,024 at a time. Only the hashes that came are journaled, and no longer the whole list.
 
 **Cost.** There is one more kind of envelope, in wire version 8. The folder's format is the same. Once a cluster has had that many epochs, a node has 1 MiB of hashes in memory, or twice that with spare capacity, and about 800 KB in each checkpoint and each invitation.
-These sizes were worked out, and not measured.
+A newcomer is answered each time that it applies, so on a slow link it is sent about ten invitations, and its first letters wait behind them.
+On real processes at epoch 66,501, a join took 0.3 s on loopback, 0.5 s through a relay of 100 Mbit/s, 8 s at 10 Mbit/s and 60 s at 1 Mbit/s. Each was tried once.
 
 **Tests.** `lineage.rs` with the mutants `map-fork-invited`, `map-fork-unread` and `map-fork-joined`, and `a_fork_is_found_after_a_thousand_epochs_and_a_restart` in `forks.rs`. Each was played only in the simulator.
+
+**A second reader** brought four real nodes past 65,535 epochs. A newcomer then joined, was killed and started three times, and invited another with a quota of 256 MiB, which was killed five times. Each start took at most a third of a second,
+and the whole cluster was resumed in 2 s. An invitation is far below the limit on a frame and the budget for strangers. The corpus of `frame` has three invitations of the new kind.
 
 **What is left.** A peer that is further behind than the hashes reach is not checked. `a_fork_is_found_after_more_epochs_than_a_node_keeps_hashes_of` is expected to fail.
 

@@ -22,4 +22,7 @@ and it is no quorum by itself. It could do nothing in that time anyway.
 that would expose its disk, and it still needs the answers of a majority. In a script with five replicas, a start that waited for a dead one did not end the quarantine.
 A disk that an operator has trusted counts as whole, so it too goes on without that answer, as it would if the replica were absent.
 
+**A later reader** looked for a quarantine that never ends, and found none. A replica in quarantine ticks all the time, so only a real standstill counts as one, and calls end the quarantine whatever its patience says.
+`false_alarms.rs` now plays a replica that dies while n3 is cut off, and one that is dead while n3 keeps pausing.
+
 **What is left.** Two refused requests that lie 2 to 10 s apart still count as a lasting need, since a client may retry that slowly. One that retries more slowly still is refused until the copy ends.

@@ -83,6 +83,33 @@ fn a_quarantine_outlasts_a_short_need() {
     }
 }
 
+/// Its patience begins anew for as long as it hears nobody, but no longer.
+#[test]
+fn a_quarantine_ends_if_another_replica_has_died_while_its_node_was_cut_off() {
+    let mut cluster = during_a_long_copy();
+    let absence = cluster.isolate(&[3]);
+    cluster.destroy(1);
+    cluster.run_for(ms(20_000));
+    assert!(is_in_quarantine(&cluster));
+    cluster.lift(absence);
+    commits_within_five_seconds(&mut cluster);
+}
+
+/// Each pause has its patience begin anew, so only the calls can end it.
+#[test]
+fn a_quarantine_ends_for_a_range_that_needs_it_though_its_node_keeps_pausing() {
+    let mut cluster = during_a_long_copy();
+    cluster.destroy(1);
+    for _ in 0..3 {
+        cluster.pause(3, ms(2500));
+        for _ in 0..8 {
+            cluster.append(COORDINATOR, &["k0"]);
+            cluster.run_for(ms(500));
+        }
+    }
+    assert!(!is_in_quarantine(&cluster), "the pauses keep it from a range that needs it");
+}
+
 /// Node 1 has heard no quorum either.
 #[test]
 fn a_majority_in_quarantine_goes_back_to_work() {

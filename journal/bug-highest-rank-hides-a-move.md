@@ -15,4 +15,5 @@ Some time later its folder is moved, a new replica takes the place of a witness,
 
 **Test.** `a_left_folder_loses_nothing_after_an_arrival_of_the_highest_rank_was_made_up` in `left_folders.rs`, with the mutant `R14-arrival-last-rank`.
 
-**What is left.** Such a member's life that was only paused when its disk was copied has no start at which to be suspected. It is then no better off than [a machine that is set back with its memory](bug-machine-set-back-with-its-memory.md). This was read, and not played.
+**What is left.** Such a member's life that was only paused when its disk was copied has no start at which to be suspected. It is then no better off than [a machine that is set back with its memory](bug-machine-set-back-with-its-memory.md). A replica that came after the move cannot tell it of that, and a read lacks a write.
+`a_life_that_was_left_paused_loses_nothing_after_an_arrival_of_the_highest_rank_was_made_up` in `left_folders.rs` shows that, and is expected to fail. No fix for it was tried beyond the designs above.

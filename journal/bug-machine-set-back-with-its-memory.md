@@ -74,7 +74,8 @@ A witness that had only listened, or whose old letter comes again first, has onl
   `a_witness_that_has_only_listened_is_heeded_after_the_node_was_killed_just_as_it_outgrew_it` shows that, and is expected to fail. There the new life recollects the writes from the witness, but a range that had gone on without them would not halt.
   A record in every batch would shrink that time to a batch or two, and was not built.
 - *16,384 letters to the witness were unanswered before the snapshot,* and the node has since written it as many as the other history did. `the_other_history_is_found_after_any_number_of_unanswered_letters` in `trail.rs` shows that, and is expected to fail.
-- *The witness has had 16 broken runs of letters from the new history* before one of its own gets through.
+- *The witness has had 16 broken runs of letters from the new history* before one of its own gets through. It then forgets the run that the other history ended.
+  `the_other_history_is_found_after_any_number_of_broken_runs` in `trail.rs` shows that, and is expected to fail. Every letter carries the runs, so they need a bound, and the witness cannot know which of them to keep.
 
 No bound on memory can close the second. Let the node write n letters of which it does not know which arrived, each of which could have been one of two. The snapshot may lie before any of them.
 So the node must accept each of its own, and reject its alternative, and whoever had its memory could find out all n choices by asking about one after another. That memory therefore has at least n bits.

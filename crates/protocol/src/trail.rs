@@ -289,6 +289,26 @@ mod tests {
         assert!(ours.is_exposed_by(&answer(&peer)), "the set-back is not found");
     }
 
+    /// Every second letter arrives, so each is a run of its own.
+    fn is_found_after_broken_runs(runs: usize) -> bool {
+        let (mut ours, mut peer) = set_back_after(5);
+        ours.write(5, &mut peer, |_| false);
+        ours.write(2 * runs, &mut peer, |sequence| sequence % 2 == 0);
+        ours.is_exposed_by(&answer(&peer))
+    }
+
+    #[test]
+    fn the_other_history_is_found_after_fifteen_broken_runs_of_this_one() {
+        assert!(is_found_after_broken_runs(15));
+    }
+
+    /// An open bug. See "Known issues" in the README.
+    #[test]
+    #[should_panic(expected = "the set-back is not found")]
+    fn the_other_history_is_found_after_any_number_of_broken_runs() {
+        assert!(is_found_after_broken_runs(RUNS_MAX), "the set-back is not found");
+    }
+
     #[test]
     fn one_history_is_never_taken_for_two_and_stays_within_its_bounds() {
         let (mut random, mut ours) = (fastrand::Rng::with_seed(1), Writer::default());

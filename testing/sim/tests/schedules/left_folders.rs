@@ -227,8 +227,7 @@ fn a_true_arrival_from_a_removed_node_is_passed_on_if_no_other_voter_is_heard() 
 }
 
 /// No later arrival of 2 can outrank the one that was made up.
-#[test]
-fn a_left_folder_loses_nothing_after_an_arrival_of_the_highest_rank_was_made_up() {
+fn with_an_arrival_of_the_highest_rank() -> Script {
     let mut cluster = strict(&[1, 2, 4]);
     let letters = cluster.hold(|parcel| (parcel.from.0, parcel.to.0) == (1, 2));
     cluster.crash(2);
@@ -244,7 +243,12 @@ fn a_left_folder_loses_nothing_after_an_arrival_of_the_highest_rank_was_made_up(
     lie.envelope = postcard::from_bytes(&bytes).unwrap();
     cluster.deliver(lie);
     assert!(serves(&mut cluster, 2));
+    cluster
+}
 
+#[test]
+fn a_left_folder_loses_nothing_after_an_arrival_of_the_highest_rank_was_made_up() {
+    let mut cluster = with_an_arrival_of_the_highest_rank();
     let apart = move_to_another_machine(&mut cluster, &[3]);
     move_range(&mut cluster, 1, 4, 3);
     write_and_move_back(&mut cluster, apart);
@@ -253,4 +257,18 @@ fn a_left_folder_loses_nothing_after_an_arrival_of_the_highest_rank_was_made_up(
     cluster.start(1);
     assert!(serves(&mut cluster, 3));
     assert_eq!(cluster.read(3, "k0"), "1,2,");
+}
+
+/// An open bug. See "Known issues" in the README. Without the lie, this is the story of the life that was left paused.
+#[test]
+#[should_panic(expected = "a write is lost")]
+fn a_life_that_was_left_paused_loses_nothing_after_an_arrival_of_the_highest_rank_was_made_up() {
+    let [paused, mut cluster] = [(); 2].map(|()| with_an_arrival_of_the_highest_rank());
+    let apart = move_to_another_machine(&mut cluster, &[3]);
+    move_range(&mut cluster, 1, 4, 3);
+    write_and_move_back(&mut cluster, apart);
+    cluster.kill(3);
+    cluster.start(3);
+    cluster.set_back_to(2, paused);
+    has_both_writes_or_refuses(&mut cluster);
 }

@@ -64,6 +64,18 @@ A peer that does not answer costs up to 400 KB of memory, and 200 KB in each che
 
 **Tests.** The two in `set_back.rs` that were expected to fail, five more there, and those in `trail.rs`, with the mutants `R14-postmark*`. Real processes cannot stage it.
 
+## What a second reader tried
+
+**False alarms.** None was found. The check was read against kills, power cuts, checkpoints that share a batch with earlier postmarks, full lists, old and reinstated disks, removed peers and forged postmarks.
+In the simulator, 48 clusters of three took 24,000 to 113,000 writes each over lossy and one-way links, with late and reordered letters, kills, power cuts, pauses and jumps of clocks, and none found a rollback.
+Five real processes took 124 such faults in five minutes, kept every promise and set no disk aside. A forged postmark, or a forged letter that a peer then shows, can have a sound disk set aside, as a forged sighting always could.
+
+**Checkpoints without end.** The postmarks in a checkpoint counted towards the next. Once the lists for silent peers outweighed the room between two checkpoints, an idle node wrote one every 2.4 seconds for as long as those peers were away.
+By their sizes that takes about 30 silent peers under `--small`, or 40 with a disk of 1 GiB. The next checkpoint now waits for twice what outages have added to the lists, as it does for records, so the journal may be longer by 800 KB for each such peer.
+The test is `the_postmarks_for_a_silent_peer_do_not_bring_on_one_checkpoint_after_another`, with the mutant `R14-postmark-checkpoints`.
+
+**Growth.** An idle node of three journaled one or two kilobytes in ten minutes. The bound on the lists is for each peer, so by calculation a node that has written 16,384 letters to each of 600 silent peers holds 240 MB, and half of that in each checkpoint.
+
 ## What is left
 
 Beside an absent witness [nothing can show it](bug-what-no-anchor-can-close.md). A witness that has restarted knows only what it had journaled, which it does four times a second at most.

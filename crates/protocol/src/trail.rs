@@ -109,6 +109,8 @@ pub(crate) struct Trails {
     peers: HashMap<NodeId, Correspondence>,
     /// For each boot: the journal accounts for every letter that showed less than this as synced. A kill may take later ones.
     accounted: HashMap<BootId, Position>,
+    /// What outages had added to the lists when all was last saved.
+    outage_bytes: usize,
 }
 
 /// As the journal has them.
@@ -191,8 +193,14 @@ impl Trails {
     }
 
     pub fn save_all(&mut self) -> SavedTrails {
+        let excess = self.peers.values().map(|peer| peer.unanswered.len().saturating_sub(SPARE_MAX));
+        self.outage_bytes = excess.sum::<usize>() * size_of::<(Serial, Timestamp)>();
         let peers = self.peers.iter_mut().map(|(&node, peer)| (node, peer.save(Serial::default()))).collect();
         SavedTrails { peers, accounted: self.accounted.iter().map(|(&boot, &at)| (boot, at)).collect() }
+    }
+
+    pub fn outage_bytes(&self) -> usize {
+        self.outage_bytes
     }
 
     pub fn restore(&mut self, saved: SavedTrails) {

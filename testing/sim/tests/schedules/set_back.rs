@@ -285,3 +285,19 @@ fn a_witness_that_has_only_listened_is_heeded_after_the_node_was_killed_just_as_
         assert!(cluster.count(Event::RollbackFound) > 0, "the set-back is not found");
     }
 }
+
+/// The postmarks of the letters to 3 take more room than is to be journaled between two checkpoints.
+#[test]
+fn the_postmarks_for_a_silent_peer_do_not_bring_on_one_checkpoint_after_another() {
+    let mut plan = Plan::unattended(3, &[&[1, 2, 3]]);
+    plan.limits.checkpoint_bytes = 16 << 10;
+    let mut cluster = Script::with(plan);
+    cluster.commit(1, &["k0"]);
+    cluster.isolate(&[3]);
+    (0..1000).for_each(|index| cluster.commit(1, &[&format!("k0.{index}")]));
+    cluster.run_for(ms(30_000));
+    let before = cluster.count(Event::Checkpoint);
+    cluster.run_for(ms(60_000));
+    let idle = cluster.count(Event::Checkpoint) - before;
+    assert!(idle <= 2, "two idle nodes have written {idle} checkpoints");
+}

@@ -109,6 +109,8 @@ pub(crate) struct Trails {
     peers: HashMap<NodeId, Correspondence>,
     /// For each boot: the journal accounts for every letter that showed less than this as synced. A kill may take later ones.
     accounted: HashMap<BootId, Position>,
+    /// What outages had added to the lists when all was last saved.
+    outage_bytes: usize,
 }
 
 /// As the journal has them.
@@ -191,8 +193,14 @@ impl Trails {
     }
 
     pub fn save_all(&mut self) -> SavedTrails {
+        let excess = self.peers.values().map(|peer| peer.unanswered.len().saturating_sub(SPARE_MAX));
+        self.outage_bytes = excess.sum::<usize>() * size_of::<(Serial, Timestamp)>();
         let peers = self.peers.iter_mut().map(|(&node, peer)| (node, peer.save(Serial::default()))).collect();
         SavedTrails { peers, accounted: self.accounted.iter().map(|(&boot, &at)| (boot, at)).collect() }
+    }
+
+    pub fn outage_bytes(&self) -> usize {
+        self.outage_bytes
     }
 
     pub fn restore(&mut self, saved: SavedTrails) {
@@ -287,6 +295,26 @@ mod tests {
         let (mut ours, mut peer) = set_back_after(UNANSWERED_MAX);
         ours.write(10, &mut peer, |_| false);
         assert!(ours.is_exposed_by(&answer(&peer)), "the set-back is not found");
+    }
+
+    /// Every second letter arrives, so each is a run of its own.
+    fn is_found_after_broken_runs(runs: usize) -> bool {
+        let (mut ours, mut peer) = set_back_after(5);
+        ours.write(5, &mut peer, |_| false);
+        ours.write(2 * runs, &mut peer, |sequence| sequence % 2 == 0);
+        ours.is_exposed_by(&answer(&peer))
+    }
+
+    #[test]
+    fn the_other_history_is_found_after_fifteen_broken_runs_of_this_one() {
+        assert!(is_found_after_broken_runs(15));
+    }
+
+    /// An open bug. See "Known issues" in the README.
+    #[test]
+    #[should_panic(expected = "the set-back is not found")]
+    fn the_other_history_is_found_after_any_number_of_broken_runs() {
+        assert!(is_found_after_broken_runs(RUNS_MAX), "the set-back is not found");
     }
 
     #[test]

@@ -32,3 +32,5 @@ ends without one. `the_journal_never_forgets_who_wrote_the_tables_though_no_life
 **Test.** `rows_come_back_though_the_folder_with_their_tables_was_hidden_for_many_starts` in `crates/store/tests/damage/authors.rs` fails without the fix. It was not played on real processes.
 
 **Cost.** One more flush at such a start, if rows are lost. No format has changed.
+
+A second reader followed both uses of that answer. Tables are taken back only from a folder that can be listed, and only after their authors are compared, so a wrong "yes" cannot bring a row back. No new case was staged.

@@ -44,7 +44,16 @@ While another holder is silent, a replica with at most 16 holes also asks for pa
 refuses, or says so at the patch's end, which is judged as that of any other patch. While all holders answer, a whole copy is still the usual repair.
 
 **Tests.** In `bookmarks.rs`, `a_patch_ends_though_its_only_source_keeps_restarting` and `a_small_hole_is_mended_though_its_replica_keeps_restarting` fail without the fixes. Two more scripts install a stale row if a patch goes on without
-the writes since, or from a bookmark that is outdated. The mutants are `R11-bookmark-no-patch`, `R11-bookmark-patch-unchecked` and `R11-no-shortcut`. No script needs the comparison of frontiers, and none resumes a half or a patch of stale rows.
+the writes since, or from a bookmark that is outdated. The mutants are `R11-bookmark-no-patch`, `R11-bookmark-patch-unchecked` and `R11-no-shortcut`.
+
+**A second reading** found no stale row, and added `resumed_parts.rs`. There a half and a patch of stale rows each go on from a dozen bookmarks, and neither ends without them. Three more scripts each install a stale row if one check is taken out:
+
+- The source of a half takes the other half, and applies a write behind the bookmark (`R11-bookmark-half-unchecked`).
+- A copy replaces the stale rows of a source, and no floor moves. Only the frontier in the bookmark shows that (`R11-bookmark-stale-rows`). The script forges the source's offer, since the taker would not ask for such a patch.
+- A patch is asked for on a guess, from a source that lacks a write to it (`R11-shortcut-unchecked`).
+
+No script needs the other comparison, that the source's rows still include those of the bookmark. It can only refuse. A taker whose guess is refused asks for the whole range next, and guesses again only once a copy has broken off.
+So a source that has just started, and is not vouched for yet, can make a small hole wait for a whole copy, as it did before.
 
 **Cost.** The peers' protocol is now version 8, since a bookmark has one more field. While a holder is silent, a repair may take up to 16 installs in place of one, and no longer replaces the rows outside the holes.
 

@@ -5,13 +5,13 @@ use tessera_protocol::report::{Condition, Event};
 
 use super::*;
 
-const LISTS: usize = 100;
+pub const LISTS: usize = 100;
 
 fn is_installed(cluster: &Script) -> bool {
     cluster.count(Event::CopyInstalled) > 0
 }
 
-fn copied(cluster: &Script) -> u64 {
+pub fn copied(cluster: &Script) -> u64 {
     replica(cluster, 3).and_then(|report| report.copy).map_or(0, |copy| copy.bytes)
 }
 
@@ -78,7 +78,7 @@ fn a_copy_ends_though_its_taker_keeps_restarting() {
 }
 
 /// No replay writes them again.
-fn with_lists_on_disk() -> Script {
+pub fn with_lists_on_disk() -> Script {
     let mut plan = plan(&[&[1, 2, 3]]);
     (plan.limits.chunk_bytes, plan.limits.checkpoint_bytes) = (128, 1 << 10);
     let mut cluster = Script::with(plan);

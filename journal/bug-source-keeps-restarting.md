@@ -55,6 +55,9 @@ the writes since, or from a bookmark that is outdated. The mutants are `R11-book
 No script needs the other comparison, that the source's rows still include those of the bookmark. It can only refuse. A taker whose guess is refused asks for the whole range next, and guesses again only once a copy has broken off.
 So a source that has just started, and is not vouched for yet, can make a small hole wait for a whole copy, as it did before.
 
+At `c8b5604`, 3,600 new storms of each kind of `Prey` gave no wrong answer, and none of those of `SpareRows` or `Gaps` stuck. That is too few to show that the storms below are cured. Nor did any of 4,800 fail in a build with small chunks and bookmarks in every copy.
+They went on from 1,637 bookmarks of whole copies and 77 of patches, but from none of a half or of stale rows, which only the scripts cover.
+
 **Cost.** The peers' protocol is now version 8, since a bookmark has one more field. While a holder is silent, a repair may take up to 16 installs in place of one, and no longer replaces the rows outside the holes.
 
 ## What is left

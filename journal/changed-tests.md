@@ -761,3 +761,24 @@ None of these has had a second reading yet.
 
 So each renewed corpus reached more than the old one, but **four were not supersets** of it. The old inputs that reach those edges are back. What ten more minutes of each fuzzer found was added too,
 and no input of `cd7b700` was removed. To add all the other old inputs reaches no further edge. The corpus of `frame` had fallen furthest behind the formats, and reached little over half of what it does now.
+
+## A rollback that is exposed after it seemed harmless
+
+This has not had a second reading yet. Seed 800055329, without late fences, ended at `cd7b700` with a range whose replicas n1 and n4 were both lost. **The simulator had taken two disks of three.**
+
+- n1 held no range when it was set back, and only n4, which was paused, could tell. So n1 served, and at 584 ms the simulator counted the rollback as got over.
+- A move then filled n1, which asked for the joint step. At 617 ms n4 exposed it, and it set its disk aside. Its request arrived all the same. Its application as a new member waited, since R16 needed a word from n2, who was not heard.
+- The simulator takes no disk while one is injured or the map shows one as lost. Neither was so, and at 806 ms it chose to disown n4 by force, which is the one change that goes past R16.
+
+No rule was broken. R16 is checked again as an epoch is drafted, and n1 was given up on the word of n2 and n4, just before n4 was disowned in the same epoch. The disk of n1 was kept (R17) and offered (R18).
+With an operator added who takes it back, the same seed passes every check. The storm's operator never does that, since it would hide a needless loss.
+
+The move did go on to its last step one epoch after the map showed both losses. Until then `tessera range cancel` could have returned the range to n2, n3 and n4. To refuse that step would help only if the losses reach the map
+in the moment between the settling of the joint step and its epoch. A moment later, the same two losses have the same result. So the protocol is left as it is.
+
+**The correction.** A disk that is set aside during the storm is an injury again, if none is open. No check, limit or wait has changed, and that disk must now be made good like any other. The only faults that are
+no longer drawn are those that the simulator never meant to allow: a second injury, or a death, between that moment and the map that shows the loss. Of 6,000 seeds from 841,000,000, one came to such a moment, and all passed.
+The other order is still possible, in which the second disk is taken before the first is exposed. No seed has shown it, and one that did would fail, not pass.
+
+`a_storm_takes_no_second_disk_after_a_rollback_that_is_exposed_late` runs the seed, and fails without the correction. The new script `a_newcomers_disk_that_was_exposed_late_is_taken_back_when_its_witness_is_disowned` keeps
+the story with both losses. It demands that only force takes the second disk, that the range then refuses, and that it has every write once the first is taken back.

@@ -22,6 +22,13 @@ fn a_seed_without_late_fences_has_the_same_faults_and_needs_less_time_to_forget(
     }
 }
 
+/// In this seed a witness is heard late, and a second disk could be disowned before the map shows the loss of the first.
+#[test]
+fn a_storm_takes_no_second_disk_after_a_rollback_that_is_exposed_late() {
+    let run = run(Plan::draw_among(800_055_329, |fault| fault != Fault::LateFences), Trace::default());
+    assert_eq!(run.breach.map(|breach| breach.kind), None);
+}
+
 #[test]
 fn tracing_does_not_change_a_run() {
     for seed in 0..4 {

@@ -1,6 +1,7 @@
-//! A disk with a reprieve (R18) is disowned by force, while another replica doubts its own (R14).
+//! A disk with a reprieve (R18) is disowned by force, while another replica doubts its own (R14). Or its fellow is.
 
-use tessera_map::Change;
+use tessera_map::{Change, Refusal, Step};
+use tessera_protocol::report::Event;
 
 use super::reprieves::{is_refused, start_on_the_other_folder, stray, trust_after_the_wait};
 use super::*;
@@ -63,4 +64,52 @@ fn a_disk_from_before_a_lost_members_return_waits_although_that_member_is_then_d
     cluster.run_for(ms(10_000));
     assert!(is_refused(&mut cluster, 2));
     assert_eq!(replica(&cluster, 3).unwrap().awaited, [NodeId(1)]);
+}
+
+/// 1 holds nothing when it is set back, and only 4 can tell. It is exposed just after it has asked for the joint step of a
+/// move from 3. Only force then takes the disk of 4 too, and the range is without a majority until that of 1 is taken back.
+#[test]
+fn a_newcomers_disk_that_was_exposed_late_is_taken_back_when_its_witness_is_disowned() {
+    let mut cluster = unattended(&[&[2, 3, 4]]);
+    cluster.commit(2, &["k0"]);
+    cluster.back_up(1);
+    let unseen = cluster.cut(&[1], &[2, 3, 5, 6, 7, 8, 9, 10, 11, 12]);
+    cluster.kill(1);
+    cluster.start(1);
+    cluster.get(1, &["k0"]);
+    cluster.run_for(ms(1000));
+    cluster.roll_back(1);
+    cluster.run_for(ms(10));
+    cluster.lift(unseen);
+    let absence = cluster.cut(&[1], &[4]);
+    cluster.start(1);
+
+    let request = cluster
+        .hold_messages(|parcel, message| parcel.from.0 == 1 && matches!(message, Message::RequestChanges(_)));
+    cluster.begin_move(OPERATOR, 1, 3, 1);
+    cluster.run_until(|cluster| !cluster.held(request).is_empty());
+    cluster.lift(absence);
+    cluster.run_until(|cluster| cluster.count(Event::RollbackFound) == 1);
+    let slow_copy = cluster.discard_messages(|_, message| asks_for_help(message));
+    cluster.destroy(1);
+    cluster.lift(request);
+    cluster.run_until(|cluster| cluster.map().range(RangeId(1)).unwrap().step() == Some(Step::New));
+    cluster.start(1);
+    cluster.run_until(|cluster| cluster.report(1).id > Some(NodeId(OPERATOR)));
+    cluster.commit(2, &["k0"]);
+
+    cluster.propose(OPERATOR, Change::Condemn(NodeId(4)));
+    cluster.run_for(ms(5000));
+    assert!(matches!(cluster.last_change_answer(), Some(Err(Refusal::Needed(RangeId(1), _)))));
+    cluster.expect_set_aside(4);
+    cluster.propose(OPERATOR, Change::Disown(NodeId(4)));
+    cluster.run_for(ms(5000));
+    cluster.lift(slow_copy);
+    cluster.run_for(ms(10_000));
+    assert!(is_refused(&mut cluster, 2) && cluster.report(1).may_reinstate);
+
+    cluster.take_back(1);
+    cluster.run_for(ms(10_000));
+    assert_eq!(cluster.read(2, "k0"), "1,2,");
+    cluster.finish();
 }

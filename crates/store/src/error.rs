@@ -33,10 +33,11 @@ impl Error {
         Self::Corrupt(format!("While pread of {what}: {error}"))
     }
 
-    /// RocksDB takes a file that it names and cannot find for a failure of the disk.
+    /// RocksDB reports no damage for a file that it names and cannot find, or for a manifest that lacks a family.
     pub(crate) fn of_opening(error: rocksdb::Error) -> Self {
+        const MISSING: [&str; 2] = ["No such file", "Column family not found"];
         match error.into() {
-            Self::Io(cause) if cause.contains("No such file") => Self::Corrupt(cause),
+            Self::Io(cause) if MISSING.iter().any(|missing| cause.contains(missing)) => Self::Corrupt(cause),
             error => error,
         }
     }

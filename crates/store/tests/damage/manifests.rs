@@ -104,3 +104,27 @@ fn a_manifest_is_not_read_for_ever_because_a_bad_sector_follows_its_flipped_type
     let report = end.recv_timeout(Duration::from_secs(60)).expect("the manifest is read for ever");
     disk.repair(&report.unwrap(), &[]);
 }
+
+/// RocksDB begins a new manifest, and finds its old log before it has named the families there.
+#[test]
+fn a_store_that_loses_the_name_of_its_manifest_before_it_has_tables_is_repaired() {
+    let mut disk = Disk { folder: tempfile::tempdir().unwrap(), store: None, lost: vec![] };
+    disk.reopen(&[]);
+    disk.store = None;
+    fs::remove_file(&disk.files("rows-v2", "CURRENT")[0]).unwrap();
+    disk.reopen(&[]);
+}
+
+/// The offer has the manifest read before RocksDB can add the families that it lacks.
+#[test]
+fn a_first_manifest_that_loses_its_end_beside_an_offered_table_does_not_end_the_node() {
+    for left in 1.. {
+        let mut disk = Disk::new();
+        disk.store = None;
+        if !lose_the_end(&disk.files("rows-v2", "MANIFEST").pop().unwrap(), left, false) {
+            break;
+        }
+        fs::hard_link(&disk.tables()[0], disk.folder.path().join("offered/000000.sst")).unwrap();
+        disk.reopen(&[]);
+    }
+}

@@ -761,3 +761,9 @@ None of these has had a second reading yet.
 
 So each renewed corpus reached more than the old one, but **four were not supersets** of it. The old inputs that reach those edges are back. What ten more minutes of each fuzzer found was added too,
 and no input of `cd7b700` was removed. To add all the other old inputs reaches no further edge. The corpus of `frame` had fallen furthest behind the formats, and reached little over half of what it does now.
+
+## A kept copy's tables, and a manifest that ends in zeros
+
+None of these has had a second reading yet. All are in `crates/store/tests/passing_faults.rs`.
+
+- `a_copy_from_another_history_is_not_taken_back_because_its_seal_was_bad_during_the_replay` now tells its helper which part to replace, and names the same one. It is **as strict**.

@@ -29,8 +29,9 @@ fn read(store: &Store) -> Option<Value> {
     is_whole.then(|| rows.remove(0).1.unwrap().value)
 }
 
-/// Our store is given the copy that another history has sealed. Its seal is bad while the install is replayed, and sound after that.
-fn take_back_a_copy_of(their_value: &str) -> Option<Value> {
+/// Our store is given that `part` of the copy that another history has sealed. The seal is bad while the install is replayed,
+/// and sound after that.
+fn take_back_a_copy_with(part: &str, their_value: &str) -> Option<Value> {
     let (folder, copy) = (tempfile::tempdir().unwrap(), CopyId(1));
     let [ours, theirs, aside] = ["ours", "theirs", "aside"].map(|name| folder.path().join(name));
     let open = |store: &Path| Store::open(store, &Options::small()).unwrap();
@@ -42,8 +43,8 @@ fn take_back_a_copy_of(their_value: &str) -> Option<Value> {
         };
         hash
     });
-    fs::remove_dir_all(ours.join("staged")).unwrap();
-    fs::rename(theirs.join("staged"), ours.join("staged")).unwrap();
+    fs::rename(ours.join(part), folder.path().join("replaced")).unwrap();
+    fs::rename(theirs.join(part), ours.join(part)).unwrap();
     fs::create_dir(&aside).unwrap();
     for file in fs::read_dir(ours.join("staged/1")).unwrap().map(Result::unwrap) {
         if file.file_name().to_string_lossy().starts_with("seal") {
@@ -65,8 +66,14 @@ fn take_back_a_copy_of(their_value: &str) -> Option<Value> {
 
 #[test]
 fn a_copy_from_another_history_is_not_taken_back_because_its_seal_was_bad_during_the_replay() {
-    assert_eq!(take_back_a_copy_of("ours"), Some(Value::new("ours")));
-    assert_eq!(take_back_a_copy_of("theirs"), None, "the other history's row is served");
+    assert_eq!(take_back_a_copy_with("staged", "ours"), Some(Value::new("ours")));
+    assert_eq!(take_back_a_copy_with("staged", "theirs"), None, "the other history's row is served");
+}
+
+#[test]
+fn a_table_from_another_history_is_not_taken_back_because_its_seal_was_bad_during_the_replay() {
+    assert_eq!(take_back_a_copy_with("staged/1/1.sst", "ours"), Some(Value::new("ours")));
+    assert_eq!(take_back_a_copy_with("staged/1/1.sst", "theirs"), None, "the other history's row is served");
 }
 
 /// Where the records of a small manifest begin. Each has a checksum, a length and a type.

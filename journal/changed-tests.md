@@ -767,3 +767,5 @@ and no input of `cd7b700` was removed. To add all the other old inputs reaches n
 None of these has had a second reading yet. All are in `crates/store/tests/passing_faults.rs`.
 
 - `a_copy_from_another_history_is_not_taken_back_because_its_seal_was_bad_during_the_replay` now tells its helper which part to replace, and names the same one. It is **as strict**.
+- `a_manifest_whose_end_is_read_as_zeros_has_no_table_deleted` is [no longer expected to fail](bug-manifest-length-deletes-tables.md). Its starts, and those of `a_flipped_bit_in_the_length_of_a_manifests_record_has_no_table_deleted`,
+  now first ask what a node's start asks: whether the store is behind its journal and has tables that its manifest does not name. Their demands are unchanged, and a new test in `crates/node/src/replay.rs` plays the node's own start.

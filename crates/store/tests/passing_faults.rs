@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use tessera_model::*;
 use tessera_protocol::Author;
 use tessera_protocol::disk::{BulkWork, Completion, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
-use tessera_store::{Options, Store, repair};
+use tessera_store::{Options, Origin, Store, keep_unnamed_tables, repair};
 
 const AUTHOR: Author = Author { member: (ClusterId(1), 1), boot: BootId(1), first: Position(1) };
 
@@ -94,6 +94,9 @@ fn harm_each_record(harm: fn(&mut [u8])) {
 
         let start_with = |bytes: &[u8]| {
             fs::write(&manifest, bytes).unwrap();
+            if Origin::peek(&path).is_some_and(|origin| origin.mark == Position(0)) {
+                keep_unnamed_tables(&path).unwrap();
+            }
             let store = Store::open(&path, &options).unwrap_or_else(|report| {
                 repair(&path, &options, &report).unwrap();
                 Store::open(&path, &options).unwrap()
@@ -147,11 +150,40 @@ fn a_length_in_the_manifest_that_stays_wrong_costs_no_row() {
     }
 }
 
-/// An open bug. See "Known issues" in the README. A crash can leave the same manifest.
+/// A crash can leave the same manifest, but not beside such a journal.
 #[test]
-#[should_panic(expected = "the row is lost for good")]
 fn a_manifest_whose_end_is_read_as_zeros_has_no_table_deleted() {
     harm_each_record(|records| records.fill(0));
+}
+
+/// An open bug. See "Known issues" in the README. The journal still has the install, so nothing speaks against the manifest,
+/// but the flush has released the copy.
+#[test]
+#[should_panic(expected = "the row is lost for good")]
+fn a_manifest_whose_end_is_read_as_zeros_has_no_table_of_a_recent_copy_deleted() {
+    let (folder, options, copy) = (tempfile::tempdir().unwrap(), Options::small(), CopyId(1));
+    let [path, manifest] = ["store", "aside"].map(|name| folder.path().join(name));
+    let (store, rows) = (Store::open(&path, &options).unwrap(), path.join("rows-v2"));
+    fs::hard_link(rows.join(fs::read_to_string(rows.join("CURRENT")).unwrap().trim_end()), &manifest)
+        .unwrap();
+    let mut harmed = fs::read(&manifest).unwrap();
+    store.bulk(BulkWork::StageTail(copy, vec![row("copied")])).unwrap();
+    store.bulk(BulkWork::Seal(copy)).unwrap();
+    let install = [StoreBatch { position: Position(1), edits: vec![StoreEdit::Install(copy, Span::data())] }];
+    store.write(&install).and_then(|()| store.flush()).unwrap();
+    drop(store);
+    let sound = fs::read(&manifest).unwrap();
+    harmed.resize(sound.len(), 0);
+
+    let [_, row] = [harmed, sound].map(|bytes| {
+        fs::write(&manifest, bytes).unwrap();
+        let store = Store::open(&path, &options).unwrap();
+        if store.mark() < Position(1) {
+            store.write(&install).unwrap();
+        }
+        read(&store)
+    });
+    assert_eq!(row, Some(Value::new("copied")), "the row is lost for good");
 }
 
 /// A crash may end the manifest at any byte of its last record, which is no damage.

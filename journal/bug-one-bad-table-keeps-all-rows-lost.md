@@ -31,6 +31,9 @@ Six tests that demanded the larger loss [were changed](changed-tests.md).
 **Cost.** A seal takes one more small file and one more sync. Each mark reads and writes one more note. A start that has lost rows reads the index of each table of level 0 that was given up, and of each table of a kept copy.
 No format's version has changed: an earlier version reads the note as it is, and ignores the second seal. Copies and notes that it wrote have no spare, and are needed as before.
 
+**A second reading** looked for a stale row through range tombstones in a table that is left out, missing tables of deeper levels, an old manifest, older notes and the spare seal. It found none in the passing over of tables,
+and [one in a kept copy](bug-bad-seal-hides-a-foreign-copy.md). It also played the tests again and again on busy cores, and on a disk that was over four fifths full, where clears start compactions.
+
 ## What is left
 
 The keys from the first to the last of a table whose end stays bad remain lost, although its blocks of rows are sound. A table that a drain wrote spans every key that was written at the time, so on a busy node that can be nearly all.

@@ -17,6 +17,8 @@ On three processes, `rows-that-were-unreadable-for-a-while-stay-lost.sh` with `H
 **Cost of the fix.** Such a repair keeps the node away for 21 s, and the start then writes the other rows again, which needs room for twice their size. A fault that hides only a few inodes for longer than that, and then passes,
 now keeps their rows lost on that node until it gets them from its peers or is restarted, where it used to end the node. No format has changed.
 
+**A second reading** of the code looked for an outage that costs a row for good, and found none. In a store of at most 17 tables, an outage that spares one table for the whole repair passes for a bad inode. The tables are then kept, and a later start takes their rows back.
+
 ## What is left
 
 The same sector may hold the inodes of folders and of other files, such as the journal's, `CURRENT` or a staged copy's, and a file system that meets it commonly stops taking writes, without which no repair can work. The node then still ends at every start.

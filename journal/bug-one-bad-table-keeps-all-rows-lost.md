@@ -33,6 +33,7 @@ No format's version has changed: an earlier version reads the note as it is, and
 
 **A second reading** looked for a stale row through range tombstones in a table that is left out, missing tables of deeper levels, an old manifest, older notes and the spare seal. It found none in the passing over of tables,
 and [one in a kept copy](bug-bad-seal-hides-a-foreign-copy.md). It also played the tests again and again on busy cores, and on a disk that was over four fifths full, where clears start compactions.
+None failed in over a hundred runs. Nor did `random_damage.rs` in 246 runs and about 270 other seeds, although the timing of compactions makes its stories differ from run to run.
 
 ## What is left
 

@@ -787,3 +787,11 @@ The other order is still possible, in which the second disk is taken before the 
 
 `a_storm_takes_no_second_disk_after_a_rollback_that_is_exposed_late` runs the seed, and fails without the correction. The new script `a_newcomers_disk_that_was_exposed_late_is_taken_back_when_its_witness_is_disowned` keeps
 the story with both losses. It demands that only force takes the second disk, that the range then refuses, and that it has every write once the first is taken back.
+
+## A kept copy's tables, and a manifest that ends in zeros
+
+None of these has had a second reading yet. All are in `crates/store/tests/passing_faults.rs`.
+
+- `a_copy_from_another_history_is_not_taken_back_because_its_seal_was_bad_during_the_replay` now tells its helper which part to replace, and names the same one. It is **as strict**.
+- `a_manifest_whose_end_is_read_as_zeros_has_no_table_deleted` is [no longer expected to fail](bug-manifest-length-deletes-tables.md). Its starts, and those of `a_flipped_bit_in_the_length_of_a_manifests_record_has_no_table_deleted`,
+  now first ask what a node's start asks: whether the store is behind its journal and has tables that its manifest does not name. Their demands are unchanged, and a new test in `crates/node/src/replay.rs` plays the node's own start.

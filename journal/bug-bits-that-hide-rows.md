@@ -36,5 +36,14 @@ A table that fails is never adopted. The node closes its store, finds its files 
 - RocksDB keeps each open table's filter, index and tombstones in memory, and checks them only as it opens the table. A filter is not read back either, nor are a compaction's tombstones compared.
   `a_row_whose_filter_changes_in_memory_is_not_read_as_absent` shows the first. To read them anew for each load would take megabytes of reading for each row.
 - Until its drain, a row or deletion whose key has changed in a write buffer is passed over by a load, as `a_deletion_whose_key_has_changed_is_not_passed_over_before_its_drain` shows. The drain finds it, and the replay puts it right.
+- The tombstone of a cleared span lies unguarded in RocksDB's memtable until the next flush, and a changed end of it deletes rows beside the span.
+  `a_row_beside_a_tombstone_that_changes_in_the_memtable_is_not_read_as_absent` shows that, and is expected to fail.
 - A block can change in the moment between its check and its use, by a read or by a compaction, which then writes what it has read. No further check closes that, since it would have such a moment too.
   The expected failures in `damage/wrong_rows.rs` and `block_offsets.rs` show what follows. They change a table that is already in use, which stands for this.
+
+**A second reading** found no false alarm.
+- 105 random stores were drained, cleared, compacted under snapshots, copied, and had their installs replayed. They had keys of 0 to 4,096 bytes, values up to the limit that compress well or not at all, and tables of nothing but deletions. No table was refused, and no copy discarded.
+  By RocksDB's interface, a table is synced only once it is whole. A full disk and a failed read of a new table were only reasoned about.
+- `new_tables.rs` passed 60 times and `cached_blocks.rs` over 350 times without root, with up to twelve of them on two cores. A compaction that is held up for 15 s does not outlast the 300 writes that wait for it, since RocksDB holds those up too.
+- A block that is changed on the disk while its node is down, and given a checksum that holds, does on real processes what it did before. In one run each, a changed type was read as absent, a changed count of restarts crashed the node eight times before
+  it was repaired, and a changed key was repaired before it gave a wrong answer, which is luck.

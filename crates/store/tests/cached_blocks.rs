@@ -1,4 +1,4 @@
-//! A bit flips in a block that RocksDB keeps in memory, long after its checksum was checked.
+//! A bit flips in a block that RocksDB keeps in memory, long after its checksum was checked, or in its memtable.
 //!
 //! The tests are a program of their own, since they search and change its memory.
 
@@ -11,7 +11,7 @@ use tessera_model::*;
 use tessera_protocol::disk::{
     Completion, ReadId, ReadWork, ScanBudget, ScanRead, StoreBatch, StoreEdit, Writes,
 };
-use tessera_store::{Options, Store};
+use tessera_store::{Options, Quota, Store};
 
 const KEY: &[u8] = b"the first key";
 /// In the table, whose only row has this key. Three lengths come before it, and its type after it.
@@ -78,4 +78,32 @@ fn a_row_whose_key_or_type_changes_in_memory_after_a_scan_is_not_read_as_absent(
 #[should_panic(expected = "the row is read as absent")]
 fn a_row_whose_filter_changes_in_memory_is_not_read_as_absent() {
     load_after_a_flip(FILTER, None);
+}
+
+/// An open bug. See "Known issues" in the README. The tombstone of a cleared span comes to begin below the row.
+#[test]
+#[should_panic(expected = "the row is read as absent")]
+fn a_row_beside_a_tombstone_that_changes_in_the_memtable_is_not_read_as_absent() {
+    const START: &[u8] = b"the first kez";
+    const TOMBSTONE: u8 = 0xF;
+    let _alone = ONE_AT_A_TIME.lock();
+    let (folder, cell) = (tempfile::tempdir().unwrap(), Cell::Value(Key::new(KEY)));
+    // The tombstone would be flushed at once if the disk were nearly full, or the span had many of its rows.
+    let quota = Some(Quota { folder: folder.path().into(), bytes: 64 << 20 });
+    let open = || Store::open(folder.path(), &Options { quota: quota.clone(), ..Options::small() }).unwrap();
+    let write =
+        |store: &Store, edit| store.write(&[StoreBatch { position: store.mark().next(), edits: vec![edit] }]);
+    let (store, writes) = (open(), Writes::of(Version::default(), [(cell.clone(), Some(Value::new("100")))]));
+    write(&store, StoreEdit::Write(writes)).and_then(|()| store.flush()).unwrap();
+    drop(store);
+
+    let store = open();
+    write(&store, StoreEdit::Clear(Span { start: Key::new(START), end: Key::new("u") })).unwrap();
+    // The length counts the type and the sequence number, which follow the key.
+    let entry = [START.len() as u8 + 8].into_iter().chain(START.iter().copied()).chain([TOMBSTONE]);
+    let inverted: Vec<_> = entry.map(|byte| !byte).collect();
+    thread::spawn(move || change_memory(&inverted, START.len())).join().unwrap();
+    if let Ok(Completion::Loaded(rows)) = store.read(ReadWork::Load(vec![(ReadId(0), cell)])) {
+        assert!(rows[0].1.is_some(), "the row is read as absent");
+    }
 }

@@ -23,7 +23,6 @@ type Hashes = BTreeMap<Position, JournalHash>;
 /// A kept folder must not keep a node from starting, so one that cannot be written to is left for the next start.
 pub fn leave_hashes(store: &Path, hashes: &Hashes) {
     for file in folder::list(&store.join(FILE)).unwrap_or_default() {
-        // A later repair may use the name again.
         if matches!(store.join(SHELF).join(file.file_name().unwrap_or_default()).try_exists(), Ok(false)) {
             _ = fs::remove_file(file);
         }
@@ -35,6 +34,13 @@ pub fn leave_hashes(store: &Path, hashes: &Hashes) {
             _ = folder::replace(&file, &checksum::append(encoded));
         }
     }
+}
+
+/// Call it before a folder gets this name, which one that was deleted since the last start may have had.
+pub fn forget(kept: &Path) {
+    let [_, in_store] = files_of(kept);
+    _ = fs::remove_file(&in_store)
+        .and_then(|()| folder::sync(in_store.parent().expect("it is in the store")));
 }
 
 fn files_of(kept: &Path) -> [PathBuf; 2] {

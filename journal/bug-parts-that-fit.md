@@ -55,11 +55,14 @@ And a start leaves the journal's hashes in the store's own folder `journal-hashe
 that say nothing of it, and the other history's passed again. A repair now deletes that file before it uses the name. `given_up_tables_are_not_judged_by_the_hashes_of_an_earlier_folder_with_their_name` fails without that.
 The store has one such file for each folder, and each start deletes those whose folder is gone, so they do not pile up.
 
+It also showed that the other history's folder of originals, which the mending of a bad block leaves, was taken back. Such a folder now gets the same two files of hashes, at the cost of writing them once.
+`a_folder_of_originals_from_another_history_is_not_taken_back` fails without that.
+
 ## What is left
 
 Tables are still known by names and ids that are drawn at random. So a single table of the other history passes in `rows-v2`, if it has the same number and size.
-`a_live_table_from_another_history_is_not_read_although_it_has_the_same_identity` shows that, and is expected to fail. So do the folders of originals under `damaged/` and single tables within a kept folder,
-as the expected failures in `foreign_kept_parts.rs` show. By reading, so does a foreign staged table that also has a bad block. Given-up tables fall back on their author if neither file of hashes can be written or read.
+`a_live_table_from_another_history_is_not_read_although_it_has_the_same_identity` shows that, and is expected to fail. So does a single table within a kept folder,
+as the expected failures in `foreign_kept_parts.rs` show. By reading, so do the kept folder of a copy that could not be installed, and a foreign staged table that also has a bad block. Given-up tables fall back on their author if neither file of hashes can be written or read.
 
 No cure for those was built. The check of staged tables does not carry over to `rows-v2`: each start would have to read the whole store, and a mended table no longer has the rows that were noted of it.
 RocksDB's checksums of whole files have the same two faults, and cannot tell a foreign table from one with a bad block, which today costs only the rows of that block.

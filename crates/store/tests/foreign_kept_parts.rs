@@ -121,13 +121,12 @@ fn assert_is_found_out(lose_row: fn(&History) -> PathBuf, replace: fn(&Path, &Pa
     assert_ne!(take_back(&ours.start()), Some(Value::new(THEIRS)), "the other history's row is served");
 }
 
-/// An open bug, as are the next two. See "Known issues" in the README.
 #[test]
-#[should_panic(expected = "the other history's row is served")]
 fn a_folder_of_originals_from_another_history_is_not_taken_back() {
     assert_is_found_out(History::mend_table, replace_folder);
 }
 
+/// An open bug, as is the next. See "Known issues" in the README.
 #[test]
 #[should_panic(expected = "the other history's row is served")]
 fn a_table_from_another_history_among_the_originals_is_not_taken_back() {

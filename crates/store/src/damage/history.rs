@@ -1,4 +1,4 @@
-//! Telling whether tables that were given up are of the journal's history.
+//! Telling whether tables that a repair has kept are of the journal's history.
 //!
 //! They may have been unreadable ever since they were put there, so that no start has compared them with the journal, and
 //! by the time that they can be read it has been trimmed. So the first start that finds them leaves its hashes with them.
@@ -27,7 +27,7 @@ pub fn leave_hashes(store: &Path, hashes: &Hashes) {
             _ = fs::remove_file(file);
         }
     }
-    for kept in Kept::all(store).filter(|kept| kept.list.kind == Kind::GivenUp) {
+    for kept in Kept::all(store).filter(|kept| !matches!(kept.list.kind, Kind::Copy(_))) {
         _ = fs::create_dir(store.join(FILE)).and_then(|()| folder::sync(store));
         for file in files_of(&kept.folder).into_iter().filter(|file| !file.exists()) {
             let encoded = postcard::to_stdvec(hashes).expect("hashes can be encoded");

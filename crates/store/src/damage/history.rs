@@ -1,4 +1,4 @@
-//! Telling whether tables that were given up are of the journal's history.
+//! Telling whether tables that a repair has kept are of the journal's history.
 //!
 //! They may have been unreadable ever since they were put there, so that no start has compared them with the journal, and
 //! by the time that they can be read it has been trimmed. So the first start that finds them leaves its hashes with them.
@@ -23,18 +23,24 @@ type Hashes = BTreeMap<Position, JournalHash>;
 /// A kept folder must not keep a node from starting, so one that cannot be written to is left for the next start.
 pub fn leave_hashes(store: &Path, hashes: &Hashes) {
     for file in folder::list(&store.join(FILE)).unwrap_or_default() {
-        // A later repair may use the name again.
         if matches!(store.join(SHELF).join(file.file_name().unwrap_or_default()).try_exists(), Ok(false)) {
             _ = fs::remove_file(file);
         }
     }
-    for kept in Kept::all(store).filter(|kept| kept.list.kind == Kind::GivenUp) {
+    for kept in Kept::all(store).filter(|kept| !matches!(kept.list.kind, Kind::Copy(_))) {
         _ = fs::create_dir(store.join(FILE)).and_then(|()| folder::sync(store));
         for file in files_of(&kept.folder).into_iter().filter(|file| !file.exists()) {
             let encoded = postcard::to_stdvec(hashes).expect("hashes can be encoded");
             _ = folder::replace(&file, &checksum::append(encoded));
         }
     }
+}
+
+/// Call it before a folder gets this name, which one that was deleted since the last start may have had.
+pub fn forget(kept: &Path) {
+    let [_, in_store] = files_of(kept);
+    _ = fs::remove_file(&in_store)
+        .and_then(|()| folder::sync(in_store.parent().expect("it is in the store")));
 }
 
 fn files_of(kept: &Path) -> [PathBuf; 2] {

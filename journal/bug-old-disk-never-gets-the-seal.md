@@ -8,6 +8,6 @@ and had met its boot, and sent neither. n3 could not read a letter from a boot t
 
 **Fix.** A letter that lacks a seal can still show that its sender has not met the reader's boot (`answer_unsealed`, in `member/lineage.rs`). The answer then has the reader's chain. Such a letter can only take that belief away, and never give it.
 
-**Test.** `an_old_disk_from_before_a_removal_is_given_the_map_once_it_is_taken_back`, with the mutant `seal-unmet`.
+**Test.** `an_old_disk_from_before_a_removal_is_given_the_map_once_it_is_taken_back`. A later rule gives that disk the map too, so the mutant `seal-unmet` is now caught by `an_old_disk_that_lacks_a_seal_no_longer_vouches_for_a_boot`.
 
 **Cost.** None.

@@ -766,3 +766,14 @@ and no input of `cd7b700` was removed. To add all the other old inputs reaches n
 
 `a_fork_is_found_after_more_epochs_than_a_node_keeps_hashes_of` in `lineage.rs` now crashes node 5 before node 2 gets a letter from the node 5 of another run. That letter is read, which is the bug that the test shows.
 Node 2 then showed it to the true node 5, which had never written it, and so rightly [took itself to be set back](bug-machine-set-back-with-its-memory.md). That ended the test before its assertion. The assertion and the expected message are the same.
+
+## Four mutants that their named tests had ceased to catch
+
+No existing test has changed, and no mutant's edit. Each mutant now names a new script, which passes without it and fails with it.
+
+| mutant | why the old test passed | the new script |
+|---|---|---|
+| `steady-gap` | `a_notice_from_before_a_restart_certifies_nothing` has no notice that follows a gap on purpose, and what changed its course was not traced. It still catches `steady-unfollowed` and `steady-message`, and three other scripts still caught this mutant. | `a_notice_that_follows_a_gap_certifies_nothing` loses the letter with one notice and delivers the next. With the mutant, a replica skips a write. |
+| `bug-long-queue` | In `the_queue_of_a_hot_key_stays_short` the key jams at once, and its coordinator then bounds the writers of a hot key by itself. With that bound off too, the longest wait is 987 ms. | `the_queue_of_a_busy_key_stays_short_in_its_first_burst` has the same rate and limit, on a key that is busy but has never jammed. The longest wait is 165 ms, and 853 ms with the mutant. |
+| `seal-unmet` | A node now asks for the map even on a letter that it cannot read (`R14-set-back-news`). The old test fails only when both rules are broken. | `an_old_disk_that_lacks_a_seal_no_longer_vouches_for_a_boot` shows what the rule alone still does, and the mutant's description now says that. |
+| `seal-missed` | A checkpoint now keeps the hashes of far more than the 1,100 epochs of `…though_no_hash_shows_the_fork`, so a hash does show that fork. | `a_map_that_lacks_a_seal_stops_its_node_though_it_has_leapt_without_the_hashes` loses the hashes on their way, and so depends on no limit. |

@@ -143,6 +143,24 @@ fn a_notice_from_before_a_restart_certifies_nothing() {
     cluster.finish();
 }
 
+/// 1 misses A, and the letter in which 2 tells of it. The notice of B that follows the gap must not make a certificate.
+#[test]
+fn a_notice_that_follows_a_gap_certifies_nothing() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    cluster.commit(6, &["k0"]);
+    cluster.run_for(ms(10));
+    let apart = cluster.cut(&[1], &[3, 7]);
+    let gap = cluster.discard(|parcel| (parcel.from.0, parcel.to.0) == (2, 1));
+    cluster.append(7, &["k0"]);
+    cluster.run_for(ms(2));
+    cluster.lift(gap);
+    cluster.commit(6, &["k0"]);
+    cluster.run_for(ms(500));
+    assert_eq!(cluster.read(1, "k0"), "1,2,3,");
+    cluster.lift(apart);
+    cluster.finish();
+}
+
 /// 2 and 3 have voted for a transfer and applied it, so 1 need not vote again. But its other range has
 /// yet to apply it, and hears from 1 alone, who must not say that it never voted.
 #[test]

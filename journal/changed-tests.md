@@ -795,3 +795,14 @@ None of these has had a second reading yet. All are in `crates/store/tests/passi
 - `a_copy_from_another_history_is_not_taken_back_because_its_seal_was_bad_during_the_replay` now tells its helper which part to replace, and names the same one. It is **as strict**.
 - `a_manifest_whose_end_is_read_as_zeros_has_no_table_deleted` is [no longer expected to fail](bug-manifest-length-deletes-tables.md). Its starts, and those of `a_flipped_bit_in_the_length_of_a_manifests_record_has_no_table_deleted`,
   now first ask what a node's start asks: whether the store is behind its journal and has tables that its manifest does not name. Their demands are unchanged, and a new test in `crates/node/src/replay.rs` plays the node's own start.
+
+## Four mutants that their named tests had ceased to catch
+
+No existing test has changed, and no mutant's edit. Each mutant now names a new script, which passes without it and fails with it.
+
+| mutant | why the old test passed | the new script |
+|---|---|---|
+| `steady-gap` | `a_notice_from_before_a_restart_certifies_nothing` has no notice that follows a gap on purpose, and what changed its course was not traced. It still catches `steady-unfollowed` and `steady-message`, and three other scripts still caught this mutant. | `a_notice_that_follows_a_gap_certifies_nothing` loses the letter with one notice and delivers the next. With the mutant, a replica skips a write. |
+| `bug-long-queue` | In `the_queue_of_a_hot_key_stays_short` the key jams at once, and its coordinator then bounds the writers of a hot key by itself. With that bound off too, the longest wait is 987 ms. | `the_queue_of_a_busy_key_stays_short_in_its_first_burst` has the same rate and limit, on a key that is busy but has never jammed. The longest wait is 165 ms, and 853 ms with the mutant. |
+| `seal-unmet` | A node now asks for the map even on a letter that it cannot read (`R14-set-back-news`). The old test fails only when both rules are broken. | `an_old_disk_that_lacks_a_seal_no_longer_vouches_for_a_boot` shows what the rule alone still does, and the mutant's description now says that. |
+| `seal-missed` | A checkpoint now keeps the hashes of far more than the 1,100 epochs of `…though_no_hash_shows_the_fork`, so a hash does show that fork. | `a_map_that_lacks_a_seal_stops_its_node_though_it_has_leapt_without_the_hashes` loses the hashes on their way, and so depends on no limit. |

@@ -9,7 +9,7 @@ The node was started on its own folder again, and took its name back. One epoch 
 
 **Fixes that failed.** None.
 
-**Test.** `a_joint_step_does_not_go_on_to_the_heir_once_the_first_folder_is_back` in `reprieves.rs`, with the mutant `R19-overtaken`. The seed passes too.
+**Test.** `a_joint_step_does_not_go_on_to_the_heir_once_the_first_folder_is_back` in `two_folders.rs`, with the mutant `R19-overtaken`. The seed passes too.
 
 **Cost.** The copy to the heir is wasted in this case too, as it was whenever the planner came first. No format changes.
 

@@ -31,7 +31,7 @@ With only the first mended, two of four tries on real processes were still stuck
 - *Running both folders at once*, in one process or at two addresses, would cure all three causes and what is left, in one turn. But a rebooted replica then relied on the heir's word that the lost member had not run (R14), which rested on their sharing an address.
   The folder, the gate between peers and the simulator all assume one member for a name, too. It was tried later, as the last section tells.
 
-**Tests.** In `reprieves.rs`, with the mutants `R19-*`: `a_range_that_is_between_two_folders_of_one_node_outlasts_a_dead_disk`, which was expected to fail, `a_joint_step_is_turned_back_under_the_folder…`, `a_move_that_is_turned_back_still_needs_its_old_set` and
+**Tests.** In `two_folders.rs`, with the mutants `R19-*`: `a_range_that_is_between_two_folders_of_one_node_outlasts_a_dead_disk`, which was expected to fail, `a_joint_step_is_turned_back_under_the_folder…`, `a_move_that_is_turned_back_still_needs_its_old_set` and
 `a_write_to_ranges_that_need_different_folders_is_finished_in_turns`. Four homecomings in ten now wait for a joint step before the second replica dies, and a data range in that step must answer afterwards.
 
 On real processes under load, all eight tries came to an end, after 1, 1, 1, 3, 5, 6, 7 and 12 turns. Those runs allowed twelve turns of 10 s, where the first had allowed four of 15 s. They were made before a recovery had to repeat itself, and before the exemption from discounting was narrowed.

@@ -17,7 +17,7 @@ range never answered again. `testing/reproductions/lost-rows/a-wrong-folder-and-
 **The rule that it met.** A rebooted replica did not wait for a disk that its own map had as lost. Now that disk may have come back, and committed a write with this very replica, which was then set back. Nothing that the third replica knows can tell, since it may have been
 away all the while. At first the heir's word was taken for it, since the two share an address. That [could lose a write](bug-one-address-two-machines.md), so a rebooted replica now waits for a reprieved disk as for any other.
 
-**Tests.** `reprieves.rs` in the schedules, with the mutants `R18-*`; `a_lost_member_changes_places_with_its_heir_until_its_name_is_removed` for the map; `two_members_disks_change_places…` for the folder; and the reproduction. Four seeds in ten draw a `homecoming`,
+**Tests.** `reprieves.rs` and `two_folders.rs` in the schedules, with the mutants `R18-*`; `a_lost_member_changes_places_with_its_heir_until_its_name_is_removed` for the map; `two_members_disks_change_places…` for the folder; and the reproduction. Four seeds in ten draw a `homecoming`,
 which plays the story with a wrong folder or a condemned disk, and sometimes sets a third replica back afterwards.
 
 **What failed.** The seeds found two mistakes in the first form. A lost member took itself for down, never followed its own stream, and so certified nothing. And an heir that had rebooted waited for its own word, with no alarm.

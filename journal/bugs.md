@@ -146,7 +146,7 @@ In what operators do. Scripts are in `testing/sim/tests/schedules/operators.rs`.
 - A node that was killed every few seconds never finished a checkpoint, so each replay was longer than the last, until it no longer came up between kills.
   Found by an outside check. Guarded by `a_node_that_keeps_crashing_replays_no_more_each_time`.
 
-Giving up disks, and old ones. Scripts are in `majorities.rs` and `old_disks.rs`, and the tests on real processes in `folders.rs`.
+Giving up disks, and old ones. Scripts are in `majorities.rs` and `old_disks.rs`, and the tests on real processes in `folders.rs` and `anchors.rs`.
 
 - **Lost range.** Two nodes that were started in turn on empty folders both gave up their intact disks, and said meanwhile that they were ready.
   Found by an outside check. See [giving-up-a-disk.md](giving-up-a-disk.md).

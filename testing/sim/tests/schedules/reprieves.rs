@@ -1,7 +1,5 @@
 //! R18: a disk that was given up can come back, for as long as its member holds a range.
 
-use std::time::Duration;
-
 use tessera_map::{Change, Step};
 use tessera_protocol::disk::Headroom;
 use tessera_protocol::message::Decision;
@@ -31,7 +29,7 @@ pub fn start_on_the_other_folder(cluster: &mut Script) {
     cluster.run_for(ms(5000));
 }
 
-fn three_nodes(ranges: &[&[u32]]) -> Script {
+pub fn three_nodes(ranges: &[&[u32]]) -> Script {
     let mut cluster = Script::with(Plan { anchors_last: true, ..Plan::unattended(3, ranges) });
     cluster.commit(1, &["k0"]);
     cluster
@@ -57,31 +55,8 @@ fn the_right_folder_takes_its_place_again_after_a_second_disk_has_died() {
     cluster.finish();
 }
 
-/// Range 2 and the system range have gone to the heir, so neither folder can give every range a majority.
-#[test]
-fn ranges_that_need_different_folders_of_one_node_are_repaired_in_turn() {
-    let mut cluster = three_nodes(&[&[1, 2, 3], &[1, 2, 3]]);
-    cluster.commit(1, &["k1"]);
-    let slow_copy = stray(&mut cluster);
-    cluster.run_until(|cluster| cluster.map().held_by(NodeId(1)).count() == 1);
-    cluster.wipe(2);
-    cluster.start(2);
-    start_on_the_other_folder(&mut cluster);
-    cluster.lift(slow_copy);
-    assert!(!cluster.map().is_present(NodeId(1)) && cluster.report(1).refilling);
-    cluster.commit(3, &["k0"]);
-
-    start_on_the_other_folder(&mut cluster);
-    assert_eq!(cluster.read(3, "k1"), "2,");
-    cluster.propose(3, Change::Disown(NodeId(2)));
-    cluster.run_until(|cluster| cluster.map().held_by(NodeId(2)).count() == 1);
-    start_on_the_other_folder(&mut cluster);
-    assert_eq!(cluster.read(3, "k0"), "1,3,");
-    cluster.finish();
-}
-
 /// Runs until the range's move has come to that stage: 0 and 1 are the two joint steps, and 2 is the last step.
-fn run_to_stage(cluster: &mut Script, range: RangeId, stage: usize) {
+pub fn run_to_stage(cluster: &mut Script, range: RangeId, stage: usize) {
     cluster.run_until(|cluster| {
         let range = cluster.map().range(range).unwrap();
         match range.step() {
@@ -92,203 +67,7 @@ fn run_to_stage(cluster: &mut Script, range: RangeId, stage: usize) {
     });
 }
 
-fn find_the_folder_that_answers(cluster: &mut Script) {
-    for _ in 0..6 {
-        start_on_the_other_folder(cluster);
-        if !is_refused(cluster, 3) {
-            return;
-        }
-    }
-    panic!("neither folder gives the range a majority");
-}
-
-/// A joint quorum would take both folders, and only one can run (R19). A write is under way when the disk dies.
-#[test]
-fn a_range_that_is_between_two_folders_of_one_node_outlasts_a_dead_disk() {
-    for (stage, delay) in (0..3).flat_map(|stage| [0, 1, 2, 4, 8].map(|delay| (stage, delay))) {
-        let mut cluster = unattended_with_anchors();
-        let slow_copy = stray(&mut cluster);
-        cluster.commit(2, &["k0"]);
-        cluster.lift(slow_copy);
-        run_to_stage(&mut cluster, RangeId(1), stage);
-        cluster.append(3, &["k0"]);
-        cluster.run_for(ms(delay));
-        cluster.destroy(2);
-        find_the_folder_that_answers(&mut cluster);
-        assert!(cluster.read(3, "k0").starts_with("1,2,"));
-        cluster.commit(3, &["k0"]);
-        cluster.propose(OPERATOR, Change::Disown(NodeId(2)));
-        cluster.run_until(|cluster| cluster.map().member(NodeId(2)).is_none());
-        cluster.finish();
-    }
-}
-
-/// The step may have been settled while the heir ran, and a replica may say so only now, before the planner has turned it back.
-#[test]
-fn a_joint_step_does_not_go_on_to_the_heir_once_the_first_folder_is_back() {
-    for stage in 0..2 {
-        let mut cluster = unattended_with_anchors();
-        let slow_copy = stray(&mut cluster);
-        cluster.commit(2, &["k0"]);
-        cluster.lift(slow_copy);
-        run_to_stage(&mut cluster, RangeId(1), stage);
-        cluster.destroy(2);
-        cluster.swap_disks(1);
-        cluster.start(1);
-        cluster.run_until(|cluster| cluster.map().is_present(NodeId(1)));
-
-        let range = cluster.map().range(RangeId(1)).unwrap();
-        assert!(range.step() == Some(Step::Joint) && !range.movement.as_ref().unwrap().turned_back);
-        let (delta, _) = cluster.map().draft(&[Change::Settled(range.current[0].id)]);
-        assert!(delta.is_none(), "the range goes on to a folder that does not run");
-
-        cluster.run_for(ms(5000));
-        assert_eq!(cluster.read(3, "k0"), "1,2,");
-        cluster.propose(OPERATOR, Change::Disown(NodeId(2)));
-        cluster.run_until(|cluster| cluster.map().member(NodeId(2)).is_none());
-        cluster.finish();
-    }
-}
-
-/// The map refuses to end such a step, so the planner has to turn it back. It must do so for the system range too.
-#[test]
-fn a_joint_step_ends_whenever_the_first_folder_comes_back() {
-    for (is_system, stage, delay) in [false, true].into_iter().flat_map(|is_system| {
-        (0..2).flat_map(move |stage| [0, 2, 8, 30].map(|delay| (is_system, stage, delay)))
-    }) {
-        let mut cluster = three_nodes(&[&[1, 2, 3]]);
-        let slow_copy = stray(&mut cluster);
-        cluster.lift(slow_copy);
-        let range = if is_system { cluster.map().system_range().id } else { RangeId(1) };
-        run_to_stage(&mut cluster, range, stage);
-        cluster.run_for(ms(delay));
-        cluster.kill(1);
-        start_on_the_other_folder(&mut cluster);
-        cluster.run_until(|cluster| cluster.map().moving().all(|range| range.step() != Some(Step::Joint)));
-        cluster.commit(3, &["k0"]);
-        cluster.finish();
-    }
-}
-
-/// The system range has passed to the heir, so the step must be turned back before the first folder runs.
-#[test]
-fn a_joint_step_is_turned_back_under_the_folder_that_the_system_range_needs() {
-    let mut cluster = three_nodes(&[&[1, 2, 3], &[1, 2, 3]]);
-    let slow_copy = stray(&mut cluster);
-    cluster.run_until(|cluster| cluster.map().held_by(NodeId(1)).count() == 1);
-    cluster.lift(slow_copy);
-    run_to_stage(&mut cluster, RangeId(1), 0);
-    cluster.wipe(2);
-    cluster.start(2);
-    cluster.propose(3, Change::Disown(NodeId(2)));
-    cluster.run_until(|cluster| cluster.map().held_by(NodeId(2)).count() == 1);
-    start_on_the_other_folder(&mut cluster);
-    assert_eq!(cluster.read(3, "k0"), "1,");
-    cluster.run_until(|cluster| cluster.map().member(NodeId(2)).is_none());
-    cluster.finish();
-}
-
-/// Ranges 2 and 3 have passed to the heir, and 1 and 4 have not. A write to all is under way when its coordinator's disk dies. It holds
-/// up the moves of all, and they never have their quorums at once.
-#[test]
-fn a_write_to_ranges_that_need_different_folders_is_finished_in_turns() {
-    for delay in 0..24 {
-        let mut plan = Plan {
-            anchors_last: true,
-            ..Plan::unattended(OPERATOR as usize, &[&[1, 2, 3], &[1, 2, 4], &[1, 2, 5], &[1, 2, 6]])
-        };
-        plan.layout.last_mut().unwrap().1 = (8..=OPERATOR).map(NodeId).collect();
-        let mut cluster = Script::with(plan);
-        cluster.commit(1, &["k0", "k1", "k2", "k3"]);
-        let last = cluster.map().range(RangeId(4)).unwrap().current[0].id;
-        let other_slow_copy = cluster.discard_messages(move |_, message| {
-            asks_for_help(message) && matches!(message, Message::Range(generation, _) if *generation == last)
-        });
-        let slow_copy = stray(&mut cluster);
-        cluster.run_until(|cluster| cluster.map().held_by(NodeId(1)).count() == 2);
-        cluster.append(2, &["k0", "k1", "k2", "k3"]);
-        cluster.run_for(Duration::from_micros(delay * 500));
-        cluster.kill(1);
-        cluster.wipe(2);
-        cluster.start(1);
-        cluster.propose(OPERATOR, Change::Disown(NodeId(2)));
-        cluster.start(2);
-        cluster.run_for(ms(5000));
-        [slow_copy, other_slow_copy].into_iter().for_each(|rule| cluster.lift(rule));
-        let mut turns = 0;
-        while cluster.map().member(NodeId(2)).is_some() {
-            turns += 1;
-            assert!(turns <= 8, "the turns do not end the write, with a delay of {delay}");
-            start_on_the_other_folder(&mut cluster);
-            cluster.run_for(ms(10_000));
-        }
-        assert_eq!(cluster.read(3, "k0"), cluster.read(4, "k1"));
-        cluster.finish();
-    }
-}
-
-/// Only a change of the map turns a step back, and a system range of three cannot make one.
-#[test]
-#[should_panic(expected = "neither folder gives the range a majority")]
-fn a_system_range_of_three_that_is_between_two_folders_outlasts_a_dead_disk() {
-    let mut cluster = three_nodes(&[&[1, 2, 3]]);
-    let (slow_copy, system) = (stray(&mut cluster), cluster.map().system_range().id);
-    cluster.lift(slow_copy);
-    run_to_stage(&mut cluster, system, 0);
-    cluster.destroy(2);
-    for _ in 0..6 {
-        start_on_the_other_folder(&mut cluster);
-        cluster.propose(3, Change::Disown(NodeId(2)));
-        cluster.run_for(ms(5000));
-        if !cluster.map().is_present(NodeId(2)) {
-            return;
-        }
-    }
-    panic!("neither folder gives the range a majority");
-}
-
-#[test]
-fn a_system_range_of_three_among_four_nodes_outlasts_a_dead_disk_at_each_step_of_a_refill() {
-    for (stage, dead) in [(0, 2), (0, 3), (2, 2), (2, 3)] {
-        let plan = Plan { anchors_last: true, zones: 4, ..Plan::unattended(4, &[&[1, 2, 3], &[1, 2, 3]]) };
-        let mut cluster = Script::with(plan);
-        cluster.commit(1, &["k0"]);
-        let system = cluster.map().system_range().id;
-        let slow_copies = cluster.discard_messages(|_, message| asks_for_help(message));
-        stray(&mut cluster);
-        cluster.lift(slow_copies);
-        run_to_stage(&mut cluster, system, stage);
-        cluster.destroy(dead);
-        let mut turns = 0;
-        while cluster.map().is_present(NodeId(dead)) {
-            turns += 1;
-            assert!(turns <= 6, "neither folder gives the system range a majority");
-            start_on_the_other_folder(&mut cluster);
-            cluster.propose(4, Change::Disown(NodeId(dead)));
-            cluster.run_for(ms(5000));
-        }
-        assert_eq!(cluster.read(4, "k0"), "1,");
-    }
-}
-
-/// 1 and 4 are a majority of the new set, and 2 and 3 one of the old.
-#[test]
-fn a_move_that_is_turned_back_still_needs_its_old_set() {
-    let mut cluster = cluster(&[&[1, 2, 3]]);
-    cluster.begin_move(OPERATOR, 1, 3, 4);
-    run_to_stage(&mut cluster, RangeId(1), 0);
-    let absence = cluster.isolate(&[2, 3]);
-    let since = cluster.map().range(RangeId(1)).unwrap().movement.as_ref().unwrap().since;
-    cluster.propose(OPERATOR, Change::Cancel(RangeId(1), since));
-    cluster.run_for(ms(500));
-    let write = cluster.append(1, &["k0"]);
-    cluster.run_for(ms(500));
-    assert!(!matches!(cluster.reply(write), Some(Ok(_))));
-    cluster.lift(absence);
-    cluster.finish();
-}
-
-fn unattended_with_anchors() -> Script {
+pub fn unattended_with_anchors() -> Script {
     let mut plan = Plan { anchors_last: true, ..Plan::unattended(OPERATOR as usize, &[&[1, 2, 3]]) };
     plan.layout.last_mut().unwrap().1 = (8..=OPERATOR).map(NodeId).collect();
     let mut cluster = Script::with(plan);
@@ -702,36 +481,4 @@ fn an_address_that_leads_to_two_machines_in_turn_loses_nothing_beside_an_old_dis
     cluster.start(3);
     cluster.run_for(ms(10_000));
     assert!(is_refused(&mut cluster, 2) || cluster.read(2, "k0") == "1,2,", "a write is lost");
-}
-
-/// The system range leaves a lost member for the fourth node, which fails at each step of that move.
-#[test]
-fn a_refill_ends_although_the_node_that_takes_the_system_range_fails() {
-    let faults: [fn(&mut Script); 4] = [
-        |cluster| cluster.destroy(4),
-        |cluster| cluster.fill(4, Headroom::Low, ms(600_000)),
-        |cluster| cluster.propose(2, Change::Drain(NodeId(4))),
-        |cluster| {
-            cluster.wipe(4);
-            cluster.start(4);
-        },
-    ];
-    for (fault, step) in
-        faults.iter().flat_map(|it| [Step::Copying, Step::Joint, Step::New].map(|at| (it, at)))
-    {
-        let plan = Plan { anchors_last: true, zones: 4, ..Plan::unattended(4, &[&[1, 2, 3], &[1, 2, 3]]) };
-        let mut cluster = Script::with(plan);
-        cluster.commit(1, &["k0"]);
-        cluster.wipe(1);
-        cluster.start(1);
-        cluster.run_until(|cluster| cluster.map().system_range().step() == Some(step));
-        assert!(cluster.map().system_range().destination().contains(&NodeId(4)));
-        fault(&mut cluster);
-        cluster.run_until(|cluster| cluster.map().member(NodeId(1)).is_none());
-        cluster.run_for(ms(20_000));
-        let map = cluster.map();
-        assert!(map.moving().next().is_none() && map.system_range().replicas().len() == 3);
-        assert!(map.system_range().replicas().iter().all(|&node| map.member(node).unwrap().standing.stays()));
-        assert_eq!(cluster.read(2, "k0"), "1,");
-    }
 }

@@ -73,6 +73,8 @@ Five real processes took 124 such faults in five minutes, kept every promise and
 **Checkpoints without end.** The postmarks in a checkpoint counted towards the next. Once the lists for silent peers outweighed the room between two checkpoints, an idle node wrote one every 2.4 seconds for as long as those peers were away.
 By their sizes that takes about 30 silent peers under `--small`, or 40 with a disk of 1 GiB. The next checkpoint now waits for twice what outages have added to the lists, as it does for records, so the journal may be longer by 800 KB for each such peer.
 The test is `the_postmarks_for_a_silent_peer_do_not_bring_on_one_checkpoint_after_another`, with the mutant `R14-postmark-checkpoints`.
+A third reader found no fault in that. A start that goes on with an unfinished checkpoint forgets the allowance, which costs one early checkpoint. The allowance outlasts an outage until the next checkpoint,
+and is not fitted to the disk, so by calculation hundreds of silent peers can let the journal take a large part of a disk of 1 GiB.
 
 **Growth.** An idle node of three journaled one or two kilobytes in ten minutes. The bound on the lists is for each peer, so by calculation a node that has written 16,384 letters to each of 600 silent peers holds 240 MB, and half of that in each checkpoint.
 

@@ -739,7 +739,7 @@ Since [a bad table keeps only its own keys lost](bug-one-bad-table-keeps-all-row
 
 ## Patches that go on, and a copy with impossible rows
 
-None of these has had a second reading yet.
+The second reading of these is [further down](#a-second-reading-of-all-that-has-changed-since-cd7b700).
 
 - `a_small_hole_is_mended_though_its_replica_keeps_restarting` and `a_copy_with_an_outcome_row_that_does_not_decode_ends_no_node` are no longer expected to fail. The second now ends with the final checks too. The first half of `with_a_hole` is now a function of its own.
 - The simulator's disk refuses a chunk with an outcome that does not decode, as a node now does.
@@ -766,3 +766,47 @@ and no input of `cd7b700` was removed. To add all the other old inputs reaches n
 
 `a_fork_is_found_after_more_epochs_than_a_node_keeps_hashes_of` in `lineage.rs` now crashes node 5 before node 2 gets a letter from the node 5 of another run. That letter is read, which is the bug that the test shows.
 Node 2 then showed it to the true node 5, which had never written it, and so rightly [took itself to be set back](bug-machine-set-back-with-its-memory.md). That ended the test before its assertion. The assertion and the expected message are the same.
+
+## A second reading of all that has changed since `cd7b700`
+
+Someone who wrote none of it read every line that a test, a helper, the simulator, a reproduction, a corpus or a mutant has lost since then. This covers the sections above from "Flipped bits and foreign parts that are now found" on.
+Each mutant with a second edit was also run with its first edit alone, against the scripts of its subject.
+
+### Weaker, and now restored
+
+| what | why it was weaker | what restores it |
+|---|---|---|
+| `R14-set-back` | With its first edit alone it passed all of `set_back.rs`. So no script there needed the comparison of the journal's length, which is the only guard once the list of postmarks is full. | The new `a_witness_whose_postmarks_cannot_be_checked_is_heeded_while_the_journal_is_short_of_what_it_saw` fails under that edit alone, which is now `R14-set-back-length`. |
+| `R11-half-gives-no-patch` | Its script now got a patch without an offer, and passed under the first edit. | The script is also played with 17 holes, for which no patch is asked unless it is offered. It fails under the first edit, so the second is gone. |
+| `R11-patch-ends-backlog` | The second edit broke more than is needed. Its script fails under the first alone, with `strict-restarts` on and off. | The second edit is gone. |
+| The four tests that damage a table of a copy | They no longer demand the loss of the span around the table's keys, and nothing looked at what is read there. | `a_copy_that_failed_a_checksum_is_taken_back_once_it_passes` has an old row there, which must be gone. |
+| The five tests that now damage both seals | They demand the same loss for the same lack of a seal. One seal with a flipped bit has its own test, but one that is unreadable had none any more. | `a_copy_with_one_unreadable_seal_costs_no_row`. |
+| `a_changed_count_of_restarts_does_not_hide_its_block` | Once its bug is fixed, it would have passed if its child had failed in any other way. | The child must succeed. |
+| `a_manifest_that_names_a_missing_table_is_not_believed` | Its demand that all rows stay lost was the bug, so it had to go. Its successor is stricter about records that are lost from the midst, but nothing staged a lost end beside a missing table. | `a_manifest_that_loses_its_end_and_names_a_missing_table_gives_no_old_row` cuts the manifest at each record, with live tables and with tables that are given up. No row was wrong. |
+
+### Weaker, and left so
+
+`R11-bookmark-outdated` and `R11-bookmark-retired` pass `bookmarks.rs` under either of their two edits alone, and fail under both. The scripts are unchanged and still show that a source refuses such a bookmark.
+For a source that has all its rows, the comparison of frontiers repeats the older checks, so no small change to the scripts tells them apart. No mutant takes out that comparison alone, although it is the only guard where a source's rows are stale.
+
+### As strict, or stricter
+
+| what | verdict |
+|---|---|
+| `R14-set-back-outgrown` | As strict, together with `R14-set-back-note`, which is its old edit and is caught by two scripts. |
+| `map-fork-joined` | As strict. The edit is the same, and the script that it now names fails under it. The one that it named before is unchanged. |
+| `R11-bookmark-none` | As strict. It takes all bookmarks away, as it did. |
+| The tests that are no longer expected to fail, in `copies.rs`, `given_up.rs`, `wrong_rows.rs`, `foreign_parts.rs`, `bad_sectors.rs`, `bookmarks.rs`, `forks.rs`, `impossible.rs` and `set_back.rs` | Stricter. None has lost an assertion, and the bad inode fails more calls than it did. |
+| `with_a_hole`, `with_a_false_row`, `hear_an_old_letter_first`, `with_only_replica`, and `with_an_arrival_of_the_highest_rank` in `left_folders.rs` | As strict. Each is a setup that was moved or given a parameter, with the same steps in the same order. |
+| `change_block` and `a_changed_offset_in_a_block_does_not_crash_its_reader` | As strict. The same bit is flipped, and the child runs only this test, so no other can crash it. |
+| Helpers in `given_up.rs`, `forks.rs` and `quarantine.rs`, and the imports of `script.rs` | As strict. Only what may call them has changed. |
+| `a_fork_is_found_after_more_epochs_than_a_node_keeps_hashes_of` | As strict. The node that is crashed takes no part in the assertion. |
+| The simulator's disk, which refuses a chunk with an outcome that does not decode | As strict. A node does the same, which a test in `chunk.rs` checks, and any other chunk is staged as before. |
+| `the-harness-fails-on-a-slow-machine.sh` | Stricter. Without `BUSY` it starts one busy loop, as before. `BUSY=6` is a further story beside that one. |
+| `rows-that-were-unreadable-for-a-while-stay-lost.sh` | Stricter. Its `open` fails only in the further story `HIDES=inode`. |
+| The corpora `chunk` and `segments` | Stricter. Their lines have only changed places, and each of the five corpora has every input that it had. |
+
+### Two files that were too long
+
+The scripts about a range that passes between two folders have moved from `reprieves.rs` to `two_folders.rs`, and the last five tests of the command's `folders.rs` to `anchors.rs`. No line of a test has changed.
+The sections above name the files as they were.

@@ -87,4 +87,5 @@ fn a_changed_count_of_restarts_does_not_hide_its_block() {
     let output = child.output().unwrap();
     let is_old = String::from_utf8_lossy(&output.stderr).contains("failed: an old row is loaded");
     assert!(output.status.code().is_some() && !is_old, "the process crashed, or an old row is loaded");
+    assert!(output.status.success(), "{output:?}");
 }

@@ -279,6 +279,17 @@ fn an_unreadable_copy_costs_its_span_and_is_not_installed_again() {
 }
 
 #[test]
+fn a_copy_with_one_unreadable_seal_costs_no_row() {
+    let mut disk = Disk::new();
+    let install = disk.stage(1);
+    let _fault = Fault::new(&disk.files("staged/1", "seal")[0], ALL);
+    disk.repair(&disk.store().write(&install).unwrap_err(), &install);
+    disk.store().flush().unwrap();
+    disk.reopen(&[]);
+    assert_eq!(disk.count_lost(), 0);
+}
+
+#[test]
 fn a_table_whose_inode_is_unreadable_does_not_end_the_node() {
     let mut disk = Disk::new();
     disk.store = None;

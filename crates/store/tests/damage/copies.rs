@@ -18,7 +18,7 @@ fn links_to(disk: &Disk, name: &str, aside: &TempDir) -> Vec<PathBuf> {
 fn a_copy_that_failed_a_checksum_is_taken_back_once_it_passes() {
     for (file, place) in [("seal", 3), ("1.sst", -20), ("2.sst", -20)] {
         let (mut disk, aside) = (Disk::new(), tempfile::tempdir().unwrap());
-        disk.write(StoreEdit::Write(put(0..ROWS, 9))).unwrap();
+        disk.write(StoreEdit::Write(put(0..ROWS + 1, 9))).unwrap();
         disk.store().flush().unwrap();
         let mut install = disk.stage(1);
         install[0].edits.insert(0, StoreEdit::Write(put(0..9, 8)));
@@ -30,6 +30,10 @@ fn a_copy_that_failed_a_checksum_is_taken_back_once_it_passes() {
         disk.store().flush().unwrap();
         disk.reopen(&[]);
         disk.assert_copy_is_lost(file);
+        let old_row = ReadWork::Load(vec![(ReadId(0), cells(ROWS..ROWS + 1).next().unwrap())]);
+        let is_gone =
+            matches!(disk.store().read(old_row), Ok(Completion::Loaded(rows)) if rows[0].1.is_none());
+        assert!(is_gone || file == "seal", "a row that the copy lacks is neither gone nor lost");
 
         flip(&bad[0], place);
         disk.reopen(&[]);

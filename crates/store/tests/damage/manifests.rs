@@ -86,6 +86,20 @@ fn a_manifest_that_loses_its_end_does_not_bring_back_notes_that_have_a_hole() {
     });
 }
 
+/// The first records name a table that is gone, as after a compaction, and not the one that has the newest rows.
+#[test]
+fn a_manifest_that_loses_its_end_and_names_a_missing_table_gives_no_old_row() {
+    lose_each_end_after(|node| {
+        for step in [Step::Put(100..160, 7), Step::Put(130..190, 8), Step::Put(0..0, 0)] {
+            node.write(step).unwrap();
+            node.trim().unwrap();
+        }
+        node.disk.store = None;
+        let mut tables = node.disk.files("rows-v2", ".sst").into_iter();
+        fs::remove_file(tables.find(|table| find(table, &label(7)).is_some()).unwrap()).unwrap();
+    });
+}
+
 /// RocksDB would never get as far as the bad sector.
 #[test]
 fn a_manifest_is_not_read_for_ever_because_a_bad_sector_follows_its_flipped_type() {

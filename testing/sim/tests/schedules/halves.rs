@@ -110,8 +110,7 @@ fn holes_are_patched_by_replicas_that_are_each_behind_in_one_half() {
 }
 
 /// 1 has missed a generation of the right range. In the left it has missed a write and has a hole, but it alone has what 3 has lost.
-#[test]
-fn a_replica_that_is_unfilled_in_one_half_and_has_a_hole_in_the_other_gives_the_rest() {
+fn take_from_a_half_with_a_hole(more_holes: u32) {
     let (mut cluster, unserved) = two_ranges_without_backlogs();
     cluster.commit(2, &["k0.a", "k0.b"]);
     cluster.run_for(FORGETTING);
@@ -126,9 +125,16 @@ fn a_replica_that_is_unfilled_in_one_half_and_has_a_hole_in_the_other_gives_the_
     cluster.run_for(ms(100));
     cluster.lose_keys(1, "k0.a", "k0.b");
     cluster.lose_keys(3, "k0.b", "k0.c");
+    (0..more_holes).for_each(|hole| cluster.lose_keys(3, &format!("k0.d{hole}a"), &format!("k0.d{hole}b")));
     unserved.into_iter().chain([gap]).for_each(|rule| cluster.lift(rule));
     [1, 3].into_iter().for_each(|machine| cluster.start(machine));
     cluster.run_until(|cluster| cluster.map().range(RangeId(1)).unwrap().step().is_none());
     assert_eq!(["k0.a", "k0.b", "k1"].map(|list| cluster.read(1, list)), ["1,", "1,", "2,"]);
     cluster.finish();
+}
+
+/// With many holes 3 asks for no patch until it is offered one.
+#[test]
+fn a_replica_that_is_unfilled_in_one_half_and_has_a_hole_in_the_other_gives_the_rest() {
+    [0, 16].into_iter().for_each(take_from_a_half_with_a_hole);
 }

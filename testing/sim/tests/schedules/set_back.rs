@@ -2,7 +2,7 @@
 
 use tessera_protocol::Overrule;
 use tessera_protocol::report::{Condition, Event};
-use tessera_sim::RuleId;
+use tessera_sim::{RuleId, Trace};
 
 use super::forks::revoke;
 use super::irreparable::has_both_writes_or_refuses;
@@ -108,7 +108,10 @@ fn a_halt_that_nobody_has_heard_of_ends_at_an_operators_word() {
 
 /// 2 loses writes of which 1 has heard over a link that works one way. 6 has asked for the votes, and is dead.
 fn set_back_beside_a_listener() -> (Script, [RuleId; 2]) {
-    let [snapshot, mut cluster] = twins();
+    set_back_one_beside_a_listener(twins())
+}
+
+fn set_back_one_beside_a_listener([snapshot, mut cluster]: [Script; 2]) -> (Script, [RuleId; 2]) {
     let missed = cluster.isolate(&[3]);
     let apart = cluster.isolate(&[1, 2, 6]);
     let unheard = cluster.discard(|parcel| (parcel.from.0, parcel.to.0) == (1, 2));
@@ -128,6 +131,25 @@ fn a_witness_that_has_only_listened_is_heeded_while_the_journal_is_short_of_what
     hear_the_witness_for_a_while(&mut cluster, rules);
     has_both_writes_or_refuses(&mut cluster);
     assert!(cluster.count(Event::RollbackFound) > 0);
+}
+
+/// In both histories 2 has written more letters to 1 than it keeps postmarks of, and has heard no answer. It has written
+/// more in the one that goes on, so only the length of its journal tells.
+#[test]
+fn a_witness_whose_postmarks_cannot_be_checked_is_heeded_while_the_journal_is_short_of_what_it_saw() {
+    let (mut cluster, rules) = set_back_one_beside_a_listener([17_500, 17_000].map(|reads| {
+        let mut plan = Plan::unattended(OPERATOR as usize, &[&[1, 2, 3], &[2, 4, 5]]);
+        plan.layout.last_mut().unwrap().1 = (8..=OPERATOR).map(NodeId).collect();
+        let mut cluster = Script::traced(plan, Trace::default());
+        cluster.commit(1, &["k0"]);
+        cluster.run_for(FORGETTING);
+        let unheard = cluster.discard(|parcel| (parcel.from.0, parcel.to.0) == (1, 2));
+        (0..reads).for_each(|_| _ = cluster.read(2, "k0"));
+        cluster.lift(unheard);
+        cluster
+    }));
+    hear_the_witness_for_a_while(&mut cluster, rules);
+    assert!(cluster.count(Event::RollbackFound) > 0, "the set-back is not found");
 }
 
 #[test]

@@ -37,6 +37,10 @@ By hand, three real processes each had zeros for their manifest's last three rec
 **Cost.** Such tables now take room until an operator deletes them, or the node needs the room and its peers hold its ranges. A node that has lost all its rows, and is killed while it writes a table before it has stored its first mark,
 keeps one more such folder, which it would not need. No format has changed.
 
+**A second reading** tried to make a sound node give up its tables, and could not. The look at the mark reads the same note as the open, so tables are given up only at a start that would have reported all rows lost anyway.
+On real processes, no start reported damage or kept a folder in three minutes of kills and power cuts, three of kills, full disks and failed writes, 300 kills around a first start, or 160 of a node without load.
+A node whose tables had been deleted was killed 100 times, each within 150 ms of its start. It kept three folders before it stored a mark, and became whole. Such a node was not tried on a full disk.
+
 ## What is left
 
 If the journal still has all that follows the older mark, nothing speaks against the manifest, so the newer tables are deleted and the replay writes their rows again. But it cannot bring back a copy that was installed since and whose files a flush has released,

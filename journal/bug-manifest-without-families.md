@@ -12,6 +12,9 @@ A kill during the first open of a store can leave the same manifest. If nothing 
 **Tests.** `a_store_that_loses_the_name_of_its_manifest_before_it_has_tables_is_repaired` and `a_first_manifest_that_loses_its_end_beside_an_offered_table_does_not_end_the_node` in `crates/store/tests/damage/manifests.rs` both fail without the fix.
 Both cases were played again on three processes. The node no longer ends, and becomes whole.
 
+**A second reading** found no way for a kill to bring this on a store that has tables, since every later manifest names the families before `CURRENT` names it. None of 300 kills around a first start kept a folder.
+A node that had lost its tables and was killed again and again met the case above once, and went on.
+
 **Fixes that failed.** None.
 
 **Cost.** None. No format has changed.

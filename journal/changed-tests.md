@@ -769,7 +769,7 @@ Node 2 then showed it to the true node 5, which had never written it, and so rig
 
 ## A rollback that is exposed after it seemed harmless
 
-This has not had a second reading yet. Seed 800055329, without late fences, ended at `cd7b700` with a range whose replicas n1 and n4 were both lost. **The simulator had taken two disks of three.**
+Seed 800055329, without late fences, ended at `cd7b700` with a range whose replicas n1 and n4 were both lost. **The simulator had taken two disks of three.**
 
 - n1 held no range when it was set back, and only n4, which was paused, could tell. So n1 served, and at 584 ms the simulator counted the rollback as got over.
 - A move then filled n1, which asked for the joint step. At 617 ms n4 exposed it, and it set its disk aside. Its request arrived all the same. Its application as a new member waited, since R16 needed a word from n2, who was not heard.
@@ -788,10 +788,17 @@ The other order is still possible, in which the second disk is taken before the 
 `a_storm_takes_no_second_disk_after_a_rollback_that_is_exposed_late` runs the seed, and fails without the correction. The new script `a_newcomers_disk_that_was_exposed_late_is_taken_back_when_its_witness_is_disowned` keeps
 the story with both losses. It demands that only force takes the second disk, that the range then refuses, and that it has every write once the first is taken back.
 
+**A second reading** finds the storm **as strict** in what it demands, and agrees that the simulator was wrong: it promises to take one disk at a time, and no protocol serves a range that has lost two of three.
+Without the correction the seed ends in a request that never ends, and not in a wrong answer. The reopened injury begins no truce, since the new disk is not suspect, and excuses no exit. It adds the demand that the disk is made good.
+It holds off the next injury a little longer than is said above, until the machine serves again and no range is moving, as every rollback that is exposed at once does too. The script keeps the one story that is no longer drawn.
+
 ## A kept copy's tables, and a manifest that ends in zeros
 
-None of these has had a second reading yet. All are in `crates/store/tests/passing_faults.rs`.
+All are in `crates/store/tests/passing_faults.rs`.
 
 - `a_copy_from_another_history_is_not_taken_back_because_its_seal_was_bad_during_the_replay` now tells its helper which part to replace, and names the same one. It is **as strict**.
 - `a_manifest_whose_end_is_read_as_zeros_has_no_table_deleted` is [no longer expected to fail](bug-manifest-length-deletes-tables.md). Its starts, and those of `a_flipped_bit_in_the_length_of_a_manifests_record_has_no_table_deleted`,
   now first ask what a node's start asks: whether the store is behind its journal and has tables that its manifest does not name. Their demands are unchanged, and a new test in `crates/node/src/replay.rs` plays the node's own start.
+
+**A second reading** finds the first **as strict**, and the test of the zeros **stricter**, since it must now pass. The test of the flipped bit had become **weaker**: with the check for a wrong length taken out it still passed,
+because the new question kept its tables. Its starts no longer ask that, so it is as it was, and fails again without that check. The two tests of [a manifest that lacks the families](bug-manifest-without-families.md) are new, and replace none.

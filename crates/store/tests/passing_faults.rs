@@ -84,7 +84,7 @@ fn records(manifest: &[u8]) -> Vec<usize> {
 }
 
 /// A manifest is harmed at the start of each of its records in turn, for one start. The journal has been trimmed.
-fn harm_each_record(harm: fn(&mut [u8])) {
+fn harm_each_record(before_open: fn(&Path), harm: fn(&mut [u8])) {
     for record in 0.. {
         let (folder, options) = (tempfile::tempdir().unwrap(), Options::small());
         let [path, manifest] = ["store", "aside"].map(|name| folder.path().join(name));
@@ -94,9 +94,7 @@ fn harm_each_record(harm: fn(&mut [u8])) {
 
         let start_with = |bytes: &[u8]| {
             fs::write(&manifest, bytes).unwrap();
-            if Origin::peek(&path).is_some_and(|origin| origin.mark == Position(0)) {
-                keep_unnamed_tables(&path).unwrap();
-            }
+            before_open(&path);
             let store = Store::open(&path, &options).unwrap_or_else(|report| {
                 repair(&path, &options, &report).unwrap();
                 Store::open(&path, &options).unwrap()
@@ -119,6 +117,13 @@ fn harm_each_record(harm: fn(&mut [u8])) {
     }
 }
 
+/// As a node's start does, whose journal begins after the first batch.
+fn keep_tables_if_behind(store: &Path) {
+    if Origin::peek(store).is_some_and(|origin| origin.mark == Position(0)) {
+        keep_unnamed_tables(store).unwrap();
+    }
+}
+
 /// Returns the manifest of the closed store.
 fn save_a_row(folder: &Path) -> PathBuf {
     let (store, rows) = (Store::open(folder, &Options::small()).unwrap(), folder.join("rows-v2"));
@@ -131,7 +136,7 @@ fn save_a_row(folder: &Path) -> PathBuf {
 /// The length then points beyond the end of the file, as that of a record does which a crash has cut short.
 #[test]
 fn a_flipped_bit_in_the_length_of_a_manifests_record_has_no_table_deleted() {
-    harm_each_record(|records| records[5] ^= 64);
+    harm_each_record(|_| {}, |records| records[5] ^= 64);
 }
 
 #[test]
@@ -153,7 +158,7 @@ fn a_length_in_the_manifest_that_stays_wrong_costs_no_row() {
 /// A crash can leave the same manifest, but not beside such a journal.
 #[test]
 fn a_manifest_whose_end_is_read_as_zeros_has_no_table_deleted() {
-    harm_each_record(|records| records.fill(0));
+    harm_each_record(keep_tables_if_behind, |records| records.fill(0));
 }
 
 /// An open bug. See "Known issues" in the README. The journal still has the install, so nothing speaks against the manifest,

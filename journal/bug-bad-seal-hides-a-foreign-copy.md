@@ -15,7 +15,4 @@ The case was not played on real processes, which would take a machine that is se
 
 **Cost.** Each install that is replayed writes and syncs one more file of eight bytes. A kept copy gives no rows back while that file is bad. A folder without the file is read as before, so the format has the same number.
 
-**A second reading** broke the fix in one way. A replay that could read neither seal did not compare the copy's tables either. So if the seals were the store's own and one table was the other history's, its row was served once a seal was right again.
-A taking back now compares each sound table with its seal too (`tables_in`), and `a_table_from_another_history_is_not_taken_back_because_its_seal_was_bad_during_the_replay` finds the wrong row without that.
-Each start that still needs a kept copy therefore reads it once more. This case was not played on real processes either. The reader also went through `discard_unless` with each of the two seals missing, bad or foreign, and found no other fault.
-A third reader found, by reading, that this comparison refuses no copy of the store's own: a table that is damaged, missing or unreadable does not count as another, and only an install that has failed keeps a copy.
+**A second reading** broke the fix in one way, by [a single table of the other history](bug-bad-seals-hide-a-foreign-table.md). The reader also went through `discard_unless` with each of the two seals missing, bad or foreign, and found no other fault.

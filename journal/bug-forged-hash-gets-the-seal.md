@@ -6,18 +6,11 @@ It would then have every seal and the right hash, so it would be listened to, an
 **Cause.** A delta names its parent by the map's hash. That is made from a sum of 64-bit digests, so eight fields that may vary are enough for a generalised birthday search.
 
 **Fix.** A delta that adds a seal names its parent by an HMAC-SHA-256 of the whole encoded map, keyed by the seal and cut to 64 bits (`crates/map/src/seal.rs`). The removed node does not know the seal, so it has nothing to search for.
-The deceived member cannot apply that delta, and is not listened to.
-
-At first it was not told of a fork either, and went on answering its own clients. Now a delta for its next epoch that does not apply, from a peer that shows more seals, marks its map as a dead end (`member/lineage.rs`).
-It then stops, with the alarm for a fork, while it hears such peers. A letter that lacks one of its seals marks nothing, so a deceived member cannot do this to a sound one. The mark is not journaled, so after a start the node serves until that delta comes again.
-A node that is over 64 epochs behind is given the whole true map instead, and takes it.
-
-A second reader looked for a false stop, and found none by reading. A true delta always applies to the true map before it, and one that is repeated or early marks nothing.
-A node whose map is a dead end no longer asks for the whole map, so it does not mend itself when the others get 64 epochs ahead.
+The deceived member cannot apply that delta, and is not listened to. [It now stops, too](bug-forged-hash-stops-nobody.md).
 
 **What lost.** A cryptographic hash for every map. A sum of those is still open to the same search, and one pass over the map in each epoch is too dear.
 
-**Test.** `a_forged_map_with_the_hash_of_a_true_one_is_given_no_seal`, and `a_node_whose_forged_map_has_the_hash_of_a_true_one_stops_when_it_hears_from_a_member` with the mutant `map-fork-dead-end`.
+**Test.** `a_forged_map_with_the_hash_of_a_true_one_is_given_no_seal`.
 
 **Cost.** Each node encodes and hashes its map once for each removal under TLS, and again if it replays that delta. This was not measured. The layout of a delta is the same, but one that an earlier build wrote with a seal no longer applies;
 no such build was released with this folder format. The map's crate now depends on `ring`.

@@ -35,6 +35,4 @@ Every member now counts how often a growth was undone, and as a planner waits 2 
 So planners can still undo each other's moves, but in the end only about once an hour, and any such move is safe. The count is kept in memory, so after a long dispute the range may get its five replicas that much later.
 The test is `a_fifth_node_that_cannot_take_the_system_range_has_it_resized_ever_more_rarely`, with the mutant `bug-regrowth`.
 
-**What a third reader found.** Every shrinking counted as a growth undone, however long ago that was, and the count was never lowered. So ordinary outages of a fifth node added up. After the seventh, the range still had three replicas a minute after the node was back, and the twelfth would have cost 68 minutes.
-A growth that has lasted for 160 s now sets the count back to zero. The cost is that a dispute as slow as that is not damped. The test is `the_system_range_grows_back_promptly_after_each_of_many_outages`, with the mutant `bug-regrowth-outages`.
-A growth that is held back does not hide the replacement of a dead replica, which a plan puts first. That was read, and not played.
+A third reader found that [ordinary outages lengthened that pause too](bug-outages-delay-the-system-range.md).

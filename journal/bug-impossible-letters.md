@@ -20,13 +20,7 @@ decode, and such a delta is now ignored. The other was a chunk of rows that the 
 
 The tests are in `schedules/impossible.rs`, with the mutants `impossible-read` and `impossible-delta`. The check costs a few comparisons for each message, and was not measured.
 
-**The rows of a copy** are in the store's own format, which the protocol does not read, so an outcome among them that did not decode ended the node that loaded it.
-To answer for such a row instead would turn a row that was spoilt in memory into a wrong answer. So the thread that stages a chunk now looks for a row that passes its checksum and cannot be loaded. If it finds one, the taker logs that,
-gives the copy up, and prefers another source. `a_copy_with_an_outcome_row_that_does_not_decode_ends_no_node` was expected to fail and now passes, with the mutant `impossible-rows`. The real store's check has a test in `copy/chunk.rs`.
-No lying peer was played on real processes. Each chunk is read once more, and each outcome in it decoded, which was not measured. A source with such a row can give no copy of it until it is repaired, or the outcome expires.
-
-A second reader looked for a sound row that would be refused, and found none: one function writes all outcome rows, and the check decodes them as a load does. `a_chunk_is_refused_only_if_it_has_a_row_that_cannot_be_loaded` in `node/src/disk.rs` now
-gives a node's disk both kinds of chunk from a real store.
+**The rows of a copy** are in the store's own format, and [are now checked as they are staged](bug-copied-row-ends-its-taker.md).
 
 **What is left.** A chunk whose keys are out of order, or whose rows belong to another range, still ends its taker with an error. `rows_that_are_out_of_order_are_found` in `copy/chunk.rs` is expected to fail.
 Maps and deltas that decode are not checked either, and the fuzzer did not change them. A lie that is possible still passes: a timestamp just within the bound drags the cluster's time along, and a second decision halts its range.

@@ -20,17 +20,9 @@ Now the folder's name is enough. `rows_come_back_though_the_list_of_their_tables
 
 A further reader of the code found no fault in telling given-up tables by the name of their folder, and staged no new case.
 
-## Failed flushes, and a folder that cannot be listed
+## Failed flushes
 
 A model had [forgotten an author after many failed flushes](bug-long-ways-back.md). A node cannot, by reading `node/src/replay.rs`. It flushes the store, and the note of authors, before it adds a boot, and a start at which either fails
 ends without one. `the_journal_never_forgets_who_wrote_the_tables_though_no_life_flushes_them` plays a hundred lives that never flush, through a node's own start, and the rows then come back. It makes no flush fail.
 
-**How it showed.** That reading found another way. If `store/damaged` could not be listed, a start took it for empty, and added nothing to the note. After 32 such starts the rows stayed lost, although the folder could be read again. No row was wrong.
-
-**Fix.** A folder that cannot be listed counts as one that has tables which were given up. That only makes a start note what its journal says, and the writes to rows that are lost.
-
-**Test.** `rows_come_back_though_the_folder_with_their_tables_was_hidden_for_many_starts` in `crates/store/tests/damage/authors.rs` fails without the fix. It was not played on real processes.
-
-**Cost.** One more flush at such a start, if rows are lost. No format has changed.
-
-A second reader followed both uses of that answer. Tables are taken back only from a folder that can be listed, and only after their authors are compared, so a wrong "yes" cannot bring a row back. No new case was staged.
+That reading found [another way to forget one](bug-unlisted-folder-forgets-authors.md).

@@ -15,7 +15,7 @@ the first folder's mark on, and the topmost note of a cell is its last write.
 so that its journal of four boots forgot who wrote the live tables. A node cannot get there. Unless its journal was trimmed since its last start, which takes a flush, it flushes before it adds a boot (`Replay::will_trim`), so the author
 of its tables is among the last three of its 32 boots. A second reader saw that seed pass with a journal of 32 boots, and 40 seeds pass with such flushes, which the model now makes whenever `FAULTS` is set.
 The models flush only after they have added the boot, and go on if that fails. So a long run of failed flushes can still make their journal forget, as it did in one of about 460 stories of a wider model that also cut manifests and made holes. None gave a wrong row.
-That is [the models' fault alone](bug-long-ways-back-forget-their-authors.md#failed-flushes-and-a-folder-that-cannot-be-listed).
+That is [the models' fault alone](bug-long-ways-back-forget-their-authors.md#failed-flushes).
 On real processes, `rows-that-were-unreadable-for-a-while-stay-lost.sh` with `HIDES=manifest AGAIN=5` fails without the fix and passes with it.
 
 **Cost.** A start that takes rows back reads them twice. No format has changed.

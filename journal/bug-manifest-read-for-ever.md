@@ -16,6 +16,5 @@ The repair then gives up the tables, as for any other damage to the manifest. Th
 
 **Cost.** The manifest is read once more at each open.
 
-**A second reading** compared the check with RocksDB's reader, case by case, and found the list of types complete. It broke the fix in one way: a manifest with a bad sector was not checked at all, although RocksDB reads the blocks before
-that sector, and so still spun on a flipped type there. The check now reads block by block too. `a_manifest_is_not_read_for_ever_because_a_bad_sector_follows_its_flipped_type` in `store/tests/damage/manifests.rs` fails without that.
+**A second reading** compared the check with RocksDB's reader, case by case, and found the list of types complete. It broke the fix in one way, by [a bad sector after the flipped type](bug-bad-sector-hides-a-flipped-type.md).
 It also found that [a flipped bit in a length had tables deleted](bug-manifest-length-deletes-tables.md). [Random damage](bug-malformed-block.md#a-second-reading) to manifests showed no other hang.

@@ -22,11 +22,4 @@ The seed passes too. The story was not played on real processes, where it lasts 
 
 **Cost.** A repair is reported later by one sync and one write to the store. The answer for R16 may take one sync longer.
 
-## A second reading
-
-**`/readyz` still spoke too soon.** It went from "being refilled; stop no other node until this one is ready" to 200 as soon as the copy's record was appended, and so did the node's state in `tessera status`. A script that took this as leave to risk the other replicas lost the range, just as above.
-A node now counts as refilling until its store has the last copy of each range in which it votes. The test is `a_node_is_ready_only_when_no_kill_can_undo_its_repair`, with the mutant `R11-repair-ready`.
-The cost is that a node is ready one sync and one write to the store later, and is called refilling for that moment after any copy. Splits, merges and the wake-up after the store's write were read, and no wait was found that does not end.
-
-A third reader polled `/readyz` of four real nodes every 3 ms, through 33 moves under load, and none was ever called refilling. A copy's edit is in the very batch that is awaited, so an idle node gets ready too.
-A newcomer does say "not serving" for up to 25 ms as its move begins, as it did before this change.
+**A second reading** found that [`/readyz` still spoke too soon](bug-ready-before-its-repair-lasts.md).

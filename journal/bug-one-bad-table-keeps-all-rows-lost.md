@@ -20,8 +20,7 @@ And a kept copy was opened whole or not at all, by a seal that had no spare.
 - A manifest that has lost its end may name tables that a compaction has deleted since. It still shows [a state that a crash could have left](bug-a-short-manifest-opens-a-hole.md), which is used only if the noted writes go back to its mark.
 - A replay compares the spare seal with the journal's hash if the first is damaged, and drops the copy if it is another's.
 
-**One more bug** showed on the way. RocksDB passes over zeros up to the end of a block of the manifest. If the next block began with a whole record, a live store opened without the tables that the lost records had added, under a later mark, and gave older rows.
-The refusal above mends that, and `a_manifest_that_has_lost_records_from_its_midst_is_not_believed` finds a wrong row without it.
+**One more bug** showed on the way, which the refusal above mends: [a manifest with a gap gave older rows](bug-manifest-with-a-gap.md).
 
 **Tests.** Three tests in `given_up.rs` and `copies.rs` were expected to fail and now pass. `crates/store/tests/damage/passing_over.rs` has more, and `no_row_is_ever_wrong_whichever_tables_are_missing` compares the store with a model while tables of any kind vanish and return.
 Six tests that demanded the larger loss [were changed](changed-tests.md).

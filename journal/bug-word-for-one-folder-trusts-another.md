@@ -49,4 +49,4 @@ Dropping the mark lost nothing. The mark vouched for no disk and accused none, s
 
 **A bug that the fix caused.** The node refused a ruling without a life before it had looked at the caller's role or the cluster's name, and wrote no audit line. The short runs of promises 32 and 49 found that. The refusal now comes after those checks,
 and `a_ruling_that_names_no_life_is_told_why_it_has_changed_nothing` demands its line.
-A second reader found the same for a word that names another node than the one that it reaches, and for a ruling of an unknown kind. All refusals now take the same way, and `a_word_that_reaches_the_wrong_node_is_in_its_audit_log` shows it on real processes.
+A second reader found [the same for two other refusals](bug-stray-word-leaves-no-audit-line.md).

@@ -797,8 +797,11 @@ It holds off the next injury a little longer than is said above, until the machi
 All are in `crates/store/tests/passing_faults.rs`.
 
 - `a_copy_from_another_history_is_not_taken_back_because_its_seal_was_bad_during_the_replay` now tells its helper which part to replace, and names the same one. It is **as strict**.
-- `a_manifest_whose_end_is_read_as_zeros_has_no_table_deleted` is [no longer expected to fail](bug-manifest-length-deletes-tables.md). Its starts, and those of `a_flipped_bit_in_the_length_of_a_manifests_record_has_no_table_deleted`,
+- `a_manifest_whose_end_is_read_as_zeros_has_no_table_deleted` is [no longer expected to fail](bug-manifest-ends-in-zeros.md). Its starts, and those of `a_flipped_bit_in_the_length_of_a_manifests_record_has_no_table_deleted`,
   now first ask what a node's start asks: whether the store is behind its journal and has tables that its manifest does not name. Their demands are unchanged, and a new test in `crates/node/src/replay.rs` plays the node's own start.
+
+**A second reading** finds the first **as strict**, and the test of the zeros **stricter**, since it must now pass. The test of the flipped bit had become **weaker**: with the check for a wrong length taken out it still passed,
+because the new question kept its tables. Its starts no longer ask that, so it is as it was, and fails again without that check. The two tests of [a manifest that lacks the families](bug-manifest-without-families.md) are new, and replace none.
 
 ## Four mutants that their named tests had ceased to catch
 
@@ -831,7 +834,7 @@ Each mutant with a second edit was also run with its first edit alone, against t
 ### Weaker, and left so
 
 `R11-bookmark-outdated` and `R11-bookmark-retired` pass `bookmarks.rs` under either of their two edits alone, and fail under both. The scripts are unchanged and still show that a source refuses such a bookmark.
-For a source that has all its rows, the comparison of frontiers repeats the older checks, so no small change to the scripts tells them apart. No mutant takes out that comparison alone, although it is the only guard where a source's rows are stale.
+For a source that has all its rows, the comparison of frontiers repeats the older checks, so no small change to the scripts tells them apart. Where a source's rows are stale it is the only guard, and there `R11-bookmark-stale-rows` takes it out alone.
 
 ### As strict, or stricter
 
@@ -855,5 +858,22 @@ For a source that has all its rows, the comparison of frontiers repeats the olde
 The scripts about a range that passes between two folders have moved from `reprieves.rs` to `two_folders.rs`, and the last five tests of the command's `folders.rs` to `anchors.rs`. No line of a test has changed.
 The sections above name the files as they were.
 
-**A second reading** finds the first **as strict**, and the test of the zeros **stricter**, since it must now pass. The test of the flipped bit had become **weaker**: with the check for a wrong length taken out it still passed,
-because the new question kept its tables. Its starts no longer ask that, so it is as it was, and fails again without that check. The two tests of [a manifest that lacks the families](bug-manifest-without-families.md) are new, and replace none.
+## A second reading of the last corrections
+
+Someone who wrote none of them read the changes to existing tests and mutants in `15afe00`, `2418355`, `a1eea44`, `38f07fd` and `f624f63`. This reader ran nothing.
+
+| what | verdict |
+|---|---|
+| `a_fork_is_found_after_more_epochs_than_a_node_keeps_hashes_of` | **As strict.** Node 5 is crashed after the last restart, and no time passes before the other branch's letter is given to node 2. The assertion, which looks only at node 2, and the expected message are the same. |
+| The mutants `steady-gap`, `bug-long-queue`, `seal-missed` and `seal-unmet` | **As strict.** Each has the edit that it had, and must still fail a named script. The scripts that they named before are unchanged. The new script of the queue has the same limit of 300 ms. |
+| The move to `two_folders.rs` and `anchors.rs` | **A pure move.** The lines that went and those that came differ only in imports, two comments at the heads of files, two lines that declare the modules, and `pub` on three functions. No mutant names a test by its file. |
+| `a_changed_count_of_restarts_does_not_hide_its_block` | **Stricter.** The new assertion comes last, and its message is not the expected one, so it cannot stand in for the bug. |
+| `a_copy_that_failed_a_checksum_is_taken_back_once_it_passes` | **Stricter.** It has one more old row and one more demand, and keeps its faults and all its other demands. |
+| `a_replica_that_is_unfilled_in_one_half_and_has_a_hole_in_the_other_gives_the_rest` | **Stricter.** Its first play is the old script, step for step. |
+| `set_back_beside_a_listener` | **As strict.** It passes the same twins to the same steps. |
+| `R11-patch-ends-backlog` and `R11-half-gives-no-patch` | **Stricter.** Each breaks less, and must fail the same script. |
+| `a_flipped_bit_in_the_length_of_a_manifests_record_has_no_table_deleted` | **Stricter**, and as it first was: nothing keeps its tables but the fix. The test of the zeros asks what it asked before. |
+
+**Five mutants are held a little more loosely.** A mutant names its test by a part of the name, and any one failing test with that part will do. The names of three new scripts have such a part:
+`certifies_nothing` for `R14-notice`, `steady-unfollowed` and `steady-message`, `a_map_that_lacks_a_seal` for `seal-unshown`, and `is_heeded_while_the_journal_is_short` for `R14-set-back`.
+Each mutant must still be caught by a script about its rule, but the run would no longer notice if the older script alone ceased to catch it.

@@ -877,3 +877,4 @@ Someone who wrote none of them read the changes to existing tests and mutants in
 **Five mutants are held a little more loosely.** A mutant names its test by a part of the name, and any one failing test with that part will do. The names of three new scripts have such a part:
 `certifies_nothing` for `R14-notice`, `steady-unfollowed` and `steady-message`, `a_map_that_lacks_a_seal` for `seal-unshown`, and `is_heeded_while_the_journal_is_short` for `R14-set-back`.
 Each mutant must still be caught by a script about its rule, but the run would no longer notice if the older script alone ceased to catch it.
+Those five, and `slots-unstored`, have since been given names that match only the older script.

@@ -20,6 +20,7 @@ Of 362 random flips in a plain and a compressed block, many aimed at its end, 31
 - A changed restart offset, or count of them, can crash RocksDB in a search, before anything reports the block. It does so at each such read, until the node gets an empty disk. The 26 flips that gave no verdict were all there, and the six of that kind that were looked at had crashed.
   `store/tests/block_offsets.rs` shows that, and is expected to fail.
 - One bit turns a row's type into that of a deletion, and the row is read as absent. `a_row_whose_type_has_changed_is_not_read_as_absent` shows that, and is expected to fail.
+- A changed length of a value can crash the node too, in `BlockIter::UpdateKey`. On real processes one node crashed 18 times before a read reported the block and it was repaired. That depends on the block's layout, and has no test of its own.
 - One bit turns a count of two restarts into none. The block then reads as empty, and older rows are given in its place with no report, unless the load crashes on a pointer that RocksDB has not set. `a_changed_count_of_restarts_does_not_hide_its_block` shows that, and is expected to fail.
 
 ## A second reading

@@ -11,6 +11,51 @@ has every run, the failed ones too. The tools share no code with `testing/`, and
 
 All runs were on one machine, on five to eight cores that they often shared with each other.
 
+## 6c80def
+
+Someone who wrote none of the code made each run once, with a new seed, on eight cores of a busy machine. Only the two controls repeat a seed, to learn whether a crash was new. No tool had to be changed for the new formats, and no log had a panic.
+
+### What was broken
+
+Data was lost from a replica, or a wrong answer given, only where a block was changed and its checksum then made to hold. The young store that loses `CURRENT` or the end of its manifest no longer ends its node.
+
+| promises | what happened | cause |
+|---|---|---|
+| 1, 3, 4, 27, 39, 40 | One bit of a type or a key was flipped on one replica, in a block whose checksum was then made to hold. A confirmed row read as absent to the end of the run, or as its older value until it was repaired. | [A known issue](bug-malformed-block.md). |
+| 37, 40 | Such a bit in a block's count of restarts crashed its node 51 times. The block was not repaired, and `tessera check` did not end. | The same issue. |
+| 37 | Such a bit in the length of a value crashed its node 18 times in 25 s, in RocksDB's `BlockIter::UpdateKey`, before a read reported the block and it was repaired. No answer was wrong. | The same issue, but no length had been seen to crash a node before. cd7b700 crashes there too. |
+| 10 | A replica that kept restarting beside a dead one did not finish its copy while that lasted. | A known issue. |
+| 10, 12 | After power cuts, progress needed an operator's word 8 times in the long run, and 11 times in the others. | The known price of the anchor. These waits were not compared with the faults one by one. |
+| 15, by its letter | A node that had waited on an old copy of its folder set the right one aside, both times. Nothing was lost. | A known issue. |
+| 52 | The short run gives `tessera node trust` no `--life`. | The run is out of date, as below. |
+
+### The runs
+
+| run | seed | calls | verdict |
+|---|---|--:|---|
+| the check, for 6 minutes, with its rollback and its nearly full disk | 875096025 | 769,377 | All 44 promises that it tests held. |
+| the check's long form, cut to 14 minutes and without those two, with 282 faults | 675562656 | 1,485,087 | All 44 held. |
+| the extended check | 987975370 | 224,526 | All 42 that it tested held, and all 43 faults were staged. |
+| 26 power cuts on ext4 with a volatile cache | 34227114 | 32,793 | Held. |
+| the short runs | 801828159 | | **52 failed.** The other eight held. |
+| the short runs, changed to name a life | 300277552 | | All nine held. |
+| the faults that were added for cd7b700, also under TLS and with five replicas | 834359569 | 130,796 | **37 broken**, by the flipped length. The rest held. 28 of 31 faults were staged. |
+| the first of those faults again, as a control, on cd7b700 and on this build | 834359569 | 9,200 | **37 broken** on both, by 13 crashes and by 3. |
+| the faults of known issues | 789564485 | 22,667 | **1, 3, 4, 27, 37, 39 and 40 broken.** |
+| 70 harms to single files of a store, 16 of them cuts of a manifest beside an offered copy | | | Held. |
+
+Lengths that were flipped by hand in small stores, to find the smallest case of that crash, crashed neither build.
+Not played were forged letters, forks of the map, reads that fail, slow links, lasting overload, and a machine that is really set back with its memory. No fault was added for the fixes since cd7b700.
+
+### The reproductions
+
+All eight stories of open bugs showed their bug. The 115 stories of fixed bugs were played six at a time on twenty busy cores, and 112 ended rightly.
+
+| story | what happened |
+|---|---|
+| `wide-scans-that-are-within-the-limits-stop-payments.py` | **It failed**, with a pause of 14 s. That is what [is left of its bug](bug-wide-attempts-stop-payments.md) when the CPU is short. To learn whether it had grown worse, this build and cd7b700 then took turns on eight quieter cores. They paused for 1.2, 1.5, 1.0 and 1.7 s, and for 1.8, 1.2, 1.1 and 2.0 s. |
+| `a-resumed-range-leaves-other-ranges-stuck-for-ever.py`, both stories | **No verdict**, here or in one more run of each. It caught no transfer between its commit and its parts, so this build has not been shown to pass it on real processes. |
+
 ## cd7b700
 
 This has the product code of 138c112. Someone who wrote none of it ran the long form, and added 16 faults for the latest fixes. No run was repeated to get a pass, and no log had a panic.
@@ -20,7 +65,7 @@ This has the product code of 138c112. Someone who wrote none of it ran the long 
 | promises | what happened | cause |
 |---|---|---|
 | 1, 3, 4, 27, 39, 40 | One bit was flipped on one replica, in a block whose checksum was then made to hold. A confirmed row read as absent, or as its older value. | [A known issue](bug-malformed-block.md). |
-| 37 | A node ended with 74 though no read or write had failed, after a young store had lost `CURRENT` or the end of its first manifest. | New, and since fixed. |
+| 37 | A node ended with 74 though no read or write had failed, after a young store had lost `CURRENT` or the end of its first manifest. | New, and [since fixed](bug-manifest-without-families.md). |
 | 10 | A replica that kept restarting beside a dead one never finished its copy. | A known issue. |
 | 10, 12 | After power cuts, progress needed an operator's word 24 times in the long run, and 20 times in the others. | The known price of the anchor. |
 | 15, by its letter | A node that had waited on an old copy of its folder set the right one aside, both times. Nothing was lost. | A known issue. |

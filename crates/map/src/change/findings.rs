@@ -79,12 +79,18 @@ impl Draft {
     /// A change of one node's zone can crowd any range, since the limit depends on how many zones there are.
     pub(super) fn note_zone(&mut self, before: &str, now: &str) {
         if before != now {
-            self.map.header.rezoned = Some(self.map.epoch());
+            self.map.header.extension.rezoned = Some(self.map.epoch());
         }
     }
 
     pub(super) fn separated(&mut self, since: Epoch) -> Result<(), Refusal> {
-        self.map.header.rezoned.take_if(|rezoned| *rezoned == since).map(drop).ok_or(Refusal::Outdated)
+        self.map
+            .header
+            .extension
+            .rezoned
+            .take_if(|rezoned| *rezoned == since)
+            .map(drop)
+            .ok_or(Refusal::Outdated)
     }
 
     fn resting_in(&self, current: GenerationId) -> Result<Range, Refusal> {

@@ -1,0 +1,77 @@
+//! The cluster version, which says what formats the members may write.
+//!
+//! Formats only grow, and nothing is converted. Every build reads all that was written since version 7, and writes a
+//! newer form only under a map that has begun the version of that form.
+
+use serde::{Deserialize, Serialize};
+use tessera_model::Epoch;
+
+use crate::Map;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ClusterVersion {
+    V7 = 7,
+    V8 = 8,
+}
+
+impl ClusterVersion {
+    /// The newest that this build knows, at which new clusters begin.
+    pub const NEWEST: Self = Self::V8;
+}
+
+/// The part of a map's header that can grow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Encoded", into = "Encoded")]
+pub(crate) struct Extension {
+    pub rezoned: Option<Epoch>,
+    pub v8: Option<V8>,
+}
+
+/// What version 8 adds to the header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct V8 {
+    /// The first epoch of this version.
+    pub since: Epoch,
+}
+
+/// The first two variants have the bytes of an `Option<Epoch>`, which is all that version 7 reads in this place.
+#[derive(Serialize, Deserialize)]
+enum Encoded {
+    V7,
+    V7Rezoned(Epoch),
+    V8(Option<Epoch>, V8),
+}
+
+impl From<Encoded> for Extension {
+    fn from(encoded: Encoded) -> Self {
+        match encoded {
+            Encoded::V7 => Self { rezoned: None, v8: None },
+            Encoded::V7Rezoned(epoch) => Self { rezoned: Some(epoch), v8: None },
+            Encoded::V8(rezoned, v8) => Self { rezoned, v8: Some(v8) },
+        }
+    }
+}
+
+impl From<Extension> for Encoded {
+    fn from(Extension { rezoned, v8 }: Extension) -> Self {
+        match v8 {
+            Some(v8) => Self::V8(rezoned, v8),
+            None => rezoned.map_or(Self::V7, Self::V7Rezoned),
+        }
+    }
+}
+
+impl Map {
+    pub fn version(&self) -> ClusterVersion {
+        self.version_at(self.epoch())
+    }
+
+    /// The version in this or an earlier epoch. What an attempt means goes by that of the epoch in its shares.
+    #[inline]
+    pub fn version_at(&self, epoch: Epoch) -> ClusterVersion {
+        match self.header.extension.v8 {
+            Some(V8 { since, .. }) if since <= epoch => ClusterVersion::V8,
+            _ => ClusterVersion::V7,
+        }
+    }
+}

@@ -1,14 +1,18 @@
 //! Shows that the tests can fail: each rule of the protocol is broken in turn, and must be missed.
 //!
-//! The breakages are data, in `mutants.toml`. They are made in a scratch copy, so the code that
-//! ships has no switch that turns a rule off.
+//! The breakages are data, in `breakages/`, with a file for each module. They are made in a scratch copy, so the code
+//! that ships has no switch that turns a rule off.
+//!
+//! An edit quotes code with one expression «marked», and gives what replaces that expression. The quote must match one
+//! place, whatever its file, spaces, comments and trailing commas. A mutant that names no test may be caught by any.
 
 mod graft;
 mod scratch;
 
+use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use serde::Deserialize;
 
@@ -53,8 +57,15 @@ fn root() -> PathBuf {
 }
 
 fn read_mutants() -> Result<Vec<Mutant>> {
-    let text = std::fs::read_to_string(root().join("testing/mutants/mutants.toml"))?;
-    Ok(toml::from_str::<Table>(&text)?.mutant)
+    let mut mutants = vec![];
+    for file in fs::read_dir(root().join("testing/mutants/breakages"))? {
+        let path = file?.path();
+        let table: Table =
+            toml::from_str(&fs::read_to_string(&path)?).with_context(|| path.display().to_string())?;
+        mutants.extend(table.mutant);
+    }
+    mutants.sort_by(|left, right| left.name.cmp(&right.name));
+    Ok(mutants)
 }
 
 fn main() -> Result<()> {

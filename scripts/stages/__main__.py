@@ -1,0 +1,67 @@
+"""Builds once, and then runs the stages of the tests side by side."""
+
+import argparse
+import json
+import os
+import subprocess
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+from shlex import quote
+
+from runner import Stage, run_all
+
+ROOT = Path(__file__).resolve().parents[2]
+CARGO = "--release --locked --workspace"
+
+# Rust's test programs that want more than two cores.
+CORES = {"commands": 12, "seeds": 8, "schedules": 4, "exhaustive": 4, "damage": 4}
+# The simulator's test programs that run a second time, with `strict-restarts` off.
+LENIENT = {"schedules", "scenarios", "exhaustive", "pace"}
+
+CHECKS = [
+    Stage("acceptance", 6, "pytest --quiet -p no:cacheprovider testing/acceptance"),
+    Stage("lint", 4, "scripts/lint"),
+    Stage("doc-tests", 2, f"cargo test {CARGO} --doc"),
+]
+FAULTS = [
+    Stage("open-bugs", 8, "pytest -q testing/reproductions -k 'not test_fixed_bug' --jobs 8 --seconds 330"),
+    Stage("harness-scenarios", 6, "target/release/tessera-harness scenario"),
+    Stage("harness", 6, "target/release/tessera-harness run --time 2m"),
+    Stage("conformance", 6, ".ci/conformance"),
+]
+
+
+def rust_tests() -> Iterator[Stage]:
+    """Builds everything, and gives a stage for each test program."""
+    build = f"cargo build {CARGO} --all-targets --message-format=json-render-diagnostics"
+    for line in subprocess.run(build.split(), stdout=subprocess.PIPE, check=True).stdout.splitlines():
+        made = json.loads(line)
+        if made.get("executable") and made["profile"]["test"] and made["target"]["test"]:
+            crate, target = Path(made["manifest_path"]).parent, made["target"]
+            suite = target["name"] if target["kind"] == ["test"] else target["kind"][0]
+            name, cores = f"{crate.name}-{suite}", CORES.get(suite, 2)
+            command = f"cd {quote(str(crate))} && {quote(made['executable'])}"
+            yield Stage(name, cores, command)
+            if crate.name == "sim" and suite in LENIENT:
+                yield Stage(f"{name}-lenient", cores, f"export SIM_LENIENT=1 && {command}")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(prog="python3 scripts/stages", description=__doc__)
+    parser.add_argument("names", nargs="*", help="only the stages whose names contain one of these")
+    parser.add_argument("--faults", action="store_true", help="also break real clusters, as CI does")
+    options = parser.parse_args()
+
+    os.chdir(ROOT)
+    os.environ["PATH"] = f"{ROOT}/target/tools/bin:{os.environ['PATH']}:/usr/local/go/bin"
+    stages = [*(FAULTS if options.faults else []), *CHECKS, *rust_tests()]
+    chosen = [stage for stage in stages if any(name in stage.name for name in options.names or [""])]
+    if not chosen:
+        parser.error(f"the stages are {', '.join(stage.name for stage in stages)}")
+    # Those with the most cores are also the longest.
+    chosen.sort(key=lambda stage: -stage.cores)
+    sys.exit(0 if run_all(chosen, ROOT / "target/stages") else 1)
+
+
+main()

@@ -27,6 +27,7 @@ pub(crate) struct Cluster {
     pub seeds: Vec<Arc<str>>,
     pub options: Options,
     pub routing: watch::Sender<Arc<Routing>>,
+    /// Those that gave the last answer from their address.
     channels: Mutex<HashMap<Arc<str>, Channel>>,
     /// Picks the informants, so that each client keeps to a few nodes, and not all to the same.
     lot: usize,
@@ -60,7 +61,7 @@ impl Cluster {
         let spread = known.nodes.iter().skip(self.lot % stride).step_by(stride);
         let mut informants: Vec<_> = spread.take(INFORMANTS).map(|node| node.address.clone()).collect();
         fastrand::shuffle(&mut informants);
-        let addresses: Vec<_> = hint.into_iter().chain(informants).chain(self.seeds.clone()).collect();
+        let addresses: Vec<_> = hint.into_iter().chain(informants).chain(self.seeds_in_turn()).collect();
         let request = pb::RoutingRequest { known_epoch: known.epoch.0 };
         let ask = |channel| async move { connect::admin_over(channel).routing(request).await };
         let response = self.race(&addresses, Instant::now() + self.options.timeout, ask).await?;
@@ -98,8 +99,8 @@ impl Cluster {
             let replicas = &routing.ranges[routing.range_of(&id.home_key)].replicas;
             let replicas = replicas.iter().map(|&node| routing.nodes[node].address.clone());
             // A malformed address is a rejection, which would say that the transaction applied nothing.
-            let is_valid = |address: &Arc<str>| self.channel(address).is_ok();
-            let addresses: Vec<_> = replicas.chain(self.seeds.iter().cloned()).filter(is_valid).collect();
+            let is_valid = |address: &Arc<str>| connect::endpoint(address).is_ok();
+            let addresses: Vec<_> = replicas.chain(self.seeds_in_turn()).filter(is_valid).collect();
             match self.race(&addresses, deadline, ask).await {
                 Err(Error::NotApplied(_)) if Instant::now() + pause < deadline => sleep(pause).await,
                 answer => return answer.map(|response| response.outcome),
@@ -108,7 +109,12 @@ impl Cluster {
         }
     }
 
+    fn seeds_in_turn(&self) -> impl Iterator<Item = Arc<str>> {
+        std::iter::repeat_n(&self.seeds, connect::CONNECTIONS_PER_BALANCER).flatten().cloned()
+    }
+
     /// Asks each node once, going on to the next when one fails or is slow. The first answer wins.
+    /// An address that is listed again is asked on a new connection.
     async fn race<T, F>(
         &self,
         addresses: &[Arc<str>],
@@ -118,13 +124,21 @@ impl Cluster {
     where
         F: Future<Output = Result<Response<T>, Status>>,
     {
-        let mut addresses = addresses.iter();
+        let mut untried = addresses.iter().enumerate();
         let mut open = FuturesUnordered::new();
         let mut error = Error::NotApplied(Cause::Silence);
         while Instant::now() < deadline {
-            if let Some(address) = addresses.next() {
-                let call = ask(connect::naming(self.id(), self.channel(address)?));
-                open.push(async move { call.await.map_err(|status| Error::from_status(address, &status)) });
+            if let Some((index, address)) = untried.next() {
+                let known = self.channels.lock().get(address).cloned();
+                let channel = match known.filter(|_| !addresses[..index].contains(address)) {
+                    Some(channel) => channel,
+                    None => connect::channel(address, self.options.tls.as_ref())?,
+                };
+                let call = ask(connect::naming(self.id(), channel.clone()));
+                open.push(async move {
+                    let answer = call.await.inspect(|_| self.keep(address, channel));
+                    answer.map_err(|status| Error::from_status(address, &status))
+                });
             }
             match tokio::time::timeout(2 * self.options.slow, open.next()).await {
                 Ok(Some(Ok(response))) => return Ok(response.into_inner()),
@@ -137,17 +151,11 @@ impl Cluster {
         Err(error)
     }
 
-    fn channel(&self, address: &Arc<str>) -> Result<Channel, Error> {
+    fn keep(&self, address: &Arc<str>, channel: Channel) {
         let mut channels = self.channels.lock();
-        if let Some(channel) = channels.get(address) {
-            return Ok(channel.clone());
-        }
         if channels.len() >= CHANNELS_MAX {
             channels.clear();
         }
-        Ok(channels
-            .entry(address.clone())
-            .or_insert(connect::channel(address, self.options.tls.as_ref())?)
-            .clone())
+        channels.insert(address.clone(), channel);
     }
 }

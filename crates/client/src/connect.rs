@@ -20,13 +20,15 @@ use tower::{Service, service_fn};
 use crate::error::root_cause;
 use crate::{ClusterId, Error};
 
+/// An address that a client is given may be a load balancer's, and one connection there may lead to a node that is down.
+pub const CONNECTIONS_PER_BALANCER: usize = 3;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Only clears away dead connections. Requests leave a silent node long before.
 const KEEP_ALIVE: Duration = Duration::from_secs(5);
 /// Holds the largest batch of answers, so that flow control never adds a round trip to a scan.
 const WINDOW_BYTES: u32 = 8 << 20;
 
-fn endpoint(address: &str) -> Result<Endpoint, Error> {
+pub(crate) fn endpoint(address: &str) -> Result<Endpoint, Error> {
     let endpoint = Endpoint::from_shared(format!("http://{address}"))
         .map_err(|_| Error::invalid(format!("{address:?} is not an address; write it as HOST:PORT")))?;
     Ok(endpoint

@@ -21,6 +21,7 @@ use std::time::{Duration, Instant};
 
 use slotmap::{DenseSlotMap, Key, KeyData};
 use smallvec::SmallVec;
+use tessera_access::Role;
 use tessera_api::pb;
 use tonic::Code;
 
@@ -61,6 +62,8 @@ pub(crate) struct Dispatcher {
     open_max: usize,
     displaceable: Displaceable,
     links: Links,
+    /// Of the keys that the client may read.
+    prefixes: Vec<tessera_model::Key>,
     pace: Pace,
     counters: Counters,
     now: Instant,
@@ -71,7 +74,9 @@ pub(crate) struct Dispatcher {
 
 impl Dispatcher {
     pub fn new(seeds: &[Arc<str>], routing: Arc<Routing>, options: &Options, now: Instant) -> Self {
+        let identity = options.tls.as_ref().map(|tls| tls.identity()).filter(|it| it.role != Role::Admin);
         Self {
+            prefixes: identity.map_or(vec![Default::default()], |identity| identity.prefixes),
             calls: DenseSlotMap::default(),
             open_max: options.open_max.max(1),
             displaceable: Displaceable::default(),
@@ -111,6 +116,9 @@ impl Dispatcher {
         use pb::tagged_response::Result::{Failure, Response};
         if let Ok(number) = u32::try_from(response.tag) {
             let succeeded = matches!(response.result, Some(Response(_)));
+            if matches!(&response.result, Some(Failure(it)) if it.code == Code::ResourceExhausted as i32) {
+                self.links[link].health.probe_was_shed();
+            }
             return self.links[link].health.probe_answered(number, succeeded, self.pace.quiet(), self.now);
         }
         let id = CallId::from(KeyData::from_ffi(response.tag));
@@ -164,7 +172,7 @@ impl Dispatcher {
         }
         for link in &mut self.links.all {
             if let Some(number) = link.health.tick(elapsed, self.pace.quiet(), self.now) {
-                let request = link.probe_body(&self.links.routing, number);
+                let request = link.probe_body(&self.links.routing, &self.prefixes, number);
                 link.probe = Some((number.into(), request));
             }
             link.outbox.retain(|&id| self.calls.contains_key(id));
@@ -316,6 +324,11 @@ impl Dispatcher {
 
     pub fn is_busy(&self) -> bool {
         !self.calls.is_empty()
+    }
+
+    /// Whether to break the link's connection, because a balancer has led it to a node that does not work.
+    pub fn wants_another_connection(&mut self, link: LinkId) -> bool {
+        self.links[link].is_balanced && self.links[link].health.has_proved_useless()
     }
 
     /// Whether the link's stream may be closed.

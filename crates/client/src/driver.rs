@@ -80,6 +80,9 @@ impl Driver {
             if tick {
                 self.dispatcher.tick();
                 self.wires.retain(|&link, _| !self.dispatcher.is_idle(link));
+                let useless =
+                    self.wires.iter().filter(|(link, _)| self.dispatcher.wants_another_connection(**link));
+                useless.for_each(|(_, wire)| wire.hang_up());
             }
             self.flush();
             *self.counters.lock() = self.dispatcher.counters();

@@ -1,11 +1,13 @@
 //! One stream to one node, from its opening until it breaks.
 
+use std::sync::Arc;
+
 use bytes::{Buf, BufMut};
 use futures_util::stream;
 use prost::Message;
 use tessera_api::limits::RESPONSE_BATCH_BYTES_MAX;
 use tessera_api::{pb, trusted_code};
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use tokio::task::AbortHandle;
 use tonic::client::Grpc;
 use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
@@ -52,6 +54,7 @@ pub(crate) enum Event {
 /// Dropping it closes the stream.
 pub(crate) struct Wire {
     pub batches: mpsc::Sender<Batch>,
+    hung_up: Arc<Notify>,
     task: AbortHandle,
 }
 
@@ -64,11 +67,17 @@ impl Wire {
         events: mpsc::Sender<(LinkId, Event)>,
     ) -> Self {
         let (batches, queue) = mpsc::channel(BATCHES_QUEUED_MAX);
+        let hung_up = Arc::new(Notify::new());
+        let hang_up = hung_up.clone();
         let task = tokio::spawn(async move {
             let (connected, reason) = match connect::dial(&address, tls).await {
                 Err(reason) => (false, reason),
                 Ok(channel) => {
-                    match exchange(connect::naming(Some(cluster), channel), queue, link, &events).await {
+                    let end = tokio::select! {
+                        end = exchange(connect::naming(Some(cluster), channel), queue, link, &events) => end,
+                        () = hang_up.notified() => Err(Status::unavailable("the node there does not serve")),
+                    };
+                    match end {
                         Ok(()) => (true, "the node closed the stream".into()),
                         Err(status) if trusted_code(&status) == Code::NotFound => {
                             (false, status.message().into())
@@ -79,7 +88,12 @@ impl Wire {
             };
             let _ = events.send((link, Event::Broken { connected, reason })).await;
         });
-        Self { batches, task: task.abort_handle() }
+        Self { batches, hung_up, task: task.abort_handle() }
+    }
+
+    /// Breaks the stream. Unlike dropping it, this gives its last event.
+    pub fn hang_up(&self) {
+        self.hung_up.notify_one();
     }
 }
 

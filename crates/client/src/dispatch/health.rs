@@ -11,6 +11,10 @@ const FAILURE_WEIGHT: f32 = 1.0 / 32.0;
 const PROMPT_PROBES_NEEDED: u32 = 3;
 const PROBE_PAUSE: Duration = Duration::from_millis(50);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+/// The most timeouts between two probes of an address that has never answered.
+const UNREACHED_TIMEOUTS_MAX: u32 = 20;
+/// After so many probes in a row without success, a connection is of no use.
+const FRUITLESS_PROBES_MAX: u32 = 4;
 const PENALTY_MIN: Duration = Duration::from_millis(100);
 const PENALTY_MAX: Duration = Duration::from_secs(4);
 
@@ -30,6 +34,7 @@ pub(super) struct Health {
     pub owes: bool,
     /// A request would have gone to it since the last probe.
     pub wanted: bool,
+    pub has_answered: bool,
     /// How long it has owed answers and given none.
     silence: Duration,
     failure_share: f32,
@@ -37,6 +42,7 @@ pub(super) struct Health {
     penalty: Duration,
     penalty_ends: Instant,
     prompt_probes: u32,
+    fruitless_probes: u32,
     probe: Probe,
 }
 
@@ -52,11 +58,13 @@ impl Health {
             standing: Standing::Trusted,
             owes: false,
             wanted: false,
+            has_answered: false,
             silence: Duration::ZERO,
             failure_share: 0.0,
             penalty: PENALTY_MIN,
             penalty_ends: now,
             prompt_probes: 0,
+            fruitless_probes: 0,
             probe: Probe { number: 0, sent: now, open: false },
         }
     }
@@ -71,7 +79,22 @@ impl Health {
         self.standing == Standing::Broken || self.silence >= quiet
     }
 
+    /// A firewall that drops packets leaves a connection silent for seconds before it fails.
+    pub fn is_out_of_reach(&self) -> bool {
+        self.standing == Standing::Broken || self.standing == Standing::Silent && !self.has_answered
+    }
+
+    /// True once for each run of probes that had no success.
+    pub fn has_proved_useless(&mut self) -> bool {
+        let is_useless = self.fruitless_probes > FRUITLESS_PROBES_MAX;
+        if is_useless {
+            self.fruitless_probes = 0;
+        }
+        is_useless
+    }
+
     pub fn heard(&mut self) {
+        (self.has_answered, self.fruitless_probes) = (true, 0);
         self.silence = Duration::ZERO;
         self.standing = self.standing.min(Standing::Shunned);
     }
@@ -87,7 +110,7 @@ impl Health {
     pub fn broke(&mut self, now: Instant) {
         self.shun(now);
         self.standing = Standing::Broken;
-        self.prompt_probes = 0;
+        (self.prompt_probes, self.fruitless_probes) = (0, 0);
     }
 
     fn shun(&mut self, now: Instant) {
@@ -110,13 +133,23 @@ impl Health {
         let since = now - self.probe.sent;
         let due = match self.standing {
             Standing::Trusted => self.silence >= quiet / 3 && since >= quiet / 3,
+            Standing::Broken if !self.has_answered => {
+                self.wanted && since >= PROBE_TIMEOUT * self.probe.number.min(UNREACHED_TIMEOUTS_MAX)
+            }
             _ => self.wanted && since >= if self.probe.open { PROBE_TIMEOUT.max(quiet) } else { PROBE_PAUSE },
         };
         due.then(|| {
             self.wanted = false;
+            self.fruitless_probes =
+                self.fruitless_probes.saturating_add((self.standing != Standing::Trusted).into());
             self.probe = Probe { number: self.probe.number.wrapping_add(1), sent: now, open: true };
             self.probe.number
         })
+    }
+
+    /// A node that sheds load works, and no other connection would do better.
+    pub fn probe_was_shed(&mut self) {
+        self.fruitless_probes = 0;
     }
 
     pub fn probe_answered(&mut self, number: u32, succeeded: bool, quiet: Duration, now: Instant) {

@@ -91,6 +91,16 @@ impl World {
         }
     }
 
+    /// The nodes' own addresses behave as `hidden`. The last three of `nodes` are connections to a balancer.
+    fn behind_a_balancer(hidden: Conduct) -> Self {
+        let mut world = Self::new([hidden; 3]);
+        let routing = world.dispatcher.links.routing.clone();
+        world.dispatcher = Dispatcher::new(&["balancer:1".into()], routing, &Options::default(), world.start);
+        let connection = |link| Node { link: LinkId(link), conduct: PROMPT, inbox: vec![], requests: 0 };
+        world.nodes.extend((3..6).map(connection));
+        world
+    }
+
     /// Returns how many requests each node got meanwhile.
     fn run(&mut self, ms: u32, requests_per_ms: usize) -> Vec<usize> {
         for _ in 0..ms {
@@ -324,4 +334,62 @@ fn a_reused_id_is_rejected_though_another_node_is_silent() {
     world.run(500, 0);
     let error = world.ended.remove(0).1.unwrap_err().into_error(Some(crate::RequestId::new("key")));
     assert!(matches!(error, crate::Error::Rejected { code: Code::AlreadyExists, .. }), "{error:?}");
+}
+
+#[test]
+fn a_balancer_is_used_at_once_and_again_after_it_was_down() {
+    for hidden in [Conduct::Dead, Conduct::Frozen] {
+        let mut world = World::behind_a_balancer(hidden);
+        world.run(500, 1);
+        assert!(world.longest_wait_ms() < 200);
+        world.nodes[3..].iter_mut().for_each(|node| node.conduct = Conduct::Dead);
+        world.run(1000, 1);
+        world.nodes[3..].iter_mut().for_each(|node| node.conduct = PROMPT);
+        world.run(1000, 1);
+        assert_eq!(world.run(100, 1), [0, 0, 0, 100, 0, 0]);
+        assert!(world.longest_wait_ms() < 2000);
+    }
+}
+
+#[test]
+fn a_connection_that_a_balancer_led_to_a_bad_node_is_left_and_then_replaced() {
+    for conduct in [Conduct::Frozen, Conduct::Fails(Code::Unavailable)] {
+        let mut world = World::behind_a_balancer(Conduct::Dead);
+        world.run(500, 1);
+        world.longest_wait_ms();
+        world.nodes[3].conduct = conduct;
+        world.run(3000, 1);
+        let replaced = [0, 3, 4].map(|link| world.dispatcher.wants_another_connection(LinkId(link)));
+        assert_eq!(replaced, [false, true, false]);
+        assert!(world.longest_wait_ms() <= 55);
+    }
+}
+
+#[test]
+fn an_overload_breaks_no_connection_to_a_balancer() {
+    let mut world = World::behind_a_balancer(Conduct::Dead);
+    world.nodes[3].conduct = Conduct::Frozen;
+    world.run(200, 1);
+    world.nodes[3].conduct = Conduct::Fails(Code::ResourceExhausted);
+    world.run(3000, 1);
+    assert!(!world.dispatcher.wants_another_connection(LinkId(3)));
+}
+
+#[test]
+fn probes_keep_to_the_prefixes_of_the_certificate() {
+    let routing = Arc::new(Routing::new(crate::routing::tests::response(9, 9)).unwrap());
+    let links = Links::new(&[], routing.clone(), Instant::now());
+    for prefix in ["000", "0003/wallet", "z"] {
+        for (link, number) in links.all.iter().flat_map(|link| (0..4).map(move |number| (link, number))) {
+            let body = link.probe_body(&routing, &[tessera_model::Key::new(prefix)], number);
+            let request = pb::TransactRequest::decode(&body[..]).unwrap();
+            let identity = tessera_access::Identity {
+                name: "wallet".into(),
+                role: Role::ReadOnly,
+                prefixes: vec![tessera_model::Key::new(prefix)],
+                expires: std::time::UNIX_EPOCH,
+            };
+            identity.may_send(&(&request).try_into().unwrap()).unwrap();
+        }
+    }
 }

@@ -1,7 +1,7 @@
-//! Making sure that no writer has passed a scan before its results were read (R6).
+//! Making sure that no writer has passed a scan (R6), or a read-only attempt (Q6), before its results were read.
 //!
-//! Writers pass a scan that has waited too long only once a quorum has fenced it. So whoever has all the results, and
-//! then hears from a quorum of each scanned generation that has not, knows that none had.
+//! Writers pass one that has waited too long only once a quorum has fenced it. So whoever has all the results, and
+//! then hears from a quorum of each such generation that has not, knows that none had.
 
 use tessera_map::Electorate;
 use tessera_model::{AttemptId, NodeId};
@@ -17,12 +17,13 @@ pub(crate) struct Confirmation {
 }
 
 impl Confirmation {
-    /// Call it after the last result that is to count has come. `None` if there are no scans.
+    /// Call it after the last result that is to count has come. `None` if no share can be passed.
     pub fn begin(context: &mut Context, shares: &[(Electorate, Share)]) -> Option<Self> {
-        let mut scanned = shares.iter().filter(|(_, share)| share.body.has_scans()).peekable();
-        let attempt = scanned.peek()?.1.id.attempt;
+        let mut passable =
+            shares.iter().filter(|(_, share)| share.read_only || share.body.has_scans()).peekable();
+        let attempt = passable.peek()?.1.id.attempt;
         let tallies =
-            scanned.map(|(electorate, share)| Tally::new(share.id.generation, *electorate)).collect();
+            passable.map(|(electorate, share)| Tally::new(share.id.generation, *electorate)).collect();
         let confirmation = Self { attempt, tallies };
         confirmation.ask(context);
         Some(confirmation)

@@ -162,10 +162,12 @@ impl Acceptor {
             // Later generations are not bound by this fence, but order nothing below it either.
             self.vote_above(Timestamp(bound.0.saturating_sub(1)));
         }
+        // The votes then move on the clock of a coordinator whose new reads would be fenced too.
+        self.vote_above(scans);
         Some(fence)
     }
 
-    /// It has not agreed that writers may pass the attempt's scans.
+    /// It has not agreed that writers may pass the attempt's scans, or all of it if it is read-only.
     pub fn may_confirm(&self, id: ShareId) -> bool {
         id.attempt.time >= self.fence(id.generation).scans
     }

@@ -1,0 +1,1 @@
+//! When one add may pass another, and when it may not.

@@ -1,0 +1,200 @@
+//! Q6: reads that are fenced, so that the adds behind them can go on.
+
+use tessera_model::{Request, Scan, Span, Transaction};
+use tessera_protocol::message::{Notice, ToProposer};
+
+use super::*;
+
+#[test]
+fn a_read_whose_coordinator_has_died_holds_up_no_add() {
+    let mut cluster = bank(&[&[1, 2, 3], &[5, 6, 7]], 1 << 20);
+    leave_in_doubt(&mut cluster);
+    cluster.crash(8);
+    cluster.get(4, &["k0"]);
+    cluster.run_for(ms(2));
+    cluster.crash(4);
+    let passer = add(&mut cluster, 2, &[("k0", 1)]);
+    assert!(cluster.await_reply(passer).is_ok(), "the read is in the way");
+    assert!(cluster.await_wait(passer) < ms(50));
+    cluster.finish();
+}
+
+#[test]
+fn a_scan_whose_coordinator_has_died_holds_up_no_add() {
+    let mut cluster = bank(&[&[1, 2, 3], &[5, 6, 7]], 1 << 20);
+    leave_in_doubt(&mut cluster);
+    cluster.crash(8);
+    cluster.submit(
+        4,
+        Request::Transact(Transaction { operations: vec![statement()], ..Transaction::default() }),
+    );
+    cluster.run_for(ms(2));
+    cluster.crash(4);
+    let passer = add(&mut cluster, 2, &[("k0", 1)]);
+    assert!(cluster.await_wait(passer) < ms(50) && verdict(&mut cluster, passer) == Verdict::Committed);
+    cluster.finish();
+}
+
+fn statement() -> Operation {
+    Operation::Scan(Scan {
+        span: Span { start: Key::new("k0"), end: Key::new("k0z") },
+        limit: 9,
+        reverse: false,
+    })
+}
+
+/// `Q2-scan-wakes-first`. The scan is part of a write, so it stays in line until it is overdue. The add behind it is not the first of its queue.
+#[test]
+fn an_overdue_scan_makes_way_for_all_the_adds_that_are_calm() {
+    let mut plan = plan(&[&[1, 2, 3], &[5, 6, 7]]);
+    plan.timing.scan = Some(ms(100));
+    let mut cluster = opened(plan);
+    leave_in_doubt(&mut cluster);
+    cluster.crash(8);
+    cluster.write(4, vec![], vec![Operation::Put(Key::new("k0zz"), 1.into()), statement()]);
+    cluster.run_for(ms(2));
+    let passer = add(&mut cluster, 2, &[("k0", 1)]);
+    assert!((ms(90)..ms(200)).contains(&cluster.await_wait(passer)));
+    assert_eq!(verdict(&mut cluster, passer), Verdict::Committed);
+    cluster.finish();
+}
+
+/// T adds to both accounts and has not reached `k1`. R, which 4 coordinates, waits for it on `k0`.
+struct StuckRead {
+    cluster: Script,
+    read: usize,
+    slow: RuleId,
+}
+
+impl StuckRead {
+    fn new(guards: Vec<Guard>) -> Self {
+        let mut cluster = bank(&[&[1, 2, 3], &[5, 6, 7]], 1 << 20);
+        let slow = cluster.hold(|parcel| parcel.from.0 == 8 && (5..=7).contains(&parcel.to.0));
+        cluster.discard_messages(|_, message| matches!(message, Message::Share(_, ToShare::Prepare(_))));
+        add(&mut cluster, 8, &[("k0", 7), ("k1", 7)]);
+        cluster.run_for(ms(1));
+        cluster.pause(8, ms(100));
+        let operations = vec![Operation::Get(Key::new("k0"))];
+        let read = cluster.submit(4, Request::Transact(Transaction { id: None, guards, operations }));
+        cluster.run_for(ms(2));
+        Self { cluster, read, slow }
+    }
+
+    /// U passes R and is answered, and S then finds `k1` without T. 3 hears nothing of that, and nor does R's coordinator.
+    fn pass(&mut self) {
+        let cluster = &mut self.cluster;
+        cluster.hold(|parcel| ![4, 5, 6, 7, 8].contains(&parcel.from.0) && parcel.to.0 == 3);
+        let unheard = cluster
+            .discard_messages(|_, message| matches!(message, Message::Proposer(_, ToProposer::Confirmed(_))));
+        commit(cluster, 9, &[("k0", 20)]);
+        assert_eq!(row(cluster, 5, "k1").value, 100.into());
+        cluster.run_for(ms(10));
+        cluster.lift(unheard);
+    }
+
+    /// T commits, and 3 evaluates R. That has T without U, so the reference model would fit its answer into no order.
+    fn finish(self) {
+        let Self { mut cluster, read, slow } = self;
+        let results = cluster
+            .hold_messages(|parcel, message| parcel.to.0 == 4 && matches!(message, Message::Evaluated(..)));
+        cluster.lift(slow);
+        cluster.run_until(|cluster| !cluster.held(results).is_empty());
+        assert_eq!(cluster.reply(read), None);
+        cluster.lift(results);
+        _ = cluster.await_reply(read);
+        cluster.finish();
+    }
+}
+
+/// `Q6-answers-withdrawn`.
+#[test]
+fn a_read_that_was_passed_is_not_answered_from_a_replica_that_does_not_know() {
+    let mut story = StuckRead::new(vec![]);
+    story.pass();
+    story.finish();
+}
+
+/// `Q6-confirms-only-commits`. Only a balance of 107 gets as far as the second guard.
+#[test]
+fn a_read_that_was_passed_does_not_say_which_guard_has_failed() {
+    let guard = |test| Guard { key: Key::new("k0"), test };
+    let mut story = StuckRead::new(vec![guard(Test::Equals(107.into())), guard(Test::AtMost(0))]);
+    story.pass();
+    story.finish();
+}
+
+/// The coordinator's address leads to a new life while U passes R, and then to the old one again, which hears only 3.
+#[test]
+fn the_old_life_of_a_coordinator_does_not_answer_a_read_that_was_passed_in_its_new_one() {
+    let [mut story, mut new, old] = [(); 3].map(|()| StuckRead::new(vec![]));
+    new.cluster.kill(4);
+    new.cluster.start(4);
+    let apart = story.cluster.cut(&[4], &[3]);
+    story.cluster.set_back_to(4, new.cluster);
+    story.pass();
+    story.cluster.set_back_to(4, old.cluster);
+    story.cluster.lift(apart);
+    story.cluster.cut(&[4], &[1, 2, 5, 6, 7, 8, 9, 10, 11, 12]);
+    story.finish();
+}
+
+/// `Q6-by-share`. Its share in the first range only reads, but it pays in the second.
+#[test]
+fn an_attempt_that_writes_elsewhere_is_not_withdrawn() {
+    let mut cluster = bank(&[&[1, 2, 3], &[5, 6, 7]], 1 << 20);
+    let doubt = cluster.withhold(8, &[1, 2, 3], pre_accept);
+    add(&mut cluster, 8, &[("k0", 7)]);
+    cluster.run_for(ms(2));
+    let guard = Guard { key: Key::new("k0"), test: Test::Equals(107.into()) };
+    let payment = cluster.write(4, vec![guard], vec![Operation::QuietAdd(Key::new("k1"), 1)]);
+    cluster.run_for(ms(2));
+    let behind = add(&mut cluster, 2, &[("k0", 20)]);
+    cluster.run_for(ms(200));
+    assert_eq!(cluster.reply(behind), None);
+    cluster.lift(doubt);
+    assert_eq!(verdict(&mut cluster, payment), Verdict::Committed);
+    cluster.finish();
+}
+
+/// `Q6-withdraws-alone`. Only 1 has fenced R, so 2 and 3 could still confirm it.
+#[test]
+fn a_read_stays_in_line_until_a_quorum_has_fenced_it() {
+    let mut cluster = bank(&[&[1, 2, 3], &[5, 6, 7]], 1 << 20);
+    leave_in_doubt(&mut cluster);
+    cluster.crash(8);
+    cluster.get(4, &["k0"]);
+    cluster.run_for(ms(2));
+    cluster.discard_messages(|parcel, message| {
+        parcel.to.0 != 1 && matches!(message, Message::Share(_, ToShare::HoldsUp))
+    });
+    let unheard = cluster.hold_messages(|parcel, message| {
+        let is_of_reads = matches!(message, Message::Range(_, ToRange::Notice(Notice::Fenced { fence, .. })) if fence.scans.0 > 0);
+        parcel.from.0 == 1 && is_of_reads
+    });
+    let passer = add(&mut cluster, 1, &[("k0", 20)]);
+    cluster.run_until(|cluster| !cluster.held(unheard).is_empty());
+    cluster.run_for(ms(20));
+    assert_eq!(cluster.reply(passer), None);
+    cluster.lift(unheard);
+    assert_eq!(verdict(&mut cluster, passer), Verdict::Committed);
+    cluster.finish();
+}
+
+/// `Q6-slow-holder-fences`. The page waits on 3 for an add that the others have long applied, and another add waits behind it.
+#[test]
+fn a_replica_that_is_slow_on_a_busy_key_is_compared() {
+    let mut cluster = bank(&[&[1, 2, 3]], 1 << 20);
+    let slow = cluster.withhold(4, &[3], pre_accept);
+    commit(&mut cluster, 4, &[("k0", 7)]);
+    cluster.compare(5, 1);
+    cluster.run_for(ms(2));
+    commit(&mut cluster, 6, &[("k0", 20)]);
+    cluster.run_for(ms(100));
+    let confirmed = cluster
+        .hold_messages(|_, message| matches!(message, Message::Proposer(_, ToProposer::Confirmed(true))));
+    cluster.lift(slow);
+    cluster.break_connection(3, 4);
+    cluster.run_until(|cluster| cluster.held(confirmed).len() >= 3);
+    assert_eq!(cluster.count(Event::ReadWithdrawn), 0);
+    cluster.finish();
+}

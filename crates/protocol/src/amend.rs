@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessera_map::{Change, Delta, Range, Refusal};
+use tessera_map::{Change, ClusterVersion, Delta, Map, Range, Refusal};
 use tessera_model::{
     Answer, Epoch, Guard, Instant, Key, NodeId, Operation, Reply, Request, Span, Test, Ticket, Transaction,
     Value, Verdict,
@@ -24,6 +24,7 @@ use crate::message::Message;
 /// Holds the number of epochs after the first.
 const COUNT_KEY: &[u8] = b"\xffcount";
 const DELTA_KEY: &[u8] = b"\xffdelta";
+const HASH_PREFIX: &[u8] = b"\xffhash";
 const PENDING_MAX: usize = 4096;
 /// Every member pays for every epoch, so a large cluster gathers more steps into fewer of them.
 const REST_PER_MEMBER: Duration = Duration::from_micros(200);
@@ -34,13 +35,26 @@ pub(crate) fn delta_in(writes: &Writes) -> Option<Delta> {
     postcard::from_bytes(write.value?).ok()
 }
 
-/// Commits only while `epoch` is the newest, and then makes the delta the next.
-fn amendment(epoch: Epoch, delta: Option<&Delta>) -> Transaction {
-    let (key, count) = (Key::new(COUNT_KEY), epoch.0 as i64 - 1);
+/// The row with the hash of that epoch's map, which is written together with the next epoch.
+pub(crate) fn hash_key(epoch: Epoch) -> Key {
+    Key::new([HASH_PREFIX, &epoch.0.to_be_bytes()].concat())
+}
+
+pub(crate) fn hash_in(value: &[u8]) -> Option<u64> {
+    Some(u64::from_be_bytes(value.try_into().ok()?))
+}
+
+/// Commits only while the map is the newest, and then makes the delta the next.
+fn amendment(map: &Map, delta: Option<&Delta>) -> Transaction {
+    let (key, count) = (Key::new(COUNT_KEY), map.epoch().0 as i64 - 1);
     let guards = [Test::AtLeast(count), Test::AtMost(count)].map(|test| Guard { key: key.clone(), test });
     let operations = delta.map_or_else(Vec::new, |delta| {
         let encoded = Value::new(postcard::to_stdvec(delta).expect("a delta can be encoded"));
-        vec![Operation::Add(key, 1), Operation::Put(Key::new(DELTA_KEY), encoded)]
+        let mut operations = vec![Operation::Add(key, 1), Operation::Put(Key::new(DELTA_KEY), encoded)];
+        let keeps_hashes = map.version() >= ClusterVersion::V8;
+        let hash = Value::new(map.hash().to_be_bytes());
+        operations.extend(keeps_hashes.then(|| Operation::Put(hash_key(map.epoch()), hash)));
+        operations
     });
     Transaction { id: None, guards: guards.into(), operations }
 }
@@ -199,7 +213,7 @@ impl Amender {
         if delta.is_none() && self.doubted.is_empty() {
             return None;
         }
-        let transaction = amendment(context.map.epoch(), delta.as_deref());
+        let transaction = amendment(&context.map, delta.as_deref());
         self.submitted = Some(Submission { delta, at: now });
         Some(Request::Transact(transaction))
     }

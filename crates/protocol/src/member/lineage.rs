@@ -4,18 +4,22 @@
 //! other meanings to the same generations and nodes, and nothing tells which is right. So a node reads no letters and
 //! takes no requests for as long as it hears from a peer whose map is not one of those that led to its own.
 //! A whole map comes with the hashes of the maps that its taker has missed, and a node that still lacks some asks its peers.
+//! From cluster version 8 that goes only for the recent ones, and `lookup` finds the others in the system range.
 //!
 //! A node that was removed can make up a map too, and give it to a member that has missed the removal. But it does not know
 //! the removal's seal. So a letter that does not show all the reader's seals is not read, and stops nobody. Its sender
 //! is given the map if it is only behind, and is itself stopped if it is on another branch.
 
+mod lookup;
+
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use tessera_map::{Delta, Map};
+use tessera_map::{ClusterVersion, Delta, Map};
 use tessera_model::{Epoch, Instant, NodeId};
 
+pub(super) use self::lookup::{HashReads, Lookups};
 use super::Member;
 use crate::Limits;
 use crate::context::Link;
@@ -23,8 +27,10 @@ use crate::envelope::{Contents, Letter, Seals};
 use crate::journal::Fact;
 use crate::message::{Message, Packed};
 
-/// The newest, and all that a checkpoint may have. A peer that is further behind cannot be checked.
+/// The newest, and all that a checkpoint may have. A peer with an older map of version 7 cannot be checked.
 const EPOCHS_MAX: usize = 1 + Limits::JOURNALED_EPOCHS_MAX;
+/// How many are kept of those that the system range has too.
+const RECENT_MAX: u64 = 1024;
 /// The hashes in one answer to a peer that lacks some.
 const ANSWER_MAX: usize = 1024;
 
@@ -60,13 +66,23 @@ impl Lineage {
     }
 
     pub fn extend(&mut self, map: &Map) {
-        if self.hashes.len() == EPOCHS_MAX {
-            self.hashes.pop_front();
-        }
         self.hashes.push_back((map.epoch(), map.hash()));
+        self.trim(map);
         self.is_dead_end = false;
         self.seals = map.seals().collect();
         self.seal_sum = sum(map.seals());
+    }
+
+    fn trim(&mut self, map: &Map) {
+        let hashes = &mut self.hashes;
+        let older_than = |count| hashes.partition_point(|&(epoch, _)| map.epoch().0 - epoch.0 > count);
+        let (old, expired) = (older_than(RECENT_MAX), older_than(Limits::JOURNALED_EPOCHS_MAX as u64));
+        let early = hashes.partition_point(|&(epoch, _)| is_early(map, epoch));
+        hashes.drain(early.min(old)..old);
+        if map.version() >= ClusterVersion::V8 {
+            hashes.drain(..expired.min(early));
+        }
+        hashes.drain(..hashes.len().saturating_sub(EPOCHS_MAX));
     }
 
     pub fn show_seals(&self, in_full: bool) -> Seals {
@@ -92,25 +108,25 @@ impl Lineage {
     }
 
     /// Takes on the hashes that it lacks. Returns whether there were any.
-    pub fn restore(&mut self, earlier: Vec<(Epoch, u64)>) -> bool {
-        let (known, newest) = (self.hashes.len(), self.hashes.back().expect("a member has a map").0);
-        let earlier = earlier.into_iter().filter(|&(epoch, _)| epoch < newest);
-        let all: BTreeMap<_, _> = earlier.chain(self.hashes.drain(..)).collect();
-        self.hashes = all.iter().skip(all.len().saturating_sub(EPOCHS_MAX)).map(|(&e, &h)| (e, h)).collect();
-        all.len() > known
+    pub fn restore(&mut self, map: &Map, earlier: Vec<(Epoch, u64)>) -> bool {
+        let known = std::mem::take(&mut self.hashes);
+        let earlier = earlier.into_iter().filter(|&(epoch, _)| epoch < map.epoch());
+        self.hashes.extend(BTreeMap::from_iter(earlier.chain(known.iter().copied())));
+        self.trim(map);
+        self.hashes != known
     }
 
-    /// The epoch that follows the latest whose hash is missing, if that is among the last so many.
-    fn gap(&self, count: usize) -> Option<Epoch> {
-        let mut epochs = self.hashes.iter().rev().map(|&(epoch, _)| epoch);
-        let (mut oldest, mut run) = (epochs.next()?, 0);
-        for epoch in epochs {
-            if epoch.next() != oldest || run == count {
-                break;
-            }
-            (oldest, run) = (epoch, run + 1);
-        }
-        (run < count && oldest > Epoch(1)).then_some(oldest)
+    /// The epoch that follows the latest whose hash is missing and would be kept, if that is among the last so many.
+    fn gap(&self, map: &Map, count: usize) -> Option<Epoch> {
+        let is_wanted = |epoch: Epoch| {
+            let age = map.epoch().0 - epoch.0;
+            epoch > Epoch(0) && age <= count as u64 && (age <= RECENT_MAX || is_early(map, epoch))
+        };
+        let epochs = self.hashes.iter().rev().map(|&(epoch, _)| epoch);
+        let mut pairs = epochs.clone().zip(epochs.skip(1).chain([Epoch(0)]));
+        let follows_gap =
+            |&(epoch, before): &(Epoch, Epoch)| before.next() < epoch && is_wanted(Epoch(epoch.0 - 1));
+        pairs.find(follows_gap).map(|(epoch, _)| epoch)
     }
 
     /// At most so many hashes, up to that of this epoch.
@@ -135,13 +151,16 @@ impl Lineage {
         self.forks.keys().copied().collect()
     }
 
-    fn contradicts(&self, epoch: Epoch, hash: u64) -> bool {
-        hash != self.newest()
-            && self
-                .hashes
-                .binary_search_by_key(&epoch, |&(ours, _)| ours)
-                .is_ok_and(|at| self.hashes[at].1 != hash)
+    fn hash_of(&self, epoch: Epoch) -> Option<u64> {
+        let at = self.hashes.binary_search_by_key(&epoch, |&(ours, _)| ours).ok()?;
+        Some(self.hashes[at].1)
     }
+}
+
+/// The system range has no hash of an epoch of version 7, so nodes keep those for as long as that version does.
+/// The one that follows them is kept too, since a node asks for them by it.
+fn is_early(map: &Map, epoch: Epoch) -> bool {
+    map.version_at(Epoch(epoch.0.max(2) - 1)) < ClusterVersion::V8
 }
 
 fn sum(seals: impl Iterator<Item = u64>) -> u64 {
@@ -174,7 +193,7 @@ impl Member {
     }
 
     pub(super) fn ask_for_lineage(&mut self, node: NodeId) {
-        if let Some(epoch) = self.lineage.gap(self.context.limits.journaled_epochs()) {
+        if let Some(epoch) = self.lineage.gap(&self.context.map, self.context.limits.journaled_epochs()) {
             self.context.send(node, Message::AskLineage(epoch));
         }
     }
@@ -188,7 +207,7 @@ impl Member {
 
     pub(super) fn on_lineage(&mut self, hashes: Vec<(Epoch, u64)>) {
         let is_ours = hashes.last().is_some_and(|last| self.lineage.hashes.binary_search(last).is_ok());
-        if is_ours && hashes.len() <= EPOCHS_MAX && self.lineage.restore(hashes.clone()) {
+        if is_ours && hashes.len() <= EPOCHS_MAX && self.lineage.restore(&self.context.map, hashes.clone()) {
             self.context.write(Fact::EarlierMaps(hashes));
         }
     }
@@ -205,12 +224,28 @@ impl Member {
             offered.iter().any(is_stray) && self.lineage.weigh_seals(&letter.seals).is_gt();
     }
 
+    /// Whether the sender has another map than this node's branch had in that epoch. `None` while that is looked up.
+    fn is_contradicted_by(&mut self, letter: &Letter) -> Option<bool> {
+        let map = &self.context.map;
+        if letter.map_hash == self.lineage.newest() || letter.epoch > map.epoch() {
+            return Some(false);
+        }
+        match self.lineage.hash_of(letter.epoch) {
+            Some(ours) => Some(ours != letter.map_hash),
+            None if map.version_at(letter.epoch) < ClusterVersion::V8 => Some(false),
+            None => self.lookups.judge(&mut self.context, letter),
+        }
+    }
+
     /// Takes note of the sender's map. A letter that this stops counts as lost.
     pub(super) fn is_stopped_by_fork(&mut self, letter: &Letter) -> bool {
-        let contradicts = self.lineage.contradicts(letter.epoch, letter.map_hash);
+        let verdict = self.is_contradicted_by(letter);
+        let contradicts = verdict == Some(true);
         let seals = self.lineage.weigh_seals(&letter.seals);
         if seals.is_lt() {
-            self.answer_unsealed(letter, contradicts);
+            if verdict.is_some() {
+                self.answer_unsealed(letter, contradicts);
+            }
             return true;
         } else if let Some(Link { session, .. }) = self.context.links.get_mut(letter.from) {
             (session.lacks_seals, session.is_astray) = (false, false);
@@ -223,7 +258,7 @@ impl Member {
                 self.context.write_to(letter.from);
             }
         }
-        self.lineage.is_forked()
+        verdict.is_none() || self.lineage.is_forked()
     }
 
     /// Gives the sender what it needs to follow the map, or to see that it cannot.

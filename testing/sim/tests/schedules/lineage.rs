@@ -1,15 +1,14 @@
 //! A node that is ahead needs the hashes of the maps before its own, to see a fork. `forks.rs` has the first stories of this kind.
 
-use super::forks::{add_epochs, split_at};
+use super::forks::{add_epochs, revoke, split_at};
 use super::*;
 
 fn no_asking(cluster: &mut Script) {
-    cluster.discard_messages(|_, message| matches!(message, Message::AskLineage(_)));
+    cluster.discard_messages(|_, message| matches!(message, Message::AskLineage(_) | Message::AskMapHash(_)));
 }
 
 /// Machine 2 gets a letter from node 5 of another branch, which has never heard from it.
-#[track_caller]
-fn assert_finds_the_fork(ahead: &mut Script) {
+fn pass_a_letter_of_another_branch(ahead: &mut Script) {
     let mut behind = split_at(&["k0.b"]);
     let letters = behind.hold(|parcel| (parcel.from.0, parcel.to.0) == (5, 2));
     behind.append(5, &["k0"]);
@@ -18,6 +17,11 @@ fn assert_finds_the_fork(ahead: &mut Script) {
     letter.envelope.retain(nothing);
     letter.envelope.readdress(ahead.report(2).id.unwrap());
     ahead.deliver(letter);
+}
+
+#[track_caller]
+fn assert_finds_the_fork(ahead: &mut Script) {
+    pass_a_letter_of_another_branch(ahead);
     ahead.run_for(ms(1));
     assert_eq!(ahead.report(2).forked, [NodeId(5)], "the fork goes unnoticed");
 }
@@ -82,21 +86,95 @@ fn a_node_asks_for_the_hashes_that_did_not_come_with_its_map() {
     assert_finds_the_fork(&mut ahead);
 }
 
-/// An open bug. See "Known issues" in the README. A checkpoint that is due after 64 KiB has the hashes of 256 epochs.
-#[test]
-#[should_panic(expected = "the fork goes unnoticed")]
-fn a_fork_is_found_after_more_epochs_than_a_node_keeps_hashes_of() {
+/// A checkpoint that is due after 64 KiB has the hashes of 256 epochs.
+fn forgetful() -> Script {
     let mut plan = plan(&[&[1, 2, 3]]);
     plan.limits.checkpoint_bytes = 64 << 10;
-    let mut ahead = Script::with(plan);
-    while ahead.map().epoch().0 < 300 {
-        add_epochs(&mut ahead, 100);
+    Script::with(plan)
+}
+
+fn forget_the_first_epochs(cluster: &mut Script, machines: &[u32]) {
+    while cluster.map().epoch().0 < 300 {
+        add_epochs(cluster, 100);
     }
     for _ in 0..3 {
-        restart(&mut ahead, &[2]);
-        ahead.run_for(ms(3000));
+        restart(cluster, machines);
+        cluster.run_for(ms(3000));
     }
+}
+
+#[test]
+fn a_fork_is_found_after_more_epochs_than_a_node_keeps_hashes_of() {
+    let mut ahead = forgetful();
+    forget_the_first_epochs(&mut ahead, &[2]);
     // Shown a letter in its name that it never wrote, the true node 5 would rightly conclude that it was set back.
     ahead.crash(5);
     assert_finds_the_fork(&mut ahead);
+}
+
+/// Node 3 has missed 300 epochs, and is back. It reaches only 1 and 2, which have forgotten its map.
+fn after_a_long_absence(meanwhile: fn(&mut Script)) -> Script {
+    let mut cluster = forgetful();
+    cluster.commit(1, &["k0"]);
+    cluster.kill(3);
+    meanwhile(&mut cluster);
+    forget_the_first_epochs(&mut cluster, &[1, 2]);
+    cluster.cut(&[3], &[4, 5, 6, 7, 8, 9, 10, 11, 12]);
+    cluster.start(3);
+    cluster
+}
+
+#[test]
+fn a_peer_that_is_far_behind_gets_no_map_until_one_replica_has_vouched_for_its_own() {
+    for meanwhile in [|_: &mut Script| {}, |cluster: &mut Script| revoke(cluster, 7)] {
+        let mut cluster = after_a_long_absence(meanwhile);
+        (8..=OPERATOR).for_each(|machine| cluster.crash(machine));
+        assert!(!serves(&mut cluster, 3));
+        assert!(cluster.node(3).map().unwrap().epoch().0 < 40, "it was given the map unchecked");
+        cluster.commit(1, &["k0"]);
+        cluster.start(8);
+        assert!(serves(&mut cluster, 3));
+        assert_eq!(cluster.read(3, "k0"), "1,2,");
+        cluster.finish();
+    }
+}
+
+#[test]
+fn one_replica_with_a_wrong_hash_stops_nobody() {
+    let mut cluster = after_a_long_absence(|_| {});
+    let answers = cluster.hold_messages(|_, message| matches!(message, Message::MapHash(..)));
+    cluster.run_until(|cluster| !cluster.held(answers).is_empty());
+    let mut answer = cluster.held(answers)[0].clone();
+    answer.envelope.rewrite(|message| match message {
+        Message::MapHash(epoch, hash) => Some(Message::MapHash(epoch, hash ^ 1)),
+        other => Some(other),
+    });
+    let asker = answer.to.0;
+    cluster.deliver(answer);
+    cluster.run_for(ms(10));
+    assert_eq!(cluster.report(asker).forked, [], "one wrong row has stopped a node");
+    cluster.lift(answers);
+    assert!(serves(&mut cluster, 3));
+    cluster.finish();
+}
+
+#[test]
+fn a_whole_map_comes_with_the_hashes_of_recent_epochs_only() {
+    let mut cluster = split_at(&[]);
+    let absence = cluster.isolate(&[2]);
+    while cluster.map().epoch().0 < 1100 {
+        add_epochs(&mut cluster, 100);
+    }
+    let maps = cluster.hold_messages(|_, message| matches!(message, Message::Lineage(_)));
+    cluster.lift(absence);
+    cluster.run_until(|cluster| !cluster.held(maps).is_empty());
+    let count = |message| if let Message::Lineage(hashes) = message { Some(hashes.len()) } else { None };
+    assert_eq!(cluster.held(maps)[0].envelope.messages().find_map(count), Some(1025));
+    cluster.lift(maps);
+    cluster.run_for(ms(3000));
+    let questions =
+        cluster.hold_messages(|_, it| matches!(it, Message::AskLineage(_) | Message::AskMapHash(_)));
+    cluster.run_for(ms(5000));
+    assert!(cluster.held(questions).is_empty(), "a node asks for hashes that it does not need");
+    cluster.finish();
 }

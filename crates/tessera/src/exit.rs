@@ -18,8 +18,9 @@ Exit codes:
   71     out of threads
   74     the disk failed
   75     another process has the data folder
+  76     the node's machine was restored from a snapshot; start the node again
   77     the cluster has removed or refused this node
-  78     the config file or the certificates cannot be used
+  78     the config file, the certificates or --vmclock cannot be used
   134    (SIGABRT) a node met a bug, and its log says where it panicked";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -107,6 +107,7 @@ pub async fn pump<R: Recipient>(
         }
         // After the messages were taken, so that the map is as new as any that they tell of.
         shared.gate.check_addressee(signer)?;
+        crate::vmclock::end_if_restored();
         if writing && !owed_receipt {
             owed_receipt = true;
             timer.as_mut().reset(shared.beat_after(PATIENCE));

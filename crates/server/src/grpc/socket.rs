@@ -13,6 +13,7 @@ use std::task::{Context, Poll, ready};
 
 use parking_lot::Mutex;
 use tessera_access::Charge;
+use tessera_node::vmclock::end_if_restored;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -77,6 +78,7 @@ impl AsyncRead for Watched {
 
 impl AsyncWrite for Watched {
     fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        end_if_restored();
         self.socket.as_mut().poll_write(context, bytes)
     }
 
@@ -85,6 +87,7 @@ impl AsyncWrite for Watched {
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
+        end_if_restored();
         self.socket.as_mut().poll_write_vectored(context, slices)
     }
 

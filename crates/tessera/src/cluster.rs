@@ -115,12 +115,17 @@ impl Cluster {
     pub async fn follow(&mut self) {
         let asked = timeout(FOLLOW + SHORT_PATIENCE, newer_map(&self.address, self.map.epoch()));
         match asked.await {
-            Ok(Ok(Some(map))) if map.cluster() == self.map.cluster() => return self.map = map,
+            Ok(Ok(Some(map))) if self.may_lead_to(&map) => return self.map = map,
             Ok(Ok(None)) | Err(_) => {}
             Ok(_) => sleep(HEAD_START).await,
         }
         let members: Vec<_> = self.present().collect();
         self.address = members[fastrand::usize(..members.len())].profile.client_address.to_string();
+    }
+
+    /// A member that has missed a removal may have been given a forged map, which lacks that seal.
+    fn may_lead_to(&self, later: &Map) -> bool {
+        later.cluster() == self.map.cluster() && later.keeps_seals_of(&self.map)
     }
 
     /// Goes on through any other node that answers.
@@ -136,7 +141,7 @@ impl Cluster {
     /// Takes the followed node's map if it is newer, and does not wait for one.
     pub async fn refresh(&mut self) {
         if let Ok(Ok(Some(map))) = timeout(SHORT_PATIENCE, newer_map(&self.address, Epoch(0))).await
-            && map.cluster() == self.map.cluster()
+            && self.may_lead_to(&map)
             && map.epoch() > self.map.epoch()
         {
             self.map = map;

@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tessera_map::{ClusterVersion, Delta, Map};
-use tessera_model::{Epoch, Instant, NodeId};
+use tessera_model::{Epoch, Instant, NodeId, Position};
 
 pub(super) use self::lookup::{HashReads, Lookups};
 use super::Member;
@@ -43,6 +43,8 @@ pub(super) struct Lineage {
     forks: BTreeMap<NodeId, Fork>,
     /// A peer with more seals has had another map than the newest in that epoch, whatever their hashes say.
     is_dead_end: bool,
+    /// The batch with the last map that has shut some node out.
+    shut_out_in: Position,
 }
 
 /// A peer on another branch.
@@ -60,6 +62,7 @@ impl Lineage {
             seal_sum: 0,
             forks: BTreeMap::new(),
             is_dead_end: false,
+            shut_out_in: Position::default(),
         };
         lineage.extend(map);
         lineage
@@ -165,6 +168,21 @@ fn is_early(map: &Map, epoch: Epoch) -> bool {
 
 fn sum(seals: impl Iterator<Item = u64>) -> u64 {
     seals.fold(0, u64::wrapping_add)
+}
+
+/// Confirming a removal.
+impl Member {
+    /// For a map that has just removed a node, or given up a disk.
+    pub(super) fn sync_map(&mut self) {
+        self.lineage.shut_out_in = self.context.journal.tip();
+        self.context.journal.hurry();
+    }
+
+    /// What a start has replayed may have been in the kernel's cache only, until the boot is synced.
+    pub fn confirm(&self, epoch: Epoch) -> Option<u64> {
+        let is_synced = self.lineage.shut_out_in <= self.context.journal.synced();
+        self.lineage.hash_of(epoch).filter(|_| is_synced && self.context.boot_is_synced())
+    }
 }
 
 /// Filling the gaps.

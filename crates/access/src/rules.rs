@@ -43,7 +43,7 @@ impl Identity {
             }
             Role::ReadWrite | Role::ReadOnly => {}
         }
-        let guarded = guards.iter().map(|guard| &guard.key);
+        let guarded = guards.iter().filter_map(|guard| guard.key());
         let mut keys =
             guarded.chain(operations.iter().filter_map(Operation::key)).chain(id.map(|id| &id.home));
         if let Some(key) = keys.find(|key| !self.prefixes.iter().any(|prefix| key.starts_with(prefix))) {

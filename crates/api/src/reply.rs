@@ -26,7 +26,7 @@ pub fn outcome_response(reply: Reply) -> Result<pb::GetOutcomeResponse, Status> 
 fn status_of(failure: Failure) -> Status {
     let code = match failure {
         Failure::IdReused => Code::AlreadyExists,
-        Failure::IdExpired | Failure::IdAhead => Code::OutOfRange,
+        Failure::IdExpired | Failure::IdAhead | Failure::NeedsUpgrade => Code::OutOfRange,
         Failure::Aborted | Failure::Unreachable(_) => Code::Aborted,
         Failure::Stale => Code::FailedPrecondition,
         Failure::Overloaded | Failure::DiskFull(_) => Code::ResourceExhausted,
@@ -39,14 +39,15 @@ fn outcome(answer: &Answer) -> pb::Outcome {
     let (Answer::Ran { outcome, .. } | Answer::Recorded(outcome)) = answer else {
         return pb::Outcome { verdict: pb::Verdict::NotSeen.into(), ..Default::default() };
     };
-    let Outcome { verdict, epoch } = *outcome;
+    let Outcome { verdict, epoch, version } = *outcome;
     let (verdict, failed_index) = match verdict {
         Verdict::Committed => (pb::Verdict::Committed, 0),
         Verdict::GuardFailed(index) => (pb::Verdict::GuardFailed, index),
         Verdict::OperationFailed(index) => (pb::Verdict::OperationFailed, index),
         Verdict::Cancelled => (pb::Verdict::Cancelled, 0),
     };
-    pb::Outcome { verdict: verdict.into(), failed_index: failed_index.into(), epoch: epoch.0 }
+    let version = version.map_or_else(Bytes::new, |version| Bytes::copy_from_slice(&version.to_bytes()));
+    pb::Outcome { verdict: verdict.into(), failed_index: failed_index.into(), epoch: epoch.0, version }
 }
 
 /// All keys, values and versions of one answer share one buffer.

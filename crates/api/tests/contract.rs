@@ -4,7 +4,7 @@ use bytes::Bytes;
 use tessera_api::pb::operation::Kind;
 use tessera_api::{pb, transact_response};
 use tessera_model::{
-    Answer, Epoch, Failure, Key, Operation, Outcome, RangeId, Request, Transaction, Verdict,
+    Answer, Epoch, Failure, Guard, Key, Operation, Outcome, RangeId, Request, Transaction, Verdict, Version,
 };
 use tonic::Code;
 
@@ -105,6 +105,7 @@ fn a_code_promises_no_more_than_its_failure() {
         (Failure::Stale, Code::FailedPrecondition),
         (Failure::IdExpired, Code::OutOfRange),
         (Failure::IdAhead, Code::OutOfRange),
+        (Failure::NeedsUpgrade, Code::OutOfRange),
         (Failure::Aborted, Code::Aborted),
         (Failure::Unreachable(RangeId(1)), Code::Aborted),
         (Failure::Overloaded, Code::ResourceExhausted),
@@ -118,10 +119,33 @@ fn a_code_promises_no_more_than_its_failure() {
 
 #[test]
 fn a_recorded_outcome_is_a_replay() {
-    let outcome = Outcome { verdict: Verdict::GuardFailed(2), epoch: Epoch(7) };
+    let outcome = Outcome { verdict: Verdict::GuardFailed(2), epoch: Epoch(7), version: None };
     let ran = transact_response(Ok(Answer::Ran { outcome, results: vec![] })).unwrap();
-    let expected = pb::Outcome { verdict: pb::Verdict::GuardFailed.into(), failed_index: 2, epoch: 7 };
-    assert_eq!((ran.outcome, ran.replayed), (Some(expected), false));
+    let expected = pb::Outcome {
+        verdict: pb::Verdict::GuardFailed.into(),
+        failed_index: 2,
+        epoch: 7,
+        version: Bytes::new(),
+    };
+    assert_eq!((ran.outcome.clone(), ran.replayed), (Some(expected), false));
     let replay = transact_response(Ok(Answer::Recorded(outcome))).unwrap();
     assert_eq!(replay, pb::TransactResponse { replayed: true, ..ran });
+}
+
+#[test]
+fn a_deadline_names_no_key() {
+    let guarded = |key: &'static str| pb::TransactRequest {
+        guards: vec![pb::Guard { key: key.into(), test: Some(pb::guard::Test::BeforeUnixMs(5)) }],
+        ..request([])
+    };
+    assert_eq!(accept(guarded("")).guards, [Guard::before(5)]);
+    reject(guarded("a"), "guards[0].key");
+}
+
+#[test]
+fn an_outcome_has_the_bytes_of_its_version() {
+    let bytes = std::array::from_fn(|index| index as u8);
+    let outcome =
+        Outcome { verdict: Verdict::Committed, epoch: Epoch(7), version: Some(Version::from_bytes(bytes)) };
+    assert_eq!(transact_response(Ok(Answer::Recorded(outcome))).unwrap().outcome.unwrap().version, bytes[..]);
 }

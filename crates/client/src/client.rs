@@ -128,7 +128,7 @@ impl Client {
     /// If the question fails, the error is [`Error::Unknown`], unless the id is malformed.
     pub async fn outcome(&self, id: &RequestId) -> Result<Outcome, Error> {
         let answer = self.0.cluster.outcome(id, false).await.map_err(|error| error.in_asking_about(id))?;
-        receipt::outcome(answer).ok_or_else(|| strange_verdict(id))
+        receipt::outcome(answer.as_ref()).ok_or_else(|| strange_verdict(id))
     }
 
     /// The outcome of a transaction, if it has one so far. If not, it may still commit. It fails as
@@ -136,7 +136,7 @@ impl Client {
     pub async fn peek(&self, id: &RequestId) -> Result<Option<Outcome>, Error> {
         match self.0.cluster.outcome(id, true).await.map_err(|error| error.in_asking_about(id))? {
             Some(answer) if answer.verdict() == pb::Verdict::NotSeen => Ok(None),
-            answer => receipt::outcome(answer).map(Some).ok_or_else(|| strange_verdict(id)),
+            answer => receipt::outcome(answer.as_ref()).map(Some).ok_or_else(|| strange_verdict(id)),
         }
     }
 

@@ -123,7 +123,7 @@ impl Dispatcher {
         }
         let id = CallId::from(KeyData::from_ffi(response.tag));
         let (code, message) = match response.result {
-            Some(Response(response)) if let Some(outcome) = receipt::outcome(response.outcome) => {
+            Some(Response(response)) if let Some(outcome) = receipt::outcome(response.outcome.as_ref()) => {
                 return self.decided(id, link, outcome, response);
             }
             Some(Failure(failure)) => (Code::from_i32(failure.code), failure.message),

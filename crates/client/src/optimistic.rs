@@ -143,8 +143,8 @@ impl Client {
         }
         match self.outcome(&id).await? {
             Outcome { verdict: Verdict::Cancelled, .. } => Err(error),
-            Outcome { verdict, epoch } => {
-                Ok(Receipt { id: Some(id), verdict, epoch, replayed: true, results: vec![] })
+            Outcome { verdict, epoch, version } => {
+                Ok(Receipt { id: Some(id), verdict, epoch, version, replayed: true, results: vec![] })
             }
         }
     }

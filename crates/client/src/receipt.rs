@@ -3,7 +3,7 @@
 use tessera_api::pb;
 pub use tessera_api::pb::{Entry, OperationResult};
 
-use crate::{Cause, Epoch, Error, Outcome, RequestId, Verdict};
+use crate::{Cause, Epoch, Error, Outcome, RequestId, Verdict, Version};
 
 #[derive(Clone, Debug, PartialEq)]
 #[must_use = "the verdict may be that nothing was applied"]
@@ -12,6 +12,9 @@ pub struct Receipt {
     pub id: Option<RequestId>,
     pub verdict: Verdict,
     pub epoch: Epoch,
+    /// Its place in the serial order, if it wrote and committed. A key has the greatest version of those that wrote it,
+    /// which [`Entry::version`] gives [as bytes](Version::to_bytes).
+    pub version: Option<Version>,
     /// An earlier sending under this id had already run it, so there are no results. That sending
     /// may be one of the client's own. A transaction that only reads is never replayed.
     pub replayed: bool,
@@ -21,8 +24,8 @@ pub struct Receipt {
 
 impl Receipt {
     pub(crate) fn new(id: Option<RequestId>, outcome: Outcome, response: pb::TransactResponse) -> Self {
-        let Outcome { verdict, epoch } = outcome;
-        Self { id, verdict, epoch, replayed: response.replayed, results: response.results }
+        let Outcome { verdict, epoch, version } = outcome;
+        Self { id, verdict, epoch, version, replayed: response.replayed, results: response.results }
     }
 
     #[must_use]
@@ -48,7 +51,7 @@ impl Receipt {
 }
 
 /// `None` unless it is final.
-pub(crate) fn outcome(outcome: Option<pb::Outcome>) -> Option<Outcome> {
+pub(crate) fn outcome(outcome: Option<&pb::Outcome>) -> Option<Outcome> {
     let outcome = outcome?;
     let index = outcome.failed_index.try_into().ok()?;
     let verdict = match outcome.verdict() {
@@ -58,5 +61,6 @@ pub(crate) fn outcome(outcome: Option<pb::Outcome>) -> Option<Outcome> {
         pb::Verdict::Cancelled => Verdict::Cancelled,
         pb::Verdict::NotSeen | pb::Verdict::Unspecified => return None,
     };
-    Some(Outcome { verdict, epoch: Epoch(outcome.epoch) })
+    let version = outcome.version[..].try_into().ok().map(Version::from_bytes);
+    Some(Outcome { verdict, epoch: Epoch(outcome.epoch), version })
 }

@@ -56,7 +56,7 @@ impl AnswerKind {
         match failure {
             Failure::IdReused | Failure::IdExpired | Failure::IdAhead => Self::BadId,
             Failure::Stale => Self::GuardFailed,
-            Failure::Aborted => Self::Aborted,
+            Failure::Aborted | Failure::NeedsUpgrade => Self::Aborted,
             Failure::Unreachable(_) => Self::Unreachable,
             Failure::Overloaded => Self::Overloaded,
             Failure::DiskFull(_) => Self::DiskFull,

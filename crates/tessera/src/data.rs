@@ -12,7 +12,7 @@ use bytes::Bytes;
 use serde_json::{Value, json};
 use tessera_api::limits::SCAN_ENTRIES_MAX;
 use tessera_client::{
-    Cause, Client, ClusterId, Entry, Error, Options, Receipt, RequestId, Scan, Transaction, Verdict,
+    Cause, Client, ClusterId, Entry, Error, Options, Receipt, RequestId, Scan, Transaction, Verdict, Version,
     format_cluster,
 };
 use tonic::Code;
@@ -27,11 +27,13 @@ use crate::output::{escape, note, unescape};
 const TXN_HELP: &str = "\
 Steps:
   if KEY exists    if KEY = VALUE     if KEY >= NUMBER    if KEY version HEX
-  if KEY absent                       if KEY <= NUMBER
+  if KEY absent                       if KEY <= NUMBER    before UNIX_MS
   get KEY          put KEY VALUE      add KEY NUMBER      scan START END LIMIT
   delete KEY       append KEY VALUE
 
 Guards are tested on the state before the operations. A space in a key is written \\x20.
+The guard `before` holds if the timestamp of the transaction is earlier than so many milliseconds after 1970.
+With --json, a committed write also shows its version.
 
 Example:
   tessera txn 'if alice >= 30' 'add alice -30' 'add bob 30'";
@@ -214,7 +216,7 @@ async fn outcome(client: &Client, id: &RequestId, peek: bool, common: &Common) -
     let (verdict, failed_index) = verdict_parts(outcome.verdict);
     let at = failed_index.map(|index| format!(" at index {index}")).unwrap_or_default();
     common.print(
-        json!({"verdict": verdict, "failed_index": failed_index, "epoch": outcome.epoch}),
+        json!({"verdict": verdict, "failed_index": failed_index, "epoch": outcome.epoch, "version": outcome.version.map(version_text)}),
         format_args!("{verdict}{at}"),
     );
     committed(outcome.verdict)
@@ -269,10 +271,15 @@ fn receipt_json(receipt: &Receipt) -> Value {
         "verdict": verdict,
         "failed_index": failed_index,
         "epoch": receipt.epoch,
+        "version": receipt.version.map(version_text),
         "id": receipt.id.as_ref().map(|id| json!({"home_key": escape(&id.home_key), "uuid": id.uuid.to_string()})),
         "replayed": receipt.replayed,
         "results": Value::from_iter(results),
     })
+}
+
+fn version_text(version: Version) -> String {
+    hex::encode(version.to_bytes())
 }
 
 fn entry_json(entry: &Entry) -> Value {

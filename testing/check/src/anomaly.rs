@@ -40,6 +40,8 @@ pub enum Kind {
     WrongResult,
     /// No serial order agrees with what was seen and with real time.
     Cycle,
+    /// Versions are no serial order, or a key lacks that of its last writer.
+    WrongVersion,
 }
 
 #[derive(Clone, Debug)]

@@ -219,7 +219,7 @@ impl<'a> Groups<'a> {
     }
 
     fn named_by(&mut self, run: &Run<'a>) -> Vec<usize> {
-        let guarded = run.transaction.guards.iter().map(|guard| &guard.key);
+        let guarded = run.transaction.guards.iter().filter_map(|guard| guard.key());
         let keys = guarded.chain(run.transaction.operations.iter().filter_map(Operation::key));
         let mut groups: Vec<_> = keys.map(|key| self.index(key)).collect();
         groups.sort_unstable();

@@ -49,7 +49,7 @@ pub struct History {
 }
 
 impl History {
-    const MAGIC: &[u8] = b"tessera history 1\n";
+    const MAGIC: &[u8] = b"tessera history 2\n";
 
     pub fn write_to(&self, mut writer: impl io::Write) -> io::Result<()> {
         writer.write_all(Self::MAGIC)?;
@@ -99,6 +99,7 @@ enum StoredFailure {
     Unknown,
     Stale,
     IdAhead,
+    NeedsUpgrade,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -6,7 +6,7 @@
 //! gives the order of the group's writers, and replaying them gives every state that the group was
 //! in, through puts, deletes and additions. What a transaction saw (values, gaps in a scan, guards
 //! that held or failed) then places it among those writers, and all the placings together with
-//! real time must leave no cycle.
+//! real time must leave no cycle. The versions of the transactions must give the same placings.
 //!
 //! [`Workload`] makes such transactions, and [`check`] judges the [`History`].
 
@@ -19,6 +19,7 @@ mod model;
 mod outcome;
 mod placing;
 mod show;
+mod versions;
 mod workload;
 
 pub use anomaly::{Anomaly, Kind};
@@ -54,6 +55,7 @@ fn judge(calls: &[Call]) -> Result<Summary, Anomaly> {
     let mut runs = outcome::runs(calls)?;
     let groups = group::Groups::order(&mut runs)?;
     let (graph, unjudged) = placing::place(&runs, &groups)?;
+    runs.iter().try_for_each(versions::check_deadlines)?;
     graph.acyclic(&runs, &groups)?;
 
     let mut summary = Summary { calls: calls.len(), unjudged, ..Summary::default() };

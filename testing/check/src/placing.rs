@@ -15,6 +15,7 @@ use crate::group::{Group, Groups};
 use crate::model::Versions;
 use crate::outcome::Run;
 use crate::show::text;
+use crate::versions::VersionOrder;
 use crate::{Anomaly, Kind, Show};
 
 /// Returns what must precede what, and how many looks could not be judged.
@@ -24,6 +25,7 @@ pub fn place<'a>(runs: &[Run<'a>], groups: &Groups<'a>) -> Result<(Graph, usize)
     let mut unjudged = 0;
     for (number, (group, lookers)) in groups.all.iter().zip(&groups.lookers).enumerate() {
         let past = Past::new(runs, group, groups, &versions);
+        let order = VersionOrder::new(runs, group)?;
         let committed = |late: &usize| runs[*late].verdict == Some(Verdict::Committed);
         let latecomers: Vec<_> = group.latecomers.iter().copied().filter(committed).collect();
         let following = |state: usize| group.writers.get(state..=state).unwrap_or(&latecomers);
@@ -35,9 +37,11 @@ pub fn place<'a>(runs: &[Run<'a>], groups: &Groups<'a>) -> Result<(Graph, usize)
                 unjudged += 1;
                 continue;
             };
+            order.check_entries(&runs[looker], states.clone())?;
             if past.turns.contains_key(&looker) {
                 continue;
             }
+            order.check_place(&runs[looker], |state| past.fit(&runs[looker], state).is_ok())?;
             if let Some(writer) = states.start().checked_sub(1) {
                 graph.add(group.writers[writer], looker, Reason::Seen(number));
             }

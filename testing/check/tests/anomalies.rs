@@ -38,7 +38,7 @@ fn read(operations: &str) -> Request {
 }
 
 fn outcome(verdict: Verdict) -> Outcome {
-    Outcome { verdict, epoch: Epoch(1) }
+    Outcome { verdict, epoch: Epoch(1), version: None }
 }
 
 /// Results are separated by `;`, and hold `key=value` entries and perhaps `more`.
@@ -234,4 +234,38 @@ fn guards_alone_fail_as_an_operation_only_by_reading_too_much() {
         (4, 5, read("get x"), ran("x=1,")),
     ]);
     assert!(check(&history).is_err());
+}
+
+/// Gives the outcome a version, at so many milliseconds. Every entry has the version at 0.
+fn at(unix_ms: u64, mut reply: Reply) -> Reply {
+    if let Ok(Answer::Ran { outcome, .. } | Answer::Recorded(outcome)) = &mut reply {
+        outcome.version = Some(Version { at: Timestamp(unix_ms * 1_000_000), ..Version::default() });
+    }
+    reply
+}
+
+#[test]
+fn versions_that_break_a_promise() {
+    let (first, second) = (|| write(1, "append x 1,"), || write(2, "append x 2,; get x"));
+    finds(Kind::WrongVersion, [(0, 1, first(), at(5, ran(""))), (2, 3, second(), at(4, ran(";x=1,2,")))]);
+    finds(Kind::WrongVersion, [(0, 1, first(), at(5, ran(""))), (2, 3, read("get x"), ran("x=1,"))]);
+    finds(
+        Kind::WrongVersion,
+        [
+            (0, 1, first(), at(0, ran(""))),
+            (0, 1, write(2, "append y 2,; get x"), at(4, ran(";"))),
+            (2, 3, read("get x"), ran("x=1,")),
+        ],
+    );
+    let peek = (2, 3, Request::Peek(id(1)), at(6, recorded(Verdict::Committed)));
+    finds(Kind::OutcomeChanged, [(0, 1, first(), at(5, ran(""))), peek]);
+    finds(Kind::MalformedReply, [(0, 1, read("get x"), at(5, ran("")))]);
+}
+
+#[test]
+fn deadlines_that_are_misjudged() {
+    let until = |unix_ms| guarded(1, &[("", Test::Before(unix_ms))], "append x 1,");
+    check(&history([(0, 1, until(5), at(4, ran("")))])).unwrap();
+    finds(Kind::WrongResult, [(0, 1, until(5), at(5, ran("")))]);
+    finds(Kind::WrongResult, [(0, 1, until(u64::MAX), failed(Verdict::GuardFailed(0)))]);
 }

@@ -38,7 +38,7 @@ fn keeps_the_contract(request: &Request) {
     };
     assert_eq!(transaction.id.is_some(), transaction.operations.iter().any(Operation::writes));
     assert!(transaction.id.iter().all(|id| usable(&id.home)));
-    assert!(transaction.guards.iter().all(|guard| usable(&guard.key)));
+    assert!(transaction.guards.iter().all(|guard| guard.key().is_none_or(usable)));
     assert!(transaction.operations.iter().all(|operation| match operation {
         Operation::Scan(scan) => scan.limit > 0 && scan.span.end <= Span::data().end,
         other => other.key().is_some_and(usable),

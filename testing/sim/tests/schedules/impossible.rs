@@ -105,9 +105,9 @@ fn a_copy_with_an_outcome_row_that_does_not_decode_ends_no_node() {
             if let Message::Range(_, ToRange::Piece { piece, .. }) = &mut message
                 && let Piece::Rows(rows, _) = &mut **piece
             {
-                // The row has 35 bytes, of which the first says that a digest follows.
+                // The row has 35 bytes and then a version of 12 to 16. Its first says that a digest follows.
                 let mut bytes = rows.to_vec();
-                let row = bytes.windows(2).position(|start| start == [35, 1]).unwrap();
+                let row = bytes.windows(2).position(|start| matches!(start, [47..=51, 1])).unwrap();
                 bytes[row + 1] = 7;
                 *rows = Opaque::new(bytes);
             }

@@ -84,7 +84,9 @@ fn a_half_begins_anew_if_its_source_has_taken_the_other_half() {
     cluster.discard_messages(|parcel, message| {
         let has_floors =
             matches!(message, Message::Range(_, ToRange::Progress(_) | ToRange::Subscribed { .. }));
-        parcel.to.0 == 3 && has_floors
+        // The whole envelope is lost, and each piece of a copy in it would cost a resend.
+        let is_piece = |other| matches!(other, Message::Range(_, ToRange::Piece { .. }));
+        parcel.to.0 == 3 && has_floors && !parcel.envelope.messages().any(is_piece)
     });
     cluster.lift(unserved);
     cluster.start(2);

@@ -91,6 +91,11 @@ pub enum Change {
     Return(NodeId, Epoch),
     /// Another boot now runs in the place of the member whose reprieve dates from this epoch. Only that boot proposes it.
     Renew(NodeId, Epoch, Heir),
+    /// Begins this cluster version. An operator has seen that the members up to `last_node` speak it, so it lapses if another joins.
+    Finalize {
+        version: u32,
+        last_node: NodeId,
+    },
 }
 
 /// The cluster as a candidate found it. An application that was delayed no longer matches, so it
@@ -220,6 +225,7 @@ impl Draft {
             Change::Relabel(node, ref labels) => self.relabel(node, labels),
             Change::Separated(since) => self.separated(since),
             Change::Expire { from, to } => self.expire(from, to),
+            Change::Finalize { version, last_node } => self.map.finalize(version, last_node),
         }
     }
 

@@ -3,10 +3,12 @@
 //! Formats only grow, and nothing is converted. Every build reads all that was written since version 7, and writes a
 //! newer form only under a map that has begun the version of that form.
 
-use serde::{Deserialize, Serialize};
-use tessera_model::Epoch;
+use std::fmt;
 
-use crate::Map;
+use serde::{Deserialize, Serialize};
+use tessera_model::{Epoch, NodeId};
+
+use crate::{Map, Refusal};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ClusterVersion {
@@ -17,6 +19,21 @@ pub enum ClusterVersion {
 impl ClusterVersion {
     /// The newest that this build knows, at which new clusters begin.
     pub const NEWEST: Self = Self::V8;
+    pub const OLDEST: Self = Self::V7;
+
+    pub fn numbered(number: u32) -> Option<Self> {
+        [Self::V7, Self::V8].into_iter().find(|version| version.number() == number)
+    }
+
+    pub const fn number(self) -> u32 {
+        self as u32
+    }
+}
+
+impl fmt::Display for ClusterVersion {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.number().fmt(f)
+    }
 }
 
 /// The part of a map's header that can grow.
@@ -32,6 +49,12 @@ pub(crate) struct Extension {
 pub(crate) struct V8 {
     /// The first epoch of this version.
     pub since: Epoch,
+}
+
+impl V8 {
+    pub fn since(since: Epoch) -> Self {
+        Self { since }
+    }
 }
 
 /// The first two variants have the bytes of an `Option<Epoch>`, which is all that version 7 reads in this place.
@@ -62,6 +85,23 @@ impl From<Extension> for Encoded {
 }
 
 impl Map {
+    /// The first map of a cluster that begins at this version, and not at the newest.
+    pub fn beginning_at(mut self, version: ClusterVersion) -> Self {
+        assert_eq!(self.epoch(), Epoch(1), "no cluster goes back to an older version");
+        self.header.extension.v8.take_if(|_| version < ClusterVersion::V8);
+        self
+    }
+
+    /// Makes the epoch that is being drafted the first of the version.
+    pub(crate) fn finalize(&mut self, version: u32, last_node: NodeId) -> Result<(), Refusal> {
+        let newer = ClusterVersion::numbered(version).filter(|&version| version > self.version());
+        match newer.filter(|_| last_node == self.last_node()) {
+            Some(ClusterVersion::V8) => self.header.extension.v8 = Some(V8::since(self.epoch())),
+            Some(ClusterVersion::V7) | None => return Err(Refusal::Outdated),
+        }
+        Ok(())
+    }
+
     pub fn version(&self) -> ClusterVersion {
         self.version_at(self.epoch())
     }

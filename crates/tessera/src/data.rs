@@ -29,9 +29,10 @@ Steps:
   if KEY exists    if KEY = VALUE     if KEY >= NUMBER    if KEY version HEX
   if KEY absent                       if KEY <= NUMBER    before UNIX_MS
   get KEY          put KEY VALUE      add KEY NUMBER      scan START END LIMIT
-  delete KEY       append KEY VALUE
+  delete KEY       append KEY VALUE   quiet-add KEY NUMBER
 
 Guards are tested on the state before the operations. A space in a key is written \\x20.
+`add` prints the new value. `quiet-add` does not, and so need not wait for other quiet adds to a busy key.
 The guard `before` holds if the timestamp of the transaction is earlier than so many milliseconds after 1970.
 With --json, a committed write also shows its version.
 

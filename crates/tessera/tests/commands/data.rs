@@ -47,6 +47,17 @@ fn a_transaction_runs_once_and_its_outcome_is_kept() {
 }
 
 #[test]
+fn only_a_plain_add_prints_its_sum() {
+    let dev = Dev::start("--nodes 3");
+    dev.run("put alice 50").succeeds();
+    let pay = || dev.spawn(["txn", "if alice >= 30", "quiet-add alice -30", "add bob 30"]).wait();
+    let printed = pay().succeeds();
+    assert!(printed.contains("bob") && !printed.contains("alice"), "{printed}");
+    pay().fails(6, "applied nothing");
+    assert_eq!(["get alice", "get bob"].map(|line| dev.run(line).succeeds()), ["20", "30"]);
+}
+
+#[test]
 fn without_a_cluster_a_command_says_what_to_do() {
     tessera("status --addr 127.0.0.1:1").fails(3, "tessera dev");
     tessera("get a --addr 127.0.0.1:1").fails(3, "127.0.0.1:1");

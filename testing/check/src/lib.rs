@@ -8,9 +8,12 @@
 //! that held or failed) then places it among those writers, and all the placings together with
 //! real time must leave no cycle. The versions of the transactions must give the same placings.
 //!
+//! Quiet adds that pass one another have no such order, so they go to *balances*, which are audited.
+//!
 //! [`Workload`] makes such transactions, and [`check`] judges the [`History`].
 
 mod anomaly;
+mod balances;
 mod fit;
 mod graph;
 mod group;
@@ -23,6 +26,7 @@ mod versions;
 mod workload;
 
 pub use anomaly::{Anomaly, Kind};
+pub use balances::uses_balances;
 pub use history::{Call, History};
 pub use show::Show;
 pub use workload::{Keys, Mix, Shape, Workload};
@@ -52,14 +56,16 @@ pub fn check(history: &History) -> Result<Summary, Anomaly> {
 }
 
 fn judge(calls: &[Call]) -> Result<Summary, Anomaly> {
-    let mut runs = outcome::runs(calls)?;
+    let (audited, mut runs): (Vec<_>, _) =
+        outcome::runs(calls)?.into_iter().partition(|run| uses_balances(run.transaction));
+    balances::audit(&audited)?;
     let groups = group::Groups::order(&mut runs)?;
     let (graph, unjudged) = placing::place(&runs, &groups)?;
     runs.iter().try_for_each(versions::check_deadlines)?;
     graph.acyclic(&runs, &groups)?;
 
     let mut summary = Summary { calls: calls.len(), unjudged, ..Summary::default() };
-    for run in &runs {
+    for run in runs.iter().chain(&audited) {
         *match run.verdict {
             _ if run.transaction.id.is_none() => &mut summary.reads,
             Some(Verdict::Committed) => &mut summary.committed,

@@ -12,6 +12,7 @@ use tessera_model::{
     Transaction, Uuid, Value, Verdict,
 };
 
+use crate::balances::{Balances, uses_balances};
 use crate::group::COMMA;
 
 #[derive(Clone, Debug)]
@@ -80,11 +81,13 @@ pub struct Mix {
     pub groups_max: usize,
     /// Writes that are sent together with a copy, a close or a peek.
     pub raced_percent: u32,
+    /// Requests that come with a burst of quiet adds, which can pass one another.
+    pub quiet_percent: u32,
 }
 
 impl Default for Mix {
     fn default() -> Self {
-        Self { weights: [4, 3, 2, 3, 2, 1, 3, 2, 2, 1], groups_max: 3, raced_percent: 10 }
+        Self { weights: [4, 3, 2, 3, 2, 1, 3, 2, 2, 1], groups_max: 3, raced_percent: 10, quiet_percent: 15 }
     }
 }
 
@@ -93,7 +96,12 @@ impl Mix {
     pub fn draw(rng: &mut Rng) -> Self {
         let mut weights = Self::default().weights.map(|weight| weight * rng.u32(0..3));
         weights[Shape::Append as usize] += 1;
-        Self { weights, groups_max: rng.usize(2..=4), raced_percent: [0, 5, 30][rng.usize(..3)] }
+        Self {
+            weights,
+            groups_max: rng.usize(2..=4),
+            raced_percent: [0, 5, 30][rng.usize(..3)],
+            ..Self::default()
+        }
     }
 }
 
@@ -109,6 +117,7 @@ pub struct Workload {
     mix: Mix,
     rng: Rng,
     slots: Vec<Slot>,
+    balances: Balances,
     /// Numbers the writes. A write's id ends in its number, and its words begin with it.
     written: u32,
     recent_rows: VecDeque<(Key, Row)>,
@@ -128,6 +137,7 @@ impl Workload {
             slots: (0..keys.slots)
                 .map(|slot| Slot { round: 0, writes: 0, keys: keys.group(slot, 0) })
                 .collect(),
+            balances: Balances::new(&keys.prefix, seed),
             keys,
             mix,
             rng: Rng::with_seed(seed),
@@ -140,8 +150,18 @@ impl Workload {
         }
     }
 
-    /// One or two requests, to be sent at once to different nodes. `now` dates their id.
+    /// A few requests, to be sent at once to different nodes. `now` dates their ids.
     pub fn next(&mut self, now: Timestamp) -> Vec<Request> {
+        let mut requests = self.next_for_groups(now);
+        for transaction in self.balances.burst(self.mix.quiet_percent) {
+            self.written += 1;
+            requests
+                .push(Request::Transact(Transaction { id: self.id_for(&transaction, now), ..transaction }));
+        }
+        requests
+    }
+
+    fn next_for_groups(&mut self, now: Timestamp) -> Vec<Request> {
         let mut lot = self.rng.u32(..self.mix.weights.iter().sum::<u32>());
         let drawn =
             |&shape: &Shape| lot.checked_sub(self.mix.weights[shape as usize]).map(|l| lot = l).is_none();
@@ -181,6 +201,7 @@ impl Workload {
             return;
         };
         match &transaction.id {
+            _ if uses_balances(transaction) => {}
             Some(_) if outcome.verdict == Verdict::Cancelled => {}
             Some(id) => remember(&mut self.recent_spent, id.clone()),
             None => (results.iter().flat_map(|result| &result.entries))
@@ -202,7 +223,7 @@ impl Workload {
         )
     }
 
-    /// Reads every group. Send these after all other calls have ended, each until it is answered.
+    /// Reads every group and balance. Send these after all other calls have ended, each until it is answered.
     pub fn final_reads(&self) -> Vec<Request> {
         let rounds =
             self.slots.iter().enumerate().flat_map(|(n, slot)| (0..=slot.round).map(move |r| (n, r)));
@@ -211,7 +232,8 @@ impl Workload {
             operations: keys.iter().cloned().map(Operation::Get).collect(),
             ..Transaction::default()
         };
-        keys.chunks(16 * Keys::FIELDS.len()).map(read).map(Request::Transact).collect()
+        let balances = (self.written > 0 && self.mix.quiet_percent > 0).then(|| self.balances.read_all());
+        keys.chunks(16 * Keys::FIELDS.len()).map(read).chain(balances).map(Request::Transact).collect()
     }
 
     fn revisit(&mut self) -> Option<Request> {
@@ -301,13 +323,14 @@ impl Workload {
 
     fn transfer(&mut self, draft: &mut Transaction) {
         let amount = self.rng.i64(1..10);
+        let add = if self.written.is_multiple_of(2) { Operation::Add } else { Operation::QuietAdd };
         if self.rng.u32(..3) > 0 {
             let [_, payer, _] = self.write(draft);
             draft.guards.push(Guard { key: payer.clone(), test: Test::AtLeast(amount) });
-            draft.operations.push(Operation::Add(payer, -amount));
+            draft.operations.push(add(payer, -amount));
         }
         let [_, payee, _] = self.write(draft);
-        draft.operations.push(Operation::Add(payee, amount));
+        draft.operations.push(add(payee, amount));
     }
 
     fn guard(&mut self) -> Guard {

@@ -2,7 +2,8 @@ from collections.abc import Iterator
 
 import pytest
 
-from cluster import Cluster, started
+from cluster import PATIENCE, Cluster, started
+from tessera import Client
 
 
 @pytest.fixture
@@ -21,3 +22,9 @@ def five() -> Iterator[Cluster]:
 def secured() -> Iterator[Cluster]:
     with started("--nodes 3 --ranges 4 --tls") as cluster:
         yield cluster
+
+
+@pytest.fixture
+def client(three: Cluster) -> Iterator[Client]:
+    with Client(three.addresses, timeout=PATIENCE) as client:
+        yield client

@@ -18,12 +18,6 @@ from tessera import Client, NotApplied, Reads, Rejected, RequestId, Scan, Transa
 ACCOUNTS = [f"acct/{(2 * index + 1) * 10**8 // 24:08}" for index in range(12)]
 
 
-@pytest.fixture
-def client(three: Cluster) -> Iterator[Client]:
-    with Client(three.addresses, timeout=PATIENCE) as client:
-        yield client
-
-
 def number(client: Client, key: str) -> int:
     entry = client.get(key)
     return int(entry.value) if entry else 0
@@ -276,3 +270,33 @@ def test_both_clients_choose_the_same_coordinators(five: Cluster) -> None:
     with Client(five.addresses, slow=60) as client:
         for account in ACCOUNTS:
             check(client, account)
+
+
+def test_a_write_has_one_version_however_it_is_asked_for(three: Cluster, client: Client) -> None:
+    id = RequestId.new(ACCOUNTS[0])
+    write = Transaction(id).add(ACCOUNTS[0], 1, quiet=True).add(ACCOUNTS[-1], 1)
+    first, entry = client.transact(write), client.get(ACCOUNTS[-1])
+    assert (
+        entry
+        and entry.version == first.version == client.transact(write).version == client.outcome(id).version
+    )
+    assert (
+        json.loads(three.tessera(f"outcome {ACCOUNTS[0]} {id.uuid} --peek --json"))["version"]
+        == first.version.hex()
+    )
+    later = run(
+        RELEASE / "tessera", "txn", "--json", f"before {2**64 - 1}", f"add {ACCOUNTS[0]} 1", env=three.env
+    )
+    assert json.loads(later)["version"] > first.version.hex()
+
+    for rest in Transaction(), Transaction().get("a"), Transaction().put("a", "1"):
+        late = client.transact(rest.if_before(2**64 - 1).if_before(entry.unix_ms - 60_000))
+        assert (late.verdict, late.failed_index, late.version) == (Verdict.GUARD_FAILED, 1, b"")
+
+
+def test_an_id_is_restored_from_what_a_database_returns() -> None:
+    id = RequestId.new("é")
+    assert {RequestId("é", uuid) for uuid in (id.uuid, str(id.uuid), id.uuid.bytes)} == {id}
+    with pytest.raises(ValueError, match="UUID"):
+        RequestId("é", "order 17")
+    assert id.row("l/") == id.row("l/", 0) < id.row("l/", 9) < id.row("l/", 16)

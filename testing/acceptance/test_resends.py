@@ -302,3 +302,30 @@ def test_a_call_ends_though_the_interpreter_is_ending(nodes: Scripted) -> None:
         lease = Lease()
     """
     assert application(nodes, source) == "NotApplied" and not nodes.writes
+
+
+def test_an_inherited_client_refuses_at_once_and_leaves_its_parent_working(nodes: Scripted) -> None:
+    nodes.script = [StatusCode.OK]
+    program = f"""
+        import os
+        from tessera import Client, Error, RequestId, Transaction
+
+        client = Client({nodes.addresses}, timeout={PATIENCE}, slow={PATIENCE})
+        if child := os.fork():
+            os.waitpid(child, 0)
+            print(client.transact(Transaction().add("count", 1)).committed)
+        else:
+            for id in None, RequestId.new("count"):
+                try:
+                    client.transact(Transaction(id).add("count", 1))
+                except Error as error:
+                    print(type(error).__name__, "after the fork" in str(error), flush=True)
+            client.close()
+            os._exit(0)
+    """
+    assert run(sys.executable, "-c", dedent(program)).splitlines() == [
+        "Rejected True",
+        "Unknown True",
+        "True",
+    ]
+    assert len(nodes.writes) == 1

@@ -24,7 +24,7 @@ UPGRADE = "the node's verdict is not known to this client; upgrade the client"
 
 
 class Client:
-    """Safe to share between threads. Make one in each process, after any fork."""
+    """Safe to share between threads. Make one in each process, after any fork: an inherited one refuses every call."""
 
     def __init__(
         self,
@@ -187,7 +187,9 @@ class Client:
         outcome = self.outcome(in_doubt, timeout=timeout)
         if outcome.verdict is Verdict.CANCELLED:
             raise error
-        return Receipt(outcome.verdict, outcome.failed_index, outcome.epoch, in_doubt, True, ())
+        return Receipt(
+            outcome.verdict, outcome.failed_index, outcome.epoch, in_doubt, True, (), version=outcome.version
+        )
 
     def _only_result(self, transaction: Transaction) -> OperationResult:
         receipt = self.transact(transaction)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import os
 import random
 import time
 from collections.abc import Iterable
@@ -11,7 +12,7 @@ from threading import Lock
 
 from . import _threads
 from ._call import Call
-from ._errors import Error
+from ._errors import Error, Rejected, Unknown
 from ._link import ROUTING, Link
 from ._pace import Pace
 from ._routing import Routing
@@ -22,6 +23,7 @@ from ._wire import admin_pb2 as pb
 INFORMANTS = 4
 REFRESH_PAUSE_MIN = 0.1
 REFRESH_PAUSE_MAX = 1.0
+FORKED = "this client was made before the process forked; make one in each process, after the fork"
 
 
 class Cluster:
@@ -37,10 +39,19 @@ class Cluster:
         self._links: dict[str, Link] = {}
         self._refreshing = Lock()
         self._closed = False
+        self._process = os.getpid()
 
     def ask(
         self, method: str, body: bytes, home: bytes, id: RequestId | None, in_doubt: bool, deadline: float
     ) -> bytes:
+        # A fork copies the locks and connections, but not the threads that would release and serve them.
+        if os.getpid() != self._process:
+            raise (
+                Unknown(id, FORKED, lasting=True)
+                if id and in_doubt
+                else Rejected("FAILED_PRECONDITION", FORKED)
+            )
+
         def candidates() -> list[Link]:
             links = self._named(self.routing.replicas_of(home))
             if not all(link.trusted for link in links):
@@ -91,6 +102,8 @@ class Cluster:
             _threads.start(refresh, lambda _: None)
 
     def close(self) -> None:
+        if os.getpid() != self._process:
+            return
         with self._lock:
             self._closed, links, self._links = True, self._links, {}
         for link in links.values():

@@ -1,6 +1,6 @@
 """What comes back from a transaction that got a verdict."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import Enum
 
 from ._transaction import RequestId
@@ -29,7 +29,12 @@ class Entry:
     key: bytes
     value: bytes
     version: bytes
-    """For `Transaction.if_version`."""
+    """The greatest `Outcome.version` of those that wrote the key. For `Transaction.if_version`, and for sorting."""
+
+    @property
+    def unix_ms(self) -> int:
+        """The timestamp in its version."""
+        return int.from_bytes(self.version[:8]) // 1_000_000
 
 
 @dataclass(frozen=True)
@@ -47,6 +52,8 @@ class Outcome:
     failed_index: int | None
     """Which guard, or which operation, failed first."""
     epoch: int
+    version: bytes = field(default=b"", kw_only=True)
+    """Its place in the serial order, if it wrote and committed. Otherwise empty."""
 
     @property
     def committed(self) -> bool:
@@ -78,7 +85,7 @@ def read_outcome(outcome: pb.Outcome) -> Outcome | None:
     if verdict is None:
         return None
     failed = verdict in (Verdict.GUARD_FAILED, Verdict.OPERATION_FAILED)
-    return Outcome(verdict, outcome.failed_index if failed else None, outcome.epoch)
+    return Outcome(verdict, outcome.failed_index if failed else None, outcome.epoch, version=outcome.version)
 
 
 def read_receipt(id: RequestId | None, response: pb.TransactResponse) -> Receipt | None:
@@ -89,4 +96,12 @@ def read_receipt(id: RequestId | None, response: pb.TransactResponse) -> Receipt
         OperationResult(tuple(Entry(entry.key, entry.value, entry.version) for entry in it.entries), it.more)
         for it in response.results
     )
-    return Receipt(outcome.verdict, outcome.failed_index, outcome.epoch, id, response.replayed, results)
+    return Receipt(
+        outcome.verdict,
+        outcome.failed_index,
+        outcome.epoch,
+        id,
+        response.replayed,
+        results,
+        version=outcome.version,
+    )

@@ -27,5 +27,4 @@ def test_the_python_blocks_run_in_order(three: Cluster) -> None:
 @pytest.mark.parametrize("language", WALLETS)
 def test_the_wallet_needs_only_its_own_keys(secured: Cluster, language: str) -> None:
     env = secured.env | {"TESSERA_CERTS": str(secured.certify("read-write wallet --prefix acct/"))}
-    # Two ledger rows of the same millisecond may come in either order.
-    assert sorted(run(*WALLETS[language], env=env).splitlines()) == sorted(blocks("output")[0].splitlines())
+    assert run(*WALLETS[language], env=env) == blocks("output")[0]

@@ -67,6 +67,7 @@ fn a_fork_is_found_by_a_node_that_has_leapt_by_a_letter_which_it_did_not_read() 
 #[test]
 fn a_node_asks_for_the_hashes_that_did_not_come_with_its_map() {
     let mut ahead = split_at(&[]);
+    ahead.discard_messages(|_, message| matches!(message, Message::AskMapHash(_)));
     ahead.crash(1);
     let absence = ahead.isolate(&[2]);
     add_epochs(&mut ahead, 100);
@@ -150,10 +151,13 @@ fn one_replica_with_a_wrong_hash_stops_nobody() {
         other => Some(other),
     });
     let asker = answer.to.0;
-    cluster.deliver(answer);
-    cluster.run_for(ms(10));
-    assert_eq!(cluster.report(asker).forked, [], "one wrong row has stopped a node");
+    let loss = cluster.isolate(&[asker]);
     cluster.lift(answers);
+    cluster.run_for(ms(1));
+    cluster.lift(loss);
+    cluster.deliver(answer);
+    cluster.run_for(ms(1));
+    assert_eq!(cluster.report(asker).forked, [], "one wrong row has stopped a node");
     assert!(serves(&mut cluster, 3));
     cluster.finish();
 }

@@ -11,6 +11,8 @@
 //! is given the map if it is only behind, and is itself stopped if it is on another branch.
 
 mod lookup;
+#[cfg(test)]
+mod tests;
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

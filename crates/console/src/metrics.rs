@@ -95,6 +95,7 @@ fn protocol(out: &mut Exposition, report: &Report, stuck: &[Stuck]) {
 
     let conditions = [
         ("halted", Condition::Halted),
+        ("disputed", Condition::Disputed),
         ("unvouched", Condition::Unvouched),
         ("unfilled", Condition::Unfilled),
         ("damaged", Condition::Damaged),

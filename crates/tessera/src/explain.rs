@@ -125,7 +125,8 @@ fn range_trouble(map: &Map, range: &Range, reports: &Reports) -> Vec<String> {
         let mut replicas =
             reports.values().flat_map(|report| &report.ranges).filter(|replica| replica.range == id.0);
         let needs_word = |replica: &pb::RangeReport| {
-            !replica.awaited.is_empty() || replica.condition() == pb::Condition::Halted
+            !replica.awaited.is_empty()
+                || matches!(replica.condition(), pb::Condition::Halted | pb::Condition::Disputed)
         };
         let remedy =
             if replicas.any(needs_word) { "see the alarms" } else { "it goes on when they are back" };
@@ -134,9 +135,12 @@ fn range_trouble(map: &Map, range: &Range, reports: &Reports) -> Vec<String> {
     for holder in range.holders().into_iter().filter(|&holder| Some(holder) != range.newcomer()) {
         let state = match condition(holder) {
             Some(pb::Condition::Halted) => "has halted",
+            Some(pb::Condition::Disputed) => "has halted, since its replicas differ",
             Some(pb::Condition::Unvouched) => "waits for its peers to vouch for its disk",
             Some(pb::Condition::Unfilled) => "needs a copy",
-            Some(pb::Condition::Damaged) => "has lost rows to a damaged disk, and needs a copy",
+            Some(pb::Condition::Damaged) => {
+                "has lost rows to a damaged disk or has a wrong one, and needs a copy"
+            }
             Some(pb::Condition::Behind) => "is catching up",
             _ => continue,
         };

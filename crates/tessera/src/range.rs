@@ -51,8 +51,13 @@ pub enum Command {
     /// Have a halted range serve again, whatever it has lost
     ///
     /// Transactions that it has lost may hold keys in other ranges. They are ended with no effect, and listed.
-    #[command(after_help = "Example:\n  tessera range resume 3")]
-    Resume { id: u64 },
+    #[command(after_help = "Examples:\n  tessera range resume 3\n  tessera range resume 3 --keep n2")]
+    Resume {
+        id: u64,
+        /// If it has halted because its replicas differ: the node whose rows are right. The others take a copy
+        #[arg(long, value_name = "NODE")]
+        keep: Option<String>,
+    },
 }
 
 pub async fn run(command: Command, common: &Common) -> Result<()> {
@@ -73,7 +78,10 @@ pub async fn run(command: Command, common: &Common) -> Result<()> {
             let absorbed = merge(cluster, &range).await?;
             (range.span.start, format!("merged with range {absorbed}"))
         }
-        Command::Resume { id } => return alarms::resume(cluster, RangeId(id), common).await,
+        Command::Resume { id, keep: Some(name) } => {
+            return crate::disputes::keep(cluster, RangeId(id), &name, common).await;
+        }
+        Command::Resume { id, keep: None } => return alarms::resume(cluster, RangeId(id), common).await,
         Command::Cancel { id } => {
             let range = cluster.range(RangeId(id))?;
             cancel(cluster, &range).await?;

@@ -18,6 +18,7 @@ impl Replica {
     pub(super) fn note_if_stranded(&mut self, context: &mut Context) -> Option<Plight> {
         let is_unable = self.awaits_witness(context)
             || self.standing.is_halted()
+            || self.is_halted_by_dispute(context)
             || self.quarantine.is_some()
             || self.is_crowded_out(context)
             || self.catch_up.is_beyond_help(context, &self.group);

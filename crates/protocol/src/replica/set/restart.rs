@@ -73,6 +73,10 @@ impl Replicas {
         halted.for_each(|replica| replica.spread_halt(context));
     }
 
+    pub fn keep_rows(&mut self, context: &mut Context, range: RangeId) -> bool {
+        self.mark_dirty(range).is_some_and(|replica| replica.keep_rows(context))
+    }
+
     pub fn resume(&mut self, context: &mut Context, range: RangeId) {
         self.mark_dirty(range).into_iter().for_each(|replica| replica.resume(context));
     }

@@ -1,0 +1,90 @@
+//! Telling an operator that replicas have differed, and ending a halt that no majority can.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::Result;
+use serde_json::json;
+use tessera_api::pb::overrule_request::Ruling;
+use tessera_api::pb::{self, DisputeState};
+use tessera_model::{RangeId, Timestamp};
+
+use crate::alarms::overrule;
+use crate::cluster::{Cluster, Reports};
+use crate::common::Common;
+use crate::exit::Exit;
+use crate::founding::now;
+use crate::output::{escape, some_of};
+
+/// For how long a dispute that has ended is still shown.
+const SHOWN_FOR: Duration = Duration::from_hours(24);
+
+/// One sentence for each attempt, as the replica tells it that has come furthest.
+pub fn alarms(reports: &Reports) -> Vec<String> {
+    let mut all = Vec::from_iter(reports.values().flat_map(|report| &report.ranges).flat_map(|replica| {
+        replica.disputes.iter().map(|dispute| (&dispute.attempt, (replica.range, dispute)))
+    }));
+    all.sort_by_key(|(_, (_, dispute))| dispute.state);
+    BTreeMap::from_iter(all)
+        .into_values()
+        .filter_map(|(range, dispute)| alarm(reports, range, dispute))
+        .collect()
+}
+
+fn alarm(reports: &Reports, range: u64, dispute: &pb::Dispute) -> Option<String> {
+    let request = match uuid::Uuid::from_slice(&dispute.uuid) {
+        Ok(uuid) => format!("request {uuid} of key {}", escape(&dispute.home_key)),
+        Err(_) => format!("attempt {}", dispute.attempt),
+    };
+    let keys = some_of(dispute.keys.iter().map(|key| escape(key)));
+    let subject = if keys.is_empty() { request } else { format!("{request}, which uses {keys}") };
+    let nodes = if dispute.nodes.is_empty() { "replicas".into() } else { some_of(&dispute.nodes) };
+    let outvoted = some_of(&dispute.outvoted);
+    let is_recent = now() < Timestamp(dispute.unix_ns) + SHOWN_FOR;
+    let words = match dispute.state() {
+        DisputeState::Open => format!(
+            "{nodes} differ in range {range} on {subject}. The range halts until a majority of its replicas agree, so \
+             bring back any that is absent. If that cannot be, `tessera range resume {range} --keep NODE` goes on with one node's rows"
+        ),
+        DisputeState::Inconclusive if is_recent => format!(
+            "{nodes} differed in range {range} on {subject}, and nothing showed which is right; \
+             run `tessera check --range {range}`"
+        ),
+        DisputeState::Settled if is_recent => {
+            let theirs =
+                Vec::from_iter(reports.values().filter(|report| dispute.outvoted.contains(&report.name)));
+            let mut replicas = theirs.iter().flat_map(|report| &report.ranges).filter(|it| it.range == range);
+            let is_repaired = theirs.len() == dispute.outvoted.len()
+                && replicas.all(|replica| replica.condition() == pb::Condition::Current);
+            let state = if is_repaired { "has been repaired" } else { "takes a copy from the others" };
+            format!(
+                "{outvoted} had a wrong row in range {range}, and {state}. It showed in {subject}. Check the hardware"
+            )
+        }
+        _ => return None,
+    };
+    Some(format!("{words}; see \"Replicas differ\" in the runbook"))
+}
+
+pub async fn keep(cluster: &Cluster, range: RangeId, name: &str, common: &Common) -> Result<()> {
+    let node = cluster.node(name)?.id;
+    if !cluster.range(range)?.holders().contains(&node) {
+        return Err(Exit::Refused.because(format!("{name} holds no replica of range {range}")));
+    }
+    if !overrule(cluster, &[node], Ruling::KeepRows(pb::KeptRows { name: name.into(), range: range.0 }))
+        .await?
+    {
+        return Err(Exit::Refused.because(format!(
+            "range {range} has not halted on {name} over replicas that differ, or {name} lacks some of its rows, \
+             so nothing was changed; see `tessera status`"
+        )));
+    }
+    common.print(
+        json!({"range": range, "resumed": true, "kept": name}),
+        format_args!(
+            "range {range} goes on with the rows of {name}, and the replicas that differed take a copy; \
+             run `tessera check --range {range}` once all are up"
+        ),
+    );
+    Ok(())
+}

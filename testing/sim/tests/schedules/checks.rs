@@ -1,0 +1,271 @@
+//! W1: one replica has a wrong row that no checksum shows, and the replicas compare what they apply.
+
+use tessera_model::{Answer, Guard, Key, Operation, Test, Value, Verdict};
+use tessera_protocol::Overrule;
+use tessera_protocol::dispute::State;
+use tessera_protocol::report::{Condition, Event};
+
+use super::*;
+
+const PAYER: &str = "k0/payer";
+const NEAR: &str = "k0/payee";
+const FAR: &str = "k1/payee";
+
+/// The payer has 10, and the payees nothing.
+fn bank() -> Script {
+    let mut cluster = unattended(&[&[1, 2, 3], &[4, 5, 6]]);
+    let open = |(key, value)| Operation::Put(Key::new(key), Value::new(value));
+    let call = cluster.write(1, vec![], [(PAYER, "10"), (NEAR, "0"), (FAR, "0")].map(open).into());
+    assert_eq!(verdict(&mut cluster, call), Some(Verdict::Committed));
+    cluster.run_for(FORGETTING * 3);
+    // From now on no replay writes those rows again.
+    (0..2).for_each(|_| restart(&mut cluster, &[1, 2, 3]));
+    cluster.run_for(FORGETTING * 3);
+    cluster
+}
+
+fn with_90_on(machine: u32) -> Script {
+    let mut cluster = bank();
+    cluster.plant(machine, PAYER, Some("90"));
+    cluster
+}
+
+/// Two replicas differ on a payment of 1, and the third is dead.
+fn in_dispute(wrong: u32) -> Script {
+    let mut cluster = with_90_on(wrong);
+    cluster.kill(3);
+    cluster.run_for(ms(1000));
+    pay(&mut cluster, Operation::Add, 7, NEAR, 1);
+    cluster.run_for(FORGETTING * 2);
+    assert_eq!([1, 2].map(|machine| condition(&cluster, machine)), [Condition::Disputed; 2]);
+    cluster
+}
+
+fn pay(
+    cluster: &mut Script,
+    add: fn(Key, i64) -> Operation,
+    machine: u32,
+    payee: &str,
+    amount: i64,
+) -> usize {
+    let guard = Guard { key: Key::new(PAYER), test: Test::AtLeast(amount) };
+    cluster.write(machine, vec![guard], vec![add(Key::new(PAYER), -amount), add(Key::new(payee), amount)])
+}
+
+fn verdict(cluster: &mut Script, call: usize) -> Option<Verdict> {
+    if let Ok(Answer::Ran { outcome, .. }) = cluster.await_reply(call) { Some(outcome.verdict) } else { None }
+}
+
+fn condition(cluster: &Script, machine: u32) -> Condition {
+    replica(cluster, machine).unwrap().condition
+}
+
+fn wants_copy(message: &Message) -> bool {
+    matches!(message, Message::Range(_, ToRange::WantCopy(_)))
+}
+
+#[track_caller]
+fn assert_repaired(cluster: &mut Script, balance: &str) {
+    cluster.run_for(FORGETTING * 3);
+    assert_eq!(
+        [1, 2, 3].map(|machine| cluster.stored_value(machine, PAYER).unwrap_or_default()),
+        [balance; 3]
+    );
+    assert_eq!([1, 2, 3].map(|machine| condition(cluster, machine)), [Condition::Current; 3]);
+    assert_eq!([1, 2, 3].map(|machine| replica(cluster, machine).unwrap().records), [0; 3]);
+    assert_eq!(cluster.count(Event::Outvoted), 1);
+    cluster.commit(7, &["k0"]);
+}
+
+#[test]
+fn a_wrong_or_hidden_row_is_found_when_it_is_used_and_the_alarm_names_the_request() {
+    for (wrong, row) in (1..=3).flat_map(|wrong| [(wrong, Some("90")), (wrong, None)]) {
+        for add in [Operation::Add, Operation::QuietAdd] {
+            let mut cluster = bank();
+            cluster.plant(wrong, PAYER, row);
+            let call = pay(&mut cluster, add, 7, NEAR, 1);
+            cluster.run_for(ms(1000));
+            let [dispute] = &replica(&cluster, wrong % 3 + 1).unwrap().disputes[..] else {
+                panic!("not one alarm")
+            };
+            assert_eq!((dispute.state, &dispute.outvoted), (State::Settled, &[NodeId(wrong)].into()));
+            assert_eq!(dispute.request.as_ref(), cluster.request(call).id());
+            assert_eq!(dispute.keys, [PAYER, NEAR].map(Key::new));
+            assert_repaired(&mut cluster, "9");
+        }
+    }
+}
+
+#[test]
+fn a_wrong_row_is_found_though_it_changes_no_effect() {
+    let mut cluster = with_90_on(1);
+    pay(&mut cluster, Operation::Add, 7, NEAR, 500);
+    assert_repaired(&mut cluster, "10");
+}
+
+#[test]
+fn a_read_by_consensus_finds_a_wrong_balance() {
+    let mut cluster = with_90_on(1);
+    cluster.get(7, &[PAYER]);
+    assert_repaired(&mut cluster, "10");
+}
+
+/// The overdraft passes an attempt that never commits, so no sum is compared.
+#[test]
+fn a_wrong_ruling_of_a_tally_that_passes_is_found() {
+    let mut cluster = with_90_on(1);
+    cluster.cut(&[10], &[4, 5, 6]);
+    pay(&mut cluster, Operation::QuietAdd, 10, FAR, 1);
+    cluster.run_for(ms(2));
+    cluster.crash(10);
+    pay(&mut cluster, Operation::QuietAdd, 2, NEAR, 50);
+    assert_repaired(&mut cluster, "10");
+    assert_eq!(cluster.stored_value(1, NEAR).unwrap(), "0");
+}
+
+#[test]
+fn lists_that_are_lost_are_sent_again() {
+    let mut cluster = with_90_on(1);
+    let loss = cluster.discard_messages(|parcel, message| {
+        [parcel.from.0, parcel.to.0].contains(&1) && matches!(message, Message::Range(_, ToRange::Checks(_)))
+    });
+    pay(&mut cluster, Operation::Add, 7, NEAR, 1);
+    cluster.run_for(ms(900));
+    assert_eq!(cluster.count(Event::ChecksDiffer), 0);
+    cluster.lift(loss);
+    assert_repaired(&mut cluster, "9");
+}
+
+#[test]
+fn two_that_differ_halt_until_the_third_has_evaluated_the_attempt() {
+    for wrong in [1, 2] {
+        let mut cluster = in_dispute(wrong);
+        let calls = [cluster.get(wrong, &[PAYER]), pay(&mut cluster, Operation::Add, wrong, NEAR, 50)];
+        assert_eq!(calls.map(|call| verdict(&mut cluster, call)), [None; 2]);
+        cluster.commit(7, &["k1"]);
+        cluster.start(3);
+        assert_repaired(&mut cluster, "9");
+    }
+}
+
+#[test]
+fn a_halt_outlasts_restarts() {
+    let mut cluster = in_dispute(1);
+    for _ in 0..3 {
+        [1, 2].into_iter().for_each(|machine| cluster.kill(machine));
+        [1, 2].into_iter().for_each(|machine| cluster.start(machine));
+        cluster.run_for(FORGETTING * 2);
+        assert_eq!([1, 2].map(|machine| condition(&cluster, machine)), [Condition::Disputed; 2]);
+    }
+    cluster.start(3);
+    assert_repaired(&mut cluster, "9");
+}
+
+/// No floor covers the payment, since its other range cannot finish it. Blocks of later attempts would still hold it.
+#[test]
+fn a_straggler_does_not_replay_a_wrong_effect_that_is_unfinished() {
+    for wrong in [1, 2] {
+        let mut cluster = with_90_on(wrong);
+        cluster.kill(3);
+        cluster.run_for(ms(1000));
+        let silence = cluster.discard_messages(|parcel, message| {
+            parcel.from.0 > 3
+                && matches!(message, Message::Share(_, ToShare::Applied { .. } | ToShare::Over(_)))
+        });
+        pay(&mut cluster, Operation::Add, 7, FAR, 1);
+        cluster.run_for(ms(10));
+        cluster.commit(7, &["k0"]);
+        cluster.run_for(FORGETTING * 2);
+        let detour = cluster.cut(&[3], &[3 - wrong]);
+        cluster.start(3);
+        cluster.run_for(FORGETTING * 2);
+        assert_ne!(cluster.stored_value(3, PAYER).unwrap(), "89");
+        [silence, detour].into_iter().for_each(|rule| cluster.lift(rule));
+        assert_repaired(&mut cluster, "9");
+    }
+}
+
+#[test]
+fn nobody_is_given_a_copy_of_rows_that_are_in_dispute() {
+    let mut cluster = in_dispute(1);
+    cluster.begin_move(OPERATOR, 1, 3, 7);
+    cluster.run_for(ms(30_000));
+    assert_eq!(cluster.count(Event::CopyInstalled), 0);
+}
+
+#[test]
+fn an_operator_ends_a_halt_by_naming_the_replica_to_keep() {
+    let mut cluster = in_dispute(1);
+    cluster.overrule(2, Overrule::KeepRows(RangeId(1)));
+    cluster.run_for(FORGETTING);
+    assert_eq!(cluster.read(1, PAYER), "9");
+    // The word holds only while the range waits for it.
+    cluster.overrule(1, Overrule::KeepRows(RangeId(1)));
+    cluster.start(3);
+    assert_repaired(&mut cluster, "9");
+}
+
+#[test]
+fn an_outvoted_replica_gives_no_rows_even_after_restarts_until_an_operator_keeps_them() {
+    let mut cluster = with_90_on(1);
+    let delay = cluster.discard_messages(|parcel, message| parcel.from.0 == 1 && wants_copy(message));
+    pay(&mut cluster, Operation::Add, 7, NEAR, 1);
+    cluster.run_until(|cluster| cluster.count(Event::Outvoted) == 1);
+    for _ in 0..3 {
+        cluster.run_for(FORGETTING);
+        cluster.kill(1);
+        cluster.start(1);
+    }
+    for machine in [2, 3] {
+        cluster.lose_keys(machine, PAYER, "k0/q");
+    }
+    cluster.lift(delay);
+    [2, 3].into_iter().for_each(|machine| cluster.start(machine));
+    cluster.run_for(FORGETTING * 4);
+    assert_eq!(cluster.count(Event::CopyInstalled), 0);
+    assert_eq!(condition(&cluster, 1), Condition::Disputed);
+    cluster.overrule(1, Overrule::KeepRows(RangeId(1)));
+    assert_repaired(&mut cluster, "89");
+}
+
+/// Of five replicas one is away, and will hear only the wrong one, before its repair or after it.
+#[test]
+fn an_outvoted_replica_hands_on_no_wrong_effect() {
+    for (is_repaired, restarts) in [(false, false), (true, false), (true, true)] {
+        let mut cluster = unattended(&[&[1, 2, 3, 4, 5]]);
+        cluster.write(1, vec![], vec![Operation::Put(Key::new(PAYER), Value::new("10"))]);
+        cluster.run_for(FORGETTING * 3);
+        cluster.plant(1, PAYER, Some("90"));
+        let absence = cluster.isolate(&[5]);
+        if !is_repaired {
+            cluster.stall_bulk(1, ms(60_000));
+        }
+        pay(&mut cluster, Operation::Add, 7, NEAR, 1);
+        let event = if is_repaired { Event::LostRowsReplaced } else { Event::Outvoted };
+        cluster.run_until(|cluster| cluster.count(event) == 1);
+        if restarts {
+            cluster.kill(1);
+            cluster.start(1);
+        }
+        cluster.run_for(FORGETTING * 2);
+        // The others lose their backlogs.
+        for machine in 2..=4 {
+            cluster.kill(machine);
+            cluster.start(machine);
+            cluster.run_for(ms(2000));
+        }
+        cluster.lift(absence);
+        cluster.run_for(FORGETTING * 3);
+        assert_eq!(cluster.stored_value(5, PAYER).unwrap(), "9");
+        assert_eq!(cluster.count(Event::BlockReplayed) > 0, is_repaired);
+    }
+}
+
+#[test]
+fn a_dead_replica_does_not_keep_the_others_from_forgetting() {
+    let mut cluster = bank();
+    cluster.kill(3);
+    pay(&mut cluster, Operation::Add, 7, FAR, 1);
+    cluster.run_for(FORGETTING * 2);
+    assert_eq!([1, 2].map(|machine| replica(&cluster, machine).unwrap().records), [0; 2]);
+}

@@ -17,8 +17,8 @@ use tokio_rustls::TlsStream;
 use crate::credentials::Credentials;
 use crate::{Identity, Tls};
 
-pub struct Secured {
-    stream: Box<TlsStream<BufReader<TcpStream>>>,
+pub struct Secured<S = TcpStream> {
+    stream: Box<TlsStream<BufReader<S>>>,
     peer: Option<Arc<Identity>>,
     tls: Tls,
     /// The certificates and the round in which the peer was last found good.
@@ -27,9 +27,9 @@ pub struct Secured {
     good_until: SystemTime,
 }
 
-impl Secured {
+impl<S> Secured<S> {
     pub(crate) fn new(
-        stream: TlsStream<BufReader<TcpStream>>,
+        stream: TlsStream<BufReader<S>>,
         tls: Tls,
         credentials: Arc<Credentials>,
     ) -> io::Result<Self> {
@@ -74,7 +74,7 @@ fn chain<S>(stream: &TlsStream<S>) -> &[CertificateDer<'static>] {
     stream.get_ref().1.peer_certificates().unwrap_or_default()
 }
 
-impl AsyncRead for Secured {
+impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for Secured<S> {
     /// Reads all the records that have arrived, so that TLS does not cut a batch into many.
     fn poll_read(
         mut self: Pin<&mut Self>,
@@ -97,7 +97,7 @@ impl AsyncRead for Secured {
     }
 }
 
-impl AsyncWrite for Secured {
+impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for Secured<S> {
     fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         Pin::new(&mut self.stream).poll_write(context, bytes)
     }

@@ -12,16 +12,22 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
+
+use crate::HostPort;
 
 /// A resolver that hangs keeps a thread for each name, even after the asker has given up.
 static THREADS: Semaphore = Semaphore::const_new(512);
 static NAMES: Mutex<BTreeMap<String, Arc<Name>>> = Mutex::new(BTreeMap::new());
 /// How long a lookup is waited for if there is an earlier answer. It leaves every caller time to connect.
 const LOOKUP_PATIENCE: Duration = Duration::from_millis(500);
+/// Within this time all of a name's addresses have been tried. Of two, the first gets the 250 ms of RFC 8305.
+const ALL_TRIED_WITHIN: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 struct Name {
@@ -69,18 +75,43 @@ pub async fn on_own_thread<T: Send + 'static>(
 }
 
 /// The addresses of `HOST:PORT`.
-pub async fn resolve(address: &str) -> io::Result<Vec<SocketAddr>> {
+async fn resolve(address: &str) -> io::Result<Vec<SocketAddr>> {
     if let Ok(numeric) = address.parse() {
         return Ok(vec![numeric]);
     }
-    let address = address.to_owned();
-    let name = NAMES.lock().entry(address.clone()).or_default().clone();
-    name.resolve(move || Ok(address.to_socket_addrs()?.collect())).await
+    let name = NAMES.lock().entry(address.into()).or_default().clone();
+    let HostPort { host, port } = address.parse().map_err(io::Error::other)?;
+    name.resolve(move || look_up(&host, port.unwrap_or_default())).await
+}
+
+/// Blocks. A last dot means something to name servers, but keeps a name from being found in `/etc/hosts`.
+pub fn look_up(host: &str, port: u16) -> io::Result<Vec<SocketAddr>> {
+    let without_dot = |error| (host.strip_suffix('.').ok_or(error)?, port).to_socket_addrs();
+    Ok((host, port).to_socket_addrs().or_else(without_dot)?.collect())
 }
 
 /// Connects to `HOST:PORT`.
 pub async fn dial(address: &str) -> io::Result<TcpStream> {
-    TcpStream::connect(&*resolve(address).await?).await
+    first_to_connect(resolve(address).await?, TcpStream::connect).await
+}
+
+/// Tries each address as soon as the one before has failed or had its head start.
+async fn first_to_connect<T, F: Future<Output = io::Result<T>>>(
+    addresses: Vec<SocketAddr>,
+    connect: impl Fn(SocketAddr) -> F,
+) -> io::Result<T> {
+    let head_start = ALL_TRIED_WITHIN / addresses.len().max(1) as u32;
+    let (mut untried, mut trying) = (addresses.into_iter(), FuturesUnordered::new());
+    let mut failure = io::Error::other("the name has no address");
+    loop {
+        trying.extend(untried.next().map(&connect));
+        match timeout(head_start, trying.next()).await {
+            Ok(Some(Ok(stream))) => return Ok(stream),
+            Ok(Some(Err(latest))) => failure = latest,
+            Ok(None) => return Err(failure),
+            Err(_slow) => {}
+        }
+    }
 }
 
 #[cfg(test)]
@@ -91,6 +122,28 @@ mod tests {
 
     fn answer(port: u16) -> Vec<SocketAddr> {
         vec![([127, 0, 0, 1], port).into()]
+    }
+
+    #[tokio::test]
+    async fn addresses_that_are_silent_or_refuse_hide_no_later_one() {
+        let connect = async |address: SocketAddr| match address.port() {
+            1 => std::future::pending().await,
+            2 => Err(io::ErrorKind::ConnectionRefused.into()),
+            port => Ok(port),
+        };
+        assert_eq!(first_to_connect([1, 2, 1, 3].map(answer).concat(), connect).await.unwrap(), 3);
+        let refused = first_to_connect([2, 2].map(answer).concat(), connect).await.unwrap_err();
+        assert_eq!(refused.kind(), io::ErrorKind::ConnectionRefused);
+    }
+
+    #[tokio::test]
+    async fn a_name_is_looked_up_anew_for_each_connection() {
+        let name = Arc::new(Name::default());
+        assert_eq!(name.clone().resolve(|| Ok(answer(1))).await.unwrap(), answer(1));
+        // On a crowded machine the lookup may be slow, and then serves the next asker.
+        name.clone().resolve(|| Ok(answer(2))).await.unwrap();
+        drop(name.turn.lock().await);
+        assert_eq!(name.resolve(|| Ok(answer(2))).await.unwrap(), answer(2));
     }
 
     #[tokio::test]

@@ -5,6 +5,7 @@
 //!
 //! Who may hold how much of a node's memory is for a [`Budget`] to say.
 
+mod address;
 mod authority;
 mod budget;
 mod connection;
@@ -15,11 +16,12 @@ mod identity;
 mod rules;
 mod tls;
 
+pub use self::address::{CLIENT_PORT, HTTP_PORT, HostPort, NotAnAddress, PEER_PORT};
 pub use self::authority::Authority;
 pub use self::budget::{Account, Budget, Charge, Holder, Usage, widen_backlog};
 pub use self::connection::Secured;
 pub use self::credentials::Port;
-pub use self::dial::{dial, on_own_thread, resolve};
+pub use self::dial::{dial, look_up, on_own_thread};
 pub use self::error::Error;
 pub use self::identity::{Identity, Role};
 pub use self::rules::{Denied, Privilege};

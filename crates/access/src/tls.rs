@@ -12,12 +12,12 @@ use std::{fmt, io, thread};
 use parking_lot::Mutex;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
-use tokio::io::BufReader;
+use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::TcpStream;
 use tracing::{info, warn};
 
 use crate::credentials::{Credentials, Files};
-use crate::{Error, Identity, Port, Role, Secured};
+use crate::{Error, HostPort, Identity, Port, Role, Secured};
 
 const ROUND: Duration = Duration::from_secs(1);
 const WARN_BEFORE_EXPIRY: Duration = Duration::from_secs(14 * 24 * 60 * 60);
@@ -80,7 +80,12 @@ impl Tls {
     }
 
     /// The handshake of the side that dialled `HOST:PORT`, where only a node may answer.
-    pub async fn connect(&self, port: Port, address: &str, stream: TcpStream) -> io::Result<Secured> {
+    pub async fn connect<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        port: Port,
+        address: &str,
+        stream: S,
+    ) -> io::Result<Secured<S>> {
         let (credentials, stream) = (self.current(), BufReader::with_capacity(READ_BYTES, stream));
         let stream = credentials.connectors[port as usize].connect(host(address)?, stream).await?;
         let secured = Secured::new(stream.into(), self.clone(), credentials)?;
@@ -101,8 +106,8 @@ impl Tls {
 }
 
 fn host(address: &str) -> io::Result<ServerName<'static>> {
-    let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
-    host.to_owned().try_into().map_err(io::Error::other)
+    let address: HostPort = address.parse().map_err(io::Error::other)?;
+    address.certified_host().try_into().map_err(io::Error::other)
 }
 
 fn watch(shared: &Weak<Shared>) {

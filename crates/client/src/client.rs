@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tessera_api::pb;
+use tessera_api::pb::admin_client::AdminClient;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tonic::Code;
 
@@ -12,8 +13,8 @@ use crate::cluster::Cluster;
 use crate::dispatch::{Request, Undecided};
 use crate::transaction::{Body, Sealed};
 use crate::{
-    Cause, ClusterId, Counters, Entry, Error, Outcome, Pages, Receipt, RequestId, Routing, Scan, Tls,
-    Transaction, driver, receipt,
+    Cause, ClusterChannel, ClusterId, Counters, Entry, Error, Outcome, Pages, Receipt, RequestId, Routing,
+    Scan, Tls, Transaction, connect, driver, receipt,
 };
 
 #[derive(Clone, Debug)]
@@ -148,6 +149,12 @@ impl Client {
     /// Asks a node whether there is a newer map.
     pub async fn refresh(&self) -> Result<Arc<Routing>, Error> {
         self.0.cluster.refresh(None).await.map(|()| self.routing())
+    }
+
+    /// The admin service of the member with this client address, which is reached through a seed if need be.
+    pub fn admin(&self, address: &str) -> Result<AdminClient<ClusterChannel>, Error> {
+        let channel = connect::channel_via(self.0.cluster.gateway(), address, self.options().tls.as_ref())?;
+        Ok(connect::admin_on(Some(self.routing().cluster), channel))
     }
 
     pub fn counters(&self) -> Counters {

@@ -35,8 +35,9 @@ pub(crate) struct Cluster {
 
 impl Cluster {
     pub fn new(seeds: Vec<Arc<str>>, options: Options) -> Self {
+        let listed = seeds.iter().flat_map(|list| list.split(',')).filter(|seed| !seed.trim().is_empty());
         Self {
-            seeds,
+            seeds: listed.map(|seed| connect::tidy(seed).map_or(seed.into(), Arc::from)).collect(),
             options,
             routing: watch::Sender::default(),
             channels: Mutex::default(),
@@ -99,7 +100,7 @@ impl Cluster {
             let replicas = &routing.ranges[routing.range_of(&id.home_key)].replicas;
             let replicas = replicas.iter().map(|&node| routing.nodes[node].address.clone());
             // A malformed address is a rejection, which would say that the transaction applied nothing.
-            let is_valid = |address: &Arc<str>| connect::endpoint(address).is_ok();
+            let is_valid = |address: &Arc<str>| connect::tidy(address).is_ok();
             let addresses: Vec<_> = replicas.chain(self.seeds_in_turn()).filter(is_valid).collect();
             match self.race(&addresses, deadline, ask).await {
                 Err(Error::NotApplied(_)) if Instant::now() + pause < deadline => sleep(pause).await,
@@ -149,6 +150,11 @@ impl Cluster {
             }
         }
         Err(error)
+    }
+
+    /// A connection on which one of the seeds has answered.
+    pub fn gateway(&self) -> Option<Channel> {
+        self.seeds.iter().find_map(|seed| self.channels.lock().get(seed).cloned())
     }
 
     fn keep(&self, address: &Arc<str>, channel: Channel) {

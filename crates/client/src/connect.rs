@@ -1,23 +1,20 @@
 //! The one place where connections to nodes are set up.
 
-use std::net::SocketAddr;
+use std::io;
 use std::time::Duration;
-use std::{io, vec};
 
 use futures_util::future::BoxFuture;
-use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::client::legacy::connect::dns::Name;
 use hyper_util::rt::TokioIo;
-use tessera_access::{Port, Secured, Tls};
+use tessera_access::{CLIENT_PORT, HostPort, Port, Tls};
 use tessera_api::MeantCluster;
 use tessera_api::limits::ADMIN_BYTES_MAX;
 use tessera_api::pb::admin_client::AdminClient;
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Channel, Endpoint, Uri};
-use tower::util::ServiceFn;
 use tower::{Service, service_fn};
 
 use crate::error::root_cause;
+use crate::gateway::{Socket, reach};
 use crate::{ClusterId, Error};
 
 /// An address that a client is given may be a load balancer's, and one connection there may lead to a node that is down.
@@ -28,9 +25,17 @@ const KEEP_ALIVE: Duration = Duration::from_secs(5);
 /// Holds the largest batch of answers, so that flow control never adds a round trip to a scan.
 const WINDOW_BYTES: u32 = 8 << 20;
 
-pub(crate) fn endpoint(address: &str) -> Result<Endpoint, Error> {
-    let endpoint = Endpoint::from_shared(format!("http://{address}"))
-        .map_err(|_| Error::invalid(format!("{address:?} is not an address; write it as HOST:PORT")))?;
+/// As `HOST:PORT`, however it was spelt.
+pub(crate) fn tidy(address: &str) -> Result<String, Error> {
+    let parsed = address.parse::<HostPort>();
+    Ok(parsed
+        .map_err(|how| Error::invalid(format!("{address:?} is not an address; {how}")))?
+        .or_port(CLIENT_PORT))
+}
+
+fn endpoint(address: &str) -> Result<Endpoint, Error> {
+    let endpoint = Endpoint::from_shared(format!("http://{}", tidy(address)?))
+        .map_err(|error| Error::invalid(format!("{address:?} is not an address: {error}")))?;
     Ok(endpoint
         .connect_timeout(CONNECT_TIMEOUT)
         .http2_keep_alive_interval(KEEP_ALIVE)
@@ -39,51 +44,41 @@ pub(crate) fn endpoint(address: &str) -> Result<Endpoint, Error> {
         .initial_connection_window_size(WINDOW_BYTES))
 }
 
-type Dialled = BoxFuture<'static, io::Result<TokioIo<Secured>>>;
+type Dialled = BoxFuture<'static, io::Result<TokioIo<Socket>>>;
 
 /// Each connection shows the certificate that is in the folder at the time.
 fn connector(
-    tls: Tls,
-) -> impl Service<Uri, Response = TokioIo<Secured>, Error = io::Error, Future = Dialled> {
+    tls: Option<Tls>,
+    gateway: Option<Channel>,
+) -> impl Service<Uri, Response = TokioIo<Socket>, Error = io::Error, Future = Dialled> {
     service_fn(move |uri: Uri| -> Dialled {
-        let tls = tls.clone();
+        let (tls, gateway) = (tls.clone(), gateway.clone());
         Box::pin(async move {
             let address = uri.authority().map_or("", |authority| authority.as_str());
-            let stream = tessera_access::dial(address).await?;
-            stream.set_nodelay(true)?;
-            tls.connect(Port::Client, address, stream).await.map(TokioIo::new)
+            let socket = reach(address, gateway).await?;
+            Ok(TokioIo::new(match tls {
+                Some(tls) => Box::pin(tls.connect(Port::Client, address, socket).await?),
+                None => socket,
+            }))
         })
     })
-}
-
-type Resolve = fn(Name) -> BoxFuture<'static, io::Result<vec::IntoIter<SocketAddr>>>;
-
-/// The usual one, but for its resolver, which panics when no thread can be made. Nodes are clients of each other too.
-fn plain_connector() -> HttpConnector<ServiceFn<Resolve>> {
-    let resolve: Resolve =
-        |host| Box::pin(async move { Ok(tessera_access::resolve(&format!("{host}:0")).await?.into_iter()) });
-    let mut connector = HttpConnector::new_with_resolver(service_fn(resolve));
-    connector.set_nodelay(true);
-    connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
-    connector
 }
 
 /// Connects now, or says why not.
 pub(crate) async fn dial(address: &str, tls: Option<Tls>) -> Result<Channel, String> {
     let endpoint = endpoint(address).map_err(|error| error.to_string())?;
-    let channel = match tls {
-        Some(tls) => endpoint.connect_with_connector(connector(tls)).await,
-        None => endpoint.connect_with_connector(plain_connector()).await,
-    };
-    channel.map_err(|error| root_cause(&error))
+    endpoint.connect_with_connector(connector(tls, None)).await.map_err(|error| root_cause(&error))
 }
 
 /// A channel to the node at `HOST:PORT`, which connects when it is used, and again if it breaks.
 pub fn channel(address: &str, tls: Option<&Tls>) -> Result<Channel, Error> {
-    Ok(match tls {
-        Some(tls) => endpoint(address)?.connect_with_connector_lazy(connector(tls.clone())),
-        None => endpoint(address)?.connect_with_connector_lazy(plain_connector()),
-    })
+    channel_via(None, address, tls)
+}
+
+/// The same, but a member that cannot be dialled is reached through the node at the other end of `gateway`.
+/// That takes the right to inspect the cluster.
+pub fn channel_via(gateway: Option<Channel>, address: &str, tls: Option<&Tls>) -> Result<Channel, Error> {
+    Ok(endpoint(address)?.connect_with_connector_lazy(connector(tls.cloned(), gateway)))
 }
 
 /// A channel whose calls name their cluster, so that the nodes of any other refuse them.
@@ -104,7 +99,12 @@ pub fn admin_of(
     address: &str,
     tls: Option<&Tls>,
 ) -> Result<AdminClient<ClusterChannel>, Error> {
-    Ok(admin_over(naming(cluster, channel(address, tls)?)))
+    Ok(admin_on(cluster, channel(address, tls)?))
+}
+
+/// The same, on a channel that is at hand.
+pub fn admin_on(cluster: Option<ClusterId>, channel: Channel) -> AdminClient<ClusterChannel> {
+    admin_over(naming(cluster, channel))
 }
 
 pub(crate) fn admin_over(channel: ClusterChannel) -> AdminClient<ClusterChannel> {

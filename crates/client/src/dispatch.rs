@@ -326,9 +326,13 @@ impl Dispatcher {
         !self.calls.is_empty()
     }
 
-    /// Whether to break the link's connection, because a balancer has led it to a node that does not work.
+    /// Whether to break the link's connection, because a balancer has led it to a node that does not work,
+    /// or because its name may have another IP address by now.
     pub fn wants_another_connection(&mut self, link: LinkId) -> bool {
-        self.links[link].is_balanced && self.links[link].health.has_proved_useless()
+        let link = &mut self.links[link];
+        let is_silent = link.health.standing == Standing::Silent;
+        link.health.has_proved_useless()
+            && (link.is_balanced || is_silent && link.address.parse::<std::net::SocketAddr>().is_err())
     }
 
     /// Whether the link's stream may be closed.

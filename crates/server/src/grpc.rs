@@ -31,11 +31,11 @@ pub use self::incoming::Incoming;
 pub use self::outgoing::{Draft, Outgoing};
 use self::socket::Watched;
 use self::tables::Tables;
-use crate::Caller;
 use crate::ingress::{HANDSHAKE_TIME_MAX, Socket};
 use crate::lanes::Lanes;
 use crate::pacer::{Pacer, Room};
 use crate::store::{self, Store};
+use crate::{Caller, gateway, health};
 
 /// Before each message: whether it is compressed, and its length.
 const PREFIX_BYTES: usize = 5;
@@ -146,9 +146,12 @@ async fn serve(
         incoming: Incoming::new(body, bytes_max, &store.caller),
         outgoing: Outgoing::new(respond, store.caller.clone()),
     };
-    let result = match path.starts_with(store::PATH) {
-        true => store.serve(head, &mut call, services).await,
-        false => Box::pin(call.pass_on(&head, &store.caller, &services.others)).await,
+    let result = match path {
+        _ if path.starts_with(store::PATH) => store.serve(head, &mut call, services).await,
+        gateway::PATH => Box::pin(gateway::tunnel(&mut call, &store.caller, &services.node)).await,
+        health::CHECK => Box::pin(health::check(&mut call, services)).await,
+        health::WATCH => Box::pin(health::watch(&mut call, services)).await,
+        _ => Box::pin(call.pass_on(&head, &store.caller, &services.others)).await,
     };
     call.outgoing.finish(result);
 }

@@ -10,6 +10,7 @@ use tessera_access::{Authority, Identity, Role};
 use tessera_model::Key;
 
 use crate::common::Common;
+use crate::exit::Exit;
 use crate::output::{escape, unescape};
 use crate::serve::label;
 
@@ -48,8 +49,9 @@ enum Command {
     Node {
         #[arg(value_parser = label)]
         name: String,
-        /// A host name or IP address at which it is dialled; may be repeated
+        /// A host name or IP address at which it is dialled, such as a load balancer's; may be repeated
         #[arg(long = "host", required = true, value_name = "HOST", value_delimiter = ',')]
+        #[arg(value_parser = crate::address::certified)]
         hosts: Vec<String>,
     },
     /// For a person who may do everything
@@ -84,7 +86,13 @@ pub fn run(Args { command, dir, valid_for }: Args, common: &Common) -> Result<()
             common.print(json!({"folder": dir}), text);
             return Ok(());
         }
-        Command::Node { name, hosts } => (Role::Node, name, vec![], hosts),
+        Command::Node { name, mut hosts } => {
+            hosts.retain(|host| !host.is_empty());
+            if hosts.is_empty() {
+                return Err(Exit::Invalid.because("--host names no host"));
+            }
+            (Role::Node, name, vec![], hosts)
+        }
         Command::Admin { name } => (Role::Admin, name, vec![], vec![]),
         Command::ReadWrite(Client { name, prefixes }) => (Role::ReadWrite, name, prefixes, vec![]),
         Command::ReadOnly(Client { name, prefixes }) => (Role::ReadOnly, name, prefixes, vec![]),

@@ -1,7 +1,8 @@
 //! A command's view of a cluster: one node's map, followed as it changes.
 //!
 //! Any node will do, and any may be dead or frozen, so every call has a short limit and a command
-//! that waits carries on through another node.
+//! that waits carries on through another node. A member that cannot be dialled, as from outside a load balancer,
+//! is reached through the node that gave the first map.
 
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
@@ -13,10 +14,11 @@ use futures_util::stream::{self, FuturesUnordered};
 use tessera_api::pb::admin_client::AdminClient;
 use tessera_api::pb::change_request::Change;
 use tessera_api::{decode_map, pb, trusted_code};
-use tessera_client::ClusterChannel;
+use tessera_client::{CONNECTIONS_PER_BALANCER, ClusterChannel};
 use tessera_map::{Map, Member, Range, Refusal, Standing};
 use tessera_model::{ClusterId, Epoch, NodeId, RangeId};
 use tokio::time::{sleep, timeout};
+use tonic::transport::Channel;
 use tonic::{Code, Response, Status};
 
 use crate::certificate;
@@ -43,22 +45,47 @@ pub type Strangers = BTreeMap<NodeId, String>;
 
 /// The cluster that every call of this process names: the one that it was told, or else the first that it met.
 static MEANT: OnceLock<ClusterId> = OnceLock::new();
+/// The address that gave the first map, and the connection on which it did. A new one may lead to a node that is down.
+static GATEWAY: OnceLock<(String, Channel)> = OnceLock::new();
 
 pub fn keep_to(cluster: ClusterId) {
     _ = MEANT.set(cluster);
 }
 
 pub fn admin(address: &str) -> Result<Admin, tessera_client::Error> {
-    tessera_client::admin_of(MEANT.get().copied(), address, certificate::tls())
+    Ok(admin_on(channel(address)?))
 }
 
-/// Makes one call on a connection of its own.
+fn admin_on(channel: Channel) -> Admin {
+    tessera_client::admin_on(MEANT.get().copied(), channel)
+}
+
+fn channel(address: &str) -> Result<Channel, tessera_client::Error> {
+    match GATEWAY.get().cloned() {
+        Some((gateway, channel)) if gateway == address => Ok(channel),
+        gateway => tessera_client::channel_via(gateway.unzip().1, address, certificate::tls()),
+    }
+}
+
+/// Makes one call.
 pub async fn ask<T>(
     address: &str,
     limit: Duration,
     call: impl AsyncFnOnce(&mut Admin) -> Result<Response<T>, Status>,
 ) -> Result<T, Status> {
-    let mut admin = admin(address).map_err(|error| Status::invalid_argument(error.to_string()))?;
+    ask_on(channel(address).map_err(invalid)?, limit, call).await
+}
+
+fn invalid(error: tessera_client::Error) -> Status {
+    Status::invalid_argument(error.to_string())
+}
+
+async fn ask_on<T>(
+    channel: Channel,
+    limit: Duration,
+    call: impl AsyncFnOnce(&mut Admin) -> Result<Response<T>, Status>,
+) -> Result<T, Status> {
+    let mut admin = admin_on(channel);
     let answer =
         timeout(limit, call(&mut admin)).await.map_err(|_| Status::deadline_exceeded("no answer in time"))?;
     answer.map(Response::into_inner).map_err(|status| match Chain::new(&status).skip(1).last() {
@@ -86,27 +113,30 @@ pub struct Cluster {
 impl Cluster {
     /// Takes the map of the first of these nodes to answer.
     pub async fn open(addresses: &[String]) -> Result<Self> {
-        let mut untried = addresses.iter();
+        let mut untried = std::iter::repeat_n(addresses, CONNECTIONS_PER_BALANCER).flatten();
         let mut trying = FuturesUnordered::new();
-        let mut reasons = vec![];
+        let mut reasons = BTreeMap::new();
         loop {
-            trying.extend(untried.next().map(async |address| (address, newer_map(address, Epoch(0)).await)));
+            trying.extend(untried.next().map(async |address| (address, first_map(address).await)));
             match timeout(HEAD_START, trying.next()).await {
-                Ok(Some((address, Ok(Some(map))))) => {
+                Ok(Some((address, Ok((channel, map))))) => {
                     keep_to(map.cluster());
+                    _ = GATEWAY.set((address.clone(), channel));
                     return Ok(Self { address: address.clone(), map });
                 }
                 Ok(Some((_, Err(status)))) if status.code() == Code::PermissionDenied => {
                     return Err(Exit::Denied.because(status.message()));
                 }
-                Ok(Some((address, Err(status)))) => reasons.push(format!("{address}: {}", status.message())),
-                Ok(Some((_, Ok(None)))) | Err(_) => {}
+                Ok(Some((address, Err(status)))) => {
+                    _ = reasons.insert(address, format!("{address}: {}", status.message()))
+                }
+                Err(_slow) => {}
                 Ok(None) => break,
             }
         }
         Err(Exit::Unreachable.because(format!(
             "no node gave its map ({}); name running nodes with --addr, or start some with `tessera dev`{}",
-            some_of(reasons),
+            some_of(reasons.into_values()),
             certificate::hint()
         )))
     }
@@ -132,8 +162,9 @@ impl Cluster {
     pub async fn avoid(&mut self, name: &str) {
         let others = self.present().filter(|member| member.profile.name != name);
         let addresses: Vec<_> = others.map(|member| member.profile.client_address.to_string()).collect();
-        let is_followed = self.node(name).is_ok_and(|member| *member.profile.client_address == self.address);
-        if is_followed && let Ok(other) = Self::open(&addresses).await {
+        if !addresses.contains(&self.address)
+            && let Ok(other) = Self::open(&addresses).await
+        {
             self.address = other.address;
         }
     }
@@ -280,6 +311,13 @@ impl Cluster {
         let answers = ask_each(addresses, SHORT_PATIENCE, call).await;
         members.iter().zip(answers).filter_map(|(member, answer)| Some((member.id, answer.ok()?))).collect()
     }
+}
+
+async fn first_map(address: &str) -> Result<(Channel, Map), Status> {
+    let channel = channel(address).map_err(invalid)?;
+    let status =
+        ask_on(channel.clone(), PATIENCE, async |admin| admin.status(pb::StatusRequest::default()).await);
+    Ok((channel, decode_map(&status.await?.map)?))
 }
 
 async fn newer_map(address: &str, known: Epoch) -> Result<Option<Map>, Status> {

@@ -5,9 +5,10 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 
 use tabwriter::TabWriter;
+use tessera_access::CLIENT_PORT;
 use tessera_client::{ClusterId, parse_cluster};
 
-use crate::config;
+use crate::{address, config};
 
 /// The flags that every command takes.
 #[derive(clap::Args)]
@@ -16,6 +17,7 @@ pub struct Common {
     /// Client addresses of nodes of the cluster [default: those of `tessera dev`]
     #[arg(long, global = true, env = "TESSERA_ADDR", value_name = "HOST:PORT", value_delimiter = ',')]
     #[arg(default_value = "127.0.0.1:7401,127.0.0.1:7404,127.0.0.1:7407", hide_default_value = true)]
+    #[arg(value_parser = address::listed::<CLIENT_PORT>)]
     pub addr: Vec<String>,
     /// Talk only to the cluster with this id, which `tessera status` shows [default: the first to answer]
     #[arg(long, global = true, env = "TESSERA_CLUSTER", value_name = "ID", value_parser = parse_cluster)]

@@ -393,3 +393,14 @@ fn probes_keep_to_the_prefixes_of_the_certificate() {
         }
     }
 }
+
+#[test]
+fn a_name_that_stays_silent_is_dialled_again() {
+    let mut world = World::new([Conduct::Frozen, Conduct::Fails(Code::Unavailable), PROMPT]);
+    for (ms, is_due) in [(1000, false), (2000, true)] {
+        world.run(ms, 1);
+        let replaced =
+            [0, 1, 2].map(|node| world.dispatcher.wants_another_connection(world.nodes[node].link));
+        assert_eq!(replaced, [is_due, false, false]);
+    }
+}

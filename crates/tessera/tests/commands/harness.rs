@@ -51,6 +51,16 @@ pub fn free_ports() -> u16 {
     (20_000..32_000).step_by(32).find(claim).expect("there are free ports")
 }
 
+/// Compiles one of the C files here into the folder, and returns the value for `LD_PRELOAD`.
+pub fn preload(name: &str, folder: &Path) -> String {
+    let source = format!("{}/tests/commands/{name}.c", env!("CARGO_MANIFEST_DIR"));
+    let library = format!("{}/{name}.so", folder.display());
+    assert!(
+        Command::new("cc").args(["-shared", "-fPIC", &source, "-o", &library]).status().unwrap().success()
+    );
+    library
+}
+
 /// Shows the log if the test has failed, and fails the test if the log tells of a panic.
 fn review_log(name: &str, log: &str) {
     if thread::panicking() {

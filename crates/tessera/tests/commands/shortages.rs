@@ -8,7 +8,7 @@ use std::process::Command;
 
 use tempfile::TempDir;
 
-use crate::harness::{Process, eventually, free_ports};
+use crate::harness::{Process, eventually, free_ports, preload};
 
 /// The status line and all that follows it, unless the port is closed.
 fn get(port: u16, path: &str) -> Option<String> {
@@ -37,16 +37,14 @@ fn a_node_runs_although_its_log_cannot_be_written() {
 #[test]
 fn a_node_that_can_make_no_thread_puts_off_scrapes_and_dialling_by_name() {
     let (folder, port) = (TempDir::new().unwrap(), free_ports());
-    let [library, flag, data] = ["shim.so", "flag", "data"].map(|name| folder.path().join(name));
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/commands/no_threads.c");
-    let compiled = Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status();
-    assert!(compiled.unwrap().success());
+    let [flag, data] = ["flag", "data"].map(|name| folder.path().join(name));
+    let library = preload("no_threads", folder.path());
 
     let seed = TcpListener::bind(("127.0.0.1", port + 4)).unwrap();
     let (listen, join) = (format!("127.0.0.1:{port}"), format!("localhost:{}", port + 4));
     let line =
         format!("serve --small --name a --data-dir {} --listen {listen} --join {join}", data.display());
-    let variables = [("LD_PRELOAD", library.to_str().unwrap()), ("NO_THREADS", flag.to_str().unwrap())];
+    let variables = [("LD_PRELOAD", &*library), ("NO_THREADS", flag.to_str().unwrap())];
     let mut node = Process::start_with(line.split(' '), &variables);
     let first_dial = seed.accept().unwrap();
     eventually("the node is live", || get(port + 2, "/livez"));

@@ -83,11 +83,19 @@ pub struct Mix {
     pub raced_percent: u32,
     /// Requests that come with a burst of quiet adds, which can pass one another.
     pub quiet_percent: u32,
+    /// Some transactions have the guard `before_unix_ms`, which needs cluster version 8.
+    pub deadlines: bool,
 }
 
 impl Default for Mix {
     fn default() -> Self {
-        Self { weights: [4, 3, 2, 3, 2, 1, 3, 2, 2, 1], groups_max: 3, raced_percent: 10, quiet_percent: 15 }
+        Self {
+            weights: [4, 3, 2, 3, 2, 1, 3, 2, 2, 1],
+            groups_max: 3,
+            raced_percent: 10,
+            quiet_percent: 15,
+            deadlines: true,
+        }
     }
 }
 
@@ -170,6 +178,9 @@ impl Workload {
             return vec![request];
         }
         let mut transaction = self.transaction(shape);
+        if self.mix.deadlines && self.written % 8 == 3 {
+            transaction.guards.push(Self::deadline(self.written / 8, now));
+        }
         let is_try = transaction.guards.iter().any(Guard::is_premise);
         let open = self.recent_stale.pop_back_if(|_| is_try);
         let Some(id) = open.or_else(|| self.id_for(&transaction, now)) else {
@@ -187,6 +198,13 @@ impl Workload {
             _ => Request::Peek(id),
         });
         [request].into_iter().chain(rival).collect()
+    }
+
+    /// One of several, in turn: some are always met or missed, and the others fall about when the transaction runs.
+    pub fn deadline(turn: u32, now: Timestamp) -> Guard {
+        let now = now.0 / 1_000_000;
+        let deadlines = [now + 1, now + 10_000, now + 3, u64::MAX, now + 100, 0];
+        Guard::before(deadlines[turn as usize % deadlines.len()])
     }
 
     /// Learns versions to guard on, ids to try again, and ids to misuse.

@@ -59,6 +59,7 @@ fn judge(calls: &[Call]) -> Result<Summary, Anomaly> {
     let (audited, mut runs): (Vec<_>, _) =
         outcome::runs(calls)?.into_iter().partition(|run| uses_balances(run.transaction));
     balances::audit(&audited)?;
+    versions::check_balances(&audited)?;
     let groups = group::Groups::order(&mut runs)?;
     let (graph, unjudged) = placing::place(&runs, &groups)?;
     runs.iter().try_for_each(versions::check_deadlines)?;

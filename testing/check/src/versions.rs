@@ -3,8 +3,10 @@
 //! A run whose version no call was told may stand anywhere among the others.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
-use tessera_model::{Guard, Test, Timestamp, Verdict, Version};
+use foldhash::HashMap;
+use tessera_model::{Guard, Key, Operation, Test, Timestamp, Verdict, Version};
 
 use crate::group::{Group, list_of};
 use crate::outcome::Run;
@@ -84,6 +86,53 @@ pub fn check_deadlines(run: &Run) -> Result<(), Anomaly> {
         if !is_possible {
             let story = format!("#{} misjudged `{}`", run.call, Show(guard));
             return Err(Anomaly::new(Kind::WrongResult, run.calls(), story));
+        }
+    }
+    Ok(())
+}
+
+/// The same promises for the runs on balances, whose quiet adds pass one another.
+pub fn check_balances(runs: &[Run]) -> Result<(), Anomaly> {
+    let mut writers: Vec<_> = runs.iter().filter(|run| run.version.is_some()).collect();
+    writers.sort_by_key(|run| run.version);
+    let may_have_written = |run: &&Run| {
+        run.transaction.id.is_some() && run.verdict.map_or(!run.refused, |it| it == Verdict::Committed)
+    };
+    let are_sums_known = runs.iter().filter(may_have_written).count() == writers.len();
+    let wrong = |run: &Run, story: String| {
+        Err(Anomaly::new(Kind::WrongVersion, run.calls(), format!("#{} {story}", run.call)))
+    };
+
+    // Each balance, and the latest start of its writers so far.
+    let mut balances: HashMap<&Key, (i64, Duration)> = HashMap::default();
+    let mut sums = HashMap::default();
+    for run in writers {
+        let holds = |Guard { key, test }: &Guard| match (test, balances.get(key).map_or(0, |(sum, _)| *sum)) {
+            (Test::AtLeast(least), sum) => sum >= *least,
+            (Test::AtMost(most), sum) => sum <= *most,
+            _ => true,
+        };
+        if are_sums_known && !run.transaction.guards.iter().all(holds) {
+            return wrong(run, "would have failed a guard in the order of versions".into());
+        }
+        for operation in &run.transaction.operations {
+            let Operation::QuietAdd(key, delta) = operation else { continue };
+            let (sum, start) = balances.entry(key).or_default();
+            if run.end_time() < *start {
+                return wrong(run, format!("ended before a writer of {key:?} with a lower version began"));
+            }
+            (*sum, *start) = (*sum + delta, run.start.time.max(*start));
+            sums.insert((key, run.version), *sum);
+        }
+    }
+    for run in runs.iter().filter(|_| are_sums_known) {
+        for (key, row) in run.results.iter().flat_map(|result| &result.entries) {
+            if sums.get(&(key, Some(row.version))).copied() != row.value.integer() {
+                return wrong(
+                    run,
+                    format!("saw {key:?} as other than the sum of the adds up to its version"),
+                );
+            }
         }
     }
     Ok(())

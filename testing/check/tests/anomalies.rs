@@ -269,3 +269,17 @@ fn deadlines_that_are_misjudged() {
     finds(Kind::WrongResult, [(0, 1, until(5), at(5, ran("")))]);
     finds(Kind::WrongResult, [(0, 1, until(u64::MAX), failed(Verdict::GuardFailed(0)))]);
 }
+
+#[test]
+fn versions_of_quiet_adds_that_break_a_promise() {
+    let add = |number, least, delta| {
+        let guards = vec![Guard { key: Key::new("$"), test: Test::AtLeast(least) }];
+        let operations = vec![Operation::QuietAdd(Key::new("$"), delta)];
+        Request::Transact(Transaction { id: Some(id(number)), guards, operations })
+    };
+    let credit = || (0, 1, add(1, -9, 5), at(5, ran("")));
+    check(&history([credit(), (1, 3, add(2, -9, 5), at(4, ran("")))])).unwrap();
+    finds(Kind::WrongVersion, [credit(), (2, 3, add(2, -9, 5), at(4, ran("")))]);
+    finds(Kind::WrongVersion, [credit(), (1, 3, add(2, 5, -5), at(4, ran("")))]);
+    finds(Kind::WrongVersion, [credit(), (2, 3, read("get $"), ran("$=5"))]);
+}

@@ -7,3 +7,5 @@
 - **Forks.** About one in 60 workers that inherited a client hung past its timeout. The client now compares process ids before it takes any lock. Connecting anew in the child would have hidden the mistake, but gRPC's own state is
   inherited too. The error is `Rejected`, or a lasting `Unknown` under a saved id, since the parent may have sent that.
 - **Old addresses.** gRPC looks a name up at most every 30 s, and tries an address for 20 s. Three nodes that restarted at new addresses stopped the client for 7 to 22 s in a trial, and for 0.2 s with 1 s and 2 s, which it now uses.
+- **The oldest dependencies.** With protobuf 4.25.0 and grpcio 1.71.0, 55 of 56 tests of the client passed. In the other, the client never reached a node that began to listen after its first try, with or without
+  our new options. That test also hangs with grpcio 1.71.2, and passes with 1.73.1, which is now the least.

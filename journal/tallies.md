@@ -50,7 +50,7 @@ T has the lower timestamp and U the higher. The scripts are in `schedules/tallie
 Two simpler designs were rejected. Not passing during a move or a copy stalls the hot key for as long as an add is in doubt, and still loses money, since the passing may come before the move.
 Copying in place of replaying costs a whole range for each short absence.
 
-Four bugs were in the first form: [an add counted twice](bug-add-counted-twice.md), [a panic](bug-withdrawn-read-panics.md), and [two in withdrawing reads](bug-only-coordinators-withdraw.md).
+Five bugs were in the first form: [an add counted twice](bug-add-counted-twice.md), [a panic](bug-withdrawn-read-panics.md), [a lost wake-up](bug-calm-adds-sleep-after-a-copy.md), and [two in withdrawing reads](bug-only-coordinators-withdraw.md).
 We had also meant to promise that the later of two writers of a key has the greater version. That is false: U is answered, a client finds that T has not happened, and T then commits below U.
 What holds is that a key has the greatest version of its writers, and that one which was sent after another was answered has the greater.
 

@@ -201,3 +201,26 @@ fn a_read_goes_by_consensus_if_a_copy_has_come_since_its_probe() {
     assert_eq!([Event::CopyInstalled, Event::ReadTurnedDown].map(|event| cluster.count(event)), [1, 1]);
     cluster.finish();
 }
+
+/// `Q2-load-wakes-first`. U is calm behind T on 3, which is still staging a copy that lacks it. The copy then voids the row.
+#[test]
+fn an_add_that_was_calm_before_a_copy_passes_once_its_row_is_loaded_again() {
+    let mut cluster = bank(&[&[1, 2, 3], &[5, 6, 7]], 0);
+    leave_in_doubt(&mut cluster);
+    cluster.crash(8);
+    let away = cluster.isolate(&[3]);
+    commit(&mut cluster, 4, &[("k0", 1)]);
+    cluster.run_for(FORGETTING * 2);
+    let pieces =
+        cluster.hold_messages(|_, message| matches!(message, Message::Range(_, ToRange::Piece { .. })));
+    cluster.lift(away);
+    cluster.run_until(|cluster| !cluster.held(pieces).is_empty());
+    cluster.stall_bulk(3, ms(50));
+    cluster.lift(pieces);
+    cluster.run_for(ms(20));
+    commit(&mut cluster, 4, &[("k0", 20)]);
+    cluster.run_until(|cluster| cluster.count(Event::CopyInstalled) > 0);
+    cluster.run_for(ms(100));
+    assert_eq!(stored(&cluster, 3, "k0"), Some(121));
+    cluster.finish();
+}

@@ -272,10 +272,15 @@ fn a_patch_begins_anew_if_a_copy_has_brought_its_source_a_write_that_is_forgotte
         cluster.run_for(ms(1000));
     };
     resume_patch(write, |cluster| {
-        cluster.discard_messages(|parcel, message| {
+        // Floors are lost with their whole envelopes, so this could go on to lose the same pieces for ever.
+        let has_begun_anew = std::cell::Cell::new(false);
+        cluster.discard_messages(move |parcel, message| {
+            if matches!(message, Message::Range(_, ToRange::WantCopy(request)) if request.from.is_none()) {
+                has_begun_anew.set(true);
+            }
             let has_floors =
                 matches!(message, Message::Range(_, ToRange::Progress(_) | ToRange::Subscribed { .. }));
-            parcel.to.0 == 3 && has_floors
+            parcel.to.0 == 3 && has_floors && !has_begun_anew.get()
         });
     });
 }

@@ -73,6 +73,13 @@ impl Electorate {
         !(self.seat(node) & self.voters()).is_empty()
     }
 
+    /// Whether they are two voters, and neither takes the other's place in a move.
+    #[inline]
+    pub fn has_in_one_set(&self, one: NodeId, other: NodeId) -> bool {
+        let both = self.those(|node| node == one || node == other);
+        self.sets.iter().any(|&set| (both & set).0.count_ones() == 2)
+    }
+
     #[inline]
     pub fn those(&self, test: impl Fn(NodeId) -> bool) -> Seats {
         Seats(self.holders().iter().rev().fold(0, |seats, &node| seats << 1 | u16::from(test(node))))

@@ -1,5 +1,6 @@
 //! The steps that span several parts of a replica. They keep no state, and reach the parts only by their surfaces.
 
+mod abstain;
 mod dispute;
 mod forget;
 mod halt;

@@ -15,19 +15,20 @@ fn is_joint(cluster: &Script) -> bool {
     cluster.map().range(RangeId(1)).unwrap().step() == Some(Step::Joint)
 }
 
-/// Only 1 knows that X committed. If X's other range retired the generation, 2 and 3 would hear
+/// Only 1 and 2 know that X committed. If X's other range retired the generation, 3, 4 and 5 would hear
 /// that X is gone, and take it for invalid.
 #[test]
 fn h1_a_generation_stays_open_until_its_attempts_are_applied_in_their_other_ranges() {
-    let mut cluster = cluster(&[&[1, 2, 3], &[4, 5, 6]]);
-    let ignorance = cluster.withhold(1, &[2, 3], pre_accept);
+    let mut cluster = cluster(&[&[1, 2, 3, 4, 5], &[6, 7, 8, 9, 10]]);
+    let ignorance = cluster.withhold(1, &[3, 4, 5], pre_accept);
     cluster.commit(1, &["k0", "k1"]);
-    cluster.begin_move(OPERATOR, 2, 4, 7);
+    cluster.begin_move(OPERATOR, 2, 6, 11);
     cluster.run_for(FORGETTING);
     cluster.crash(1);
+    cluster.crash(2);
     cluster.lift(ignorance);
-    cluster.run_until(|cluster| cluster.node(2).stuck(1).is_empty());
-    assert_eq!(cluster.read(2, "k0"), "1,");
+    cluster.run_until(|cluster| cluster.node(3).stuck(1).is_empty());
+    assert_eq!(cluster.read(3, "k0"), "1,");
     cluster.finish();
 }
 

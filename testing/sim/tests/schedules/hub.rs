@@ -15,21 +15,25 @@ fn wide_cluster() -> Script {
     Script::with(plan)
 }
 
-/// In the far range only 7 knows that X committed. If the near range forgot X as soon as the hub had
-/// applied it, 8 and 9 would hear that X is gone, and take it for invalid.
+/// In the far range only 11 and 12 know that X committed. If the near range forgot X as soon as the hub had
+/// applied it, the other three would hear that X is gone, and take it for invalid.
 #[test]
 fn a_wide_attempt_is_remembered_until_its_hub_vouches_for_every_range() {
-    let mut cluster = wide_cluster();
-    let ignorance = cluster.withhold(7, &[8, 9], pre_accept);
-    cluster.commit(7, &LISTS);
+    let (hub, near, far) = ([1, 2, 3, 4, 5], [6, 7, 8, 9, 10], [11, 12, 13, 14, 15]);
+    let mut plan = Plan::calm(15, &[&hub, &near, &far]);
+    plan.limits.direct_ranges = 2;
+    let mut cluster = Script::with(plan);
+    let ignorance = cluster.withhold(11, &[13, 14, 15], pre_accept);
+    cluster.commit(11, &LISTS);
     cluster.run_for(FORGETTING);
-    cluster.crash(7);
-    let partition = cluster.cut(&HUB, &FAR);
+    cluster.crash(11);
+    cluster.crash(12);
+    let partition = cluster.cut(&hub, &far);
     cluster.lift(ignorance);
     cluster.run_for(FORGETTING * 4);
     cluster.lift(partition);
-    cluster.run_until(|cluster| cluster.node(8).stuck(1).is_empty());
-    assert_eq!(cluster.read(8, "k2"), "1,");
+    cluster.run_until(|cluster| cluster.node(13).stuck(1).is_empty());
+    assert_eq!(cluster.read(13, "k2"), "1,");
     cluster.finish();
 }
 

@@ -41,7 +41,7 @@ impl Voter<'_> {
             Fact::Decided(id, decision, ruling) => {
                 let record = records.open(context, id);
                 record.decision = Some(decision);
-                record.learn_ruling(ruling);
+                record.learn_ruling(context, id, ruling);
                 let at = record.committed_at();
                 if at.is_none() {
                     executor.discard(context, records, id);

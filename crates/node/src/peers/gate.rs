@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 use parking_lot::{Mutex, RwLock};
 use tessera_access::{Holder, Identity, Role, Secured};
-use tessera_map::{Map, Profile};
+use tessera_map::{ClusterVersion, Map, Profile};
 use tessera_model::{ClusterId, NodeId};
 
 use super::Recipient;
@@ -77,6 +77,10 @@ impl Gate {
 
     pub fn cluster(&self) -> Option<ClusterId> {
         self.known.read().map.as_ref().map(Map::cluster)
+    }
+
+    pub fn version(&self) -> ClusterVersion {
+        self.known.read().map.as_ref().map_or(ClusterVersion::OLDEST, Map::version)
     }
 
     /// Before anything is written to a peer that the node has dialled.

@@ -13,7 +13,7 @@ use tracing::{error, info, warn};
 use super::frames::Frames;
 use super::gate::Signer;
 use super::outbox::Link;
-use super::wire::{self, Stream};
+use super::wire::{self, Newest, Stream};
 use super::{Break, DISMISSAL, IDLE_MAX, PATIENCE, Recipient, Shared};
 use crate::Meter;
 
@@ -29,12 +29,12 @@ pub async fn serve<R: Recipient>(link: Link, shared: Arc<Shared<R>>) {
     let mut frames = Frames::new();
     loop {
         let end = match timeout(PATIENCE, dial(peer, &shared)).await.unwrap_or(Err(Break::Silent)) {
-            Ok((stream, signer)) => {
+            Ok((stream, newest, signer)) => {
                 shared.meters.add(Meter::ConnectionsOpened, 1);
                 if backoff.take().is_some() {
                     info!(peer, "reached a peer again");
                 }
-                pump(stream, signer.as_ref(), &link, &mut frames, &shared).await
+                pump(stream, newest, signer.as_ref(), &link, &mut frames, &shared).await
             }
             Err(reason) => {
                 shared.outbox.discard(&link);
@@ -64,7 +64,7 @@ pub async fn serve<R: Recipient>(link: Link, shared: Arc<Shared<R>>) {
 async fn dial<R: Recipient>(
     peer: &str,
     shared: &Shared<R>,
-) -> Result<(impl Stream + use<R>, Option<Signer>), Break> {
+) -> Result<(impl Stream + use<R>, Newest, Option<Signer>), Break> {
     let stream = tessera_access::dial(peer).await?;
     stream.set_nodelay(true)?;
     // Hanging up then drops what the kernel still holds, which would otherwise arrive stale.
@@ -78,14 +78,15 @@ async fn dial<R: Recipient>(
         None => (Either::Right(stream), None),
     };
     shared.gate.check_addressee(signer.as_ref())?;
-    wire::greet(&mut stream, shared.gate.cluster()).await?;
-    Ok((stream, signer))
+    let newest = wire::greet(&mut stream, shared.gate.cluster(), shared.gate.version()).await?;
+    Ok((stream, newest, signer))
 }
 
 /// Writes messages as they come. Returns `Ok` when no letter has come for a long time. Other messages do not count,
 /// since a node that they reach by mistake cannot tell, and the name would never be looked up again.
 pub async fn pump<R: Recipient>(
     stream: impl Stream,
+    newest: Newest,
     signer: Option<&Signer>,
     link: &Link,
     frames: &mut Frames,
@@ -108,6 +109,7 @@ pub async fn pump<R: Recipient>(
         // After the messages were taken, so that the map is as new as any that they tell of.
         shared.gate.check_addressee(signer)?;
         crate::vmclock::end_if_restored();
+        newest.check(shared.gate.version())?;
         if writing && !owed_receipt {
             owed_receipt = true;
             timer.as_mut().reset(shared.beat_after(PATIENCE));

@@ -4,6 +4,7 @@ use std::sync::mpsc;
 
 use tessera_access::Holder;
 use tessera_map::Candidate;
+use tessera_map::ClusterVersion;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
 use tokio::time::{Instant, advance, timeout};
 
@@ -119,8 +120,11 @@ fn frame(message: &impl Serialize) -> Vec<u8> {
     bytes
 }
 
+/// That of a node without a map.
+const PROTOCOL: u32 = 8;
+
 fn greeting(version: u32) -> Vec<u8> {
-    [&b"tessera\n"[..], &version.to_le_bytes(), &[0; 9]].concat()
+    [&b"tessera\n"[..], &version.to_le_bytes(), &[0], &8u64.to_le_bytes()].concat()
 }
 
 #[test]
@@ -165,15 +169,14 @@ fn bad_bytes_close_their_connection_and_no_other() {
     let (sender, receiver) = (End::new(), End::new());
     let bad_frames = [vec![0xFF; 4], vec![0; 12], frame(&u64::MAX)];
     let bad_greetings =
-        [b"GET / HTTP/1.1\r\n\r\n".to_vec(), [greeting(wire::VERSION + 1), frame(&"unheard")].concat()];
-    for bytes in
-        bad_frames.map(|frame| [greeting(wire::VERSION), frame].concat()).into_iter().chain(bad_greetings)
+        [b"GET / HTTP/1.1\r\n\r\n".to_vec(), [greeting(PROTOCOL + 2), frame(&"unheard")].concat()];
+    for bytes in bad_frames.map(|frame| [greeting(PROTOCOL), frame].concat()).into_iter().chain(bad_greetings)
     {
         let mut stream = TcpStream::connect(&*receiver.address).unwrap();
         stream.write_all(&bytes).unwrap();
         let mut answer = Vec::new();
         _ = stream.read_to_end(&mut answer);
-        assert!(greeting(wire::VERSION).starts_with(&answer), "a receipt means that the connection lived on");
+        assert!(greeting(PROTOCOL).starts_with(&answer), "a receipt means that the connection lived on");
 
         sender.send(&receiver.address, "still here");
         receiver.hears("still here");
@@ -194,6 +197,46 @@ fn only_another_cluster_is_refused() {
     check(None, Some(1), true);
     check(Some(1), None, true);
     check(Some(0), Some(1), false);
+}
+
+fn map_at(version: ClusterVersion) -> Map {
+    Map::found(ClusterId(1), Default::default(), vec![], vec![]).beginning_at(version)
+}
+
+#[test]
+fn a_build_of_version_7_is_heard_until_version_8_begins() {
+    for place in [[1, 1, 0, 0, 0, 0, 0, 0, 0], [0; 9]] {
+        let receiver = End::new();
+        let dial = || {
+            let (mut stream, mut answer) = (TcpStream::connect(&*receiver.address).unwrap(), [0; 21]);
+            stream.write_all(&[&b"tessera\n"[..], &[8, 0, 0, 0], &place].concat()).unwrap();
+            stream.read_exact(&mut answer).unwrap();
+            (stream, answer[8])
+        };
+        receiver.peers.set_map(Some(&map_at(ClusterVersion::V7)));
+        let (mut early, before) = dial();
+        early.write_all(&frame(&"heard")).unwrap();
+        receiver.hears("heard");
+
+        receiver.peers.set_map(Some(&map_at(ClusterVersion::V8)));
+        let (late, after) = dial();
+        assert_eq!([before, after], [8, 9]);
+        for mut stream in [early, late] {
+            _ = stream.write_all(&frame(&"unheard"));
+            assert_eq!(stream.read(&mut [0]).unwrap_or(0), 0, "a receipt means that the connection lived on");
+        }
+    }
+}
+
+#[test]
+fn nodes_that_speak_version_8_keep_their_connection_when_it_begins() {
+    let (sender, receiver) = (End::new(), End::new());
+    for end in [&sender, &receiver, &sender] {
+        sender.send(&receiver.address, "hello");
+        receiver.hears("hello");
+        end.peers.set_map(Some(&map_at(ClusterVersion::V8)));
+    }
+    assert_eq!(sender.peers.shared.meters.get(crate::Meter::ConnectionsOpened), 1);
 }
 
 #[test]
@@ -225,7 +268,8 @@ async fn a_new_connection_repeats_only_the_last_moment_of_the_one_before() {
                 _ = timeout(RECEIPT_DELAY / 5, far.read_to_end(&mut bytes)).await;
                 bytes
             };
-            tokio::join!(outgoing::pump(near, None, &link, &mut frames, &shared), reading).1
+            tokio::join!(outgoing::pump(near, wire::Newest::OURS, None, &link, &mut frames, &shared), reading)
+                .1
         };
         assert_eq!(carry().await, frame(&"lost"));
         advance(pause).await;
@@ -242,7 +286,7 @@ async fn a_frozen_peer_is_given_up_whether_or_not_writes_block() {
         let (near, _frozen) = duplex(1000);
         let start = Instant::now();
         assert!(matches!(
-            outgoing::pump(near, None, &link, &mut Frames::new(), &shared).await,
+            outgoing::pump(near, wire::Newest::OURS, None, &link, &mut Frames::new(), &shared).await,
             Err(Break::Silent)
         ));
         assert!(start.elapsed() < 2 * PATIENCE);
@@ -255,8 +299,8 @@ async fn receipts_keep_a_connection_until_it_is_idle() {
     let link = shared.outbox.push("peer".into(), "hello".into(), 5).unwrap();
     let (mut near, far) = duplex(1000);
     let sending = async {
-        wire::greet(&mut near, None).await?;
-        outgoing::pump(near, None, &link, &mut Frames::new(), &shared).await
+        wire::greet(&mut near, None, ClusterVersion::OLDEST).await?;
+        outgoing::pump(near, wire::Newest::OURS, None, &link, &mut Frames::new(), &shared).await
     };
     let receiving = async |account| incoming::receive(far, None, Holder::Strangers, &account, &shared).await;
     let (sent, received) = tokio::join!(sending, shared.meters.peer_budget().clone().run(receiving));
@@ -280,7 +324,7 @@ async fn only_letters_keep_a_connection_for_good() {
         };
         tokio::select! {
             () = talking => assert!(is_kept, "{message}"),
-            end = outgoing::pump(near, None, &link, &mut frames, &shared) => {
+            end = outgoing::pump(near, wire::Newest::OURS, None, &link, &mut frames, &shared) => {
                 assert!(!is_kept && end.is_ok() && !shared.outbox.is_empty(&link), "{message}: {end:?}")
             }
         }
@@ -291,7 +335,7 @@ async fn only_letters_keep_a_connection_for_good() {
 async fn outlasts_the_largest_claim(frames: &[u8]) -> bool {
     let (shared, (mut near, far)) = (shared(0), duplex(1000));
     let claim = (wire::PAYLOAD_BYTES_MAX as u32).to_le_bytes();
-    near.write_all(&[&greeting(wire::VERSION), frames, &claim].concat()).await.unwrap();
+    near.write_all(&[&greeting(PROTOCOL), frames, &claim].concat()).await.unwrap();
     let receiving = async |account| incoming::receive(far, None, Holder::Strangers, &account, &shared).await;
     timeout(PATIENCE, shared.meters.peer_budget().clone().run(receiving)).await.is_err()
 }
@@ -305,7 +349,7 @@ async fn a_peer_may_send_the_largest_frame_and_a_stranger_may_not() {
 /// Whether a frame that holds no message is found out.
 async fn decodes_for(name: &str, shared: &Shared<Ear>) -> bool {
     let ((mut near, far), signer) = (duplex(1000), Signer(name.into()));
-    near.write_all(&[greeting(wire::VERSION), frame(&u64::MAX)].concat()).await.unwrap();
+    near.write_all(&[greeting(PROTOCOL), frame(&u64::MAX)].concat()).await.unwrap();
     near.shutdown().await.unwrap();
     let receiving =
         async |account| incoming::receive(far, Some(&signer), signer.holder(), &account, shared).await;
@@ -334,7 +378,7 @@ async fn without_a_map_only_seeds_and_former_fellows_have_their_frames_decoded()
 async fn is_kept(messages: &[&str], signer: Option<&Signer>, shared: &Shared<Ear>) -> bool {
     let (mut near, far) = duplex(1000);
     let sending = async {
-        near.write_all(&greeting(wire::VERSION)).await.unwrap();
+        near.write_all(&greeting(PROTOCOL)).await.unwrap();
         for message in messages.iter().cycle().take(20) {
             near.write_all(&frame(message)).await.unwrap();
             tokio::time::sleep(Duration::from_secs(1)).await;

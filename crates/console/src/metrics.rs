@@ -42,6 +42,11 @@ fn render(host: &Host, report: &Report, stuck: &[Stuck]) -> String {
     let identity =
         [("node", &*host.profile.name), ("zone", &host.profile.zone), ("version", env!("CARGO_PKG_VERSION"))];
     out.gauge("tessera_node_info", "Who this node is.").labelled(&identity, 1);
+    out.gauge(
+        "tessera_newest_cluster_version",
+        "The newest cluster version that this node's release speaks.",
+    )
+    .value(tessera_map::ClusterVersion::NEWEST.number());
     out.gauge("tessera_serving", "Whether the node takes requests.").value(u8::from(report.serving));
     if let Some(expires) = host.tls.as_ref().and_then(|tls| tls.expires().duration_since(UNIX_EPOCH).ok()) {
         out.gauge(
@@ -156,6 +161,8 @@ fn time(out: &mut Exposition, map: &Map, clock: Option<ClockReport>) {
 
 fn cluster(out: &mut Exposition, map: &Map, report: &Report) {
     out.gauge("tessera_epoch", "The epoch of this node's map.").value(map.epoch().0);
+    out.gauge("tessera_cluster_version", "The cluster version in this node's map.")
+        .value(map.version().number());
     out.gauge("tessera_ranges", "Ranges in the map, the system range included.").value(map.ranges().count());
     let standings = [
         ("joining", Standing::Joining),

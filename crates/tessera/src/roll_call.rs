@@ -20,6 +20,7 @@ pub struct Answer {
     pub profile: pb::Profile,
     /// Only a node that has no cluster yet has one.
     pub token: Option<u64>,
+    pub newest_version: u32,
     clock: Timestamp,
     heard_at: Instant,
 }
@@ -54,13 +55,21 @@ impl RollCall {
                 .await;
         for (address, answer) in std::mem::take(&mut self.missing).into_iter().zip(answers) {
             match answer {
-                Ok(pb::IdentifyResponse { profile, place, serving, clock, .. })
+                Ok(pb::IdentifyResponse { profile, place, serving, clock, newest_version, .. })
                     if serving || !self.must_serve =>
                 {
                     let token =
                         if let Some(Place::CandidateToken(token)) = place { Some(token) } else { None };
                     let (profile, clock) = (profile.unwrap_or_default(), Timestamp(clock));
-                    self.answers.push(Answer { address, profile, token, clock, heard_at: Instant::now() });
+                    let newest_version = crate::upgrade::newest_version(newest_version);
+                    self.answers.push(Answer {
+                        address,
+                        profile,
+                        token,
+                        newest_version,
+                        clock,
+                        heard_at: Instant::now(),
+                    });
                 }
                 _ => self.missing.push(address),
             }

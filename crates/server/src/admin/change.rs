@@ -32,6 +32,7 @@ pub fn resolve(map: &Map, request: pb::ChangeRequest, has_tls: bool) -> Result<C
             Change::Revoke { name, member, seal: has_tls.then(|| RandomState::new().hash_one(map.epoch().0)) }
         }
         Asked::Condemn(node) => Change::Condemn(NodeId(node)),
+        Asked::Finalize(it) => Change::Finalize { version: it.version, last_node: NodeId(it.last_node) },
         Asked::Disown(node) => Change::Disown(NodeId(node)),
         Asked::Configure(change) => Change::Configure(change.into()),
     })
@@ -50,6 +51,7 @@ pub fn describe(request: &pb::ChangeRequest) -> String {
         Some(Asked::Remove(name)) => format!("node remove {name}"),
         Some(Asked::Condemn(node)) => format!("check or node disown, which replaces member {node}"),
         Some(Asked::Disown(node)) => format!("node disown --force, which replaces member {node}"),
+        Some(Asked::Finalize(it)) => format!("upgrade finalize, to version {}", it.version),
         Some(other) => format!("{other:?}"),
         None => "nothing".into(),
     };

@@ -1,0 +1,65 @@
+//! Clusters that begin at version 7. `scripts/upgrade/roll.py` mixes in the release that speaks no other.
+
+use std::fs;
+
+use serde_json::json;
+
+use crate::folders::{await_status, kill};
+use crate::harness::{Dev, eventually, tessera};
+
+fn formats(dev: &Dev, name: &str) -> [u32; 2] {
+    ["FORMAT", "current/FORMAT"].map(|file| {
+        let text = fs::read_to_string(format!("{}/{file}", dev.text(name, "data_dir"))).unwrap();
+        text.strip_prefix("tessera data folder, format ").unwrap().trim_end().parse().unwrap()
+    })
+}
+
+#[test]
+fn a_new_cluster_begins_at_the_newest_version() {
+    assert!(tessera("--version").succeeds().ends_with("(cluster versions 7 to 8)"));
+    tessera("dev --cluster-version 6").fails(2, "speaks cluster versions 7 to 8");
+    let dev = Dev::start("--nodes 3");
+    let status = dev.json("upgrade status");
+    assert_eq!((&status["version"], &status["can_finalize"]), (&json!(8), &json!(false)));
+    assert_eq!(dev.json("upgrade finalize"), status);
+    assert_eq!(formats(&dev, "n2"), [8, 8]);
+}
+
+#[test]
+fn a_cluster_is_finalized_under_load() {
+    let dev = Dev::start("--nodes 4 --cluster-version 7");
+    let status = dev.json("upgrade status");
+    assert_eq!((&status["version"], &status["can_finalize"]), (&json!(7), &json!(true)));
+    assert_eq!(
+        (&status["nodes"][3]["name"], &status["nodes"][3]["newest_version"]),
+        (&json!("n4"), &json!(8))
+    );
+
+    let mut load =
+        dev.spawn("bench transfer --accounts 100 --rate 300 --seconds 3 --moves-per-second 2".split(' '));
+    eventually("transfers commit", || load.stderr().contains("commits/s").then_some(()));
+    assert_eq!(formats(&dev, "n2"), [7, 7]);
+    assert_eq!(dev.json("upgrade finalize")["version"], 8);
+    load.wait().succeeds();
+    assert_eq!(dev.json("status")["cluster_version"], 8);
+    eventually("the folder shuts older releases out", || (formats(&dev, "n2") == [8, 8]).then_some(()));
+}
+
+#[test]
+fn a_node_that_is_down_must_be_named_and_follows_when_it_is_back() {
+    let mut dev = Dev::start("--nodes 3 --cluster-version 7");
+    kill(&dev, "n3");
+    assert_eq!(dev.json("upgrade status")["can_finalize"], false);
+    dev.refuses("upgrade finalize", 4, "do not answer: n3");
+    dev.refuses("upgrade finalize --without n2", 4, "do not answer: n3");
+    dev.refuses("upgrade finalize --without n3,n9", 4, "there is no node n9");
+    dev.run("upgrade finalize --without n3").succeeds();
+    dev.run("put a 1").succeeds();
+    assert_eq!(formats(&dev, "n3"), [7, 7]);
+
+    dev.revive("n3");
+    await_status(&dev, "3 of 3 nodes serving");
+    dev.via = "n3";
+    assert_eq!(dev.run("get a").succeeds(), "1");
+    assert_eq!(formats(&dev, "n3"), [8, 8]);
+}

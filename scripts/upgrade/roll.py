@@ -1,0 +1,107 @@
+#!/usr/bin/env python3
+"""Upgrades a cluster of the older release node by node, rolls it back, upgrades it again and finalizes.
+
+All the while it commits audited transfers and moves a range a second. An error, a failed audit or a stall
+of over 250 ms fails the run. At the end the older release must refuse a folder, and be refused as a peer.
+"""
+
+import argparse
+import io
+import json
+import subprocess
+import sys
+import tarfile
+import time
+from pathlib import Path
+
+from nodes import PATIENCE_SECONDS, Cluster, temporary_cluster, wait_until
+
+ROOT = Path(__file__).resolve().parents[2]
+LAST_OF_VERSION_7 = "83d66be6"
+STALL_MS_MAX = 250
+NAMES = ["n1", "n2", "n3", "n4", "n5"]
+
+
+def build_old() -> Path:
+    source = ROOT / "target" / LAST_OF_VERSION_7
+    if not source.exists():
+        tree = subprocess.check_output(["git", "archive", LAST_OF_VERSION_7], cwd=ROOT)
+        with tarfile.open(fileobj=io.BytesIO(tree)) as packed:
+            packed.extractall(source)
+    build = "cargo build --release --locked -p tessera --target-dir target"
+    subprocess.run(build.split(), cwd=source, check=True)
+    return source / "target/release/tessera"
+
+
+def roll(cluster: Cluster, binary: Path, pause: float) -> None:
+    for name in NAMES:
+        cluster.stop(name)
+        cluster.start(name, binary)
+        cluster.await_ready(name)
+        if name != NAMES[-1]:
+            cluster.run("upgrade finalize", code=4)
+        time.sleep(pause)
+
+
+def check_refusals(cluster: Cluster, old: Path) -> None:
+    cluster.stop("n5")
+    if cluster.start("n5", old).wait(PATIENCE_SECONDS) != 65:
+        sys.exit("the older release has not refused the folder")
+    cluster.start("n5", cluster.command)
+    cluster.await_ready("n5")
+
+    cluster.ports["n6"] = cluster.ports["n5"] + 3
+    cluster.start("n6", old)
+    wait_until("an older joiner is told why not", lambda: "upgrade the older one" in cluster.log("n6"))
+    if len(cluster.status()["nodes"]) != len(NAMES):
+        sys.exit("the older release has joined")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("old", nargs="?", type=Path, help="the older binary (default: built from git)")
+    parser.add_argument("--new", type=Path, default=ROOT / "target/release/tessera")
+    parser.add_argument("--rate", type=int, default=2000, help="transfers a second")
+    parser.add_argument("--seconds", type=int, default=90)
+    parser.add_argument("--base-port", type=int, default=7401)
+    options = parser.parse_args()
+    old, new = (options.old or build_old()).resolve(), options.new.resolve()
+
+    with temporary_cluster(old, len(NAMES), options.base_port) as cluster:
+        for name in NAMES:
+            cluster.start(name, old)
+        cluster.run("init")
+        transfers = f"bench transfer --any-cluster --rate {options.rate} --moves-per-second 1 --json"
+        cluster.run(f"{transfers} --seconds 2")
+
+        cluster.command = new
+        load, began = cluster.spawn(f"{transfers} --seconds {options.seconds}"), time.monotonic()
+        pause = options.seconds / 30
+        time.sleep(pause)
+        for done, binary in [("upgraded", new), ("rolled back", old), ("upgraded again", new)]:
+            roll(cluster, binary, pause)
+            print(f"{time.monotonic() - began:5.1f} s: {done}", file=sys.stderr)
+        cluster.run("upgrade finalize")
+        print(f"{time.monotonic() - began:5.1f} s: finalized", file=sys.stderr)
+        if time.monotonic() - began > options.seconds - pause:
+            sys.exit("the load has ended too early; give more --seconds")
+
+        output, _ = load.communicate(timeout=options.seconds + PATIENCE_SECONDS)
+        print(output, end="")
+        cluster.run("check --dry-run")
+        check_refusals(cluster, old)
+        for name in NAMES:
+            for sign in ["panicked", "cannot be trusted", "no message that this version understands"]:
+                if sign in cluster.log(name):
+                    sys.exit(f"the log of {name} says: {sign}")
+        result = json.loads(output)
+        if load.returncode or result["errors"] or result["audit"] != "ok":
+            sys.exit("a transfer or the audit has failed")
+        if result["moves_completed"] < options.seconds / 2:
+            sys.exit("too few ranges have moved")
+        if result["longest_stall_ms"] > STALL_MS_MAX:
+            sys.exit(f"transfers have stalled for over {STALL_MS_MAX} ms")
+
+
+if __name__ == "__main__":
+    main()

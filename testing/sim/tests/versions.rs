@@ -1,0 +1,27 @@
+//! Seeds that begin at cluster version 7, in which nothing newer may be written or sent until an operator finalizes.
+
+use tessera_sim::{Aim, Campaign, Trace, Versions, run};
+
+fn passes(versions: Versions) {
+    for tallies in [false, true] {
+        let aim = Aim { versions, tallies, ..Aim::default() };
+        let findings = Campaign { aim, ..Campaign::new(0..if tallies { 40 } else { 150 }) }.run(|_| {});
+        assert!(findings.failed() == 0, "{findings}");
+    }
+}
+
+#[test]
+fn seeds_pass_at_version_7() {
+    passes(Versions::Oldest);
+}
+
+#[test]
+fn seeds_pass_that_finalize_in_the_storm() {
+    passes(Versions::Both);
+    let aim = Aim { versions: Versions::Both, ..Aim::default() };
+    let has_both = |seed| {
+        let tally = run(aim.plan(seed, |_| false), Trace::default()).tally;
+        tally.contains_key(&("reply", "finalized")) && tally.contains_key(&("watched", "turns-at-version-7"))
+    };
+    assert!((0..10).any(has_both));
+}

@@ -64,6 +64,11 @@ async fn a_member_that_falls_silent_after_it_has_confirmed_is_given_up_too_and_b
     for name in ["n4", "n5"] {
         assert!(!map_of(&dev, "admin").await.may_speak(before.member_named(name).unwrap().id));
         dev.revive(name);
+        dev.via = "n1";
+        let is_back = |node: &serde_json::Value| node["name"] == name && node["health"] == "serving";
+        eventually("it has joined again", || {
+            dev.json("status --probe")["nodes"].as_array()?.iter().any(is_back).then_some(())
+        });
         dev.via = name;
         eventually("it serves again", || (dev.run("get a/alice").stdout == "100\n").then_some(()));
         dev.run_as("n6", "status").fails(8, "was removed");

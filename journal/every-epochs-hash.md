@@ -32,7 +32,7 @@ Copying them into rows at `finalize` would have been one transaction of 65,535 w
 
 The last row is a new wait: such a node does not serve while every replica of the system range is down. Its ranges' other replicas go on.
 
-**Tests.** The expected failure passes with its story unchanged. Three more scripts, three unit tests for the epochs before an upgrade, and the five mutants `map-hash-*`.
+**Tests.** The expected failure passes with its story unchanged. It stays one at version 7. Four more scripts, three unit tests for the epochs before an upgrade, and the five mutants `map-hash-*`.
 I had expected the older scripts to stay as sharp. But a lookup takes under 1 ms of simulated time, and found the fork for the mutants `map-fork-joined` and `seal-missed`, which survived. The scripts about other ways to find a fork now lose the lookups.
 `map-hash-alone` survived at first too, because its script's own rule held back the wrong answer.
 An expected failure in `revocation.rs` stopped showing its wrong answer, since the deceived newcomer had no hash for the removed node's epoch, and never read it. That closes nothing: a thief can send the hash along, as the test now does.

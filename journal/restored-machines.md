@@ -20,7 +20,7 @@ The first specification said 0x64 and bit 7, and was [corrected](https://github.
 The process ends by `_exit`, with no sync. The store's threads do not read it, and may go on for the moment until another thread does.
 
 **The anchor.** The counter is an `Option<u64>` in the file's padding. The zeros of the older build read as none, and that build ignores the bytes, so no version is needed. The price is that an anchor without a counter is believed.
-A snapshot that was taken while the older build ran is therefore not noticed.
+A snapshot that was taken while the older build ran is therefore not noticed. Beside a dead replica, a node was killed and started as the new build, the old, and the new again, and committed each time with no alarm.
 
 **The unit.** It had `PrivateDevices=yes`, which hides the device, and the driver sets no mode, which leaves it to root. So the unit binds and allows it, and a udev rule makes it readable. `systemd-analyze verify` has no complaint about those lines. No systemd has run them.
 

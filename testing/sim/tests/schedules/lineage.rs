@@ -1,5 +1,7 @@
 //! A node that is ahead needs the hashes of the maps before its own, to see a fork. `forks.rs` has the first stories of this kind.
 
+use tessera_sim::Versions;
+
 use super::forks::{add_epochs, revoke, split_at};
 use super::*;
 
@@ -88,10 +90,10 @@ fn a_node_asks_for_the_hashes_that_did_not_come_with_its_map() {
 }
 
 /// A checkpoint that is due after 64 KiB has the hashes of 256 epochs.
-fn forgetful() -> Script {
+fn forgetful(versions: Versions) -> Script {
     let mut plan = plan(&[&[1, 2, 3]]);
     plan.limits.checkpoint_bytes = 64 << 10;
-    Script::with(plan)
+    Script::with(Plan { versions, ..plan })
 }
 
 fn forget_the_first_epochs(cluster: &mut Script, machines: &[u32]) {
@@ -106,16 +108,40 @@ fn forget_the_first_epochs(cluster: &mut Script, machines: &[u32]) {
 
 #[test]
 fn a_fork_is_found_after_more_epochs_than_a_node_keeps_hashes_of() {
-    let mut ahead = forgetful();
+    let mut ahead = forgetful(Versions::Newest);
     forget_the_first_epochs(&mut ahead, &[2]);
     // Shown a letter in its name that it never wrote, the true node 5 would rightly conclude that it was set back.
     ahead.crash(5);
     assert_finds_the_fork(&mut ahead);
 }
 
+/// A stated limit: the system range has no hashes of that version.
+#[test]
+#[should_panic(expected = "the fork goes unnoticed")]
+fn a_fork_of_version_7_is_found_after_more_epochs_than_are_remembered() {
+    let mut ahead = forgetful(Versions::Oldest);
+    forget_the_first_epochs(&mut ahead, &[2]);
+    ahead.crash(5);
+    assert_finds_the_fork(&mut ahead);
+}
+
+#[test]
+fn a_node_that_has_been_away_since_long_before_an_upgrade_returns() {
+    let mut cluster = forgetful(Versions::Oldest);
+    cluster.commit(1, &["k0"]);
+    cluster.kill(3);
+    cluster.propose(OPERATOR, tessera_map::Change::Finalize { version: 8, last_node: NodeId(OPERATOR) });
+    forget_the_first_epochs(&mut cluster, &[1, 2]);
+    assert_eq!(cluster.map().version().number(), 8);
+    cluster.cut(&[3], &[4, 5, 6, 7, 8, 9, 10, 11, 12]);
+    cluster.start(3);
+    assert!(serves(&mut cluster, 3));
+    assert_eq!(cluster.read(3, "k0"), "1,");
+}
+
 /// Node 3 has missed 300 epochs, and is back. It reaches only 1 and 2, which have forgotten its map.
 fn after_a_long_absence(meanwhile: fn(&mut Script)) -> Script {
-    let mut cluster = forgetful();
+    let mut cluster = forgetful(Versions::Newest);
     cluster.commit(1, &["k0"]);
     cluster.kill(3);
     meanwhile(&mut cluster);

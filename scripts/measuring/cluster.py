@@ -273,6 +273,8 @@ class Clusters:
             self.stop()
             self.current = Cluster(self.options, shape)
             self.current.await_start()
+            if self.options.verify_all_writes:
+                self.current.ask("settings", "--verify-all-writes", "true")
         return self.current
 
     def stop(self):

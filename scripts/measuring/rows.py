@@ -2,12 +2,13 @@
 
 import math
 import time
+from argparse import Namespace
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from functools import partial
 
 from . import Failure, disks, others, scenarios, wait_until
-from .cluster import Node
+from .cluster import Clusters, Node
 from .load import Load
 
 ROWS = {}
@@ -47,6 +48,12 @@ family(steady, {
     "statements": ("1,000 statement scans a second beside the peak", {"statements_per_second": 1000}),
     "reads": ("single-key reads, at 10/3 of peak", {"share": 10 / 3, "kind": "read"}),
 })  # fmt: skip
+
+
+@row
+def closed_loop(clusters: Clusters, _options: Namespace, clients: int | None) -> dict[str, object]:
+    """peak's mix from 4,096 clients that each send as soon as they are answered; @N is their number"""
+    return Load(clusters.get(), clients=clients or 4096, moves_per_second=1).figures()
 
 
 def failure(clusters, options, rate, fault, needs_shim=False):

@@ -96,6 +96,8 @@ pub enum Change {
         version: u32,
         last_node: NodeId,
     },
+    /// Since version 8.
+    VerifyAllWrites(bool),
 }
 
 /// The cluster as a candidate found it. An application that was delayed no longer matches, so it
@@ -216,6 +218,10 @@ impl Draft {
             Change::Split(ref key) => self.split(key),
             Change::Merge(left, right) => self.merge(left, right),
             Change::Configure(ref change) => self.configure(change),
+            Change::VerifyAllWrites(is_on) => {
+                self.map.header.extension.v8.as_mut().ok_or(Refusal::Outdated)?.verify_all_writes = is_on;
+                Ok(())
+            }
             Change::Filled(range, since) => self.filled(range, since),
             Change::Settled(current) => self.settled(current),
             Change::Gauge(current, gauge) => self.gauge(current, gauge),

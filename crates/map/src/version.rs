@@ -49,11 +49,15 @@ pub(crate) struct Extension {
 pub(crate) struct V8 {
     /// The first epoch of this version.
     pub since: Epoch,
+    /// A write within one range is answered only when two replicas have found the same, as one over several always is.
+    /// One wrong replica can then confirm no payment that the others decline. It is off because it costs those writes a
+    /// round trip. Turn it on where an answer sets off what cannot be undone (`journal/two-parts.md`).
+    pub verify_all_writes: bool,
 }
 
 impl V8 {
     pub fn since(since: Epoch) -> Self {
-        Self { since }
+        Self { since, verify_all_writes: false }
     }
 }
 
@@ -85,6 +89,18 @@ impl From<Extension> for Encoded {
 }
 
 impl Map {
+    #[inline]
+    pub fn verifies_all_writes(&self) -> bool {
+        self.header.extension.v8.is_some_and(|v8| v8.verify_all_writes)
+    }
+
+    /// The first map of a cluster that begins with this setting, if its version has it.
+    pub fn verifying_all_writes(mut self, is_on: bool) -> Self {
+        assert_eq!(self.epoch(), Epoch(1), "a later map changes only by a new epoch");
+        self.header.extension.v8.iter_mut().for_each(|v8| v8.verify_all_writes = is_on);
+        self
+    }
+
     /// The first map of a cluster that begins at this version, and not at the newest.
     pub fn beginning_at(mut self, version: ClusterVersion) -> Self {
         assert_eq!(self.epoch(), Epoch(1), "no cluster goes back to an older version");

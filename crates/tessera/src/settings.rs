@@ -8,10 +8,11 @@ use humantime::format_duration;
 use serde_json::json;
 use tessera_api::pb;
 use tessera_api::pb::change_request::Change;
-use tessera_map::{Autopilot, Map, SettingsChange};
+use tessera_map::{Autopilot, ClusterVersion, Map, SettingsChange};
 
 use crate::cluster::Cluster;
 use crate::common::Common;
+use crate::exit::Exit;
 
 /// Show the cluster's settings, or change them while it runs
 #[derive(clap::Args)]
@@ -31,6 +32,9 @@ pub struct Args {
     /// Have a node wait for absent replicas after a reboot. Turn it off only if no disk is ever restored from a snapshot
     #[arg(long, value_name = "BOOL")]
     strict_restarts: Option<bool>,
+    /// Answer a write within one range only when two replicas have found the same, as for a write over several. It costs a round trip
+    #[arg(long, value_name = "BOOL")]
+    verify_all_writes: Option<bool>,
     #[command(flatten)]
     autopilot: AutopilotArgs,
 }
@@ -115,6 +119,11 @@ fn describe(autopilot: &Autopilot) -> String {
 
 pub async fn run(args: Args, common: &Common) -> Result<()> {
     let mut cluster = Cluster::open(&common.addr).await?;
+    if args.verify_all_writes == Some(true) && cluster.map.version() < ClusterVersion::V8 {
+        return Err(Exit::Refused.because(
+            "verify-all-writes needs cluster version 8; upgrade every node, then run `tessera upgrade finalize`",
+        ));
+    }
     let change = pb::SettingsChange {
         replicas: args.replicas,
         copy_bytes_per_second: args.copy_rate.map(|rate| rate.as_u64()),
@@ -126,6 +135,9 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
         let made = |map: &Map| SettingsChange::from(change).applied_to(map.settings()) == *map.settings();
         cluster.change(Change::Configure(change), made).await?;
     }
+    if let Some(is_on) = args.verify_all_writes.filter(|_| cluster.map.version() >= ClusterVersion::V8) {
+        cluster.change(Change::VerifyAllWrites(is_on), |map| map.verifies_all_writes() == is_on).await?;
+    }
     let settings = cluster.map.settings();
     let autopilot = &settings.autopilot;
     common.print(
@@ -135,6 +147,7 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
             "copy_bytes_per_second": settings.copy_bytes_per_second,
             "moves_per_node": settings.moves_per_node,
             "strict_restarts": settings.strict_restarts,
+            "verify_all_writes": cluster.map.verifies_all_writes(),
             "retention_seconds": settings.retention.as_secs(),
             "repair": autopilot.repair,
             "split": autopilot.split,
@@ -147,12 +160,13 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
             "ranges_per_node_min": autopilot.ranges_per_node_min,
         }),
         format_args!(
-            "replicas\t{}\ncopy-rate\t{}/s\nmoves-per-node\t{}\nstrict-restarts\t{}\n\
+            "replicas\t{}\ncopy-rate\t{}/s\nmoves-per-node\t{}\nstrict-restarts\t{}\nverify-all-writes\t{}\n\
              retention\t{} (fixed at `tessera init`)\n{}",
             settings.replicas,
             ByteSize(settings.copy_bytes_per_second),
             settings.moves_per_node,
             settings.strict_restarts,
+            cluster.map.verifies_all_writes(),
             format_duration(settings.retention),
             describe(autopilot),
         ),

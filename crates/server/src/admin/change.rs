@@ -3,7 +3,7 @@
 use std::hash::{BuildHasher, RandomState};
 
 use tessera_api::{Invalid, checked_key, pb};
-use tessera_map::{Change, Map, Reason};
+use tessera_map::{Change, ClusterVersion, Map, Reason};
 use tessera_model::{Epoch, NodeId, RangeId};
 use tonic::Status;
 
@@ -35,6 +35,10 @@ pub fn resolve(map: &Map, request: pb::ChangeRequest, has_tls: bool) -> Result<C
         Asked::Finalize(it) => Change::Finalize { version: it.version, last_node: NodeId(it.last_node) },
         Asked::Disown(node) => Change::Disown(NodeId(node)),
         Asked::Configure(change) => Change::Configure(change.into()),
+        Asked::VerifyAllWrites(_) if map.version() < ClusterVersion::V8 => {
+            return Err(Status::failed_precondition("that setting needs cluster version 8"));
+        }
+        Asked::VerifyAllWrites(is_on) => Change::VerifyAllWrites(is_on),
     })
 }
 
@@ -52,6 +56,7 @@ pub fn describe(request: &pb::ChangeRequest) -> String {
         Some(Asked::Condemn(node)) => format!("check or node disown, which replaces member {node}"),
         Some(Asked::Disown(node)) => format!("node disown --force, which replaces member {node}"),
         Some(Asked::Finalize(it)) => format!("upgrade finalize, to version {}", it.version),
+        Some(Asked::VerifyAllWrites(is_on)) => format!("settings --verify-all-writes {is_on}"),
         Some(other) => format!("{other:?}"),
         None => "nothing".into(),
     };

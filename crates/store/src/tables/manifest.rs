@@ -151,10 +151,9 @@ fn append_piece(manifest: &mut Vec<u8>, kind: u8, bytes: &[u8]) {
 
 /// The CRC-32C of each beginning, masked as RocksDB stores it.
 fn checksums(bytes: &[u8]) -> impl Iterator<Item = u32> {
-    let shift = |sum: u32, _| (sum >> 1) ^ ((sum & 1) * 0x82f6_3b78);
-    bytes.iter().scan(!0, move |sum, byte| {
-        *sum = (0..8).fold(*sum ^ u32::from(*byte), shift);
-        Some((!*sum).rotate_right(15).wrapping_add(0xa282_ead8))
+    bytes.iter().scan(0, |sum, byte| {
+        *sum = crc32c::crc32c_append(*sum, &[*byte]);
+        Some(sum.rotate_right(15).wrapping_add(0xa282_ead8))
     })
 }
 

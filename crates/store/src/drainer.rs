@@ -6,7 +6,6 @@ use std::thread::{self, JoinHandle};
 use tessera_budget::{Urgency, Work};
 
 use crate::Error;
-use crate::copy::staging::Staging;
 use crate::rows::Rows;
 
 /// Scans step over each deleted row until it has been drained and compacted, and a buffer has room for millions.
@@ -21,7 +20,7 @@ pub struct Drainer {
 
 impl Drainer {
     /// Waits only if the disk has fallen so far behind that the buffer is twice its size.
-    pub fn make_room(&mut self, rows: &Arc<Rows>, staging: &Arc<Staging>) -> Result<(), Error> {
+    pub fn make_room(&mut self, rows: &Arc<Rows>) -> Result<(), Error> {
         let bytes = rows.newest().weight();
         let is_behind = bytes >= rows.buffer_bytes && rows.buffers().len() > 1;
         self.urgency = is_behind.then(|| rows.tables.budget.urge(Work::Flush));
@@ -31,13 +30,12 @@ impl Drainer {
             let _urgency = rows.tables.budget.urge(Work::Flush);
             thread.join().expect("a panic ends the process")?;
         }
-        // An installed copy keeps its files until a drain, so once it is compacted it takes its space twice.
-        let is_full = rows.newest().weight() + staging.installed_bytes() as usize >= rows.buffer_bytes
-            || rows.newest().deletions() >= DELETIONS_MAX;
+        let is_full =
+            rows.newest().weight() >= rows.buffer_bytes || rows.newest().deletions() >= DELETIONS_MAX;
         if self.thread.is_none() && is_full {
-            let (rows, staging) = (rows.clone(), staging.clone());
+            let rows = rows.clone();
             let thread = thread::Builder::new().name("store-drain".into());
-            self.thread = Some(thread.spawn(move || drain(&rows, &staging))?);
+            self.thread = Some(thread.spawn(move || rows.drain())?);
         }
         Ok(())
     }
@@ -47,11 +45,4 @@ impl Drop for Drainer {
     fn drop(&mut self) {
         self.thread.take().map(JoinHandle::join);
     }
-}
-
-/// Makes all earlier writes durable, and drops the copies that no replay can need any more.
-pub fn drain(rows: &Rows, staging: &Staging) -> Result<(), Error> {
-    let mark = rows.newest().mark();
-    rows.drain()?;
-    staging.release(mark)
 }

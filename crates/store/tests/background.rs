@@ -63,10 +63,11 @@ fn flushes_copies_compactions_and_deletions_are_each_charged() {
 }
 
 #[test]
-fn a_large_copy_keeps_no_files_of_its_own_until_the_next_checkpoint() {
+fn a_large_copy_keeps_no_files_of_its_own_once_the_journal_is_trimmed() {
     let (store, folder) = open();
     stage_a_copy(&store);
     apply(&store, StoreEdit::Install(COPY, Span::data()));
+    store.flush().and_then(|()| store.release(store.mark())).unwrap();
     eventually(|| fs::read_dir(folder.path().join("staged")).unwrap().count() == 0);
 }
 

@@ -161,10 +161,8 @@ fn a_manifest_whose_end_is_read_as_zeros_has_no_table_deleted() {
     harm_each_record(keep_tables_if_behind, |records| records.fill(0));
 }
 
-/// An open bug. See "Known issues" in the README. The journal still has the install, so nothing speaks against the manifest,
-/// but the flush has released the copy.
+/// The journal still has the install, so nothing speaks against the manifest, and the replay needs the copy again.
 #[test]
-#[should_panic(expected = "the row is lost for good")]
 fn a_manifest_whose_end_is_read_as_zeros_has_no_table_of_a_recent_copy_deleted() {
     let (folder, options, copy) = (tempfile::tempdir().unwrap(), Options::small(), CopyId(1));
     let [path, manifest] = ["store", "aside"].map(|name| folder.path().join(name));
@@ -189,6 +187,54 @@ fn a_manifest_whose_end_is_read_as_zeros_has_no_table_of_a_recent_copy_deleted()
         read(&store)
     });
     assert_eq!(row, Some(Value::new("copied")), "the row is lost for good");
+}
+
+#[test]
+fn an_installed_copy_stays_through_flushes_and_restarts_until_the_journal_is_trimmed() {
+    let (folder, copy) = (tempfile::tempdir().unwrap(), CopyId(1));
+    let open = || Store::open(folder.path(), &Options::small()).unwrap();
+    let (store, staged) = (open(), folder.path().join("staged/1"));
+    store.bulk(BulkWork::StageTail(copy, vec![row("copied")])).unwrap();
+    store.bulk(BulkWork::Seal(copy)).unwrap();
+    let install = [StoreBatch { position: Position(2), edits: vec![StoreEdit::Install(copy, Span::data())] }];
+    store.write(&install).and_then(|()| store.flush()).unwrap();
+    drop(store);
+    let store = open();
+    assert_eq!(read(&store), Some(Value::new("copied")));
+    for (trimmed, stays) in [(1, true), (2, false)] {
+        store.release(Position(trimmed)).unwrap();
+        assert_eq!(staged.exists(), stays);
+    }
+}
+
+/// The copy's seal is bad for one start. The next takes its rows back, and the manifest of that start is then misread.
+#[test]
+fn a_manifest_whose_end_is_read_as_zeros_costs_no_row_that_was_just_taken_back() {
+    let (folder, copy) = (tempfile::tempdir().unwrap(), CopyId(1));
+    let (path, seals) = (folder.path().join("store"), ["seal", "seal-2"]);
+    let (open, rows) = (|| Store::open(&path, &Options::small()).unwrap(), path.join("rows-v2"));
+    let store = open();
+    store.bulk(BulkWork::StageTail(copy, vec![row("copied")])).unwrap();
+    store.bulk(BulkWork::Seal(copy)).unwrap();
+    for seal in seals {
+        fs::hard_link(path.join("staged/1").join(seal), folder.path().join(seal)).unwrap();
+        flip(&folder.path().join(seal));
+    }
+    let install = [StoreBatch { position: Position(1), edits: vec![StoreEdit::Install(copy, Span::data())] }];
+    store.write(&install).and_then(|()| store.flush()).unwrap();
+    assert_eq!(read(&store), None);
+    drop(store);
+    seals.iter().for_each(|seal| flip(&folder.path().join(seal)));
+
+    let store = open();
+    let manifest = rows.join(fs::read_to_string(rows.join("CURRENT")).unwrap().trim_end());
+    let mut harmed = fs::read(&manifest).unwrap();
+    assert_eq!(read(&store), Some(Value::new("copied")));
+    store.release(Position(2)).unwrap();
+    drop(store);
+    harmed.resize(fs::read(&manifest).unwrap().len(), 0);
+    fs::write(&manifest, harmed).unwrap();
+    assert_eq!(read(&open()), Some(Value::new("copied")), "the row is lost for good");
 }
 
 /// A crash may end the manifest at any byte of its last record, which is no damage.

@@ -39,7 +39,7 @@ fn a_copy_that_failed_a_checksum_is_taken_back_once_it_passes() {
         disk.reopen(&[]);
         assert!(disk.lost.is_empty(), "its rows stay lost");
         assert_eq!(labels(&disk, 0..4), [Some(2), Some(3), None, Some(2)]);
-        assert!(disk.files("damaged", "originals").is_empty());
+        assert!(disk.has_no_originals_left());
     }
 }
 

@@ -53,7 +53,7 @@ fn later_writes_and_deletions_outlast_the_mended_table() {
     drop(fault);
     for _ in 0..2 {
         disk.reopen(&[]);
-        assert!(disk.lost.is_empty() && disk.files("damaged", "originals").is_empty());
+        assert!(disk.lost.is_empty() && disk.has_no_originals_left());
         assert_eq!(labels(&disk, 49..54), [Some(2), Some(3), None, None, Some(2)]);
     }
 }
@@ -447,7 +447,7 @@ fn later_writes_lie_above_a_copy_that_is_taken_back() {
         disk.assert_copy_is_lost(file);
         drop(fault);
         disk.reopen(&[]);
-        assert!(disk.lost.is_empty() && disk.files("damaged", "originals").is_empty());
+        assert!(disk.lost.is_empty() && disk.has_no_originals_left());
         assert_eq!(labels(&disk, 0..4), [Some(2), Some(3), None, Some(2)]);
     }
 }

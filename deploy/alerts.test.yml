@@ -297,6 +297,18 @@ tests:
           - exp_labels: {job: tessera, severity: page}
             exp_annotations: {summary: "Keys on 1 nodes are held by transactions that another range has lost"}
 
+  - name: a comparison that stays overdue makes a ticket, and one that is made up for does not
+    interval: 1m
+    input_series:
+      - {series: 'tessera_comparison_overdue{job="tessera", instance="n1"}', values: 1x70}
+      - {series: 'tessera_comparison_overdue{job="tessera", instance="n2"}', values: 1x30 0x40}
+    alert_rule_test:
+      - alertname: TesseraComparisonOverdue
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {job: tessera, instance: n1, severity: ticket}
+            exp_annotations: {summary: "n1 has rows that were not compared with their other replicas in time"}
+
   - name: an anchor that stays missing makes a ticket, and one that was made anew does not
     interval: 1m
     input_series:

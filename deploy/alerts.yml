@@ -198,6 +198,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} nodes have stopped, since they have different maps for one epoch"
+      - alert: TesseraComparisonOverdue
+        expr: tessera_comparison_overdue > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has rows that were not compared with their other replicas in time"
       - alert: TesseraNoAnchor
         expr: rate(tessera_anchors_missed_total[5m]) > 0
         for: 10m

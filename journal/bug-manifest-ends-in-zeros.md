@@ -23,4 +23,4 @@ A node whose tables had been deleted was killed 100 times, each within 150 ms of
 
 If the journal still has all that follows the older mark, nothing speaks against the manifest, so the newer tables are deleted and the replay writes their rows again. But it cannot bring back a copy that was installed since and whose files a flush has released,
 or rows that were taken back from originals that are gone. Those are reported as lost, and stay so once the manifest reads rightly. To keep the unnamed tables after every crash until the replay has ended might mend that, and was not tried.
-`a_manifest_whose_end_is_read_as_zeros_has_no_table_of_a_recent_copy_deleted` is expected to fail.
+`a_manifest_whose_end_is_read_as_zeros_has_no_table_of_a_recent_copy_deleted` was expected to fail, until [both were kept for longer](keeping-what-a-replay-needs.md).

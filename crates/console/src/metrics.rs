@@ -118,6 +118,13 @@ fn protocol(out: &mut Exposition, report: &Report, stuck: &[Stuck]) {
     .value(report.ranges.iter().filter(|range| !range.awaited.is_empty()).count());
     out.gauge("tessera_replicas_with_orphans", "Those with a transaction whose part another range has lost.")
         .value(report.ranges.iter().filter(|range| range.has_orphans).count());
+    out.gauge(
+        "tessera_comparison_age_seconds",
+        "The longest that any row has gone without being compared with its other replicas.",
+    )
+    .value(report.comparison.age.as_secs());
+    out.gauge("tessera_comparison_overdue", "Whether that is longer than --compare-all allows.")
+        .value(u8::from(report.comparison.is_overdue));
     out.gauge("tessera_forked_peers", "Peers whose maps have forked from this node's, which stops it.")
         .value(report.forked.len());
     out.gauge("tessera_candidate", "Whether the node has an empty disk, and waits for a place.")

@@ -8,6 +8,7 @@ mod attempts;
 mod map;
 mod peers;
 mod replicas;
+mod scrubber;
 
 use std::time::Duration;
 
@@ -40,6 +41,10 @@ pub struct Timing {
     pub scan: Option<Duration>,
     /// How long a move waits for a silent newcomer before it is turned back.
     pub newcomer: Duration,
+    /// The time within which each of a node's rows is compared with its other replicas.
+    pub compare_all: Duration,
+    /// How often a node compares its hottest keys.
+    pub compare_hot: Duration,
 }
 
 impl Default for Timing {
@@ -58,6 +63,8 @@ impl Default for Timing {
             request: ms(5000),
             scan: None,
             newcomer: ms(10_000),
+            compare_all: Duration::from_secs(7 * 24 * 60 * 60),
+            compare_hot: ms(60_000),
         }
     }
 }

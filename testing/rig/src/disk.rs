@@ -77,7 +77,7 @@ impl Disk {
         match edit {
             StoreEdit::Write(writes) => self.store.write(writes),
             StoreEdit::Expire(..) => {}
-            StoreEdit::Clear(_) | StoreEdit::Install(..) | StoreEdit::Verify(..) => {
+            StoreEdit::Clear(_) | StoreEdit::Install(..) | StoreEdit::Verify(..) | StoreEdit::Keep(_) => {
                 unreachable!("{NO_MOVES}")
             }
         }

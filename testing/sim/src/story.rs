@@ -89,6 +89,7 @@ impl Story {
             request: ms(400),
             scan: None,
             newcomer: ms(400),
+            ..Timing::default()
         };
         Plan { timing, spares: 0, encoded: false, gather: us(50), ..plan }
     }

@@ -11,6 +11,12 @@ impl Records {
         self.in_full().map(|(id, _)| id).chain(archived).map(|id| id.attempt).max().unwrap_or_default()
     }
 
+    /// The key of each tally in so many recent attempts.
+    pub fn tallied_keys(&self, journal: &Journal, attempts: usize) -> Vec<Key> {
+        let archived = self.archive.iter().rev().map(|entry| tallied(&entry.in_full(journal)));
+        archived.chain(self.in_full().map(|(_, record)| tallied(record))).take(attempts).flatten().collect()
+    }
+
     /// The lowest and the highest key of each later attempt that is not yet forgotten.
     pub fn extents_after(&self, journal: &Journal, after: AttemptId) -> impl Iterator<Item = (Key, Key)> {
         let archived = self.archive.iter().rev().take_while(move |entry| entry.id.attempt > after);
@@ -19,6 +25,12 @@ impl Records {
             .filter_map(|entry| extent(&entry.in_full(journal)))
             .chain(others.filter_map(|(_, record)| extent(record)))
     }
+}
+
+fn tallied(record: &Record) -> Vec<Key> {
+    let Some(share) = &record.share else { return vec![] };
+    let cells = share.body.cells().zip(share.body.tallies(share.body.cells().count()));
+    cells.filter(|(_, tally)| tally.is_some()).map(|((cell, _), _)| Key::new(cell.key())).collect()
 }
 
 fn extent(record: &Record) -> Option<(Key, Key)> {

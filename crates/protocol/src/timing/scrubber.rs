@@ -1,0 +1,34 @@
+//! The times of comparing replicas in the background.
+
+use std::time::Duration;
+
+use super::Timing;
+
+impl Timing {
+    /// How long after their last comparison keys are due for the next.
+    pub(crate) fn comparison_due_age(&self) -> Duration {
+        self.compare_all / 2
+    }
+
+    /// How exactly the time of a comparison is kept.
+    pub(crate) fn comparison_step(&self) -> Duration {
+        (self.compare_all / 16).max(Duration::from_micros(1))
+    }
+
+    /// The pause after a page whose keys had this age. It halves with each step by which they were past due,
+    /// but stays a multiple of what the page took, so a busy disk or range slows the comparison down.
+    pub(crate) fn page_pause(&self, age: Duration, took: Duration) -> Duration {
+        let steps =
+            age.saturating_sub(self.comparison_due_age()).as_nanos() / self.comparison_step().as_nanos();
+        (self.gossip / (1 << steps.min(16))).max(took * 8).min(self.gossip)
+    }
+
+    /// How often the hottest keys are compared, and the other rows that come next are chosen.
+    pub(crate) fn comparison_plan_pause(&self) -> Duration {
+        self.compare_hot.min(self.comparison_step())
+    }
+
+    pub(crate) fn hot_key_pause(&self) -> Duration {
+        self.quiet
+    }
+}

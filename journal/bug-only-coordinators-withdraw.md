@@ -21,6 +21,10 @@ The coordinator's withdrawal, its rule for earlier lives, the comparer's excepti
 - **The first plan let any holder fence.** The others follow a fence, so a slow replica would have fenced every page of `tessera check` on a busy key. It now takes a second holder that has yet to apply the read (`Q6-slow-holder-fences`).
 - **The coordinator ran a withdrawn read again at once,** as it does a scan. The add in doubt did not count as stuck yet, so the new attempt was in the way again. It now answers that it is overloaded.
 - **Holders withdrew every fenced read.** That turned scans which are run again into refusals, and three older scripts failed. They now withdraw only those that hold up a tally.
+- **Any read that had held up a tally for 20 ms was withdrawn,** as in the first form. Seeds and scripts passed. But the harness, with seven nodes on four busy cores, got no scan of all its keys through in 90 s.
+  Everything was that slow: there were 126,000 withdrawals, and their fences had 56,000 other attempts run again. The 20 ms now apply only to a read that stands between a tally and one that could pass it,
+  and grow with the time that the passer took to be decided. Any other read has 250 ms (`Q6-withdraws-slow-reads`). The same trial of the same seed then took 0.9 s.
+  So a read that is stuck in another range now holds a hot key for 250 ms or more.
 
 ## Cost
 

@@ -52,7 +52,7 @@ fn only_a_plain_add_prints_its_sum() {
     dev.run("put alice 50").succeeds();
     let pay = || dev.spawn(["txn", "if alice >= 30", "quiet-add alice -30", "add bob 30"]).wait();
     let printed = pay().succeeds();
-    assert!(printed.contains("bob") && !printed.contains("alice"), "{printed}");
+    assert!(printed.ends_with("bob  30") && !printed.contains("quiet-add"), "{printed}");
     pay().fails(6, "applied nothing");
     assert_eq!(["get alice", "get bob"].map(|line| dev.run(line).succeeds()), ["20", "30"]);
 }

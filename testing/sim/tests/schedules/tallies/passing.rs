@@ -139,9 +139,10 @@ fn a_sum_is_kept_in_memory_although_the_store_has_its_version() {
     cluster.run_for(FORGETTING);
     let [_large_row, doubt] = [6, 4]
         .map(|from| cluster.hold_messages(move |parcel, message| parcel.from.0 == from && decision(message)));
-    cluster.get(6, &["k0.large"]);
     add(&mut cluster, 4, &[("k0", 7)]);
-    cluster.run_for(ms(3));
+    cluster.run_for(ms(1));
+    cluster.get(6, &["k0.large"]);
+    cluster.run_for(ms(2));
     cluster.stall_store(1, ms(15));
     commit(&mut cluster, 1, &[("k0", 20)]);
     commit(&mut cluster, 1, &[("k1", 1)]);

@@ -198,3 +198,34 @@ fn a_replica_that_is_slow_on_a_busy_key_is_compared() {
     assert_eq!(cluster.count(Event::ReadWithdrawn), 0);
     cluster.finish();
 }
+
+/// R reads both accounts, and waits for an exact write to `k1` that is slow to be decided. An add to `k0` waits for R.
+fn behind_a_slow_write() -> (Script, RuleId, [usize; 2]) {
+    let mut cluster = bank(&[&[1, 2, 3], &[5, 6, 7]], 1 << 20);
+    let slow = cluster.withhold(8, &[5, 6, 7], pre_accept);
+    cluster.write(8, vec![], vec![Operation::Put(Key::new("k1"), 1.into())]);
+    cluster.run_for(ms(2));
+    let read = cluster.get(4, &["k0", "k1"]);
+    cluster.run_for(ms(2));
+    let behind = add(&mut cluster, 2, &[("k0", 1)]);
+    (cluster, slow, [read, behind])
+}
+
+/// `Q6-withdraws-slow-reads`.
+#[test]
+fn a_read_that_is_merely_slow_is_answered() {
+    let (mut cluster, slow, [read, _]) = behind_a_slow_write();
+    cluster.run_for(ms(60));
+    cluster.lift(slow);
+    cluster.kill(8);
+    assert!(cluster.await_reply(read).is_ok());
+    cluster.finish();
+}
+
+#[test]
+fn a_read_that_is_stuck_in_another_range_is_withdrawn_in_the_end() {
+    let (mut cluster, _, [read, behind]) = behind_a_slow_write();
+    assert!(cluster.await_wait(behind) < ms(1000) && verdict(&mut cluster, behind) == Verdict::Committed);
+    assert_eq!(cluster.await_reply(read), Err(Failure::Overloaded));
+    cluster.finish();
+}

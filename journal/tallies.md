@@ -77,6 +77,13 @@ The first form, with all nodes on three cores:
 
 Those merchants are bound by the processor, so their rate gains nothing. In the run at 9,200, 1,238 transfers ended in errors.
 
+These are single runs of `ac4d6f3b`, in which reads are confirmed, on four cores of a busy machine:
+
+| | plain adds | quiet adds |
+|---|--:|--:|
+| `a-hot-account-in-doubt-stops-other-accounts.py`: other transfers that commit | 47.2% | 100% |
+| 3,000 transfers a second pay a shared account and one of twelve busy ones, and a move parts those ranges: answered within a second afterwards | 41%, with up to 54,000 refusals a second | 100%, with none |
+
 ## Checking
 
 The history checker orders a key's writers by a list that each appends to, and that append makes them wait for each other. So making its adds quiet tests deltas, but never passing.

@@ -184,6 +184,45 @@ tests:
           - exp_labels: {job: tessera, instance: n1, severity: ticket}
             exp_annotations: {summary: "The certificate of n1 expires within 14 days"}
 
+  - name: a short-lived certificate is not yet due
+    interval: 1m
+    input_series:
+      - {series: 'tessera_certificate_expiry_timestamp_seconds{job="tessera", instance="n1"}', values: 3600x60}
+      - {series: 'tessera_certificate_renewal_timestamp_seconds{job="tessera", instance="n1"}', values: 2700x60}
+    alert_rule_test:
+      - {alertname: TesseraCertificateExpiring, eval_time: 40m}
+      - alertname: TesseraCertificateExpiring
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {job: tessera, instance: n1, severity: ticket}
+            exp_annotations: {summary: "The certificate of n1 expires within 14 days"}
+
+  - name: a node nears its limits
+    interval: 1m
+    input_series:
+      - {series: 'tessera_node_info{job="tessera", instance="n1"}', values: 1x20}
+      - {series: 'process_open_fds{job="tessera", instance="n1"}', values: 90x20}
+      - {series: 'process_max_fds{job="tessera", instance="n1"}', values: 100x20}
+      - {series: 'tessera_table_index_bytes{job="tessera", instance="n1"}', values: 30x20}
+      - {series: 'tessera_memory_limit_bytes{job="tessera", instance="n1"}', values: 100x20}
+      - {series: 'tessera_log_lines_lost_total{job="tessera", instance="n1"}', values: 0+1x20}
+    alert_rule_test:
+      - alertname: TesseraOpenFilesShort
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: tessera, instance: n1, severity: ticket}
+            exp_annotations: {summary: "n1 is near its limit on open files"}
+      - alertname: TesseraMemoryShort
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: tessera, instance: n1, severity: ticket}
+            exp_annotations: {summary: "The indexes of n1 are outgrowing its memory"}
+      - alertname: TesseraLogLosingLines
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: tessera, instance: n1, severity: ticket}
+            exp_annotations: {summary: "The log of n1 is losing lines"}
+
   - name: a disk fills
     interval: 1m
     input_series:

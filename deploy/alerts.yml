@@ -127,10 +127,32 @@ groups:
           summary: "Outcomes are kept over six hours longer than the retention time"
 
       - alert: TesseraCertificateExpiring
-        expr: tessera_certificate_expiry_timestamp_seconds - time() < 14 * 24 * 3600
+        expr: |
+          tessera_certificate_expiry_timestamp_seconds - time() < 14 * 24 * 3600
+          unless tessera_certificate_renewal_timestamp_seconds > time()
         labels: {severity: ticket}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 14 days"
+
+      - alert: TesseraOpenFilesShort
+        expr: process_open_fds / process_max_fds > 0.8 and on (job, instance) tessera_node_info
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is near its limit on open files"
+
+      - alert: TesseraMemoryShort
+        expr: tessera_table_index_bytes / tessera_memory_limit_bytes > 0.25
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The indexes of {{ $labels.instance }} are outgrowing its memory"
+
+      - alert: TesseraLogLosingLines
+        expr: increase(tessera_log_lines_lost_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The log of {{ $labels.instance }} is losing lines"
 
   - name: tessera-disks
     rules:

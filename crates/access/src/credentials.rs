@@ -13,8 +13,8 @@ use rustls::server::danger::ClientCertVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::identity::expiry_of;
-use crate::{Error, Identity};
+use crate::certificate::{Certificate, expiry_of};
+use crate::{Error, Identity, Role};
 
 /// The files of a holder's folder, named as in a Kubernetes TLS secret.
 pub const AUTHORITIES_FILE: &str = "ca.crt";
@@ -33,7 +33,7 @@ pub enum Port {
 #[derive(PartialEq, Eq)]
 pub struct Files {
     trusted: Vec<u8>,
-    pub chain: Vec<u8>,
+    chain: Vec<u8>,
     key: Vec<u8>,
 }
 
@@ -49,6 +49,8 @@ pub struct Credentials {
     pub identity: Identity,
     /// When the holder's own certificate, or the authority behind it, expires.
     pub expires: SystemTime,
+    pub renewal_due: SystemTime,
+    pub own: CertificateDer<'static>,
     authorities: Authorities,
     /// Both by [`Port`].
     pub acceptors: [TlsAcceptor; 3],
@@ -78,9 +80,9 @@ impl Credentials {
         )]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let (mut roots, mut authorities) = (RootCertStore::empty(), Authorities(vec![]));
-        for authority in CertificateDer::pem_slice_iter(&files.trusted) {
-            let (authority, mut alone) =
-                (authority.map_err(Error::at(&trusted_path))?, RootCertStore::empty());
+        let trusted = certificates(&files.trusted).map_err(Error::at(&trusted_path))?;
+        for authority in trusted.clone() {
+            let mut alone = RootCertStore::empty();
             let expires = expiry_of(&authority)
                 .ok_or("a certificate is malformed")
                 .map_err(Error::at(&trusted_path))?;
@@ -90,18 +92,33 @@ impl Credentials {
                 WebPkiClientVerifier::builder_with_provider(alone.into(), provider.clone()).build();
             authorities.0.push((verifier.map_err(Error::at(&trusted_path))?, expires));
         }
-        let chain: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(&files.chain).collect();
-        let chain = chain.map_err(Error::at(&chain_path))?;
-        let key = PrivateKeyDer::from_pem_slice(&files.key).map_err(Error::at(&key_path))?;
+        let mut chain = certificates(&files.chain).map_err(Error::at(&chain_path))?;
+        // Some authorities put the holder's own last.
+        chain.sort_by_key(|der| Certificate::read(der).is_some_and(|it| it.0.is_ca()));
+        unusable_key(&chain[..1]).map_or(Ok(()), Err).map_err(Error::at(&chain_path))?;
+        let is_encrypted = String::from_utf8_lossy(&files.key).contains("ENCRYPTED");
+        let key = PrivateKeyDer::from_pem_slice(&files.key).ok().filter(|_| !is_encrypted);
+        let key =
+            key.ok_or("it needs a private key in PEM, with no passphrase").map_err(Error::at(&key_path))?;
 
         let roots = Arc::new(roots);
         let verifiers = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
         let verifier = verifiers.clone().build().map_err(Error::at(&trusted_path))?;
         let lenient = verifiers.allow_unauthenticated().build().map_err(Error::at(&trusted_path))?;
-        verify(&*verifier, &chain).map_err(Error::at(&chain_path))?;
+        let blame =
+            |error: rustls::Error| unusable_key(chain.iter().chain(&trusted)).unwrap_or(error.to_string());
+        verify(&*verifier, &chain).map_err(blame).map_err(Error::at(&chain_path))?;
         let expires = authorities.trusted_until(&chain).ok_or("the authority has expired");
         let expires = expires.map_err(Error::at(&trusted_path))?;
         let identity = Identity::read(&chain[0]).map_err(Error::at(&chain_path))?;
+        if identity.role == Role::Node && !Certificate::read(&chain[0]).is_some_and(|own| own.may_serve()) {
+            return Err(Error::at(&chain_path)(
+                "a node's certificate needs the extended key usage serverAuth too",
+            ));
+        }
+        let all = chain.iter().chain(&trusted).filter_map(|der| Certificate::read(der));
+        let renewal_due =
+            all.filter(|it| it.expires() == expires).fold(expires, |due, it| due.min(it.renewal_due()));
 
         // No session is resumed, so each connection shows a certificate that is valid at the time.
         let acceptor = |verifier, protocol: &str| {
@@ -134,7 +151,16 @@ impl Credentials {
             ))
         };
         let (acceptors, connectors) = both().map_err(Error::at(&key_path))?;
-        Ok(Self { files, identity, expires, authorities, acceptors, connectors })
+        Ok(Self {
+            files,
+            identity,
+            expires,
+            renewal_due,
+            own: chain[0].clone(),
+            authorities,
+            acceptors,
+            connectors,
+        })
     }
 
     /// `None` if the chain is not trusted now.
@@ -148,6 +174,23 @@ impl Credentials {
         let all = chain.iter().filter_map(|certificate| expiry_of(certificate)).chain(authorities);
         all.min().expect("there is an authority")
     }
+}
+
+fn certificates(pem: &[u8]) -> Result<Vec<CertificateDer<'static>>, String> {
+    let pem = pem.strip_prefix("\u{feff}".as_bytes()).unwrap_or(pem);
+    let all: Vec<_> =
+        CertificateDer::pem_slice_iter(pem).collect::<Result<_, _>>().map_err(|it| it.to_string())?;
+    Some(all).filter(|all| !all.is_empty()).ok_or("it has no certificate in PEM".into())
+}
+
+/// The TLS library's own errors do not say which key it cannot use.
+fn unusable_key<'a>(certificates: impl IntoIterator<Item = &'a CertificateDer<'a>>) -> Option<String> {
+    certificates.into_iter().filter_map(|der| Certificate::read(der)).find_map(|it| {
+        let (holder, kind) = (it.0.subject(), it.unusable_key()?);
+        Some(format!(
+            "the key of {holder} is {kind}, which is not supported; use ECDSA P-256 or P-384, or RSA of 2048 to 4096 bits"
+        ))
+    })
 }
 
 fn verify(verifier: &dyn ClientCertVerifier, chain: &[CertificateDer]) -> Result<(), rustls::Error> {

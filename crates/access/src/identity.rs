@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! subject CN           the name
-//! subject OU           the role
+//! subject OU           the role; any other OU is ignored
 //! alternative names    a node's hosts, or a URI tessera:prefix:BYTES for each of a client's prefixes
 //! ```
 
@@ -14,7 +14,9 @@ use rcgen::{
     CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, KeyUsagePurpose, SanType,
 };
 use tessera_model::Key;
-use x509_parser::prelude::{AttributeTypeAndValue, GeneralName, X509Certificate};
+use x509_parser::prelude::GeneralName;
+
+use crate::certificate::Certificate;
 
 const PREFIX_URI: &str = "tessera:prefix:";
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.');
@@ -41,17 +43,19 @@ impl Identity {
     /// Reads a certificate without verifying it.
     pub(crate) fn read(certificate: &[u8]) -> Result<Self, &'static str> {
         const MALFORMED: &str = "the certificate is malformed";
-        let (_, certificate) = x509_parser::parse_x509_certificate(certificate).map_err(|_| MALFORMED)?;
+        let certificate = Certificate::read(certificate).ok_or(MALFORMED)?;
+        let (expires, Certificate(certificate)) = (certificate.expires(), certificate);
         let subject = certificate.subject();
-        let name = only(subject.iter_common_name()).ok_or("the certificate needs one name (CN)")?;
-        let role = (only(subject.iter_organizational_unit()).and_then(|role| role.parse().ok()))
-            .ok_or("the certificate needs one role (OU): node, admin, read-write or read-only")?;
+        let name = only(subject.iter_common_name()).and_then(|name| name.as_str().ok());
+        let name = name.ok_or("the certificate needs one name (CN)")?;
+        let role =
+            only(subject.iter_organizational_unit().filter_map(|unit| unit.as_str().ok()?.parse().ok()))
+                .ok_or("the certificate needs one role (OU): node, admin, read-write or read-only")?;
         let names = certificate.subject_alternative_name().map_err(|_| MALFORMED)?;
         let prefixes = names.iter().flat_map(|names| &names.value.general_names).filter_map(|name| {
             let GeneralName::URI(uri) = name else { return None };
             Some(Key::new(percent_decode_str(uri.strip_prefix(PREFIX_URI)?).collect::<Vec<_>>()))
         });
-        let expires = last_moment(&certificate);
         Ok(Self { name: name.into(), role, prefixes: prefixes.collect(), expires })
     }
 
@@ -71,21 +75,17 @@ impl Identity {
             fields.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
         }
         fields.use_authority_key_identifier_extension = true;
+        // It begins early, for machines whose clocks are behind.
+        let now = SystemTime::now().min(self.expires);
+        let life = self.expires.duration_since(now).unwrap_or_default();
+        fields.not_before = (now - (life / 10).max(Duration::from_secs(60 * 60))).into();
         fields.not_after = self.expires.into();
         Ok(fields)
     }
 }
 
-pub(crate) fn expiry_of(certificate: &[u8]) -> Option<SystemTime> {
-    Some(last_moment(&x509_parser::parse_x509_certificate(certificate).ok()?.1))
-}
-
-fn last_moment(certificate: &X509Certificate) -> SystemTime {
-    SystemTime::UNIX_EPOCH + Duration::from_secs(certificate.validity().not_after.timestamp().max(0) as u64)
-}
-
-fn only<'a>(mut values: impl Iterator<Item = &'a AttributeTypeAndValue<'a>>) -> Option<&'a str> {
-    values.next().filter(|_| values.next().is_none())?.as_str().ok()
+fn only<T>(mut values: impl Iterator<Item = T>) -> Option<T> {
+    values.next().filter(|_| values.next().is_none())
 }
 
 impl fmt::Display for Identity {

@@ -8,6 +8,7 @@
 mod address;
 mod authority;
 mod budget;
+mod certificate;
 mod connection;
 mod credentials;
 mod dial;

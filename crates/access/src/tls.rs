@@ -10,17 +10,16 @@ use std::time::{Duration, SystemTime};
 use std::{fmt, io, thread};
 
 use parking_lot::Mutex;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::TcpStream;
 use tracing::{info, warn};
 
+use crate::certificate::Certificate;
 use crate::credentials::{Credentials, Files};
 use crate::{Error, HostPort, Identity, Port, Role, Secured};
 
 const ROUND: Duration = Duration::from_secs(1);
-const WARN_BEFORE_EXPIRY: Duration = Duration::from_secs(14 * 24 * 60 * 60);
 const ROUNDS_BETWEEN_WARNINGS: u64 = 60 * 60;
 /// Left to itself, rustls asks the kernel for 4 KiB at a time.
 const READ_BYTES: usize = 32 << 10;
@@ -41,6 +40,7 @@ impl Tls {
         let folder = folder.as_ref();
         let current = Mutex::new(Arc::new(Credentials::new(folder, Files::read(folder)?)?));
         let shared = Arc::new(Shared { folder: folder.into(), current, rounds: AtomicU64::new(0) });
+        shared.warn_of_key();
         let watched = Arc::downgrade(&shared);
         let watcher = thread::Builder::new().name("certificates".into());
         watcher.spawn(move || watch(&watched)).map_err(Error::at(folder))?;
@@ -62,10 +62,15 @@ impl Tls {
         self.current().expires
     }
 
+    /// From when that certificate has so little of its life left that it should have been replaced.
+    pub fn renewal_due(&self) -> SystemTime {
+        self.current().renewal_due
+    }
+
     /// Whether those who dial this `HOST:PORT` will accept this process's certificate.
     pub fn is_valid_at(&self, address: &str) -> bool {
         let check = || {
-            let certificate = CertificateDer::from_pem_slice(&self.current().files.chain).ok()?;
+            let certificate = self.current().own.clone();
             rustls::client::verify_server_name(&(&certificate).try_into().ok()?, &host(address).ok()?).ok()
         };
         check().is_some()
@@ -143,12 +148,21 @@ impl Shared {
         }
         *self.current.lock() = Arc::new(next);
         info!(folder = %self.folder.display(), "reloaded the certificates");
+        self.warn_of_key();
         Ok(())
+    }
+
+    fn warn_of_key(&self) {
+        if Certificate::read(&self.current.lock().own).is_some_and(|own| own.has_ed25519_key()) {
+            warn!(
+                "the certificate's key is Ed25519, which will not do for Python's gRPC; for such clients use ECDSA P-256"
+            );
+        }
     }
 
     fn warn_of_expiry(&self) {
         let left = self.current.lock().expires.duration_since(SystemTime::now()).unwrap_or_default();
-        if left < WARN_BEFORE_EXPIRY {
+        if SystemTime::now() >= self.current.lock().renewal_due {
             let (folder, hours) = (self.folder.display(), left.as_secs() / 3600);
             warn!(
                 "the certificate in {folder}, or its authority, has {hours} hours left; replace it, with no restart"

@@ -177,11 +177,11 @@ pub async fn scan(client: &Client, scope: Scope, part: Part) -> Result<Findings>
     while let Some((done, found)) = scans.next().await {
         findings.merge(found?.context("the audit cannot read")?);
         if shown.elapsed() > Duration::from_secs(2) {
-            eprintln!("auditing: {}%", 100 * done / count as usize);
+            progress!("auditing: {}%", 100 * done / count as usize);
             shown = Instant::now();
         }
     }
-    eprintln!("audited {} balances and rows in {:.1} s", findings.entries, began.elapsed().as_secs_f64());
+    progress!("audited {} balances and rows in {:.1} s", findings.entries, began.elapsed().as_secs_f64());
     Ok(findings)
 }
 

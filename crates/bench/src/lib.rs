@@ -4,6 +4,14 @@
 //! a slow cluster nor a slow generator can improve a figure. Memory does not grow with the number
 //! of transfers: figures are histograms, and the audit compares sketches.
 
+/// As `eprintln`, which would panic once the reader has gone.
+macro_rules! progress {
+    ($($words:tt)*) => {{
+        use std::io::Write;
+        _ = writeln!(std::io::stderr(), $($words)*);
+    }};
+}
+
 mod accounts;
 mod audit;
 mod demand;

@@ -75,6 +75,6 @@ async fn show_progress<J: Job>(lanes: &[Arc<Lane<J>>], schedule: Schedule, what:
             errors => format!("  {errors} given up"),
         };
         let commits = recent.commits;
-        eprintln!("{seconds:>4} s {commits:>8} {what}/s  p50 {p50:>7}  p99 {p99:>7}  max {max:>7} ms{note}");
+        progress!("{seconds:>4} s {commits:>8} {what}/s  p50 {p50:>7}  p99 {p99:>7}  max {max:>7} ms{note}");
     }
 }

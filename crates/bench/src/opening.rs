@@ -124,11 +124,11 @@ async fn write(
         }
         done += count;
         if shown.elapsed() > Duration::from_secs(2) {
-            eprintln!("opening accounts: {done} of {}", share.len());
+            progress!("opening accounts: {done} of {}", share.len());
             shown = Instant::now();
         }
     }
-    eprintln!("opened {done} accounts in {:.1} s", began.elapsed().as_secs_f64());
+    progress!("opened {done} accounts in {:.1} s", began.elapsed().as_secs_f64());
     Ok(None)
 }
 

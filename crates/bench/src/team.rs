@@ -115,7 +115,7 @@ impl Team {
                 "only {arrived} of {expected} parts reached {stage:?}; see the others"
             );
             if shown.elapsed() > Duration::from_secs(5) {
-                eprintln!("waiting for other parts: {arrived} of {expected} at {stage:?}");
+                progress!("waiting for other parts: {arrived} of {expected} at {stage:?}");
                 shown = Instant::now();
             }
             tokio::time::sleep(POLL_PAUSE).await;

@@ -32,6 +32,8 @@ pub struct Host {
     pub tls: Option<Tls>,
     /// What the connections to the gRPC and HTTP ports are charged to.
     pub callers: Budget,
+    /// What the machine and the control groups allow.
+    pub memory_bytes: Option<u64>,
 }
 
 /// With TLS, the health checks are open to all, since a supervisor's probe shows no certificate.

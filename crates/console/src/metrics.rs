@@ -17,7 +17,7 @@ use tessera_model::{RangeId, Timestamp};
 use tessera_node::{LATENCY_BOUNDS_US, Meters, Space, Traffic, bytes_under};
 use tessera_protocol::disk::Headroom;
 use tessera_protocol::report::{ClockReport, Condition, Report, Stuck};
-use tessera_server::process;
+use tessera_server::{LogWriter, process};
 
 use crate::Host;
 use crate::exposition::{CONTENT_TYPE, Exposition};
@@ -54,6 +54,14 @@ fn render(host: &Host, report: &Report, stuck: &[Stuck]) -> String {
             "When the node's certificate, or its authority's, expires.",
         )
         .value(expires.as_secs());
+    }
+    if let Some(due) = host.tls.as_ref().and_then(|tls| tls.renewal_due().duration_since(UNIX_EPOCH).ok()) {
+        let help = "When it has a quarter of its life left, or 14 days if that is less.";
+        out.gauge("tessera_certificate_renewal_timestamp_seconds", help).value(due.as_secs());
+    }
+    if let Some(bytes) = host.memory_bytes {
+        out.gauge("tessera_memory_limit_bytes", "The memory that the node could take when it started.")
+            .value(bytes);
     }
     traffic(&mut out, host.node.traffic());
     protocol(&mut out, report, stuck);
@@ -290,6 +298,14 @@ fn runtime(out: &mut Exposition, meters: &Meters) {
         .value(background.compaction_debt_bytes);
     out.gauge("tessera_disk_freeing_bytes", "What deleted files still take of the disk.")
         .value(background.budget.bytes_to_free);
+    out.gauge("tessera_table_index_bytes", "Memory that the tables' indexes and filters take.")
+        .value(background.index_bytes);
+    out.counter("tessera_log_lines_lost_total", "Lines that the log's reader did not take.")
+        .value(LogWriter::lost_lines());
+    if let Some((open, limit)) = process::files() {
+        out.gauge("process_open_fds", "Open files and sockets.").value(open);
+        out.gauge("process_max_fds", "The limit on those.").value(limit);
+    }
     out.counter("process_cpu_seconds_total", "User and system time.")
         .value(process::cpu_time().as_secs_f64());
     if let Some(bytes) = process::resident_bytes() {

@@ -9,7 +9,9 @@ use tessera_protocol::{Exit, Shelved};
 pub enum Error {
     #[error("another process is using {0}; stop it, or give this node a data folder of its own")]
     Locked(PathBuf),
-    #[error("{0} holds files that are not Tessera's, and was left as it is; give the node an empty folder")]
+    #[error(
+        "the data folder holds files that are not Tessera's, such as {0}, and was left as it is; give the node an empty folder"
+    )]
     NotOurs(PathBuf),
     #[error(
         "{0} was not written from the journal beside it, but by another node or another life of this one; put \
@@ -23,15 +25,32 @@ pub enum Error {
     UnknownFormat(String),
     #[error("cannot listen for peers on {address}: {cause}; free that port, or choose another")]
     Listen { address: String, cause: io::Error },
-    #[error(
-        "the disk failed while {action}: {cause}; free some space, correct the folder's permissions \
-         or replace the disk, and start the node again"
-    )]
+    #[error("{}", failure(action, cause))]
     Disk { action: &'static str, cause: String },
     #[error("cannot start a thread: {0}; raise the limits on processes and open files")]
     Thread(io::Error),
     #[error(transparent)]
     Exit(Exit),
+}
+
+/// What to do if a call on a file failed for want of something other than a sound disk.
+fn shortage(cause: &str) -> Option<&'static str> {
+    let remedies = [
+        ("Too many open files in system", "raise the machine's limit on open files, fs.file-max"),
+        ("Too many open files", "raise the limit on open files (LimitNOFILE, or `ulimit -Hn`)"),
+        ("Cannot allocate memory", "give the node more memory"),
+    ];
+    remedies.into_iter().find(|(words, _)| cause.contains(words)).map(|(_, remedy)| remedy)
+}
+
+fn failure(action: &str, cause: &str) -> String {
+    match shortage(cause) {
+        Some(remedy) => format!("the node met a limit while {action}: {cause}; {remedy}, and start it again"),
+        None => format!(
+            "the disk failed while {action}: {cause}; free some space, correct the folder's permissions \
+             or replace the disk, and start the node again"
+        ),
+    }
 }
 
 impl Error {
@@ -50,6 +69,7 @@ impl Error {
             | Self::Exit(Exit::Foreign(_)) => 65,
             Self::Listen { .. } => 69,
             Self::Thread(_) => 71,
+            Self::Disk { cause, .. } if shortage(cause).is_some() => 71,
             Self::Disk { .. } => 74,
             Self::Locked(_) => 75,
             Self::Exit(_) => 77,

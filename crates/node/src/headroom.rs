@@ -21,6 +21,18 @@ const PAUSE_MAX: Duration = Duration::from_secs(1);
 const REST_RATIO: u32 = 20;
 
 impl Options {
+    /// Background work is paced by `sync_file_range`, and the journal overwrites its segments in place.
+    pub(crate) fn check_file_system(&self) {
+        const EXT4_AND_XFS: [u64; 2] = [0xEF53, 0x5846_5342];
+        if rustix::fs::statfs(&self.data_dir).is_ok_and(|it| !EXT4_AND_XFS.contains(&(it.f_type as u64))) {
+            tracing::warn!(
+                "{} is on neither ext4 nor xfs, so syncs may be slow and copies may delay transactions; \
+                 give the node a volume with one of those",
+                self.data_dir.display()
+            );
+        }
+    }
+
     /// Shrinks all that takes room beside the rows. Nearly all defaults fit a disk of 24 GiB.
     pub(crate) fn fit_disk(&mut self) {
         let space = Space::of(&self.data_dir, self.resources.store.quota.as_ref());
@@ -79,8 +91,11 @@ impl Process {
         let (budget, mut urgencies, mut edges_epoch) = (store.budget(), [None, None], None);
         let mut look = move || {
             let began = Instant::now();
-            *self.meters.background.lock() =
-                Background { budget: budget.usage(), compaction_debt_bytes: store.review_compaction() };
+            *self.meters.background.lock() = Background {
+                budget: budget.usage(),
+                compaction_debt_bytes: store.review_compaction(),
+                index_bytes: store.index_bytes(),
+            };
             self.name_edges(store, &mut edges_epoch);
             let written_bytes = self.inbox.gauge.lock().written_bytes;
             // A disk that cannot be measured fails its next write too, which reports it.

@@ -35,7 +35,7 @@ impl Process {
         if previous.is_some() {
             debug!(epoch = %map.epoch(), "new map");
         } else if let Some(member) = map.member_named(name) {
-            info!(cluster = %map.cluster(), id = %member.id, epoch = %map.epoch(), "a member of the cluster");
+            info!(cluster = %format_args!("{:016x}", map.cluster().0), id = %member.id, epoch = %map.epoch(), "a member of the cluster");
             let (before, now) = (&member.profile.zone, &self.options.config.profile.zone);
             if before != now {
                 warn!(

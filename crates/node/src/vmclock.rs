@@ -77,13 +77,17 @@ pub(crate) fn generation() -> Option<u64> {
 
 #[inline]
 pub fn end_if_restored() {
-    if let Some(Machine::Watched { counter, at_start }) = MACHINE.get() {
-        // The counter is read after all that the output was made from.
-        fence(Ordering::Acquire);
-        if counter.load(Ordering::Relaxed) != *at_start {
-            end();
-        }
+    if was_restored() {
+        end();
     }
+}
+
+#[inline]
+pub fn was_restored() -> bool {
+    let Some(Machine::Watched { counter, at_start }) = MACHINE.get() else { return false };
+    // The counter is read after all that the output was made from.
+    fence(Ordering::Acquire);
+    counter.load(Ordering::Relaxed) != *at_start
 }
 
 /// Nothing is synced or flushed, since the disk may be newer than this memory.

@@ -1,31 +1,153 @@
 //! Where the log goes, and whether a line got there.
 //!
-//! The logging library tells nobody of a failed write. But it writes on the thread that logs, so the writer can leave word there.
+//! A write to stderr blocks for as long as its reader stalls. So one thread does all the writing, behind a queue that drops
+//! and counts what does not fit. Only an audited call waits for its line.
 
 use std::cell::Cell;
+use std::collections::VecDeque;
 use std::io::{self, Write};
+use std::thread;
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+/// Lines that somebody waits for may take as much again.
+const QUEUED_BYTES_MAX: usize = 1 << 20;
+/// How long anyone waits for the log.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// For a stderr that was opened so as not to block.
+const FULL_PAUSE: Duration = Duration::from_millis(10);
+
+static QUEUE: Mutex<Queue> = Mutex::new(Queue::new());
+static CHANGED: Condvar = Condvar::new();
 
 thread_local! {
-    static HAS_FAILED: Cell<bool> = const { Cell::new(false) };
+    /// For the next line of this thread. The logging library has no other way to pass it along.
+    static RECEIPT: Cell<Option<oneshot::Sender<()>>> = const { Cell::new(None) };
 }
 
-/// Stderr, for a log whose audit lines must not be lost unnoticed.
+struct Queue {
+    lines: VecDeque<(Vec<u8>, Option<oneshot::Sender<()>>)>,
+    /// With those of the line that is being written.
+    bytes: usize,
+    lost: u64,
+}
+
+impl Queue {
+    const fn new() -> Self {
+        Self { lines: VecDeque::new(), bytes: 0, lost: 0 }
+    }
+
+    fn push(&mut self, line: &[u8], receipt: Option<oneshot::Sender<()>>) {
+        if self.bytes < QUEUED_BYTES_MAX * if receipt.is_some() { 2 } else { 1 } {
+            self.bytes += line.len();
+            self.lines.push_back((line.into(), receipt));
+        } else {
+            self.lost += 1;
+        }
+    }
+}
+
+/// Stderr, but it never blocks.
 pub struct LogWriter;
+
+impl LogWriter {
+    /// Starts the thread that writes.
+    pub fn start() -> io::Result<()> {
+        thread::Builder::new().name("log".into()).spawn(write_lines).map(drop)
+    }
+
+    /// Gives the last lines a moment to leave, before the process ends.
+    pub fn finish() {
+        CHANGED.wait_while_for(&mut QUEUE.lock(), |queue| queue.bytes > 0, PATIENCE);
+    }
+
+    /// Those that found no room in the queue, or whose write failed.
+    pub fn lost_lines() -> u64 {
+        QUEUE.lock().lost
+    }
+}
 
 impl Write for LogWriter {
     /// Takes a whole line, so that those of two threads do not mix.
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        io::stderr().write_all(line).map(|()| line.len()).inspect_err(|_| HAS_FAILED.set(true))
+        // The process then ends at once, and waits for no other thread.
+        if tessera_node::vmclock::was_restored() && has_room() {
+            return Ok(write_whole(line).map(|()| line.len())?);
+        }
+        QUEUE.lock().push(line, RECEIPT.try_with(Cell::take).ok().flatten());
+        CHANGED.notify_all();
+        Ok(line.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        io::stderr().flush()
+        Ok(())
     }
 }
 
-/// Whether all that `log` logs was written.
-pub fn is_written(log: impl FnOnce()) -> bool {
-    HAS_FAILED.set(false);
+fn write_lines() {
+    let mut told = 0;
+    loop {
+        let mut queue = QUEUE.lock();
+        CHANGED.wait_while(&mut queue, |queue| queue.lines.is_empty());
+        let (line, receipt) = queue.lines.pop_front().expect("it has waited for one");
+        drop(queue);
+        let is_written = write_whole(&line).is_ok();
+        receipt.filter(|_| is_written).map(|receipt| receipt.send(()));
+
+        let mut queue = QUEUE.lock();
+        queue.bytes -= line.len();
+        queue.lost += u64::from(!is_written);
+        let (lost, has_caught_up) = (queue.lost, is_written && queue.lines.is_empty());
+        drop(queue);
+        CHANGED.notify_all();
+        if has_caught_up && lost > told {
+            tracing::warn!(lines = lost - told, "the log has lost lines that could not be written");
+            told = lost;
+        }
+    }
+}
+
+fn has_room() -> bool {
+    poll(&mut [PollFd::new(&io::stderr(), PollFlags::OUT)], Some(&Timespec::default())) == Ok(1)
+}
+
+/// It leaves the standard library's lock on stderr alone, for which other threads would wait.
+fn write_whole(mut rest: &[u8]) -> Result<(), Errno> {
+    while !rest.is_empty() {
+        match rustix::io::write(io::stderr(), rest) {
+            Ok(0) => return Err(Errno::NOSPC),
+            Ok(bytes) => rest = &rest[bytes..],
+            Err(Errno::AGAIN | Errno::INTR) => thread::sleep(FULL_PAUSE),
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
+}
+
+/// Whether the line that `log` logs was written in good time. If not, it may still be.
+pub async fn is_written(log: impl FnOnce()) -> bool {
+    let (receipt, written) = oneshot::channel();
+    RECEIPT.set(Some(receipt));
     log();
-    !HAS_FAILED.get()
+    RECEIPT.take();
+    matches!(timeout(PATIENCE, written).await, Ok(Ok(())))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_queue_counts_what_it_drops_and_keeps_room_for_audited_calls() {
+        let (mut queue, line) = (Queue::new(), vec![0; QUEUED_BYTES_MAX / 4]);
+        (0..6).for_each(|_| queue.push(&line, None));
+        assert_eq!((queue.lines.len(), queue.lost), (4, 2));
+        (0..6).for_each(|_| queue.push(&line, Some(oneshot::channel().0)));
+        assert_eq!((queue.lines.len(), queue.lost), (8, 4));
+    }
 }

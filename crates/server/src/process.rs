@@ -14,3 +14,9 @@ pub fn resident_bytes() -> Option<u64> {
     let pages: u64 = statm.split(' ').nth(1)?.parse().ok()?;
     Some(pages * rustix::param::page_size() as u64)
 }
+
+/// How many are open, and how many may be.
+pub fn files() -> Option<(usize, u64)> {
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current?;
+    Some((std::fs::read_dir("/proc/self/fd").ok()?.count(), limit))
+}

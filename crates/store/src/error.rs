@@ -70,5 +70,8 @@ pub(crate) fn is_failed_read(cause: &str) -> bool {
         "While opening a file for sequentially reading",
         "while stat a file for size",
     ];
-    READS.iter().any(|read| cause.contains(read)) && cause.contains(": Input/output error")
+    // Those of `is_bad_sector`.
+    const ERRORS: [&str; 3] =
+        [": Input/output error", ": No data available", ": Invalid or incomplete multibyte"];
+    READS.iter().any(|read| cause.contains(read)) && ERRORS.iter().any(|error| cause.contains(error))
 }

@@ -1,5 +1,11 @@
 //! How a command ends. A script can tell "nothing changed" from "unknown" by the exit code alone.
 
+use std::backtrace::{Backtrace, BacktraceStatus};
+use std::io::Write;
+
+use rustix::io::Errno;
+use tessera_server::LogWriter;
+
 pub const HELP: &str = "\
 Exit codes:
   0      done
@@ -15,7 +21,7 @@ Exit codes:
   10     some replicas could not be checked
   65     the data folder is another node's, or in an unknown format; it was left as it is
   69     a port is taken
-  71     out of threads
+  71     out of threads, open files or memory
   74     the disk failed
   75     another process has the data folder
   76     the node's machine was restored from a snapshot; start the node again
@@ -35,6 +41,7 @@ pub enum Exit {
     Differ = 9,
     Unchecked = 10,
     PortTaken = 69,
+    Shortage = 71,
     Misconfigured = 78,
 }
 
@@ -55,15 +62,24 @@ impl Exit {
 pub fn code(error: &anyhow::Error) -> u8 {
     let ours = Exit::of(error).map(|exit| exit as u8);
     let certificates = error.is::<tessera_access::Error>().then_some(Exit::Misconfigured as u8);
-    ours.or(certificates).or_else(|| error.downcast_ref().map(tessera_node::Error::exit_code)).unwrap_or(1)
+    let errno = error.downcast_ref().and_then(Errno::from_io_error);
+    let shortage = matches!(errno, Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM | Errno::AGAIN));
+    ours.or(certificates)
+        .or(shortage.then_some(Exit::Shortage as u8))
+        .or_else(|| error.downcast_ref().map(tessera_node::Error::exit_code))
+        .unwrap_or(1)
 }
 
 /// A node with one of its threads or tasks missing must not run on, so any panic ends it with SIGABRT.
 /// Cargo's setting for that would have tests, which must unwind, compile every dependency a second time.
 pub fn abort_on_panic() {
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
+    std::panic::set_hook(Box::new(|panic| {
+        let (thread, trace) = (std::thread::current(), Backtrace::capture());
+        let trace =
+            if trace.status() == BacktraceStatus::Captured { trace.to_string() } else { String::new() };
+        _ = LogWriter
+            .write(format!("thread '{}' {panic}\n{trace}", thread.name().unwrap_or("unnamed")).as_bytes());
+        LogWriter::finish();
         std::process::abort()
     }));
 }

@@ -24,9 +24,10 @@ enum Format {
 
 impl Log {
     /// Returns whether the log is JSON, which `--json` also asks for.
-    pub fn start(&self, json: bool) -> bool {
+    pub fn start(&self, json: bool) -> Result<bool, tessera_node::Error> {
+        LogWriter::start().map_err(tessera_node::Error::Thread)?;
         let filter = EnvFilter::new(format!("{},{AUDIT}=info", self.log));
-        // It would report a failed write on stderr, which is where it failed, and so panic.
+        // It would report its own errors straight to stderr, where it could block or panic.
         let log = tracing_subscriber::fmt()
             .with_env_filter(filter)
             .with_writer(|| LogWriter)
@@ -36,7 +37,7 @@ impl Log {
             true => log.json().flatten_event(true).init(),
             false => log.with_ansi(io::stderr().is_terminal()).init(),
         }
-        json
+        Ok(json)
     }
 }
 

@@ -107,8 +107,10 @@ fn is_readable(path: &Path, offset: u64) -> bool {
     File::open(path).is_ok_and(|file| is_on_disk(&file, offset))
 }
 
+/// Through the page cache, Linux says EIO for all of them. A direct read gets ENODATA for a medium error, and EILSEQ for a
+/// sector that fails the device's own checksum.
 pub fn is_bad_sector(error: &io::Error) -> bool {
-    Errno::from_io_error(error) == Some(Errno::IO)
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::NODATA | Errno::ILSEQ))
 }
 
 /// The page cache answers during an outage too, so it is emptied first.

@@ -97,6 +97,17 @@ impl Process {
         Self::launch(arguments, &[], Some(fs::File::options().write(true).open("/dev/full").unwrap()))
     }
 
+    pub fn start_with_log<'a>(
+        arguments: impl IntoIterator<Item = &'a str>,
+        log: std::os::fd::OwnedFd,
+    ) -> Self {
+        Self::launch(arguments, &[], Some(log.into()))
+    }
+
+    pub fn pid(&self) -> Pid {
+        Pid::from_child(&self.child)
+    }
+
     fn launch<'a>(
         arguments: impl IntoIterator<Item = &'a str>,
         variables: &[(&str, &str)],

@@ -11,7 +11,7 @@ use tempfile::TempDir;
 use crate::harness::{Process, eventually, free_ports, preload};
 
 /// The status line and all that follows it, unless the port is closed.
-fn get(port: u16, path: &str) -> Option<String> {
+pub fn get(port: u16, path: &str) -> Option<String> {
     let (mut stream, mut answer) = (TcpStream::connect(("127.0.0.1", port)).ok()?, String::new());
     write!(stream, "GET {path} HTTP/1.0\r\n\r\n").ok()?;
     stream.read_to_string(&mut answer).ok().map(|_| answer)

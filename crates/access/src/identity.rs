@@ -7,7 +7,7 @@
 //! ```
 
 use std::fmt;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use rcgen::{
@@ -75,10 +75,6 @@ impl Identity {
             fields.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
         }
         fields.use_authority_key_identifier_extension = true;
-        // It begins early, for machines whose clocks are behind.
-        let now = SystemTime::now().min(self.expires);
-        let life = self.expires.duration_since(now).unwrap_or_default();
-        fields.not_before = (now - (life / 10).max(Duration::from_secs(60 * 60))).into();
         fields.not_after = self.expires.into();
         Ok(fields)
     }
@@ -96,6 +92,8 @@ impl fmt::Display for Identity {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     fn through_a_certificate(fields: CertificateParams) -> Result<Identity, &'static str> {

@@ -106,7 +106,7 @@ fn what_will_not_do_is_named() {
 fn renewal_is_due_by_the_share_of_life_that_is_left() {
     let (folder, now) = (TempDir::new().unwrap(), SystemTime::now());
     let authority = Authority::create(&folder.path().join("certs"), now + 1000 * DAY).unwrap();
-    for (days, hours_before) in [(7, 46), (365, 14 * 24), (2000, 14 * 24)] {
+    for (days, hours_before) in [(7, 42), (365, 14 * 24), (2000, 14 * 24)] {
         let holder =
             Identity { name: "a".into(), role: Role::Admin, prefixes: vec![], expires: now + days * DAY };
         let tls = Tls::load(authority.issue(&holder, &[]).unwrap()).unwrap();

@@ -14,7 +14,7 @@ use tessera_model::{Epoch, GenerationId, Key, NodeId, RangeId, Timestamp};
 
 use self::majority::IsFit;
 use super::{
-    Candidate, Cause, Delta, Edit, Gauge, Health, Heir, Labels, Map, Member, Move, Range, Reason,
+    Address, Candidate, Cause, Delta, Edit, Gauge, Health, Heir, Labels, Map, Member, Move, Range, Reason,
     SettingsChange, Standing, Step, Usage,
 };
 
@@ -98,6 +98,12 @@ pub enum Change {
     },
     /// Since version 8.
     VerifyAllWrites(bool),
+    /// The member was started at other addresses than the map shows. Only it proposes that. Since version 8.
+    Readdress {
+        node: NodeId,
+        peer_address: Address,
+        client_address: Address,
+    },
 }
 
 /// The cluster as a candidate found it. An application that was delayed no longer matches, so it
@@ -228,6 +234,9 @@ impl Draft {
             Change::Divide(current, ref key) => self.divide(current, key),
             Change::Health(node, health) => self.set_health(node, health),
             Change::Filling(node, filling) => self.set_filling(node, filling),
+            Change::Readdress { node, ref peer_address, ref client_address } => {
+                self.readdress(node, peer_address, client_address)
+            }
             Change::Relabel(node, ref labels) => self.relabel(node, labels),
             Change::Separated(since) => self.separated(since),
             Change::Expire { from, to } => self.expire(from, to),

@@ -66,7 +66,7 @@ impl Error {
             Self::NotOurs(_)
             | Self::Mismatched(_)
             | Self::UnknownFormat(_)
-            | Self::Exit(Exit::Foreign(_)) => 65,
+            | Self::Exit(Exit::Foreign(_) | Exit::MovedTooEarly(_) | Exit::RunsElsewhere(_)) => 65,
             Self::Listen { .. } => 69,
             Self::Thread(_) => 71,
             Self::Disk { cause, .. } if shortage(cause).is_some() => 71,
@@ -134,7 +134,11 @@ impl From<Exit> for Fault {
             Exit::RolledBack { disk, .. } | Exit::Condemned(disk) => Self::Exposed(exit.to_string(), disk),
             Exit::Reinstate { disk, present } => Self::Reinstated { disk, present },
             Exit::Disowned => Self::Untrusted(exit.to_string()),
-            Exit::Removed | Exit::Refused(_) | Exit::Foreign(_) => Error::Exit(exit).into(),
+            Exit::Removed
+            | Exit::Refused(_)
+            | Exit::Foreign(_)
+            | Exit::MovedTooEarly(_)
+            | Exit::RunsElsewhere(_) => Error::Exit(exit).into(),
         }
     }
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tessera_map::{Address, Profile};
 use tessera_model::digest;
 
-/// What a member keeps for as long as it keeps its disk.
+/// A member keeps its name for as long as it keeps its disk. The addresses are those of its first start.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Owner {
     name: String,
@@ -15,6 +15,10 @@ pub struct Owner {
 }
 
 impl Owner {
+    pub fn is_namesake_of(&self, other: &Self) -> bool {
+        self.name == other.name
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(&(self, digest(self))).expect("an owner can be encoded")
     }
@@ -35,6 +39,6 @@ impl From<&Profile> for Owner {
 
 impl fmt::Display for Owner {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "{} at {}", self.name, self.client_address)
+        formatter.write_str(&self.name)
     }
 }

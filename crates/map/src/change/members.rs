@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tessera_model::{Epoch, NodeId};
 
 use super::{Draft, Refusal, Vacancy};
-use crate::{Candidate, Edit, Fate, Heir, Member, Profile, Removal, Reprieve, Standing};
+use crate::{Address, Candidate, Edit, Fate, Heir, Member, Profile, Removal, Reprieve, Standing};
 
 impl Draft {
     pub(super) fn join(&mut self, candidate: &Candidate, vacancy: Vacancy) -> Result<(), Refusal> {
@@ -74,6 +74,31 @@ impl Draft {
             self.note_zone(&namesake.profile.zone, &member.profile.zone);
         }
         self.edit(Edit::PutMember(Arc::new(Member { standing, reprieve: None, ..(*member).clone() })));
+        Ok(())
+    }
+
+    /// The addresses belong to the name, so a lost namesake can take that back only where this member has ceased to run.
+    pub(super) fn readdress(
+        &mut self,
+        node: NodeId,
+        peer: &Address,
+        client: &Address,
+    ) -> Result<(), Refusal> {
+        let member = self.member(node)?;
+        let is_news = (&member.profile.peer_address, &member.profile.client_address) != (peer, client);
+        if !is_news || !self.map.is_present(node) {
+            return Err(Refusal::Outdated);
+        }
+        for member in
+            self.reprieved(&member.profile.name).into_iter().map(|(lost, _)| lost).chain([member.clone()])
+        {
+            let profile = Profile {
+                peer_address: peer.clone(),
+                client_address: client.clone(),
+                ..member.profile.clone()
+            };
+            self.edit(Edit::PutMember(Arc::new(Member { profile, ..(*member).clone() })));
+        }
         Ok(())
     }
 

@@ -48,7 +48,10 @@ impl Member {
         if let Some(reprieve) = map.reprieve(me) {
             // Its peers write to a lost member only once they have heard from it.
             self.gossip_peers().into_iter().for_each(|node| self.context.probe(node));
-            self.request_changes(vec![Change::Return(me, reprieve.since)]);
+            // Only at their common address does its running show that its heir does not.
+            if !self.addresses.has_moved(&self.context) {
+                self.request_changes(vec![Change::Return(me, reprieve.since)]);
+            }
         } else {
             self.request_changes(self.renewals());
         }

@@ -66,7 +66,8 @@ impl World {
 
     /// `None` if the cluster gives no occasion for it.
     fn inflict(&mut self, fault: Fault) -> Option<()> {
-        let victim = self.any_running()?;
+        let drawn = self.any_running()?;
+        let victim = self.victim_beside_a_wrong_row(fault, drawn)?;
         match fault {
             Fault::Loss | Fault::Duplication | Fault::Reordering | Fault::Delay | Fault::StalledAttempts => {
                 self.change_weather(fault)

@@ -136,6 +136,32 @@ fn lists_that_are_lost_are_sent_again() {
     assert_repaired(&mut cluster, "9");
 }
 
+/// A later write hides the wrong row, but not what it has caused.
+#[test]
+fn a_replica_that_was_away_compares_what_the_others_have_forgotten() {
+    let mut cluster = with_90_on(1);
+    pay(&mut cluster, Operation::Add, 7, NEAR, 50);
+    cluster.run_for(ms(100));
+    cluster.kill(1);
+    pay(&mut cluster, Operation::Add, 7, FAR, 1);
+    cluster.run_for(FORGETTING * 2);
+    assert_eq!(cluster.count(Event::ChecksDiffer), 0);
+    cluster.start(1);
+    assert_repaired(&mut cluster, "9");
+    assert_eq!(cluster.stored_value(1, NEAR).unwrap(), "0");
+}
+
+/// The newcomer has the attempt by its copy, so it has no check to give.
+#[test]
+fn the_old_set_settles_a_dispute_in_the_middle_of_a_move() {
+    let mut cluster = with_90_on(1);
+    pay(&mut cluster, Operation::Add, 7, NEAR, 1);
+    cluster.run_for(ms(5));
+    move_range(&mut cluster, 1, 3, 7);
+    cluster.run_for(FORGETTING);
+    assert_eq!([1, 2, 7].map(|machine| cluster.stored_value(machine, PAYER).unwrap()), ["9"; 3]);
+}
+
 #[test]
 fn two_that_differ_halt_until_the_third_has_evaluated_the_attempt() {
     for wrong in [1, 2] {

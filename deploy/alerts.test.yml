@@ -299,6 +299,32 @@ tests:
             exp_annotations: {summary: "n1 could not trust its disk, and has started afresh"}
       - {alertname: TesseraDiskSetAside, eval_time: 70m}
 
+  - name: a difference or a misfit is told of for an hour, and a dispute that halts a range pages
+    interval: 1m
+    input_series:
+      - {series: 'tessera_events_total{job="tessera", instance="n1", event="outvoted"}', values: 0x2 1x90}
+      - {series: 'tessera_events_total{job="tessera", instance="n1", event="tally_misfit"}', values: 1x90}
+      - {series: 'tessera_replicas{job="tessera", instance="n1", condition="disputed"}', values: 1x10}
+    alert_rule_test:
+      - {alertname: TesseraReplicasDiffered, eval_time: 1m}
+      - alertname: TesseraReplicasDiffered
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: tessera, severity: ticket}
+            exp_annotations: {summary: "Replicas have differed on a request, which `tessera status` names"}
+      - {alertname: TesseraReplicasDiffered, eval_time: 70m}
+      - alertname: TesseraRangeDisputed
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {job: tessera, severity: page}
+            exp_annotations: {summary: "Ranges on 1 nodes have stopped, since their replicas differ and no majority agrees"}
+      - alertname: TesseraTallyMisfit
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: tessera, instance: n1, event: tally_misfit, severity: ticket}
+            exp_annotations: {summary: "A row on n1 could not take a quiet add that another replica had applied"}
+      - {alertname: TesseraTallyMisfit, eval_time: 70m}
+
   - name: a halt pages at once, and a node that waits for a word after five minutes
     interval: 1m
     input_series:

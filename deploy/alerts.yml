@@ -203,6 +203,21 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Ranges on {{ $value }} nodes may have lost writes to an old disk, and have stopped"
+      - alert: TesseraReplicasDiffered
+        expr: count by (job) (tessera_events_total{event=~"checks_differ|outvoted"} > 0 unless tessera_events_total == tessera_events_total offset 1h)
+        labels: {severity: ticket}
+        annotations:
+          summary: "Replicas have differed on a request, which `tessera status` names"
+      - alert: TesseraRangeDisputed
+        expr: count by (job) (tessera_replicas{condition="disputed"} > 0)
+        labels: {severity: page}
+        annotations:
+          summary: "Ranges on {{ $value }} nodes have stopped, since their replicas differ and no majority agrees"
+      - alert: TesseraTallyMisfit
+        expr: tessera_events_total{event="tally_misfit"} > 0 unless tessera_events_total == tessera_events_total offset 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "A row on {{ $labels.instance }} could not take a quiet add that another replica had applied"
       - alert: TesseraNodeAwaitsOperator
         expr: tessera_replicas_awaiting_witnesses + tessera_candidate > 0
         for: 5m

@@ -11,7 +11,6 @@ fn with_a_wrong_balance_on(wrong: &'static str) -> Dev {
     for line in ["range split m", "put alice 100", "put zoe 0"] {
         dev.run(line).succeeds();
     }
-    dev.wait_until_forgotten(wrong);
     tamper(&mut dev, wrong, "alice", Some("900"));
     dev.via = wrong;
     eventually("every replica answers", || {

@@ -5,6 +5,7 @@ use tessera_protocol::Overrule;
 use tessera_protocol::dispute::State;
 use tessera_protocol::report::{Condition, Event};
 
+use super::quarantine::{bring_back, remove_node_4, twins};
 use super::*;
 
 const PAYER: &str = "k0/payer";
@@ -225,10 +226,34 @@ fn an_operator_ends_a_halt_by_naming_the_replica_to_keep() {
     cluster.overrule(2, Overrule::KeepRows(RangeId(1)));
     cluster.run_for(FORGETTING);
     assert_eq!(cluster.read(1, PAYER), "9");
-    // The word holds only while the range waits for it.
-    cluster.overrule(1, Overrule::KeepRows(RangeId(1)));
     cluster.start(3);
     assert_repaired(&mut cluster, "9");
+}
+
+#[test]
+fn a_late_word_does_not_stop_a_repair() {
+    let mut cluster = with_90_on(1);
+    pay(&mut cluster, Operation::Add, 7, NEAR, 1);
+    cluster.run_until(|cluster| cluster.count(Event::Outvoted) == 1);
+    cluster.overrule(1, Overrule::KeepRows(RangeId(1)));
+    assert_repaired(&mut cluster, "9");
+}
+
+/// A removed node has made nodes 2 and 3 apply a write that node 1 never hears of.
+#[test]
+fn an_attempt_that_one_replica_lacks_is_a_difference() {
+    let [mut cluster, mut other] = twins();
+    let letters = other.hold(|parcel| (parcel.from.0, parcel.to.0) == (4, 3));
+    other.commit(4, &["k0"]);
+    other.run_for(ms(10));
+    cluster.expect_to_differ(1);
+    let absence = remove_node_4(&mut cluster, &[2, 3]);
+    cluster.run_for(ms(2000));
+    cluster.read(3, "k0");
+    other.held(letters).iter().for_each(|letter| cluster.deliver(letter.clone()));
+    cluster.run_for(ms(100));
+    bring_back(&mut cluster, absence, (0, 0));
+    assert_eq!(replica(&cluster, 2).unwrap().disputes[0].checks[&NodeId(1)], None);
 }
 
 #[test]

@@ -41,7 +41,11 @@ fn a_wrong_balance_pays_nobody_and_its_replica_is_named_and_repaired() {
         let alarm = alarm(&dev, &format!("{wrong} had a wrong row in range 1, and has been repaired"));
         let uuid =
             alarm.split("request ").nth(1).and_then(|rest| rest.split_once(" of key alice")).unwrap().0;
-        dev.wait_for_log(wrong, uuid);
+        // The node that was started again no longer writes to its file.
+        ["n1", "n2", "n3"]
+            .into_iter()
+            .filter(|name| *name != wrong)
+            .for_each(|name| dev.wait_for_log(name, uuid));
         eventually("all replicas agree", || {
             dev.run("check").stdout.contains("all replicas agree").then_some(())
         });

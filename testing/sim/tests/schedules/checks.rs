@@ -124,6 +124,25 @@ fn a_wrong_ruling_of_a_tally_that_passes_is_found() {
     assert_eq!(cluster.stored_value(1, NEAR).unwrap(), "0");
 }
 
+/// Node 2 gets no decision, so it asks its fellows, and hears the wrong one first.
+#[test]
+fn a_replica_does_not_take_a_fellows_ruling_on_an_attempt_of_one_range() {
+    let mut cluster = with_90_on(1);
+    let loss = cluster.discard_messages(|parcel, message| {
+        parcel.to.0 == 2
+            && parcel.from.0 != 1
+            && matches!(message, Message::Share(..))
+            && !pre_accept(message)
+    });
+    pay(&mut cluster, Operation::Add, 7, NEAR, 50);
+    cluster.run_for(ms(10));
+    cluster.kill(7);
+    cluster.run_for(ms(200));
+    cluster.lift(loss);
+    cluster.start(7);
+    assert_repaired(&mut cluster, "10");
+}
+
 #[test]
 fn lists_that_are_lost_are_sent_again() {
     let mut cluster = with_90_on(1);

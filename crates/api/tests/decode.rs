@@ -15,7 +15,11 @@ fn request(guards: usize, operations: usize) -> pb::TransactRequest {
 }
 
 fn batch(requests: &[pb::TransactRequest]) -> Vec<u8> {
-    let tagged = (7..).zip(requests).map(|(tag, it)| pb::TaggedRequest { tag, request: Some(it.clone()) });
+    let tagged = (7..).zip(requests).map(|(tag, it)| pb::TaggedRequest {
+        tag,
+        request: Some(it.clone()),
+        ..Default::default()
+    });
     pb::RequestBatch { requests: tagged.collect() }.encode_to_vec()
 }
 
@@ -42,7 +46,8 @@ fn too_many_steps_spoil_only_their_own_request() {
 /// Protobuf merges a field that comes again, so each part can be within the limit and the whole not.
 #[test]
 fn steps_are_counted_over_all_parts_of_a_request() {
-    let part = pb::TaggedRequest { tag: 7, request: Some(request(0, 600)) }.encode_to_vec();
+    let part =
+        pb::TaggedRequest { tag: 7, request: Some(request(0, 600)), ..Default::default() }.encode_to_vec();
     let mut bytes = Vec::new();
     prost::encoding::bytes::encode(1, &part.repeat(2), &mut bytes);
     assert!(matches!(Batch::from_wire(bytes.into()).unwrap().take(), Ok(Some((7, Err(_))))));

@@ -117,7 +117,7 @@ async fn keep_streaming(
                 let requests = jobs.drain(..).map(|(request, waiter)| {
                     tag += 1;
                     waiters.lock().insert(tag, waiter);
-                    pb::TaggedRequest { tag, request: Some(request) }
+                    pb::TaggedRequest { tag, request: Some(request), ..Default::default() }
                 });
                 let batch = pb::RequestBatch { requests: requests.collect() };
                 if batches.send(batch).await.is_err() || queue.recv_many(&mut jobs, BATCH_MAX).await == 0 {

@@ -136,7 +136,7 @@ async fn the_unary_call_and_each_request_of_a_stream_are_checked() {
     assert_eq!(store.transact(get("secret")).await.unwrap_err().code(), Code::PermissionDenied);
     store.transact(get("acct/1")).await.unwrap();
 
-    let tagged = |(tag, key)| pb::TaggedRequest { tag, request: Some(get(key)) };
+    let tagged = |(tag, key)| pb::TaggedRequest { tag, request: Some(get(key)), ..Default::default() };
     let requests = (0..).zip(["acct/1", "secret", "acct/2"]).map(tagged).collect();
     let mut answers = store.transact_stream(stream::iter([pb::RequestBatch { requests }])).await.unwrap();
     let mut denied = [None; 3];

@@ -283,7 +283,9 @@ pub fn scan() -> pb::TransactRequest {
 }
 
 fn batch(request: pb::TransactRequest, count: u64) -> Vec<u8> {
-    let requests = (0..count).map(|tag| pb::TaggedRequest { tag, request: Some(request.clone()) }).collect();
+    let requests = (0..count)
+        .map(|tag| pb::TaggedRequest { tag, request: Some(request.clone()), ..Default::default() })
+        .collect();
     pb::RequestBatch { requests }.encode_to_vec()
 }
 

@@ -56,7 +56,11 @@ async fn a_stream_answers_each_request_once_however_many_are_sent() {
     let dev = Dev::start("--nodes 3");
     let tagged = |tag| {
         let key = if tag % 100 == 0 { String::new() } else { format!("key/{tag}") };
-        pb::TaggedRequest { tag, request: Some(request(vec![Kind::Get(pb::Get { key: key.into() })])) }
+        pb::TaggedRequest {
+            tag,
+            request: Some(request(vec![Kind::Get(pb::Get { key: key.into() })])),
+            ..Default::default()
+        }
     };
     let batches = [0..20_000, 0..0, 20_000..REQUESTS]
         .map(|tags| pb::RequestBatch { requests: tags.map(tagged).collect() });

@@ -1,0 +1,79 @@
+//! The two files `FORMAT`, which name the cluster version that a build must speak to open the folder.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+
+use tessera_map::ClusterVersion;
+use tracing::info;
+
+use super::{DataFolder, failure};
+use crate::Error;
+
+const FORMAT: &str = "tessera data folder, format ";
+
+impl DataFolder {
+    /// Shuts out the builds that do not speak this version, before anything is written in it. The files are overwritten
+    /// in place, which changes one digit, needs no room, and holds the node up for no more than two writes.
+    pub fn require(&self, version: ClusterVersion) -> Result<(), Error> {
+        let raise = |path: &Path| {
+            if version_in(&fs::read_to_string(path)?) >= Some(version) {
+                return Ok(());
+            }
+            write_format(File::options().write(true).open(path)?, version)
+        };
+        let (original, copy) = (self.path.join("FORMAT"), self.path.join("current/FORMAT"));
+        // A copy that is missing or unreadable lets no build in.
+        if fs::read_to_string(&copy).is_ok() {
+            raise(&copy).map_err(failure("raising the data folder's format", &copy))?;
+        }
+        let mut known = self.version.lock();
+        if *known < version {
+            raise(&original).map_err(failure("raising the data folder's format", &original))?;
+            *known = version;
+            info!("the cluster is at version {version}, so no older release can open this data folder");
+        }
+        Ok(())
+    }
+}
+
+pub fn write_format(mut file: File, version: ClusterVersion) -> io::Result<()> {
+    file.write_all(format!("{FORMAT}{version}\n").as_bytes())?;
+    file.sync_data()
+}
+
+pub fn version_in(format: &str) -> Option<ClusterVersion> {
+    ClusterVersion::numbered(format.trim_end().strip_prefix(FORMAT)?.parse().ok()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::owner::Owner;
+
+    #[test]
+    fn the_format_only_rises_and_reaches_a_disk_that_is_taken_back() {
+        let temporary = tempfile::tempdir().unwrap();
+        let open = || DataFolder::lock(temporary.path(), Owner::default()).unwrap();
+        let read =
+            |file| version_in(&fs::read_to_string(temporary.path().join(file)).unwrap()).unwrap().number();
+        let formats = || ["FORMAT", "current/FORMAT"].map(read);
+        let note = postcard::from_bytes(&[1; 32]).unwrap();
+        open().current().unwrap();
+        open().set_aside(Some(note), &|_| false).unwrap();
+        open().current().unwrap();
+        open().require(ClusterVersion::V7).unwrap();
+        assert_eq!(formats(), [7, 7]);
+
+        open().require(ClusterVersion::V8).unwrap();
+        open().require(ClusterVersion::V7).unwrap();
+        assert_eq!(formats(), [8, 8]);
+        open().set_aside(None, &|_| false).unwrap();
+        open().current().unwrap();
+        assert_eq!(formats(), [8, 8]);
+        assert!(open().take_back(note, None, &|_| false).unwrap());
+        assert_eq!(formats(), [8, 7]);
+        open().require(ClusterVersion::V8).unwrap();
+        assert_eq!(formats(), [8, 8]);
+    }
+}

@@ -88,6 +88,7 @@ def main() -> None:
 
         output, _ = load.communicate(timeout=options.seconds + PATIENCE_SECONDS)
         print(output, end="")
+        sys.stderr.writelines(line for line in cluster.log("commands").splitlines(True) if "failed" in line)
         cluster.run("check --dry-run")
         check_refusals(cluster, old)
         for name in NAMES:

@@ -81,6 +81,8 @@ pub fn list(folder: &Path) -> io::Result<Vec<PathBuf>> {
         return Ok(vec![]);
     }
     let mut paths = fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    // The store makes no hidden entry, but some storage systems put one in every folder.
+    paths.retain(|path| !path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b".")));
     paths.sort();
     Ok(paths)
 }

@@ -91,6 +91,18 @@ fn an_anchor_that_was_opened_to_a_group_still_vouches() {
 }
 
 #[test]
+fn a_hidden_entry_in_every_folder_does_no_harm() {
+    let mut dev = Dev::start("--nodes 3 --ranges 1");
+    ["n3", "n2"].into_iter().for_each(|name| stop(&dev, name));
+    let everywhere = ["-depth", "-type", "d", "-exec", "mkdir", "{}/.snapshot", ";"];
+    assert!(
+        Command::new("find").arg(dev.text("n2", "data_dir")).args(everywhere).status().unwrap().success()
+    );
+    dev.revive("n2");
+    await_commit(&dev);
+}
+
+#[test]
 fn a_medium_error_in_the_journal_is_mended() {
     let dev = Dev::start("--nodes 3 --ranges 1");
     let (node, library) = (dev.node("n1"), preload("bad_sector", dev.folder()));

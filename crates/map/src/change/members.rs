@@ -61,7 +61,7 @@ impl Draft {
         Ok(())
     }
 
-    /// The namesake cannot be running, since they share an address. It gets a reprieve in its turn, so no range loses a disk.
+    /// The namesake shares its address, or was found down. It gets a reprieve in its turn, so no range loses a disk.
     pub(super) fn take_back(&mut self, node: NodeId, since: Epoch) -> Result<(), Refusal> {
         let member = self.member(node)?;
         if self.map.reprieve(node).is_none_or(|reprieve| reprieve.since != since) {
@@ -77,7 +77,7 @@ impl Draft {
         Ok(())
     }
 
-    /// The addresses belong to the name, so a lost namesake can take that back only where this member has ceased to run.
+    /// The addresses belong to the name, so its lost members are expected at the new ones too.
     pub(super) fn readdress(
         &mut self,
         node: NodeId,

@@ -5,7 +5,7 @@
 //! corrects the map. None of this waits for the system range, whose replicas may all have moved.
 
 use tessera_map::{Address, Change, ClusterVersion, Profile};
-use tessera_model::{BootId, ClusterId, Instant, NodeId};
+use tessera_model::{BootId, ClusterId, NodeId};
 
 use crate::context::Context;
 use crate::envelope::{Contents, Letter};
@@ -16,8 +16,8 @@ pub(super) struct Addresses {
     peer: Address,
     client: Address,
     seeds: Vec<Address>,
-    /// The boots that have written from elsewhere while their members seemed to run, and when each first did.
-    rivals: HashMap<NodeId, (BootId, Instant)>,
+    /// The boots that have written from elsewhere while their members seemed to run, and in which turn each first did.
+    rivals: HashMap<NodeId, (BootId, u64)>,
 }
 
 /// The node's own.
@@ -44,7 +44,7 @@ impl Addresses {
         Ok(())
     }
 
-    pub fn has_moved(&self, context: &Context) -> bool {
+    fn has_moved(&self, context: &Context) -> bool {
         listed(context).peer_address != self.peer
     }
 
@@ -82,22 +82,27 @@ impl Addresses {
     /// Whether the letter comes from where its sender may be. Otherwise not even its news of the map is read.
     pub fn admit(&mut self, context: &mut Context, letter: &Letter) -> bool {
         let (from, boot) = (letter.from, letter.sender.boot);
+        let adopted = context.links.get(from).and_then(|link| link.session.sighting);
+        if adopted.is_some_and(|(seen, _)| seen.boot == boot) {
+            return true;
+        }
         let Some(address) = runs_apart_from(context, from, &letter.reply_to) else { return true };
         let earlier = self.rivals.get(&from).copied().filter(|(rival, _)| *rival == boot);
-        let since = earlier.map_or(context.now(), |(_, since)| since);
+        let since = earlier.map_or(context.turn(), |(_, since)| since);
         self.rivals.insert(from, (boot, since));
-        // The last letters of a life that has ended may still have been on their way.
-        if context
-            .links
-            .liveness(from)
-            .is_some_and(|peer| peer.heard_at() > since + context.timing.gossip * 2)
-        {
-            context
-                .output
-                .envelopes
-                .push((letter.reply_to.clone(), Envelope(Contents::RunsElsewhere(boot, address))));
+        // A mere letter may be a late one of a life that has ended.
+        if context.links.liveness(from).is_some_and(|peer| peer.has_echoed(since + 1)) {
+            let refusal = Envelope(Contents::RunsElsewhere(boot, address));
+            context.output.envelopes.push((letter.reply_to.clone(), refusal));
         }
         false
+    }
+
+    /// For a lost member. At their common address, its own running shows that its heir does not.
+    pub fn heir_may_run(&self, context: &mut Context) -> bool {
+        let heir = context.map.member_named(&listed(context).name).map(|heir| heir.id);
+        self.has_moved(context)
+            && heir.is_some_and(|heir| runs_apart_from(context, heir, &self.peer).is_some())
     }
 
     pub fn on_question(&self, context: &mut Context, cluster: ClusterId, asker: Address) {

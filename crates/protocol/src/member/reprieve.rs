@@ -48,8 +48,7 @@ impl Member {
         if let Some(reprieve) = map.reprieve(me) {
             // Its peers write to a lost member only once they have heard from it.
             self.gossip_peers().into_iter().for_each(|node| self.context.probe(node));
-            // Only at their common address does its running show that its heir does not.
-            if !self.addresses.has_moved(&self.context) {
+            if !self.addresses.heir_may_run(&mut self.context) {
                 self.request_changes(vec![Change::Return(me, reprieve.since)]);
             }
         } else {

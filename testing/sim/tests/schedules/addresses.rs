@@ -97,11 +97,10 @@ fn a_disk_that_was_given_up_comes_back_where_its_heir_has_moved() {
 }
 
 #[test]
-fn a_disk_that_was_given_up_leaves_its_name_to_an_heir_that_may_run_elsewhere() {
+fn a_disk_that_was_given_up_comes_back_at_a_new_address_once_it_finds_its_heir_down() {
     let mut cluster = being_refilled();
     cluster.swap_disks(2);
     cluster.renumber(2);
     cluster.start(2);
-    cluster.run_for(ms(3000));
-    assert!(cluster.map().reprieve(NodeId(2)).is_some());
+    cluster.run_until(|cluster| cluster.map().is_present(NodeId(2)) && moves_in_the_map(cluster, 2) == 1);
 }

@@ -231,6 +231,27 @@ fn a_straggler_does_not_replay_a_wrong_effect_that_is_unfinished() {
     }
 }
 
+/// Node 2 gets the payee's part only after node 1 has put its wrong effect into a block.
+#[test]
+fn a_straggler_refuses_a_block_with_an_effect_that_is_in_dispute() {
+    let mut cluster = with_90_on(1);
+    cluster.kill(3);
+    cluster.run_for(ms(1000));
+    let delay = cluster.discard_messages(|parcel, message| {
+        parcel.to.0 == 2 && matches!(message, Message::Share(_, ToShare::Part(..) | ToShare::Applied { .. }))
+    });
+    pay(&mut cluster, Operation::Add, 7, FAR, 1);
+    cluster.run_for(ms(10));
+    cluster.commit(7, &["k0"]);
+    cluster.run_until(|cluster| cluster.report(1).counters.get(Event::BlockSpilled) > 0);
+    cluster.lift(delay);
+    cluster.run_until(|cluster| condition(cluster, 1) == Condition::Disputed);
+    cluster.cut(&[3], &[2]);
+    cluster.start(3);
+    cluster.run_for(FORGETTING * 2);
+    assert_eq!(cluster.stored_value(3, PAYER).unwrap(), "10");
+}
+
 #[test]
 fn nobody_is_given_a_copy_of_rows_that_are_in_dispute() {
     let mut cluster = in_dispute(1);
@@ -281,8 +302,9 @@ fn an_outvoted_replica_gives_no_rows_even_after_restarts_until_an_operator_keeps
     let delay = cluster.discard_messages(|parcel, message| parcel.from.0 == 1 && wants_copy(message));
     pay(&mut cluster, Operation::Add, 7, NEAR, 1);
     cluster.run_until(|cluster| cluster.count(Event::Outvoted) == 1);
-    for _ in 0..3 {
-        cluster.run_for(FORGETTING);
+    // Each short life writes a checkpoint, and trims the journal to it.
+    for life in [FORGETTING, ms(100), ms(100), ms(100)] {
+        cluster.run_for(life);
         cluster.kill(1);
         cluster.start(1);
     }

@@ -48,10 +48,11 @@ def test_tables_name_scripts_that_exist() -> None:
     assert {story.script for story in OPEN} | set(OTHER_STORIES) <= set(SCRIPTS)
 
 
-def test_readme_names_the_open_bugs_and_no_others() -> None:
-    section = (
-        (HERE.parents[1] / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
+def test_documents_name_the_open_bugs_and_no_others() -> None:
+    docs = HERE.parents[1] / "docs"
+    limits = (
+        (docs / "promises.md").read_text().partition("## Outside the fault model")[2].partition("\n## ")[0]
     )
-    assert set(re.findall(r"testing/reproductions/([\w-]+/[\w.-]+)", section)) == {
-        story.script for story in OPEN
-    }
+    text = (docs / "known-issues.md").read_text() + limits
+    named = set(re.findall(r"testing/reproductions/([\w-]+/[\w.-]+)", text))
+    assert named == {story.script for story in OPEN}

@@ -36,7 +36,7 @@ fn read_a_changed_block(folder: &Path, from_end: usize) {
     _ = open().read(ReadWork::Chunk { copy: CopyId(0), span: Span::data(), cursor: None, bytes: 1 << 20 });
 }
 
-/// An open bug. See "Known issues" in the README. The test runs itself again, in processes that may crash.
+/// A stated limit. See docs/promises.md. The test runs itself again, in processes that may crash.
 #[test]
 #[should_panic(expected = "the process crashed")]
 fn a_changed_offset_in_a_block_does_not_crash_its_reader() {

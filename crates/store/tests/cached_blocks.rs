@@ -73,14 +73,14 @@ fn a_row_whose_key_or_type_changes_in_memory_after_a_scan_is_not_read_as_absent(
     load_after_a_flip(0..TYPE + 1, Some(TYPE));
 }
 
-/// An open bug. See "Known issues" in the README. A table's filter and index are read once, as it is opened.
+/// A stated limit. See docs/promises.md. A table's filter and index are read once, as it is opened.
 #[test]
 #[should_panic(expected = "the row is read as absent")]
 fn a_row_whose_filter_changes_in_memory_is_not_read_as_absent() {
     load_after_a_flip(FILTER, None);
 }
 
-/// An open bug. See "Known issues" in the README. The tombstone of a cleared span comes to begin below the row.
+/// A stated limit. See docs/promises.md. The tombstone of a cleared span comes to begin below the row.
 #[test]
 #[should_panic(expected = "the row is read as absent")]
 fn a_row_beside_a_tombstone_that_changes_in_the_memtable_is_not_read_as_absent() {

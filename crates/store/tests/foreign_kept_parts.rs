@@ -126,7 +126,7 @@ fn a_folder_of_originals_from_another_history_is_not_taken_back() {
     assert_is_found_out(History::mend_table, replace_folder);
 }
 
-/// An open bug, as is the next. See "Known issues" in the README.
+/// A stated limit, as is the next. See docs/promises.md.
 #[test]
 #[should_panic(expected = "the other history's row is served")]
 fn a_table_from_another_history_among_the_originals_is_not_taken_back() {

@@ -107,7 +107,7 @@ fn a_kept_folder_from_another_history_is_not_taken_back_although_it_has_the_same
     assert_ne!(take_back_with(Some("")), Some(Value::new("theirs")), "the other history's row is served");
 }
 
-/// An open bug. See "Known issues" in the README. Both histories give a table the same identity and the same salt for its
+/// A stated limit. See docs/promises.md. Both histories give a table the same identity and the same salt for its
 /// checksums, which two stores cannot be made to do. So ours is given the other's only block, with our salt.
 #[test]
 #[should_panic(expected = "the other history's row is served")]

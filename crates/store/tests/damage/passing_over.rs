@@ -172,7 +172,7 @@ fn is_given_up(place: &std::io::Result<fs::DirEntry>) -> bool {
     place.as_ref().unwrap().path().to_string_lossy().ends_with("rows-v2")
 }
 
-/// An open bug: only its end says where a table's blocks are, and whether it has tombstones. See "Known issues" in the README.
+/// A stated limit: only its end says where a table's blocks are, and whether it has tombstones. See docs/promises.md.
 #[test]
 #[should_panic(expected = "its rows stay lost")]
 fn the_sound_blocks_of_a_table_whose_end_stays_bad_give_their_rows_back() {

@@ -236,7 +236,7 @@ fn a_row_that_went_wrong_before_its_chunk_got_a_checksum_is_not_staged() {
     assert!(matches!(staged, Err(Error::BadCopy(_))), "{staged:?}");
 }
 
-/// An open bug. See "Known issues" in the README. New tables are read back, so here and below the changed table stands for
+/// A stated limit. See docs/promises.md. New tables are read back, so here and below the changed table stands for
 /// a block that changes just after it was checked. A load looks only under the true key, where no row is left to check.
 #[test]
 #[should_panic(expected = "the row is read as absent")]

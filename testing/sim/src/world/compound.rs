@@ -65,7 +65,7 @@ impl World {
     fn is_spare(&self, span: &Span, victims: &[MachineId]) -> bool {
         let Some(map) = &self.monitor.newest else { return false };
         let survives = |range: &Range| {
-            // An open bug: one that misses the end of a generation replays no backlog. See "Known issues" in the README.
+            // A stated limit: one that misses the end of a generation replays no backlog. See docs/promises.md.
             let needed = if range.closing.is_empty() { 1 } else { range.replicas().len() / 2 + 1 };
             let others = self.machines.iter().filter(|other| !victims.contains(&other.id));
             others

@@ -80,7 +80,7 @@ fn a_node_whose_forged_map_has_the_hash_of_a_true_one_stops_when_it_hears_from_a
     }
 }
 
-/// An open bug. See "Known issues" in the README. Node 3 sees what it would if those members had been removed, and their keys stolen.
+/// A stated limit. See docs/promises.md. Node 3 sees what it would if those members had been removed, and their keys stolen.
 #[test]
 #[should_panic(expected = "the deceived node goes on serving")]
 fn a_node_whose_forged_map_has_removed_members_stops_when_it_hears_from_them() {

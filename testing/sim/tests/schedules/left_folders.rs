@@ -259,7 +259,7 @@ fn a_left_folder_loses_nothing_after_an_arrival_of_the_highest_rank_was_made_up(
     assert_eq!(cluster.read(3, "k0"), "1,2,");
 }
 
-/// An open bug. See "Known issues" in the README. Without the lie, this is the story of the life that was left paused.
+/// A stated limit. See docs/promises.md. Without the lie, this is the story of the life that was left paused.
 #[test]
 #[should_panic(expected = "a write is lost")]
 fn a_life_that_was_left_paused_loses_nothing_after_an_arrival_of_the_highest_rank_was_made_up() {

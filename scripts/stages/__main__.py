@@ -13,6 +13,7 @@ from runner import Stage, run_all
 
 ROOT = Path(__file__).resolve().parents[2]
 CARGO = "--release --locked --workspace"
+PYTEST = "pytest --quiet -p no:cacheprovider"
 
 # Rust's test programs that want more than two cores.
 CORES = {"commands": 12, "seeds": 8, "schedules": 4, "exhaustive": 4, "damage": 4}
@@ -20,7 +21,9 @@ CORES = {"commands": 12, "seeds": 8, "schedules": 4, "exhaustive": 4, "damage": 
 LENIENT = {"schedules", "scenarios", "exhaustive", "pace"}
 
 CHECKS = [
-    Stage("acceptance", 6, "pytest --quiet -p no:cacheprovider testing/acceptance"),
+    Stage("acceptance", 6, f"{PYTEST} testing/acceptance --ignore testing/acceptance/conformance"),
+    Stage("clients", 4, f"{PYTEST} testing/acceptance/conformance"),
+    Stage("go-client", 2, "go -C clients/go test -race -count=1 ."),
     Stage("lint", 4, "scripts/lint"),
     Stage("doc-tests", 2, f"cargo test {CARGO} --doc"),
 ]

@@ -1,0 +1,113 @@
+package tessera
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	pb "tessera.example/tessera.git/clients/go/tesserapb"
+)
+
+const (
+	// An address that is not one node's own may be a balancer's, where a connection may lead to a node
+	// that is down. It has several links, so that a call can fail over there as it does among replicas.
+	linksPerBalancer = 3
+	// How many nodes of the map are tried besides the seeds, when any node will do.
+	informantsMax = 4
+)
+
+// lot picks the informants, so that each process keeps to a few nodes, and not all to the same.
+var lot = rand.Int()
+
+// routing is the client's copy of the map. It never changes.
+type routing struct {
+	epoch        uint64
+	seeds, nodes []*link
+	starts       []string
+	// For each range, in the order in which to ask them.
+	replicas [][]*link
+}
+
+func clusterOf(told *pb.RoutingResponse) string { return fmt.Sprintf("%016x", told.Cluster) }
+
+func isUsable(told *pb.RoutingResponse) bool {
+	namesStranger := func(route *pb.RangeRoute) bool {
+		return len(route.Replicas) > 0 && slices.Max(route.Replicas) >= uint32(len(told.Nodes))
+	}
+	return len(told.Ranges) > 0 && !told.Ranges[0].System && !slices.ContainsFunc(told.Ranges, namesStranger)
+}
+
+// newRouting takes a usable map, or nil if there is none yet.
+func newRouting(told *pb.RoutingResponse, seeds []string, linkTo func(linkName) *link) *routing {
+	r, sharers := &routing{epoch: told.GetEpoch()}, map[string]int{}
+	for _, node := range told.GetNodes() {
+		r.nodes = append(r.nodes, linkTo(linkName{node.ClientAddress, sharers[node.ClientAddress] % linksPerBalancer}))
+		sharers[node.ClientAddress]++
+	}
+	for number := range linksPerBalancer {
+		for _, address := range seeds {
+			if number == 0 || sharers[address] != 1 {
+				r.seeds = append(r.seeds, linkTo(linkName{address, number}))
+			}
+		}
+	}
+	routes := slices.DeleteFunc(told.GetRanges(), (*pb.RangeRoute).GetSystem)
+	rank(routes, told.GetNodes())
+	for _, route := range routes {
+		links := make([]*link, len(route.Replicas))
+		for i, node := range route.Replicas {
+			links[i] = r.nodes[node]
+		}
+		r.starts, r.replicas = append(r.starts, string(route.Start)), append(r.replicas, links)
+	}
+	return r
+}
+
+// rank sorts each range's replicas. Transactions on one key that meet at one coordinator keep to the fast
+// path. So the order depends on the map alone, and is that of the other clients: rendezvous hashing, with a cap.
+func rank(routes []*pb.RangeRoute, nodes []*pb.NodeRoute) {
+	held, chosen := make([]float64, len(nodes)), make([]float64, len(nodes))
+	for _, route := range routes {
+		for _, node := range route.Replicas {
+			held[node] += 1 / float64(len(route.Replicas))
+		}
+	}
+	for _, route := range routes {
+		reluctance := func(node uint32) (sum int) {
+			isLeaving, isFull := route.Leaving != nil && *route.Leaving == node, chosen[node]+0.5 > held[node]
+			for _, objection := range []bool{isLeaving, nodes[node].Draining, isFull} {
+				if sum *= 2; objection {
+					sum++
+				}
+			}
+			return sum
+		}
+		hash := func(node uint32) uint64 { return xxh3.HashStringSeed(nodes[node].Name, route.Id) }
+		slices.SortFunc(route.Replicas, func(a, b uint32) int {
+			return cmp.Or(cmp.Compare(reluctance(a), reluctance(b)), cmp.Compare(hash(a), hash(b)))
+		})
+		if len(route.Replicas) > 0 {
+			chosen[route.Replicas[0]]++
+		}
+	}
+}
+
+func (r *routing) replicasOf(key string) []*link {
+	index, isStart := slices.BinarySearch(r.starts, key)
+	if !isStart {
+		index = max(0, index-1)
+	}
+	return r.replicas[index]
+}
+
+// someNodes returns a few from all over the map.
+func (r *routing) someNodes() []*link {
+	stride, some := max(1, len(r.nodes)/informantsMax), make([]*link, min(informantsMax, len(r.nodes)))
+	for i := range some {
+		some[i] = r.nodes[i*stride+lot%stride]
+	}
+	return some
+}

@@ -1,0 +1,74 @@
+"""Each language's client, behind a small program that takes commands on stdin. To add one, list it in `clients`.
+
+A driver's arguments are the addresses, with commas between, and the timeout of each call in milliseconds. It makes one
+client, trying until that works. It runs all commands at once, each as one call, and never sends anything again itself.
+
+    NUMBER pay PAYER PAYEE COUNTER UUID             if PAYER is at least 1: add -1 to it and 1 to PAYEE, both
+                                                    quietly, and append "x" to COUNTER
+    NUMBER read-then-pay PAYER PAYEE COUNTER UUID   the same, but read COUNTER first, and put it back with an "x" more
+    NUMBER outcome PAYER PAYEE COUNTER UUID         ask for the final outcome
+
+The id's home key is PAYER. If UUID is `-`, the client makes the id. The answer is one line, which may go on with a cause:
+
+    NUMBER committed | declined | cancelled | not-applied | rejected | unknown UUID
+"""
+
+import json
+import subprocess
+import sys
+from concurrent.futures import Future
+from itertools import count
+from pathlib import Path
+from threading import Lock, Thread
+
+from cluster import PATIENCE, RELEASE
+from golang import MODULE, built, go
+
+Command = list[str | Path]
+
+
+def clients() -> dict[str, Command]:
+    return {
+        "go": [built("./internal/driver")],
+        "python": [sys.executable, Path(__file__).with_name("python_driver.py")],
+        "rust": [RELEASE / "examples/driver"],
+    }
+
+
+def broken_client(folder: Path, file: str, right: str, wrong: str) -> Command:
+    """The Go client, with one mistake in one of its files."""
+    source = (MODULE / file).read_text()
+    assert source.count(right) == 1, f"{file} has changed, so the mistake no longer fits"
+    folder.mkdir()
+    (folder / file).write_text(source.replace(right, wrong))
+    (folder / "overlay").write_text(json.dumps({"Replace": {str(MODULE / file): str(folder / file)}}))
+    go("build", "-overlay", folder / "overlay", "-o", folder / "driver", "./internal/driver")
+    return [folder / "driver"]
+
+
+class Driver:
+    def __init__(self, command: Command) -> None:
+        self._process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        self._numbers, self._lock = count(), Lock()
+        self._open: dict[int, Future[list[str]]] = {}
+        Thread(target=self._listen, daemon=True).start()
+
+    def ask(self, *words: str) -> list[str]:
+        answer: Future[list[str]] = Future()
+        with self._lock:
+            self._open[number := next(self._numbers)] = answer
+            print(number, *words, file=self._process.stdin, flush=True)
+        return answer.result(2 * PATIENCE)
+
+    def close(self) -> None:
+        self._process.kill()
+        self._process.wait()
+
+    def _listen(self) -> None:
+        for line in self._process.stdout or ():
+            number, *words = line.split()
+            self._open.pop(int(number)).set_result(words)
+        ended = AssertionError(f"{self._process.args!r} ended with {self._process.wait()}")
+        with self._lock:
+            for answer in self._open.values():
+                answer.set_exception(ended)

@@ -1,5 +1,9 @@
 //! Telling operators what the attempts that are late are waiting for.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
 use tessera_map::union;
 use tessera_model::{GenerationId, Key, NodeId, RequestId};
 
@@ -11,33 +15,53 @@ use crate::report::{Stuck, Wait};
 
 const KEYS_MAX: usize = 8;
 
-pub(in crate::replica) fn stuck(
+/// The attempts that are old enough to be reported, with their ages.
+pub(in crate::replica) fn late(
     context: &Context,
     records: &Records,
+) -> impl Iterator<Item = (Duration, ShareId)> {
+    let ages = records
+        .unfinished_in(..)
+        .filter_map(|(id, record)| Some((context.now() - record.route().and(record.work())?.since, id)));
+    ages.filter(|(age, _)| *age >= context.timing.reported_age())
+}
+
+/// Oldest first, and otherwise in their own order. Every scrape of the metrics asks for the first few, and a node that is
+/// behind has tens of thousands, so the rest are neither sorted nor described.
+pub(in crate::replica) fn describe_oldest<T: Ord, D>(
+    late: impl Iterator<Item = (Duration, T)>,
+    limit: usize,
+    mut describe: impl FnMut(T) -> Option<D>,
+) -> Vec<D> {
+    let mut late: BinaryHeap<_> = late.map(|(age, one)| (age, Reverse(one))).collect();
+    std::iter::from_fn(|| late.pop()).filter_map(|(_, Reverse(one))| describe(one)).take(limit).collect()
+}
+
+pub(in crate::replica) fn stuck(
+    context: &Context,
     evidence: Evidence,
+    id: ShareId,
+    record: &Record,
     is_current: bool,
-) -> impl Iterator<Item = Stuck> {
-    records.unfinished().filter_map(move |id| {
-        let record = &records[id];
-        let (route, work) = (record.route()?, record.work()?);
-        let age = Some(context.now() - work.since).filter(|age| *age >= context.timing.reported_age())?;
-        let voters =
-            route.iter().filter_map(|&id| context.map.generation(id)).flat_map(|(_, open)| open.voters());
-        let is_silent = |&node: &NodeId| context.takes_part(node) && context.is_quiet(node);
-        let silent = union(voters).into_iter().filter(is_silent).collect();
-        let cells = evidence.executor.outlook(context, &work.execution).cells();
-        Some(Stuck {
-            attempt: id.attempt,
-            request: record
-                .share()
-                .and_then(|share| share.body.claim())
-                .map(|claim| RequestId { home: Key::new(claim.home), uuid: claim.uuid }),
-            range: evidence.group.id(),
-            keys: cells.take(KEYS_MAX).map(|(slot, _)| slot.cell.key().clone()).collect(),
-            age,
-            waits_for: wait(context, evidence, id, record, is_current)?,
-            silent,
-        })
+) -> Option<Stuck> {
+    let (route, work) = (record.route()?, record.work()?);
+    let waits_for = wait(context, evidence, id, record, is_current)?;
+    let voters =
+        route.iter().filter_map(|&id| context.map.generation(id)).flat_map(|(_, open)| open.voters());
+    let is_silent = |&node: &NodeId| context.takes_part(node) && context.is_quiet(node);
+    let silent = union(voters).into_iter().filter(is_silent).collect();
+    let cells = evidence.executor.outlook(context, &work.execution).cells();
+    Some(Stuck {
+        attempt: id.attempt,
+        request: record
+            .share()
+            .and_then(|share| share.body.claim())
+            .map(|claim| RequestId { home: Key::new(claim.home), uuid: claim.uuid }),
+        range: evidence.group.id(),
+        keys: cells.take(KEYS_MAX).map(|(slot, _)| slot.cell.key().clone()).collect(),
+        age: context.now() - work.since,
+        waits_for,
+        silent,
     })
 }
 
@@ -71,4 +95,22 @@ fn wait(
             &mut route.partners(id.generation).filter(|&other| !work.siblings.has_part(other)),
         )),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_attempt_is_described_once_the_list_is_full_of_older_ones() {
+        let mut ages = Vec::from_iter(0..10_000);
+        fastrand::Rng::with_seed(1).shuffle(&mut ages);
+        let (late, mut looks) = (ages.into_iter().map(|age| (Duration::from_millis(age), age)), 0);
+        let even = |age| {
+            looks += 1;
+            (age % 2 == 0).then_some(age)
+        };
+        assert_eq!(describe_oldest(late, 3, even), [9998, 9996, 9994]);
+        assert_eq!(looks, 6);
+    }
 }

@@ -129,6 +129,16 @@ impl Streams {
         self.of(node).is_some_and(Stream::is_followed)
     }
 
+    /// The holder's stream is live, and if it waits for a body, that is probably on its way.
+    pub fn is_flowing(&self, context: &Context, node: NodeId) -> bool {
+        self.of(node).is_some_and(|stream| match stream.notices.front() {
+            Some(Notice::Witnessed { id, .. }) => {
+                context.clock.time() < id.attempt.time + context.timing.fresh_age()
+            }
+            Some(Notice::Fenced { .. }) | None => stream.is_live(),
+        })
+    }
+
     /// The node is a holder, and may have said more than is known here.
     pub fn lag_behind(&self, node: NodeId) -> bool {
         self.of(node).is_some_and(|stream| !stream.is_followed())

@@ -178,7 +178,9 @@ fn a_copy_begins_anew_if_a_write_behind_its_bookmark_is_forgotten() {
     cluster.discard_messages(|parcel, message| {
         let has_floors =
             matches!(message, Message::Range(_, ToRange::Progress(_) | ToRange::Subscribed { .. }));
-        parcel.to.0 == 3 && has_floors
+        // The whole envelope is lost, and each piece of a copy in it would cost a resend.
+        let is_piece = |other| matches!(other, Message::Range(_, ToRange::Piece { .. }));
+        parcel.to.0 == 3 && has_floors && !parcel.envelope.messages().any(is_piece)
     });
     resume_after(cluster, |cluster| {
         cluster.commit(2, &["k0.0"]);

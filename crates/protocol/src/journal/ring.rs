@@ -62,6 +62,16 @@ impl Ring {
         (self.batches[next - 1].1, bytes)
     }
 
+    /// What lies in one piece from the offset on, which takes no search. That may end within a fact.
+    #[inline]
+    pub fn piece_from(&self, offset: Offset) -> &[u8] {
+        let ((first, second), start) = (self.bytes.as_slices(), (offset.0 - self.start.0) as usize);
+        match start.checked_sub(first.len()) {
+            Some(wrapped) => second.get(wrapped..).unwrap_or_default(),
+            None => &first[start..],
+        }
+    }
+
     /// If it is over its limit, the offset before which it had better drop its batches.
     pub fn overflow(&self) -> Option<Offset> {
         let excess = self.bytes.len().checked_sub(self.limit + 1)?;
@@ -104,6 +114,8 @@ mod tests {
             ring.push(position, &batch);
             for offset in ring.start().0..ring.end().0 {
                 let (position, bytes) = ring.from(Offset(offset));
+                let piece = ring.piece_from(Offset(offset));
+                assert!(!piece.is_empty() && (piece.starts_with(&bytes) || bytes.starts_with(piece)));
                 assert_eq!((position, bytes.into_owned()), all[offset as usize]);
             }
             assert!(ring.bytes.len() < 256 + 3 * 40);

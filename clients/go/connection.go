@@ -3,7 +3,6 @@ package tessera
 import (
 	"context"
 	"errors"
-	"math"
 	"net"
 	"runtime"
 	"sync"
@@ -14,7 +13,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "tessera.example/tessera.git/clients/go/tesserapb"
 )
@@ -172,21 +170,6 @@ func trustedCode(err error, trailer metadata.MD) codes.Code {
 		return codes.Unknown
 	}
 	return status.Code(err)
-}
-
-// appendTagged adds a TaggedRequest to an encoded RequestBatch. Generated code would encode the request again.
-func appendTagged(batch []byte, s *sending, now time.Time) []byte {
-	const requests, tag, request, timeoutMs, probe = 1, 1, 2, 3, 4
-	left := min(max(0, (s.deadline.Sub(now)-1).Milliseconds())+1, math.MaxUint32)
-	head := make([]byte, 0, 32)
-	head = protowire.AppendVarint(protowire.AppendTag(head, tag, protowire.VarintType), s.tag)
-	head = protowire.AppendVarint(protowire.AppendTag(head, timeoutMs, protowire.VarintType), uint64(left))
-	if s.asksOnlyIfAlive {
-		head = protowire.AppendVarint(protowire.AppendTag(head, probe, protowire.VarintType), 1)
-	}
-	head = protowire.AppendVarint(protowire.AppendTag(head, request, protowire.BytesType), uint64(len(s.body)))
-	batch = protowire.AppendVarint(protowire.AppendTag(batch, requests, protowire.BytesType), uint64(len(head)+len(s.body)))
-	return append(append(batch, head...), s.body...)
 }
 
 type countedConn struct {

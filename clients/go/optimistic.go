@@ -97,7 +97,8 @@ func (c *Client) prepareTry(ctx context.Context, id *RequestID, decide Decide) (
 	}
 	// The premises go last, so that the caller's guards keep their indexes.
 	try := *decided
-	try.id, try.guards = id, slices.Concat(decided.guards, reads.premises.guards)
+	try.id, try.steps = id, slices.Concat(decided.steps, reads.premises.steps)
+	try.hasPremise = try.hasPremise || reads.premises.hasPremise
 	return try.seal()
 }
 

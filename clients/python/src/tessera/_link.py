@@ -35,6 +35,8 @@ CHANNEL_OPTIONS = (
     ("grpc.dns_min_time_between_resolutions_ms", 1000),
     ("grpc.keepalive_time_ms", 5000),
     ("grpc.keepalive_timeout_ms", 5000),
+    # Newer releases of gRPC go by this instead, and would keep a silent connection for a minute.
+    ("grpc.http2.ping_timeout_ms", 5000),
     # Only this client knows which failures leave a request in doubt.
     ("grpc.enable_retries", 0),
     ("grpc.enable_http_proxy", 0),

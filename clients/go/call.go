@@ -151,7 +151,7 @@ func (c *call) sendIfDue(now time.Time) time.Duration {
 		return rest
 	}
 	s := &sending{request: &c.request, link: link, news: c.news, began: now, deadline: c.deadline, paidFrom: budget}
-	wait := patience << min(len(c.open), 3)
+	wait := max(patience, c.cluster.options.Slow) << min(len(c.open), 3)
 	c.open, c.due, c.free = append(c.open, s), now.Add(wait), false
 	link.send(s)
 	if !isHeard(s) {

@@ -46,5 +46,6 @@ func TestTheHomeKeyIsTheFirstThatIsWrittenOrElseRead(t *testing.T) {
 	expect(t, must(transaction.Get("read").Get("other").seal()).home, "read")
 	expect(t, must(transaction.seal()).id, nil)
 	expect(t, must(transaction.Delete("written").Delete("other").seal()).id.HomeKey, "written")
-	expect(t, *must(transaction.seal()).id == *must(transaction.seal()).id, false)
+	first, second := must(transaction.seal()), must(transaction.seal())
+	expect(t, *first.id == *second.id, false)
 }

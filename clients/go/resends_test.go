@@ -53,7 +53,7 @@ func endsStream(code codes.Code, isMarked bool) step {
 var commits = gives(pb.Verdict_VERDICT_COMMITTED)
 
 // ignores goes on answering other requests.
-func ignores(pb.Store_TransactStreamServer, uint64) error { return nil }
+var ignores step
 
 func freezes(stream pb.Store_TransactStreamServer, _ uint64) error {
 	<-stream.Context().Done()
@@ -85,7 +85,12 @@ func script(t *testing.T, steps ...step) (*scripted, *Client) {
 	for _, listener := range listeners {
 		go server.Serve(listener)
 	}
-	client := must(Connect(t.Context(), nodes.addresses, Options{Timeout: ages, Slow: ages}))
+	// Only a script that needs a hedge gets one, however slow the machine is.
+	options := Options{Timeout: ages, Slow: ages}
+	if slices.ContainsFunc(steps, func(s step) bool { return s == nil }) {
+		options.Slow = patience
+	}
+	client := must(Connect(t.Context(), nodes.addresses, options))
 	t.Cleanup(func() { client.Close() })
 	return nodes, client
 }
@@ -120,7 +125,9 @@ func (s *scripted) TransactStream(stream pb.Store_TransactStreamServer) error {
 		}
 		requireClusterName(stream.Context())
 		for _, tagged := range batch.Requests {
-			if err := s.next(tagged)(stream, tagged.Tag); err != nil {
+			if step := s.next(tagged); step == nil {
+				continue
+			} else if err := step(stream, tagged.Tag); err != nil {
 				return err
 			}
 		}

@@ -5,6 +5,7 @@
 mod admin;
 mod cluster;
 pub mod decode;
+mod hints;
 pub mod limits;
 mod mark;
 mod reply;
@@ -21,6 +22,7 @@ pub mod pb {
 
 pub use self::admin::{decode_first_map, decode_map, encode_map, is_moving, name_of, status_of_refusal};
 pub use self::cluster::{MeantCluster, format_cluster, parse_cluster};
+pub use self::hints::Hints;
 pub use self::mark::{mark_if_refusal, trusted_code};
 pub use self::reply::{outcome_response, transact_response};
 pub use self::request::{Invalid, checked_key};

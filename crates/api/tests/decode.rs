@@ -4,7 +4,7 @@ use bytes::Bytes;
 use prost::Message;
 use tessera_api::decode::{Batch, Counted, Decode};
 use tessera_api::limits::STEPS_MAX;
-use tessera_api::pb;
+use tessera_api::{Hints, pb};
 
 fn request(guards: usize, operations: usize) -> pb::TransactRequest {
     pb::TransactRequest {
@@ -37,9 +37,9 @@ fn too_many_steps_are_not_built() {
 fn too_many_steps_spoil_only_their_own_request() {
     let sent = [request(1, 1), request(0, 100_000), request(STEPS_MAX, 0)];
     let mut batch = Batch::from_wire(batch(&sent).into()).unwrap();
-    assert_eq!(batch.take(), Ok(Some((7, Ok(sent[0].clone())))));
+    assert_eq!(batch.take(), Ok(Some((7, Ok((sent[0].clone(), Hints::default()))))));
     assert!(matches!(batch.take(), Ok(Some((8, Err(_))))));
-    assert_eq!(batch.take(), Ok(Some((9, Ok(sent[2].clone())))));
+    assert_eq!(batch.take(), Ok(Some((9, Ok((sent[2].clone(), Hints::default()))))));
     assert_eq!(batch.take(), Ok(None));
 }
 
@@ -58,7 +58,7 @@ fn a_batch_is_read_no_further_than_it_is_taken() {
     let (unknown_field, garbage) = (vec![0x10, 1], vec![0xff; 3]);
     let bytes = Bytes::from([unknown_field, batch(&[request(1, 1)]), garbage].concat());
     let mut batch = Batch::from_wire(bytes).unwrap();
-    assert_eq!(batch.take(), Ok(Some((7, Ok(request(1, 1))))));
+    assert_eq!(batch.take(), Ok(Some((7, Ok((request(1, 1), Hints::default()))))));
     assert!(batch.take().is_err());
     assert_eq!(batch.take(), Ok(None));
 }

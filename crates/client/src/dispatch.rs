@@ -248,13 +248,15 @@ impl Dispatcher {
     fn failed(&mut self, id: CallId, link: LinkId, in_doubt: bool, cause: Cause) {
         let Some(call) = self.calls.get_mut(id).filter(|call| call.is_open_on(link)) else { return };
         let code = if let Cause::Refused { code, .. } = cause { code } else { Code::Unavailable };
+        let is_out_of_time =
+            code == Code::ResourceExhausted && call.has_less_left_than_it_waited(link, self.now);
         call.open.retain(|&mut (asked, _)| asked != link);
         call.in_doubt |= in_doubt;
         call.failures += 1;
         call.last_failure = Some(Box::new((link, cause)));
         if is_conclusive(code) || code == Code::FailedPrecondition {
             return self.give_up(id);
-        } else if is_rejection(code) {
+        } else if is_rejection(code) || is_out_of_time && call.open.is_empty() {
             if call.open.is_empty() {
                 return self.give_up(id);
             }
@@ -311,13 +313,13 @@ impl Dispatcher {
         link.used = self.now;
         let mut batch = Batch::with_capacity(BATCH_BYTES.min(link.outbox.len() * USUAL_REQUEST_BYTES));
         if let Some((tag, probe)) = link.probe.take() {
-            batch.push(tag, &probe);
+            batch.push_probe(tag, &probe);
         }
         while batch.bytes().len() < BATCH_BYTES
             && let Some(id) = link.outbox.pop_front()
         {
             let Some(call) = self.calls.get(id) else { continue };
-            batch.push(id.data().as_ffi(), &call.request.body.bytes);
+            batch.push(id.data().as_ffi(), &call.request.body.bytes, call.request.deadline - self.now);
         }
         (!batch.bytes().is_empty()).then_some(batch)
     }

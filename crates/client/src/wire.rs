@@ -1,6 +1,7 @@
 //! One stream to one node, from its opening until it breaks.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 use futures_util::stream;
@@ -32,8 +33,17 @@ impl Batch {
         Self(Vec::with_capacity(bytes))
     }
 
-    pub fn push(&mut self, tag: u64, request: &[u8]) {
-        Field::Message(1, &[Field::Varint(1, tag), Field::Bytes(2, request)]).append_to(&mut self.0);
+    pub fn push(&mut self, tag: u64, request: &[u8], timeout: Duration) {
+        let timeout_ms = timeout.as_micros().div_ceil(1000).clamp(1, u32::MAX.into()) as u64;
+        self.push_with(tag, request, Field::Varint(3, timeout_ms));
+    }
+
+    pub fn push_probe(&mut self, tag: u64, request: &[u8]) {
+        self.push_with(tag, request, Field::Varint(4, 0));
+    }
+
+    fn push_with(&mut self, tag: u64, request: &[u8], hint: Field) {
+        Field::Message(1, &[Field::Varint(1, tag), Field::Bytes(2, request), hint]).append_to(&mut self.0);
     }
 
     pub fn bytes(&self) -> &[u8] {

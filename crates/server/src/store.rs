@@ -1,10 +1,12 @@
 //! The service that applications call, as one connection sees it.
 
+use std::time::Instant;
+
 use tessera_api::decode::{Counted, Decode};
-use tessera_api::{MeantCluster, outcome_response, pb, transact_response};
+use tessera_api::{Hints, MeantCluster, outcome_response, pb, transact_response};
 use tessera_map::Map;
 use tessera_model::{Failure, Reply, Request};
-use tessera_node::Handle;
+use tessera_node::{Deadline, Handle};
 use tokio::sync::mpsc;
 use tonic::Status;
 use tonic::codegen::http::request;
@@ -31,10 +33,12 @@ impl Store {
         call: &mut Call,
         services: &Services,
     ) -> Result<(), Status> {
-        let meant = MeantCluster::of(&MetadataMap::from_headers(head.headers))?;
+        let metadata = MetadataMap::from_headers(head.headers);
+        let (meant, hints) = (MeantCluster::of(&metadata)?, Hints::of(&metadata));
+        let deadline = Deadline::after(Instant::now(), hints.timeout);
         match head.uri.path().strip_prefix(PATH) {
-            Some("Transact") => self.transact(call, meant).await,
-            Some("GetOutcome") => self.get_outcome(call, meant).await,
+            Some("Transact") => self.transact(call, meant, deadline).await,
+            Some("GetOutcome") => self.get_outcome(call, meant, deadline).await,
             Some("TransactStream") => {
                 self.check_cluster(meant)?;
                 stream::exchange(call, self, meant, services).await
@@ -47,28 +51,33 @@ impl Store {
         meant.check(self.node.map().borrow().as_ref().map(Map::cluster))
     }
 
-    async fn transact(&self, call: &mut Call, meant: MeantCluster) -> Result<(), Status> {
+    async fn transact(&self, call: &mut Call, meant: MeantCluster, deadline: Deadline) -> Result<(), Status> {
         let message = call.only_message().await?;
         self.check_cluster(meant)?;
         let request = self.caller.admit(&Counted::from_wire(message)?.0)?;
-        let response = transact_response(call.attend(self.run(request, meant)).await?)?;
+        let response = transact_response(call.attend(self.run(request, meant, deadline)).await?)?;
         call.outgoing.send(&response)
     }
 
-    async fn get_outcome(&self, call: &mut Call, meant: MeantCluster) -> Result<(), Status> {
+    async fn get_outcome(
+        &self,
+        call: &mut Call,
+        meant: MeantCluster,
+        deadline: Deadline,
+    ) -> Result<(), Status> {
         let message = call.only_message().await?;
         self.check_cluster(meant)?;
         let request = self.caller.admit(&pb::GetOutcomeRequest::from_wire(message)?)?;
-        let response = outcome_response(call.attend(self.run(request, meant)).await?)?;
+        let response = outcome_response(call.attend(self.run(request, meant, deadline)).await?)?;
         call.outgoing.send(&response)
     }
 
-    async fn run(&self, request: Request, meant: MeantCluster) -> Reply {
+    async fn run(&self, request: Request, meant: MeantCluster, deadline: Deadline) -> Reply {
         if has_small_answer(&request) {
-            return self.node.submit(request).await;
+            return self.node.submit_by(request, deadline).await;
         }
         let (sender, mut answers) = mpsc::unbounded_channel();
-        self.pacer.submit(0, request, meant, sender);
+        self.pacer.submit(0, request, deadline, meant, sender);
         answers.recv().await.map_or(Err(Failure::Unknown), |answer| answer.reply)
     }
 }

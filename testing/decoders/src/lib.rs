@@ -23,7 +23,7 @@ pub fn request(bytes: &[u8]) {
     }
     let mut batch = Batch::from_wire(bytes.to_vec().into()).unwrap_or_default();
     while let Ok(Some((_, sent))) = batch.take() {
-        sent.and_then(|sent| Request::try_from(&sent)).iter().for_each(keeps_the_contract);
+        sent.and_then(|(sent, _)| Request::try_from(&sent)).iter().for_each(keeps_the_contract);
     }
     _ = pb::ChangeRequest::decode(bytes);
     decode_map(bytes).iter().for_each(survives_encoding);

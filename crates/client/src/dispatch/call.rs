@@ -92,6 +92,11 @@ impl Call {
         if self.open.is_empty() { Resend::Retry } else { Resend::Hedge }
     }
 
+    /// Sent again, it would stand at the end of a line that it has no time to get through.
+    pub fn has_less_left_than_it_waited(&self, link: LinkId, now: Instant) -> bool {
+        self.open.iter().any(|&(asked, sent)| asked == link && self.request.deadline - now < now - sent)
+    }
+
     pub fn is_open_on(&self, link: LinkId) -> bool {
         self.open.iter().any(|&(asked, _)| asked == link)
     }

@@ -8,7 +8,7 @@ use super::*;
 fn submit(inbox: &Inbox, count: u64) -> Option<Failure> {
     let (sender, mut replies) = mpsc::unbounded_channel();
     let requests = (0..count).map(|tag| (tag, Request::Transact(Transaction::default()).into()));
-    inbox.submit(Submission::Batch(requests.collect(), Arc::new(sender)));
+    inbox.submit(Submission::Batch(requests.collect(), Arc::new(sender)), None);
     replies.try_recv().ok()?.pop()?.1.err()
 }
 
@@ -20,7 +20,7 @@ fn a_flood_of_requests_is_refused_and_holds_up_no_completion() {
     assert_eq!(submit(&inbox, 1), Some(Failure::Overloaded));
     inbox.complete([Completion::Synced(Position(1))]);
 
-    let input = inbox.take(usize::MAX);
+    let input = inbox.take(usize::MAX, Duration::ZERO);
     assert_eq!((input.completions.len(), input.submissions.len(), input.more), (1, 7, true));
     assert_eq!(submit(&inbox, 1), None);
 }
@@ -33,8 +33,8 @@ async fn requests_yield_to_a_backlog_of_envelopes_but_not_for_ever() {
     for _ in 0..100 {
         inbox.deliver(vec![], TURN_PEER_BYTES).await;
     }
-    let turn = (1..100).find(|_| !inbox.take(usize::MAX).submissions.is_empty());
-    assert_eq!(turn, Some(TURN_REQUESTS / TRICKLE_REQUESTS));
+    let turn = (1..100).find(|_| !inbox.take(usize::MAX, Duration::ZERO).submissions.is_empty());
+    assert_eq!(turn, Some(32));
 }
 
 #[test]
@@ -42,8 +42,9 @@ fn requests_wait_for_room_and_then_go_in_order() {
     let inbox = Inbox::new(&Limits::default());
     inbox.open();
     [10, 1].into_iter().for_each(|count| assert_eq!(submit(&inbox, count), None));
-    let counts =
-        |room| inbox.take(room).submissions.iter().map(|(taken, _)| taken.count()).collect::<Vec<_>>();
+    let counts = |room| {
+        inbox.take(room, Duration::ZERO).submissions.iter().map(|taken| taken.count).collect::<Vec<_>>()
+    };
     assert_eq!([counts(9), counts(11)].concat(), [10, 1]);
 }
 
@@ -55,7 +56,7 @@ fn requests_are_taken_only_while_a_node_runs() {
     assert_eq!(submit(&inbox, 1), None);
     inbox.stop();
     assert_eq!(submit(&inbox, 1), Some(Failure::NotServing));
-    let input = inbox.take(usize::MAX);
+    let input = inbox.take(usize::MAX, Duration::ZERO);
     assert_eq!((input.submissions.len(), input.stop), (1, true));
 }
 
@@ -67,29 +68,7 @@ fn one_life_never_hears_from_the_disk_of_another() {
     inbox.close();
     inbox.complete([Completion::Synced(Position(2))]);
     inbox.open();
-    assert!(inbox.take(usize::MAX).completions.is_empty());
-}
-
-/// With requests that have arrived at these times, how many are refused at each of the later ones. All are milliseconds.
-fn shed<const N: usize>(arrivals: &[u64], room: usize, turns: [u64; N]) -> [usize; N] {
-    let (inbox, start) = (Inbox::new(&Limits::default()), Instant::now());
-    let at = |millis| start + Duration::from_millis(millis);
-    inbox.open();
-    arrivals.iter().for_each(|_| assert_eq!(submit(&inbox, 1), None));
-    let queues = &mut inbox.state.lock().queues;
-    iter::zip(&mut queues.submissions, arrivals).for_each(|(waiting, &millis)| waiting.arrived = at(millis));
-    turns.map(|millis| queues.shed(at(millis), room).len())
-}
-
-#[test]
-fn a_standing_queue_is_kept_short_until_it_has_refused_none_for_a_while() {
-    let arrivals = [0, 100, 200, 245, 600];
-    assert_eq!(shed(&arrivals, 0, [249, 250, 251, 265, 700, 850]), [0, 1, 2, 1, 0, 1]);
-}
-
-#[test]
-fn a_request_that_only_yields_to_envelopes_does_not_wait_without_end() {
-    assert_eq!(shed(&[0], usize::MAX, [499, 500]), [0, 1]);
+    assert!(inbox.take(usize::MAX, Duration::ZERO).completions.is_empty());
 }
 
 #[test]
@@ -102,7 +81,7 @@ fn loaded_rows_come_no_faster_than_they_are_taken() {
         scope.spawn(|| (0..100).for_each(|_| load()));
         let take_late = |_| {
             std::thread::sleep(Duration::from_millis(20));
-            inbox.take(usize::MAX).completions.len()
+            inbox.take(usize::MAX, Duration::ZERO).completions.len()
         };
         let most = (0..5).map(take_late).max();
         inbox.close();

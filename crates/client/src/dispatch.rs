@@ -5,7 +5,8 @@
 //!
 //! - *Failover*: every node that has the call is quiet, and a lively one is at hand. This moves
 //!   load without adding to it. So does the first retry after a node fails a call.
-//! - *Hedge*: the answer is late, though the node answers others.
+//! - *Hedge*: the answer is late, though the node answers others. That takes a second, unless [`trials`] show that
+//!   another node is faster.
 //! - *Retry*: the node was overloaded, or the call has failed before. It backs off first.
 
 mod call;
@@ -15,6 +16,7 @@ mod pace;
 mod shares;
 #[cfg(test)]
 mod tests;
+mod trials;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -187,7 +189,11 @@ impl Dispatcher {
             if call.request.deadline <= self.now || rested && self.is_stranded(call) {
                 free.push(id);
             } else if rested && call.due <= self.now {
-                if call.next_resend() == Resend::Hedge { &mut hedges } else { &mut retries }.push(id);
+                match call.next_resend() {
+                    Resend::Retry => retries.push(id),
+                    Resend::Hedge if self.may_hedge(call) => hedges.push(id),
+                    Resend::Hedge => {}
+                }
             }
         }
         [free, self.affordable(Resend::Retry, retries), self.affordable(Resend::Hedge, hedges)].concat()
@@ -200,7 +206,7 @@ impl Dispatcher {
         }
         let stranded = self.is_stranded(call);
         let kind = call.next_resend();
-        let affordable = call.due <= self.now && self.pace.left(kind) > 0;
+        let affordable = call.due <= self.now && self.pace.left(kind) > 0 && self.may_hedge(call);
         if !stranded && !affordable {
             return;
         }
@@ -212,8 +218,17 @@ impl Dispatcher {
             self.resend(id, link);
         } else if affordable && (health.standing == Standing::Trusted || !self.has_trusted_sending(id)) {
             self.pace.spend(kind);
+            if let Some(&(late, _)) = self.calls[id].open.last().filter(|_| waited < trials::PATIENCE) {
+                self.links[late].trials.hedged(self.pace.hedge(), self.now);
+            }
             self.resend(id, link);
         }
+    }
+
+    fn may_hedge(&self, call: &Call) -> bool {
+        call.open.last().is_none_or(|&(link, sent)| {
+            self.now - sent >= trials::PATIENCE || self.links[link].trials.allow_hedge(self.now)
+        })
     }
 
     fn is_stranded(&self, call: &Call) -> bool {
@@ -228,18 +243,19 @@ impl Dispatcher {
         self.links[link].health.heard();
         let Some(call) = self.calls.remove(id) else { return };
         self.decided_at = Some(self.now);
-        for &(asked, sent) in &call.open {
-            let wait = self.now - sent;
-            let late = wait > self.pace.hedge();
-            if asked == link {
-                let hedged = call.open[0].0 != link;
-                self.pace.verdict(
-                    wait,
-                    if hedged { Some(Resend::Hedge) } else { (call.failures > 0).then_some(Resend::Retry) },
-                );
+        if let Some(winner) = call.open.iter().position(|&(asked, _)| asked == link) {
+            let (wait, late) = (self.now - call.open[winner].1, self.pace.hedge());
+            let retried = (call.failures > 0).then_some(Resend::Retry);
+            self.pace.verdict(wait, if winner > 0 { Some(Resend::Hedge) } else { retried });
+            if wait <= late {
+                self.links[link].health.served(true, self.now);
             }
-            if asked == link || late {
-                self.links[asked].health.served(!late, self.now);
+            // Lateness is held against a node only if another did far better. A busy key is as late on all.
+            for &(outrun, sent) in &call.open[..winner] {
+                if self.now - sent > late.max(2 * wait) {
+                    self.links[outrun].health.served(false, self.now);
+                    self.links[outrun].trials.won(late, self.now);
+                }
             }
         }
         let _ = call.request.reply.send(Ok((outcome, response)));
@@ -313,7 +329,8 @@ impl Dispatcher {
         link.used = self.now;
         let mut batch = Batch::with_capacity(BATCH_BYTES.min(link.outbox.len() * USUAL_REQUEST_BYTES));
         if let Some((tag, probe)) = link.probe.take() {
-            batch.push_probe(tag, &probe);
+            // Only a read that has run wins trust back.
+            batch.push_probe(tag, &probe, link.health.standing == Standing::Trusted);
         }
         while batch.bytes().len() < BATCH_BYTES
             && let Some(id) = link.outbox.pop_front()

@@ -38,8 +38,8 @@ impl Batch {
         self.push_with(tag, request, Field::Varint(3, timeout_ms));
     }
 
-    pub fn push_probe(&mut self, tag: u64, request: &[u8]) {
-        self.push_with(tag, request, Field::Varint(4, 0));
+    pub fn push_probe(&mut self, tag: u64, request: &[u8], may_be_skipped: bool) {
+        self.push_with(tag, request, Field::Varint(4, may_be_skipped.into()));
     }
 
     fn push_with(&mut self, tag: u64, request: &[u8], hint: Field) {

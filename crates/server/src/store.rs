@@ -5,7 +5,7 @@ use std::time::Instant;
 use tessera_api::decode::{Counted, Decode};
 use tessera_api::{Hints, MeantCluster, outcome_response, pb, transact_response};
 use tessera_map::Map;
-use tessera_model::{Failure, Reply, Request};
+use tessera_model::{Answer, Failure, Outcome, Reply, Request, Verdict};
 use tessera_node::{Deadline, Handle};
 use tokio::sync::mpsc;
 use tonic::Status;
@@ -37,7 +37,7 @@ impl Store {
         let (meant, hints) = (MeantCluster::of(&metadata)?, Hints::of(&metadata));
         let deadline = Deadline::after(Instant::now(), hints.timeout);
         match head.uri.path().strip_prefix(PATH) {
-            Some("Transact") => self.transact(call, meant, deadline).await,
+            Some("Transact") => self.transact(call, meant, deadline, hints).await,
             Some("GetOutcome") => self.get_outcome(call, meant, deadline).await,
             Some("TransactStream") => {
                 self.check_cluster(meant)?;
@@ -51,11 +51,30 @@ impl Store {
         meant.check(self.node.map().borrow().as_ref().map(Map::cluster))
     }
 
-    async fn transact(&self, call: &mut Call, meant: MeantCluster, deadline: Deadline) -> Result<(), Status> {
+    /// The answer to an empty transaction, if the request is a probe that need not run.
+    pub fn skip_probe(&self, request: &Request, hints: Hints) -> Option<Answer> {
+        (hints.is_probe && !request.writes() && self.node.is_in_touch()).then_some(())?;
+        let epoch = self.node.map().borrow().as_ref()?.epoch();
+        Some(Answer::Ran {
+            outcome: Outcome { verdict: Verdict::Committed, epoch, version: None },
+            results: vec![],
+        })
+    }
+
+    async fn transact(
+        &self,
+        call: &mut Call,
+        meant: MeantCluster,
+        deadline: Deadline,
+        hints: Hints,
+    ) -> Result<(), Status> {
         let message = call.only_message().await?;
         self.check_cluster(meant)?;
         let request = self.caller.admit(&Counted::from_wire(message)?.0)?;
-        let response = transact_response(call.attend(self.run(request, meant, deadline)).await?)?;
+        let response = transact_response(match self.skip_probe(&request, hints) {
+            Some(answer) => Ok(answer),
+            None => call.attend(self.run(request, meant, deadline)).await?,
+        })?;
         call.outgoing.send(&response)
     }
 

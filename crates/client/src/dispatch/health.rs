@@ -1,8 +1,8 @@
 //! What the client thinks of one node.
 //!
-//! A node is shunned when it goes quiet, breaks, or fails most of what it is given. It is trusted
-//! again once it answers several probes promptly. A probe is a real read, so it also fails on a
-//! node that is cut off from its peers or far behind them.
+//! A node is shunned when it goes quiet, breaks, or fails most of what it is given or is outrun on it. It is trusted
+//! again once it answers several probes promptly. A probe is a read, so it also fails on a node that is cut off from its
+//! peers or far behind them. A trusted node need not run it while it hears its peers, so probes add nothing to a busy one.
 
 use std::time::{Duration, Instant};
 

@@ -5,6 +5,7 @@
 
 mod admission;
 mod attempts;
+mod lag;
 mod map;
 mod peers;
 mod replicas;

@@ -1,0 +1,85 @@
+//! Lag explains lateness. What waits in a queue is on its way, and asking for it again would only lengthen the queue.
+
+use std::time::Duration;
+
+use tessera_map::{ClusterVersion, Electorate};
+use tessera_model::NodeId;
+
+use super::Context;
+use super::liveness::Liveness;
+use crate::flow::Lag;
+use crate::message::Message;
+
+impl Context {
+    pub fn note_wait(&mut self, wait: Duration) {
+        self.lag_gauge.note_wait(wait, self.clock.monotonic(), &self.timing);
+    }
+
+    /// What this turn's letters say of the node's lag.
+    pub fn lag_report(&self) -> Option<Message> {
+        let lag = self.lag_of(self.me);
+        (!lag.is_zero() && self.map.version() >= ClusterVersion::V8)
+            .then(|| Message::Lag(lag.as_micros().try_into().unwrap_or(u32::MAX)))
+    }
+
+    pub fn hear_of_lag(&mut self, from: NodeId, micros: u32) {
+        if let Some(peer) = self.links.liveness_mut(from) {
+            peer.on_lag(Duration::from_micros(micros.into()), self.clock.monotonic(), &self.timing);
+        }
+    }
+
+    fn lag(&self, node: NodeId) -> Lag {
+        if node == self.me {
+            self.lag_gauge.lag()
+        } else {
+            self.links.liveness(node).map(Liveness::lag).unwrap_or_default()
+        }
+    }
+
+    pub fn lag_of(&self, node: NodeId) -> Duration {
+        self.lag(node).at(self.now())
+    }
+
+    pub fn is_crowded(&self, node: NodeId) -> bool {
+        self.lag(node).is_crowded(self.now())
+    }
+
+    /// That of the slowest member of the fastest quorum.
+    pub fn quorum_lag(&self, electorate: &Electorate) -> Duration {
+        let lags = || electorate.holders().iter().map(|&node| self.lag_of(node));
+        if lags().all(|lag| lag.is_zero()) {
+            return Duration::ZERO;
+        }
+        let suffices =
+            |lag: &Duration| electorate.quorum(|node| self.lag_of(node) <= *lag && !self.is_absent(node));
+        lags().filter(suffices).min().unwrap_or_default()
+    }
+
+    /// [Suspects](Self::suspect) a peer that an attempt waits for, but less often while either node is crowded.
+    /// Nothing else backs off, since a quarantine ends by how soon a peer is found silent.
+    pub fn suspect_sparingly(&mut self, node: NodeId) {
+        if !self.is_spared(node) {
+            self.suspect(node);
+        }
+    }
+
+    /// A crowded peer that keeps writing is alive, and one that owes an echo has yet to read the last probe.
+    fn is_spared(&self, node: NodeId) -> bool {
+        let Some(link) = self.links.get(node) else { return false };
+        let (now, peer) = (self.now(), &link.liveness);
+        let is_crowded = peer.lag().is_crowded(now);
+        if !(is_crowded || self.is_crowded(self.me)) || !self.stranded.is_empty() || !link.stranded.is_empty()
+        {
+            return false;
+        }
+        let lags = self.lag_of(node) + self.lag_of(self.me);
+        let wanted = if is_crowded && now - peer.heard_at() < self.timing.tick() + lags * 2 {
+            Duration::MAX
+        } else if peer.owes_echo() {
+            peer.delay(now) * 3 / 4
+        } else {
+            Duration::ZERO
+        };
+        peer.probed_at().is_some_and(|at| now - at < self.timing.crowded_probe_pause(wanted, lags))
+    }
+}

@@ -1,0 +1,50 @@
+//! Leaving alone an attempt that is only as late as its nodes are.
+
+use std::time::Duration;
+
+use tessera_map::Electorate;
+
+use super::Evidence;
+use crate::attempt::{Route, ShareId};
+use crate::context::Context;
+use crate::replica::records::Work;
+
+pub(super) enum Lateness {
+    /// The attempt is to be left alone for so long.
+    Excused(Duration),
+    /// So much of its age is not explained.
+    Unexplained(Duration),
+}
+
+/// Lag explains no broken connection, and the system range is never kept waiting.
+pub(super) fn lateness(
+    context: &Context,
+    evidence: Evidence,
+    id: ShareId,
+    route: &Route,
+    work: &Work,
+) -> Lateness {
+    let (coordinator, age, timing) = (id.attempt.coordinator, context.now() - work.since, &context.timing);
+    if evidence.group.is_system() || context.silence(coordinator) == Duration::MAX {
+        return Lateness::Unexplained(age);
+    }
+    let ranges =
+        || route.partners(id.generation).chain([id.generation]).filter_map(|id| context.map.electorate(id));
+    let lag = ranges().map(|range| context.quorum_lag(range)).fold(context.lag_of(context.me), Ord::max);
+    let explained = timing.explained_age(lag);
+    if age < explained {
+        return Lateness::Excused((explained - age).min(timing.crowding_memory()));
+    }
+    let holds_up_others = || {
+        let outlook = evidence.executor.outlook(context, &work.execution);
+        evidence.group.range.step().is_some()
+            || outlook.scans() > 0
+            || outlook.cells().any(|(slot, _)| slot.queue.len() > 1)
+    };
+    let is_harmless = age < timing.harmless_age()
+        && ranges().flat_map(Electorate::holders).any(|&node| context.is_crowded(node))
+        && !context.is_disturbed_since(work.since)
+        && !context.is_quiet(coordinator)
+        && !holds_up_others();
+    if is_harmless { Lateness::Excused(timing.tick()) } else { Lateness::Unexplained(age - explained) }
+}

@@ -1,0 +1,47 @@
+//! What counts as lag, and how much lateness it explains.
+
+use std::time::Duration;
+
+use super::Timing;
+
+impl Timing {
+    /// A node lags if its letters have waited this long in every turn, for at least as long. Shorter waits are usual at
+    /// a busy node, and must not slow the discovery of a failure.
+    pub(crate) fn least_lag(&self) -> Duration {
+        self.quiet / 4
+    }
+
+    pub(crate) fn crowding_lag(&self) -> Duration {
+        self.quiet / 2
+    }
+
+    /// For how long after such a lag a node is crowded. What its lag explains is judged anew as often.
+    pub(crate) fn crowding_memory(&self) -> Duration {
+        self.fence
+    }
+
+    /// No node is believed to lag more.
+    pub(crate) fn credible_lag(&self) -> Duration {
+        self.straggler
+    }
+
+    /// A peer's lag explains nothing once its last letter is this old.
+    pub(crate) fn lag_memory(&self) -> Duration {
+        self.straggler * 2
+    }
+
+    /// For how long a replica leaves an attempt alone, each of whose messages may wait for so long.
+    pub(crate) fn explained_age(&self, lag: Duration) -> Duration {
+        (lag * 16).min(self.request)
+    }
+
+    /// The same for one that holds up nobody, and has a crowded replica.
+    pub(crate) fn harmless_age(&self) -> Duration {
+        self.fence
+    }
+
+    /// The least pause between probes while either node is crowded. `lags` is the sum of theirs.
+    pub(crate) fn crowded_probe_pause(&self, wanted: Duration, lags: Duration) -> Duration {
+        wanted.min(self.fence).max(lags * 4).min(self.straggler)
+    }
+}

@@ -1,0 +1,60 @@
+//! Lag explains lateness, but no failure for long.
+
+use tessera_protocol::report::Event;
+
+use super::*;
+
+const COORDINATOR: u32 = 7;
+const LAG: Duration = ms(40);
+
+/// These machines lag, and the coordinator goes silent once it has sent the shares of a write to both ranges.
+fn abandoned(lagging: &[u32], lag: Duration) -> Script {
+    let mut cluster = cluster(&[&[1, 2, 3], &[4, 5, 6]]);
+    lagging.iter().for_each(|&machine| cluster.report_wait(machine, lag));
+    for _ in 0..4 {
+        cluster.run_for(ms(20));
+        cluster.commit(COORDINATOR, &["k0", "k1"]);
+    }
+    cluster.run_for(ms(5));
+    cluster.discard(|parcel| parcel.to.0 == COORDINATOR);
+    cluster.append(COORDINATOR, &["k0", "k1"]);
+    cluster.run_for(ms(5));
+    cluster.isolate(&[COORDINATOR]);
+    cluster
+}
+
+fn wait_behind_it(mut cluster: Script) -> Duration {
+    let call = cluster.append(1, &["k0"]);
+    assert!(cluster.await_reply(call).is_ok());
+    let wait = cluster.await_wait(call);
+    cluster.finish();
+    wait
+}
+
+#[test]
+fn prompt_replicas_leave_an_attempt_alone_while_its_other_range_lags() {
+    let mut cluster = abandoned(&[4, 5, 6], LAG);
+    cluster.append(1, &["k0"]);
+    cluster.run_for(LAG * 15);
+    assert_eq!(cluster.count(Event::RecoveryStarted), 0);
+    assert!(wait_behind_it(cluster) < ms(200));
+}
+
+#[test]
+fn one_replica_that_claims_an_endless_lag_holds_up_nobody() {
+    assert!(wait_behind_it(abandoned(&[6], ms(3_600_000))) < ms(100));
+}
+
+#[test]
+fn a_coordinator_that_claims_an_endless_lag_is_not_waited_for_long() {
+    assert!((ms(100)..ms(1000)).contains(&wait_behind_it(abandoned(&[COORDINATOR], ms(3_600_000)))));
+}
+
+#[test]
+fn lag_does_not_explain_a_broken_connection() {
+    let mut cluster = abandoned(&[1, 2, 3, 4, 5, 6, COORDINATOR], LAG);
+    cluster.run_for(ms(30));
+    cluster.lift_all();
+    cluster.kill(COORDINATOR);
+    assert!(wait_behind_it(cluster) < ms(50));
+}

@@ -154,6 +154,20 @@ def test_an_overloaded_cluster_gets_a_bounded_number_of_resends(nodes: Scripted)
     assert len(nodes.writes) <= calls + RESENDS_SAVED_MAX + RESENDS_PER_SECOND * (time.monotonic() - began)
 
 
+def test_a_cluster_that_is_late_but_answers_probes_is_not_sent_every_call_twice(nodes: Scripted) -> None:
+    nodes.script, nodes.delay, calls = [StatusCode.OK], 0.9, 5
+    with Client(nodes.addresses, timeout=PATIENCE, slow=0.6) as client, ThreadPoolExecutor(calls) as threads:
+        assert all(receipt.committed for receipt in threads.map(client.transact, [WRITE] * calls))
+    assert len(nodes.writes) < 2 * calls
+
+
+def test_a_refusal_near_the_deadline_is_final(nodes: Scripted) -> None:
+    nodes.script, nodes.delay = [StatusCode.RESOURCE_EXHAUSTED], 1.6
+    with Client(nodes.addresses, slow=60) as client, pytest.raises(NotApplied):
+        client.transact(WRITE, timeout=3)
+    assert len(nodes.writes) == 1
+
+
 def ends_in_time(work: Callable[[], object]) -> bool:
     """It runs on a thread that the tests need not wait for if it hangs."""
     ended = Event()

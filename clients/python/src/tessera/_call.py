@@ -8,7 +8,8 @@ Of the reasons to send again, only the first is free:
 
 - Failover: the nodes that have the call have gone quiet, and a trusted one is at hand. This moves
   load without adding to it. So does the first retry after a node fails the call.
-- Hedge: the answer is late, though the node answers others.
+- Hedge: the answer is late, though the node answers others. That takes a second, unless trials show that
+  another node is faster.
 - Retry: the node was overloaded, or the call has failed before. It backs off first.
 """
 
@@ -27,6 +28,7 @@ from ._errors import Error, NotApplied, Rejected, Stale, Unknown
 from ._link import Link, Sending, failure_of
 from ._pace import Pace, backoff
 from ._transaction import RequestId
+from ._trials import PATIENCE
 
 # No other sending of the request has run either, or ever will.
 CONCLUSIVE = {StatusCode.INVALID_ARGUMENT, StatusCode.ALREADY_EXISTS}
@@ -51,12 +53,14 @@ class Call:
         candidates: Callable[[], Sequence[Link]],
         pace: Pace,
         in_doubt: bool = False,
+        home: bytes | None = None,
     ) -> None:
         """`id` is given if the request writes, or asks about one that does. It begins `in_doubt` if an
-        earlier call may have sent that id. `candidates` lists nodes, the best first.
+        earlier call may have sent that id. `candidates` lists nodes, the best first. Probes read beside `home`.
         """
         self._method, self._body, self._id = method, body, id
-        self._candidates, self._pace = candidates, pace
+        self._candidates, self._pace, self._home = candidates, pace, home
+        self._hedge_at = 0.0
         self._open: dict[Link, tuple[Sending, float]] = {}
         # In CPython 3.11, SimpleQueue.get waits for ever if its timeout passes just as it begins.
         self._ended: Queue[Link] = Queue()
@@ -106,10 +110,16 @@ class Call:
                 sending, sent = self._open.pop(link)
                 now, failure = time.monotonic(), failure_of(sending)
                 if failure is None:
-                    link.heard_at = now
-                    self._pace.verdict(now - sent, was_refused=bool(self._failures))
+                    self._answered(link, sent, now)
                     return sending.result()
-                due = now + self._failed(link, *failure)
+                due = self._hedge_at = now + self._failed(link, *failure)
+                if (
+                    failure[0] is StatusCode.RESOURCE_EXHAUSTED
+                    and not self._open
+                    and deadline - now < now - sent
+                ):
+                    # Sent again, it would stand at the end of a line that it has no time to get through.
+                    break
                 if self._rejection:
                     due = deadline = min(deadline, now + LAST_REJECTIONS) if self._open else now
             raise self._given_up(self._rejection or NotApplied(self._cause), lasting=bool(self._rejection))
@@ -124,6 +134,11 @@ class Call:
     def _send_another(self, now: float, deadline: float) -> float:
         """Returns how long to wait before trying this again."""
         hedge = self._pace.hedge
+        if now < self._hedge_at:
+            if self._home is not None:
+                for link, (_, sent) in self._open.items():
+                    link.check(self._home, sent)
+            return self._hedge_at - now
         quiet = [link for link, (_, sent) in self._open.items() if link.heard_at < sent <= now - hedge]
         for link in quiet:
             link.shun()
@@ -132,13 +147,30 @@ class Call:
         if best is None:
             return hedge
         stranded = bool(quiet) and len(quiet) == len(self._open) and len(self._failures) <= 1
-        if not (self._free or (stranded and best.trusted) or self._pace.spend()):
+        if not (self._free or (stranded and best.trusted) or self._afford(now)):
             return hedge
         self._free = False
         self._unexplained += 1
         sending = best.send(self._method, self._body, deadline - now, lambda _: self._ended.put(best))
         self._open[best] = sending, now
-        return hedge * (1 << min(len(self._open) - 1, 4))
+        self._hedge_at = now + hedge * (1 << min(len(self._open) - 1, 4))
+        return hedge / 3
+
+    def _afford(self, now: float) -> bool:
+        """Pays for a retry or a hedge, if it may be sent."""
+        late = [link for link, (_, sent) in self._open.items() if link.trusted and now - sent < PATIENCE]
+        if not (all(link.trials.allow_hedge(now) for link in late) and self._pace.spend()):
+            return False
+        for link in late:
+            link.trials.hedged(self._pace.hedge, now)
+        return True
+
+    def _answered(self, link: Link, sent: float, now: float) -> None:
+        link.answered(now)
+        for other, (_, asked) in self._open.items():
+            if now - asked > max(self._pace.hedge, 2 * (now - sent)):
+                other.outrun(self._pace.hedge, now)
+        self._pace.verdict(now - sent, was_refused=bool(self._failures))
 
     def _failed(self, link: Link, code: StatusCode, message: str) -> float:
         """Returns how long to wait before sending again, or raises what ends the call."""

@@ -64,7 +64,7 @@ class Cluster:
                     link.probe(home, self._pace.hedge)
             return links
 
-        return Call(method, body, id, candidates, self._pace, in_doubt).run(deadline)
+        return Call(method, body, id, candidates, self._pace, in_doubt, home).run(deadline)
 
     def refresh(self) -> None:
         known = self.routing

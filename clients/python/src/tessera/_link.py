@@ -1,7 +1,8 @@
 """The connection to one node, and what the client thinks of that node.
 
-A node is shunned when it goes quiet or breaks, and trusted again once it answers several probes
-promptly. A probe is a real read, so it also fails on a node that is cut off from its peers.
+A node is shunned when it goes quiet, breaks or keeps being outrun, and trusted again once it answers several
+probes promptly. A probe is a read, so it also fails on a node that is cut off from its peers. A trusted node
+need not run it while it hears its peers, so probes add nothing to a busy one.
 """
 
 from __future__ import annotations
@@ -15,6 +16,7 @@ from typing import TypeAlias
 import grpc
 
 from ._transaction import Transaction, seal
+from ._trials import Trials
 
 TRANSACT = "/tessera.v1.Store/Transact"
 GET_OUTCOME = "/tessera.v1.Store/GetOutcome"
@@ -24,6 +26,7 @@ ROUTING = "/tessera.v1.Admin/Routing"
 REFUSED = "tessera-refused"
 KEY_BYTES_MAX = 4096
 PROMPT_PROBES_NEEDED = 3
+DEFEATS_MAX = 8
 PROBE_PAUSE = 0.05
 PROBE_TIMEOUT = 0.5
 CHANNEL_OPTIONS = (
@@ -64,12 +67,21 @@ def failure_of(sending: Sending) -> tuple[grpc.StatusCode, str] | None:
     return (grpc.StatusCode.CANCELLED, "the call was cancelled") if error else None
 
 
+def probe_body(near: bytes) -> bytes:
+    """Reads an unused key beside one of the caller's, which its certificate therefore allows."""
+    _, _, request = seal(Transaction().get((near + b"\0tessera-probe")[:KEY_BYTES_MAX]))
+    return request.SerializeToString()
+
+
 class Link:
     def __init__(self, address: str, certs: Path | None, cluster: Callable[[], str | None]) -> None:
         """`cluster` gives the id that each call names, once that is known."""
         self.address = address
         self.trusted = True
         self.heard_at = 0.0
+        self.trials = Trials()
+        self._defeats = 0
+        self._checked_at = 0.0
         self._certs, self._cluster = certs, cluster
         self._certificates = read_certificates(certs) if certs else None
         self._channel = self._dial()
@@ -77,10 +89,18 @@ class Link:
         self._prompt_probes = 0
         self._probe_due = 0.0
 
-    def send(self, method: str, body: bytes, timeout: float, ended: Callable[[Sending], None]) -> Sending:
+    def send(
+        self,
+        method: str,
+        body: bytes,
+        timeout: float,
+        ended: Callable[[Sending], None],
+        skippable: bool = False,
+    ) -> Sending:
         call: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self._channel.unary_unary(method)
-        metadata = (("tessera-cluster", cluster),) if (cluster := self._cluster()) else ()
-        sending = call.future(body, timeout=timeout, metadata=metadata)
+        metadata = [("tessera-cluster", cluster)] if (cluster := self._cluster()) else []
+        metadata += [("tessera-probe", "1")] if skippable else []
+        sending = call.future(body, timeout=timeout, metadata=tuple(metadata))
         sending.add_done_callback(ended)
         return sending
 
@@ -88,8 +108,30 @@ class Link:
         with self._lock:
             self.trusted, self._prompt_probes = False, 0
 
+    def answered(self, now: float) -> None:
+        self.heard_at, self._defeats = now, 0
+
+    def outrun(self, late: float, now: float) -> None:
+        """A node that was asked later has answered far sooner."""
+        self.trials.won(late, now)
+        self._defeats += 1
+        if self._defeats >= DEFEATS_MAX:
+            self.shun()
+
+    def check(self, near: bytes, since: float) -> None:
+        """Asks for a sign of life, unless it has given one since that time, or been asked for one."""
+        if max(self.heard_at, self._checked_at) >= since:
+            return
+        self._checked_at = time.monotonic()
+
+        def ended(sending: Sending) -> None:
+            if failure_of(sending) is None:
+                self.heard_at = time.monotonic()
+
+        self.send(TRANSACT, probe_body(near), PROBE_TIMEOUT, ended, skippable=True)
+
     def probe(self, near: bytes, prompt: float) -> None:
-        """Reads an unused key beside one of the caller's, which its certificate therefore allows."""
+        """Lets a shunned node win trust back."""
         sent, timeout = time.monotonic(), max(PROBE_TIMEOUT, prompt)
         with self._lock:
             if self.trusted or sent < self._probe_due:
@@ -105,8 +147,7 @@ class Link:
                 self.trusted |= self._prompt_probes >= PROMPT_PROBES_NEEDED
                 self._probe_due = now + PROBE_PAUSE
 
-        _, _, request = seal(Transaction().get((near + b"\0tessera-probe")[:KEY_BYTES_MAX]))
-        self.send(TRANSACT, request.SerializeToString(), timeout, ended)
+        self.send(TRANSACT, probe_body(near), timeout, ended)
 
     def close(self) -> None:
         self._channel.close()

@@ -18,6 +18,10 @@ enum Conduct {
     Fails(Code),
     /// Fails what is for the [`TROUBLED`] range, and is prompt otherwise.
     FailsOneRange(Code),
+    /// Answers what is for that range after so many milliseconds, and is prompt otherwise.
+    LateInOneRange(u32),
+    /// Refuses each request when an eighth of its timeout is left.
+    KeepsInLine,
     Frozen,
     Dead,
 }
@@ -37,6 +41,8 @@ struct Tagged {
     tag: u64,
     #[prost(bytes, tag = "2")]
     request: Vec<u8>,
+    #[prost(uint32, tag = "3")]
+    timeout_ms: u32,
 }
 
 struct Node {
@@ -155,6 +161,7 @@ impl Node {
         let failure = |code: Code| Failure(pb::Failure { code: code.into(), message: String::new() });
         let (delay, usual, troubled) = match self.conduct {
             Conduct::Answers(delay) => (delay, answer.clone(), answer),
+            Conduct::LateInOneRange(_) | Conduct::KeepsInLine => (2, answer.clone(), answer),
             Conduct::Fails(code) => (0, failure(code), failure(code)),
             Conduct::FailsOneRange(code) => (2, answer, failure(code)),
             Conduct::Dead if self.inbox.drain(..).count() > 0 => {
@@ -162,10 +169,19 @@ impl Node {
             }
             Conduct::Dead | Conduct::Frozen => return,
         };
-        let is_due = |(request, came): &mut (Tagged, u32)| is_probe(request.tag) || ms >= *came + delay;
-        for (Tagged { tag, request }, _) in self.inbox.extract_if(.., is_due) {
-            let is_troubled = request.windows(TROUBLED.len()).any(|bytes| bytes == TROUBLED.as_bytes());
-            let result = Some(if is_troubled { &troubled } else { &usual }.clone());
+        let is_troubled =
+            |request: &[u8]| request.windows(TROUBLED.len()).any(|bytes| bytes == TROUBLED.as_bytes());
+        let is_due = |(request, came): &mut (Tagged, u32)| match self.conduct {
+            _ if is_probe(request.tag) => true,
+            Conduct::LateInOneRange(delay) if is_troubled(&request.request) => ms >= *came + delay,
+            Conduct::KeepsInLine => ms >= *came + request.timeout_ms / 8 * 7,
+            _ => ms >= *came + delay,
+        };
+        for (Tagged { tag, request, .. }, _) in self.inbox.extract_if(.., is_due) {
+            let result = Some(match self.conduct {
+                Conduct::KeepsInLine if !is_probe(tag) => failure(Code::ResourceExhausted),
+                _ => if is_troubled(&request) { &troubled } else { &usual }.clone(),
+            });
             dispatcher.receive(self.link, pb::TaggedResponse { tag, result });
         }
     }
@@ -223,6 +239,40 @@ fn resends_do_not_multiply_an_overload() {
         let sent: usize = world.run(4000, 20).iter().sum();
         assert!(sent < 88_000 + 3 * RESENDS_SAVED_MAX as usize, "{sent} sendings of 80,000 requests");
     }
+}
+
+#[test]
+fn a_key_that_is_late_everywhere_shuns_no_node_and_is_rarely_hedged() {
+    let mut world = World::new([Conduct::LateInOneRange(200); 3]);
+    world.run(100, 1);
+    world.doomed_are_reads = true;
+    let mut sent = [0; 3];
+    for (ms, doomed_per_ms) in [(1, 100), (199, 0)].repeat(20) {
+        world.doomed_per_ms = doomed_per_ms;
+        sent.iter_mut().zip(world.run(ms, 1)).for_each(|(sum, count)| *sum += count);
+    }
+    assert!(sent[0] == 6000 && sent[1] + sent[2] <= 20, "{sent:?}");
+}
+
+#[test]
+fn calls_that_one_node_sits_on_while_it_answers_others_are_hedged_soon() {
+    let mut world = World::new([Conduct::LateInOneRange(3000), PROMPT, PROMPT]);
+    world.run(100, 10);
+    world.doomed_per_ms = 200;
+    world.run(1, 10);
+    world.doomed_per_ms = 0;
+    world.run(50, 10);
+    assert!(world.doomed.iter_mut().all(|answer| answer.try_recv().is_ok_and(|ending| ending.is_ok())));
+}
+
+#[test]
+fn a_refusal_near_the_deadline_is_final() {
+    let mut world = World::new([Conduct::KeepsInLine, Conduct::Dead, Conduct::Dead]);
+    assert_eq!(world.run(1, 1)[0] + world.run(TIMEOUT_MS, 0)[0], 1);
+    let [(wait, Err(Undecided { in_doubt: false, .. }))] = world.ended[..] else {
+        panic!("{:?}", world.ended)
+    };
+    assert_eq!(wait, TIMEOUT_MS / 8 * 7);
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! Lag explains lateness, but no failure for long.
 
+use tessera_model::{Key, Operation};
 use tessera_protocol::report::Event;
+use tessera_sim::Trace;
 
 use super::*;
 
@@ -57,4 +59,26 @@ fn lag_does_not_explain_a_broken_connection() {
     cluster.lift_all();
     cluster.kill(COORDINATOR);
     assert!(wait_behind_it(cluster) < ms(50));
+}
+
+#[test]
+fn a_long_queue_of_quiet_adds_takes_no_more_only_if_its_nodes_are_crowded() {
+    let refused = [Duration::ZERO, LAG].map(|lag| {
+        let mut cluster = Script::traced(Plan { tallies: true, ..plan(&[&[1, 2, 3]]) }, Trace::default());
+        cluster.write(COORDINATOR, vec![], vec![Operation::Put(Key::new("k0"), 0.into())]);
+        cluster.run_for(ms(50));
+        for machine in 1..=3 {
+            cluster.delay(machine, ms(120));
+            cluster.report_wait(machine, lag);
+        }
+        let calls = Vec::from_iter((0..200).map(|_| {
+            cluster.run_for(ms(1));
+            cluster.write(COORDINATOR, vec![], vec![Operation::QuietAdd(Key::new("k0"), 1)])
+        }));
+        let refused = calls.into_iter().filter(|&call| cluster.await_reply(call).is_err()).count();
+        (1..=3).for_each(|machine| cluster.delay(machine, Duration::ZERO));
+        cluster.finish();
+        refused
+    });
+    assert!(refused[0] == 0 && (20..150).contains(&refused[1]), "{refused:?}");
 }

@@ -84,6 +84,26 @@ async fn a_stream_answers_each_request_once_however_many_are_sent() {
 }
 
 #[tokio::test]
+async fn a_write_runs_though_it_is_marked_as_a_probe_and_has_the_longest_timeout() {
+    let dev = Dev::start("--nodes 3");
+    let mut store = StoreClient::new(tessera_client::channel(&dev.address(), None).unwrap());
+    for sum in 1..=20 {
+        let add = Kind::Add(pb::Add { key: "key".into(), delta: 1, quiet: false });
+        let tagged = pb::TaggedRequest {
+            tag: 1,
+            request: Some(request(vec![add])),
+            timeout_ms: u32::MAX,
+            probe: true,
+        };
+        let batches = stream::iter([pb::RequestBatch { requests: vec![tagged] }]);
+        let mut answers = store.transact_stream(batches).await.unwrap().into_inner();
+        let result = answers.try_next().await.unwrap().unwrap().responses.remove(0).result;
+        let Some(Response(response)) = result else { panic!("{result:?}") };
+        assert_eq!(response.results[0].entries[0].value, sum.to_string());
+    }
+}
+
+#[tokio::test]
 async fn reflection_lists_the_services() {
     use reflection::server_reflection_request::MessageRequest;
     let dev = Dev::start("--nodes 3");

@@ -1,0 +1,57 @@
+# Lag explains lateness
+
+**Problem.** Replicas probe for an attempt that is 20 ms old, take a peer that is silent for 20 ms more for quiet, and then recover its attempts. That is right for a frozen node.
+For one that is only behind, each probe and recovery is more to read, so it stays behind. In the rig, sixty machines whose speeds differ threefold failed 2,000 of 40,000 transfers at a rate that they can carry.
+
+**Decision.** A node measures how long its letters wait, and says so. Chasing, silence and the probes for attempts allow for that. [protocol.md](../docs/protocol.md#overload-and-slowness) has the rules.
+
+## What it gains by itself
+
+All in the rig, with seed 0, a timeout of 2 s, each call sent once, and clean audits. A turn costs 0.05 ms. *Small* servers pay 0.1 ms a letter, 0.015 a message and 0.03 a request, and *large* ones 0.02, 0.008 and 0.01.
+The cells count calls that failed or were answered too late. "Deadline" is the caller's timeout, told to its node.
+
+| case | neither | deadline | lag | both |
+|---|--:|--:|--:|--:|
+| 60 small, speeds differ threefold, 8,000/s | 2,000 | 2,000 | 0 | 0 |
+| 120 small, one set of replicas ten times slower for 1 s | 198 | 132 | 126 | 103 |
+| its p99 for calls begun 1 to 2 s afterwards, in ms | endless | 968 | 155 | 150 |
+| 6 large, 12,000/s and seven times that for 2 s | 108,145 | 82,690 | 108,449 | 83,530 |
+| 6 large, 24,000/s, a pause of 50 ms | 0 | 0 | 0 | 0 |
+| 60 large, a merchant, 8,000/s and six times that for 2 s | 78,112 | 78,841 | 56,132 | 61,508 |
+
+So it helps where many nodes send to a few that are behind. Where a node is overloaded by its own clients it does nothing, since the intake already keeps that node's lag near 20 ms.
+No gain has been shown on real processes: four cores cannot hold enough nodes for some to bury others.
+
+## A calm queue needs a bound
+
+The last row is a collapse: two seconds after the surge, 441 of 8,000 calls a second were answered. Tallies that can pass were never refused, and each of sixty coordinators has room for 512 requests.
+With exact adds, on thirty nodes, the hot key's queue refused the excess, and all was normal within a second. So quiet adds had made this worse. A queue is *long* if it has more writers than an eighth of those lately served.
+
+| a calm queue refuses when | 30 nodes: failed | p50 and p99 from 0.75 s after | 60 nodes: failed | answered in the surge's second second | p50 and p99 from 1 s after |
+|---|--:|--:|--:|--:|--:|
+| never | 11,543 | 569, endless | 61,508 | 20,876 | endless |
+| (exact adds, and neither change) | 21,901 | 6, 13 | | | |
+| it is long, and its first is 80 ms old | 17,262 | 5, 12 | | | |
+| **the same, and the node is crowded** | 15,923 | 5, 12 | 45,873 | 24,844 | 54, 149 |
+| it is long, and the node is crowded | 15,993 | 5, 12 | 46,601 | 24,180 | 55, 146 |
+| it has 64 writers, and the node lags 40 ms | 12,992 | 6, 245 | 42,146 | 26,601 | 88, endless |
+| the same with 80 ms | 12,154 | 7, 403 | | | |
+
+Before the surge those waits were 5 and 14 ms on thirty nodes, and 52 and 180 on sixty. The chosen rule adds no number of its own, and recovers at once. Without the crowding, a pile of transfers in doubt on a
+healthy node would close the key. The last two fail fewer in the surge, but recover later. With a timeout of 150 ms, the sixty answered 23,166 a second in time with the bound, and 9,585 without.
+
+The bound is for one key. Many coordinators that flood one *range* over many keys still meet nothing but the limits on memory.
+
+## Choices
+
+- **Under 10 ms there is no lag.** The prototype counted any wait. A healthy node near its peak has turns of 2 or 3 ms, and sixteen of those would double the time to find a frozen coordinator. Its letters also stay as they were. This was reasoned, not timed.
+- **A message, not a field.** `Message::Lag` ends each letter of a node that lags, from cluster version 8 on. Before that a node allows only for its own lag.
+- **Waits in sockets.** The core thread reads them only between turns, so a turn with letters counts the length of the turn before. The prototype read the thread's CPU time, at a system call a turn.
+  Wall time also counts the wait for a processor, which makes letters just as late. Taking the least over two periods keeps one pause from counting.
+- **Only the probes for attempts back off.** In the prototype, backing off for all broke six scripts, two with needless halts, since a quarantine goes by the pace of probes. They do not back off where either node has a stranded replica, either.
+- **The wait for piled-up letters stays.** It keeps a paused node from condemning a needed disk.
+- **A false lag** is believed up to a second, and one replica's never explains an attempt, since a quorum's lag counts.
+
+**A wrong guess.** At first the pause between looks went by an attempt's whole age. After 640 ms that lag had explained, the first probe's silence was then looked at only 160 ms later, and a script found it. It now goes by the unexplained part.
+
+**What it costs.** A node that freezes while its peers lag 20 ms holds up its keys for about half a second, and not for 40 ms. A broken connection is still acted on at once.

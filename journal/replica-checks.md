@@ -48,7 +48,7 @@ Lists cost the same for each attempt however many requests it carries, while has
 ## What is left
 
 - A hash has 16 bits, so one use in 65,535 misses a wrong row. The next write to it gives another chance.
-- If only the wrong replica has applied an attempt, since a tally was calm there alone, there is nothing to compare yet, and a straggler can replay that effect.
+- If only the wrong replica has applied an attempt, since a tally was calm there alone, there is nothing to compare yet, and a straggler can replay that effect, [unless a sound replica has blocks for it](bug-straggler-replays-an-overdraft.md).
 - A copy that was taken before the wrong row's first use has it too, and the two then outvote the sound replica. That is why an outvoted replica keeps its old rows.
 - A third replica that replayed the attempt, or needs a copy, cannot settle it, so an operator must.
 - Seeds plant one row, in a storm of their own in which only the wrong replica's machine fails.

@@ -91,3 +91,5 @@ An earlier try on four cores of a crowded machine, with 1,024 clients, was too n
 - A read, and the pages of any scan, rest on one replica. So do the values of a write whose second part was lost and replaced by a ruling.
 - A copy from a wrong replica that stays in the set gives the wrong row a majority. Only comparing cold rows before they are copied could prevent that.
 - With one replica absent and another abstaining, the third is believed.
+
+[A second reading](second-reading-of-wrong-rows.md) found three bugs. Abstentions now lapse, and a replica's own part decides between fellows that differ.

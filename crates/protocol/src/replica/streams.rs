@@ -29,6 +29,9 @@ use crate::floor::{Fence, Fences};
 use crate::message::Notice;
 use crate::report::Event;
 
+/// A stream that is held up behind this many notices is cheaper to begin again.
+const NOTICES_MAX: usize = 1 << 20;
+
 /// One for each holder. A replica hears itself as it hears the others, once its word is synced.
 pub(super) struct Streams(Vec<Stream>);
 
@@ -93,6 +96,13 @@ impl Stream {
 
     fn is_followed(&self) -> bool {
         self.is_live() && self.notices.is_empty()
+    }
+
+    fn line_up(&mut self, notice: Notice) {
+        self.notices.push_back(notice);
+        if self.notices.len() > NOTICES_MAX {
+            self.break_off();
+        }
     }
 
     fn break_off(&mut self) {
@@ -203,6 +213,14 @@ impl Streams {
         }
         let last = stream.subscribed_at.replace(context.now());
         last.is_none_or(|last| context.now() - last >= context.timing.quiet)
+    }
+
+    /// Returns false unless the holder's stream is held up, so that the notice can only wait.
+    pub fn line_up(&mut self, node: NodeId, notice: Notice) -> bool {
+        self.of_mut(node)
+            .filter(|stream| !stream.notices.is_empty())
+            .map(|stream| stream.line_up(notice))
+            .is_some()
     }
 
     pub fn go_live(&mut self, node: NodeId) {

@@ -11,8 +11,6 @@ use crate::replica::floors::FloorTracker;
 use crate::replica::group::Group;
 use crate::replica::records::Records;
 
-/// A stream that is held up behind this many notices is cheaper to begin again.
-const NOTICES_MAX: usize = 1 << 20;
 /// How far into a stream one tick looks for missing bodies.
 const FETCHES_MAX: usize = 4096;
 const FETCHES_FEW: usize = 32;
@@ -32,10 +30,7 @@ impl Listener<'_> {
         let follows_on = self.streams.0[index].is_followed() && self.heed(context, index, notice);
         let stream = &mut self.streams.0[index];
         if !follows_on && stream.is_live() {
-            stream.notices.push_back(notice);
-            if stream.notices.len() > NOTICES_MAX {
-                stream.break_off();
-            }
+            stream.line_up(notice);
         }
     }
 

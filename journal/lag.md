@@ -32,13 +32,17 @@ With exact adds, on thirty nodes, the hot key's queue refused the excess, and al
 | never | 11,543 | 569, endless | 61,508 | 20,876 | endless |
 | (exact adds, and neither change) | 21,901 | 6, 13 | | | |
 | it is long, and its first is 80 ms old | 17,262 | 5, 12 | | | |
-| **the same, and the node is crowded** | 15,923 | 5, 12 | 45,873 | 24,844 | 54, 149 |
+| the same, and the node is crowded | 15,923 | 5, 12 | 45,873 | 24,844 | 54, 149 |
+| **the same, but the node lags 80 ms** | 10,905 | 20, 636 | 41,431 | 28,004 | 120, 853 |
+| the same with 160 ms | 10,949 | 21, 711 | 41,988 | 26,642 | 123, 881 |
 | it is long, and the node is crowded | 15,993 | 5, 12 | 46,601 | 24,180 | 55, 146 |
 | it has 64 writers, and the node lags 40 ms | 12,992 | 6, 245 | 42,146 | 26,601 | 88, endless |
 | the same with 80 ms | 12,154 | 7, 403 | | | |
 
-Before the surge those waits were 5 and 14 ms on thirty nodes, and 52 and 180 on sixty. The chosen rule adds no number of its own, and recovers at once. Without the crowding, a pile of transfers in doubt on a
-healthy node would close the key. The last two fail fewer in the surge, but recover later. With a timeout of 150 ms, the sixty answered 23,166 a second in time with the bound, and 9,585 without.
+Before the surge those waits were 5 and 14 ms on thirty nodes, and 52 and 180 on sixty. Without a condition on the node, a pile of transfers in doubt would close the key.
+
+**I first chose crowding, since it recovers at once, and real processes showed that to be wrong.** Three nodes that their own clients saturate are crowded too, although their intakes hold the excess. Under a Zipf load they
+refused 27,655 votes in 20 s, against 692 without the bound, and thousands after a mere pause. With 80 ms it was 103 in 8 s. That rule also fails the fewest calls in the rig, and its backlog takes a second or two longer to clear.
 
 The bound is for one key. Many coordinators that flood one *range* over many keys still meet nothing but the limits on memory.
 

@@ -20,6 +20,11 @@ impl Timing {
         self.fence
     }
 
+    /// A node's own requests wait long before it lags so much. So other coordinators are sending it more than it can do.
+    pub(crate) fn flooded_lag(&self) -> Duration {
+        self.quiet * 2
+    }
+
     /// No node is believed to lag more.
     pub(crate) fn credible_lag(&self) -> Duration {
         self.straggler

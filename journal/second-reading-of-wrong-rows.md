@@ -34,3 +34,8 @@ Seeds that plant a wrong row fail only the wrong replica's machine. All three bu
 | a withdrawn page condemns a sound replica | pages count only if a quorum confirms after the last has come |
 | replicas differ on a deadline, or a resend fails by it | one range judges it, by the decided timestamp, and a recorded outcome comes before all guards |
 | a resend gets another version | the outcome row has the version of the attempt that ran, and the coordinator compares it between two replicas as a value |
+
+## A mistake of the simulator
+
+Seed 771 failed with "the accounts cannot be used". Its last transaction lay in one range, and the wrong replica answered that an add had failed, which the promise allows. The others had committed it.
+The simulator now sends the same request once more after the cluster has settled, and still demands that it has committed.

@@ -229,3 +229,37 @@ fn a_read_that_is_stuck_in_another_range_is_withdrawn_in_the_end() {
     assert_eq!(cluster.await_reply(read), Err(Failure::Overloaded));
     cluster.finish();
 }
+
+/// An add to `k0` is late by 400 ms. A scan of both ranges waits for it, and another add waits for the scan.
+fn a_wide_scan_is_answered(before: fn(&mut Script), after: fn(&mut Script)) {
+    let mut cluster = bank(&[&[1, 2, 3], &[5, 6, 7]], 1 << 20);
+    let late = cluster.hold(|parcel| (5..=7).contains(&parcel.from.0) && parcel.to.0 <= 3);
+    add(&mut cluster, 8, &[("k0", 7), ("k1", 7)]);
+    cluster.run_for(ms(30));
+    before(&mut cluster);
+    let span = Span { start: Key::new("k0"), end: Key::new("k1z") };
+    let operations = vec![Operation::Scan(Scan { span, limit: 9, reverse: false })];
+    let scan = cluster.submit(4, Request::Transact(Transaction { operations, ..Transaction::default() }));
+    cluster.run_for(ms(2));
+    after(&mut cluster);
+    cluster.run_for(ms(2));
+    let behind = add(&mut cluster, 2, &[("k0", 1)]);
+    cluster.run_for(ms(400));
+    cluster.lift(late);
+    assert!(cluster.await_reply(scan).is_ok());
+    assert_eq!(verdict(&mut cluster, behind), Verdict::Committed);
+    assert_eq!(cluster.count(Event::ReadWithdrawn), 0);
+    cluster.finish();
+}
+
+/// `Q6-wide-scans-yield`.
+#[test]
+fn a_scan_over_several_ranges_gets_its_turn_behind_an_add_that_was_passed() {
+    a_wide_scan_is_answered(|cluster| commit(cluster, 2, &[("k0", 1)]), |_| {});
+}
+
+/// `Q6-fences-wide-scans`.
+#[test]
+fn a_scan_over_several_ranges_is_not_ended_by_the_fence_of_a_later_read() {
+    a_wide_scan_is_answered(|_| {}, |cluster| _ = cluster.get(9, &["k0"]));
+}

@@ -1,0 +1,37 @@
+# Quiet adds starved scans over several ranges
+
+The harness's scenario `lossy-majority` failed with seed 557374828, once its workload had quiet adds. One replica is dead, the other two keep losing their links, and a scan of all keys must still get through. None did for 90 s.
+Before tallies a trial took 4.5 to 6 s. Seeds and scripts had passed, since their faults end and their last reads come afterwards.
+
+## The cause
+
+[Tallies](tallies.md) take an add that is 20 ms late for one in doubt. They then refuse the reads behind it, and withdraw those that wait. A read of one key can try again, and be lucky. But while links are bad some add is always late,
+and a scan over several ranges needs luck in all of them at once.
+
+| build | time of a trial |
+|---|---|
+| as it was | 70, 56, 22, 7 and 6 s, and then over 90 |
+| such a scan is neither refused nor withdrawn for a late add | 65 s, and I stopped the run |
+| and no later read is fenced while that scan is unconfirmed | 1.2 to 3.1 s, in six trials |
+| the same build, with no quiet adds in the workload | 1.8 to 8.9 s, and once 45 s |
+
+These are single runs on a busy host. Only the third had its cores to itself, so the table may overstate the last step's gain.
+
+**My first guess was only half right.** I blamed the refusals. But each node's counters showed 6,000 withdrawn reads and 16,000 fenced scans in about two minutes. A withdrawal raises a fence, which is one timestamp for its generation,
+so the small reads' withdrawals kept ending the wide scan before it could be confirmed.
+
+## Options
+
+| | |
+|---|---|
+| Wait 5 s for every read, as for scans | deletes two timers. But one read behind an add in doubt would stop a hot account for 5 s, which is what tallies are there to prevent |
+| Give a read more patience at each try | with many readers that comes to the same |
+| Withdraw one attempt, with a promise of its own in place of a fence | the best, since nothing else would be ended. The promise must outlast restarts, rollbacks and forgetting, as a fence does. Not built |
+| **Scans over several ranges keep the rules that they had before tallies** | chosen. It is only advice, and no answer depends on it |
+
+## Cost
+
+A scan over several ranges that meets an add in doubt holds the quiet adds behind it for up to 5 s, as it would hold exact ones. Reads in its ranges are not withdrawn meanwhile. Once the add is 5 s old, such scans are refused.
+Reads of named keys, and scans within one range, can still be refused for as long as some add to their keys is late.
+
+**Tests.** The two scripts `a_scan_over_several_ranges…`, and the mutants `Q6-wide-scans-yield` and `Q6-fences-wide-scans`.

@@ -199,6 +199,9 @@ class Cluster:
         command += [f"--nodes={shape.nodes}", f"--ranges={shape.ranges}", f"--base-port={options.base_port}"]
         command += [f"--zones={shape.zones}"]
         with ExitStack() as disks, (self.folder / "log").open("w") as log:
+            # The shim must be told where the anchors are, since it spares them.
+            anchors = tempfile.TemporaryDirectory(prefix="tessera-anchors-", dir="/dev/shm")
+            os.environ["TESSERA_ANCHORS"] = disks.enter_context(anchors)
             self.caps = [
                 disks.enter_context(
                     capped_disk(self.listing.with_name(f"n{number}"), self.folder / f"disk{number}", shape.disk_bytes)

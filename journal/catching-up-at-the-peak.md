@@ -38,11 +38,33 @@ In that run the returned node had time to spare and was waiting for blocks, whic
 With the host busier still, and before that window, a freeze and a cut-off at 10,000 had a p99 of 3,686 and 5,243 ms, and the frozen node was not current after ten seconds.
 Prototypes timed alone had p99s of 930 and 1,868 ms with the cheap scrape, and 160 and 186 with paced summaries, against 1,360 and 848.
 
+## All of it together
+
+Three nodes had one shared core each, 300 ranges and 200,000 accounts, and one was away for 8 s of 20. The host's load was 100 to 135. These are all the runs of that length, in order, and every audit was clean.
+CPU is that of all servers, and shows how much the host's speed varied.
+
+| fault | rate | p99, ms | stall, ms | given up | current after, s | CPU for a transfer, µs |
+|---|---|---|---|---|---|---|
+| kill | 8,000 | 38 | 98 | 0 | 3.1 | 211 |
+| freeze | 8,000 | 38 | 111 | 0 | 2.1 | 241 |
+| cut-off | 8,000 | 8,716 | 2,016 | 570 | 8.0 | 291 |
+| a crash with no return | 8,000 | endless | 971 | 7,014 | | 276 |
+| a crash with no return | 8,000 | endless | 1,296 | 8,236 | | 302 |
+| cut-off | 8,000 | endless | 1,204 | 5,951 | 5.0 | 354 |
+| stalled disk | 4,000 | 229 | 433 | 0 | 3.0 | 544 |
+| cut-off | 4,000 | 1,376 | 978 | 0 | 4.6 | 495 |
+
+The two crashes were meant to be stalled disks. The benchmark did not tell its shim where the anchors are, and the shim then read a null pointer at the first stalled write. That is mended.
+
+In the bad runs whose timelines I read, the survivors' protocol threads were running or waiting for a core nearly all the time, so those were not at 70% of capacity. They still show what is left.
+In the last one the return tipped two nearly full survivors over, with turns of up to 100 ms. They then refused votes for four seconds, and the clients' back-off made the long waits.
+**No run has shown a cut-off or a stalled disk with a p99 under 50 ms.**
+
 ## Choices
 
 - **Stuck attempts.** The prototype stopped at a range's first attempt that was too young. Attempts are in the order of their ids and not of their ages, so that could miss the oldest. A heap of ages is exact, and describes only what it hands out.
 - **Jams.** The prototype kept a replica from refusing for two seconds after a block. Its queues are long because its streams wait for old bodies, and that can be seen directly, with no timer.
-- **Ignoring new attempts had been tried, and had caused thousands of refusals.** Such a replica lacks the last second's bodies when it becomes current, which is just the case above. With that closed, the runs had no more than a few dozen refused votes.
+- **Ignoring new attempts had been tried, and had caused thousands of refusals.** Such a replica lacks the last second's bodies when it becomes current, which is just the case above. With that closed, the one kill in which I counted them had some twenty refused votes.
   It is silent and does not refuse, since a refusal would make the coordinator give up. It is passive only while its node replays many blocks at once, so a coordinator that reaches no other quorum does not wait for long.
 
 ## Still open

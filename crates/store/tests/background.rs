@@ -67,7 +67,7 @@ fn a_large_copy_keeps_no_files_of_its_own_once_the_journal_is_trimmed() {
     let (store, folder) = open();
     stage_a_copy(&store);
     apply(&store, StoreEdit::Install(COPY, Span::data()));
-    store.flush().and_then(|()| store.release(store.mark())).unwrap();
+    store.flush().and_then(|()| store.release(store.mark().next())).unwrap();
     eventually(|| fs::read_dir(folder.path().join("staged")).unwrap().count() == 0);
 }
 

@@ -174,6 +174,8 @@ fn a_manifest_whose_end_is_read_as_zeros_has_no_table_of_a_recent_copy_deleted()
     store.bulk(BulkWork::Seal(copy)).unwrap();
     let install = [StoreBatch { position: Position(1), edits: vec![StoreEdit::Install(copy, Span::data())] }];
     store.write(&install).and_then(|()| store.flush()).unwrap();
+    // The install may follow the checkpoint within the batch at which the journal starts.
+    store.release(Position(1)).unwrap();
     drop(store);
     let sound = fs::read(&manifest).unwrap();
     harmed.resize(sound.len(), 0);
@@ -201,7 +203,7 @@ fn an_installed_copy_stays_through_flushes_and_restarts_until_the_journal_is_tri
     drop(store);
     let store = open();
     assert_eq!(read(&store), Some(Value::new("copied")));
-    for (trimmed, stays) in [(1, true), (2, false)] {
+    for (trimmed, stays) in [(1, true), (2, true), (3, false)] {
         store.release(Position(trimmed)).unwrap();
         assert_eq!(staged.exists(), stays);
     }

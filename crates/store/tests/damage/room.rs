@@ -119,7 +119,7 @@ fn hide_rows_above_tombstones(disk: &mut Disk) -> Fault {
     open_without_room(disk);
     install(disk, 11, 200..530, 2);
     install(disk, 12, 10..290, 3);
-    disk.store().release(disk.store().mark()).unwrap();
+    disk.store().release(disk.store().mark().next()).unwrap();
     disk.store = None;
     let has_them = |table: &PathBuf| find(table, &label(3)).and(find(table, b"rocksdb.")).is_some();
     let fault = Fault::new(&disk.files("rows-v2", ".sst").into_iter().find(has_them).unwrap(), 0..SECTOR);

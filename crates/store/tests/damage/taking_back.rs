@@ -476,3 +476,22 @@ fn rows_whose_later_writes_were_hidden_too_come_back() {
         Vec::from_iter((0..ROWS).map(|key| (key != 50).then_some(3)))
     );
 }
+
+/// The first originals are still there, and can be read. They lack the write between the two losses.
+#[test]
+fn originals_that_have_stayed_undo_no_write_at_the_next_loss() {
+    let mut disk = Disk::new();
+    drop(hide(&mut disk));
+    disk.reopen(&[]);
+    assert!(disk.lost.is_empty() && !disk.files("damaged", "originals").is_empty());
+    disk.write(StoreEdit::Write(put(0..ROWS, 3))).unwrap();
+    disk.store().flush().unwrap();
+    disk.store = None;
+    let tables = disk.files("rows-v2", ".sst").into_iter().filter(|table| find(table, &label(3)).is_some());
+    let faults = Vec::from_iter(tables.map(|table| Fault::new(&table, SECTOR..8 * SECTOR)));
+    disk.repair(&Error::Corrupt("a compaction met it".into()), &[]);
+    assert!(disk.lost.iter().any(|lost| lost.overlaps(&span(50..51))));
+    drop(faults);
+    disk.reopen(&[]);
+    assert_eq!((disk.lost.len(), labels(&disk, 50..51)), (0, vec![Some(3)]));
+}

@@ -50,7 +50,7 @@ The same reader gets each enum's list of variants from serde, so a variant witho
 ## Figures
 
 `scripts/upgrade/roll.py` ran three times, on successive builds: five nodes and the generator on four cores of a host whose load was 70 to 100, with 2,000 transfers and a move a second for 90 s, through 15 restarts and the finalizing.
-A stall is a time in which no transfer commits. No run had an error, and each audit held.
+A stall is a time in which one range has transfers waiting and answers none. No run had an error, and each audit held.
 
 | run | longest stall | p99 | slowest transfer | moves completed, failed | refusals that the client resent |
 |---|---|---|---|---|---|
@@ -58,7 +58,7 @@ A stall is a time in which no transfer commits. No run had an error, and each au
 | 2 | 85 ms | 55 ms | 309 ms | 86, 3 | 994 |
 | 3 | 89 ms | 57 ms | 676 ms | 89, 0 | 1,366 |
 
-The slowest transfers, the refusals and the failed moves were not traced. The script now prints why a move failed. There was no run on a quiet host, and none with plain restarts to compare with.
+The slowest transfers and the refusals were not traced. [Later runs](breaking-addresses-and-upgrades.md#upgrades) explain the failed moves. There was no run on a quiet host, and none with plain restarts to compare with.
 
 The harness of `83d66be6` ran with a wrapper that drew one of the two builds at each start of a node, at version 7. It kept every promise over 247,302 calls, 59 faults, 172 moves and 74 starts.
 An earlier run with the same seed kept them for five rounds, and ended in the sixth when a node got SIGHUP as the shell that had started it closed.

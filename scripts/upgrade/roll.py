@@ -1,8 +1,10 @@
 #!/usr/bin/env python3
 """Upgrades a cluster of the older release node by node, rolls it back, upgrades it again and finalizes.
 
-All the while it commits audited transfers and moves a range a second. An error, a failed audit or a stall
-of over 250 ms fails the run. At the end the older release must refuse a folder, and be refused as a peer.
+All the while it commits audited transfers and moves a range a second. An error or a failed audit
+fails the run. So does any one range that has transfers waiting and answers none for over 250 ms, and a move
+that fails although its newcomer was running.
+At the end the older release must refuse a folder, and be refused as a peer.
 """
 
 import argparse
@@ -33,14 +35,23 @@ def build_old() -> Path:
     return source / "target/release/tessera"
 
 
-def roll(cluster: Cluster, binary: Path, pause: float) -> None:
+def failed_moves(cluster: Cluster) -> list[str]:
+    return [line.strip() for line in cluster.log("commands").splitlines() if "the move of range" in line]
+
+
+def roll(cluster: Cluster, binary: Path, pause: float) -> int:
+    """Returns how many moves have failed because the benchmark asked the node that was restarting."""
+    unheard = 0
     for name in NAMES:
+        before = len(failed_moves(cluster))
         cluster.stop(name)
         cluster.start(name, binary)
         cluster.await_ready(name)
         if name != NAMES[-1]:
             cluster.run("upgrade finalize", code=4)
         time.sleep(pause)
+        unheard += sum(f"failed: {name}" in line for line in failed_moves(cluster)[before:])
+    return unheard
 
 
 def check_refusals(cluster: Cluster, old: Path) -> None:
@@ -76,10 +87,10 @@ def main() -> None:
 
         cluster.command = new
         load, began = cluster.spawn(f"{transfers} --seconds {options.seconds}"), time.monotonic()
-        pause = options.seconds / 30
+        pause, unheard = options.seconds / 30, 0
         time.sleep(pause)
         for done, binary in [("upgraded", new), ("rolled back", old), ("upgraded again", new)]:
-            roll(cluster, binary, pause)
+            unheard += roll(cluster, binary, pause)
             print(f"{time.monotonic() - began:5.1f} s: {done}", file=sys.stderr)
         cluster.run("upgrade finalize")
         print(f"{time.monotonic() - began:5.1f} s: finalized", file=sys.stderr)
@@ -88,7 +99,7 @@ def main() -> None:
 
         output, _ = load.communicate(timeout=options.seconds + PATIENCE_SECONDS)
         print(output, end="")
-        sys.stderr.writelines(line for line in cluster.log("commands").splitlines(True) if "failed" in line)
+        sys.stderr.writelines(f"{line}\n" for line in failed_moves(cluster))
         cluster.run("check --dry-run")
         check_refusals(cluster, old)
         for name in NAMES:
@@ -100,8 +111,12 @@ def main() -> None:
             sys.exit("a transfer or the audit has failed")
         if result["moves_completed"] < options.seconds / 2:
             sys.exit("too few ranges have moved")
+        if result["moves_failed"] > unheard:
+            sys.exit("a move has failed although its newcomer was running")
+        if not result["multi_range_share"]:
+            sys.exit("the accounts lie in one range, so no other's stall would show")
         if result["longest_stall_ms"] > STALL_MS_MAX:
-            sys.exit(f"transfers have stalled for over {STALL_MS_MAX} ms")
+            sys.exit(f"a range has stalled for over {STALL_MS_MAX} ms")
 
 
 if __name__ == "__main__":

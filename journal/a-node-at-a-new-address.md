@@ -27,7 +27,7 @@ A new map used to reset every link to its address, which would have undone this 
 
 ## What seeds found
 
-For two runs of 600 seeds, the simulator was changed to give a node a new address at every second restart, some 4,800 times in a run. That change is not kept, since it would shift every seed.
+For two runs of 600 seeds, the simulator was changed to give a node a new address at every second restart, some 4,800 times in a run. That is now `run --renumber`, which shifts no ordinary seed.
 The first design had passed its scripts, and failed 27 of these seeds. Two changes left 5.
 
 | wrong guess | how it showed | now |
@@ -36,7 +36,7 @@ The first design had passed its scripts, and failed 27 of these seeds. Two chang
 | A letter two gossip periods after a rival's first shows that the old life runs | Three sound nodes were told to end | Only the echo of a later probe shows it, and a boot that was adopted is always followed |
 
 In four of the five, an empty node cannot join. In the two that were traced, it keeps applying to seeds that have moved since it started, so `join` must be kept current.
-The fifth loses writes with `strict-restarts` off: a restored disk goes on before its witness hears it, and its ranges halt later. That setting allows this, and a new address widens the gap by the time that a peer takes to find the old one down.
+The fifth loses writes with `strict-restarts` off: a restored disk goes on before its witness hears it, and its ranges halt later. That setting allows this, and a new address widened the gap by the time that a peer takes to find the old one down, [until all peers waited alike](bug-copy-taken-for-an-idle-node.md).
 No seed with strict restarts gave a wrong answer. The simulator cannot run a node beside its copy or its heir; the first is tested on real processes, and the second is not tested.
 
 ## Names

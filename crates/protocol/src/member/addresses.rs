@@ -5,7 +5,7 @@
 //! corrects the map. None of this waits for the system range, whose replicas may all have moved.
 
 use tessera_map::{Address, Change, ClusterVersion, Profile};
-use tessera_model::{BootId, ClusterId, NodeId};
+use tessera_model::{BootId, ClusterId, Instant, NodeId};
 
 use crate::context::Context;
 use crate::envelope::{Contents, Letter};
@@ -16,8 +16,15 @@ pub(super) struct Addresses {
     peer: Address,
     client: Address,
     seeds: Vec<Address>,
-    /// The boots that have written from elsewhere while their members seemed to run, and in which turn each first did.
-    rivals: HashMap<NodeId, (BootId, u64)>,
+    rivals: HashMap<NodeId, Rival>,
+}
+
+/// A boot that writes from another address than its member's, and when it first did.
+#[derive(Clone, Copy)]
+struct Rival {
+    boot: BootId,
+    turn: u64,
+    at: Instant,
 }
 
 /// The node's own.
@@ -60,7 +67,9 @@ impl Addresses {
 
     /// Once in each gossip period. Whoever is at a peer's former address may be a member too.
     pub fn look_for_peers(&self, context: &mut Context) {
-        if self.has_moved(context) {
+        // A peer that has moved does not write to a lost member first.
+        let is_lost = !context.map.is_present(context.me) && context.map.version() >= ClusterVersion::V8;
+        if self.has_moved(context) || is_lost {
             let members = Vec::from_iter(context.map.members().map(|member| member.id));
             let peer = context.random.choice(members).and_then(|node| current(context, node)).cloned();
             for address in context.random.choice(&self.seeds).cloned().into_iter().chain(peer) {
@@ -70,8 +79,9 @@ impl Addresses {
         }
     }
 
-    pub fn on_runs_elsewhere(&self, context: &mut Context, boot: BootId, address: Address) {
-        if boot == context.boot {
+    /// A member that was given up may be repeating what a removed node has told it.
+    pub fn on_runs_elsewhere(&self, context: &mut Context, from: NodeId, boot: BootId, address: Address) {
+        if boot == context.boot && context.map.is_present(from) {
             context.output.exit = Some(Exit::RunsElsewhere(address));
         }
     }
@@ -86,13 +96,18 @@ impl Addresses {
         if adopted.is_some_and(|(seen, _)| seen.boot == boot) {
             return true;
         }
-        let Some(address) = runs_apart_from(context, from, &letter.reply_to) else { return true };
-        let earlier = self.rivals.get(&from).copied().filter(|(rival, _)| *rival == boot);
-        let since = earlier.map_or(context.turn(), |(_, since)| since);
-        self.rivals.insert(from, (boot, since));
+        let Some(address) = other_address(context, from, &letter.reply_to) else { return true };
+        let earlier = self.rivals.get(&from).copied().filter(|rival| rival.boot == boot);
+        let rival = earlier.unwrap_or(Rival { boot, turn: context.turn(), at: context.now() });
+        self.rivals.insert(from, rival);
+        // An earlier verdict may be stale. And all peers wait alike, so that no witness is heard later than a majority.
+        if context.now() - rival.at >= context.timing.down_after() && context.is_down(from) {
+            return true;
+        }
+        context.suspect(from);
         // A mere letter may be a late one of a life that has ended.
-        if context.links.liveness(from).is_some_and(|peer| peer.has_echoed(since + 1)) {
-            let refusal = Envelope(Contents::RunsElsewhere(boot, address));
+        if context.links.liveness(from).is_some_and(|peer| peer.has_echoed(rival.turn + 1)) {
+            let refusal = Envelope(Contents::RunsElsewhere(boot, address, context.me));
             context.output.envelopes.push((letter.reply_to.clone(), refusal));
         }
         false
@@ -101,8 +116,7 @@ impl Addresses {
     /// For a lost member. At their common address, its own running shows that its heir does not.
     pub fn heir_may_run(&self, context: &mut Context) -> bool {
         let heir = context.map.member_named(&listed(context).name).map(|heir| heir.id);
-        self.has_moved(context)
-            && heir.is_some_and(|heir| runs_apart_from(context, heir, &self.peer).is_some())
+        self.has_moved(context) && heir.is_some_and(|heir| runs_apart_from(context, heir, &self.peer))
     }
 
     pub fn on_question(&self, context: &mut Context, cluster: ClusterId, asker: Address) {
@@ -123,7 +137,7 @@ impl Addresses {
             let is_peer =
                 cluster == context.map.cluster() && node != context.me && context.map.is_present(node);
             let is_wanted = index == 0 || context.links.get(node).is_some();
-            if is_peer && is_wanted && runs_apart_from(context, node, &address).is_none() {
+            if is_peer && is_wanted && !runs_apart_from(context, node, &address) {
                 context.links.meet(node, &address);
                 context.probe(node);
             }
@@ -141,15 +155,17 @@ fn current(context: &Context, node: NodeId) -> Option<&Address> {
     linked.or_else(|| Some(&context.map.member(node)?.profile.peer_address))
 }
 
-/// Another address at which the node may still be running. It is probed there, so that this is soon known.
-fn runs_apart_from(context: &mut Context, node: NodeId, address: &Address) -> Option<Address> {
-    let other = current(context, node).filter(|other| *other != address)?.clone();
-    if context.map.version() < ClusterVersion::V8
-        || context.map.member(node).is_none()
-        || context.is_down(node)
-    {
-        return None;
+/// Where the member is expected, unless that is this address.
+fn other_address(context: &Context, node: NodeId, address: &Address) -> Option<Address> {
+    let may_move = context.map.version() >= ClusterVersion::V8 && context.map.member(node).is_some();
+    current(context, node).filter(|other| may_move && *other != address).cloned()
+}
+
+/// Whether the node may still be running at another address. It is probed there, so that this is soon known.
+fn runs_apart_from(context: &mut Context, node: NodeId, address: &Address) -> bool {
+    let may_run = other_address(context, node, address).is_some() && !context.is_down(node);
+    if may_run {
+        context.suspect(node);
     }
-    context.suspect(node);
-    Some(other)
+    may_run
 }

@@ -1,6 +1,9 @@
 //! Members that start at new addresses.
 
+use tessera_map::Change;
 use tessera_model::NodeId;
+use tessera_protocol::report::Event;
+use tessera_sim::{Parcel, Versions};
 
 use super::*;
 
@@ -55,15 +58,10 @@ fn an_old_disk_at_a_new_address_waits_for_its_witness() {
 /// The copy runs in a cluster of its own, where its node is dead, and its letters are brought over.
 #[test]
 fn a_copy_at_another_address_is_not_taken_for_a_node_that_runs() {
-    let [mut elsewhere, mut cluster] = [(); 2].map(|()| strict(&[1, 2, 3]));
-    [&mut elsewhere, &mut cluster].into_iter().for_each(|one| one.run_for(ms(5000)));
-    elsewhere.renumber(2);
-    let letters = elsewhere.hold(|parcel| parcel.from.0 == 2);
-    elsewhere.start(2);
-    elsewhere.run_for(ms(1000));
-    let letters = elsewhere.held(letters).iter().filter(|parcel| parcel.envelope.sender().is_some());
+    let (mut cluster, letters) = beside_a_copy();
+    assert!(letters.len() > 1);
     // An answer to any of them would go to an address that this cluster does not have, which is a breach.
-    assert!(letters.map(|letter| cluster.deliver(letter.clone())).collect::<Vec<()>>().len() > 1);
+    letters.into_iter().for_each(|letter| cluster.deliver(letter));
     cluster.run_for(ms(3000));
     cluster.crash(1);
     cluster.commit(2, &["k0"]);
@@ -103,4 +101,110 @@ fn a_disk_that_was_given_up_comes_back_at_a_new_address_once_it_finds_its_heir_d
     cluster.renumber(2);
     cluster.start(2);
     cluster.run_until(|cluster| cluster.map().is_present(NodeId(2)) && moves_in_the_map(cluster, 2) == 1);
+}
+
+/// What a copy of 2 writes in its first seconds at another address, and a cluster in which 2 has gone on running.
+fn beside_a_copy() -> (Script, Vec<Parcel>) {
+    let [mut elsewhere, mut cluster] = [(); 2].map(|()| strict(&[1, 2, 3]));
+    [&mut elsewhere, &mut cluster].into_iter().for_each(|one| one.run_for(ms(5000)));
+    elsewhere.renumber(2);
+    let letters = elsewhere.hold(|parcel| parcel.from.0 == 2);
+    elsewhere.start(2);
+    elsewhere.run_for(ms(3000));
+    let letters = elsewhere.held(letters).iter().filter(|parcel| parcel.envelope.sender().is_some());
+    (cluster, letters.cloned().collect())
+}
+
+/// Between idle peers, a broken connection counts as a death until one of them writes again.
+#[test]
+fn a_copy_is_not_taken_for_a_node_whose_connection_once_broke() {
+    let (mut cluster, letters) = beside_a_copy();
+    assert!(letters.len() > 1);
+    letters.iter().for_each(|letter| cluster.break_connection(letter.to.0, 2));
+    cluster.run_for(ms(1));
+    letters.into_iter().for_each(|letter| cluster.deliver(letter));
+    cluster.run_for(ms(3000));
+    cluster.crash(1);
+    cluster.commit(2, &["k0"]);
+    cluster.finish();
+}
+
+/// Only 1 has seen the last write of 2. Unlike 3, it has not noticed that 2 is gone, and it is slow by less than a second.
+#[test]
+fn an_old_disk_at_a_new_address_meets_a_witness_that_is_up_without_strict_restarts_too() {
+    let mut cluster = Script::with(plan(&[&[1, 2, 3]]).opted_out());
+    cluster.commit(1, &["k0"]);
+    cluster.run_for(ms(10));
+    cluster.back_up(2);
+    let missed = cluster.isolate(&[3]);
+    cluster.commit(1, &["k0"]);
+    cluster.roll_back(2);
+    cluster.run_for(ms(1));
+    cluster.break_connection(3, 2);
+    cluster.run_for(ms(1));
+    cluster.renumber(2);
+    cluster.cut(&[1], &Vec::from_iter(3..=OPERATOR));
+    cluster.run_for(ms(1));
+    cluster.lift(missed);
+    cluster.pause(1, ms(800));
+    cluster.start(2);
+    while cluster.count(Event::RollbackFound) == 0 {
+        let read = cluster.get(3, &["k0"]);
+        cluster.run_for(ms(20));
+        assert!(!matches!(cluster.reply(read), Some(Ok(_))), "it has gone on without its witness");
+    }
+    cluster.finish();
+}
+
+/// The copy has taken a write at another address. Then the first folder starts at its own, beside its anchor.
+#[test]
+fn a_folder_that_was_left_at_the_old_address_loses_nothing() {
+    let mut cluster = strict(&[1, 2, 3]);
+    cluster.run_for(ms(5000));
+    cluster.swap_machines(2);
+    cluster.back_up(2);
+    cluster.renumber(2);
+    cluster.start(2);
+    assert!(serves(&mut cluster, 2));
+    let missed = cluster.isolate(&[3]);
+    cluster.commit(1, &["k0"]);
+    cluster.crash(1);
+    cluster.swap_disks(2);
+    cluster.swap_machines(2);
+    cluster.renumber_back(2);
+    cluster.run_for(ms(1));
+    cluster.lift(missed);
+    cluster.start(2);
+    let read = cluster.get(3, &["k0"]);
+    cluster.run_until(|cluster| cluster.count(Event::RollbackFound) > 0);
+    assert!(!matches!(cluster.reply(read), Some(Ok(_))));
+    cluster.finish();
+}
+
+/// An open bug. Its own map is still at version 7, and it may not write from a new address to learn better.
+#[test]
+#[should_panic(expected = "only after `tessera upgrade finalize`")]
+fn a_node_that_has_missed_the_finalizing_returns_at_a_new_address() {
+    let mut cluster = Script::with(Plan { versions: Versions::Oldest, ..plan(&[&[1, 2, 3]]) });
+    cluster.renumber(2);
+    cluster.propose(OPERATOR, Change::Finalize { version: 8, last_node: NodeId(OPERATOR) });
+    cluster.run_until(|cluster| cluster.map().version().number() == 8);
+    cluster.start(2);
+    assert!(serves(&mut cluster, 2));
+}
+
+/// Nobody writes to a lost member first, and the map cannot tell it where 1 is.
+#[test]
+fn a_disk_that_was_given_up_finds_a_peer_that_has_moved_while_the_map_cannot_change() {
+    let mut cluster = being_refilled();
+    (8..=10).for_each(|machine| cluster.crash(machine));
+    cluster.swap_disks(2);
+    cluster.renumber(1);
+    cluster.start(1);
+    assert!(serves(&mut cluster, 1));
+    cluster.start(2);
+    cluster.run_for(ms(10_000));
+    cluster.crash(3);
+    cluster.run_for(ms(3000));
+    cluster.commit(1, &["k0"]);
 }

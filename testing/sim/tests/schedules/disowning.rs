@@ -66,10 +66,8 @@ fn a_disk_from_before_a_lost_members_return_waits_although_that_member_is_then_d
     assert_eq!(replica(&cluster, 3).unwrap().awaited, [NodeId(1)]);
 }
 
-/// 1 holds nothing when it is set back, and only 4 can tell. It is exposed just after it has asked for the joint step of a
-/// move from 3. Only force then takes the disk of 4 too, and the range is without a majority until that of 1 is taken back.
-#[test]
-fn a_newcomers_disk_that_was_exposed_late_is_taken_back_when_its_witness_is_disowned() {
+/// 1 holds nothing, and runs on an old disk. Only 4 can tell, once the rule is lifted.
+pub(super) fn set_back_unnoticed() -> (Script, tessera_sim::RuleId) {
     let mut cluster = unattended(&[&[2, 3, 4]]);
     cluster.commit(2, &["k0"]);
     cluster.back_up(1);
@@ -83,7 +81,14 @@ fn a_newcomers_disk_that_was_exposed_late_is_taken_back_when_its_witness_is_diso
     cluster.lift(unseen);
     let absence = cluster.cut(&[1], &[4]);
     cluster.start(1);
+    (cluster, absence)
+}
 
+/// 1 holds nothing when it is set back, and only 4 can tell. It is exposed just after it has asked for the joint step of a
+/// move from 3. Only force then takes the disk of 4 too, and the range is without a majority until that of 1 is taken back.
+#[test]
+fn a_newcomers_disk_that_was_exposed_late_is_taken_back_when_its_witness_is_disowned() {
+    let (mut cluster, absence) = set_back_unnoticed();
     let request = cluster
         .hold_messages(|parcel, message| parcel.from.0 == 1 && matches!(message, Message::RequestChanges(_)));
     cluster.begin_move(OPERATOR, 1, 3, 1);

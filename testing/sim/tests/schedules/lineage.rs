@@ -208,3 +208,17 @@ fn a_whole_map_comes_with_the_hashes_of_recent_epochs_only() {
     assert!(cluster.held(questions).is_empty(), "a node asks for hashes that it does not need");
     cluster.finish();
 }
+
+/// The only replica that can look the hash up has restarted, and needs that very peer to vouch for it.
+#[test]
+fn a_system_replica_that_is_far_behind_makes_a_majority_with_one_that_has_restarted() {
+    let mut cluster = forgetful(Versions::Newest);
+    [8, 9].into_iter().for_each(|machine| cluster.kill(machine));
+    forget_the_first_epochs(&mut cluster, &[1, 2, 3, 4, 5, 6, 7, 10, 11, OPERATOR]);
+    [10, 11, OPERATOR].into_iter().for_each(|machine| cluster.kill(machine));
+    [8, 9, OPERATOR].into_iter().for_each(|machine| cluster.start(machine));
+    cluster.run_for(ms(10_000));
+    move_range(&mut cluster, 1, 3, 4);
+    assert!(cluster.map().range(RangeId(1)).unwrap().replicas().contains(&NodeId(4)));
+    cluster.finish();
+}

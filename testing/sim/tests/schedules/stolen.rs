@@ -131,3 +131,20 @@ mod a_member_that_is_given_up_passes_on {
         give_up_node_3(lies::after_lies_to_a_node(halt, |cluster| cluster.expect_set_aside(3)));
     }
 }
+
+/// A thief can have the member that it deceives tell any boot that its node runs elsewhere. That is no letter.
+#[test]
+fn a_member_that_was_given_up_ends_no_other_node() {
+    let mut cluster = strict(&[1, 2, 3]);
+    let letters = cluster.hold(|parcel| (parcel.from.0, parcel.to.0) == (3, 1));
+    cluster.run_until(|cluster| !cluster.held(letters).is_empty());
+    let mut parcel = cluster.held(letters)[0].clone();
+    cluster.lift(letters);
+    cluster.crash(3);
+    assert_eq!(disown_the_unaware(&mut cluster), [NodeId(3)]);
+    // A tuple is encoded as the variant with that number is.
+    let runs_elsewhere = (9_u8, cluster.report(1).life.unwrap(), "elsewhere", NodeId(3));
+    parcel.envelope = postcard::from_bytes(&postcard::to_stdvec(&runs_elsewhere).unwrap()).unwrap();
+    cluster.deliver(parcel);
+    assert!(serves(&mut cluster, 1));
+}

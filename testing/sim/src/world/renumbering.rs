@@ -1,0 +1,40 @@
+//! Machines that start at new addresses.
+
+use tessera_map::Address;
+
+use super::{Happening, World};
+use crate::id::MachineId;
+
+impl World {
+    /// A node without a place knows only the seeds that it was started with, so those stay where they are.
+    pub fn consider_renumbering(&mut self, id: MachineId) {
+        let is_member = self.machines[id].node.is_some();
+        let are_all_placed = self.running().all(|(_, process)| process.map.is_some());
+        if self.plan.renumbers && self.is_stormy() && is_member && are_all_placed && self.rng.bool() {
+            self.renumber(id);
+        }
+    }
+
+    pub fn renumber(&mut self, id: MachineId) {
+        let machine = &self.machines[id];
+        let longest = machine.former_addresses.iter().fold(&machine.address, Ord::max);
+        self.move_to(id, format!("{longest}+").into());
+        self.count("fault", "renumbering", 1);
+    }
+
+    /// An empty disk takes its name only at the map's address, so that is where the operator starts it.
+    pub fn restart_at_listed_address(&mut self, id: MachineId) {
+        self.crash(id, false);
+        let namesake = self.monitor.newest.as_ref().and_then(|map| map.member_named(&self.machines[id].name));
+        if let Some(address) = namesake.map(|member| member.profile.peer_address.clone()) {
+            self.move_to(id, address);
+        }
+        self.after(self.plan.hop, Happening::Boot(id));
+    }
+
+    pub fn move_to(&mut self, id: MachineId, address: Address) {
+        note!(self, id, Fault, "moves to {address}");
+        let machine = &mut self.machines[id];
+        machine.former_addresses.push(std::mem::replace(&mut machine.address, address));
+    }
+}

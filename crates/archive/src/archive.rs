@@ -1,0 +1,246 @@
+//! Opening an archive, and finding its objects.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tessera_model::{ClusterId, Timestamp};
+use tokio::runtime::Runtime;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::bucket::{Bucket, Listed, READS_MAX};
+use crate::error::{OnProblem, require};
+use crate::format::head::{Contents, Head, Object, Part, Slice, Stored};
+use crate::format::{self, name};
+use crate::{Error, Result};
+
+pub(crate) const LABEL: &str = "ARCHIVE";
+
+/// It has no `Debug`, since it holds secrets.
+#[derive(Clone)]
+pub struct Options {
+    /// The usual `AWS_*` variables.
+    pub variables: Vec<(String, String)>,
+    /// Without keys, get them from the cloud's metadata or token service. That spares handing out keys, but is off so that
+    /// a forgotten key sends no request to an address that nobody named. Turn it on where machines have roles
+    /// (`journal/archive-library.md`).
+    pub uses_machine_role: bool,
+    /// Whether a node could load this value from an outcome's cell. No other is written or read.
+    pub is_outcome: fn(&[u8]) -> bool,
+    /// Where large objects are built, and writes are sorted. The files have no names, so none outlasts the process.
+    pub scratch: PathBuf,
+    /// How much memory a cut sorts in.
+    pub sort_bytes: usize,
+    /// How much a writer compresses at once, which is also the least that a reader fetches.
+    pub block_bytes: usize,
+    /// The period of a new archive. An existing one keeps its own.
+    pub period: Duration,
+    /// For how long a failed request is repeated.
+    pub retry_for: Duration,
+}
+
+impl Options {
+    /// Takes the `AWS_*` variables from the environment.
+    pub fn new(is_outcome: fn(&[u8]) -> bool) -> Self {
+        let variables = std::env::vars_os()
+            .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()))
+            .filter(|(name, _)| name.starts_with("AWS_"));
+        Self {
+            variables: variables.collect(),
+            uses_machine_role: false,
+            is_outcome,
+            scratch: std::env::temp_dir(),
+            sort_bytes: 96 << 20,
+            block_bytes: 64 << 10,
+            period: Duration::from_secs(300),
+            retry_for: Duration::from_secs(10),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Label {
+    cluster: ClusterId,
+    period_nanos: std::num::NonZeroU64,
+}
+
+/// One cluster's archive. Clones share their connections, and any number of threads may use them.
+#[derive(Clone)]
+pub struct Archive {
+    pub(crate) bucket: Arc<Bucket>,
+    pub(crate) options: Arc<Options>,
+    threads: Arc<Threads>,
+    label: Label,
+}
+
+/// Ends without waiting, since a request to a dead mount may never return.
+struct Threads(Option<Runtime>);
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+impl Archive {
+    /// Opens the archive of whatever cluster is there.
+    pub fn open(url: &str, options: Options) -> Result<Self> {
+        Self::connect(url, options, None)
+    }
+
+    /// Opens this cluster's archive, and begins one if there is none.
+    pub fn create(url: &str, cluster: ClusterId, options: Options) -> Result<Self> {
+        let nanos = u64::try_from(options.period.as_nanos()).ok().and_then(std::num::NonZeroU64::new);
+        let period_nanos = nanos.ok_or(Error::Invalid("an archive's period must be above zero"))?;
+        Self::connect(url, options, Some(Label { cluster, period_nanos }))?.of_cluster(cluster)
+    }
+
+    /// Refuses the archive of any other cluster.
+    pub fn of_cluster(self, expected: ClusterId) -> Result<Self> {
+        let (object, found) = (self.bucket.url_of(LABEL), self.cluster());
+        if found == expected { Ok(self) } else { Err(Error::Foreign { object, found, expected }) }
+    }
+
+    fn connect(url: &str, options: Options, new: Option<Label>) -> Result<Self> {
+        require(options.block_bytes <= format::block::BYTES_MAX / 2, "a block must be 32 MiB at most")?;
+        let bucket = Bucket::open(url, &options, new.is_some())?;
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let runtime =
+            builder.worker_threads(2).max_blocking_threads(16).thread_name("archive").enable_all().build();
+        let runtime =
+            runtime.map_err(|error| Error::Settings(format!("its threads did not start ({error})")))?;
+        let mut found = runtime.block_on(bucket.get(LABEL));
+        if let (Err(Error::Missing { .. }), Some(label)) = (&found, new) {
+            let mut bytes = format::encode(&label);
+            bytes.extend(xxh3_64(&bytes).to_be_bytes());
+            runtime.block_on(bucket.create(LABEL, &bytes[..], bytes.len() as u64))?;
+            found = runtime.block_on(bucket.get(LABEL));
+        }
+        if let Err(Error::Missing { .. }) = found {
+            return Err(Error::NoArchive { url: bucket.url_of("") });
+        }
+        let label = match found?.split_last_chunk() {
+            Some((bytes, sum)) if xxh3_64(bytes).to_be_bytes() == *sum => {
+                format::decode(&bucket, LABEL, bytes)?
+            }
+            _ => return Err(bucket.damaged(LABEL, "it fails its checksum")),
+        };
+        Ok(Self {
+            bucket: bucket.into(),
+            options: options.into(),
+            threads: Threads(Some(runtime)).into(),
+            label,
+        })
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.label.cluster
+    }
+
+    /// The period that has this time. All slices of an object lie in one, so readers need to know only one at a time.
+    pub fn period_of(&self, time: Timestamp) -> Range<Timestamp> {
+        let start = time.0 - time.0 % self.label.period_nanos;
+        Timestamp(start)..Timestamp(start.saturating_add(self.label.period_nanos.get()))
+    }
+
+    pub(crate) fn runtime(&self) -> &Runtime {
+        self.threads.0.as_ref().expect("it is taken only in the drop")
+    }
+
+    pub(crate) fn wait<T>(&self, future: impl Future<Output = T>) -> T {
+        self.runtime().block_on(future)
+    }
+
+    pub(crate) fn check_cluster(&self, found: ClusterId, object: impl FnOnce() -> String) -> Result<()> {
+        let expected = self.cluster();
+        if found == expected { Ok(()) } else { Err(Error::Foreign { object: object(), found, expected }) }
+    }
+
+    /// The periods that have objects, and overlap these times.
+    pub(crate) fn periods(&self, times: Range<Timestamp>) -> Result<Vec<Range<Timestamp>>> {
+        let folders = self.wait(self.bucket.folders(name::SLICES))?;
+        let periods = folders.iter().filter_map(|start| Some(self.period_of(Timestamp(start.parse().ok()?))));
+        Ok(periods.filter(|period| period.start < times.end && times.start < period.end).collect())
+    }
+
+    /// The objects of this time's period that end after it.
+    pub(crate) fn list_slices(&self, after: Timestamp) -> Result<Vec<Listed>> {
+        let first = name::number(after.0.saturating_add(1));
+        self.wait(self.bucket.list(&name::period(self.period_of(after).start), &first))
+    }
+
+    pub(crate) fn slices(
+        &self,
+        listed: Vec<Listed>,
+        on_problem: OnProblem,
+    ) -> Result<Vec<Arc<Stored<Slice>>>> {
+        let mut all = Vec::new();
+        self.each_head(listed, on_problem, |object, contents| match contents {
+            Contents::Slices(slices) => all.extend(slices.into_iter().map(|it| Stored::new(&object, it))),
+            Contents::Part(_) => unreachable!("a part's name is not among those of slices"),
+        })?;
+        Ok(all)
+    }
+
+    /// The parts that a cut at this time could begin with. Where they overlap, the last is the one to use.
+    pub(crate) fn parts(&self, at: Timestamp, on_problem: OnProblem) -> Result<Vec<Arc<Stored<Part>>>> {
+        let (mut listed, mut all) = (self.wait(self.bucket.list(name::BASES, "0"))?, Vec::new());
+        listed.retain(|object| name::parse(&object.name).is_some_and(|name| name.to <= at));
+        self.each_head(listed, on_problem, |object, contents| match contents {
+            Contents::Part(part) => all.push(Stored::new(&object, *part)),
+            Contents::Slices(_) => unreachable!("the name of slices is not among those of parts"),
+        })?;
+        all.sort_by_key(|part| part.from);
+        Ok(all)
+    }
+
+    fn each_head(
+        &self,
+        listed: Vec<Listed>,
+        on_problem: OnProblem,
+        mut take: impl FnMut(Arc<Object>, Contents),
+    ) -> Result<()> {
+        let mut heads = stream::iter(listed).map(|object| self.head(object)).buffered(READS_MAX);
+        while let Some(head) = self.wait(heads.next()) {
+            match head {
+                Ok(Some((object, contents))) => take(object, contents),
+                // It was pruned since the listing. If it was needed, that shows as a gap.
+                Ok(None) | Err(Error::Missing { .. }) => {}
+                Err(error) => on_problem(error)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// `None` for a file that is not named as objects are, such as one that a copying tool has left.
+    pub(crate) async fn head(&self, listed: Listed) -> Result<Option<(Arc<Object>, Contents)>> {
+        let Listed { name, bytes } = listed;
+        let Some(name::Parsed { head_bytes, hash, .. }) = name::parse(&name) else { return Ok(None) };
+        let check = |holds: bool, what| if holds { Ok(()) } else { Err(self.bucket.damaged(&name, what)) };
+        check((1..=bytes).contains(&head_bytes), "it is cut short")?;
+        let encoded = self.bucket.get_range(&name, 0..head_bytes).await?;
+        check(name::hash(&encoded) == hash, "its index does not match the hash in its name")?;
+        let head: Head = format::decode(&self.bucket, &name, &encoded)?;
+        self.check_cluster(head.cluster, || self.bucket.url_of(&name))?;
+        check(self.name_of(&head, &encoded) == name, "it was renamed or moved")?;
+        check(bytes - head_bytes == head.body_bytes, "its length has changed")?;
+        Ok(Some((Arc::new(Object { name, head_bytes, bytes, origin: head.origin }), head.contents)))
+    }
+
+    pub(crate) fn name_of(&self, head: &Head, encoded: &[u8]) -> String {
+        let (folder, to) = match &head.contents {
+            Contents::Part(part) => (name::BASES.into(), part.0.to),
+            Contents::Slices(slices) => {
+                let last = slices.iter().map(|(slice, _)| slice.region.times.clone()).max_by_key(|it| it.end);
+                let last = last.unwrap_or_default();
+                (name::period(self.period_of(last.start).start), last.end)
+            }
+        };
+        name::object(&folder, to, head.origin.writer, encoded)
+    }
+}

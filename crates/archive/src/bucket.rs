@@ -1,0 +1,260 @@
+//! The folder or bucket behind a URL. This is the only module that sees credentials.
+
+use std::fs::DirBuilder;
+use std::io::Read;
+use std::ops::Range;
+use std::os::unix::fs::DirBuilderExt;
+
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Setting};
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use url::Url;
+
+use crate::{Error, Options, Result};
+
+/// How many reads are under way at once.
+pub const READS_MAX: usize = 64;
+/// A larger object is uploaded in pieces of this size.
+const UPLOAD_BYTES: u64 = 8 << 20;
+const UPLOADS_MAX: usize = 3;
+
+pub struct Bucket {
+    store: Box<dyn ObjectStore>,
+    url: Url,
+    secrets: Vec<String>,
+    reads: Semaphore,
+}
+
+pub struct Listed {
+    pub name: String,
+    pub bytes: u64,
+}
+
+/// The error does not quote the text, which may hold a secret.
+fn parse_url(text: &str, what: &str, form: &str) -> Result<Url> {
+    let is_plain = |url: &Url| {
+        let has_user = url.scheme() != "file" && text.contains('@');
+        url.has_authority() && text.contains("://") && !has_user && url.query().or(url.fragment()).is_none()
+    };
+    let wrong = || Error::Settings(format!("{what} must be {form}, with no keys, query or fragment in it"));
+    Url::parse(text).ok().filter(is_plain).ok_or_else(wrong)
+}
+
+fn folder(url: &Url, creates: bool) -> Result<LocalFileSystem> {
+    let relative = |()| Error::Settings("a folder's URL has three slashes, as in file:///var/archive".into());
+    let path = url.to_file_path().map_err(relative)?;
+    let unreachable = |cause: String| Error::Unreachable { object: url.to_string(), cause };
+    if creates {
+        let made = DirBuilder::new().recursive(true).mode(0o700).create(&path);
+        let synced = made.and_then(|()| std::fs::File::open(path.join(".."))?.sync_all());
+        synced.map_err(|error| unreachable(error.to_string()))?;
+    } else if !path.try_exists().map_err(|error| unreachable(error.to_string()))? {
+        return Err(Error::NoArchive { url: url.to_string() });
+    }
+    Ok(LocalFileSystem::new_with_prefix(path)
+        .map_err(|error| unreachable(error.to_string()))?
+        .with_fsync(true))
+}
+
+fn is_bucket_name(name: &str) -> bool {
+    !name.is_empty() && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte))
+}
+
+/// The builder, and the secrets that it was given.
+fn s3(url: &Url, options: &Options) -> Result<(AmazonS3Builder, Vec<String>)> {
+    let mut builder = AmazonS3Builder::new();
+    for (name, value) in options.variables.iter().filter(|(_, value)| !value.is_empty()) {
+        if let Ok(setting) = name.to_ascii_lowercase().parse() {
+            builder = builder.with_config(setting, value);
+        }
+    }
+    let secrets = [Setting::AccessKeyId, Setting::SecretAccessKey, Setting::Token];
+    let secrets = secrets.map(|setting| builder.get_config_value(&setting));
+    if !matches!(secrets, [Some(_), Some(_), _]) && !options.uses_machine_role {
+        let advice =
+            "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or allow the use of the machine's role";
+        return Err(Error::Settings(format!("there are no keys for {url}; {advice}")));
+    }
+    let secrets: Vec<_> = secrets.into_iter().flatten().collect();
+    let region = builder.get_config_value(&Setting::Region);
+    if !secrets.iter().chain(&region).all(|text| text.bytes().all(|byte| byte.is_ascii_graphic())) {
+        return Err(Error::Settings(
+            "a key, token or region holds a space, a line break or the like; remove it".into(),
+        ));
+    }
+    let endpoint =
+        [Setting::S3Endpoint, Setting::Endpoint].iter().find_map(|it| builder.get_config_value(it));
+    if let Some(endpoint) = endpoint {
+        let endpoint = parse_url(&endpoint, "the endpoint", "https://HOST or http://HOST")?;
+        builder = builder.with_allow_http(endpoint.scheme() == "http");
+    }
+    // This fails only if the process has chosen already.
+    #[expect(deprecated, reason = "all of Tessera uses this one cryptography library")]
+    let _ = rustls::crypto::ring::default_provider().install_default();
+    let retry = RetryConfig { retry_timeout: options.retry_for, ..RetryConfig::default() };
+    Ok((builder.with_bucket_name(url.authority()).with_retry(retry), secrets))
+}
+
+/// A server's answer may quote the request in any encoding, so only its code is kept.
+fn without_secrets(error: &object_store::Error, secrets: &[String]) -> String {
+    let mut text = error.to_string();
+    let causes = std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source());
+    if let Some(root) = causes.last().map(ToString::to_string).filter(|root| !text.contains(root)) {
+        text = format!("{text}: {root}");
+    }
+    let code = text.split_once("<Code>").and_then(|(_, rest)| rest.split('<').next()).unwrap_or_default();
+    let text = [text.split('<').next().unwrap_or_default(), code].concat();
+    secrets.iter().fold(text, |text, secret| text.replace(secret, "[secret]"))
+}
+
+impl Bucket {
+    /// Makes no request.
+    pub fn open(url: &str, options: &Options, creates: bool) -> Result<Self> {
+        let form = "file:///FOLDER or s3://BUCKET/PREFIX";
+        let url = parse_url(url, "its URL", form)?;
+        let (store, secrets): (Box<dyn ObjectStore>, _) =
+            match (url.scheme(), Path::from_url_path(url.path())) {
+                ("file", _) => (Box::new(folder(&url, creates)?), Vec::new()),
+                ("s3", Ok(prefix)) if is_bucket_name(url.authority()) => {
+                    let (builder, secrets) = s3(&url, options)?;
+                    let store = builder
+                        .build()
+                        .map_err(|error| Error::Settings(without_secrets(&error, &secrets)))?;
+                    (Box::new(PrefixStore::new(store, prefix)), secrets)
+                }
+                _ => return Err(Error::Settings(format!("its URL must be {form}"))),
+            };
+        Ok(Self { store, url, secrets, reads: Semaphore::new(READS_MAX) })
+    }
+
+    pub fn is_folder(&self) -> bool {
+        self.url.scheme() == "file"
+    }
+
+    pub fn url_of(&self, name: &str) -> String {
+        format!("{}/{name}", self.url.as_str().trim_end_matches('/'))
+    }
+
+    pub fn damaged(&self, name: &str, what: &'static str) -> Error {
+        Error::Damaged { object: self.url_of(name), what }
+    }
+
+    fn failed(&self, name: &str, error: object_store::Error) -> Error {
+        use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
+        let (object, cause) = (self.url_of(name), without_secrets(&error, &self.secrets));
+        match error {
+            NotFound { .. } if cause.contains("NoSuchBucket") => {
+                Error::NoArchive { url: self.url.to_string() }
+            }
+            NotFound { .. } => Error::Missing { object },
+            PermissionDenied { .. } | Unauthenticated { .. } => Error::Refused { object, cause },
+            _ => Error::Unreachable { object, cause },
+        }
+    }
+
+    /// The objects in a folder whose own names sort after `after`, in order.
+    pub async fn list(&self, folder: &str, after: &str) -> Result<Vec<Listed>> {
+        let listing = self.store.list_with_offset(Some(&folder.into()), &format!("{folder}/{after}").into());
+        let listing = listing.map_ok(|object| Listed { name: object.location.into(), bytes: object.size });
+        let mut all: Vec<_> = listing.try_collect().await.map_err(|error| self.failed(folder, error))?;
+        all.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+        Ok(all)
+    }
+
+    /// The folders in a folder, in order.
+    pub async fn folders(&self, folder: &str) -> Result<Vec<String>> {
+        let listing = self.store.list_with_delimiter(Some(&folder.into())).await;
+        let mut paths = listing.map_err(|error| self.failed(folder, error))?.common_prefixes;
+        paths.sort_unstable();
+        Ok(paths.iter().filter_map(Path::filename).map(String::from).collect())
+    }
+
+    pub async fn size(&self, name: &str) -> Result<u64> {
+        Ok(self.store.head(&name.into()).await.map_err(|error| self.failed(name, error))?.size)
+    }
+
+    pub async fn has(&self, name: &str) -> Result<bool> {
+        match self.size(name).await {
+            Err(Error::Missing { .. }) => Ok(false),
+            size => size.map(|_| true),
+        }
+    }
+
+    pub async fn get(&self, name: &str) -> Result<Bytes> {
+        let bytes = async { self.store.get(&name.into()).await?.bytes().await };
+        bytes.await.map_err(|error| self.failed(name, error))
+    }
+
+    pub async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
+        let (_turn, length) = (self.reads.acquire().await, range.end - range.start);
+        let bytes =
+            self.store.get_range(&name.into(), range).await.map_err(|error| self.failed(name, error))?;
+        if bytes.len() as u64 == length { Ok(bytes) } else { Err(self.damaged(name, "it is cut short")) }
+    }
+
+    /// Stores the object durably, whole or not at all. If the name is taken, it changes nothing and returns `false`.
+    pub async fn create(&self, name: &str, mut content: impl Read, bytes: u64) -> Result<bool> {
+        if bytes <= UPLOAD_BYTES {
+            let whole = take(&mut content, bytes)?;
+            return match self.store.put_opts(&name.into(), whole.into(), PutMode::Create.into()).await {
+                Ok(_) => Ok(true),
+                Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+                Err(error) => Err(self.failed(name, error)),
+            };
+        }
+        // An upload in pieces takes no condition. Two that race have the same hash in their name, and so the same bytes.
+        if self.has(name).await? {
+            return Ok(false);
+        }
+        let mut upload =
+            self.store.put_multipart(&name.into()).await.map_err(|error| self.failed(name, error))?;
+        let result = self.upload(name, &mut *upload, content, bytes).await;
+        if result.is_err() {
+            let _ = upload.abort().await;
+        }
+        result.map(|()| true)
+    }
+
+    async fn upload(
+        &self,
+        name: &str,
+        to: &mut dyn MultipartUpload,
+        mut from: impl Read,
+        bytes: u64,
+    ) -> Result<()> {
+        let (mut pieces, mut left) = (JoinSet::new(), bytes);
+        loop {
+            if left > 0 && pieces.len() < UPLOADS_MAX {
+                pieces.spawn(to.put_part(take(&mut from, left.min(UPLOAD_BYTES))?.into()));
+                left = left.saturating_sub(UPLOAD_BYTES);
+            } else if let Some(sent) = pieces.join_next().await {
+                sent.expect("an upload does not panic").map_err(|error| self.failed(name, error))?;
+            } else {
+                return to.complete().await.map(drop).map_err(|error| self.failed(name, error));
+            }
+        }
+    }
+
+    pub async fn delete(&self, names: Vec<String>) -> Result<()> {
+        let mut results = self.store.delete_stream(stream::iter(names).map(|name| Ok(name.into())).boxed());
+        while let Some(result) = results.next().await {
+            match result {
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+                Err(error) => return Err(self.failed("", error)),
+            }
+        }
+        Ok(())
+    }
+}
+
+fn take(content: &mut impl Read, bytes: u64) -> Result<Vec<u8>> {
+    let mut piece = vec![0; bytes as usize];
+    content.read_exact(&mut piece)?;
+    Ok(piece)
+}

@@ -1,0 +1,69 @@
+//! What can go wrong. Each error names its object, and says what to do.
+
+use tessera_model::{Cell, ClusterId, Timestamp};
+
+use crate::{Gap, Region};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the archive cannot be opened: {0}")]
+    Settings(String),
+    #[error(
+        "there is no archive at {url}; check the URL, and that its folder is mounted or its bucket exists"
+    )]
+    NoArchive { url: String },
+    #[error(
+        "{object} cannot be reached ({cause}); check the endpoint, the bucket or the disk, and try again"
+    )]
+    Unreachable { object: String, cause: String },
+    #[error("access to {object} was refused ({cause}); check the keys, and what they are allowed to do")]
+    Refused { object: String, cause: String },
+    #[error(
+        "{object} is missing; try again if the archive was being pruned, or else put it back from a copy"
+    )]
+    Missing { object: String },
+    #[error(
+        "{object} is damaged: {what}; put it back from a copy, or move it out of the archive and verify what is left"
+    )]
+    Damaged { object: String, what: &'static str },
+    #[error("{object} has format {format}, which this build cannot read; use a newer build")]
+    NewerFormat { object: String, format: u32 },
+    #[error(
+        "{object} belongs to cluster {found}, not {expected}; keep each cluster's archive and cursors apart"
+    )]
+    Foreign { object: String, found: ClusterId, expected: ClusterId },
+    #[error(
+        "{} and {} disagree about {region}; find out which writer was wrong, and move its objects out of the archive",
+        objects[0], objects[1]
+    )]
+    SlicesDiffer { objects: [String; 2], region: Box<Region> },
+    #[error(
+        "{newer} does not follow from {older} and the slices between them, at {cell:?}; \
+         compare the replicas, and move the wrong part out of the archive"
+    )]
+    BasesDiffer { older: String, newer: String, cell: Box<Cell> },
+    #[error("{0}; choose a time that the archive can restore, or take a new base")]
+    Gap(Box<Gap>),
+    #[error("the archive was pruned up to {before}, and no longer has {at}; begin again from a later cut")]
+    Pruned { at: Timestamp, before: Timestamp },
+    #[error("a temporary file failed ({0}); make room in the folder for temporary files, or choose another")]
+    Scratch(#[from] std::io::Error),
+    /// The caller's input breaks a rule.
+    #[error("{0}")]
+    Invalid(&'static str),
+}
+
+impl From<Gap> for Error {
+    fn from(gap: Gap) -> Self {
+        Self::Gap(Box::new(gap))
+    }
+}
+
+pub(crate) fn require(holds: bool, rule: &'static str) -> Result<()> {
+    if holds { Ok(()) } else { Err(Error::Invalid(rule)) }
+}
+
+/// Is given each bad object's error. Readers pass `&mut Err`, which stops at the first.
+pub(crate) type OnProblem<'a> = &'a mut dyn FnMut(Error) -> Result<()>;

@@ -1,0 +1,34 @@
+//! Objects' names. They sort by the time at which the object ends, so a listing from a time on has only what is new.
+//! They also give the length of the head, so one request reads exactly that.
+
+use tessera_model::{NodeId, Timestamp};
+pub use xxhash_rust::xxh3::xxh3_128 as hash;
+
+pub const SLICES: &str = "slices";
+pub const BASES: &str = "bases";
+
+pub struct Parsed {
+    pub to: Timestamp,
+    pub head_bytes: u64,
+    pub hash: u128,
+}
+
+/// Digits that sort as the number does.
+pub fn number(number: u64) -> String {
+    format!("{number:020}")
+}
+
+pub fn period(start: Timestamp) -> String {
+    format!("{SLICES}/{}", number(start.0))
+}
+
+pub fn object(folder: &str, to: Timestamp, writer: NodeId, head: &[u8]) -> String {
+    format!("{folder}/{}-{writer}-{}-{:032x}", number(to.0), head.len(), hash(head))
+}
+
+pub fn parse(name: &str) -> Option<Parsed> {
+    let fields: Vec<_> = name.rsplit('/').next()?.split('-').collect();
+    let [to, _writer, head_bytes, hash] = fields[..] else { return None };
+    let hash = u128::from_str_radix(hash, 16).ok()?;
+    Some(Parsed { to: Timestamp(to.parse().ok()?), head_bytes: head_bytes.parse().ok()?, hash })
+}

@@ -1,0 +1,41 @@
+//! An archive is a folder or a bucket that holds a cluster's rows and writes, in objects that never change.
+//!
+//! A *slice* is every write to a span of keys in a span of time. A *part* of a base is rows that were read without a
+//! snapshot, between two times. The *cut* at a time is what all transactions below it leave: the newest parts, with the
+//! slices since laid over them. There is no manifest and no owner. The archive is whole wherever its slices tile keys
+//! and time, repeats do no harm, and slices that overlap must agree.
+//!
+//! ```text
+//! ARCHIVE                                   the cluster's id, and the length of a period
+//! slices/PERIOD/TO-WRITER-LENGTH-HASH       slices, none of which crosses the end of its period
+//! bases/TO-WRITER-LENGTH-HASH               one part
+//! notes/KIND/NUMBER-HASH                    settings, plans, and how far the archive was pruned
+//! ```
+//!
+//! Every call blocks, so make it on a thread that runs no asynchronous tasks.
+
+mod archive;
+mod bucket;
+mod error;
+mod format;
+mod notes;
+mod prune;
+mod read;
+mod region;
+mod sums;
+mod verify;
+mod write;
+
+pub use archive::{Archive, Options};
+pub use error::{Error, Result};
+pub use format::block::Write;
+pub use format::head::Origin;
+pub use notes::{Note, NoteKind};
+pub use prune::Pruned;
+pub use read::cut::Cut;
+pub use read::feed::{Cursor, Event, Feed, FeedOptions, Transaction};
+pub use read::windows::Windows;
+pub use region::{Gap, GapKind, Region, cells_of};
+pub use sums::{Logged, absolute_writes};
+pub use verify::Verified;
+pub use write::{PartEnd, PartWriter, Sealed, SliceWriter};

@@ -1,0 +1,84 @@
+//! Small objects beside the rows. Like all others they never change, and are named by their hash.
+
+use serde::{Deserialize, Serialize};
+use tessera_model::{ClusterId, Opaque, Timestamp};
+
+use crate::format::{self, name};
+use crate::{Archive, Error, Result};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NoteKind {
+    /// What one node writes and all read back, to show that their URL leads to the same place.
+    Probe,
+    /// What a restore keeps of the map. It must hold no secret.
+    Settings,
+    /// See [`Archive::plan`].
+    Plan,
+    /// Its number is the time below which the archive was pruned.
+    Pruned,
+}
+
+/// Names a note.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Note {
+    pub kind: NoteKind,
+    pub number: u64,
+    hash: u128,
+}
+
+impl NoteKind {
+    fn folder(self) -> &'static str {
+        match self {
+            Self::Probe => "notes/probe",
+            Self::Settings => "notes/settings",
+            Self::Plan => "notes/plan",
+            Self::Pruned => "notes/pruned",
+        }
+    }
+}
+
+impl Note {
+    pub(crate) fn name(self) -> String {
+        format!("{}/{}-{:032x}", self.kind.folder(), name::number(self.number), self.hash)
+    }
+}
+
+impl Archive {
+    pub fn put_note(&self, kind: NoteKind, number: u64, content: &[u8]) -> Result<Note> {
+        let bytes = format::encode(&(self.cluster(), Opaque::new(content)));
+        let note = Note { kind, number, hash: name::hash(&bytes) };
+        if !self.store(&note.name(), &bytes[..], bytes.len() as u64)? {
+            self.note(note)?;
+        }
+        Ok(note)
+    }
+
+    pub fn note(&self, note: Note) -> Result<Opaque> {
+        let name = note.name();
+        let bytes = self.wait(self.bucket.get(&name))?;
+        if name::hash(&bytes) != note.hash {
+            return Err(self.bucket.damaged(&name, "it does not match the hash in its name"));
+        }
+        let (cluster, content): (ClusterId, _) = format::decode(&self.bucket, &name, &bytes)?;
+        self.check_cluster(cluster, || self.bucket.url_of(&name))?;
+        Ok(content)
+    }
+
+    /// In the order of their numbers.
+    pub fn notes(&self, kind: NoteKind) -> Result<Vec<Note>> {
+        let parse = |name: &str| {
+            let (number, hash) = name.rsplit('/').next()?.split_once('-')?;
+            Some(Note { kind, number: number.parse().ok()?, hash: u128::from_str_radix(hash, 16).ok()? })
+        };
+        Ok(self.wait(self.bucket.list(kind.folder(), "0"))?.iter().filter_map(|it| parse(&it.name)).collect())
+    }
+
+    pub(crate) fn pruned_before(&self) -> Result<Timestamp> {
+        Ok(Timestamp(self.notes(NoteKind::Pruned)?.last().map_or(0, |note| note.number)))
+    }
+
+    pub(crate) fn check_kept(&self, at: Timestamp) -> Result<()> {
+        let before = self.pruned_before()?;
+        if at < before { Err(Error::Pruned { at, before }) } else { Ok(()) }
+    }
+}

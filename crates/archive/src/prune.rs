@@ -1,0 +1,93 @@
+//! Deletes what no reader needs. It can be stopped anywhere and run again, also while nodes write.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use tessera_model::{Span, Timestamp};
+
+use crate::format::head::{Object, Slice, Stored};
+use crate::region::{Coverage, divide, span_of};
+use crate::{Archive, NoteKind, Region, Result, cells_of};
+
+/// What was deleted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Pruned {
+    pub objects: u64,
+    pub bytes: u64,
+}
+
+fn by_object(slices: &[Arc<Stored<Slice>>]) -> impl Iterator<Item = &[Arc<Stored<Slice>>]> {
+    slices.chunk_by(|a, b| Arc::ptr_eq(&a.object, &b.object))
+}
+
+impl Archive {
+    /// Deletes what lies behind each key's newest verified base that ends by `keep_from`. No later cut or feed needs it.
+    ///
+    /// It verifies those bases itself, and deletes nothing if any of them, or of the slices between, is wrong.
+    pub fn prune(&self, keep_from: Timestamp) -> Result<Pruned> {
+        let parts = self.parts(keep_from, &mut Err)?;
+        let verified = self.derive(&parts, &self.survey(keep_from, &mut Err, |_, _| Ok(()))?, &mut Err)?;
+        let (mut needed, mut pruned) = (Coverage::default(), Pruned::default());
+        let Some(before) = verified.iter().map(|(_, &index)| parts[index].to).max() else {
+            return Ok(pruned);
+        };
+        for (cells, index) in cells_of(&Span::data()).iter().flat_map(|cells| divide(&verified, cells)) {
+            let from = index.map_or(Timestamp(0), |&index| parts[index].from);
+            needed.add(&Region { span: span_of(&cells), times: from..Timestamp::MAX }, Timestamp(0));
+        }
+        // A feed that begins at the oldest time looks just before it, for a resumption.
+        needed.add(&Region::all_keys(Timestamp(before.0.saturating_sub(1))..Timestamp::MAX), Timestamp(0));
+
+        // This comes first, so that a reader can tell what was pruned from what was lost.
+        self.put_note(NoteKind::Pruned, before.0, &[])?;
+        let superseded = parts.iter().enumerate().filter(|(index, part)| {
+            divide(&verified, &part.cells).iter().all(|(_, newer)| newer.is_some_and(|newer| newer > index))
+        });
+        self.delete(superseded.map(|(_, part)| &*part.object), &mut pruned)?;
+        for period in self.periods(Timestamp(0)..before)? {
+            let slices = self.slices(self.list_slices(period.start)?, &mut Err)?;
+            let unneeded =
+                by_object(&slices).filter(|all| !all.iter().any(|slice| needed.touches(&slice.region)));
+            self.delete(unneeded.map(|slices| &*slices[0].object), &mut pruned)?;
+        }
+        Ok(pruned)
+    }
+
+    /// In the periods that end within these times, deletes the objects that only repeat longer ones. No time is lost.
+    ///
+    /// What stays is first read, and compared with what goes.
+    pub fn prune_repeats(&self, times: std::ops::Range<Timestamp>) -> Result<Pruned> {
+        let mut pruned = Pruned::default();
+        for period in self.periods(times.clone())?.into_iter().filter(|period| period.end <= times.end) {
+            let slices = self.slices(self.list_slices(period.start)?, &mut Err)?;
+            // The order depends on the objects alone, so two who prune at once never each count on what the other deletes.
+            let mut objects: Vec<_> = by_object(&slices).collect();
+            objects.sort_by_cached_key(|slices| {
+                Reverse(
+                    slices.iter().map(|slice| slice.region.times.end.0 - slice.region.times.start.0).max(),
+                )
+            });
+            let mut coverage = Coverage::default();
+            let (repeats, kept): (Vec<_>, Vec<_>) = objects.into_iter().partition(|slices| {
+                let repeats = slices.iter().all(|slice| coverage.gap(&slice.region, slice.resumed).is_none());
+                slices.iter().for_each(|slice| coverage.add(&slice.region, slice.resumed));
+                repeats
+            });
+            if repeats.is_empty() {
+                continue;
+            }
+            self.tile(&slices, &Region::all_keys(period))?;
+            self.keep_sound(&mut kept.concat(), &mut Err, &mut drop)?;
+            self.delete(repeats.iter().map(|slices| &*slices[0].object), &mut pruned)?;
+        }
+        Ok(pruned)
+    }
+
+    fn delete<'a>(&self, objects: impl Iterator<Item = &'a Object>, pruned: &mut Pruned) -> Result<()> {
+        let names = objects.map(|object| {
+            *pruned = Pruned { objects: pruned.objects + 1, bytes: pruned.bytes + object.bytes };
+            object.name.clone()
+        });
+        self.wait(self.bucket.delete(names.collect()))
+    }
+}

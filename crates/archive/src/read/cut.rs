@@ -1,0 +1,168 @@
+//! The rows that all transactions below a time leave: the newest base, with the later writes laid over it.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use rangemap::RangeMap;
+use serde::{Deserialize, Serialize};
+use tessera_model::{Cell, Row, Span, Timestamp, Version};
+
+use super::Source;
+use super::overlay::Basis;
+use super::section::SectionReader;
+use super::sort::{Sorted, Sorter};
+use super::tiling::Piece;
+use crate::error::require;
+use crate::region::{divide, span_of};
+use crate::{Archive, Gap, GapKind, Note, NoteKind, Region, Result, Write, cells_of, format};
+
+/// Rows in the order of their cells: values by key, and then outcomes by id. It ends after an error.
+pub struct Cut {
+    archive: Archive,
+    horizon: Timestamp,
+    overlay: Sorted,
+    bases: VecDeque<Basis>,
+    /// Those of the first two bases.
+    readers: VecDeque<SectionReader>,
+    /// A row that was read from the first, and waits for its turn.
+    row: Option<Write>,
+}
+
+/// All that a cut reads. It is stored.
+#[derive(Serialize, Deserialize)]
+struct Plan {
+    bases: Vec<Basis>,
+    pieces: Vec<Piece>,
+}
+
+impl Archive {
+    /// The values and outcomes of a span. This reads the slices, and the base is read as the rows are taken.
+    pub fn cut(&self, span: &Span, at: Timestamp) -> Result<Cut> {
+        self.cut_of(&cells_of(&span.intersect(&Span::data())), at)
+    }
+
+    /// As [`cut`](Self::cut), without the outcomes.
+    pub fn cut_of_values(&self, span: &Span, at: Timestamp) -> Result<Cut> {
+        self.cut_of(&cells_of(&span.intersect(&Span::data()))[..1], at)
+    }
+
+    fn cut_of(&self, cells: &[Range<Cell>], at: Timestamp) -> Result<Cut> {
+        let bases = self.bases(cells, at)?;
+        Ok(Cut::new(self, self.overlay(&bases)?, bases))
+    }
+
+    fn bases(&self, wanted: &[Range<Cell>], at: Timestamp) -> Result<Vec<Basis>> {
+        self.check_kept(at)?;
+        let parts = self.parts(at, &mut Err)?;
+        let newest: RangeMap<_, _> = parts.iter().map(|part| part.cells.clone()).zip(0..).collect();
+        let basis = |(cells, index): (_, Option<&usize>)| match index {
+            Some(&index) => Ok(Basis { part: parts[index].clone(), cells, at }),
+            None => {
+                Err(Gap { region: Region { span: span_of(&cells), times: at..at }, kind: GapKind::NoBase }
+                    .into())
+            }
+        };
+        wanted.iter().flat_map(|cells| divide(&newest, cells)).map(basis).collect()
+    }
+
+    /// The keys that the cut takes from each part of its base, with that part's stored size. Ranges can be cut by these.
+    pub fn sizes(&self, at: Timestamp) -> Result<Vec<(Span, u64)>> {
+        let bases = self.bases(&cells_of(&Span::data()), at)?;
+        Ok(bases.iter().map(|basis| (span_of(&basis.cells), basis.part.object.bytes)).collect())
+    }
+
+    /// Tiles the archive once, and stores a note for each span that names what its cut reads.
+    /// Hundreds of nodes can then each take their own cut without listing anything.
+    pub fn plan(&self, spans: &[Span], at: Timestamp) -> Result<Vec<Note>> {
+        let is_sorted = spans.is_sorted_by(|a, b| a.end <= b.start) && !spans.iter().any(Span::is_empty);
+        require(is_sorted, "a plan's spans must be in order, and neither overlap nor be empty")?;
+        let mut cells: Vec<_> = spans.iter().flat_map(cells_of).collect();
+        cells.sort_by(|a, b| a.start.cmp(&b.start));
+        let bases = self.bases(&cells, at)?;
+        let mut plans: Vec<_> =
+            spans.iter().map(|_| Plan { bases: Vec::new(), pieces: Vec::new() }).collect();
+        for basis in &bases {
+            plans[spans.partition_point(|span| span.end <= *basis.cells.start.key())]
+                .bases
+                .push(basis.clone());
+        }
+        self.each_piece(&bases, |pieces| {
+            for Piece { slice, region } in pieces {
+                let first = spans.partition_point(|span| span.end <= region.span.start);
+                for index in first..spans.partition_point(|span| span.start < region.span.end) {
+                    let region =
+                        Region { span: spans[index].intersect(&region.span), times: region.times.clone() };
+                    plans[index].pieces.push(Piece { slice: slice.clone(), region });
+                }
+            }
+            Ok(())
+        })?;
+        plans.iter().map(|plan| self.put_note(NoteKind::Plan, at.0, &format::encode(plan))).collect()
+    }
+
+    /// The cut that one note of a [`plan`](Self::plan) describes.
+    pub fn planned_cut(&self, note: Note) -> Result<Cut> {
+        require(note.kind == NoteKind::Plan, "the note must be a plan")?;
+        let Plan { bases, pieces } = format::decode(&self.bucket, &note.name(), &self.note(note)?)?;
+        let mut sorter = Sorter::new(self.options.clone());
+        self.gather(&bases, &pieces, &mut sorter)?;
+        Ok(Cut::new(self, sorter.finish()?, bases))
+    }
+}
+
+impl Cut {
+    fn new(archive: &Archive, overlay: Sorted, bases: Vec<Basis>) -> Self {
+        let horizon = bases.iter().map(|basis| basis.part.horizon).max().unwrap_or_default();
+        Self {
+            archive: archive.clone(),
+            horizon,
+            overlay,
+            bases: bases.into(),
+            readers: VecDeque::new(),
+            row: None,
+        }
+    }
+
+    /// The cut may lack the outcomes of ids that are older. A cluster that is restored from it must refuse those ids.
+    pub fn horizon(&self) -> Timestamp {
+        self.horizon
+    }
+
+    fn next_row(&mut self) -> Result<Option<(Cell, Row)>> {
+        while let Some(basis) = self.bases.front() {
+            while self.readers.len() < self.bases.len().min(2) {
+                let next = &self.bases[self.readers.len()];
+                self.readers.push_back(self.archive.read_part(&next.part, &next.cells));
+            }
+            if self.row.is_none() {
+                self.row = self.readers[0].next()?;
+            }
+            let later = self.overlay.next_if(|write| match &self.row {
+                Some(row) => write.cell <= row.cell,
+                None => write.cell < basis.cells.end,
+            })?;
+            // A slice's write wins whatever the row's version, since the row may lack an add with a lower one.
+            let row = self.row.take_if(|row| later.as_ref().is_none_or(|write| write.cell == row.cell));
+            match later.or(row) {
+                Some(Write { version, cell, value: Some(value) }) => {
+                    let version = if let Cell::Value(_) = cell { version } else { Version::default() };
+                    return Ok(Some((cell, Row { value, version })));
+                }
+                Some(Write { value: None, .. }) => {}
+                None => {
+                    self.bases.pop_front();
+                    self.readers.pop_front();
+                }
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl Iterator for Cut {
+    type Item = Result<(Cell, Row)>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.next_row().inspect_err(|_| self.bases.clear()).transpose()
+    }
+}

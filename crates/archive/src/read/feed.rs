@@ -1,0 +1,259 @@
+//! Whole transactions in the order of their versions, as far as the slices of all keys reach.
+
+use std::collections::HashSet;
+use std::fmt;
+use std::iter::Peekable;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use tessera_model::{AttemptId, Cell, ClusterId, Key, RequestId, Timestamp, Value, Version};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::merge::Merge;
+use super::section::{Pace, SectionReader, ahead};
+use crate::error::require;
+use crate::format::head::{Slice, Stored};
+use crate::region::Coverage;
+use crate::{Archive, Error, Gap, GapKind, Region, Result};
+
+/// What the slices that are merged fetch at once, between them.
+const FETCH_BYTES: u64 = 8 << 20;
+
+/// A place in one cluster's feed: just after a version. Its text sorts as it does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Cursor {
+    pub cluster: ClusterId,
+    pub version: Version,
+}
+
+impl Cursor {
+    /// Just before the first transaction that the cut at this time lacks.
+    pub fn since(cluster: ClusterId, time: Timestamp) -> Self {
+        let at = Timestamp(time.0.saturating_sub(1));
+        Self { cluster, version: Version { at, attempt: AttemptId::from_bytes([0xFF; 16]) } }
+    }
+
+    /// The least timestamp that a later transaction can have.
+    fn next_time(self) -> Timestamp {
+        Timestamp(self.version.at.0.saturating_add((self.version.attempt.to_bytes() == [0xFF; 16]).into()))
+    }
+}
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:016x}-{}", self.cluster.0, hex::encode(self.version.to_bytes()))
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        use hex::FromHex;
+        let cursor = text.split_once('-').and_then(|(cluster, version)| {
+            let cluster = ClusterId(u64::from_be_bytes(FromHex::from_hex(cluster).ok()?));
+            Some(Self { cluster, version: Version::from_bytes(FromHex::from_hex(version).ok()?) })
+        });
+        cursor.ok_or(Error::Invalid("that is no cursor; pass one exactly as the feed gave it"))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct FeedOptions {
+    /// Only writes to keys that begin so are given, and only transactions that have such a write or home key.
+    pub prefix: Key,
+    /// Only the transactions whose ids hash to this part of `parts`, counted from 0.
+    pub part: u32,
+    pub parts: u32,
+    /// The feed goes on past resumptions with marks up to this one, which an operator has acknowledged.
+    pub acknowledged: Timestamp,
+}
+
+impl Default for FeedOptions {
+    fn default() -> Self {
+        Self { prefix: Key::default(), part: 0, parts: 1, acknowledged: Timestamp(0) }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Transaction {
+    /// It has the transaction's version.
+    pub cursor: Cursor,
+    /// Its id, and the value of its outcome's row.
+    pub outcome: Option<(RequestId, Value)>,
+    /// In the order of keys. `None` deletes.
+    pub writes: Vec<(Key, Option<Value>)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    Transaction(Transaction),
+    /// Every transaction below this time has been given.
+    Resolved(Timestamp, Cursor),
+    /// The feed is held back by slices that the archive lacks, and that may yet come. Ask again after a pause.
+    Waiting(Gap),
+}
+
+pub struct Feed {
+    archive: Archive,
+    options: FeedOptions,
+    cursor: Cursor,
+    /// The slices of the cursor's period that were seen, and end after it.
+    slices: Vec<Arc<Stored<Slice>>>,
+    /// Of all that were seen. It remembers the marks just before the cursor.
+    coverage: Coverage,
+    stretch: Option<Stretch>,
+}
+
+/// A stretch of time that is covered for all keys.
+struct Stretch {
+    end: Timestamp,
+    merge: Merge<SectionReader>,
+    /// The pieces that the merge has not reached, each with its start.
+    later: Peekable<Box<dyn Iterator<Item = (Timestamp, SectionReader)> + Send>>,
+}
+
+impl Stretch {
+    fn next(&mut self, cluster: ClusterId) -> Result<Option<Transaction>> {
+        let Self { merge, later, .. } = self;
+        while let Some((_, piece)) =
+            later.next_if(|it| merge.peek().is_none_or(|next| it.0 <= next.version.at))
+        {
+            merge.add(piece)?;
+        }
+        let Some(version) = merge.peek().map(|write| write.version) else { return Ok(None) };
+        let (mut outcome, mut writes) = (None, Vec::new());
+        while let Some(write) = merge.next_if(|write| write.version == version)? {
+            match (write.cell, write.value) {
+                (Cell::Value(key), value) => writes.push((key, value)),
+                (Cell::Outcome(id), Some(value)) => require(
+                    outcome.replace((id, value)).is_none(),
+                    "two transactions must not share a version",
+                )?,
+                (Cell::Outcome(_), None) => {}
+            }
+        }
+        Ok(Some(Transaction { cursor: Cursor { cluster, version }, outcome, writes }))
+    }
+}
+
+impl FeedOptions {
+    fn select(&self, mut transaction: Transaction) -> Option<Transaction> {
+        let id = transaction.outcome.as_ref().map(|(id, _)| id);
+        let hash =
+            id.map_or_else(|| xxh3_64(&transaction.cursor.version.to_bytes()), |id| xxh3_64(&id.uuid.0));
+        transaction.writes.retain(|(key, _)| key.starts_with(&self.prefix));
+        let matches =
+            !transaction.writes.is_empty() || id.is_some_and(|id| id.home.starts_with(&self.prefix));
+        (matches && hash % u64::from(self.parts) == u64::from(self.part)).then_some(transaction)
+    }
+
+    fn stops_at(&self, gap: &Gap) -> bool {
+        match gap.kind {
+            GapKind::NoBase | GapKind::NoSlices => true,
+            GapKind::Resumed(mark) => mark > self.acknowledged || self.acknowledged == Timestamp(0),
+        }
+    }
+}
+
+impl Archive {
+    pub fn feed(&self, after: Cursor, options: FeedOptions) -> Result<Feed> {
+        require(options.part < options.parts, "a feed's part must be below the number of parts")?;
+        self.check_cluster(after.cluster, || format!("the cursor {after}"))?;
+        self.check_kept(after.next_time())?;
+        let (slices, coverage) = Default::default();
+        let mut feed =
+            Feed { archive: self.clone(), options, cursor: after, slices, coverage, stretch: None };
+        // A range may have been resumed exactly at the cursor.
+        feed.look(Timestamp(after.next_time().0.saturating_sub(1)))?;
+        Ok(feed)
+    }
+}
+
+impl Feed {
+    /// Never waits for the archive to grow. After an error it can be called again, and skips and repeats nothing.
+    pub fn poll(&mut self) -> Result<Event> {
+        self.advance().inspect_err(|_| {
+            self.stretch = None;
+            self.slices.clear();
+        })
+    }
+
+    fn advance(&mut self) -> Result<Event> {
+        loop {
+            let Some(stretch) = &mut self.stretch else {
+                match self.begin_stretch()? {
+                    Some(gap) => return Ok(Event::Waiting(gap)),
+                    None => continue,
+                }
+            };
+            let Some(transaction) = stretch.next(self.cursor.cluster)? else {
+                let end = stretch.end;
+                (self.cursor, self.stretch) = (Cursor::since(self.cursor.cluster, end), None);
+                return Ok(Event::Resolved(end, self.cursor));
+            };
+            if transaction.cursor > self.cursor {
+                self.cursor = transaction.cursor;
+                if let Some(transaction) = self.options.select(transaction) {
+                    return Ok(Event::Transaction(transaction));
+                }
+            }
+        }
+    }
+
+    /// Reads the heads of new objects that end after this time, in its period.
+    fn look(&mut self, after: Timestamp) -> Result<()> {
+        let mut listed = self.archive.list_slices(after)?;
+        let names: HashSet<_> = listed.iter().map(|object| &object.name).collect();
+        self.slices.retain(|slice| names.contains(&slice.object.name));
+        let known: HashSet<_> = self.slices.iter().map(|slice| &slice.object.name).collect();
+        listed.retain(|object| !known.contains(&object.name));
+        for slice in self.archive.slices(listed, &mut Err)? {
+            self.coverage
+                .add(&slice.region.intersect(&Region::all_keys(after..Timestamp::MAX)), slice.resumed);
+            self.slices.push(slice);
+        }
+        Ok(())
+    }
+
+    /// Returns what it waits for, if it cannot begin.
+    fn begin_stretch(&mut self) -> Result<Option<Gap>> {
+        let start = self.cursor.next_time();
+        require(start < Timestamp::MAX, "a feed must begin before the end of time")?;
+        self.look(start)?;
+        // Of the past only the last marks count, and of the future only the objects that are still there.
+        let (before, mut coverage) = (Timestamp(start.0.saturating_sub(1)), Coverage::default());
+        for (span, marks) in self.coverage.strips(&tessera_model::Span::data()) {
+            if let Some(&mark) = marks.get(&before) {
+                coverage.add(&Region { span, times: before..start }, mark);
+            }
+        }
+        let future = Region::all_keys(start..Timestamp::MAX);
+        self.slices.iter().for_each(|slice| coverage.add(&slice.region.intersect(&future), slice.resumed));
+        self.coverage = coverage;
+
+        let gaps = self.coverage.breaks(&future).into_iter().filter(|gap| self.options.stops_at(gap));
+        let end = match gaps.min_by_key(|gap| (gap.region.times.start, gap.kind == GapKind::NoSlices)) {
+            None => Timestamp::MAX,
+            Some(gap) if gap.region.times.start > start => gap.region.times.start,
+            Some(gap) if gap.kind == GapKind::NoSlices => {
+                return self.archive.check_kept(start).map(|()| Some(gap));
+            }
+            Some(gap) => return Err(gap.into()),
+        };
+        let pieces = self.archive.tile(&self.slices, &Region::all_keys(start..end))?;
+        let abreast = pieces.partition_point(|piece| piece.region.times.start == start).max(8);
+        let (archive, pace) = (self.archive.clone(), Pace(FETCH_BYTES / abreast.min(128) as u64, 1));
+        let readers = pieces.into_iter().map(move |piece| {
+            // A long slice is fetched a little at a time, so it weighs no more than that.
+            (
+                piece.slice.section.bytes().min(pace.0),
+                (piece.region.times.start, archive.read_piece(&piece, pace)),
+            )
+        });
+        let later: Box<dyn Iterator<Item = _> + Send> = Box::new(ahead(readers));
+        let merge = Merge::new(|a, b| a.version.cmp(&b.version).then_with(|| a.cell.cmp(&b.cell)));
+        self.stretch = Some(Stretch { end, merge, later: later.peekable() });
+        Ok(None)
+    }
+}

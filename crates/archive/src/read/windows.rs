@@ -1,0 +1,102 @@
+//! Which times can be restored, going by the objects' heads.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use rangemap::{RangeMap, RangeSet};
+use tessera_model::{Span, Timestamp};
+
+use crate::error::OnProblem;
+use crate::format::head::{Part, Slice, Stored};
+use crate::region::{Coverage, divide, keys_of, span_of};
+use crate::{Archive, Gap, GapKind, Region, Result, cells_of};
+
+const ALWAYS: std::ops::Range<Timestamp> = Timestamp(0)..Timestamp::MAX;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Windows {
+    /// The times at which there is a cut of all keys, in order.
+    pub restorable: Vec<RangeInclusive<Timestamp>>,
+    /// The keys that have no base, and the breaks in slices that later go on.
+    pub gaps: Vec<Gap>,
+    /// The keys whose slices end first, which hold back the newest restorable time.
+    pub end: Option<Gap>,
+}
+
+impl Archive {
+    /// Reads every head, a period at a time.
+    pub fn windows(&self) -> Result<Windows> {
+        let parts = self.parts(Timestamp::MAX, &mut Err)?;
+        self.windows_of(&parts, &self.survey(Timestamp::MAX, &mut Err, |_, _| Ok(()))?)
+    }
+
+    /// What the slices cover, in the periods that begin before a time. They are compared, after `sift` has seen them.
+    pub(crate) fn survey(
+        &self,
+        until: Timestamp,
+        on_problem: OnProblem,
+        mut sift: impl FnMut(&mut Vec<Arc<Stored<Slice>>>, OnProblem) -> Result<()>,
+    ) -> Result<Coverage> {
+        let mut coverage = Coverage::default();
+        for period in self.periods(Timestamp(0)..until)? {
+            let mut slices = self.slices(self.list_slices(period.start)?, on_problem)?;
+            sift(&mut slices, on_problem)?;
+            match self.tile(&slices, &Region::all_keys(period)) {
+                Ok(pieces) => {
+                    pieces.iter().for_each(|piece| coverage.add(&piece.region, piece.slice.resumed))
+                }
+                Err(error) => on_problem(error)?,
+            }
+        }
+        Ok(coverage)
+    }
+
+    pub(crate) fn windows_of(&self, parts: &[Arc<Stored<Part>>], coverage: &Coverage) -> Result<Windows> {
+        let mut stacks = RangeMap::<_, BTreeSet<usize>>::new();
+        for (index, part) in parts.iter().enumerate() {
+            let below = divide(&stacks, &part.cells).into_iter();
+            let grown =
+                below.map(|(cells, it)| (cells, it.into_iter().flatten().copied().chain([index]).collect()));
+            stacks.extend(grown.collect::<Vec<_>>());
+        }
+
+        let (pruned, mut lost, mut gaps) = (self.pruned_before()?, RangeSet::new(), Vec::new());
+        lost.extend(Some(Timestamp(0)..pruned).filter(|times| !times.is_empty()));
+        for (cells, stack) in cells_of(&Span::data()).iter().flat_map(|cells| divide(&stacks, cells)) {
+            let onwards = |from| Region { span: span_of(&cells), times: from..Timestamp::MAX };
+            // Each part takes over from those before it, as it does in a cut.
+            let (mut can_restore, mut oldest) = (RangeMap::from_iter([(ALWAYS, false)]), None);
+            for part in stack.into_iter().flatten().map(|&index| &parts[index]) {
+                let gap = coverage.gap(&onwards(part.from), part.resumed);
+                let end = gap.map_or(Timestamp::MAX, |gap| gap.region.times.start.next()).max(part.to);
+                let stretches = [(part.to..end, true), (end..Timestamp::MAX, false)];
+                can_restore.extend(stretches.into_iter().filter(|(times, _)| !times.is_empty()));
+                if oldest.is_none() || part.to <= pruned {
+                    oldest = Some(part.from);
+                }
+            }
+            lost.extend(can_restore.into_iter().filter(|(_, can)| !can).map(|(times, _)| times));
+            match oldest {
+                Some(from) => gaps.extend(coverage.breaks(&onwards(from))),
+                None => gaps.push(Gap { region: onwards(pruned), kind: GapKind::NoBase }),
+            }
+        }
+        let is_end = |gap: &Gap| gap.kind == GapKind::NoSlices && gap.region.times.end == Timestamp::MAX;
+        let (ends, gaps): (Vec<_>, _) = joined(gaps).partition(is_end);
+        let restorable = lost.gaps(&ALWAYS).map(|times| times.start..=Timestamp(times.end.0 - 1)).collect();
+        Ok(Windows { restorable, gaps, end: ends.into_iter().next() })
+    }
+}
+
+/// In the order of time, with neighbours made one.
+fn joined(gaps: Vec<Gap>) -> impl Iterator<Item = Gap> {
+    let mut alike = BTreeMap::<_, RangeSet<_>>::new();
+    for Gap { region, kind } in gaps {
+        alike.entry((region.times.start, region.times.end, kind)).or_default().insert(keys_of(&region.span));
+    }
+    alike.into_iter().flat_map(|((from, to, kind), keys)| {
+        let spans = keys.into_iter().map(|keys| Span { start: keys.start, end: keys.end });
+        spans.map(move |span| Gap { region: Region { span, times: from..to }, kind })
+    })
+}

@@ -1,0 +1,243 @@
+//! Building objects a write at a time, and storing them. A large one is built in a temporary file.
+//!
+//! Only [`Archive::put`] asks anything of the bucket, and it can be repeated until it succeeds.
+
+use std::io::{Read, Seek, Write as _};
+use std::ops::Range;
+
+use tempfile::SpooledTempFile;
+use tessera_model::{Cell, ClusterId, Row, Span, Timestamp, codec};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::archive::LABEL;
+use crate::bucket::Listed;
+use crate::error::require;
+use crate::format::block::{self, Digest, Encoder, WriteView};
+use crate::format::head::{Block, Contents, Head, Part, Section, Slice};
+use crate::{Archive, Error, Origin, Region, Result, Write, cells_of, format};
+
+const IN_MEMORY_BYTES: usize = 4 << 20;
+
+/// The sections of an object.
+struct Body {
+    archive: Archive,
+    origin: Origin,
+    file: SpooledTempFile,
+    bytes: u64,
+    section_start: u64,
+    table: Vec<Block>,
+    block: Encoder,
+    /// A call has failed, so the object might lack something that its head would claim.
+    is_spoilt: bool,
+}
+
+impl Body {
+    fn new(archive: &Archive, origin: Origin) -> Self {
+        let file = tempfile::spooled_tempfile_in(IN_MEMORY_BYTES, &archive.options.scratch);
+        let (archive, table, block) = (archive.clone(), Vec::new(), Encoder::default());
+        Self { archive, origin, file, bytes: 0, section_start: 0, table, block, is_spoilt: false }
+    }
+
+    fn guarded(&mut self, step: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        step(self).inspect_err(|_| self.is_spoilt = true)
+    }
+
+    fn push(&mut self, write: WriteView) -> Result<()> {
+        let bytes = write.cell.key().len() + write.value.map_or(0, <[u8]>::len);
+        require(bytes <= block::BYTES_MAX / 4, "a row must be 16 MiB at most")?;
+        require(
+            write.is_loadable(self.archive.options.is_outcome),
+            "an outcome's cell must hold an outcome",
+        )?;
+        if self.block.bytes() == 0 {
+            let (first_cell, first_time) = (write.cell.to_cell(), write.version.at);
+            self.table.push(Block { first_cell, first_time, bytes: 0, checksum: 0 });
+        }
+        self.block.push(write);
+        if self.block.bytes() >= self.archive.options.block_bytes { self.end_block() } else { Ok(()) }
+    }
+
+    fn append(&mut self, bytes: &[u8]) -> Result<()> {
+        self.bytes += bytes.len() as u64;
+        Ok(self.file.write_all(bytes)?)
+    }
+
+    fn end_block(&mut self) -> Result<()> {
+        let Some(line) = self.table.last_mut().filter(|_| self.block.bytes() > 0) else { return Ok(()) };
+        let block = self.block.finish();
+        (line.bytes, line.checksum) = (block.len() as u32, xxh3_64(&block));
+        self.append(&block)
+    }
+
+    fn end_section(&mut self) -> Result<Section> {
+        self.end_block()?;
+        let (table_start, mut table) = (self.bytes, Vec::new());
+        codec::encode(&mut table, &std::mem::take(&mut self.table));
+        self.append(&table)?;
+        let start = std::mem::replace(&mut self.section_start, self.bytes);
+        Ok(Section { start, table_start, end: self.bytes, table_checksum: xxh3_64(&table) })
+    }
+
+    fn seal(self, contents: Contents) -> Result<Sealed> {
+        require(!self.is_spoilt, "an object cannot be finished after an error")?;
+        let (cluster, body_bytes) = (self.archive.cluster(), self.bytes);
+        let index = Head { cluster, origin: self.origin, body_bytes, contents };
+        let head = format::encode(&index);
+        Ok(Sealed { name: self.archive.name_of(&index, &head), cluster, head, body: self.file, body_bytes })
+    }
+}
+
+/// A finished object that is yet to be stored.
+pub struct Sealed {
+    name: String,
+    cluster: ClusterId,
+    head: Vec<u8>,
+    body: SpooledTempFile,
+    body_bytes: u64,
+}
+
+impl Sealed {
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.head.len() as u64 + self.body_bytes
+    }
+}
+
+/// Builds one object of all the slices that a node has to ship.
+pub struct SliceWriter {
+    body: Body,
+    slices: Vec<(Slice, Section)>,
+    period: Option<Range<Timestamp>>,
+}
+
+impl SliceWriter {
+    /// Adds a slice: *every* write in the region, in the order of versions and then of cells.
+    /// `resumed` is the mark that its keys had at those times.
+    pub fn add(
+        &mut self,
+        region: Region,
+        resumed: Timestamp,
+        writes: impl IntoIterator<Item = Write>,
+    ) -> Result<()> {
+        self.body.guarded(|body| {
+            let period = self.period.get_or_insert_with(|| body.archive.period_of(region.times.start));
+            let fits = !region.is_empty() && Region::all_keys(period.clone()).intersect(&region) == region;
+            require(fits, "an object's slices must each cover some of the clients' keys, within one period")?;
+            let (mut digest, mut last) = (Digest::default(), None::<Write>);
+            for write in writes {
+                let is_inside =
+                    region.span.contains(write.cell.key()) && region.times.contains(&write.version.at);
+                require(is_inside, "a write must lie in its slice")?;
+                let follows =
+                    last.as_ref().is_none_or(|it| (it.version, &it.cell) < (write.version, &write.cell));
+                require(follows, "a slice's writes must be in the order of versions and cells")?;
+                digest.add(write.view());
+                body.push(write.view())?;
+                last = Some(write);
+            }
+            self.slices.push((Slice { region, resumed, digest: digest.sum }, body.end_section()?));
+            Ok(())
+        })
+    }
+
+    pub fn finish(self) -> Result<Sealed> {
+        require(!self.slices.is_empty(), "an object must have a slice")?;
+        self.body.seal(Contents::Slices(self.slices))
+    }
+}
+
+/// Builds one part of a base. Dropping it abandons the part.
+pub struct PartWriter {
+    body: Body,
+    start: Cell,
+    from: Timestamp,
+    last: Option<Cell>,
+    newest: Option<Timestamp>,
+}
+
+/// What is known of a part once its last row has been read.
+pub struct PartEnd {
+    /// The first cell that it does not cover, where the next part starts.
+    pub cell: Cell,
+    /// Above every write that its rows may have.
+    pub to: Timestamp,
+    /// The resumption mark, which must not have changed since the first row.
+    pub resumed: Timestamp,
+    /// Outcomes of ids that are older may have expired.
+    pub horizon: Timestamp,
+}
+
+impl PartWriter {
+    pub fn push(&mut self, cell: Cell, row: &Row) -> Result<()> {
+        self.body.guarded(|body| {
+            let follows = self.last.as_ref().map_or_else(|| self.start <= cell, |last| *last < cell);
+            require(follows, "a part's rows must be in the order of their cells")?;
+            let version = matches!(cell, Cell::Value(_)).then_some(row.version);
+            self.newest = self.newest.max(version.map(|version| version.at));
+            let cell = self.last.insert(cell).view();
+            body.push(WriteView { version: version.unwrap_or_default(), cell, value: Some(&row.value) })
+        })
+    }
+
+    /// About how large the object is so far.
+    pub fn bytes(&self) -> u64 {
+        self.body.bytes
+    }
+
+    pub fn finish(mut self, end: PartEnd) -> Result<Sealed> {
+        let PartEnd { cell, to, resumed, horizon } = end;
+        let cells = self.start..cell;
+        let fits = cells_of(&Span::data()).iter().any(|all| all.start <= cells.start && cells.end <= all.end);
+        require(
+            fits && !cells.is_empty(),
+            "a part must cover either values or outcomes of the clients' keys",
+        )?;
+        require(self.last.is_none_or(|last| last < cells.end), "a part must end after its last row")?;
+        require(
+            self.from <= to && self.newest < Some(to),
+            "a part's time must end after its rows' versions",
+        )?;
+        let (part, section) =
+            (Part { cells, from: self.from, to, resumed, horizon }, self.body.end_section()?);
+        self.body.seal(Contents::Part(Box::new((part, section))))
+    }
+}
+
+impl Archive {
+    pub fn slice_writer(&self, origin: Origin) -> SliceWriter {
+        SliceWriter { body: Body::new(self, origin), slices: Vec::new(), period: None }
+    }
+
+    /// Begins a part at a cell. Its rows must have every write below `from`.
+    pub fn part_writer(&self, origin: Origin, start: Cell, from: Timestamp) -> PartWriter {
+        PartWriter { body: Body::new(self, origin), start, from, last: None, newest: None }
+    }
+
+    /// Returns once the object is durable. One that is there already is checked, and never overwritten.
+    pub fn put(&self, object: &mut Sealed) -> Result<()> {
+        let (name, bytes) = (object.name.clone(), object.bytes());
+        self.check_cluster(object.cluster, || name.clone())?;
+        object.body.rewind()?;
+        if self.store(&name, object.head.chain(&mut object.body), bytes)? {
+            return Ok(());
+        }
+        let bytes = self.wait(self.bucket.size(&name))?;
+        match self.wait(self.head(Listed { name, bytes }))?.expect("it is named as objects are") {
+            (found, Contents::Part(part)) => self.read_all(&found, part.1).check(),
+            (found, Contents::Slices(all)) => {
+                all.iter().try_for_each(|it| self.read_all(&found, it.1).check())
+            }
+        }
+    }
+
+    pub(crate) fn store(&self, name: &str, content: impl Read, bytes: u64) -> Result<bool> {
+        // A folder that is no longer mounted would be made anew, on the node's own disk.
+        if self.bucket.is_folder() && !self.wait(self.bucket.has(LABEL))? {
+            return Err(Error::NoArchive { url: self.bucket.url_of("") });
+        }
+        self.wait(self.bucket.create(name, content, bytes))
+    }
+}

@@ -1,0 +1,67 @@
+//! `format-1.txt` is a whole archive: on each line a name, and its bytes. Every later build must read it, so it never changes.
+
+use std::fs;
+
+use tessera_archive::*;
+use tessera_model::{Span, Timestamp, Version};
+
+use crate::rules::outcome;
+use crate::support::*;
+
+const SAMPLE: &str = include_str!("format-1.txt");
+
+fn long() -> Write {
+    put(15, "c", &"long ".repeat(40))
+}
+
+#[test]
+fn this_build_writes_the_sample() {
+    let (folder, archive) = fresh();
+    let rows = [put(5, "a", "1"), put(6, "b", ""), outcome(5, 1)];
+    Base { at: 10, writer: 4, resumed: 7, horizon: 2 }.write(&archive, &rows);
+    let ([low, high], mut object) = (halves(10..20), archive.slice_writer(node(1)));
+    let writes = [Write { value: None, ..put(15, "a", "") }, long(), outcome(15, 2)];
+    object.add(low, Timestamp(7), writes).unwrap();
+    object.add(high, Timestamp(7), []).unwrap();
+    store(&archive, object.finish());
+    archive.plan(&[Span::data()], Timestamp(20)).unwrap();
+
+    let lines = files(folder.path()).into_iter().map(|path| {
+        let name = path.strip_prefix(folder.path()).unwrap().display();
+        format!("{name} {}\n", hex::encode(fs::read(&path).unwrap()))
+    });
+    let written: String = lines.collect();
+    assert!(written == SAMPLE, "it wrote\n{written}");
+}
+
+#[test]
+fn this_build_reads_the_sample() {
+    let folder = folder();
+    for (name, bytes) in SAMPLE.lines().map(|line| line.split_once(' ').unwrap()) {
+        let path = folder.path().join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, hex::decode(bytes).unwrap()).unwrap();
+    }
+    let archive = Archive::open(&url(folder.path()), options()).unwrap();
+    let outcomes = [1, 2].map(|id| Write { version: Version::default(), ..outcome(0, id) });
+    let expected: Vec<_> = [put(6, "b", ""), long()].iter().chain(&outcomes).map(row).collect();
+    assert_eq!(cut(&archive, 20).unwrap(), expected);
+    let planned = archive.planned_cut(archive.notes(NoteKind::Plan).unwrap()[0]).unwrap();
+    assert_eq!((planned.horizon(), planned.map(Result::unwrap).collect()), (Timestamp(2), expected));
+    assert_eq!(problems(&archive), [""; 0]);
+
+    // Consumers store cursors, and count on an id staying in its part.
+    let part = |part| FeedOptions { part, parts: 7, ..FeedOptions::default() };
+    let parts = (0..7).map(|number| drain(&mut archive.feed(since(10), part(number)).unwrap()).unwrap().0);
+    let given: Vec<_> =
+        parts.enumerate().filter_map(|(part, all)| Some((part, all.first()?.cursor.to_string()))).collect();
+    assert_eq!(given, [(4, "000000000000004d-000000000000000f00000000000000000000000100000000".into())]);
+}
+
+#[test]
+fn a_later_format_is_refused() {
+    let (folder, label) = (folder(), b"TESSARCH\0\0\0\x02anything");
+    let checksum = xxhash_rust::xxh3::xxh3_64(label).to_be_bytes();
+    fs::write(folder.path().join("ARCHIVE"), [&label[..], &checksum].concat()).unwrap();
+    fails_with(Archive::open(&url(folder.path()), options()), &["format 2", "newer build"]);
+}

@@ -1,0 +1,10 @@
+//! The archive's readers, held against a serial model, on a folder and on an S3 server.
+
+mod damage;
+mod format;
+mod histories;
+mod model;
+mod rules;
+mod s3;
+mod sums;
+mod support;

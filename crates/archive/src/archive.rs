@@ -53,7 +53,7 @@ impl Options {
             uses_machine_role: false,
             is_outcome,
             scratch: std::env::temp_dir(),
-            sort_bytes: 96 << 20,
+            sort_bytes: 48 << 20,
             block_bytes: 64 << 10,
             period: Duration::from_secs(300),
             retry_for: Duration::from_secs(10),

@@ -3,11 +3,11 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use tessera_model::{Span, Timestamp};
+use tessera_model::Timestamp;
 
 use crate::format::head::{Object, Slice, Stored};
 use crate::region::{Coverage, divide, span_of};
-use crate::{Archive, NoteKind, Region, Result, cells_of};
+use crate::{Archive, NoteKind, Region, Result};
 
 /// What was deleted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -24,26 +24,35 @@ impl Archive {
     /// Deletes what lies behind each key's newest verified base that ends by `keep_from`. No later cut or feed needs it.
     ///
     /// It verifies those bases itself, and deletes nothing if any of them, or of the slices between, is wrong.
+    /// The newest time that can be restored always stays, however old it is.
     pub fn prune(&self, keep_from: Timestamp) -> Result<Pruned> {
-        let parts = self.parts(keep_from, &mut Err)?;
-        let verified = self.derive(&parts, &self.survey(keep_from, &mut Err, |_, _| Ok(()))?, &mut Err)?;
-        let (mut needed, mut pruned) = (Coverage::default(), Pruned::default());
+        let (parts, mut pruned) = (self.parts(Timestamp::MAX, &mut Err)?, Pruned::default());
+        let coverage = self.survey(&mut Err, |_, _| Ok(()))?;
+        let Some(newest) = self.windows_of(&parts, &coverage)?.restorable.pop() else { return Ok(pruned) };
+        let (parts, mut kept): (Vec<_>, _) =
+            parts.into_iter().partition(|part| part.to <= keep_from.min(*newest.end()));
+        let verified = self.derive(&parts, &coverage, &mut Err)?;
         let Some(before) = verified.iter().map(|(_, &index)| parts[index].to).max() else {
             return Ok(pruned);
         };
-        for (cells, index) in cells_of(&Span::data()).iter().flat_map(|cells| divide(&verified, cells)) {
-            let from = index.map_or(Timestamp(0), |&index| parts[index].from);
-            needed.add(&Region { span: span_of(&cells), times: from..Timestamp::MAX }, Timestamp(0));
+
+        let mut superseded = Vec::new();
+        for (index, part) in parts.into_iter().enumerate() {
+            let is_behind = divide(&verified, &part.cells).iter().all(|&(_, newer)| newer > Some(&index));
+            if is_behind { superseded.push(part) } else { kept.push(part) }
+        }
+        // A part that stays for some of its keys keeps the slices of all, so that its successors can be verified again.
+        let mut needed = Coverage::default();
+        for part in kept {
+            needed
+                .add(&Region { span: span_of(&part.cells), times: part.from..Timestamp::MAX }, Timestamp(0));
         }
         // A feed that begins at the oldest time looks just before it, for a resumption.
         needed.add(&Region::all_keys(Timestamp(before.0.saturating_sub(1))..Timestamp::MAX), Timestamp(0));
 
         // This comes first, so that a reader can tell what was pruned from what was lost.
         self.put_note(NoteKind::Pruned, before.0, &[])?;
-        let superseded = parts.iter().enumerate().filter(|(index, part)| {
-            divide(&verified, &part.cells).iter().all(|(_, newer)| newer.is_some_and(|newer| newer > index))
-        });
-        self.delete(superseded.map(|(_, part)| &*part.object), &mut pruned)?;
+        self.delete(superseded.iter().map(|part| &*part.object), &mut pruned)?;
         for period in self.periods(Timestamp(0)..before)? {
             let slices = self.slices(self.list_slices(period.start)?, &mut Err)?;
             let unneeded =

@@ -10,9 +10,22 @@ pub mod sort;
 pub mod tiling;
 pub mod windows;
 
-use crate::{Result, Write};
+/// Derives the other comparisons from `Ord`.
+macro_rules! ordered_by_cmp {
+    ($name:ty) => {
+        impl PartialOrd for $name {
+            fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+                Some(self.cmp(other))
+            }
+        }
 
-/// Writes in some order. It must not be used after an error.
-pub trait Source {
-    fn next(&mut self) -> Result<Option<Write>>;
+        impl PartialEq for $name {
+            fn eq(&self, other: &Self) -> bool {
+                self.cmp(other).is_eq()
+            }
+        }
+
+        impl Eq for $name {}
+    };
 }
+use ordered_by_cmp;

@@ -10,7 +10,6 @@ use tessera_model::{Cell, NodeId, Timestamp};
 
 use crate::error::OnProblem;
 use crate::format::head::{Part, Stored};
-use crate::read::Source;
 use crate::read::overlay::Basis;
 use crate::read::section::ahead;
 use crate::read::sort::Sorted;
@@ -51,9 +50,8 @@ impl Archive {
         }
         let mut parts = self.parts(Timestamp::MAX, on_problem)?;
         self.keep_sound(&mut parts, on_problem, &mut progress)?;
-        let coverage = self.survey(Timestamp::MAX, on_problem, |slices, on_problem| {
-            self.keep_sound(slices, on_problem, &mut progress)
-        })?;
+        let coverage =
+            self.survey(on_problem, |slices, on_problem| self.keep_sound(slices, on_problem, &mut progress))?;
         self.derive(&parts, &coverage, on_problem)?;
         let windows = self.windows_of(&parts, &coverage)?;
         problems.extend(windows.gaps.iter().cloned().map(Error::from));

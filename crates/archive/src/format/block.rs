@@ -70,6 +70,22 @@ impl<'a> WriteView<'a> {
         Some(Self { version, cell, value })
     }
 
+    #[inline]
+    pub fn to_write(self) -> Write {
+        Write { version: self.version, cell: self.cell.to_cell(), value: self.value.map(Value::new) }
+    }
+
+    /// In the order of cells.
+    #[inline]
+    pub fn is_before(self, cell: &Cell) -> bool {
+        match (self.cell, cell.view()) {
+            (CellView::Value(a), CellView::Value(b)) => a < b,
+            (CellView::Outcome(a, a_uuid), CellView::Outcome(b, b_uuid)) => (a, a_uuid) < (b, b_uuid),
+            (CellView::Value(_), CellView::Outcome(..)) => true,
+            (CellView::Outcome(..), CellView::Value(_)) => false,
+        }
+    }
+
     pub fn is_loadable(self, is_outcome: fn(&[u8]) -> bool) -> bool {
         matches!(self.cell, CellView::Value(_)) || self.value.is_none_or(is_outcome)
     }
@@ -134,11 +150,11 @@ impl Decoder {
 
     /// `None` if what follows is no write.
     #[inline]
-    pub fn write(&mut self) -> Option<Write> {
+    pub fn write(&mut self) -> Option<WriteView<'_>> {
         let mut rest = Reader(&self.plain[self.read..]);
-        let WriteView { version, cell, value } = WriteView::decode(&mut rest, self.last)?;
-        (self.read, self.last) = (self.plain.len() - rest.0.len(), Some(version));
-        Some(Write { version, cell: cell.to_cell(), value: value.map(Value::new) })
+        let write = WriteView::decode(&mut rest, self.last)?;
+        (self.read, self.last) = (self.plain.len() - rest.0.len(), Some(write.version));
+        Some(write)
     }
 }
 

@@ -7,7 +7,6 @@ use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 use tessera_model::{Cell, Row, Span, Timestamp, Version};
 
-use super::Source;
 use super::overlay::Basis;
 use super::section::SectionReader;
 use super::sort::{Sorted, Sorter};

@@ -108,7 +108,7 @@ pub struct Feed {
 /// A stretch of time that is covered for all keys.
 struct Stretch {
     end: Timestamp,
-    merge: Merge<SectionReader>,
+    merge: Merge,
     /// The pieces that the merge has not reached, each with its start.
     later: Peekable<Box<dyn Iterator<Item = (Timestamp, SectionReader)> + Send>>,
 }
@@ -252,8 +252,7 @@ impl Feed {
             )
         });
         let later: Box<dyn Iterator<Item = _> + Send> = Box::new(ahead(readers));
-        let merge = Merge::new(|a, b| a.version.cmp(&b.version).then_with(|| a.cell.cmp(&b.cell)));
-        self.stretch = Some(Stretch { end, merge, later: later.peekable() });
+        self.stretch = Some(Stretch { end, merge: Merge::default(), later: later.peekable() });
         Ok(None)
     }
 }

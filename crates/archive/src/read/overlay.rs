@@ -6,7 +6,6 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tessera_model::{Cell, Span, Timestamp};
 
-use super::Source;
 use super::section::{Pace, SectionReader, Wanted, ahead};
 use super::sort::{Sorted, Sorter};
 use super::tiling::Piece;
@@ -63,16 +62,17 @@ impl Archive {
 
     /// Sorts those of the pieces' writes that the bases need.
     pub(crate) fn gather(&self, bases: &[Basis], pieces: &[Piece], sorter: &mut Sorter) -> Result<()> {
-        for mut reader in
+        for reader in
             ahead(pieces.iter().map(|it| (it.slice.section.bytes(), self.read_piece(it, Pace::SLICE))))
         {
-            while let Some(write) = reader.next()? {
-                let basis = bases.get(bases.partition_point(|basis| basis.cells.end <= write.cell));
-                let basis = basis.filter(|basis| basis.cells.start <= write.cell);
+            reader.for_each(|write| {
+                let basis = bases.get(bases.partition_point(|basis| !write.is_before(&basis.cells.end)));
+                let basis = basis.filter(|basis| !write.is_before(&basis.cells.start));
                 if basis.is_some_and(|basis| (basis.part.from..basis.at).contains(&write.version.at)) {
                     sorter.push(write)?;
                 }
-            }
+                Ok(())
+            })?;
         }
         Ok(())
     }

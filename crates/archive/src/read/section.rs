@@ -10,9 +10,8 @@ use tessera_model::Cell;
 use tokio::sync::mpsc::{Receiver, Sender, channel};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Source;
 use crate::bucket::Bucket;
-use crate::format::block::Decoder;
+use crate::format::block::{Decoder, WriteView};
 use crate::format::head::{Block, Object, Section};
 use crate::{Archive, Region, Result, Write};
 
@@ -35,11 +34,11 @@ pub enum Wanted {
 }
 
 impl Wanted {
-    fn has(&self, write: &Write) -> bool {
+    fn has(&self, write: WriteView) -> bool {
         match self {
             Self::All => true,
             Self::Region(it) => it.times.contains(&write.version.at) && it.span.contains(write.cell.key()),
-            Self::Cells(cells) => cells.contains(&write.cell),
+            Self::Cells(cells) => !write.is_before(&cells.start) && write.is_before(&cells.end),
         }
     }
 
@@ -161,22 +160,30 @@ impl Archive {
 
 impl SectionReader {
     pub fn check(mut self) -> Result<()> {
-        while self.next()?.is_some() {}
-        Ok(())
+        self.find_map(|_| None::<()>).map(drop)
     }
-}
 
-impl Source for SectionReader {
-    fn next(&mut self) -> Result<Option<Write>> {
+    pub fn next(&mut self) -> Result<Option<Write>> {
+        self.find_map(|write| Some(write.to_write()))
+    }
+
+    pub fn for_each(mut self, mut take: impl FnMut(WriteView) -> Result<()>) -> Result<()> {
+        self.find_map(|write| take(write).err())?.map_or(Ok(()), Err)
+    }
+
+    /// It must not be called again after an error.
+    fn find_map<T>(&mut self, mut take: impl FnMut(WriteView) -> Option<T>) -> Result<Option<T>> {
         let damaged = |what| self.request.bucket.damaged(&self.request.object.name, what);
         loop {
             if !self.block.is_done() {
                 let write = self.block.write().ok_or_else(|| damaged("a row cannot be decoded"))?;
-                if !write.view().is_loadable(self.archive.options.is_outcome) {
+                if !write.is_loadable(self.archive.options.is_outcome) {
                     return Err(damaged("an outcome cannot be decoded"));
                 }
-                if self.request.wanted.has(&write) {
-                    return Ok(Some(write));
+                if self.request.wanted.has(write)
+                    && let Some(found) = take(write)
+                {
+                    return Ok(Some(found));
                 }
             } else if let Some((bytes, checksum)) = self.fetched.1.pop_front() {
                 let block =

@@ -8,7 +8,6 @@ use rangemap::{RangeMap, RangeSet};
 use serde::{Deserialize, Serialize};
 use tessera_model::Span;
 
-use super::Source;
 use super::section::{Pace, SectionReader, Wanted, ahead};
 use crate::format::block::Digest;
 use crate::format::head::{Object, Origin, Slice, Stored};
@@ -124,10 +123,11 @@ impl Archive {
             (piece.slice.section.bytes(), (piece.slice.digest, reader))
         });
         ahead(readers).map(|(whole, reader)| {
-            let (Some(mut reader), mut digest) = (reader, Digest::default()) else { return Ok(whole) };
-            while let Some(write) = reader.next()? {
-                digest.add(write.view());
-            }
+            let (Some(reader), mut digest) = (reader, Digest::default()) else { return Ok(whole) };
+            reader.for_each(|write| {
+                digest.add(write);
+                Ok(())
+            })?;
             Ok(digest.sum)
         })
     }

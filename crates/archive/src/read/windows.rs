@@ -28,18 +28,17 @@ impl Archive {
     /// Reads every head, a period at a time.
     pub fn windows(&self) -> Result<Windows> {
         let parts = self.parts(Timestamp::MAX, &mut Err)?;
-        self.windows_of(&parts, &self.survey(Timestamp::MAX, &mut Err, |_, _| Ok(()))?)
+        self.windows_of(&parts, &self.survey(&mut Err, |_, _| Ok(()))?)
     }
 
-    /// What the slices cover, in the periods that begin before a time. They are compared, after `sift` has seen them.
+    /// What the slices cover. They are compared, after `sift` has seen them.
     pub(crate) fn survey(
         &self,
-        until: Timestamp,
         on_problem: OnProblem,
         mut sift: impl FnMut(&mut Vec<Arc<Stored<Slice>>>, OnProblem) -> Result<()>,
     ) -> Result<Coverage> {
         let mut coverage = Coverage::default();
-        for period in self.periods(Timestamp(0)..until)? {
+        for period in self.periods(ALWAYS)? {
             let mut slices = self.slices(self.list_slices(period.start)?, on_problem)?;
             sift(&mut slices, on_problem)?;
             match self.tile(&slices, &Region::all_keys(period)) {

@@ -236,3 +236,18 @@ fn notes_are_read_back_in_order_and_sizes_are_those_of_the_newest_parts() {
     let sizes = names.map(|name| (Span::data(), folder.path().join(name).metadata().unwrap().len()));
     assert_eq!(archive.sizes(Timestamp(20)).unwrap(), sizes);
 }
+
+#[test]
+fn pruning_keeps_the_last_time_that_can_be_restored() {
+    let (_folder, archive) = fresh();
+    let [low, _] = halves(20..90);
+    base(10).write(&archive, &[]);
+    ship(&archive, 1, all(10..20), &[]);
+    ship(&archive, 1, low.clone(), &[]);
+    for cells in cells_of(&low.span) {
+        let end = PartEnd { cell: cells.end, to: Timestamp(50), resumed: NEVER, horizon: NEVER };
+        store(&archive, archive.part_writer(node(1), cells.start, end.to).finish(end));
+    }
+    archive.prune(Timestamp(80)).unwrap();
+    assert_eq!(restorable(&archive), [10..=20]);
+}

@@ -15,7 +15,7 @@ pub const NEVER: Timestamp = Timestamp(0);
 pub fn options() -> Options {
     let options = Options::new(|value| value.starts_with(b"outcome"));
     let (period, retry_for) = (Duration::from_nanos(100), Duration::ZERO);
-    Options { variables: Vec::new(), sort_bytes: 1500, block_bytes: 150, period, retry_for, ..options }
+    Options { variables: Vec::new(), sort_bytes: 12_000, block_bytes: 150, period, retry_for, ..options }
 }
 
 pub fn url(folder: &Path) -> String {

@@ -154,7 +154,7 @@ impl Archive {
     }
 
     pub(crate) fn read_all(&self, object: &Arc<Object>, section: Section) -> SectionReader {
-        self.read(object, section, Wanted::All, Pace::SLICE)
+        self.read(object, section, Wanted::All, Pace::PART)
     }
 }
 

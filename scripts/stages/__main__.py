@@ -16,7 +16,7 @@ CARGO = "--release --locked --workspace"
 PYTEST = "pytest --quiet -p no:cacheprovider"
 
 # Rust's test programs that want more than two cores.
-CORES = {"commands": 12, "seeds": 8, "schedules": 4, "exhaustive": 4, "damage": 4}
+CORES = {"commands": 12, "seeds": 8, "schedules": 6, "exhaustive": 4, "damage": 4}
 # The simulator's test programs that run a second time, with `strict-restarts` off.
 LENIENT = {"schedules", "scenarios", "exhaustive", "pace"}
 

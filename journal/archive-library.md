@@ -30,6 +30,9 @@ The options in the last column were rejected by arithmetic, and not built.
 Two mistakes were found on the way. A cut looked for gaps before it compared slices, and so called a false slice with another mark a resumption; a test showed that.
 And `prune` could delete the last whole cut, when one range's slices had stopped and the others had newer bases; reading showed that. It now never passes the newest restorable time.
 
+The four tests of random histories passed 150 seeds each. Eight rules were then broken one at a time, among them the comparison of slices,
+the cursor's version and the second writer after a gap, and a test failed for each.
+
 ## Figures
 
 They come from `examples/archive_speed.rs`, in single runs on four cores of a host whose load was above 100. The same run varied by up to a factor of two.
@@ -43,8 +46,10 @@ the large one has ten times both. The S3 server shared the four cores.
 | cut of a base alone | 407, 38 | 552, 46 | 184, 37 | 116, 44 |
 | cut with all the slices | 102, 83 | 112, 77 | 77, 83 | 70, 84 |
 | feed | 240, 23 | 214, 27 | 128, 31 | 115, 36 |
+| verify, in stored bytes | 334, 24 | 423, 30 | 66, 49 | 60, 55 |
 
 On S3, writing and the full cut miss 100 MB/s here. The example builds an object and then uploads it; a node should upload one while it builds the next.
+`verify` made 44 and 37 MB/s there with requests of 512 KiB, which its figures for a folder also had. It now asks for 2 MiB.
 
 **The slowest reader was the cut.** With 600 ranges and 150,000 transfers a second for 30 s, it reads 1,426 MB of slices and gives 1,044 MB. These runs alternated with the first design.
 

@@ -8,7 +8,7 @@ For one that is only behind, each probe and recovery is more to read, so it stay
 ## What it gains by itself
 
 All in the rig, with seed 0, a timeout of 2 s, each call sent once, and clean audits. A turn costs 0.05 ms. *Small* servers pay 0.1 ms a letter, 0.015 a message and 0.03 a request, and *large* ones 0.02, 0.008 and 0.01.
-The cells count calls that failed or were answered too late. "Deadline" is the caller's timeout, told to its node.
+The cells count calls that failed or were answered too late. "Deadline" is [the caller's timeout](deadlines.md), told to its node.
 
 | case | neither | deadline | lag | both |
 |---|--:|--:|--:|--:|
@@ -21,6 +21,8 @@ The cells count calls that failed or were answered too late. "Deadline" is the c
 
 So it helps where many nodes send to a few that are behind. Where a node is overloaded by its own clients it does nothing, since the intake already keeps that node's lag near 20 ms.
 No gain has been shown on real processes: four cores cannot hold enough nodes for some to bury others.
+
+On the unequal machines, 15 calls failed if probes did not back off, and 263 if attempts that hold up nobody were not left alone either. Those two rules made no difference to the slow set, and little to a merchant.
 
 ## A calm queue needs a bound
 
@@ -55,6 +57,9 @@ The bound is for one key. Many coordinators that flood one *range* over many key
 - **Only the probes for attempts back off.** In the prototype, backing off for all broke six scripts, two with needless halts, since a quarantine goes by the pace of probes. They do not back off where either node has a stranded replica, either.
 - **The wait for piled-up letters stays.** It keeps a paused node from condemning a needed disk.
 - **A false lag** is believed up to a second, and one replica's never explains an attempt, since a quorum's lag counts.
+
+**Crowded scripts.** With `SIM_CROWDED=1`, 150 seeds passed, and 683 of 692 scripts. No monitor failed and no range halted. Four of the nine bound a wait or set lags themselves. Two expect another set of replicas in quarantine:
+by the one trace that I read, that turns on whether a node hears a peer just before it learns of the removal. In the other three a call is refused or a change is not made. Those five fail alike if no probe backs off, so the cause is the longer patience. I did not trace them further.
 
 **A wrong guess.** At first the pause between looks went by an attempt's whole age. After 640 ms that lag had explained, the first probe's silence was then looked at only 160 ms later, and a script found it. It now goes by the unexplained part.
 

@@ -878,3 +878,42 @@ Someone who wrote none of them read the changes to existing tests and mutants in
 `certifies_nothing` for `R14-notice`, `steady-unfollowed` and `steady-message`, `a_map_that_lacks_a_seal` for `seal-unshown`, and `is_heeded_while_the_journal_is_short` for `R14-set-back`.
 Each mutant must still be caught by a script about its rule, but the run would no longer notice if the older script alone ceased to catch it.
 Those five, and `slots-unstored`, have since been given names that match only the older script.
+
+## A second reading of all that has changed since `83d66be6`
+
+Someone who wrote none of them read the changes to existing tests, up to `e5049223`. All 438 older mutants are still there, and eight were quoted anew. Where a verdict names a mutant, it was run, and its script caught it.
+
+**Four had become looser, and were made strict again.**
+
+| what | how it was looser | now |
+|---|---|---|
+| The monitor of reads | A damaged replica might load any account, and one with a filled half any key of it, whether or not a tally was involved | Only a key that has had a tally |
+| The store's "version falls" | No write with a delta was checked | It may keep the version, but lower it only where rows are lost or wrong, or the same batch installs a copy. A first try without that last case failed seed 6 wrongly |
+| The two pinned seeds | They have other schedules, and nothing showed whether they reach their cases | `schedules/simulator.rs` plays both, and asserts that it has come to the case. The seeds stay |
+| `a_large_copy_keeps_no_files_of_its_own…`, and the store's other tests that now call `release` | They assert the same, but nothing tested that a node ever releases a copy | `an_idle_node_keeps_no_files_of_a_copy_that_it_has_installed`, on real processes |
+
+| what | verdict |
+|---|---|
+| `h1_a_generation_stays_open…` and `a_wide_attempt_is_remembered…`, with five replicas | **As strict** (`H1`, `hub-secure`). An answer now needs two replicas. The first story can still happen with three at version 7, and is kept for that |
+| The three scripts of bookmarks that lose fewer envelopes | **As strict** about their rules (all `R11-bookmark-*`), with a milder fault. The old filters lost the same pieces every time, because floors rode with them, and no protocol outlasts that |
+| The scripts of forks that also lose lookups | **Stricter** (all `map-fork*`) |
+| The eight mutants that were quoted anew, and `Q6-*` | **As strict.** Each breaks the same rule, and was caught |
+| The expected failures of an old fork, a zeroed manifest and a flooded range | **Stricter.** They must pass, with the same stories. The first stays expected at version 7 |
+| The tests of `node trust --rebooted` | **Stricter.** The expected failure passes on real processes. The two that went tested a rule of timing which labels have replaced |
+| The thief in `revocation.rs` | **As strict.** It is stronger, and the same wrong answer is expected |
+| `made_up_votes_are_dropped_though_a_quorum_was_away_together` | **As strict.** The alarm that it allows is true, and the expected message is the same |
+| The default periods of comparison at the final reads | **As strict.** The older seeds had no such comparisons, and every record must still be forgotten |
+| The monitors that are off after a row is planted | **As strict.** In a seed that comes after the history and all stores have passed |
+| The resend in the storm of a wrong row | **As strict** as the promise. The same request must have committed, and the audit follows |
+| `a_straggler_does_not_second_the_ruling…`, and `a_row_that_takes_no_delta_is_replaced_by_a_copy` | **Stricter.** The first can get a block only from the wrong replica. The second demands the same sum, and a copy |
+| The ledger's tallies | **As strict** for every other write. A tally's delta is compared at once, and its sum at the end |
+| The checker's workloads, `every_flaw_is_caught` without balances, and the reference's deadlines | **As strict.** The lists alone must catch each flaw, as before. Half of their transfers no longer return a sum, but later reads show it |
+| Letters to a former address | **As strict.** Any other unknown address is still a breach |
+| The hot account in doubt | **Stricter.** It stays open with exact adds, and must pass with quiet ones |
+| `test_guide`, in exact order | **Stricter** |
+| The bound on stretches in `missed.rs` | **As strict** after `coarsen`, which is a step of its own now. A new test holds them to twice that in between |
+| The inbox's two tests of shedding, the test of readiness, and the test that documents name the open bugs | **Moved**, with the same figures and demands |
+| The outcome row in `impossible.rs`, the peers' greeting, the folder's format, the decoders and the new fields of requests | **As strict.** They follow the new forms |
+
+**This reader's own changes have had no second reading.** They are the first table, and the store's calls of `release`, which name one batch later since [a fix](bug-copy-released-one-batch-early.md).
+The simulator also starts a renumbered machine at the map's address if its empty disk is refused elsewhere.

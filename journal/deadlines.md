@@ -10,6 +10,8 @@ But [the rule could not simply go](bug-standing-queues.md). Without it, callers 
 - **Three lines that take turns.** In one line, patient callers would keep it half a second deep, and nobody with a short timeout, or an old client, would ever reach its head. Earliest deadline first would starve the patient ones instead. Neither was built.
 - **Requests without a deadline keep the old patiences.** Giving them a deadline of 300 ms would have deleted three constants, but would refuse a burst after about 50 ms, which now has 250.
 - **The forecast is the lesser of two estimates:** the mean of the last 50 to 100 ms of answers, and the requests under way over the rate of answers. With under 64 under way there is none, so a slow and idle cluster refuses nothing early.
+- **On a slow node a period lasts until it has 32 answers, or 5 s.** At first it did not, and the forecast was zero just where it was needed. In the rig, six nodes that carry 270 transfers a second were offered 1,200, with a timeout of 1 s.
+  They answered 68 a second in time without deadlines, 80 with fixed periods, and 211 with these.
 - **A refusal near the deadline is final** in the clients, once less time is left than that sending waited. It would come back as the newest.
 - **A line still holds only 4,096.** A longer one would fill a stream's 8,192 places, and the rest would wait in sockets, where no deadline is counted.
 

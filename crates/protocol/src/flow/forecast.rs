@@ -9,6 +9,9 @@ use tessera_model::Instant;
 
 /// The answers of one to two such periods count.
 const PERIOD: Duration = Duration::from_millis(50);
+/// On a slow node a period lasts until it has so many answers, but no longer than this.
+const ANSWERS_MIN: u32 = 32;
+const PERIOD_MAX: Duration = Duration::from_secs(5);
 /// So few requests hardly wait for each other, and refusing some would not make the others faster.
 const UNDER_WAY_MIN: usize = 64;
 
@@ -44,7 +47,8 @@ impl Forecast {
     }
 
     fn pass(&mut self, now: Instant) {
-        if now - self.periods[0].start >= PERIOD {
+        let Period { start, answers, .. } = self.periods[0];
+        if now - start >= if answers < ANSWERS_MIN { PERIOD_MAX } else { PERIOD } {
             self.periods = [Period { start: now, ..Period::default() }, self.periods[0]];
         }
     }
@@ -63,6 +67,7 @@ mod tests {
             [10, 200, 1000, 5000].map(|under_way| forecast.service_time(at(199), under_way).as_millis());
         assert_eq!(times, [0, 19, 99, 100]);
         forecast.service_time(at(250), 5000);
-        assert_eq!(forecast.service_time(at(300), 5000), Duration::ZERO, "no answer, no forecast");
+        assert_eq!(forecast.service_time(at(1000), 5000), ms(100), "a slow node has long gaps");
+        assert_eq!(forecast.service_time(at(6000), 5000), Duration::ZERO, "no answer, no forecast");
     }
 }

@@ -86,6 +86,25 @@ These runs do not say which of them costs that. This rule was not timed alone on
 
 An earlier try on four cores of a crowded machine, with 1,024 clients, was too noisy to decide anything: 17,286, 16,891 and 12,462 commits a second, and with all writes verified 14,639, 14,074 and 14,775.
 
+## Why verifying all writes is still off
+
+It was to be the default if it cost under a tenth of the peak, and it does. But with it on, 20 of 706 scripts fail. I expected the two moves among them to be waiting for a second part. Both fail in the copy instead.
+
+| scripts | what happens | cause |
+|---|---|---|
+| `feeding::a_move_ends_although_its_leavers_link…` | The move is turned back after 2.5 s, and no other source is tried. | The system. A copy that ran at 107 kB/s blamed a rate limit of 256 MiB/s. The source reported whether its last chunk had used up the allowance, and kept saying so while its window was full. It must stop saying so then. |
+| `copies::a_repair_ends_although…` | The copy from node 1 is outrun after 8 s, and the next, from node 2, after 51 s. The move has not ended after 120 s. | The system. Only a source that was itself outrun passes the rate limit, and the newcomer may choose the other. By the second copy the range had grown sixfold. The newcomer should return to the first source, or tell the second. |
+| eight of `set_back` and one of `restores`, which share `set_back_one_beside_a_listener` | The opening write ends in UNKNOWN. | Node 3 is cut off, and the link from 1 to 2 is dead, so only node 1 hears a quorum. |
+| the two of `rules` about only one replica, `holes::h8_a_witness…`, `recollection::a_report_from_before…` and `tallies::a_copy_that_goes_on…` | A write ends in UNKNOWN. | Each withholds the decision or the fellows' letters from all replicas but one, and then waits for the answer. |
+| both `reprieves::a_member_that_is_lost_while_it_runs…` | The peers never learn of the loss. | Not found. The empty disk runs for only 100 ms and asks nodes that it draws at random, so the opening may depend on luck. |
+| `quarantine::a_false_alarm_costs…` and `false_alarms::a_majority_in_quarantine…` | A replica is current when the script expects it to be in quarantine. | Not found. |
+
+The first two causes were traced. Those of the fourteen UNKNOWNs were read from the scripts and the lines at which they fail.
+They show a price that no benchmark does: with one replica away and a link between the other two that works one way, a write within the range is answered today, and with the setting it ends in UNKNOWN.
+Those fourteen should keep their stories and turn the setting off in their plans, since an answer on one replica's word is the harder case for them.
+
+Scripts, ordinary seeds and the rig run with the setting off, as it ships. A test of a hundred seeds has it on.
+
 ## What is left
 
 - A read, and the pages of any scan, rest on one replica. So do the values of a write whose second part was lost and replaced by a ruling.

@@ -50,8 +50,9 @@ pub(crate) struct V8 {
     /// The first epoch of this version.
     pub since: Epoch,
     /// A write within one range is answered only when two replicas have found the same, as one over several always is.
-    /// One wrong replica can then confirm no payment that the others decline. It is off because it costs those writes a
-    /// round trip. Turn it on where an answer sets off what cannot be undone (`journal/two-parts.md`).
+    /// One wrong replica can then confirm no payment that the others decline. It costs those writes a round trip, and
+    /// nothing measurable at the peak. It is off because some scripts fail with it, among them a repair of a range that
+    /// grows faster than the rate limit. Turn it on where an answer sets off what cannot be undone (`journal/two-parts.md`).
     pub verify_all_writes: bool,
 }
 

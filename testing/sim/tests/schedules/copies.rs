@@ -201,6 +201,42 @@ fn a_source_keeps_no_more_for_a_taker_than_a_tail_may_hold() {
     assert_eq!(setbacks(&cluster), [(NodeId(4), Cause::TooSlow)]);
 }
 
+/// The rows keep the window full, so each write waits a moment. There are never two.
+#[test]
+fn a_long_copy_ends_beside_rare_writes_that_are_each_larger_than_a_tail() {
+    let mut cluster = loaded(|plan| {
+        (plan.limits.chunk_bytes, plan.limits.tail_bytes) = (1, ROW_BYTES / 2);
+        plan.settings.copy_bytes_per_second = 1 << 30;
+    });
+    cluster.begin_move(1, 1, 3, 4);
+    for _ in 0..300 {
+        overwrite(&mut cluster, 1);
+        cluster.run_for(ms(101));
+        assert_eq!(cluster.count(Event::CopyOutrun), 0);
+        if has_moved(&cluster) {
+            return;
+        }
+    }
+    panic!("the move never ends");
+}
+
+/// Each epoch has left a row, which is a chunk by itself, and the expiry of ids adds epochs all through the copy.
+#[test]
+fn a_system_range_of_many_epochs_is_drained_while_more_are_written() {
+    let mut plan = Plan::calm(6, &[&[1, 2, 4]]);
+    (plan.limits.chunk_bytes, plan.limits.tail_bytes, plan.backlog_bytes) = (1, 64, 0);
+    (plan.settings.retention, plan.timing.gossip) = (ms(400), ms(70));
+    let mut cluster = Script::traced(plan, Trace::default());
+    cluster.run_for(ms(30_000));
+    let is_holder = |cluster: &Script| cluster.map().system_range().replicas().contains(&NodeId(3));
+    assert!(is_holder(&cluster) && cluster.map().epoch().0 > 200, "{:?}", cluster.map().epoch());
+    let installed = cluster.count(Event::CopyInstalled);
+    cluster.propose(1, Change::Drain(NodeId(3)));
+    cluster.run_until(|cluster| !is_holder(cluster));
+    assert!(cluster.count(Event::CopyInstalled) > installed);
+    assert_eq!(cluster.count(Event::CopyOutrun), 0);
+}
+
 /// A row of 1 kB beyond the last one, as a ledger adds them.
 fn add_row(cluster: &mut Script, row: u128) {
     let word = Value::new("x".repeat(ROW_BYTES - 1) + ",");

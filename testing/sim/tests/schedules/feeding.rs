@@ -195,7 +195,16 @@ fn a_copy_comes_from_the_leaver_and_leaves_one_that_is_slow() {
 
 #[test]
 fn a_move_ends_although_its_leavers_link_is_slower_than_the_writers() {
-    let (mut cluster, mut writer) = loaded(|_| {});
+    move_from_behind_a_slow_link(loaded(|_| {}));
+}
+
+/// Here the leaver fills its first window as fast as the rate limit allows, and never reads another chunk.
+#[test]
+fn a_slow_link_is_not_taken_for_the_rate_limit() {
+    move_from_behind_a_slow_link(loaded(|plan| plan.verifies_all_writes = true));
+}
+
+fn move_from_behind_a_slow_link((mut cluster, mut writer): (Script, Writer)) {
     slow_link(&mut cluster, 3);
     cluster.begin_move(OPERATOR, 1, 3, 4);
     let took = writer.write_until(&mut cluster, is_at_rest);

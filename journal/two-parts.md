@@ -88,11 +88,11 @@ An earlier try on four cores of a crowded machine, with 1,024 clients, was too n
 
 ## Why verifying all writes is still off
 
-It was to be the default if it cost under a tenth of the peak, and it does. But with it on, 20 of 706 scripts fail. I expected the two moves among them to be waiting for a second part. Both fail in the copy instead.
+It was to be the default if it cost under a tenth of the peak, and it does. But with it on, 20 of 706 scripts failed. I expected the two moves among them to be waiting for a second part. Both fail in the copy instead.
 
 | scripts | what happens | cause |
 |---|---|---|
-| `feeding::a_move_ends_although_its_leavers_link…` | The move is turned back after 2.5 s, and no other source is tried. | The system. A copy that ran at 107 kB/s blamed a rate limit of 256 MiB/s. The source reported whether its last chunk had used up the allowance, and kept saying so while its window was full. It must stop saying so then. |
+| `feeding::a_move_ends_although_its_leavers_link…` | The move is turned back after 2.5 s, and no other source is tried. | The system. A copy that ran at 107 kB/s blamed a rate limit of 256 MiB/s. The source reported whether its last chunk had used up the allowance, and kept saying so while its window was full. It no longer does, and this script now passes. |
 | `copies::a_repair_ends_although…` | The copy from node 1 is outrun after 8 s, and the next, from node 2, after 51 s. The move has not ended after 120 s. | The system. Only a source that was itself outrun passes the rate limit, and the newcomer may choose the other. By the second copy the range had grown sixfold. The newcomer should return to the first source, or tell the second. |
 | eight of `set_back` and one of `restores`, which share `set_back_one_beside_a_listener` | The opening write ends in UNKNOWN. | Node 3 is cut off, and the link from 1 to 2 is dead, so only node 1 hears a quorum. |
 | the two of `rules` about only one replica, `holes::h8_a_witness…`, `recollection::a_report_from_before…` and `tallies::a_copy_that_goes_on…` | A write ends in UNKNOWN. | Each withholds the decision or the fellows' letters from all replicas but one, and then waits for the answer. |

@@ -35,3 +35,8 @@ A scan over several ranges that meets an add in doubt holds the quiet adds behin
 Reads of named keys, and scans within one range, can still be refused for as long as some add to their keys is late.
 
 **Tests.** The two scripts `a_scan_over_several_ranges…`, and the mutants `Q6-wide-scans-yield` and `Q6-fences-wide-scans`.
+
+## The trials are still slower than before
+
+With seed 37002929, on cores that others used too, they took 5 to 62 s with the fix, and 2 to 26 s at `83d66be6`. With withdrawals switched off they were no quicker. The coordinator, whose room was full of stalled calls,
+refused three quarters or more of the scan's tries before any replica saw them. That rule is older than tallies, and I left it. On six cores of their own, with another seed, the trials took 3 to 23 s.

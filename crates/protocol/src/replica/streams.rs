@@ -215,6 +215,17 @@ impl Streams {
         last.is_none_or(|last| context.now() - last >= context.timing.quiet)
     }
 
+    /// The streams that are still being asked for may be needed in this one's place, so they are asked for again at once.
+    pub fn replace(&mut self, context: &Context, node: NodeId) {
+        if self.of(node).is_some() {
+            for stream in &mut self.0 {
+                if let State::Requested { again_at, .. } = &mut stream.state {
+                    *again_at = context.now();
+                }
+            }
+        }
+    }
+
     /// Returns false unless the holder's stream is held up, so that the notice can only wait.
     pub fn line_up(&mut self, node: NodeId, notice: Notice) -> bool {
         self.of_mut(node)

@@ -40,3 +40,11 @@ Reads of named keys, and scans within one range, can still be refused for as lon
 
 With seed 37002929, on cores that others used too, they took 5 to 62 s with the fix, and 2 to 26 s at `83d66be6`. With withdrawals switched off they were no quicker. The coordinator, whose room was full of stalled calls,
 refused three quarters or more of the scan's tries before any replica saw them. That rule is older than tallies, and I left it. On six cores of their own, with another seed, the trials took 3 to 23 s.
+
+## A second reading
+
+Someone who did not write the fix read it for safety, and found no fault. It only grants votes that admission would have refused, and leaves out fences and withdrawals. A read is still withdrawn only once a quorum has fenced it,
+and a confirmation still goes by the fence alone. The list of scans is only in memory, and a restart that loses it costs a scan its turn.
+
+A scan is listed before admission has judged it, and leaves the list only when it is confirmed or overdue. So one that was refused can still keep later reads from being fenced for up to 5 s, whenever the replica has no record that shows it as invalid.
+That costs time only, and was not played.

@@ -915,5 +915,20 @@ Someone who wrote none of them read the changes to existing tests, up to `e50492
 | The inbox's two tests of shedding, the test of readiness, and the test that documents name the open bugs | **Moved**, with the same figures and demands |
 | The outcome row in `impossible.rs`, the peers' greeting, the folder's format, the decoders and the new fields of requests | **As strict.** They follow the new forms |
 
-**This reader's own changes have had no second reading.** They are the first table, and the store's calls of `release`, which name one batch later since [a fix](bug-copy-released-one-batch-early.md).
-The simulator also starts a renumbered machine at the map's address if its empty disk is refused elsewhere.
+### That reader's own changes, and all later ones
+
+A third person, who wrote none of them, read these up to `7e66778e`. Nothing was run for these verdicts.
+
+| what | verdict |
+|---|---|
+| The monitor of reads | **Stricter until a wrong row is planted, and looser from then on.** A damaged or half-filled replica may then load any key as if it had had a tally, because the wrong replica's writes stay out of the ledger. In a seed that comes after the ordinary storm. It was not tightened |
+| The store's "version falls" | **Stricter.** A write without a delta is judged as at `83d66be6` |
+| `schedules/simulator.rs` | **Stricter.** Both seeds stay, and each story asserts the state that it needs |
+| `an_idle_node_keeps_no_files_of_a_copy…` | **Stricter.** It does not assert that the copy was ever in `staged` |
+| The store's calls of `release`, one batch later | **As strict.** They assert the same. Another test now holds the boundary from both sides, and that of the zeroed manifest is harsher |
+| A renumbered machine that is refused starts at the map's address | **As strict.** Only a node without a place can get that refusal, and the runbook describes it. On a machine that has never moved it is still a breach |
+| The copy at another address, the disk that is exposed late, and the leaver's slow link | **As strict.** Their setups became functions, with the same figures and demands |
+| `scripts/upgrade/roll.py` | **Stricter.** It has two more ways to fail |
+| The mutant `bug-endless-copy` | **As strict.** It removes the same condition, and names the same scripts |
+| The forecast's unit test | **As strict** about a rule that has changed. A forecast without answers must last for 750 ms and be gone after 6 s, where it had to be gone after 50 ms |
+| `a_long_queue_of_quiet_adds…` | **As strict** about a rule that has changed. It holds the new threshold from both sides, at 40 and 120 ms |

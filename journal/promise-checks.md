@@ -9,7 +9,84 @@ has every run, the failed ones too. The tools share no code with `testing/`, and
 - **The power cuts** shut a node's file system down without flushing it, and can drop part of the disk's own cache too.
 - **The short runs** try promises 32, 44 and 47 to 53, which no record can show.
 
-All runs were on one machine, on five to eight cores that they often shared with each other.
+All runs were on one machine, on four to eight cores that they often shared with each other.
+
+## 7e66778e, and two builds just before it
+
+These builds have cluster version 8. Someone who wrote none of the code made the runs, on a machine of 32 cores whose load was 100 to 140. **No run lost a write or gave a wrong answer, but for one control that had to. Three of the five full runs failed a trial, and
+7e66778e has no clean run of the unchanged check.** No log of a full run had a panic.
+
+### What was added
+
+*The check for version 8* is a copy of the check with nine more promises. Its new requests come on top of the others, at half their rate, and one node in four has room for only 48 requests.
+
+| promise | requests or fault | judgement |
+|---|---|---|
+| 54, a quiet add means what an add means | Quiet transfers near zero, a cap and an overflow, beside exact reads, scans, puts, deletes, version guards and premises | A log would make such adds wait, so each writer puts a ledger row. The writers are replayed in the order of those rows' versions. Only quiet adds may take effect in another order |
+| 55, an outcome has one version | All requests | It is the same in the first answer, replays, outcomes and rows, and absent below version 8 |
+| 56, versions give a serial order | All requests | The writers of a key are in the order of their versions and of real time, and a commit has read the state at its version |
+| 57, `before_unix_ms` | Deadlines from 5 s ago to months ahead, many within 3 ms | No commit's timestamp reaches its deadline. A failure has no timestamp, so it is judged only to within 3 s, or a week while a clock is wrong |
+| 58, a request that is refused for its deadline applies nothing | `timeout_ms` on streams, and floods of 200 requests to one node | As any refusal. When the refusal comes is not judged |
+| 59, repeats of a running request are told the truth | Resends, peeks, closes, another body, and the same UUID under another home key, all to one node at once | As any id |
+| 60, one wrong replica makes no money | One replica's balance is made nine times as large, with valid checksums, while ranges move and all nodes work | Payments to another range are replayed as for 54 |
+| 61, a wrong row is found and repaired | The same | `tessera check` passes within a minute. If a read has shown the row, a log must name it |
+| 62, an upgrade | `83d66be6` founds the cluster. It is upgraded node by node, rolled back, upgraded again and finalized, among the faults | All other judgements. `finalize` must not succeed while an older node runs |
+
+Its judge caught all 53 ways of falsifying a record, of which 24 are new. Not played were a restore from an archive, the Go client, TLS, new addresses, and a wrong row beside another fault. The long form, the power cuts and the short runs were not made.
+
+### The runs
+
+Each had a cluster of three replicas and one of five for 8 minutes, and then the rollback and the nearly full disk. The calls and faults are those of the first two.
+
+| build | run | cores | seed | calls | faults | words of an operator | verdict |
+|---|---|--:|---|--:|--:|--:|---|
+| 70ab6d87 | the check | 4 | 752201557 | 948,212 | 108 | 8 | All 44 promises that it tests held. |
+| 0f11c530 | the check for version 8, with the upgrade | 4 | 427158726 | 2,474,067 | 105 | 1 | **6, 12 and 40 broken**, by trials that ran out of time. 54 to 62 held. |
+| 7e66778e | the check | 8 | 470057530 | 980,862 | 110 | 4 | **46 broken.** The other 43 held. |
+| 7e66778e | the check for version 8, with the upgrade | 8 | 427158726 | 2,272,838 | 101 | 2 | All 53 held. It had 38 changes of a node's build, two wrong rows, and over 15,000 calls that joined another. |
+| 7e66778e | the same without the upgrade, at two thirds of the load | 8 | 436831212 | 1,265,080 | 104 | 3 | **40 broken.** The other 52 held. It had seven wrong rows. |
+
+The fourth run has the seed and the load of the second. It had twice the cores and a shipping build, so its pass does not show that anything was fixed. The fifth is an extra, and replaces nothing.
+All got through under half as many faults as runs of earlier builds did in that time, and an operator saw only 3 to 15 moves end in each. `83d66be6` was not run in full on this machine to learn how much of that is the machine's doing.
+
+### What was broken
+
+| promises | what happened | cause |
+|---|---|---|
+| 46 | A minute after the load, five replicas still remembered one attempt of one range, and five of another. | Almost certainly the comparison in the background, whose pages are attempts. The check wants a moment at which no replica remembers any. One node held both ranges, had rows that were due, and had compared 72 pages. No attempt was stuck. But there is only one look at the counts, so a leak is not ruled out. |
+| 6, 12, 40, at 0f11c530 | `tessera check` was still making progress after 60 s, three times. Of some 225,000 ids in each cluster that had no verdict, 108,163 and 22,055 were not closed within 120 s. | Thirteen nodes and their clients saturated four cores. Just after a pause of all nodes in one cluster and a power cut of all in the other, both fell from up to 900 answers a second to between 80 and 450, and stayed there until the load stopped. That is a [known issue](../docs/known-issues.md). |
+| 40, at 7e66778e | For 89 s no `tessera check` passed in a whole cluster, and the last ended with 10: some replica was unchecked. None was blamed. | Not known, since the record kept only the start of the command's output. A quarter of all calls were being refused as overload, and the command gives a page up after six tries. In a calm cluster with five replicas and more load, 24 checks of 24 passed. |
+| 10, 12 | After power cuts, progress needed an operator's word. | The known price of the anchor. These waits were not compared with the faults one by one. |
+
+Rows were due after nine minutes on two nodes of the run that failed 46. A node takes keys that it has gained for due unless a peer tells it their date, and it asks only once. That costs only an early comparison.
+
+The trial of 46 is out of date, but has no replacement yet. One that asks only that each replica be seen empty at some time was tried. It fails too if the comparison never rests, and nobody else has checked it.
+
+### Controls and trials of the tools
+
+| run | seed | result |
+|---|---|---|
+| A wrong row on 0f11c530 at cluster version 7, which does not promise 60 or 61 | 636021515 | **Both broken, as they must be.** A payment of 5,000,000 committed from a balance of 999,993, and the row stayed. |
+| No faults on 7e66778e, with the default period of comparison and with 40 s | 4601 | 46 held. With 40 s the trial was over about half a minute after the start, so that control shows nothing. The other form of the trial held there too. |
+| The same with `--compare-all 2s` | 4601 | **46 broken**, in both forms. So the comparison alone can fail that trial. |
+| The first short run of the new requests, on 70ab6d87 | 817964869 | The judge crashed by its own mistake. Once that was mended, the same record held. |
+| The first short upgrade, on 70ab6d87 | 1032840369 | 33 failed by the judge's mistake. The Python client rightly raises `Rejected` for `before_unix_ms` at version 7, unless the id was saved. With just that allowed, the same record held. It is the one that was falsified. |
+
+### Whether starved nodes do worse than before
+
+After the failure of 0f11c530, seven nodes with five replicas and their clients got two cores, and one and a half times the check's load, with seed 5510. Two builds ran side by side, and each run was ended after about a minute and not judged.
+Only the first pair had a fault, a pause of all nodes. The figures are thousands of calls that were answered in the first 60 s.
+
+| pair | 83d66be6 | 0f11c530 at version 7 | 0f11c530 | 70ab6d87 |
+|---|--:|--:|--:|--:|
+| 1 | 16.6 | | 9.6 | |
+| 2 | 19.2 | | 12.4 | |
+| 3 | | 15.3 | 12.9 | |
+| 4 | | | 16.7 | 10.5 |
+| 5 | 22.9 | 17.4 | | |
+
+The older build refuses most calls too, but **0f11c530 answered about 40% fewer**, and in the first pair one of its keys took no commit for a minute. My first guess was the new rules for [deadlines and lag](lag.md), but 70ab6d87 lacks the last of those and did worse.
+Part of the gap comes with version 8. The rest may be the compiler's, since the newer builds were incremental and the older was not. Runs of one build differ by a quarter either way, and 7e66778e was not measured so.
 
 ## 6c80def
 

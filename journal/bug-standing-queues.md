@@ -12,7 +12,7 @@ A request that has room, but yields to envelopes, waits at most 500 ms (`node/sr
 `a_standing_queue_is_kept_short_until_it_has_refused_none_for_a_while` and `a_request_that_only_yields_to_envelopes_does_not_wait_without_end`.
 
 **What it cost.** Bursts on one key are refused sooner, and must be sent again. After a stall of over 250 ms, all that has waited 20 ms is refused together. In one run of the second reproduction on three cores, a hot account carried 21,891 transfers a second with the fix and 21,121 without. Offered
-three times that, it answered 16,677 a second within 300 ms, and 1,187 without the fix. Its own cost at the peak has not been measured, but [all the fixes together](../docs/benchmarks.md#what-the-fixes-cost) lengthen the tail there many times, and this one is a suspect.
+three times that, it answered 16,677 a second within 300 ms, and 1,187 without the fix. Its own cost at the peak has not been measured, but [all the fixes together](cost-of-the-fixes.md) lengthen the tail there many times, and this one is a suspect.
 
 The inbox's part now holds only for requests that name no [deadline](deadlines.md), and lies with its tests in `protocol/src/flow/intake.rs`.
 

@@ -82,7 +82,7 @@ Six nodes on an otherwise idle machine with 32 cores (AMD EPYC), with a move a s
 My guess is that six busy nodes write to each other in every turn anyway, so the further messages share letters. On 600 nodes they do not, and only the rig has measured that.
 
 **The newer build's peak is 18% below the older one's,** and it fails at 100,000 a second where the older one mostly holds. It differs by this rule, by the checks that replicas compare, by tallies, by versions in outcomes and more.
-These runs do not say which of them costs that. This rule was not timed alone on real processes. The closed loop followed the overloaded row on the same cluster, which may have hurt the newer build more.
+These runs do not say which of them costs that; [later ones](cost-of-version-8.md) go further. This rule was not timed alone on real processes. The closed loop followed the overloaded row on the same cluster, which may have hurt the newer build more.
 
 An earlier try on four cores of a crowded machine, with 1,024 clients, was too noisy to decide anything: 17,286, 16,891 and 12,462 commits a second, and with all writes verified 14,639, 14,074 and 14,775.
 

@@ -19,6 +19,7 @@ These builds have cluster version 8. Someone who wrote none of the code made the
 ### What was added
 
 *The check for version 8* is a copy of the check with nine more promises. Its new requests come on top of the others, at half their rate, and one node in four has room for only 48 requests.
+[A patch](promise-check-for-version-8.patch) makes it from the check. It leaves out `recorder/pb`, which must be generated anew from `proto/`.
 
 | promise | requests or fault | judgement |
 |---|---|---|

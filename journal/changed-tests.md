@@ -932,3 +932,11 @@ A third person, who wrote none of them, read these up to `7e66778e`. Nothing was
 | The mutant `bug-endless-copy` | **As strict.** It removes the same condition, and names the same scripts |
 | The forecast's unit test | **As strict** about a rule that has changed. A forecast without answers must last for 750 ms and be gone after 6 s, where it had to be gone after 50 ms |
 | `a_long_queue_of_quiet_adds…` | **As strict** about a rule that has changed. It holds the new threshold from both sides, at 40 and 120 ms |
+
+## The monitor's list of tallied keys
+
+Seed 9 of `ranges_come_back_though_more_blocks_go_bad_during_the_repair` failed with "reads while unfilled". A damaged replica had loaded two rows outside its hole, to replay a tally that came with a patch, as Q4 demands.
+The monitor allowed that only for keys whose tally some store had written, and none had yet. It now allows it for the keys of quiet adds that were sent.
+
+A second reader confirmed from the trace that the mistake was the monitor's, and found the new check **not quite as strict**. It also exempts the keys of adds that never commit. It is stricter in that a planted wrong row no longer exempts every key.
+Reads of lost rows are caught as before. To close the gap, the monitor would have to take the keys from the effects in journals or messages.

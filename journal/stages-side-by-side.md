@@ -11,7 +11,7 @@ CI took 27 minutes on 32 cores. Cargo runs one test program at a time, and the h
 | Leaving the open bugs' reproductions to a nightly run | Beside the others they take under two minutes, so nothing had to go |
 
 None of those was tried. The first full run took 12 min 51 s, with RocksDB built already and other work on the machine at its start. Of that, the build took 4 min 17 s.
-The longest stages were the harness's scenarios (290 s), the store's damage tests (232 s) and the seeds (174 s). It used three hours of CPU, so two cores need about an hour and a half, and RocksDB's build on top.
+From a fresh clone it took 15 min 21 s. The longest stages were the harness's scenarios (290 s), the store's damage tests (232 s) and the seeds (174 s). It used three hours of CPU, so two cores need about an hour and a half, and RocksDB's build on top.
 
 A stage has no route to a registry, so `scripts/install-test-tools` fetches everything first.
 

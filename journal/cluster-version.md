@@ -65,3 +65,5 @@ An earlier run with the same seed kept them for five rounds, and ended in the si
 
 In the simulator 400 seeds passed at version 7, and 1,600 in which an operator finalizes during the storm, 400 of them with tallies, lost rows and lopsided merges.
 The monitor encodes and reads all output again, so ordinary seeds, which begin at version 8, do without it.
+
+At `87ac8faa`, `scripts/upgrade/roll.py` passed with a longest stall of 34 ms and a p99 of 22 ms. The slowest transfer took 295 ms, and four moves failed because the node that was asked was restarting.

@@ -19,7 +19,7 @@ use tessera_model::{
 
 use crate::context::{Context, Timer};
 use crate::disk::Writes;
-use crate::message::Message;
+use crate::format::message::Message;
 
 /// Holds the number of epochs after the first.
 const COUNT_KEY: &[u8] = b"\xffcount";

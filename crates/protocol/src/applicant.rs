@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tessera_map::{Address, Candidate, Map, Vacancy};
 use tessera_model::{Epoch, Instant, Now};
 
-use crate::envelope::Contents;
+use crate::format::envelope::Contents;
 use crate::member::Member;
 use crate::report::Report;
 use crate::{Config, Envelope, Exit, Output, Overrule, Shelved};

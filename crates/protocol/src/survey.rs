@@ -90,7 +90,7 @@ impl Surveyor {
         let was_filling = map.member(context.me).is_some_and(|me| me.filling);
         let needed = if was_filling { FREE_PERCENT.1 } else { FREE_PERCENT.0 };
         let filling =
-            autopilot.is_on() && (survey.free_percent < needed || context.headroom < Headroom::Ample);
+            autopilot.is_on() && (survey.free_percent < needed || context.node.headroom < Headroom::Ample);
         let mut changes =
             Vec::from_iter((filling != was_filling).then_some(Change::Filling(context.me, filling)));
 

@@ -6,13 +6,13 @@ use tessera_map::{ClusterVersion, Electorate};
 use tessera_model::NodeId;
 
 use super::Context;
-use super::liveness::Liveness;
 use crate::flow::Lag;
-use crate::message::Message;
+use crate::format::message::Message;
+use crate::peers::Liveness;
 
 impl Context {
     pub fn note_wait(&mut self, wait: Duration) {
-        self.lag_gauge.note_wait(wait, self.clock.monotonic(), &self.timing);
+        self.node.lag_gauge.note_wait(wait, self.clock.monotonic(), &self.timing);
     }
 
     /// What this turn's letters say of the node's lag.
@@ -23,16 +23,16 @@ impl Context {
     }
 
     pub fn hear_of_lag(&mut self, from: NodeId, micros: u32) {
-        if let Some(peer) = self.links.liveness_mut(from) {
+        if let Some(peer) = self.node.links.liveness_mut(from) {
             peer.on_lag(Duration::from_micros(micros.into()), self.clock.monotonic(), &self.timing);
         }
     }
 
     fn lag(&self, node: NodeId) -> Lag {
         if node == self.me {
-            self.lag_gauge.lag()
+            self.node.lag_gauge.lag()
         } else {
-            self.links.liveness(node).map(Liveness::lag).unwrap_or_default()
+            self.node.links.liveness(node).map(Liveness::lag).unwrap_or_default()
         }
     }
 
@@ -65,10 +65,12 @@ impl Context {
 
     /// A crowded peer that keeps writing is alive, and one that owes an echo has yet to read the last probe.
     fn is_spared(&self, node: NodeId) -> bool {
-        let Some(link) = self.links.get(node) else { return false };
+        let Some(link) = self.node.links.get(node) else { return false };
         let (now, peer) = (self.now(), &link.liveness);
         let is_crowded = peer.lag().is_crowded(now);
-        if !(is_crowded || self.is_crowded(self.me)) || !self.stranded.is_empty() || !link.stranded.is_empty()
+        if !(is_crowded || self.is_crowded(self.me))
+            || !self.node.stranded.is_empty()
+            || !link.stranded.is_empty()
         {
             return false;
         }

@@ -3,6 +3,9 @@
 //! A busy range forgets thousands of records at once, and freeing them in that turn would hold up every
 //! other. So their drops are deferred, and each turn does a few.
 
+use std::any::Any;
+
+const SPARES_MAX: usize = 512;
 const FREED_MIN: usize = 8;
 const FREED_ONE_IN: usize = 64;
 
@@ -14,6 +17,8 @@ pub(crate) struct RecordMemory {
     deferred_drops: Vec<Box<dyn Send>>,
     /// Some were deferred since the last call of `free_if_stale`.
     fresh: bool,
+    /// Records that are blank. The one that was in use last is still in the processor's cache, and the allocator's is not.
+    spares: Vec<Box<dyn Any + Send>>,
 }
 
 impl RecordMemory {
@@ -28,6 +33,16 @@ impl RecordMemory {
 
     pub fn refund(&mut self, bytes: usize) {
         self.bytes -= bytes;
+    }
+
+    pub fn blank<Record: Any + Default>(&mut self) -> Box<Record> {
+        self.spares.pop().map_or_else(Box::default, |spare| spare.downcast().expect("records have one type"))
+    }
+
+    pub fn keep_blank(&mut self, record: Box<dyn Any + Send>) {
+        if self.spares.len() < SPARES_MAX {
+            self.spares.push(record);
+        }
     }
 
     pub fn drop_later(&mut self, record: Box<dyn Send>) {

@@ -6,19 +6,14 @@
 use tessera_model::NodeId;
 
 use super::Context;
-use crate::message::Message;
-
-#[derive(Default)]
-pub(crate) struct Window {
-    bytes: usize,
-    /// The turn in which it last filled up.
-    closed_in: u64,
-}
+use crate::format::message::Message;
+use crate::peers::Window;
 
 impl Context {
     /// If it is not, the peer is probed again in case the echo was lost.
     pub fn is_window_open(&mut self, to: NodeId) -> bool {
-        let is_open = self.links.get(to).is_none_or(|link| link.liveness.has_echoed(link.window.closed_in));
+        let is_open =
+            self.node.links.get(to).is_none_or(|link| link.liveness.has_echoed(link.window.closed_in));
         if !is_open {
             self.suspect(to);
         }
@@ -28,7 +23,7 @@ impl Context {
     /// The window must be open.
     pub fn send_in_window(&mut self, to: NodeId, message: Message, bytes: usize) {
         self.send(to, message);
-        let Some(link) = self.links.get_mut(to) else { return };
+        let Some(link) = self.node.links.get_mut(to) else { return };
         link.window.bytes += bytes;
         if link.window.bytes >= self.limits.window_bytes() {
             link.window = Window { bytes: 0, closed_in: self.turn };

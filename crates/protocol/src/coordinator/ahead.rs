@@ -8,8 +8,8 @@ use std::iter;
 use std::time::Duration;
 
 use crate::Body;
-use crate::body::{Claim, Intent};
 use crate::clock::Clock;
+use crate::format::body::{Claim, Intent};
 
 /// How far ahead of the fastest clock a request id may be.
 const ID_LEAD_MAX: Duration = Duration::from_secs(60 * 60);

@@ -7,7 +7,7 @@ use foldhash::HashSet;
 use tessera_map::Map;
 use tessera_model::{GenerationId, RANGES_MAX, SCANNED_RANGES_MAX};
 
-use crate::body::{Action, Body, KeyedStep};
+use crate::format::body::{Action, Body, KeyedStep};
 
 /// A share is kept by its coordinator, and copied into a letter for each holder.
 const COPIES: usize = 4;

@@ -10,8 +10,8 @@ use std::time::Duration;
 use tessera_model::{Answer, Reply, Uuid};
 
 use super::Coordinator;
-use crate::body::Intent;
 use crate::context::Context;
+use crate::format::body::Intent;
 use crate::{Body, CallId, KeyMap};
 
 /// They wait whether or not they were admitted, so they need a bound of their own.

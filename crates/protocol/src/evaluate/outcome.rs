@@ -5,8 +5,8 @@
 use serde::{Deserialize, Serialize};
 use tessera_model::{AttemptId, BootId, NodeId, Row, Timestamp, Version};
 
-use crate::attempt::{Bar, Recorded};
-use crate::body::{Digest, Intent};
+use crate::format::attempt::{Bar, Recorded};
+use crate::format::body::{Digest, Intent};
 
 pub(super) const BYTES_MAX: usize = 80;
 

@@ -2,8 +2,8 @@
 
 use tessera_model::NodeId;
 
-use crate::context::Haste;
-use crate::message::{Message, Messages, Packed};
+use crate::format::message::{Message, Messages, Packed};
+use crate::peers::Haste;
 
 /// Room is made for at most so many in advance.
 const EXPECTED_MAX: usize = 2048;

@@ -8,7 +8,7 @@ use tessera_map::{Address, Change, ClusterVersion, Profile};
 use tessera_model::{BootId, ClusterId, Instant, NodeId};
 
 use crate::context::Context;
-use crate::envelope::{Contents, Letter};
+use crate::format::envelope::{Contents, Letter};
 use crate::{Config, Envelope, Exit, HashMap};
 
 #[derive(Default)]
@@ -92,7 +92,7 @@ impl Addresses {
     /// Whether the letter comes from where its sender may be. Otherwise not even its news of the map is read.
     pub fn admit(&mut self, context: &mut Context, letter: &Letter) -> bool {
         let (from, boot) = (letter.from, letter.sender.boot);
-        let adopted = context.links.get(from).and_then(|link| link.session.sighting);
+        let adopted = context.node.links.get(from).and_then(|link| link.session.sighting);
         if adopted.is_some_and(|(seen, _)| seen.boot == boot) {
             return true;
         }
@@ -106,7 +106,7 @@ impl Addresses {
         }
         context.suspect(from);
         // A mere letter may be a late one of a life that has ended.
-        if context.links.liveness(from).is_some_and(|peer| peer.has_echoed(rival.turn + 1)) {
+        if context.node.links.liveness(from).is_some_and(|peer| peer.has_echoed(rival.turn + 1)) {
             let refusal = Envelope(Contents::RunsElsewhere(boot, address, context.me));
             context.output.envelopes.push((letter.reply_to.clone(), refusal));
         }
@@ -136,9 +136,9 @@ impl Addresses {
         for (index, (node, address)) in addresses.into_iter().enumerate() {
             let is_peer =
                 cluster == context.map.cluster() && node != context.me && context.map.is_present(node);
-            let is_wanted = index == 0 || context.links.get(node).is_some();
+            let is_wanted = index == 0 || context.node.links.get(node).is_some();
             if is_peer && is_wanted && !runs_apart_from(context, node, &address) {
-                context.links.meet(node, &address);
+                context.node.links.meet(node, &address, &mut context.outboxes);
                 context.probe(node);
             }
         }
@@ -151,7 +151,7 @@ fn listed(context: &Context) -> &Profile {
 
 /// Where letters to the node go.
 fn current(context: &Context, node: NodeId) -> Option<&Address> {
-    let linked = context.links.get(node).map(|link| link.address());
+    let linked = context.node.links.get(node).map(|link| link.address());
     linked.or_else(|| Some(&context.map.member(node)?.profile.peer_address))
 }
 

@@ -6,37 +6,15 @@
 //! A removed node may have made one up, which would have its member call a replica out of its quarantine. So an arrival
 //! that only an informant has told of is withheld when that node proves to be removed (`hearsay.rs`).
 
-use std::collections::BTreeMap;
-
-use serde::{Deserialize, Serialize};
-use tessera_model::{Instant, NodeId};
+use tessera_model::NodeId;
 
 use super::Member;
 use super::boots::{Boots, is_remembered};
-use crate::boot::Arrival;
 use crate::context::Context;
-use crate::envelope::Letter;
+use crate::format::envelope::Letter;
 use crate::journal::Fact;
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct ArrivalRumours {
-    /// By informant and by the node that it has told of: the latest arrival that is known without it.
-    known: BTreeMap<(NodeId, NodeId), Option<Arrival>>,
-    withheld: BTreeMap<NodeId, Arrival>,
-    /// Before all that this life hears, if it was in an earlier one.
-    #[serde(skip)]
-    withheld_at: Instant,
-}
-
-impl ArrivalRumours {
-    pub fn keep_only(&mut self, is_informant: impl Fn(NodeId) -> bool) {
-        self.known.retain(|&(teller, _), _| is_informant(teller));
-    }
-
-    pub fn are_any_withheld(&self) -> bool {
-        !self.withheld.is_empty()
-    }
-}
+use crate::trust::boot::Arrival;
+use crate::trust::hearsay::ArrivalRumours;
 
 impl Boots {
     /// Makes this life an arrival, after the one that it has `missed`, or else after its own last.
@@ -110,7 +88,7 @@ impl Member {
         for (node, arrival) in self.hearsay.arrivals.withheld.clone() {
             let (context, since) = (&self.context, self.hearsay.arrivals.withheld_at);
             let is_heard = |voter| {
-                let read_at = context.links.get(voter).and_then(|link| link.session.read_at);
+                let read_at = context.node.links.get(voter).and_then(|link| link.session.read_at);
                 voter == context.me || voter != node && read_at.is_some_and(|at| at >= since)
             };
             let is_needless = (context.map.held_by(context.me).flat_map(|range| range.generations()))

@@ -121,7 +121,7 @@ impl Member {
         let (pilot, context) = (&mut self.pilot, &mut self.context);
         let (now, patience) = (context.now(), context.timing.suspect_patience());
         pilot.suspects.retain(|&node, &mut since| {
-            let unheard = context.links.liveness(node).is_some_and(|peer| peer.heard_at() < since);
+            let unheard = context.node.links.liveness(node).is_some_and(|peer| peer.heard_at() < since);
             let waits = now - since < patience;
             if unheard && waits {
                 context.suspect(node);

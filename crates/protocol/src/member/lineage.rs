@@ -25,9 +25,9 @@ pub(super) use self::lookup::{HashReads, Lookups};
 use super::Member;
 use crate::Limits;
 use crate::context::Link;
-use crate::envelope::{Contents, Letter, Seals};
+use crate::format::envelope::{Contents, Letter, Seals};
+use crate::format::message::{Message, Packed};
 use crate::journal::Fact;
-use crate::message::{Message, Packed};
 
 /// The newest, and all that a checkpoint may have. A peer with an older map of version 7 cannot be checked.
 const EPOCHS_MAX: usize = 1 + Limits::JOURNALED_EPOCHS_MAX;
@@ -267,7 +267,7 @@ impl Member {
                 self.answer_unsealed(letter, contradicts);
             }
             return true;
-        } else if let Some(Link { session, .. }) = self.context.links.get_mut(letter.from) {
+        } else if let Some(Link { session, .. }) = self.context.node.links.get_mut(letter.from) {
             (session.lacks_seals, session.is_astray) = (false, false);
         }
         // No map loses a seal, so one that has more is a later one, or of another branch.
@@ -284,7 +284,7 @@ impl Member {
     /// Gives the sender what it needs to follow the map, or to see that it cannot.
     fn answer_unsealed(&mut self, letter: &Letter, is_astray: bool) {
         let (epoch, context) = (self.context.map.epoch(), &mut self.context);
-        let Some(Link { session, is_heard, .. }) = context.links.get_mut(letter.from) else { return };
+        let Some(Link { session, is_heard, .. }) = context.node.links.get_mut(letter.from) else { return };
         // Without this proof, the sender would hold the letters of a node that has just started.
         *is_heard = true;
         // Nor would it read them without this node's chain, if its disk has lost this boot.

@@ -18,8 +18,8 @@ use tessera_model::{Epoch, Instant, NodeId, RangeId, Timestamp};
 use super::Member;
 use crate::Envelope;
 use crate::context::{Context, Timer};
-use crate::envelope::{Contents, Plight};
-use crate::message::Message;
+use crate::format::envelope::{Contents, Plight};
+use crate::format::message::Message;
 
 /// The pause between two rounds of a range's newcomers doubles this many times.
 const DOUBLINGS_MAX: u32 = 6;
@@ -195,7 +195,7 @@ impl Member {
 
         // Silence lasts until a probe is answered, so the next plan knows more than this one.
         let silent: Vec<_> =
-            context.links.iter().map(|(node, _)| node).filter(|&node| context.is_quiet(node)).collect();
+            context.node.links.iter().map(|(node, _)| node).filter(|&node| context.is_quiet(node)).collect();
         let newcomers = map.moving().filter_map(|range| range.newcomer());
         silent.into_iter().chain(newcomers).for_each(|node| context.suspect(node));
         self.hold_back_resizing(&mut changes, rank == 0);

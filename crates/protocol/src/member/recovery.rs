@@ -3,8 +3,8 @@
 use tessera_model::{Instant, NodeId};
 
 use super::Member;
-use crate::attempt::{Ballot, Share, ShareId};
-use crate::message::ToProposer;
+use crate::format::attempt::{Ballot, Share, ShareId};
+use crate::format::message::ToProposer;
 use crate::proposer::{Milestone, Proposer};
 
 pub(super) struct Recovery {

@@ -8,8 +8,8 @@ use tessera_model::{BootId, Epoch};
 
 use super::Member;
 use crate::Exit;
-use crate::boot::Shelved;
 use crate::context::Context;
+use crate::trust::boot::Shelved;
 
 #[derive(Default)]
 pub(crate) struct Shelf {
@@ -61,8 +61,8 @@ impl Member {
 
     /// The map names the present boot of each heir, and a reprieve dates from then.
     fn renewals(&self) -> Vec<Change> {
-        let Context { map, me, chain, journal, .. } = &self.context;
-        let heir = chain.current().at(journal.synced()).as_heir(*me);
+        let Context { map, me, node, journal, .. } = &self.context;
+        let heir = node.chain.current().at(journal.synced()).as_heir(*me);
         let renewal = |former| {
             let reprieve = map.reprieve(former).filter(|reprieve| reprieve.heir != Some(heir))?;
             Some(Change::Renew(former, reprieve.since, heir))

@@ -9,9 +9,9 @@ use tessera_map::Nodes;
 use tessera_model::{Instant, NodeId};
 
 use super::Member;
-use crate::boot::Sighting;
-use crate::envelope::Letter;
+use crate::format::envelope::Letter;
 use crate::journal::Fact;
+use crate::trust::boot::Sighting;
 
 #[derive(Default)]
 pub(super) struct SetBack {
@@ -31,7 +31,7 @@ impl Member {
         self.trails.receive(letter.from, letter.postmark(), &letter.trail);
         // No other has been checked.
         if letter.recipient.is_some() {
-            self.trails.forget_answered(letter.from, &letter.trail, &self.context.chain);
+            self.trails.forget_answered(letter.from, &letter.trail, &self.context.node.chain);
         }
     }
 
@@ -41,7 +41,7 @@ impl Member {
         let (now, open) = (context.now(), context.journal.open_position());
         let is_due = context.journal.will_sync_soon() && self.boots.exposed_by.is_none();
         for node in self.set_back.senders.drain(..).filter(|_| is_due) {
-            if let Some(link) = context.links.get_mut(node).filter(|link| link.last_heard < open) {
+            if let Some(link) = context.node.links.get_mut(node).filter(|link| link.last_heard < open) {
                 link.last_heard = context.journal.write(now, &Fact::Heard(node));
             }
         }
@@ -50,9 +50,9 @@ impl Member {
     /// Whether the peer has seen one of this disk's boots do what it has not done here.
     pub(super) fn is_set_back_from(&self, peer: NodeId, seen: Sighting) -> bool {
         let context = &self.context;
-        let (chain, arrival) = (&context.chain, self.boots.restarts.arrivals.get(&context.me).copied());
+        let (chain, arrival) = (&context.node.chain, self.boots.restarts.arrivals.get(&context.me).copied());
         seen.boot == context.boot && seen.synced > context.journal.synced()
-            || context.links.get(peer).is_some_and(|link| chain.lacks_note(seen, link.last_heard))
+            || context.node.links.get(peer).is_some_and(|link| chain.lacks_note(seen, link.last_heard))
             // An anchor has proved each later start whole, so the anchor was set back too.
             || chain.is_cut_short_unnoticed(seen, arrival)
     }

@@ -7,9 +7,9 @@ use tessera_map::Electorate;
 use tessera_model::{AttemptId, NodeId};
 
 use super::tally::Tally;
-use crate::attempt::{Share, ShareId};
 use crate::context::Context;
-use crate::message::{Message, ToShare};
+use crate::format::attempt::{Share, ShareId};
+use crate::format::message::{Message, ToShare};
 
 pub(crate) struct Confirmation {
     attempt: AttemptId,

@@ -13,12 +13,12 @@ use tessera_model::{GenerationId, Span, Timestamp};
 pub(super) use self::voter::{Fitness, Voter};
 use super::group::Group;
 use super::records::Records;
-use crate::attempt::{Ballot, Decision, ShareId, Vote};
 use crate::context::Context;
 use crate::floor::{Fence, Fences};
+use crate::format::attempt::{Ballot, Decision, ShareId, Vote};
+use crate::format::message::{Notice, Stance};
 use crate::journal::Journal;
-use crate::marks::{Marks, PriorMarks};
-use crate::message::{Notice, Stance};
+use crate::trust::marks::{Marks, PriorMarks};
 
 /// What binds the replica beyond single attempts. What it has witnessed for single cells is in their slots.
 #[derive(Default)]

@@ -17,10 +17,10 @@ use tessera_model::{Epoch, Instant, NodeId};
 
 use super::catch_up::{CatchUp, Holdings};
 use super::group::Group;
-use crate::attempt::ShareId;
 use crate::context::{Context, Task};
 use crate::floor::Floors;
-use crate::message::ToRange;
+use crate::format::attempt::ShareId;
+use crate::format::message::ToRange;
 use crate::report::Obstacle;
 
 /// This replica's part in the range's present step.

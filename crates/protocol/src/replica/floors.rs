@@ -18,10 +18,10 @@ use self::rounds::Rounds;
 use super::group::Group;
 use super::records::{Record, Records};
 use super::streams::Streams;
-use crate::attempt::ShareId;
 use crate::context::Context;
 use crate::floor::{Floor, Floors};
-use crate::message::Progress;
+use crate::format::attempt::ShareId;
+use crate::format::message::Progress;
 use crate::report::Event;
 
 const EXCEPTIONS_MAX: usize = 1 << 16;

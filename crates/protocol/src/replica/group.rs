@@ -9,7 +9,7 @@ use tessera_model::{GenerationId, NodeId, RangeId};
 
 use crate::context::{Context, Haste};
 use crate::disk::Headroom;
-use crate::message::{Message, Notice, ToRange};
+use crate::format::message::{Message, Notice, ToRange};
 
 /// Every part reads it, and a new map replaces it whole.
 pub(super) struct Group {

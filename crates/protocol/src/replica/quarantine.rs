@@ -14,8 +14,8 @@ use tessera_model::{Instant, NodeId, Timestamp};
 use super::Replica;
 use super::catch_up::Holdings;
 use crate::context::{Context, Haste};
+use crate::format::message::{Message, Notice, Possible, Progress, ToRange};
 use crate::journal::Fact;
-use crate::message::{Message, Notice, Possible, Progress, ToRange};
 
 pub(super) struct Quarantine {
     /// Above every attempt and floor that the replica had when it began.
@@ -150,7 +150,7 @@ impl Replica {
     fn hears_nobody(&self, context: &Context) -> bool {
         let silence = context.timing.down_after();
         self.group.range.generations().all(|open| !open.quorum(|node| !context.is_down(node)))
-            && context.links.iter().all(|(_, link)| context.now() - link.liveness.heard_at() >= silence)
+            && context.node.links.iter().all(|(_, link)| context.now() - link.liveness.heard_at() >= silence)
     }
 
     /// The others follow a fence whether or not they follow the stream.

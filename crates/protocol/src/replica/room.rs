@@ -4,9 +4,9 @@
 //! out could have been lost on the way. `admission/headroom.rs` has the policy as a whole.
 
 use super::Replica;
-use crate::admission::headroom_to_vote;
-use crate::attempt::Share;
 use crate::context::Context;
+use crate::flow::admission::headroom_to_vote;
+use crate::format::attempt::Share;
 
 impl Replica {
     /// It is a voter that has no room for what it has missed.

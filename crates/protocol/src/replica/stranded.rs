@@ -11,7 +11,7 @@
 
 use super::Replica;
 use crate::context::Context;
-use crate::envelope::Plight;
+use crate::format::envelope::Plight;
 
 impl Replica {
     /// Returns how it is stranded. If it is, it keeps looking, since no attempt may come to show that this is over.
@@ -38,8 +38,8 @@ impl Replica {
 
     pub(super) fn set_plight(&mut self, context: &mut Context, plight: Option<Plight>) {
         if std::mem::replace(&mut self.plight, plight) != plight {
-            context.stranded.retain(|&(range, _)| range != self.group.id());
-            context.stranded.extend(plight.map(|plight| (self.group.id(), plight)));
+            context.node.stranded.retain(|&(range, _)| range != self.group.id());
+            context.node.stranded.extend(plight.map(|plight| (self.group.id(), plight)));
         }
     }
 

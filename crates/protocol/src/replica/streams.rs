@@ -26,7 +26,7 @@ use super::floors::FloorTracker;
 use super::group::Group;
 use crate::context::Context;
 use crate::floor::{Fence, Fences};
-use crate::message::Notice;
+use crate::format::message::Notice;
 use crate::report::Event;
 
 /// A stream that is held up behind this many notices is cheaper to begin again.

@@ -11,9 +11,9 @@ use tessera_model::{Epoch, Instant, NodeId, Span};
 use crate::amend::{hash_in, hash_key};
 use crate::context::{Context, Reading};
 use crate::disk::{Page, ReadId, ScanBudget, ScanRead, StoreWork};
-use crate::envelope::Letter;
+use crate::format::envelope::Letter;
+use crate::format::message::Message;
 use crate::member::boots::is_remembered;
-use crate::message::Message;
 use crate::replica::Replicas;
 
 /// The side that asks, with an entry for each peer that is too far behind.

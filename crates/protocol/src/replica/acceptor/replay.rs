@@ -3,9 +3,9 @@
 use tessera_model::{Position, Timestamp};
 
 use super::{Acceptor, Voter};
-use crate::attempt::Decision;
 use crate::context::Context;
 use crate::floor::Fences;
+use crate::format::attempt::Decision;
 use crate::journal::Fact;
 
 impl Acceptor {

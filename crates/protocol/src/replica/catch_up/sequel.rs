@@ -13,7 +13,7 @@ use super::Holdings;
 use crate::context::Context;
 use crate::disk::BlockId;
 use crate::floor::Floors;
-use crate::message::Block;
+use crate::format::message::Block;
 
 #[derive(Default)]
 pub(super) struct Sequel {

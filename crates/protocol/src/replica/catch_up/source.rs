@@ -13,7 +13,7 @@ use tessera_map::{Health, Move, Nodes, Reason};
 use tessera_model::{Instant, NodeId};
 
 use crate::context::Context;
-use crate::message::Pace;
+use crate::format::message::Pace;
 use crate::replica::group::Group;
 use crate::report::{Bottleneck, CopyProgress, Event};
 

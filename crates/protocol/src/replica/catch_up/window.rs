@@ -13,7 +13,7 @@ use std::time::Duration;
 use tessera_model::Instant;
 
 use crate::context::Context;
-use crate::message::Piece;
+use crate::format::message::Piece;
 use crate::{Limits, Timing};
 
 /// The bounds of a window, in chunks.

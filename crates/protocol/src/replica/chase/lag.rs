@@ -5,8 +5,8 @@ use std::time::Duration;
 use tessera_map::Electorate;
 
 use super::Evidence;
-use crate::attempt::{Route, ShareId};
 use crate::context::Context;
+use crate::format::attempt::{Route, ShareId};
 use crate::replica::records::Work;
 
 pub(super) enum Lateness {

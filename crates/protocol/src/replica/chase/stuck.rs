@@ -8,8 +8,8 @@ use tessera_map::union;
 use tessera_model::{GenerationId, Key, NodeId, RequestId};
 
 use super::{Evidence, is_orphan, lacks_certificate};
-use crate::attempt::ShareId;
 use crate::context::Context;
+use crate::format::attempt::ShareId;
 use crate::replica::records::{Record, Records};
 use crate::report::{Stuck, Wait};
 

@@ -10,7 +10,7 @@ use std::ops::RangeBounds;
 use smallvec::SmallVec;
 
 use super::Record;
-use crate::attempt::ShareId;
+use crate::format::attempt::ShareId;
 
 const FEW_MAX: usize = 32;
 

@@ -2,9 +2,9 @@
 
 use tessera_model::NodeId;
 
-use crate::boot::{Doubt, GivenUp, Trust};
 use crate::context::Context;
 use crate::replica::group::Group;
+use crate::trust::boot::{Doubt, GivenUp, Trust};
 
 impl Doubt {
     /// A doubt about a disk that has the present map, on top of this one.

@@ -9,7 +9,7 @@ use tessera_map::majority;
 use tessera_model::Timestamp;
 
 use crate::context::Context;
-use crate::message::Halt;
+use crate::format::message::Halt;
 use crate::replica::floors::FloorTracker;
 use crate::replica::group::Group;
 
@@ -32,7 +32,7 @@ impl Standing {
     /// It must have ended its recollection.
     pub fn check_vouchers(&mut self, context: &Context, group: &Group) {
         let vouches = |node| {
-            node == context.me || context.links.get(node).is_some_and(|link| link.session.has_met_us())
+            node == context.me || context.node.links.get(node).is_some_and(|link| link.session.has_met_us())
         };
         let mut sets = group.range.generations().flat_map(|generation| generation.sets_to_greet(context.me));
         self.vouched =
@@ -48,7 +48,7 @@ impl Standing {
     }
 
     pub fn go_without_a_holder(&mut self, context: &Context) {
-        self.went_without = Some(context.chain.current().number);
+        self.went_without = Some(context.node.chain.current().number);
     }
 
     pub fn restore(&mut self, went_without: Option<u64>, halt: Halt) {

@@ -3,9 +3,9 @@
 use tessera_model::{NodeId, RangeId};
 
 use super::Replicas;
-use crate::boot::Trust;
 use crate::context::Context;
 use crate::replica::Replica;
+use crate::trust::boot::Trust;
 
 impl Replicas {
     pub fn end_replay(&mut self, context: &mut Context, trust: Trust) {

@@ -7,7 +7,7 @@ use tessera_model::{GenerationId, RangeId};
 use super::{Replica, Replicas};
 use crate::context::Context;
 use crate::floor::Floors;
-use crate::message::Progress;
+use crate::format::message::Progress;
 use crate::report::Event;
 
 impl Replicas {

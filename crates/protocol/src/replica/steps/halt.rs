@@ -2,9 +2,9 @@
 
 use tessera_model::{AttemptId, NodeId};
 
-use crate::attempt::{Bar, ShareId};
 use crate::context::Context;
-use crate::message::Halt;
+use crate::format::attempt::{Bar, ShareId};
+use crate::format::message::Halt;
 use crate::replica::Replica;
 use crate::replica::chase::is_orphan;
 use crate::report::Event;

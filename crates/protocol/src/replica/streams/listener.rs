@@ -3,9 +3,9 @@
 use tessera_model::{NodeId, Timestamp};
 
 use super::{State, Streams};
-use crate::attempt::ShareId;
 use crate::context::Context;
-use crate::message::{Message, Notice, ToRange, ToShare};
+use crate::format::attempt::ShareId;
+use crate::format::message::{Message, Notice, ToRange, ToShare};
 use crate::replica::executor::Executor;
 use crate::replica::floors::FloorTracker;
 use crate::replica::group::Group;
@@ -116,7 +116,7 @@ impl Listener<'_> {
         }
         for stream in &streams.0 {
             let sparing = others_suffice && stream.notices.len() > FETCHES_FEW;
-            if sparing && !context.quotas.may_fetch_bodies(now) {
+            if sparing && !context.node.quotas.may_fetch_bodies(now) {
                 continue;
             }
             for notice in stream.notices.iter().take(if sparing { FETCHES_FEW } else { FETCHES_MAX }) {
@@ -131,7 +131,7 @@ impl Listener<'_> {
                     if !context.is_quiet(stream.node) {
                         work.retry_at = now + context.timing.fetch_pause(now - work.since);
                         if sparing {
-                            context.quotas.pause_fetches(now + context.timing.sparing_fetch_pause());
+                            context.node.quotas.pause_fetches(now + context.timing.sparing_fetch_pause());
                         }
                         let ask = ToShare::Ask { asker: id.generation, body: true };
                         context.send(stream.node, Message::Share(id, ask));

@@ -4,9 +4,9 @@ use tessera_map::Electorate;
 use tessera_model::{Failure, NodeId, RangeId};
 
 use super::headroom;
-use crate::attempt::Share;
 use crate::context::Context;
-use crate::message::{Message, ToRange};
+use crate::format::attempt::Share;
+use crate::format::message::{Message, ToRange};
 use crate::report::Event;
 
 /// Why an attempt does not begin.

@@ -9,8 +9,8 @@ use foldhash::quality::FixedState;
 use tessera_model::Instant;
 
 use crate::Limits;
-use crate::attempt::{Share, ShareId};
 use crate::context::Context;
+use crate::format::attempt::{Share, ShareId};
 
 /// A share that takes more is *medium*. A transfer with two rows of history takes about half as much.
 const SMALL_BYTES_MAX: usize = 1 << 10;
@@ -142,6 +142,6 @@ fn period(context: &Context, id: ShareId) -> u128 {
 }
 
 fn bulk_bytes(context: &Context) -> usize {
-    let Context { memory, journal, burden, spilling_bytes, .. } = context;
-    memory.bytes() + journal.pending_bytes() + burden.unsent_bytes() + spilling_bytes
+    let Context { memory, journal, burden, node, .. } = context;
+    memory.bytes() + journal.pending_bytes() + burden.unsent_bytes() + node.spilling_bytes
 }

@@ -21,9 +21,9 @@ use std::time::Duration;
 use tessera_model::{Instant, NodeId, Position, RangeId};
 
 use crate::Limits;
-use crate::attempt::{Route, ShareId};
 use crate::context::{Context, Timer};
-use crate::message::Message;
+use crate::format::attempt::{Route, ShareId};
+use crate::format::message::Message;
 
 /// So many peers may have as many results waiting as they can.
 const FULL_BACKLOGS_MAX: usize = 8;
@@ -134,7 +134,7 @@ impl Context {
     /// Takes off what has been stored, and sends what can be. Call it in every turn.
     pub fn ease_burden(&mut self) {
         let remembered =
-            self.memory.bytes() + self.spilling_bytes + COMPUTED_SURCHARGE * self.memory.computed_bytes;
+            self.memory.bytes() + self.node.spilling_bytes + COMPUTED_SURCHARGE * self.memory.computed_bytes;
         let sixteenths = remembered / self.limits.record_bytes.div_ceil(16);
         let pause =
             sixteenths.checked_sub(2).map_or(Duration::ZERO, |steps| self.timing.compute_pause(steps));

@@ -8,9 +8,9 @@ use tessera_map::Electorate;
 use tessera_model::Instant;
 
 use crate::Timing;
-use crate::attempt::{Share, ShareId};
 use crate::context::Context;
 use crate::disk::ReadId;
+use crate::format::attempt::{Share, ShareId};
 
 /// The queue is long once so many scans are late, which is still enough to keep the store's threads busy.
 /// Scans that memory answers are not late, however many come at once.
@@ -71,7 +71,7 @@ pub(crate) fn scans_would_wait(
     } else if share.local {
         return context.scan_queue() >= too_long;
     }
-    let queue = |node| match context.links.get(node) {
+    let queue = |node| match context.node.links.get(node) {
         _ if node == context.me => context.scan_queue(),
         link => link.map_or(ScanQueue::Short, |link| link.scan_queue),
     };

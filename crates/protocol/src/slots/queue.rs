@@ -9,9 +9,9 @@ use tessera_model::{GenerationId, Timestamp, Version};
 
 use super::Runnable;
 use super::calm::Calm;
-use crate::admission::Served;
-use crate::attempt::ShareId;
-use crate::body::Tally;
+use crate::flow::admission::Served;
+use crate::format::attempt::ShareId;
+use crate::format::body::Tally;
 
 #[derive(Default)]
 pub(crate) struct Queue {
@@ -23,7 +23,7 @@ pub(crate) struct Queue {
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct Waiter {
+pub(crate) struct Waiter {
     pub place: Version,
     pub generation: GenerationId,
     pub writes: bool,
@@ -50,12 +50,12 @@ impl Queue {
         self.writers
     }
 
-    pub(super) fn first(&self) -> Option<&Waiter> {
+    pub fn first(&self) -> Option<&Waiter> {
         self.waiters.first()
     }
 
     /// The first, and those that may be calm with it.
-    pub(super) fn firsts(&self) -> impl Iterator<Item = &Waiter> {
+    pub fn firsts(&self) -> impl Iterator<Item = &Waiter> {
         self.waiters.iter().take(self.calm.as_ref().map_or(1, |calm| calm.count.max(1)))
     }
 
@@ -70,12 +70,12 @@ impl Queue {
     }
 
     /// The waiters that nothing in this queue holds up: one writer, or a run of readers.
-    pub(super) fn front(&self) -> impl Iterator<Item = ShareId> {
+    pub fn front(&self) -> impl Iterator<Item = ShareId> {
         let count = self.waiters.iter().take_while(|waiter| !waiter.writes).count().max(1);
         self.waiters.iter().take(count).map(Waiter::id)
     }
 
-    pub(super) fn insert(&mut self, waiter: Waiter) {
+    pub fn insert(&mut self, waiter: Waiter) {
         match self.waiters.last() {
             Some(last) if last.place >= waiter.place => {
                 let index = self.index(waiter.place);
@@ -90,7 +90,7 @@ impl Queue {
     }
 
     /// Takes a waiter out, and adds those whom it held up to `freed`.
-    pub(super) fn remove(&mut self, place: Version, freed: &mut Runnable) {
+    pub fn remove(&mut self, place: Version, freed: &mut Runnable) {
         if self.waiters.len() == 1 {
             self.writers = 0;
             self.calm.iter_mut().for_each(|calm| **calm = Calm::NONE);
@@ -118,13 +118,13 @@ impl Queue {
 impl Queue {
     /// Whether any waiter could pass another, if the value allowed.
     #[inline]
-    pub(super) fn may_be_calm(&self) -> bool {
+    pub fn may_be_calm(&self) -> bool {
         matches!(self.waiters[..], [Waiter { tally: Some(_), .. }, Waiter { tally: Some(_), .. }, ..])
     }
 
     /// Finds out how far it is calm, and adds those who have become so to `freed`. Call it when a waiter has come or
     /// left, or the value has changed. Leaving that out can only keep a tally waiting.
-    pub(super) fn settle(&mut self, value: i64, freed: &mut Runnable) {
+    pub fn settle(&mut self, value: i64, freed: &mut Runnable) {
         let Self { waiters, calm, .. } = self;
         let extend = |mut calm: Calm| {
             let next = |calm: Calm| Some(calm.with(waiters.get(calm.count)?.tally?));
@@ -147,13 +147,13 @@ impl Queue {
     }
 
     /// Q2, for the waiters up to and with this place.
-    pub(super) fn is_calm(&self, value: i64, place: Version) -> bool {
+    pub fn is_calm(&self, value: i64, place: Version) -> bool {
         self.calm(value)
             .is_some_and(|calm| self.waiters.get(calm.count).is_none_or(|next| next.place > place))
     }
 
     /// Whether the waiter at this place could pass the first, once those between them that are not calm have left.
-    pub(super) fn could_pass(&self, value: i64, place: Version) -> bool {
+    pub fn could_pass(&self, value: i64, place: Version) -> bool {
         let front = self.calm(value).copied().filter(|calm| calm.count > 0);
         let front = front.or_else(|| Some(Calm::NONE.with(self.first()?.tally?)));
         let own = self.waiters.get(self.index(place)).and_then(|waiter| waiter.tally);
@@ -161,13 +161,13 @@ impl Queue {
     }
 
     /// The waiters ahead of the place that do not write the cell.
-    pub(super) fn readers_ahead(&self, place: Version) -> impl Iterator<Item = ShareId> {
+    pub fn readers_ahead(&self, place: Version) -> impl Iterator<Item = ShareId> {
         let ahead = self.waiters.iter().take_while(move |waiter| waiter.place < place);
         ahead.filter(|waiter| !waiter.writes).take(self.len() - self.writers).map(Waiter::id)
     }
 
     /// Whether a tally waits to add to the cell.
-    pub(super) fn has_adds(&self) -> bool {
+    pub fn has_adds(&self) -> bool {
         self.waiters.iter().any(|waiter| waiter.writes && waiter.tally.is_some())
     }
 }

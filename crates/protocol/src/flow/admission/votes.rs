@@ -3,8 +3,8 @@
 
 use tessera_model::{GenerationId, NodeId};
 
-use crate::attempt::Share;
 use crate::context::Context;
+use crate::format::attempt::Share;
 use crate::replica::Replica;
 
 /// A replica always has room for this many, so that a full node starves none of its ranges.
@@ -42,7 +42,7 @@ pub(crate) fn must_take_turns(context: &mut Context, replica: &Replica, coordina
         context.suspect(coordinator);
     }
     is_late
-        && context.links.liveness(coordinator).is_some_and(|peer| peer.has_stayed_as_slow_as(limit))
+        && context.node.links.liveness(coordinator).is_some_and(|peer| peer.has_stayed_as_slow_as(limit))
         && replica.has_undecided_attempt_of(coordinator)
 }
 

@@ -18,7 +18,7 @@ use tessera_model::{AttemptId, GenerationId, Timestamp};
 
 use super::{Ballot, Decision, Message, Notice, Share, ShareId, ToProposer, ToRange, ToShare};
 use crate::Body;
-use crate::widened::Widened;
+use crate::format::widened::Widened;
 
 const HEAD_BYTES: usize = 32;
 /// Some thirty messages.

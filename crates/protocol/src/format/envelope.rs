@@ -6,11 +6,11 @@ use serde::{Deserialize, Serialize};
 use tessera_map::{Address, Candidate, Delta, Map, Refusal, Vacancy};
 use tessera_model::{BootId, ClusterId, Epoch, NodeId, RangeId, Timestamp};
 
-use crate::admission::ScanQueue;
-use crate::boot::{Chain, Restarts, Sighting};
 use crate::disk::Headroom;
-use crate::message::{Message, Messages, Packed, Sealed};
-use crate::trail::{Postmark, Trail};
+use crate::flow::admission::ScanQueue;
+use crate::format::message::{Message, Messages, Packed, Sealed};
+use crate::trust::boot::{Chain, Restarts, Sighting};
+use crate::trust::trail::{Postmark, Trail};
 
 /// All that one node has to say to another in one turn. Envelopes may be lost, repeated or
 /// reordered, but each such mishap costs a round trip, so a transport should keep their order.

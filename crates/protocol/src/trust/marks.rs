@@ -17,7 +17,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tessera_model::{Cell, Span, Timestamp};
 
-use crate::attempt::Share;
+use crate::format::attempt::Share;
 
 /// The marks of each part of a range, which may have been a range of its own at the time.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

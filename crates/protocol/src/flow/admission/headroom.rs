@@ -9,19 +9,19 @@ use tessera_map::Electorate;
 use tessera_model::{NodeId, RangeId};
 
 use super::attempts::call_on_holders;
-use crate::attempt::Share;
 use crate::context::Context;
 use crate::disk::Headroom;
+use crate::format::attempt::Share;
 
 impl Context {
     /// As the peer last said. This node's own also counts what it has taken on since its disk was measured.
     pub fn headroom_of(&self, node: NodeId) -> Headroom {
         if node != self.me {
-            self.links.get(node).map_or(Headroom::Ample, |link| link.headroom)
-        } else if self.intake_bytes() > self.intake_limit_bytes {
-            self.headroom.min(Headroom::Tight)
+            self.node.links.get(node).map_or(Headroom::Ample, |link| link.headroom)
+        } else if self.intake_bytes() > self.node.intake_limit_bytes {
+            self.node.headroom.min(Headroom::Tight)
         } else {
-            self.headroom
+            self.node.headroom
         }
     }
 

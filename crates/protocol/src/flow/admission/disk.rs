@@ -24,11 +24,11 @@ impl Context {
     pub fn disk_has_stalled(&self) -> bool {
         self.journal.syncing_since().is_some_and(|since| self.now() - since >= self.timing.stalled_sync())
             || self.journal.pending_bytes() > 2 * self.limits.unstored_bytes.max(4 << 20)
-            || self.headroom == Headroom::Exhausted
+            || self.node.headroom == Headroom::Exhausted
     }
 
     /// Otherwise another node would answer a client sooner.
     pub fn is_fit_to_coordinate(&self) -> bool {
-        !self.quotas.is_replaying(self.now()) && !self.disk_has_stalled()
+        !self.node.quotas.is_replaying(self.now()) && !self.disk_has_stalled()
     }
 }

@@ -11,8 +11,9 @@ use std::time::Duration;
 use tessera_model::{Key, Timestamp, Version};
 
 use crate::Timing;
-use crate::attempt::{Share, ShareId};
-use crate::replica::{Outlook, Queue, Slot};
+use crate::format::attempt::{Share, ShareId};
+use crate::replica::Outlook;
+use crate::slots::{Queue, Slot};
 
 /// However slowly a queue moves, it has room for this many writers.
 pub(super) const WRITERS_MIN: usize = 8;

@@ -15,8 +15,8 @@ use tessera_map::Electorate;
 use tessera_model::{Instant, Key, NodeId, RangeId};
 
 use crate::Timing;
-use crate::attempt::Share;
 use crate::context::Context;
+use crate::format::attempt::Share;
 use crate::{Body, KeyMap};
 
 /// A call that is moving ends within this many round trips.

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use tessera_model::{BootId, NodeId, Position, Timestamp};
 
 use crate::HashMap;
-use crate::boot::{Chain, Sighting};
+use crate::trust::boot::{Chain, Sighting};
 
 /// Further letters to a peer that does not answer cannot be checked. The earlier ones are the likelier to have arrived.
 const UNANSWERED_MAX: usize = 1 << 14;

@@ -3,7 +3,7 @@
 //! They are *calm* if each is inside its window whichever of the others commit, decided or not. That is so if
 //! every window holds the row's value plus all the others' debits, and the value plus all their credits.
 
-use crate::body::Tally;
+use crate::format::body::Tally;
 
 /// Running sums over some tallies, so that a long queue costs no more than a short one.
 #[derive(Clone, Copy)]

@@ -1,0 +1,41 @@
+//! The state of which a node has only one, since it follows one sequence of boots or letters, or describes one disk.
+
+use tessera_model::{Instant, RangeId};
+
+use super::quotas::Quotas;
+use crate::disk::Headroom;
+use crate::flow::LagGauge;
+use crate::format::envelope::Plight;
+use crate::peers::Links;
+use crate::trust::boot::Chain;
+
+pub(crate) struct NodeState {
+    pub chain: Chain,
+    pub links: Links,
+    pub quotas: Quotas,
+    pub headroom: Headroom,
+    /// When what the node has taken on comes to more than this, the headroom is at most tight.
+    pub intake_limit_bytes: u64,
+    /// Of the blocks that have yet to be written to the backlog.
+    pub spilling_bytes: usize,
+    /// The ranges in which this node can see no attempt through.
+    pub stranded: Vec<(RangeId, Plight)>,
+    pub(super) disturbed_at: Instant,
+    pub(super) lag_gauge: LagGauge,
+}
+
+impl NodeState {
+    pub(super) fn new(now: Instant) -> Self {
+        Self {
+            chain: Chain::default(),
+            links: Links::default(),
+            quotas: Quotas::default(),
+            headroom: Headroom::Ample,
+            intake_limit_bytes: u64::MAX,
+            spilling_bytes: 0,
+            stranded: vec![],
+            disturbed_at: now,
+            lag_gauge: LagGauge::default(),
+        }
+    }
+}

@@ -1,0 +1,11 @@
+//! What a node keeps for each of its peers.
+
+mod links;
+mod liveness;
+mod outboxes;
+mod session;
+
+pub(crate) use self::links::{Link, Links, Window};
+pub(crate) use self::liveness::Liveness;
+pub(crate) use self::outboxes::{Haste, Outboxes};
+pub(crate) use self::session::Session;

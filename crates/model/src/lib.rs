@@ -5,12 +5,14 @@ mod id;
 mod key;
 mod listing;
 mod transaction;
+mod view;
 pub mod warm;
 
 pub use id::*;
 pub use key::*;
 pub use listing::*;
 pub use transaction::*;
+pub use view::*;
 
 /// What an allocation, a tag and a length add to the bytes of anything that is weighed.
 pub const OVERHEAD_BYTES: usize = 32;

@@ -26,11 +26,11 @@ use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tessera_model::codec::Reader;
 use tessera_model::warm::{warm, warm_count};
+pub use tessera_model::{Action, KeyedStep};
 use tessera_model::{Cell, CellView, Uuid, Value};
 
-pub(crate) use self::build::KeyedStep;
 pub use self::digest::Digest;
-pub use self::step::{Action, Step};
+pub use self::step::Step;
 pub(crate) use self::tally::Tally;
 
 const HEADER_BYTES: usize = 14;

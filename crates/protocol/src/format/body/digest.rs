@@ -8,7 +8,7 @@ use std::fmt;
 use ring::digest::{Context, SHA256};
 use serde::{Deserialize, Serialize};
 
-use super::{Action, KeyedStep};
+use super::{Action, KeyedStep, step};
 
 /// It is stored, so it must not change, and it goes by what the steps are and not by how they are encoded.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,7 +34,7 @@ impl Digest {
                 }
             };
             // A resend may differ in whether it wants the sum.
-            let kind = if let QuietAdd(delta) = action { Add(delta) } else { action }.kind();
+            let kind = step::kind(if let QuietAdd(delta) = action { Add(delta) } else { action });
             // With the lengths, no two lists of steps give the same bytes.
             let mut head = [kind; 17];
             head[1..9].copy_from_slice(&number.to_le_bytes());

@@ -1,9 +1,7 @@
 //! One guard or operation of a body.
 
-use std::fmt;
-
+use tessera_model::Action;
 use tessera_model::codec::{Reader, put_number, put_signed, put_string};
-use tessera_model::{Key, Operation, Scan, Span, Test, Value};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Step<'a> {
@@ -14,72 +12,24 @@ pub struct Step<'a> {
     pub action: Action<'a>,
 }
 
-/// A [`Test`] or an [`Operation`], without its key.
-#[derive(Clone, Copy, PartialEq, Eq, strum::IntoStaticStr, strum::VariantNames)]
-pub enum Action<'a> {
-    Exists(bool),
-    Equals(&'a [u8]),
-    AtLeast(i64),
-    AtMost(i64),
-    Version(&'a [u8]),
-    Premise(&'a [u8]),
-    Before(u64),
-
-    Get,
-    Scan { start: &'a [u8], end: &'a [u8], limit: u32, reverse: bool },
-    Put(&'a [u8]),
-    Delete,
-    Add(i64),
-    Append(&'a [u8]),
-    QuietAdd(i64),
-}
-
-impl<'a> Action<'a> {
-    #[inline]
-    pub fn is_guard(self) -> bool {
-        self.kind() < Self::Get.kind()
-    }
-
-    #[inline]
-    pub fn has_cell(self) -> bool {
-        has_cell(self.kind())
-    }
-
-    /// Whether what its keys held before matters.
-    #[inline]
-    pub fn reads(self) -> bool {
-        !matches!(self, Self::Put(_) | Self::Delete)
-    }
-
-    #[inline]
-    pub fn writes(self) -> bool {
-        matches!(self, Self::Put(_) | Self::Delete | Self::Add(_) | Self::Append(_) | Self::QuietAdd(_))
-    }
-
-    pub fn scan(self) -> Option<Scan> {
-        let Self::Scan { start, end, limit, reverse } = self else { return None };
-        Some(Scan { span: Span { start: Key::new(start), end: Key::new(end) }, limit, reverse })
-    }
-
-    /// Digests are made of these numbers and are stored, so none may ever change.
-    #[inline]
-    pub(super) fn kind(self) -> u8 {
-        match self {
-            Self::Exists(_) => 0,
-            Self::Equals(_) => 1,
-            Self::AtLeast(_) => 2,
-            Self::AtMost(_) => 3,
-            Self::Version(_) => 4,
-            Self::Premise(_) => 5,
-            Self::Before(_) => BEFORE,
-            Self::Get => 16,
-            Self::Scan { .. } => SCAN,
-            Self::Put(_) => 18,
-            Self::Delete => 19,
-            Self::Add(_) => 20,
-            Self::Append(_) => 21,
-            Self::QuietAdd(_) => 22,
-        }
+/// Digests are made of these numbers and are stored, so none may ever change.
+#[inline]
+pub(super) fn kind(action: Action) -> u8 {
+    match action {
+        Action::Exists(_) => 0,
+        Action::Equals(_) => 1,
+        Action::AtLeast(_) => 2,
+        Action::AtMost(_) => 3,
+        Action::Version(_) => 4,
+        Action::Premise(_) => 5,
+        Action::Before(_) => BEFORE,
+        Action::Get => 16,
+        Action::Scan { .. } => SCAN,
+        Action::Put(_) => 18,
+        Action::Delete => 19,
+        Action::Add(_) => 20,
+        Action::Append(_) => 21,
+        Action::QuietAdd(_) => 22,
     }
 }
 
@@ -95,7 +45,7 @@ fn has_cell(kind: u8) -> bool {
 impl<'a> Step<'a> {
     pub(super) fn write(self, buffer: &mut Vec<u8>) {
         use Action::*;
-        buffer.push(self.action.kind());
+        buffer.push(kind(self.action));
         put_number(buffer, self.index.into());
         self.cell.into_iter().for_each(|cell| put_number(buffer, cell.into()));
         match self.action {
@@ -142,58 +92,5 @@ impl<'a> Step<'a> {
             _ => return None,
         };
         Some(Self { index, cell, action })
-    }
-}
-
-impl<'a> From<&'a Test> for Action<'a> {
-    fn from(test: &'a Test) -> Self {
-        match test {
-            Test::Exists(exists) => Self::Exists(*exists),
-            Test::Equals(value) => Self::Equals(value),
-            Test::AtLeast(least) => Self::AtLeast(*least),
-            Test::AtMost(most) => Self::AtMost(*most),
-            Test::Version(version) => Self::Version(version),
-            Test::Premise(version) => Self::Premise(version),
-            Test::Before(unix_ms) => Self::Before(*unix_ms),
-        }
-    }
-}
-
-impl<'a> From<&'a Operation> for Action<'a> {
-    fn from(operation: &'a Operation) -> Self {
-        match operation {
-            Operation::Get(_) => Self::Get,
-            Operation::Scan(scan) => scan.into(),
-            Operation::Put(_, value) => Self::Put(value),
-            Operation::Delete(_) => Self::Delete,
-            Operation::Add(_, delta) => Self::Add(*delta),
-            Operation::Append(_, suffix) => Self::Append(suffix),
-            Operation::QuietAdd(_, delta) => Self::QuietAdd(*delta),
-        }
-    }
-}
-
-impl<'a> From<&'a Scan> for Action<'a> {
-    fn from(Scan { span, limit, reverse }: &'a Scan) -> Self {
-        Self::Scan { start: &span.start, end: &span.end, limit: *limit, reverse: *reverse }
-    }
-}
-
-impl fmt::Debug for Action<'_> {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        use Action::*;
-        let name: &str = self.into();
-        match *self {
-            Get | Delete => f.write_str(name),
-            Before(unix_ms) => write!(f, "{name}({unix_ms})"),
-            Exists(exists) => write!(f, "{name}({exists})"),
-            AtLeast(number) | AtMost(number) | Add(number) | QuietAdd(number) => {
-                write!(f, "{name}({number})")
-            }
-            Equals(bytes) | Version(bytes) | Premise(bytes) | Put(bytes) | Append(bytes) => {
-                write!(f, "{name}({:?})", Value::new(bytes))
-            }
-            Scan { .. } => self.scan().fmt(f),
-        }
     }
 }

@@ -14,8 +14,8 @@ use tessera_model::{Epoch, GenerationId, Key, NodeId, RangeId, Timestamp};
 
 use self::majority::IsFit;
 use super::{
-    Address, Candidate, Cause, Delta, Edit, Gauge, Health, Heir, Labels, Map, Member, Move, Range, Reason,
-    SettingsChange, Standing, Step, Usage,
+    Address, Candidate, Cause, Delta, Destination, Edit, Gauge, Health, Heir, Labels, Map, Member, Move,
+    Range, Reason, SettingsChange, Standing, Step, Usage,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,6 +104,8 @@ pub enum Change {
         peer_address: Address,
         client_address: Address,
     },
+    /// Begins or ends the shipping of all writes to an archive. Since version 8.
+    Archive(Option<Destination>),
 }
 
 /// The cluster as a candidate found it. An application that was delayed no longer matches, so it
@@ -228,6 +230,7 @@ impl Draft {
                 self.map.header.extension.v8.as_mut().ok_or(Refusal::Outdated)?.verify_all_writes = is_on;
                 Ok(())
             }
+            Change::Archive(ref destination) => self.map.set_archive(destination.clone()),
             Change::Filled(range, since) => self.filled(range, since),
             Change::Settled(current) => self.settled(current),
             Change::Gauge(current, gauge) => self.gauge(current, gauge),

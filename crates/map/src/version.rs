@@ -4,11 +4,12 @@
 //! newer form only under a map that has begun the version of that form.
 
 use std::fmt;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tessera_model::{Epoch, NodeId};
 
-use crate::{Map, Refusal};
+use crate::{ArchiveSetting, Map, Refusal};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ClusterVersion {
@@ -37,7 +38,7 @@ impl fmt::Display for ClusterVersion {
 }
 
 /// The part of a map's header that can grow.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Encoded", into = "Encoded")]
 pub(crate) struct Extension {
     pub rezoned: Option<Epoch>,
@@ -45,7 +46,7 @@ pub(crate) struct Extension {
 }
 
 /// What version 8 adds to the header.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct V8 {
     /// The first epoch of this version.
     pub since: Epoch,
@@ -54,11 +55,12 @@ pub(crate) struct V8 {
     /// nothing measurable at the peak. It is off because some scripts fail with it, among them a repair of a range that
     /// grows faster than the rate limit. Turn it on where an answer sets off what cannot be undone (`journal/two-parts.md`).
     pub verify_all_writes: bool,
+    pub archive: Option<Arc<ArchiveSetting>>,
 }
 
 impl V8 {
     pub fn since(since: Epoch) -> Self {
-        Self { since, verify_all_writes: false }
+        Self { since, verify_all_writes: false, archive: None }
     }
 }
 
@@ -92,7 +94,7 @@ impl From<Extension> for Encoded {
 impl Map {
     #[inline]
     pub fn verifies_all_writes(&self) -> bool {
-        self.header.extension.v8.is_some_and(|v8| v8.verify_all_writes)
+        self.header.extension.v8.as_ref().is_some_and(|v8| v8.verify_all_writes)
     }
 
     /// The first map of a cluster that begins with this setting, if its version has it.

@@ -94,6 +94,12 @@ number! {
 
 impl Timestamp {
     pub const MAX: Self = Self(u64::MAX);
+
+    /// To a whole multiple of the step.
+    #[must_use]
+    pub fn round_down(self, step: Duration) -> Self {
+        Self(self.0 - self.0.checked_rem(nanos(step)).unwrap_or(0))
+    }
 }
 
 /// Its numbers are too large to gain by an encoding of variable length, which is slower.

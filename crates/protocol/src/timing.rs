@@ -5,6 +5,7 @@
 
 mod admission;
 mod attempts;
+mod backup;
 mod lag;
 mod map;
 mod peers;

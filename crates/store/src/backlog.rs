@@ -24,8 +24,6 @@ use crate::checksum;
 /// The oldest blocks are dropped a file at a time, and a file holds about this share of the most.
 const FILES: u64 = 16;
 const EXTENSION: &str = "blocks";
-/// Left alone, the kernel would write half a minute's blocks in one burst. So each such part is sent on once it is full.
-const WRITEBACK_BYTES: u64 = 256 << 10;
 const LENGTH_BYTES: usize = size_of::<u32>();
 /// Each life has this many ids to itself, so that it need not read where the last one ended.
 const IDS_PER_LIFE: u64 = 1 << 40;
@@ -136,9 +134,7 @@ impl Backlog {
                 self.runs.push_back_mut(Run { file, first: id, offsets: vec![0], bytes: 0 })
             }
         };
-        run.file.write_all_at(encoded, run.bytes)?;
-        let [start, end] = [run.bytes, run.bytes + bytes].map(|offset| offset - offset % WRITEBACK_BYTES);
-        self.budget.write_back(Work::Backlog, &run.file, start..end)?;
+        crate::folder::trickle(&self.budget, Work::Backlog, &run.file, run.bytes, encoded)?;
         run.bytes += bytes;
         run.offsets.push(run.bytes);
         Ok(())

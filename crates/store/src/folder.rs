@@ -3,8 +3,10 @@
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+
+use tessera_budget::{DiskBudget, Work};
 
 /// Deep enough for a disk that was set aside, and no deeper, in case of a loop.
 const DEPTH_MAX: usize = 8;
@@ -85,6 +87,15 @@ pub fn list(folder: &Path) -> io::Result<Vec<PathBuf>> {
     paths.retain(|path| !path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b".")));
     paths.sort();
     Ok(paths)
+}
+
+/// Adds to a file that is seldom synced. Left alone, the kernel would write half a minute of it in one burst. So each
+/// small part is sent on once it is full.
+pub fn trickle(budget: &DiskBudget, work: Work, file: &File, length: u64, bytes: &[u8]) -> io::Result<()> {
+    const PART_BYTES: u64 = 256 << 10;
+    file.write_all_at(bytes, length)?;
+    let [start, end] = [length, length + bytes.len() as u64].map(|offset| offset - offset % PART_BYTES);
+    budget.write_back(work, file, start..end)
 }
 
 #[cfg(test)]

@@ -18,6 +18,8 @@ const CRITICAL_PARTS: u64 = 4;
 const EXHAUSTED_PARTS: u64 = 16;
 /// Growth resumes only with one part in this many beyond the reserve, so that it does not stop again at once.
 const RESUME_PARTS: u64 = 8;
+/// The change log makes way while less than one part in this many is left beyond the reserve.
+const LOG_PARTS: u64 = 2;
 
 pub struct Measurement {
     pub headroom: Headroom,
@@ -40,6 +42,7 @@ impl Store {
         let reserve = self.options.reserve_bytes;
         let mut headroom = self.headroom.lock();
         let ample = if *headroom == Headroom::Ample { reserve } else { reserve + reserve / RESUME_PARTS };
+        self.limit_changelog()?;
         let mut spare = spare_bytes(&self.rows, ample)?;
         if spare < ample && self.thinning.lock().thin(&self.folder, self.losses.spans()) {
             spare = spare_bytes(&self.rows, ample)?;
@@ -61,13 +64,25 @@ impl Store {
         })
     }
 
+    /// A gap in the archive is better than a disk that refuses writes.
+    fn limit_changelog(&self) -> Result<(), Error> {
+        if self.changelog.is_on() {
+            let reserve = self.options.reserve_bytes;
+            self.changelog.set_room(self.room_beyond(reserve + reserve / LOG_PARTS)?);
+        }
+        Ok(())
+    }
+
     /// What a copy may take without stopping the writes of the node's other ranges, now or once it is installed.
-    /// What is being freed counts, or the remains of a broken copy would keep out the next.
     pub(crate) fn room_for_copies(&self) -> Result<u64, Error> {
-        let kept = self.options.reserve_bytes + self.staging.spanned_bytes();
+        self.room_beyond(self.options.reserve_bytes + self.staging.spanned_bytes())
+    }
+
+    /// What is being freed counts, or the remains of a broken copy would keep out the next. So does the change log, which makes way.
+    fn room_beyond(&self, kept: u64) -> Result<u64, Error> {
         // A quota goes by the files' names, and so has counted it already.
         let freeing = if self.options.quota.is_some() { 0 } else { self.budget().usage().bytes_to_free };
-        Ok((spare_bytes(&self.rows, kept)? + freeing).saturating_sub(kept))
+        Ok((spare_bytes(&self.rows, kept)? + freeing + self.changelog.bytes()).saturating_sub(kept))
     }
 }
 

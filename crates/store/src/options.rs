@@ -14,6 +14,8 @@ pub struct Options {
     /// For flushes and compactions together; at least two are used.
     pub background_threads: usize,
     pub backlog_bytes: u64,
+    /// The most writes that wait for an archive that is away.
+    pub changelog_bytes: u64,
     /// The size of the files that a compaction writes.
     pub table_bytes: u64,
     /// What neither new rows nor copies may take of the disk.
@@ -28,6 +30,7 @@ impl Default for Options {
             write_buffer_bytes: 256 << 20,
             background_threads: 4,
             backlog_bytes: 1 << 30,
+            changelog_bytes: 8 << 30,
             table_bytes: 64 << 20,
             reserve_bytes: 3 << 30,
             quota: None,

@@ -1,5 +1,6 @@
 //! The ways of reading rows. Each looks through the layers from the top down.
 
+mod cells;
 mod load;
 mod scan;
 mod size;
@@ -9,3 +10,4 @@ pub use self::load::{load, load_first};
 pub use self::scan::Scans;
 pub use self::size::{measure, survey};
 pub use self::walk::Walk;
+pub use cells::cells;

@@ -25,6 +25,10 @@ impl Hashes {
         self.0.insert(position, hash);
     }
 
+    pub fn at(&self, position: Position) -> Option<JournalHash> {
+        self.0.get(&position).copied()
+    }
+
     pub(super) fn only(&self, positions: [Position; 2]) -> Self {
         Self(positions.into_iter().filter_map(|position| Some((position, *self.0.get(&position)?))).collect())
     }

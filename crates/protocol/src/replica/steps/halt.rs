@@ -35,7 +35,11 @@ impl Replica {
     }
 
     pub(in crate::replica) fn resume(&mut self, context: &mut Context) {
-        if let Some(lifted) = self.standing.resumption(context) {
+        if let Some(mut lifted) = self.standing.resumption(context) {
+            // No change log covers that moment, provided that none has been resolved beyond it.
+            if context.map.archive().is_some() {
+                lifted.lifted = lifted.lifted.max(self.unwritten());
+            }
             self.change_halt(context, lifted);
         }
     }

@@ -1,0 +1,85 @@
+//! The keys and times for which a log is whole.
+//!
+//! The first mark of a span says that no earlier write has reached its `unwritten`, so the log has all from there on.
+//! Each mark says up to when they have all come. That lasts until the span's rows change in a way that no write shows.
+
+use std::ops::Range;
+
+use rangemap::RangeMap;
+use serde::{Deserialize, Serialize};
+use tessera_model::{Key, Span, Timestamp};
+use tessera_protocol::backup::{Mark, Region, Regions};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Note {
+    Mark(Mark),
+    /// The span was cleared or replaced by a copy, or some of its writes were left out.
+    Break(Span),
+}
+
+impl Note {
+    pub fn span(&self) -> &Span {
+        let (Self::Mark(Mark { span, .. }) | Self::Break(span)) = self;
+        span
+    }
+
+    /// Adds it to the notes before it. Of a span's marks in a row, only the first and the last count.
+    pub fn add_to(self, notes: &mut Vec<Note>) {
+        let mut earlier = notes.iter_mut().rev().filter(|note| note.span().overlaps(self.span()));
+        if let (Self::Mark(next), Some(Self::Mark(last)), Some(Self::Mark(first))) =
+            (&self, earlier.next(), earlier.next())
+            && [&*first, &*last].iter().all(|mark| (&mark.span, mark.resumed) == (&next.span, next.resumed))
+        {
+            last.resolved = last.resolved.max(next.resolved);
+        } else {
+            notes.push(self);
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Coverage {
+    /// Where further marks may add later times.
+    open: RangeMap<Key, Range<Timestamp>>,
+    closed: Regions,
+}
+
+impl Coverage {
+    pub fn of<'a>(notes: impl Iterator<Item = &'a Note>) -> Self {
+        let mut coverage = Self::default();
+        notes.for_each(|note| coverage.add(note));
+        coverage
+    }
+
+    fn add(&mut self, note: &Note) {
+        let (span, keys) = (note.span(), note.span().keys());
+        let clip =
+            |(keys, times): (&Range<Key>, &Range<_>)| (span.intersect(&keys.clone().into()), times.clone());
+        for (span, times) in Vec::from_iter(self.open.overlapping(&keys).map(clip)) {
+            match note {
+                // A range that was resumed may have lost writes that are archived, so no log covers that moment.
+                Note::Mark(mark) if mark.resumed < times.end => {
+                    self.open.insert(span.keys(), times.start..times.end.max(mark.resolved))
+                }
+                Note::Mark(_) | Note::Break(_) => {
+                    self.open.remove(span.keys());
+                    self.closed.add(&Region { span, times });
+                }
+            }
+        }
+        if let Note::Mark(mark) = note {
+            for keys in Vec::from_iter(self.open.gaps(&keys)) {
+                self.open.insert(keys, mark.unwritten.max(mark.resumed.next())..mark.resolved);
+            }
+        }
+    }
+
+    /// `end` says up to when to count a span that is still open, given the time up to which it is resolved.
+    pub fn regions(&self, end: impl Fn(Timestamp) -> Timestamp) -> Regions {
+        let mut regions = self.closed.clone();
+        for (keys, times) in self.open.iter() {
+            regions.add(&Region { span: keys.clone().into(), times: times.start..end(times.end) });
+        }
+        regions
+    }
+}

@@ -1,0 +1,109 @@
+//! A *frame* is the writes and marks of some batches. Its body has the writes, and its head all else.
+//!
+//! ```text
+//! body   `Writes`, one after another
+//! head   its length (u32) | its bytes | their checksum (u64)
+//! ```
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tessera_model::{Epoch, JournalHash, Position, Timestamp, codec};
+use tessera_protocol::disk::Writes;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::coverage::Note;
+
+#[derive(Default)]
+pub struct Frame {
+    pub notes: Vec<Note>,
+    body: Vec<u8>,
+    times: Option<Range<Timestamp>>,
+}
+
+/// Which archive a log is for, and how far it has followed which journal.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub archive: Epoch,
+    pub position: Position,
+    pub hash: Option<JournalHash>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Head {
+    format: Format,
+    /// The checksum of the head before it, by which a missing or foreign frame shows.
+    pub previous: u64,
+    pub stamp: Stamp,
+    /// `None` if it has no writes.
+    pub body: Option<Body>,
+    pub notes: Vec<Note>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Format {
+    V8,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Body {
+    pub place: Range<u64>,
+    checksum: u64,
+    /// All its timestamps lie within these.
+    pub times: Range<Timestamp>,
+}
+
+impl Frame {
+    pub fn add(&mut self, writes: &Writes) {
+        let times = writes.by_transaction().map(|(version, _)| version.at..version.at.next());
+        self.times = times.chain(self.times.take()).reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
+        if self.times.is_some() {
+            codec::encode(&mut self.body, writes);
+        }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.body.len() as u64
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.notes.is_empty() && self.body.is_empty()
+    }
+
+    /// Returns its head and its body, which goes at this offset.
+    pub fn seal(self, previous: u64, stamp: Stamp, offset: u64) -> (Head, Vec<u8>) {
+        let (place, checksum) = (offset..offset + self.bytes(), xxh3_64(&self.body));
+        let body = self.times.map(|times| Body { place, checksum, times });
+        (Head { format: Format::V8, previous, stamp, body, notes: self.notes }, self.body)
+    }
+}
+
+impl Head {
+    /// Also returns the checksum.
+    pub fn encode(&self) -> (Vec<u8>, u64) {
+        let bytes = postcard::to_stdvec(self).expect("a head can be encoded");
+        let checksum = xxh3_64(&bytes);
+        ([&(bytes.len() as u32).to_le_bytes()[..], &bytes, &checksum.to_le_bytes()].concat(), checksum)
+    }
+
+    /// The first of these bytes, with its length and its checksum.
+    pub fn decode(all: &[u8]) -> Option<(Self, u64, u64)> {
+        let (length, rest) = all.split_first_chunk()?;
+        let (bytes, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+        let checksum = xxh3_64(bytes);
+        let rest = rest.strip_prefix(&checksum.to_le_bytes())?;
+        Some((postcard::from_bytes(bytes).ok()?, (all.len() - rest.len()) as u64, checksum))
+    }
+}
+
+impl Body {
+    pub fn decode(&self, mut bytes: &[u8]) -> Option<Vec<Writes>> {
+        let mut all = (xxh3_64(bytes) == self.checksum).then(Vec::new)?;
+        while !bytes.is_empty() {
+            let writes;
+            (writes, bytes) = postcard::take_from_bytes(bytes).ok()?;
+            all.push(writes);
+        }
+        Some(all)
+    }
+}

@@ -1,0 +1,89 @@
+//! Turns one replica's log into the writes that every replica agrees on (C5).
+//!
+//! Tallies on one cell pass each other, so the sum that is logged with each depends on the replica's own order. Where one
+//! has passed another, its sum lacks the other's delta, and the other's has its delta too soon. A tally that was passed
+//! shows it, since its row has a later version than its own. So the log is read backwards, and each such pair is put right.
+
+use std::collections::BTreeMap;
+
+use tessera_model::{Cell, Key, Value, Version};
+use tessera_protocol::backup::Region;
+use tessera_protocol::disk::{Write, Writes};
+
+#[derive(Debug)]
+pub struct Slice {
+    pub region: Region,
+    /// Every write in the region, in the order of versions and then of cells. `None` deletes.
+    pub writes: Vec<(Version, Cell, Option<Value>)>,
+}
+
+pub struct Slicer {
+    slices: Vec<Slice>,
+    /// The tallies whose passers may lie further back.
+    passed: BTreeMap<Key, Vec<Tally>>,
+}
+
+struct Tally {
+    version: Version,
+    delta: i64,
+    /// Its place in its slice, unless it is older than that.
+    line: Option<usize>,
+}
+
+impl Slicer {
+    /// The regions must be in the order of their keys, which must not overlap.
+    pub fn new(regions: Vec<Region>) -> Self {
+        let slices = regions.into_iter().map(|region| Slice { region, writes: vec![] }).collect();
+        Self { slices, passed: BTreeMap::new() }
+    }
+
+    /// Takes the writes that were logged just before all that it has had.
+    pub fn go_back_over(&mut self, writes: &Writes) {
+        for (version, write) in Vec::from_iter(writes.by_transaction()).into_iter().rev() {
+            self.take(version, write);
+        }
+    }
+
+    fn take(&mut self, version: Version, write: Write) {
+        let key = write.cell.key();
+        let place = self.slices.partition_point(|slice| *slice.region.span.end <= *key);
+        let Some(slice) = self.slices.get_mut(place).filter(|slice| slice.region.span.contains(key)) else {
+            return;
+        };
+        let line = slice.region.times.contains(&version.at).then_some(slice.writes.len());
+        if line.is_some() {
+            slice.writes.push((version, write.cell.to_cell(), write.value.map(Value::new)));
+        }
+        let was_passed = write.version > version && version.at < slice.region.times.end;
+        let Some(delta) = write.delta.filter(|_| was_passed || !self.passed.is_empty()) else { return };
+        let key = Key::new(key);
+        let mut passed = self.passed.remove(&key).unwrap_or_default();
+        // Nothing further back has a later version than this row.
+        passed.retain(|late| late.version < write.version);
+        for late in passed.iter().filter(|late| late.version < version) {
+            slice.add(late.line, delta.wrapping_neg());
+            slice.add(line, late.delta);
+        }
+        passed.extend(was_passed.then_some(Tally { version, delta, line }));
+        if !passed.is_empty() {
+            self.passed.insert(key, passed);
+        }
+    }
+
+    pub fn finish(mut self) -> Vec<Slice> {
+        for slice in &mut self.slices {
+            slice.writes.sort_unstable_by(|a, b| (a.0, &a.1).cmp(&(b.0, &b.1)));
+        }
+        self.slices
+    }
+}
+
+impl Slice {
+    fn add(&mut self, line: Option<usize>, delta: i64) {
+        if let Some(value) = line.and_then(|line| self.writes[line].2.as_mut())
+            && let Some(sum) = value.integer()
+        {
+            *value = sum.wrapping_add(delta).into();
+        }
+    }
+}

@@ -252,6 +252,26 @@ fn a_straggler_refuses_a_block_with_an_effect_that_is_in_dispute() {
     assert_eq!(cluster.stored_value(3, PAYER).unwrap(), "10");
 }
 
+/// Node 3 lacks only the body. The others reach a floor over the overdraft before they can compare it.
+#[test]
+fn a_replica_that_lacks_a_body_replays_no_effect_that_nobody_has_seconded() {
+    for (wrong, hears_both) in [(1, false), (2, false), (1, true), (2, true)] {
+        let mut cluster = with_90_on(wrong);
+        cluster.discard_messages(move |parcel, message| {
+            let (from, to) = (parcel.from.0, parcel.to.0);
+            match message {
+                Message::Share(_, ToShare::PreAccept(_) | ToShare::Body(_)) => to == 3,
+                Message::Range(_, ToRange::Checks(_)) => from + to == 3 || from == 3 - wrong && !hears_both,
+                _ => false,
+            }
+        });
+        pay(&mut cluster, Operation::Add, 7, NEAR, 50);
+        cluster.run_for(ms(1500));
+        cluster.lift_all();
+        assert_repaired(&mut cluster, "10");
+    }
+}
+
 #[test]
 fn nobody_is_given_a_copy_of_rows_that_are_in_dispute() {
     let mut cluster = in_dispute(1);

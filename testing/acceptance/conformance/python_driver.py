@@ -5,14 +5,18 @@ import os
 import sys
 from threading import Thread
 
-from tessera import Client, NotApplied, Outcome, Reads, Rejected, RequestId, Transaction, Unknown, Verdict
+from tessera import Client, Error, NotApplied, Outcome, Reads, RequestId, Transaction, Unknown, Verdict
 
 VERDICTS = {Verdict.COMMITTED: "committed", Verdict.CANCELLED: "cancelled"}
 
 
-def run(client: Client, verb: str, payer: str, payee: str, counter: str, uuid: str) -> Outcome:
+def begin(payer: str, payee: str, uuid: str) -> Transaction:
     id = None if uuid == "-" else RequestId(payer, uuid)
-    transfer = Transaction(id).if_at_least(payer, 1).add(payer, -1, quiet=True).add(payee, 1, quiet=True)
+    return Transaction(id).if_at_least(payer, 1).add(payer, -1, quiet=True).add(payee, 1, quiet=True)
+
+
+def run(client: Client, verb: str, payer: str, payee: str, counter: str, uuid: str) -> Outcome:
+    id = (transfer := begin(payer, payee, uuid)).id
 
     def decide(reads: Reads) -> Transaction:
         return transfer.put(counter, (reads.get(counter) or b"") + b"x")
@@ -24,16 +28,24 @@ def run(client: Client, verb: str, payer: str, payee: str, counter: str, uuid: s
     return client.read_then_write(decide, id=id)
 
 
+def tell(number: str, ending: Outcome | Error) -> None:
+    match ending:
+        case Outcome():
+            told = VERDICTS.get(ending.verdict, "declined")
+        case Unknown():
+            told = f"unknown {ending.id.uuid} {ending.cause!r}"
+        case NotApplied():
+            told = f"not-applied {ending.cause!r}"
+        case _:
+            told = f"rejected {ending!r}"
+    os.write(1, f"{number} {told}\n".encode())
+
+
 def answer(client: Client, number: str, *words: str) -> None:
     try:
-        told = VERDICTS.get(run(client, *words).verdict, "declined")
-    except Unknown as error:
-        told = f"unknown {error.id.uuid} {error.cause!r}"
-    except NotApplied as error:
-        told = f"not-applied {error.cause!r}"
-    except Rejected as error:
-        told = f"rejected {error.message!r}"
-    os.write(1, f"{number} {told}\n".encode())
+        tell(number, run(client, *words))
+    except Error as error:
+        tell(number, error)
 
 
 def connect() -> Client:

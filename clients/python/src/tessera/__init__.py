@@ -4,12 +4,16 @@ A transaction goes to a replica of its home key. If that node is slow, broken or
 another under the same id, so it still runs at most once. An `Error` says whether it may have.
 """
 
+from ._asyncio import AsyncClient
 from ._client import Client, Reads
 from ._errors import Error, NotApplied, Rejected, Unknown
 from ._receipt import Entry, OperationResult, Outcome, Receipt, Verdict
+from ._session import AsyncReads
 from ._transaction import Data, RequestId, Scan, Transaction
 
 __all__ = [
+    "AsyncClient",
+    "AsyncReads",
     "Client",
     "Data",
     "Entry",

@@ -1,6 +1,6 @@
 """One request, sent to one node after another until there is an answer or the deadline passes.
 
-It runs on the caller's thread, unless that is the main thread. There a signal's handler may raise an
+It runs in the caller's task, or on the caller's thread unless that is the main thread. There a signal's handler may raise an
 exception between any two lines, and leave a lock of this client or of gRPC taken for good. So the main
 thread hands the call to another, and only waits.
 
@@ -18,7 +18,7 @@ from __future__ import annotations
 import time
 from _thread import get_ident
 from collections.abc import Callable, Sequence
-from queue import Empty, Queue, SimpleQueue
+from queue import SimpleQueue
 from threading import main_thread
 
 from grpc import StatusCode
@@ -29,6 +29,7 @@ from ._link import Link, Sending, failure_of
 from ._pace import Pace, backoff
 from ._transaction import RequestId
 from ._trials import PATIENCE
+from ._waiting import Blocking, Suspending, finish
 
 # No other sending of the request has run either, or ever will.
 CONCLUSIVE = {StatusCode.INVALID_ARGUMENT, StatusCode.ALREADY_EXISTS}
@@ -62,8 +63,6 @@ class Call:
         self._candidates, self._pace, self._home = candidates, pace, home
         self._hedge_at = 0.0
         self._open: dict[Link, tuple[Sending, float]] = {}
-        # In CPython 3.11, SimpleQueue.get waits for ever if its timeout passes just as it begins.
-        self._ended: Queue[Link] = Queue()
         self._failures: dict[Link, int] = {}
         self._in_doubt = in_doubt
         self._unexplained = 0
@@ -75,13 +74,13 @@ class Call:
 
     def run(self, deadline: float) -> bytes:
         if get_ident() != main_thread().ident:
-            return self._run(deadline)
+            return finish(self._run(deadline, Blocking()))
         # Unlike Queue, this takes no lock in Python code.
         endings: SimpleQueue[bytes | BaseException] = SimpleQueue()
 
         def run() -> None:
             try:
-                endings.put(self._run(deadline))
+                endings.put(finish(self._run(deadline, Blocking())))
             except Error as error:
                 # Its frames would keep the thread's objects for the main thread to finalize, where an alarm is lost.
                 endings.put(error.with_traceback(None))
@@ -97,15 +96,16 @@ class Call:
             raise ending
         return ending
 
-    def _run(self, deadline: float) -> bytes:
+    async def run_as_task(self, deadline: float) -> bytes:
+        return await self._run(deadline, Suspending())
+
+    async def _run(self, deadline: float, ended: Blocking[Link] | Suspending[Link]) -> bytes:
         try:
             due = 0.0
             while (now := time.monotonic()) < deadline and not self._abandoned:
-                if now >= due and self._ended.empty():
-                    due = now + self._send_another(now, deadline)
-                try:
-                    link = self._ended.get(timeout=max(0, min(due, deadline) - now))
-                except Empty:
+                if now >= due and ended.empty():
+                    due = now + self._send_another(now, deadline, ended.put)
+                if (link := await ended.get(max(0, min(due, deadline) - now))) is None:
                     continue
                 sending, sent = self._open.pop(link)
                 now, failure = time.monotonic(), failure_of(sending)
@@ -131,7 +131,7 @@ class Call:
             for sending, _ in self._open.values():
                 sending.cancel()
 
-    def _send_another(self, now: float, deadline: float) -> float:
+    def _send_another(self, now: float, deadline: float, ended: Callable[[Link], None]) -> float:
         """Returns how long to wait before trying this again."""
         hedge = self._pace.hedge
         if now < self._hedge_at:
@@ -151,7 +151,7 @@ class Call:
             return hedge
         self._free = False
         self._unexplained += 1
-        sending = best.send(self._method, self._body, deadline - now, lambda _: self._ended.put(best))
+        sending = best.send(self._method, self._body, deadline - now, lambda _: ended(best))
         self._open[best] = sending, now
         self._hedge_at = now + hedge * (1 << min(len(self._open) - 1, 4))
         return hedge / 3

@@ -41,9 +41,7 @@ class Cluster:
         self._closed = False
         self._process = os.getpid()
 
-    def ask(
-        self, method: str, body: bytes, home: bytes, id: RequestId | None, in_doubt: bool, deadline: float
-    ) -> bytes:
+    def call(self, method: str, body: bytes, home: bytes, id: RequestId | None, in_doubt: bool) -> Call:
         # A fork copies the locks and connections, but not the threads that would release and serve them.
         if os.getpid() != self._process:
             raise (
@@ -64,7 +62,7 @@ class Cluster:
                     link.probe(home, self._pace.hedge)
             return links
 
-        return Call(method, body, id, candidates, self._pace, in_doubt, home).run(deadline)
+        return Call(method, body, id, candidates, self._pace, in_doubt, home)
 
     def refresh(self) -> None:
         known = self.routing

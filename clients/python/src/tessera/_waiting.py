@@ -1,0 +1,61 @@
+"""The two ways to wait, which is all that the blocking client and the asyncio one differ in.
+
+Their logic is written once, as coroutines. With `Blocking` those never suspend, and so need no event loop.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import queue
+from collections.abc import Coroutine
+from typing import Any, Generic, TypeVar, cast
+
+T = TypeVar("T")
+
+
+class Blocking(Generic[T]):
+    """A queue that any thread fills, and for which one thread waits."""
+
+    def __init__(self) -> None:
+        # In CPython 3.11, SimpleQueue.get waits for ever if its timeout passes just as it begins.
+        self._queue: queue.Queue[T] = queue.Queue()
+        self.put, self.empty = self._queue.put, self._queue.empty
+
+    async def get(self, timeout: float) -> T | None:
+        with contextlib.suppress(queue.Empty):
+            return self._queue.get(timeout=timeout)
+        return None
+
+
+class Suspending(Generic[T]):
+    """A queue that any thread fills, and for which one task waits."""
+
+    def __init__(self) -> None:
+        self._queue: asyncio.Queue[T] = asyncio.Queue()
+        self._loop, self.empty = asyncio.get_running_loop(), self._queue.empty
+
+    def put(self, item: T) -> None:
+        # The loop may have closed since the call ended.
+        with contextlib.suppress(RuntimeError):
+            self._loop.call_soon_threadsafe(self._queue.put_nowait, item)
+
+    async def get(self, timeout: float) -> T | None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout):
+                return await self._queue.get()
+        return None
+
+
+def finish(work: Coroutine[Any, Any, T]) -> T:
+    """Runs a coroutine that blocks wherever it waits."""
+    try:
+        work.send(None)
+    except StopIteration as end:
+        return cast(T, end.value)
+    except RuntimeError as error:
+        # Python disguises a StopIteration that passes through a coroutine, as one from `decide` does.
+        if isinstance(error.__cause__, StopIteration) and error.args == ("coroutine raised StopIteration",):
+            raise error.__cause__ from None
+        raise
+    raise AssertionError("a blocking call was suspended")

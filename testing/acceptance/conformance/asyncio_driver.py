@@ -1,0 +1,44 @@
+"""Lets the suite run Python's asyncio client. `drivers.py` describes the lines."""
+
+import asyncio
+import contextlib
+import sys
+
+from python_driver import begin, tell
+from tessera import AsyncClient, AsyncReads, Error, NotApplied, Outcome, Transaction
+
+
+async def run(client: AsyncClient, verb: str, payer: str, payee: str, counter: str, uuid: str) -> Outcome:
+    transfer = begin(payer, payee, uuid)
+
+    async def decide(reads: AsyncReads) -> Transaction:
+        return transfer.put(counter, (await reads.get(counter) or b"") + b"x")
+
+    if transfer.id and verb == "outcome":
+        return await client.outcome(transfer.id)
+    if verb == "pay":
+        return await client.transact(transfer.append(counter, "x"))
+    return await client.read_then_write(decide, id=transfer.id)
+
+
+async def answer(client: AsyncClient, number: str, *words: str) -> None:
+    try:
+        tell(number, await run(client, *words))
+    except Error as error:
+        tell(number, error)
+
+
+async def connect() -> AsyncClient:
+    while True:
+        with contextlib.suppress(NotApplied):
+            return await AsyncClient.connect(sys.argv[1], timeout=int(sys.argv[2]) / 1000)
+
+
+async def main() -> None:
+    async with await connect() as client, asyncio.TaskGroup() as tasks:
+        while line := await asyncio.to_thread(sys.stdin.readline):
+            tasks.create_task(answer(client, *line.split()))
+
+
+if __name__ == "__main__":
+    asyncio.run(main())

@@ -14,6 +14,8 @@ from runner import Stage, run_all
 ROOT = Path(__file__).resolve().parents[2]
 CARGO = "--release --locked --workspace"
 PYTEST = "pytest --quiet -p no:cacheprovider"
+MAVEN = 'mvn --batch-mode --offline --file clients/java -Dmaven.repo.local="$PWD/target/tools/maven"'
+CONFORMANCE, JAVA_TESTS = "testing/acceptance/conformance", "testing/acceptance/test_java_client.py"
 
 # Rust's test programs that want more than two cores.
 CORES = {"commands": 12, "seeds": 8, "schedules": 6, "exhaustive": 4, "damage": 4}
@@ -21,9 +23,10 @@ CORES = {"commands": 12, "seeds": 8, "schedules": 6, "exhaustive": 4, "damage": 
 LENIENT = {"schedules", "scenarios", "exhaustive", "pace"}
 
 CHECKS = [
-    Stage("acceptance", 6, f"{PYTEST} testing/acceptance --ignore testing/acceptance/conformance"),
-    Stage("clients", 4, f"{PYTEST} testing/acceptance/conformance"),
+    Stage("acceptance", 6, f"{PYTEST} testing/acceptance --ignore {CONFORMANCE} --ignore {JAVA_TESTS}"),
+    Stage("clients", 4, f"{PYTEST} {CONFORMANCE}"),
     Stage("go-client", 2, "go -C clients/go test -race -count=1 ."),
+    Stage("java-client", 2, f"{MAVEN} surefire:test '-Dtest=!ClusterTest' && {PYTEST} {JAVA_TESTS}"),
     Stage("lint", 4, "scripts/lint"),
     Stage("doc-tests", 2, f"cargo test {CARGO} --doc"),
 ]

@@ -1,19 +1,15 @@
 """The Go client on a real cluster, and as its users get it: from a git URL, away from the repository."""
 
 import json
-import re
 import shutil
 from pathlib import Path
 
 from cluster import PATIENCE, ROOT, Cluster, run, started
 from golang import MODULE, go
+from readmes import block, publish
 from tessera import Client
 
 README = (MODULE / "README.md").read_text()
-
-
-def block(language: str, page: str) -> str:
-    return str(re.findall(rf"^```{language}\n(.*?)^```", page, re.MULTILINE | re.DOTALL)[0])
 
 
 def test_its_own_tests_pass_on_a_real_cluster() -> None:
@@ -42,13 +38,7 @@ def test_the_readme_and_the_wallet_run_from_a_git_url(
         "GOSUMDB": "off",
     }
     (tmp_path / "gitconfig").write_text('[protocol]\nallow = never\n[protocol "file"]\nallow = always\n')
-    shutil.copytree(MODULE, repository / "clients/go")
-    for line in (
-        "init --initial-branch main",
-        "add .",
-        "-c user.name=a -c user.email=a@example.com commit -m a",
-    ):
-        run("git", "-C", repository, *line.split(), env=env)
+    publish(repository, "clients/go", env=env)
 
     shutil.copytree(MODULE / "examples", application)
     (application / "main.go").write_text(block("go", README).replace("127.0.0.1:7401", three.addresses))
@@ -61,7 +51,7 @@ def test_the_readme_and_the_wallet_run_from_a_git_url(
             run(program, *words, env=env)
     go("build", "-o", tmp_path, "./...", folder=application, env=env)
 
-    assert run(tmp_path / "application") == "COMMITTED\n"
+    assert run(tmp_path / "application") == "COMMITTED 70 30\n"
     certs = {"TESSERA_CERTS": str(secured.certify("read-write wallet --prefix acct/"))}
     promised = block("output", (ROOT / "docs/guide.md").read_text())
     assert run(tmp_path / "wallet", env=secured.env | certs) == promised

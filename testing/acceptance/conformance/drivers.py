@@ -23,13 +23,16 @@ from threading import Lock, Thread
 
 from cluster import PATIENCE, RELEASE
 from golang import MODULE, built, go
+from maven import LIBRARIES, PROJECT, java
 
 Command = list[str | Path]
 
 
 def clients() -> dict[str, Command]:
     return {
+        "asyncio": [sys.executable, Path(__file__).with_name("asyncio_driver.py")],
         "go": [built("./internal/driver")],
+        "java": [*java(LIBRARIES / "*", PROJECT / "target/test-classes"), "tessera.Driver"],
         "python": [sys.executable, Path(__file__).with_name("python_driver.py")],
         "rust": [RELEASE / "examples/driver"],
     }

@@ -1,0 +1,222 @@
+package tessera;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static tessera.Pace.MILLISECOND;
+import static tessera.Pace.SECOND;
+
+import io.grpc.Metadata;
+import io.grpc.netty.shaded.io.netty.channel.EventLoop;
+import io.grpc.netty.shaded.io.netty.channel.nio.NioEventLoopGroup;
+import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import tessera.Routing.LinkName;
+import tessera.v1.AdminGrpc;
+import tessera.v1.RoutingRequest;
+import tessera.v1.RoutingResponse;
+
+/**
+ * Holds the links to the nodes, watches them, and follows the map. The calls, the links and their
+ * sockets all belong to one thread, the event loop, so none of them has a lock.
+ */
+final class Cluster {
+  static final Metadata.Key<String> NAME =
+      Metadata.Key.of("tessera-cluster", Metadata.ASCII_STRING_MARSHALLER);
+
+  private static final long REFRESH_PAUSE_MIN = 100 * MILLISECOND;
+  private static final long REFRESH_PAUSE_MAX = SECOND;
+
+  final EventLoop loop;
+  final Dialer dialer;
+  final Pace pace;
+  private final List<String> seeds;
+  private final long timeout;
+  private final Set<Call<?>> calls = new HashSet<>();
+
+  /** One that the map no longer names is closed once it owes nothing. */
+  private final Map<LinkName, Link> links = new HashMap<>();
+
+  private final Set<LinkName> named = new HashSet<>();
+  private volatile Routing routing;
+  private volatile String id;
+
+  /** It has a newer map, unless it is null. */
+  private Link informant;
+
+  private boolean isRefreshing;
+  private boolean isWatching;
+  private boolean isClosed;
+
+  private Cluster(List<String> seeds, Options options, Dialer.Resolver resolver) {
+    this.seeds = seeds;
+    Certificates certificates = options.certs == null ? null : new Certificates(options.certs);
+    loop = new NioEventLoopGroup(1, new DefaultThreadFactory("tessera", true)).next();
+    dialer = new Dialer(loop, resolver, certificates);
+    pace = new Pace(options.slow);
+    timeout = options.timeout;
+    id = options.cluster;
+    routing = new Routing(RoutingResponse.getDefaultInstance(), seeds, this::linkTo);
+  }
+
+  static Cluster connect(List<String> seeds, Options options, Dialer.Resolver resolver) {
+    Cluster cluster = new Cluster(seeds, options, resolver);
+    try {
+      RoutingResponse first = cluster.askForMap().await();
+      if (!Routing.isUsable(first)) {
+        throw new NotAppliedException(Reason.STRANGE);
+      }
+      CompletableFuture.runAsync(() -> cluster.keepTo(first), cluster.loop).join();
+      return cluster;
+    } catch (TesseraException e) {
+      cluster.close();
+      throw e;
+    }
+  }
+
+  /** For any thread. */
+  Routing routing() {
+    return routing;
+  }
+
+  /** For any thread. */
+  String id() {
+    return id;
+  }
+
+  /** For any thread. Returns false if the event loop has ended. */
+  boolean tryExecute(Runnable task) {
+    try {
+      loop.execute(task);
+      return true;
+    } catch (RejectedExecutionException e) {
+      return false;
+    }
+  }
+
+  /** For any thread. */
+  void close() {
+    tryExecute(
+        () -> {
+          isClosed = true;
+          List.copyOf(calls).forEach(call -> call.giveUp(Reason.CLOSED));
+          links.values().forEach(Link::hangUp);
+          links.clear();
+          loop.parent().shutdownGracefully();
+        });
+  }
+
+  Future<?> after(long wait, Runnable task) {
+    return loop.schedule(task, wait, NANOSECONDS);
+  }
+
+  /** Returns false if the client is closed. */
+  boolean enter(Call<?> call) {
+    return !isClosed && calls.add(call);
+  }
+
+  void leave(Call<?> call) {
+    calls.remove(call);
+  }
+
+  Metadata headers() {
+    Metadata headers = new Metadata();
+    if (id != null) {
+      headers.put(NAME, id);
+    }
+    return headers;
+  }
+
+  /** Has every link looked at after a tick. An idle client sleeps, since no link asks for this. */
+  void watch() {
+    if (!isWatching) {
+      isWatching = true;
+      after(Health.TICK, this::tick);
+    }
+  }
+
+  /** There may be a newer map. It asks for it, and then rests for longer the larger the map is. */
+  void refresh(Link informant) {
+    if (isRefreshing || isClosed) {
+      return;
+    }
+    isRefreshing = true;
+    this.informant = informant;
+    long began = Pace.now();
+    askForMap()
+        .result
+        .whenCompleteAsync((told, error) -> refreshed(told, Pace.now() - began), loop);
+  }
+
+  /** Returns those to ask for the map. */
+  List<Link> informants() {
+    List<Link> informants = new ArrayList<>();
+    if (links.containsValue(informant)) {
+      informants.add(informant);
+    }
+    informants.addAll(routing.someNodes);
+    informants.addAll(routing.seeds);
+    return informants;
+  }
+
+  private static String idOf(RoutingResponse told) {
+    return HexFormat.of().toHexDigits(told.getCluster());
+  }
+
+  private Call<RoutingResponse> askForMap() {
+    RoutingRequest body = RoutingRequest.newBuilder().setKnownEpoch(routing.epoch).build();
+    return Call.start(
+        this, new Request<>(AdminGrpc.getRoutingMethod(), body, null, null, false), timeout);
+  }
+
+  /** A stream names its cluster as it opens, so those that found the id carry no transaction. */
+  private void keepTo(RoutingResponse first) {
+    links.values().forEach(Link::hangUp);
+    links.clear();
+    id = id == null ? idOf(first) : id;
+    adopt(first);
+  }
+
+  /** A failure is ignored: a stale map costs only time, and the next answer brings another hint. */
+  private void refreshed(RoutingResponse told, long took) {
+    if (told != null
+        && told.getEpoch() > routing.epoch
+        && Routing.isUsable(told)
+        && idOf(told).equals(id)) {
+      adopt(told);
+    }
+    long pause = Math.min(REFRESH_PAUSE_MAX, Math.max(REFRESH_PAUSE_MIN, 10 * took));
+    after(pause, () -> isRefreshing = false);
+  }
+
+  private void adopt(RoutingResponse told) {
+    named.clear();
+    routing = new Routing(told, seeds, this::linkTo);
+    watch();
+  }
+
+  private Link linkTo(LinkName name) {
+    named.add(name);
+    return links.computeIfAbsent(name, absent -> new Link(this, name.address()));
+  }
+
+  private void tick() {
+    isWatching = false;
+    for (var entries = links.entrySet().iterator(); entries.hasNext(); ) {
+      Map.Entry<LinkName, Link> entry = entries.next();
+      Link link = entry.getValue();
+      link.tick();
+      if (link.isIdle() && !named.contains(entry.getKey())) {
+        link.hangUp();
+        entries.remove();
+      }
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package tessera;
+
+import com.google.common.net.HostAndPort;
+import io.grpc.ManagedChannel;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.netty.channel.EventLoop;
+import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
+import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+
+/**
+ * Prepares each connection anew: it looks the name up, and reads the certificates.
+ *
+ * @param certificates null without TLS
+ */
+record Dialer(EventLoop loop, Resolver resolver, Certificates certificates) {
+  /** Finds a host's IP addresses. */
+  interface Resolver {
+    InetAddress[] lookUp(String host) throws IOException;
+  }
+
+  /** Holds the largest batch of answers, so that flow control never adds a round trip to a scan. */
+  private static final int WINDOW_BYTES = 8 << 20;
+
+  private static final int MAP_BYTES_MAX = 64 << 20;
+  private static final Executor BLOCKING =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("tessera-dialer", true));
+
+  /** Gives a way to open a channel to each of the host's IP addresses. */
+  CompletableFuture<List<Supplier<ManagedChannel>>> lookUp(String address) {
+    return CompletableFuture.supplyAsync(
+        () -> channelsTo(HostAndPort.fromString(address)), BLOCKING);
+  }
+
+  private List<Supplier<ManagedChannel>> channelsTo(HostAndPort address) {
+    SslContext tls = certificates == null ? null : certificates.current();
+    try {
+      return Arrays.stream(resolver.lookUp(address.getHost()))
+          .map(ip -> channelTo(ip, address, tls))
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Supplier<ManagedChannel> channelTo(InetAddress ip, HostAndPort address, SslContext tls) {
+    NettyChannelBuilder channel =
+        NettyChannelBuilder.forAddress(new InetSocketAddress(ip, address.getPort()))
+            .overrideAuthority(Addresses.certified(address))
+            .channelType(NioSocketChannel.class, InetSocketAddress.class)
+            .eventLoopGroup(loop)
+            .executor(loop)
+            .disableRetry()
+            .flowControlWindow(WINDOW_BYTES)
+            .maxInboundMessageSize(MAP_BYTES_MAX);
+    return (tls == null ? channel.usePlaintext() : channel.sslContext(tls))::build;
+  }
+}

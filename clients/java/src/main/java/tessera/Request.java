@@ -1,0 +1,18 @@
+package tessera;
+
+import com.google.protobuf.ByteString;
+import io.grpc.MethodDescriptor;
+
+/**
+ * What a call asks.
+ *
+ * @param home the key whose replicas are asked, or null if the question is for the map
+ * @param id null unless the request writes, or asks about one that does
+ * @param isInDoubt an earlier call may have sent that id
+ */
+record Request<Q, A>(
+    MethodDescriptor<Q, A> method, Q body, ByteString home, RequestId id, boolean isInDoubt) {
+  boolean asksForMap() {
+    return home == null;
+  }
+}

@@ -1,0 +1,83 @@
+package tessera;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+
+/**
+ * Lets the clients' conformance suite run this client. testing/acceptance/conformance/drivers.py
+ * describes the lines.
+ */
+record Driver(Client client) {
+  public static void main(String[] args) {
+    Options options = new Options().timeout(Duration.ofMillis(Long.parseLong(args[1])));
+    Driver driver = new Driver(connect(args[0], options));
+    ExecutorService threads = Executors.newCachedThreadPool();
+    new BufferedReader(new InputStreamReader(System.in, UTF_8))
+        .lines()
+        .map(line -> line.split(" "))
+        .forEach(
+            words ->
+                threads.execute(
+                    () ->
+                        System.out.println(
+                            words[0] + " " + driver.answer(words).replace('\n', ' '))));
+    threads.shutdown();
+  }
+
+  private static Client connect(String addresses, Options options) {
+    while (true) {
+      try {
+        return Client.connect(addresses, options);
+      } catch (NotAppliedException expected) {
+        // No node has answered in time.
+      }
+    }
+  }
+
+  private static String describe(Throwable error) {
+    if (error instanceof UnknownOutcomeException unknown) {
+      return "unknown " + unknown.id().uuid() + " " + error;
+    }
+    return (error instanceof NotAppliedException ? "not-applied " : "rejected ") + error;
+  }
+
+  private String answer(String[] words) {
+    try {
+      return switch (run(words[1], words[2], words[3], words[4], words[5]).verdict()) {
+        case COMMITTED -> "committed";
+        case CANCELLED -> "cancelled";
+        case GUARD_FAILED, OPERATION_FAILED -> "declined";
+      };
+    } catch (CompletionException e) {
+      return describe(e.getCause());
+    } catch (RuntimeException e) {
+      return describe(e);
+    }
+  }
+
+  private Outcome run(String verb, String payer, String payee, String counter, String saved) {
+    RequestId id = saved.equals("-") ? null : new RequestId(payer, UUID.fromString(saved));
+    Function<Transaction, Transaction> transfer =
+        it -> it.ifAtLeast(payer, 1).addQuietly(payer, -1).addQuietly(payee, 1);
+    Function<Reads, Transaction> decide =
+        reads ->
+            transfer
+                .apply(new Transaction())
+                .put(counter, reads.get(counter).map(Entry::asText).orElse("") + "x");
+    if (verb.equals("outcome")) {
+      return client.outcome(id);
+    } else if (verb.equals("pay")) {
+      Transaction payment = transfer.apply(id == null ? new Transaction() : new Transaction(id));
+      return client.transactAsync(payment.append(counter, "x")).join().outcome();
+    }
+    return (id == null ? client.readThenWrite(decide) : client.readThenWrite(id, decide)).outcome();
+  }
+}

@@ -1,6 +1,6 @@
 //! What each role may do.
 
-use tessera_model::{Key, Operation, Request, Span};
+use tessera_model::{Key, RequestView, Span};
 
 use crate::{Identity, Role};
 
@@ -29,11 +29,11 @@ impl Identity {
     }
 
     /// A guard tells of its key as a read does, and an outcome belongs to its home key.
-    pub fn may_send(&self, request: &Request) -> Result<(), Denied> {
-        let (id, writes, guards, operations) = match request {
-            Request::Transact(it) => (it.id.as_ref(), it.id.is_some(), &it.guards[..], &it.operations[..]),
-            Request::Close(id) => (Some(id), true, &[][..], &[][..]),
-            Request::Peek(id) => (Some(id), false, &[][..], &[][..]),
+    pub fn may_send(&self, request: &RequestView) -> Result<(), Denied> {
+        let writes = match request {
+            RequestView::Transact(id, _) => id.is_some(),
+            RequestView::Close(_) => true,
+            RequestView::Peek(_) => false,
         };
         match self.role {
             Role::Admin => return Ok(()),
@@ -43,14 +43,13 @@ impl Identity {
             }
             Role::ReadWrite | Role::ReadOnly => {}
         }
-        let guarded = guards.iter().filter_map(|guard| guard.key());
-        let mut keys =
-            guarded.chain(operations.iter().filter_map(Operation::key)).chain(id.map(|id| &id.home));
+        let keyed = request.steps().iter().filter(|step| step.action.has_cell());
+        let mut keys = keyed.map(|step| step.key).chain(request.id().map(|id| id.home));
         if let Some(key) = keys.find(|key| !self.prefixes.iter().any(|prefix| key.starts_with(prefix))) {
-            return Err(self.outside(&format!("use the key {key:?}")));
+            return Err(self.outside(&format!("use the key {:?}", Key::new(key))));
         }
-        operations.iter().try_for_each(|operation| match operation {
-            Operation::Scan(scan) if !self.covers(&scan.span) => {
+        request.steps().iter().try_for_each(|step| match step.action.scan() {
+            Some(scan) if !self.covers(&scan.span) => {
                 Err(self.outside(&format!("scan from {:?} to {:?}", scan.span.start, scan.span.end)))
             }
             _ => Ok(()),

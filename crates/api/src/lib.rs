@@ -5,6 +5,7 @@
 mod admin;
 mod cluster;
 pub mod decode;
+pub mod encode;
 mod hints;
 pub mod limits;
 mod mark;
@@ -24,5 +25,5 @@ pub use self::admin::{decode_first_map, decode_map, encode_map, is_moving, name_
 pub use self::cluster::{MeantCluster, format_cluster, parse_cluster};
 pub use self::hints::Hints;
 pub use self::mark::{mark_if_refusal, trusted_code};
-pub use self::reply::{outcome_response, transact_response};
+pub use self::reply::{InBatch, OutcomeResponse, TaggedResponse, TransactResponse, status_of_failure};
 pub use self::request::{Invalid, checked_key};

@@ -1,29 +1,27 @@
 //! Replies on their way out. A failure's code tells the client whether anything can have happened.
 
-use bytes::{Bytes, BytesMut};
-use tessera_model::{Answer, Failure, OperationResult, Outcome, Reply, Verdict, Version};
+use tessera_model::{Answer, Failure, Key, OperationResult, Outcome, Row, Verdict};
 use tonic::{Code, Status};
 
+use crate::encode::{Encode, Sink};
 use crate::pb;
 
-pub fn transact_response(reply: Reply) -> Result<pb::TransactResponse, Status> {
-    let answer = reply.map_err(status_of)?;
-    Ok(pb::TransactResponse {
-        outcome: Some(outcome(&answer)),
-        replayed: matches!(answer, Answer::Recorded(_)),
-        results: match &answer {
-            Answer::Ran { results: ran, .. } => results(ran),
-            Answer::Recorded(_) | Answer::NotSeen => vec![],
-        },
-    })
+/// A [`pb::TransactResponse`].
+pub struct TransactResponse<'a>(pub &'a Answer);
+
+/// A [`pb::GetOutcomeResponse`].
+pub struct OutcomeResponse<'a>(pub &'a Answer);
+
+/// A field of a [`pb::ResponseBatch`]. They make a batch when they are written one after another.
+pub enum InBatch<'a> {
+    Response(TaggedResponse<'a>),
+    Epoch(u64),
 }
 
-pub fn outcome_response(reply: Reply) -> Result<pb::GetOutcomeResponse, Status> {
-    let answer = reply.map_err(status_of)?;
-    Ok(pb::GetOutcomeResponse { outcome: Some(outcome(&answer)) })
-}
+/// A [`pb::TaggedResponse`].
+pub struct TaggedResponse<'a>(pub u64, pub Result<&'a Answer, &'a Status>);
 
-fn status_of(failure: Failure) -> Status {
+pub fn status_of_failure(failure: Failure) -> Status {
     let code = match failure {
         Failure::IdReused => Code::AlreadyExists,
         Failure::IdExpired | Failure::IdAhead | Failure::NeedsUpgrade => Code::OutOfRange,
@@ -35,47 +33,85 @@ fn status_of(failure: Failure) -> Status {
     Status::new(code, failure.to_string())
 }
 
-fn outcome(answer: &Answer) -> pb::Outcome {
-    let (Answer::Ran { outcome, .. } | Answer::Recorded(outcome)) = answer else {
-        return pb::Outcome { verdict: pb::Verdict::NotSeen.into(), ..Default::default() };
-    };
-    let Outcome { verdict, epoch, version } = *outcome;
-    let (verdict, failed_index) = match verdict {
-        Verdict::Committed => (pb::Verdict::Committed, 0),
-        Verdict::GuardFailed(index) => (pb::Verdict::GuardFailed, index),
-        Verdict::OperationFailed(index) => (pb::Verdict::OperationFailed, index),
-        Verdict::Cancelled => (pb::Verdict::Cancelled, 0),
-    };
-    let version = version.map_or_else(Bytes::new, |version| Bytes::copy_from_slice(&version.to_bytes()));
-    pb::Outcome { verdict: verdict.into(), failed_index: failed_index.into(), epoch: epoch.0, version }
+impl Encode for InBatch<'_> {
+    #[inline]
+    fn encode(&self, to: &mut impl Sink) {
+        match self {
+            Self::Response(response) => to.message(1, response),
+            Self::Epoch(epoch) => to.number(2, *epoch),
+        }
+    }
 }
 
-/// All keys, values and versions of one answer share one buffer.
-fn results(results: &[OperationResult]) -> Vec<pb::OperationResult> {
-    let entries = results.iter().flat_map(|result| &result.entries);
-    let bytes = entries.map(|(key, row)| key.len() + row.value.len() + Version::BYTES).sum();
-    let mut buffer = BytesMut::with_capacity(bytes);
-    let mut keep = |bytes: &[u8]| -> Bytes {
-        buffer.extend_from_slice(bytes);
-        buffer.split().freeze()
-    };
-    let convert = |result: &OperationResult| {
-        let entries = result.entries.iter().map(|(key, row)| pb::Entry {
-            key: keep(key),
-            value: keep(&row.value),
-            version: keep(&row.version.to_bytes()),
-        });
-        pb::OperationResult { entries: entries.collect(), more: result.more }
-    };
-    results.iter().map(convert).collect()
+impl Encode for TaggedResponse<'_> {
+    fn encode(&self, to: &mut impl Sink) {
+        to.number(1, self.0);
+        match self.1 {
+            Ok(answer) => to.message(2, &TransactResponse(answer)),
+            Err(status) => to.message(3, status),
+        }
+    }
 }
 
-impl pb::TaggedResponse {
-    pub fn new(tag: u64, result: Result<pb::TransactResponse, Status>) -> Self {
-        use pb::tagged_response::Result::{Failure, Response};
-        let failure =
-            |status: Status| pb::Failure { code: status.code().into(), message: status.message().into() };
-        Self { tag, result: Some(result.map_or_else(|status| Failure(failure(status)), Response)) }
+/// As a [`pb::Failure`].
+impl Encode for Status {
+    fn encode(&self, to: &mut impl Sink) {
+        to.number(1, self.code() as u64);
+        to.bytes(2, self.message().as_bytes());
+    }
+}
+
+impl Encode for TransactResponse<'_> {
+    fn encode(&self, to: &mut impl Sink) {
+        to.message(1, self.0);
+        match self.0 {
+            Answer::Recorded(_) => to.number(2, true),
+            Answer::Ran { results, .. } => results.iter().for_each(|result| to.message(3, result)),
+            Answer::NotSeen => {}
+        }
+    }
+}
+
+impl Encode for OutcomeResponse<'_> {
+    fn encode(&self, to: &mut impl Sink) {
+        to.message(1, self.0);
+    }
+}
+
+/// As a [`pb::Outcome`].
+impl Encode for Answer {
+    fn encode(&self, to: &mut impl Sink) {
+        let (Self::Ran { outcome, .. } | Self::Recorded(outcome)) = self else {
+            return to.number(1, pb::Verdict::NotSeen as u64);
+        };
+        let Outcome { verdict, epoch, version } = *outcome;
+        let (verdict, failed_index) = match verdict {
+            Verdict::Committed => (pb::Verdict::Committed, 0),
+            Verdict::GuardFailed(index) => (pb::Verdict::GuardFailed, index),
+            Verdict::OperationFailed(index) => (pb::Verdict::OperationFailed, index),
+            Verdict::Cancelled => (pb::Verdict::Cancelled, 0),
+        };
+        to.number(1, verdict as u64);
+        to.number(2, failed_index);
+        to.number(3, epoch.0);
+        version.into_iter().for_each(|version| to.bytes(4, &version.to_bytes()));
+    }
+}
+
+impl Encode for OperationResult {
+    fn encode(&self, to: &mut impl Sink) {
+        self.entries.iter().for_each(|entry| to.message(1, entry));
+        to.number(2, self.more);
+    }
+}
+
+/// As a [`pb::Entry`].
+impl Encode for (Key, Row) {
+    fn encode(&self, to: &mut impl Sink) {
+        let (key, Row { value, version }) = self;
+        to.bytes(1, key);
+        to.bytes(2, value);
+        to.bytes(3, &version.to_bytes());
     }
 }
 

@@ -1,10 +1,13 @@
 //! The sentences of `proto/tessera.proto` that are settled before a request reaches the protocol.
 
 use bytes::Bytes;
+use prost::Message;
+use tessera_api::decode::{outcome_request, transact_request};
+use tessera_api::encode::Encode;
 use tessera_api::pb::operation::Kind;
-use tessera_api::{pb, transact_response};
+use tessera_api::{TransactResponse, pb, status_of_failure};
 use tessera_model::{
-    Answer, Epoch, Failure, Guard, Key, Operation, Outcome, RangeId, Request, Transaction, Verdict, Version,
+    Action, Answer, Epoch, Failure, Key, KeyedStep, Outcome, RangeId, RequestView, Verdict, Version,
 };
 use tonic::Code;
 
@@ -36,16 +39,19 @@ fn scan(start: &[u8], end: &[u8], limit: u32) -> Kind {
 }
 
 #[track_caller]
-fn accept(request: pb::TransactRequest) -> Transaction {
-    match Request::try_from(&request) {
-        Ok(Request::Transact(transaction)) => transaction,
-        other => panic!("{other:?}"),
-    }
+fn accept(request: pb::TransactRequest) -> RequestView<'static> {
+    transact_request(request.encode_to_vec().leak()).unwrap()
+}
+
+fn response(answer: Answer) -> pb::TransactResponse {
+    let mut bytes = vec![];
+    TransactResponse(&answer).encode(&mut bytes);
+    pb::TransactResponse::decode(&bytes[..]).unwrap()
 }
 
 #[track_caller]
 fn reject(request: pb::TransactRequest, field: &str) {
-    let message = Request::try_from(&request).unwrap_err().to_string();
+    let message = transact_request(&request.encode_to_vec()).unwrap_err().to_string();
     assert_eq!(message.split_once(": ").unwrap().0, field);
 }
 
@@ -70,10 +76,9 @@ fn each_limit_is_exact() {
 fn reserved_keys_are_out_of_reach() {
     reject(request([get(&b"\xffmap"[..])]), "operations[0].get.key");
     reject(request([get("")]), "operations[0].get.key");
-    let clipped = |start: &[u8], end: &[u8]| match accept(request([scan(start, end, 1)])).operations.remove(0)
-    {
-        Operation::Scan(scan) => (scan.span.start, scan.span.end),
-        other => panic!("{other:?}"),
+    let clipped = |start: &[u8], end: &[u8]| {
+        let span = accept(request([scan(start, end, 1)])).steps()[0].action.scan().unwrap().span;
+        (span.start, span.end)
     };
     let span = |start: &[u8], end: &[u8]| (Key::new(start), Key::new(end));
     assert_eq!(clipped(b"", b""), span(b"", b"\xff"));
@@ -90,12 +95,12 @@ fn only_a_write_needs_an_id() {
         (Some(pb::RequestId { uuid: vec![0x40; 16].into(), ..id() }), "id.uuid"),
         (Some(pb::RequestId { home_key: "".into(), ..id() }), "id.home_key"),
     ] {
-        assert!(accept(pb::TransactRequest { id: id.clone(), ..request([get("a")]) }).id.is_none());
+        assert!(accept(pb::TransactRequest { id: id.clone(), ..request([get("a")]) }).id().is_none());
         reject(pb::TransactRequest { id: id.clone(), ..request([get("a"), put(1)]) }, field);
-        assert!(Request::try_from(&pb::GetOutcomeRequest { id, peek: true }).is_err());
+        assert!(outcome_request(&pb::GetOutcomeRequest { id, peek: true }.encode_to_vec()).is_err());
     }
-    assert!(accept(request([get("a")])).id.is_none());
-    assert!(accept(request([put(1)])).id.is_some());
+    assert!(accept(request([get("a")])).id().is_none());
+    assert!(accept(request([put(1)])).id().is_some());
 }
 
 #[test]
@@ -113,14 +118,14 @@ fn a_code_promises_no_more_than_its_failure() {
         (Failure::NotServing, Code::Unavailable),
         (Failure::Unknown, Code::Unavailable),
     ] {
-        assert_eq!(transact_response(Err(failure)).unwrap_err().code(), code);
+        assert_eq!(status_of_failure(failure).code(), code);
     }
 }
 
 #[test]
 fn a_recorded_outcome_is_a_replay() {
     let outcome = Outcome { verdict: Verdict::GuardFailed(2), epoch: Epoch(7), version: None };
-    let ran = transact_response(Ok(Answer::Ran { outcome, results: vec![] })).unwrap();
+    let ran = response(Answer::Ran { outcome, results: vec![] });
     let expected = pb::Outcome {
         verdict: pb::Verdict::GuardFailed.into(),
         failed_index: 2,
@@ -128,7 +133,7 @@ fn a_recorded_outcome_is_a_replay() {
         version: Bytes::new(),
     };
     assert_eq!((ran.outcome.clone(), ran.replayed), (Some(expected), false));
-    let replay = transact_response(Ok(Answer::Recorded(outcome))).unwrap();
+    let replay = response(Answer::Recorded(outcome));
     assert_eq!(replay, pb::TransactResponse { replayed: true, ..ran });
 }
 
@@ -138,7 +143,7 @@ fn a_deadline_names_no_key() {
         guards: vec![pb::Guard { key: key.into(), test: Some(pb::guard::Test::BeforeUnixMs(5)) }],
         ..request([])
     };
-    assert_eq!(accept(guarded("")).guards, [Guard::before(5)]);
+    assert_eq!(accept(guarded("")).steps(), [KeyedStep { index: 0, key: &[], action: Action::Before(5) }]);
     reject(guarded("a"), "guards[0].key");
 }
 
@@ -147,5 +152,5 @@ fn an_outcome_has_the_bytes_of_its_version() {
     let bytes = std::array::from_fn(|index| index as u8);
     let outcome =
         Outcome { verdict: Verdict::Committed, epoch: Epoch(7), version: Some(Version::from_bytes(bytes)) };
-    assert_eq!(transact_response(Ok(Answer::Recorded(outcome))).unwrap().outcome.unwrap().version, bytes[..]);
+    assert_eq!(response(Answer::Recorded(outcome)).outcome.unwrap().version, bytes[..]);
 }

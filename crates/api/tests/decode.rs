@@ -2,16 +2,25 @@
 
 use bytes::Bytes;
 use prost::Message;
-use tessera_api::decode::{Batch, Counted, Decode};
+use tessera_api::decode::{Batch, Tagged, transact_request};
 use tessera_api::limits::STEPS_MAX;
 use tessera_api::{Hints, pb};
+use tessera_model::{Action, KeyedStep, RequestView};
 
 fn request(guards: usize, operations: usize) -> pb::TransactRequest {
-    pb::TransactRequest {
-        id: Some(pb::RequestId::default()),
-        guards: vec![pb::Guard::default(); guards],
-        operations: vec![pb::Operation::default(); operations],
-    }
+    let guard = pb::Guard { key: "a".into(), test: Some(pb::guard::Test::Exists(true)) };
+    let get = pb::Operation { kind: Some(pb::operation::Kind::Get(pb::Get { key: "b".into() })) };
+    pb::TransactRequest { id: None, guards: vec![guard; guards], operations: vec![get; operations] }
+}
+
+fn read(guards: usize, operations: usize) -> RequestView<'static> {
+    let guards = (0..guards as u16).map(|index| KeyedStep { index, key: b"a", action: Action::Exists(true) });
+    let gets = (0..operations as u16).map(|index| KeyedStep { index, key: b"b", action: Action::Get });
+    RequestView::Transact(None, guards.chain(gets).collect())
+}
+
+fn tagged(tag: u64, request: RequestView) -> Option<Tagged> {
+    Some(Tagged { tag, hints: Hints::default(), request: Ok(request) })
 }
 
 fn batch(requests: &[pb::TransactRequest]) -> Vec<u8> {
@@ -25,8 +34,8 @@ fn batch(requests: &[pb::TransactRequest]) -> Vec<u8> {
 
 #[test]
 fn too_many_steps_are_not_built() {
-    let decode = |request: pb::TransactRequest| Counted::from_wire(request.encode_to_vec().into());
-    assert_eq!(decode(request(1, STEPS_MAX - 1)).unwrap().0, request(1, STEPS_MAX - 1));
+    let decode = |request: pb::TransactRequest| transact_request(request.encode_to_vec().leak());
+    assert_eq!(decode(request(1, STEPS_MAX - 1)), Ok(read(1, STEPS_MAX - 1)));
     for (guards, operations) in [(1, STEPS_MAX), (100_000, 0), (0, 100_000)] {
         let refusal = decode(request(guards, operations)).err().unwrap().to_string();
         assert!(refusal.contains(&format!("there are {}", guards + operations)), "{refusal}");
@@ -36,10 +45,10 @@ fn too_many_steps_are_not_built() {
 #[test]
 fn too_many_steps_spoil_only_their_own_request() {
     let sent = [request(1, 1), request(0, 100_000), request(STEPS_MAX, 0)];
-    let mut batch = Batch::from_wire(batch(&sent).into()).unwrap();
-    assert_eq!(batch.take(), Ok(Some((7, Ok((sent[0].clone(), Hints::default()))))));
-    assert!(matches!(batch.take(), Ok(Some((8, Err(_))))));
-    assert_eq!(batch.take(), Ok(Some((9, Ok((sent[2].clone(), Hints::default()))))));
+    let mut batch = Batch::new(batch(&sent).into());
+    assert_eq!(batch.take(), Ok(tagged(7, read(1, 1))));
+    assert!(matches!(batch.take(), Ok(Some(Tagged { tag: 8, request: Err(_), .. }))));
+    assert_eq!(batch.take(), Ok(tagged(9, read(STEPS_MAX, 0))));
     assert_eq!(batch.take(), Ok(None));
 }
 
@@ -50,15 +59,15 @@ fn steps_are_counted_over_all_parts_of_a_request() {
         pb::TaggedRequest { tag: 7, request: Some(request(0, 600)), ..Default::default() }.encode_to_vec();
     let mut bytes = Vec::new();
     prost::encoding::bytes::encode(1, &part.repeat(2), &mut bytes);
-    assert!(matches!(Batch::from_wire(bytes.into()).unwrap().take(), Ok(Some((7, Err(_))))));
+    assert!(matches!(Batch::new(bytes.into()).take(), Ok(Some(Tagged { tag: 7, request: Err(_), .. }))));
 }
 
 #[test]
 fn a_batch_is_read_no_further_than_it_is_taken() {
     let (unknown_field, garbage) = (vec![0x10, 1], vec![0xff; 3]);
     let bytes = Bytes::from([unknown_field, batch(&[request(1, 1)]), garbage].concat());
-    let mut batch = Batch::from_wire(bytes).unwrap();
-    assert_eq!(batch.take(), Ok(Some((7, Ok((request(1, 1), Hints::default()))))));
+    let mut batch = Batch::new(bytes);
+    assert_eq!(batch.take(), Ok(tagged(7, read(1, 1))));
     assert!(batch.take().is_err());
     assert_eq!(batch.take(), Ok(None));
 }

@@ -58,7 +58,7 @@ pub async fn tunnel(call: &mut Call, caller: &Caller, node: &Handle) -> Result<(
                 0 => return Ok(()),
                 bytes => {
                     let data = Bytes::copy_from_slice(&piece[..bytes]);
-                    call.outgoing.send(&pb::TunnelResponse { data })?;
+                    call.outgoing.send(&pb::TunnelResponse { data }.encode_to_vec().as_slice())?;
                 }
             },
         }

@@ -39,7 +39,9 @@ pub(crate) async fn check(call: &mut Call, services: &Services) -> Result<(), St
     let service = asked_about(call).await?;
     match call.attend(status_of(&service, services)).await? {
         ServingStatus::ServiceUnknown => Err(Status::not_found("there is no such service; name none")),
-        status => call.outgoing.send(&HealthCheckResponse { status: status.into() }),
+        status => {
+            call.outgoing.send(&HealthCheckResponse { status: status.into() }.encode_to_vec().as_slice())
+        }
     }
 }
 
@@ -49,7 +51,7 @@ pub(crate) async fn watch(call: &mut Call, services: &Services) -> Result<(), St
         let is_last = services.stop.is_cancelled();
         let status = call.attend(status_of(&service, services)).await?;
         if told.replace(status) != Some(status) {
-            call.outgoing.send(&HealthCheckResponse { status: status.into() })?;
+            call.outgoing.send(&HealthCheckResponse { status: status.into() }.encode_to_vec().as_slice())?;
         }
         if is_last {
             return Err(Status::unavailable("the node is stopping"));

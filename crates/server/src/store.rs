@@ -2,10 +2,10 @@
 
 use std::time::Instant;
 
-use tessera_api::decode::{Counted, Decode};
-use tessera_api::{Hints, MeantCluster, outcome_response, pb, transact_response};
+use tessera_api::decode::{outcome_request, transact_request};
+use tessera_api::{Hints, MeantCluster, OutcomeResponse, TransactResponse, status_of_failure};
 use tessera_map::Map;
-use tessera_model::{Answer, Failure, Outcome, Reply, Request, Verdict};
+use tessera_model::{Answer, Failure, Outcome, Reply, Verdict};
 use tessera_node::{Deadline, Handle};
 use tokio::sync::mpsc;
 use tonic::Status;
@@ -14,7 +14,7 @@ use tonic::metadata::MetadataMap;
 
 use crate::Caller;
 use crate::grpc::{Call, Services};
-use crate::pacer::{Pacer, has_small_answer};
+use crate::pacer::{Pacer, Request};
 use crate::stream;
 
 pub const PATH: &str = "/tessera.v1.Store/";
@@ -53,7 +53,7 @@ impl Store {
 
     /// The answer to an empty transaction, if the request is a probe that need not run.
     pub fn skip_probe(&self, request: &Request, hints: Hints) -> Option<Answer> {
-        (hints.is_probe && !request.writes() && self.node.is_in_touch()).then_some(())?;
+        (hints.is_probe && !request.body.writes() && self.node.is_in_touch()).then_some(())?;
         let epoch = self.node.map().borrow().as_ref()?.epoch();
         Some(Answer::Ran {
             outcome: Outcome { verdict: Verdict::Committed, epoch, version: None },
@@ -70,12 +70,13 @@ impl Store {
     ) -> Result<(), Status> {
         let message = call.only_message().await?;
         self.check_cluster(meant)?;
-        let request = self.caller.admit(&Counted::from_wire(message)?.0)?;
-        let response = transact_response(match self.skip_probe(&request, hints) {
-            Some(answer) => Ok(answer),
-            None => call.attend(self.run(request, meant, deadline)).await?,
-        })?;
-        call.outgoing.send(&response)
+        let request = Request::new(&self.caller.admit(transact_request(&message))?);
+        drop(message);
+        let answer = match self.skip_probe(&request, hints) {
+            Some(answer) => answer,
+            None => call.attend(self.run(request, meant, deadline)).await?.map_err(status_of_failure)?,
+        };
+        call.outgoing.send(&TransactResponse(&answer))
     }
 
     async fn get_outcome(
@@ -86,14 +87,15 @@ impl Store {
     ) -> Result<(), Status> {
         let message = call.only_message().await?;
         self.check_cluster(meant)?;
-        let request = self.caller.admit(&pb::GetOutcomeRequest::from_wire(message)?)?;
-        let response = outcome_response(call.attend(self.run(request, meant, deadline)).await?)?;
-        call.outgoing.send(&response)
+        let request = Request::new(&self.caller.admit(outcome_request(&message))?);
+        drop(message);
+        let answer = call.attend(self.run(request, meant, deadline)).await?.map_err(status_of_failure)?;
+        call.outgoing.send(&OutcomeResponse(&answer))
     }
 
     async fn run(&self, request: Request, meant: MeantCluster, deadline: Deadline) -> Reply {
-        if has_small_answer(&request) {
-            return self.node.submit_by(request, deadline).await;
+        if request.has_small_answer() {
+            return self.node.submit_by(request.body, deadline).await;
         }
         let (sender, mut answers) = mpsc::unbounded_channel();
         self.pacer.submit(0, request, deadline, meant, sender);

@@ -3,46 +3,23 @@
 //! A fuzzer never guesses a checksum, so wherever one guards a decoder, the bytes are also offered
 //! under the right one.
 
+mod generated;
+
 use prost::Message;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tessera_api::decode::{Batch, Counted, Decode};
-use tessera_api::{decode_map, limits, pb};
-use tessera_model::{Key, Operation, Request, Span};
+use tessera_api::{decode_map, pb};
 use tessera_protocol::{Entry, Envelope};
 use tessera_wal::{File, Folder, Journal, MemoryFolder, Options};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// What a client may send, through validation, and the map that founds a cluster.
+pub use self::generated::{reads_as_prost_does, writes_as_prost_does};
+
+/// What a client may send, which must be read as prost reads it, and the map that founds a cluster.
 pub fn request(bytes: &[u8]) {
-    if let Ok(Counted(sent)) = Counted::from_wire(bytes.to_vec().into()) {
-        Request::try_from(&sent).iter().for_each(keeps_the_contract);
-    }
-    if let Ok(sent) = pb::GetOutcomeRequest::decode(bytes) {
-        Request::try_from(&sent).iter().for_each(keeps_the_contract);
-    }
-    let mut batch = Batch::from_wire(bytes.to_vec().into()).unwrap_or_default();
-    while let Ok(Some((_, sent))) = batch.take() {
-        sent.and_then(|(sent, _)| Request::try_from(&sent)).iter().for_each(keeps_the_contract);
-    }
+    reads_as_prost_does(bytes);
     _ = pb::ChangeRequest::decode(bytes);
     decode_map(bytes).iter().for_each(survives_encoding);
-}
-
-/// What the protocol takes for granted of a request.
-fn keeps_the_contract(request: &Request) {
-    let usable = |key: &Key| Span::data().contains(key) && (1..=limits::KEY_BYTES_MAX).contains(&key.len());
-    let transaction = match request {
-        Request::Transact(transaction) => transaction,
-        Request::Close(id) | Request::Peek(id) => return assert!(usable(&id.home)),
-    };
-    assert_eq!(transaction.id.is_some(), transaction.operations.iter().any(Operation::writes));
-    assert!(transaction.id.iter().all(|id| usable(&id.home)));
-    assert!(transaction.guards.iter().all(|guard| guard.key().is_none_or(usable)));
-    assert!(transaction.operations.iter().all(|operation| match operation {
-        Operation::Scan(scan) => scan.limit > 0 && scan.span.end <= Span::data().end,
-        other => other.key().is_some_and(usable),
-    }));
 }
 
 /// The frames that follow the greeting on a connection between nodes, and the envelopes in them.

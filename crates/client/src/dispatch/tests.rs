@@ -432,14 +432,14 @@ fn probes_keep_to_the_prefixes_of_the_certificate() {
     for prefix in ["000", "0003/wallet", "z"] {
         for (link, number) in links.all.iter().flat_map(|link| (0..4).map(move |number| (link, number))) {
             let body = link.probe_body(&routing, &[tessera_model::Key::new(prefix)], number);
-            let request = pb::TransactRequest::decode(&body[..]).unwrap();
+            let request = tessera_api::decode::transact_request(&body).unwrap();
             let identity = tessera_access::Identity {
                 name: "wallet".into(),
                 role: Role::ReadOnly,
                 prefixes: vec![tessera_model::Key::new(prefix)],
                 expires: std::time::UNIX_EPOCH,
             };
-            identity.may_send(&(&request).try_into().unwrap()).unwrap();
+            identity.may_send(&request).unwrap();
         }
     }
 }

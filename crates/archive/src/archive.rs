@@ -30,6 +30,8 @@ pub struct Options {
     pub uses_machine_role: bool,
     /// Whether a node could load this value from an outcome's cell. No other is written or read.
     pub is_outcome: fn(&[u8]) -> bool,
+    /// An object is built in memory up to this size.
+    pub object_memory_bytes: usize,
     /// Where large objects are built, and writes are sorted. The files have no names, so none outlasts the process.
     pub scratch: PathBuf,
     /// How much memory a cut sorts in.
@@ -52,6 +54,7 @@ impl Options {
             variables: variables.collect(),
             uses_machine_role: false,
             is_outcome,
+            object_memory_bytes: 4 << 20,
             scratch: std::env::temp_dir(),
             sort_bytes: 48 << 20,
             block_bytes: 64 << 10,
@@ -142,6 +145,15 @@ impl Archive {
         self.label.cluster
     }
 
+    /// How much of its objects this and its clones have fetched.
+    pub fn read_bytes(&self) -> u64 {
+        self.bucket.read_bytes.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
+    pub fn period(&self) -> Duration {
+        Duration::from_nanos(self.label.period_nanos.get())
+    }
+
     /// The period that has this time. All slices of an object lie in one, so readers need to know only one at a time.
     pub fn period_of(&self, time: Timestamp) -> Range<Timestamp> {
         let start = time.0 - time.0 % self.label.period_nanos;
@@ -189,8 +201,17 @@ impl Archive {
 
     /// The parts that a cut at this time could begin with. Where they overlap, the last is the one to use.
     pub(crate) fn parts(&self, at: Timestamp, on_problem: OnProblem) -> Result<Vec<Arc<Stored<Part>>>> {
-        let (mut listed, mut all) = (self.wait(self.bucket.list(name::BASES, "0"))?, Vec::new());
+        let mut listed = self.wait(self.bucket.list(name::BASES, "0"))?;
         listed.retain(|object| name::parse(&object.name).is_some_and(|name| name.to <= at));
+        self.listed_parts(listed, on_problem)
+    }
+
+    pub(crate) fn listed_parts(
+        &self,
+        listed: Vec<Listed>,
+        on_problem: OnProblem,
+    ) -> Result<Vec<Arc<Stored<Part>>>> {
+        let mut all = Vec::new();
         self.each_head(listed, on_problem, |object, contents| match contents {
             Contents::Part(part) => all.push(Stored::new(&object, *part)),
             Contents::Slices(_) => unreachable!("the name of slices is not among those of parts"),

@@ -4,6 +4,7 @@ use std::fs::DirBuilder;
 use std::io::Read;
 use std::ops::Range;
 use std::os::unix::fs::DirBuilderExt;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -16,7 +17,8 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use url::Url;
 
-use crate::{Error, Options, Result};
+use crate::location::parse_url;
+use crate::{Error, Location, Options, Result};
 
 /// How many reads are under way at once.
 pub const READS_MAX: usize = 64;
@@ -29,6 +31,7 @@ pub struct Bucket {
     url: Url,
     secrets: Vec<String>,
     reads: Semaphore,
+    pub read_bytes: AtomicU64,
 }
 
 pub struct Listed {
@@ -36,19 +39,8 @@ pub struct Listed {
     pub bytes: u64,
 }
 
-/// The error does not quote the text, which may hold a secret.
-fn parse_url(text: &str, what: &str, form: &str) -> Result<Url> {
-    let is_plain = |url: &Url| {
-        let has_user = url.scheme() != "file" && text.contains('@');
-        url.has_authority() && text.contains("://") && !has_user && url.query().or(url.fragment()).is_none()
-    };
-    let wrong = || Error::Settings(format!("{what} must be {form}, with no keys, query or fragment in it"));
-    Url::parse(text).ok().filter(is_plain).ok_or_else(wrong)
-}
-
 fn folder(url: &Url, creates: bool) -> Result<LocalFileSystem> {
-    let relative = |()| Error::Settings("a folder's URL has three slashes, as in file:///var/archive".into());
-    let path = url.to_file_path().map_err(relative)?;
+    let path = url.to_file_path().expect("the URL of a folder has no host");
     let unreachable = |cause: String| Error::Unreachable { object: url.to_string(), cause };
     if creates {
         let made = DirBuilder::new().recursive(true).mode(0o700).create(&path);
@@ -60,10 +52,6 @@ fn folder(url: &Url, creates: bool) -> Result<LocalFileSystem> {
     Ok(LocalFileSystem::new_with_prefix(path)
         .map_err(|error| unreachable(error.to_string()))?
         .with_fsync(true))
-}
-
-fn is_bucket_name(name: &str) -> bool {
-    !name.is_empty() && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte))
 }
 
 /// The builder, and the secrets that it was given.
@@ -116,21 +104,16 @@ fn without_secrets(error: &object_store::Error, secrets: &[String]) -> String {
 impl Bucket {
     /// Makes no request.
     pub fn open(url: &str, options: &Options, creates: bool) -> Result<Self> {
-        let form = "file:///FOLDER or s3://BUCKET/PREFIX";
-        let url = parse_url(url, "its URL", form)?;
-        let (store, secrets): (Box<dyn ObjectStore>, _) =
-            match (url.scheme(), Path::from_url_path(url.path())) {
-                ("file", _) => (Box::new(folder(&url, creates)?), Vec::new()),
-                ("s3", Ok(prefix)) if is_bucket_name(url.authority()) => {
-                    let (builder, secrets) = s3(&url, options)?;
-                    let store = builder
-                        .build()
-                        .map_err(|error| Error::Settings(without_secrets(&error, &secrets)))?;
-                    (Box::new(PrefixStore::new(store, prefix)), secrets)
-                }
-                _ => return Err(Error::Settings(format!("its URL must be {form}"))),
-            };
-        Ok(Self { store, url, secrets, reads: Semaphore::new(READS_MAX) })
+        let location: Location = url.parse()?;
+        let (store, secrets): (Box<dyn ObjectStore>, _) = if location.is_folder() {
+            (Box::new(folder(&location.url, creates)?), Vec::new())
+        } else {
+            let (builder, secrets) = s3(&location.url, options)?;
+            let store =
+                builder.build().map_err(|error| Error::Settings(without_secrets(&error, &secrets)))?;
+            (Box::new(PrefixStore::new(store, location.path)), secrets)
+        };
+        Ok(Self { store, url: location.url, secrets, reads: Semaphore::new(READS_MAX), read_bytes: 0.into() })
     }
 
     pub fn is_folder(&self) -> bool {
@@ -195,6 +178,7 @@ impl Bucket {
         let (_turn, length) = (self.reads.acquire().await, range.end - range.start);
         let bytes =
             self.store.get_range(&name.into(), range).await.map_err(|error| self.failed(name, error))?;
+        self.read_bytes.fetch_add(length, Ordering::Relaxed);
         if bytes.len() as u64 == length { Ok(bytes) } else { Err(self.damaged(name, "it is cut short")) }
     }
 

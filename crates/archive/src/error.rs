@@ -50,9 +50,18 @@ pub enum Error {
     Pruned { at: Timestamp, before: Timestamp },
     #[error("a temporary file failed ({0}); make room in the folder for temporary files, or choose another")]
     Scratch(#[from] std::io::Error),
+    #[error("line {second} has the same key as line {first}; remove one of them")]
+    RepeatedKey { first: u64, second: u64 },
     /// The caller's input breaks a rule.
     #[error("{0}")]
     Invalid(&'static str),
+}
+
+impl Error {
+    /// It says nothing about what the archive holds.
+    pub(crate) fn is_of_access(&self) -> bool {
+        matches!(self, Self::Unreachable { .. } | Self::Refused { .. } | Self::Scratch(_))
+    }
 }
 
 impl From<Gap> for Error {

@@ -27,7 +27,7 @@ impl Archive {
     /// The newest time that can be restored always stays, however old it is.
     pub fn prune(&self, keep_from: Timestamp) -> Result<Pruned> {
         let (parts, mut pruned) = (self.parts(Timestamp::MAX, &mut Err)?, Pruned::default());
-        let coverage = self.survey(&mut Err, |_, _| Ok(()))?;
+        let coverage = self.survey(Timestamp(0), &mut Err, |_, _| Ok(()))?;
         let Some(newest) = self.windows_of(&parts, &coverage)?.restorable.pop() else { return Ok(pruned) };
         let (parts, mut kept): (Vec<_>, _) =
             parts.into_iter().partition(|part| part.to <= keep_from.min(*newest.end()));
@@ -70,11 +70,12 @@ impl Archive {
         for period in self.periods(times.clone())?.into_iter().filter(|period| period.end <= times.end) {
             let slices = self.slices(self.list_slices(period.start)?, &mut Err)?;
             // The order depends on the objects alone, so two who prune at once never each count on what the other deletes.
+            // A joined object comes before each of its sources, which its writer deletes.
             let mut objects: Vec<_> = by_object(&slices).collect();
             objects.sort_by_cached_key(|slices| {
-                Reverse(
-                    slices.iter().map(|slice| slice.region.times.end.0 - slice.region.times.start.0).max(),
-                )
+                let lengths =
+                    slices.iter().map(|slice| slice.region.times.end.0 - slice.region.times.start.0);
+                Reverse((lengths.clone().max(), lengths.map(u128::from).sum::<u128>()))
             });
             let mut coverage = Coverage::default();
             let (repeats, kept): (Vec<_>, Vec<_>) = objects.into_iter().partition(|slices| {

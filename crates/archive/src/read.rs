@@ -4,6 +4,7 @@
 pub mod cut;
 pub mod feed;
 pub mod merge;
+pub mod newest_parts;
 pub mod overlay;
 pub mod section;
 pub mod sort;

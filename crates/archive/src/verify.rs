@@ -39,7 +39,7 @@ impl Archive {
     pub fn verify(&self, mut progress: impl FnMut(u64)) -> Result<Verified> {
         let mut problems = Vec::new();
         let on_problem: OnProblem = &mut |error| match error {
-            Error::Unreachable { .. } | Error::Refused { .. } | Error::Scratch(_) => Err(error),
+            error if error.is_of_access() => Err(error),
             problem => {
                 problems.push(problem);
                 Ok(())
@@ -50,8 +50,9 @@ impl Archive {
         }
         let mut parts = self.parts(Timestamp::MAX, on_problem)?;
         self.keep_sound(&mut parts, on_problem, &mut progress)?;
-        let coverage =
-            self.survey(on_problem, |slices, on_problem| self.keep_sound(slices, on_problem, &mut progress))?;
+        let coverage = self.survey(Timestamp(0), on_problem, |slices, on_problem| {
+            self.keep_sound(slices, on_problem, &mut progress)
+        })?;
         self.derive(&parts, &coverage, on_problem)?;
         let windows = self.windows_of(&parts, &coverage)?;
         problems.extend(windows.gaps.iter().cloned().map(Error::from));

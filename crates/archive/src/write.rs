@@ -14,9 +14,8 @@ use crate::bucket::Listed;
 use crate::error::require;
 use crate::format::block::{self, Digest, Encoder, WriteView};
 use crate::format::head::{Block, Contents, Head, Part, Section, Slice};
+use crate::read::section::SectionReader;
 use crate::{Archive, Error, Origin, Region, Result, Write, cells_of, format};
-
-const IN_MEMORY_BYTES: usize = 4 << 20;
 
 /// The sections of an object.
 struct Body {
@@ -33,7 +32,8 @@ struct Body {
 
 impl Body {
     fn new(archive: &Archive, origin: Origin) -> Self {
-        let file = tempfile::spooled_tempfile_in(IN_MEMORY_BYTES, &archive.options.scratch);
+        let file =
+            tempfile::spooled_tempfile_in(archive.options.object_memory_bytes, &archive.options.scratch);
         let (archive, table, block) = (archive.clone(), Vec::new(), Encoder::default());
         Self { archive, origin, file, bytes: 0, section_start: 0, table, block, is_spoilt: false }
     }
@@ -141,6 +141,25 @@ impl SliceWriter {
             self.slices.push((Slice { region, resumed, digest: digest.sum }, body.end_section()?));
             Ok(())
         })
+    }
+
+    /// Adds a slice that is made of others' blocks.
+    pub(crate) fn copy(&mut self, slice: Slice, sources: impl Iterator<Item = SectionReader>) -> Result<()> {
+        self.body.guarded(|body| {
+            for mut source in sources {
+                while let Some((line, block)) = source.next_block()? {
+                    body.table.push(line);
+                    body.append(&block)?;
+                }
+            }
+            self.slices.push((slice, body.end_section()?));
+            Ok(())
+        })
+    }
+
+    /// About how large the object is so far.
+    pub fn bytes(&self) -> u64 {
+        self.body.bytes
     }
 
     pub fn finish(self) -> Result<Sealed> {

@@ -254,7 +254,7 @@ fn failure(error: Error, cluster: Option<ClusterId>) -> anyhow::Error {
     }
 }
 
-fn verdict_parts(verdict: Verdict) -> (&'static str, Option<u16>) {
+pub fn verdict_parts(verdict: Verdict) -> (&'static str, Option<u16>) {
     match verdict {
         Verdict::Committed => ("committed", None),
         Verdict::GuardFailed(index) => ("guard failed", Some(index)),
@@ -279,7 +279,7 @@ fn receipt_json(receipt: &Receipt) -> Value {
     })
 }
 
-fn version_text(version: Version) -> String {
+pub fn version_text(version: Version) -> String {
     hex::encode(version.to_bytes())
 }
 

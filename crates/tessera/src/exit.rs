@@ -11,13 +11,13 @@ Exit codes:
   0      done
   1      failed in another way
   2      bad arguments; nothing changed
-  3      no node answered; nothing changed
+  3      no node answered, or the archive cannot be reached; nothing changed
   4      refused, for the reason given; nothing changed
   5      unknown whether it took effect
   6      a transaction did not commit, or a move, merge or drain was called off
   7      no such key
-  8      the certificate does not allow it; nothing changed
-  9      replicas differ
+  8      the certificate or the archive's keys do not allow it; nothing changed
+  9      replicas differ, or an archive's objects do
   10     some replicas could not be checked
   65     the data folder is another node's, or in an unknown format; it was left as it is
   69     a port is taken
@@ -65,6 +65,7 @@ pub fn code(error: &anyhow::Error) -> u8 {
     let errno = error.downcast_ref().and_then(Errno::from_io_error);
     let shortage = matches!(errno, Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM | Errno::AGAIN));
     ours.or(certificates)
+        .or_else(|| error.downcast_ref().and_then(crate::backup::exit_of).map(|exit| exit as u8))
         .or(shortage.then_some(Exit::Shortage as u8))
         .or_else(|| error.downcast_ref().map(tessera_node::Error::exit_code))
         .unwrap_or(1)

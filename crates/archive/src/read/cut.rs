@@ -50,7 +50,7 @@ impl Archive {
         Ok(Cut::new(self, self.overlay(&bases)?, bases))
     }
 
-    fn bases(&self, wanted: &[Range<Cell>], at: Timestamp) -> Result<Vec<Basis>> {
+    pub(crate) fn bases(&self, wanted: &[Range<Cell>], at: Timestamp) -> Result<Vec<Basis>> {
         self.check_kept(at)?;
         let parts = self.parts(at, &mut Err)?;
         let newest: RangeMap<_, _> = parts.iter().map(|part| part.cells.clone()).zip(0..).collect();

@@ -14,7 +14,7 @@ use super::section::{Pace, SectionReader, ahead};
 use crate::error::require;
 use crate::format::head::{Slice, Stored};
 use crate::region::Coverage;
-use crate::{Archive, Error, Gap, GapKind, Region, Result};
+use crate::{Archive, Error, Gap, GapKind, Region, Result, cells_of};
 
 /// What the slices that are merged fetch at once, between them.
 const FETCH_BYTES: u64 = 8 << 20;
@@ -167,6 +167,11 @@ impl Archive {
         // A range may have been resumed exactly at the cursor.
         feed.look(Timestamp(after.next_time().0.saturating_sub(1)))?;
         Ok(feed)
+    }
+
+    /// Refuses a cursor from before the first base of some keys, after which a feed might wait for ever.
+    pub fn check_begun(&self, after: Cursor) -> Result<()> {
+        self.bases(&cells_of(&tessera_model::Span::data()), after.next_time()).map(drop)
     }
 }
 

@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::bucket::Bucket;
 use crate::format::block::{Decoder, WriteView};
 use crate::format::head::{Block, Object, Section};
-use crate::{Archive, Region, Result, Write};
+use crate::{Archive, Error, Region, Result, Write};
 
 /// How a section is fetched: the size of a request, and how many are under way.
 #[derive(Clone, Copy)]
@@ -55,9 +55,9 @@ impl Wanted {
     }
 }
 
-/// Neighbouring blocks, with the length and checksum of each.
+/// Neighbouring blocks, with their lines of the table.
 #[derive(Default)]
-struct Fetched(Bytes, VecDeque<(u32, u64)>);
+struct Fetched(Bytes, VecDeque<Block>);
 
 /// `None` ends the section. A channel that merely closes does not.
 type Message = Result<Option<Fetched>>;
@@ -70,6 +70,10 @@ struct Request {
 }
 
 impl Request {
+    fn damaged(&self, what: &'static str) -> Error {
+        self.bucket.damaged(&self.object.name, what)
+    }
+
     async fn get(&self, range: Range<u64>) -> Result<Bytes> {
         let Object { name, head_bytes, .. } = &*self.object;
         self.bucket.get_range(name, head_bytes + range.start..head_bytes + range.end).await
@@ -77,7 +81,7 @@ impl Request {
 
     async fn fetch(&self, section: Section, Pace(bytes, at_once): Pace, to: &Sender<Message>) -> Result<()> {
         let Section { start, table_start, end, table_checksum } = section;
-        let damaged = || self.bucket.damaged(&self.object.name, "a table of its blocks fails its checksum");
+        let damaged = || self.damaged("a table of its blocks fails its checksum");
         // One request fetches all of a short section.
         let first = if end - start <= bytes { start } else { table_start };
         let mut blocks = self.get(first..end).await?;
@@ -88,8 +92,8 @@ impl Request {
 
         let (wanted, mut offset) = (self.wanted.blocks(&table), start);
         let mut runs = Vec::<(Range<u64>, VecDeque<_>)>::new();
-        for (index, block) in table.into_iter().enumerate() {
-            let (range, line) = (offset..offset + u64::from(block.bytes), (block.bytes, block.checksum));
+        for (index, line) in table.into_iter().enumerate() {
+            let range = offset..offset + u64::from(line.bytes);
             offset = range.end;
             match runs.last_mut() {
                 _ if !wanted.contains(&index) => {}
@@ -173,30 +177,39 @@ impl SectionReader {
 
     /// It must not be called again after an error.
     fn find_map<T>(&mut self, mut take: impl FnMut(WriteView) -> Option<T>) -> Result<Option<T>> {
-        let damaged = |what| self.request.bucket.damaged(&self.request.object.name, what);
         loop {
-            if !self.block.is_done() {
-                let write = self.block.write().ok_or_else(|| damaged("a row cannot be decoded"))?;
+            while !self.block.is_done() {
+                let write =
+                    self.block.write().ok_or_else(|| self.request.damaged("a row cannot be decoded"))?;
                 if !write.is_loadable(self.archive.options.is_outcome) {
-                    return Err(damaged("an outcome cannot be decoded"));
+                    return Err(self.request.damaged("an outcome cannot be decoded"));
                 }
                 if self.request.wanted.has(write)
                     && let Some(found) = take(write)
                 {
                     return Ok(Some(found));
                 }
-            } else if let Some((bytes, checksum)) = self.fetched.1.pop_front() {
-                let block =
-                    Some(self.fetched.0.split_to(bytes as usize)).filter(|it| xxh3_64(it) == checksum);
-                let block = block.and_then(|block| Decoder::new(&block));
-                self.block = block.ok_or_else(|| damaged("a block fails its checksum"))?;
-            } else if let Some(messages) = &mut self.messages {
-                match messages.blocking_recv().expect("the task says how it ended")? {
-                    Some(fetched) => self.fetched = fetched,
-                    None => self.messages = None,
+            }
+            let Some((_, block)) = self.next_block()? else { return Ok(None) };
+            self.block =
+                Decoder::new(&block).ok_or_else(|| self.request.damaged("a block cannot be decoded"))?;
+        }
+    }
+
+    /// The next block as it is stored, once it has passed its checksum.
+    pub fn next_block(&mut self) -> Result<Option<(Block, Bytes)>> {
+        loop {
+            if let Some(line) = self.fetched.1.pop_front() {
+                let block = self.fetched.0.split_to(line.bytes as usize);
+                if xxh3_64(&block) != line.checksum {
+                    return Err(self.request.damaged("a block fails its checksum"));
                 }
-            } else {
-                return Ok(None);
+                return Ok(Some((line, block)));
+            }
+            let Some(messages) = &mut self.messages else { return Ok(None) };
+            match messages.blocking_recv().expect("the task says how it ended")? {
+                Some(fetched) => self.fetched = fetched,
+                None => self.messages = None,
             }
         }
     }

@@ -83,7 +83,7 @@ impl Sorter {
         let last = sort(&mut self.records, RunWriter::new(&self.options, usize::MAX));
         self.collect(0)?;
         let merge = Merge::new(self.levels.into_iter().flatten().map(Ok).chain([last]))?;
-        Ok(Sorted { next: merge.first().map(|record| record.to_write()), merge })
+        Ok(Sorted::of(merge))
     }
 }
 
@@ -93,6 +93,25 @@ pub struct Sorted {
 }
 
 impl Sorted {
+    /// The same writes, once each and its successor have passed the check.
+    pub fn checked(
+        mut self,
+        options: &Options,
+        check: impl Fn(&Write, &Write) -> Result<()>,
+    ) -> Result<Self> {
+        let mut copy = RunWriter::new(options, options.sort_bytes / BUFFERS);
+        while let Some(record) = self.merge.first() {
+            copy.push(record)?;
+            let write = self.next_if(|_| true)?;
+            write.iter().zip(self.peek()).try_for_each(|(write, next)| check(write, next))?;
+        }
+        Ok(Self::of(Merge::new([copy.finish()])?))
+    }
+
+    fn of(merge: Merge) -> Self {
+        Self { next: merge.first().map(|record| record.to_write()), merge }
+    }
+
     pub fn peek(&self) -> Option<&Write> {
         self.next.as_ref()
     }

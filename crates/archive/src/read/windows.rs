@@ -10,7 +10,7 @@ use tessera_model::{Span, Timestamp};
 use crate::error::OnProblem;
 use crate::format::head::{Part, Slice, Stored};
 use crate::region::{Coverage, divide, keys_of, span_of};
-use crate::{Archive, Gap, GapKind, Region, Result, cells_of};
+use crate::{Archive, Error, Gap, GapKind, Region, Result, cells_of};
 
 const ALWAYS: std::ops::Range<Timestamp> = Timestamp(0)..Timestamp::MAX;
 
@@ -28,25 +28,49 @@ impl Archive {
     /// Reads every head, a period at a time.
     pub fn windows(&self) -> Result<Windows> {
         let parts = self.parts(Timestamp::MAX, &mut Err)?;
-        self.windows_of(&parts, &self.survey(&mut Err, |_, _| Ok(()))?)
+        self.windows_of(&parts, &self.survey(Timestamp(0), &mut Err, |_, _| Ok(()))?)
     }
 
-    /// What the slices cover. They are compared, after `sift` has seen them.
+    /// The newest time that can be restored. If the newest base has one, it reads no head of a slice from before that.
+    pub fn newest(&self) -> Result<Timestamp> {
+        let parts = self.parts(Timestamp::MAX, &mut Err)?;
+        let starts: RangeMap<_, _> = parts.iter().map(|part| (part.cells.clone(), part.from)).collect();
+        let since = |time| self.windows_of(&parts, &self.survey(time, &mut Err, |_, _| Ok(()))?);
+        let last = |windows: &Windows| windows.restorable.last().map(|window| *window.end());
+        let mut windows = since(starts.iter().map(|(_, &from)| from).min().unwrap_or_default())?;
+        if last(&windows) < parts.iter().map(|part| part.to).max() {
+            windows = since(Timestamp(0))?;
+        }
+        let no_base = || Gap { region: Region::all_keys(ALWAYS), kind: GapKind::NoBase };
+        let newest = last(&windows);
+        newest.ok_or_else(|| windows.gaps.pop().or(windows.end).unwrap_or_else(no_base).into())
+    }
+
+    /// What the slices cover from a time's period on. They are compared, after `sift` has seen them.
     pub(crate) fn survey(
         &self,
+        since: Timestamp,
         on_problem: OnProblem,
         mut sift: impl FnMut(&mut Vec<Arc<Stored<Slice>>>, OnProblem) -> Result<()>,
     ) -> Result<Coverage> {
         let mut coverage = Coverage::default();
-        for period in self.periods(ALWAYS)? {
-            let mut slices = self.slices(self.list_slices(period.start)?, on_problem)?;
-            sift(&mut slices, on_problem)?;
-            match self.tile(&slices, &Region::all_keys(period)) {
-                Ok(pieces) => {
-                    pieces.iter().for_each(|piece| coverage.add(&piece.region, piece.slice.resumed))
-                }
-                Err(error) => on_problem(error)?,
-            }
+        for period in self.periods(since..Timestamp::MAX)? {
+            let mut survey = |on_problem: OnProblem| {
+                let mut slices = self.slices(self.list_slices(period.start)?, on_problem)?;
+                sift(&mut slices, on_problem)?;
+                let pieces = self.tile(&slices, &Region::all_keys(period.clone()));
+                pieces.or_else(|error| on_problem(error).map(|()| Vec::new()))
+            };
+            let unless_missing = &mut |error| match error {
+                Error::Missing { .. } => Err(error),
+                problem => on_problem(problem),
+            };
+            let pieces = match survey(unless_missing) {
+                // Its writer has joined it with others since the listing.
+                Err(Error::Missing { .. }) => survey(on_problem)?,
+                pieces => pieces?,
+            };
+            pieces.iter().for_each(|piece| coverage.add(&piece.region, piece.slice.resumed));
         }
         Ok(coverage)
     }

@@ -8,3 +8,4 @@ mod rules;
 mod s3;
 mod sums;
 mod support;
+mod writers;

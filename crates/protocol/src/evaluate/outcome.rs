@@ -45,6 +45,11 @@ pub fn is_outcome_row(value: &[u8]) -> bool {
     postcard::from_bytes::<OutcomeRow>(value).is_ok()
 }
 
+/// `None` if the value is no outcome row.
+pub fn verdict_of(value: &[u8]) -> Option<tessera_model::Verdict> {
+    postcard::from_bytes(value).ok().map(|row: OutcomeRow| row.outcome.verdict)
+}
+
 /// Whether an outcome row stands in the way of an intent.
 pub(crate) fn bar(intent: Intent, row: Option<&Row>) -> Option<Bar> {
     let row: OutcomeRow = postcard::from_bytes(&row?.value).expect("an outcome row holds an outcome");

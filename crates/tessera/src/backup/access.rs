@@ -1,0 +1,137 @@
+//! How a command gets at an archive, shows its progress, and ends if it fails.
+
+use std::io::{self, BufWriter, ErrorKind, StdoutLock, Write};
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use tessera_archive::{Archive, Error, Options};
+use tessera_protocol::disk::is_outcome_row;
+
+use crate::exit::Exit;
+use crate::output::note;
+
+const SHOWN_EVERY: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args)]
+pub struct Source {
+    /// The archive: file:///FOLDER, or s3://BUCKET/PREFIX with the usual AWS_* variables
+    #[arg(long, value_name = "URL")]
+    from: String,
+    #[command(flatten)]
+    access: Access,
+}
+
+#[derive(clap::Args)]
+pub struct Access {
+    /// Without keys in the environment, ask the cloud's metadata service for those of the machine's role
+    #[arg(long, env = "TESSERA_MACHINE_ROLE")]
+    machine_role: bool,
+    /// A folder for temporary files [default: $TMPDIR, or /var/tmp]
+    #[arg(long, env = "TMPDIR", hide_env = true, value_name = "DIR")]
+    // `/tmp` is often memory.
+    #[arg(default_value = "/var/tmp", hide_default_value = true)]
+    scratch: PathBuf,
+}
+
+impl Access {
+    pub fn options(self) -> Options {
+        Options {
+            uses_machine_role: self.machine_role,
+            scratch: self.scratch,
+            ..Options::new(is_outcome_row)
+        }
+    }
+}
+
+impl Source {
+    pub fn open(self) -> Result<Archive, Error> {
+        Archive::open(&self.from, self.access.options())
+    }
+
+    /// Does the work on the archive, and shows its progress.
+    pub async fn read<T: Send + 'static>(
+        self,
+        work: impl FnOnce(&Archive, &Counts) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        Counts::show(|counts| {
+            let archive = self.open()?;
+            work(counts.archive.get_or_init(|| archive), counts)
+        })
+        .await
+    }
+}
+
+/// How far a long command has come.
+#[derive(Default)]
+pub struct Counts {
+    archive: OnceLock<Archive>,
+    lines_read: AtomicU64,
+    rows_written: AtomicU64,
+}
+
+impl Counts {
+    /// Does the work on a thread that may block.
+    pub async fn show<T: Send + 'static>(
+        work: impl FnOnce(&Self) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let counts = Arc::new(Self::default());
+        let shared = counts.clone();
+        let mut work = tokio::task::spawn_blocking(move || work(&shared));
+        loop {
+            match tokio::time::timeout(SHOWN_EVERY, &mut work).await {
+                Ok(done) => return done?,
+                Err(_) => note(counts.words()),
+            }
+        }
+    }
+
+    /// Returns its number.
+    pub fn add_line(&self) -> u64 {
+        self.lines_read.fetch_add(1, Ordering::Relaxed) + 1
+    }
+
+    pub fn add_row(&self) {
+        self.rows_written.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn rows(&self) -> usize {
+        self.rows_written.load(Ordering::Relaxed) as usize
+    }
+
+    fn words(&self) -> String {
+        let read = match self.archive.get() {
+            Some(archive) => ByteSize(archive.read_bytes()).to_string(),
+            None => format!("{} lines", self.lines_read.load(Ordering::Relaxed)),
+        };
+        match self.rows() {
+            0 => format!("{read} read"),
+            rows => format!("{read} read, {rows} rows written"),
+        }
+    }
+}
+
+/// For output of any length. A reader that has gone away, as `head` does, is no failure, but a full disk is.
+pub fn to_stdout(write: impl FnOnce(&mut BufWriter<StdoutLock>) -> Result<()>) -> Result<()> {
+    let mut stdout = BufWriter::with_capacity(256 << 10, io::stdout().lock());
+    let Err(error) = write(&mut stdout).and_then(|()| Ok(stdout.flush()?)) else { return Ok(()) };
+    match error.downcast_ref().map(io::Error::kind) {
+        Some(ErrorKind::BrokenPipe) => Ok(()),
+        Some(_) => Err(error).context("the output cannot be written"),
+        None => Err(error),
+    }
+}
+
+pub fn exit_of(error: &Error) -> Option<Exit> {
+    match error {
+        Error::Settings(_) | Error::Invalid(_) | Error::RepeatedKey { .. } => Some(Exit::Invalid),
+        Error::NoArchive { .. } | Error::Unreachable { .. } => Some(Exit::Unreachable),
+        Error::Refused { .. } => Some(Exit::Denied),
+        Error::Gap(_) | Error::Pruned { .. } | Error::Foreign { .. } => Some(Exit::Refused),
+        Error::SlicesDiffer { .. } | Error::BasesDiffer { .. } => Some(Exit::Differ),
+        Error::Missing { .. } | Error::Damaged { .. } | Error::NewerFormat { .. } | Error::Scratch(_) => None,
+    }
+}

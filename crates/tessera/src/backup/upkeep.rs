@@ -1,0 +1,52 @@
+//! `tessera backup verify` and `prune`, which need only the archive.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use serde_json::{Value, json};
+use tessera_archive::Verified;
+use tessera_model::Timestamp;
+
+use super::{Source, time};
+use crate::common::Common;
+use crate::output::{count, roughly};
+
+pub async fn verify(source: Source, common: &Common) -> Result<()> {
+    let Verified { windows, problems } = source.read(|archive, _| Ok(archive.verify(drop)?)).await?;
+    let windows: Vec<_> = windows.restorable.into_iter().map(|window| window.into_inner()).collect();
+    let problems: Vec<_> = problems.iter().map(ToString::to_string).collect();
+    let in_json = windows.iter().map(|(from, to)| json!({"from": from.to_string(), "to": to.to_string()}));
+    let in_words = windows.iter().map(|&(from, to)| {
+        let age = roughly(time::age(to));
+        format!("Any time from {} to {} ({age} ago) can be restored.", time::show(from), time::show(to))
+    });
+    let lines: Vec<_> =
+        in_words.chain(problems.iter().map(|problem| format!("Problem: {problem}"))).collect();
+    common.print(
+        json!({"ok": problems.is_empty(), "windows": Value::from_iter(in_json), "problems": problems}),
+        lines.join("\n"),
+    );
+    ensure!(
+        problems.is_empty(),
+        "the archive has {}, first of all: {}",
+        count(problems.len(), "problem"),
+        problems[0]
+    );
+    Ok(())
+}
+
+pub async fn prune(source: Source, keep: Duration, common: &Common) -> Result<()> {
+    let now = time::now();
+    let pruned = source.read(move |archive, _| {
+        // A reader may still be at work on what was joined in the last period.
+        Ok([archive.prune(now - keep)?, archive.prune_repeats(Timestamp(0)..now - archive.period())?])
+    });
+    let [old, repeats] = pruned.await?;
+    let (objects, bytes) = (old.objects + repeats.objects, old.bytes + repeats.bytes);
+    common.print(
+        json!({"deleted_objects": objects, "deleted_bytes": bytes}),
+        format_args!("Deleted {}, with {}.", count(objects as usize, "object"), ByteSize(bytes)),
+    );
+    Ok(())
+}

@@ -1,0 +1,164 @@
+//! `tessera feed`: an archive's transactions, whole and in one order, as they arrive.
+
+use std::io::Write;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use bytes::Bytes;
+use serde::Serialize;
+use serde_json::json;
+use tessera_archive::{Archive, Cursor, Error, Event, Feed, FeedOptions, GapKind, Transaction};
+use tessera_model::{ClusterId, Key, Timestamp};
+use tessera_protocol::disk::verdict_of;
+
+use crate::backup::{Source, time, to_stdout};
+use crate::data::{verdict_parts, version_text};
+use crate::exit::Exit;
+use crate::output::{note, unescape};
+
+const ASKED_EVERY: Duration = Duration::from_millis(100);
+/// How often a feed that makes no progress says why.
+const EXPLAINED_EVERY: Duration = Duration::from_secs(10);
+
+/// Follow an archive, and print each transaction once, whole and in the order of versions
+///
+/// Each line is {"cursor", "at", "version", "id": {"home_key", "uuid"}, "verdict", "writes": [{"key", "value"}]}.
+/// Keys and values are base64, and a delete has the value null. A line {"resolved", "cursor"} says that every
+/// transaction below that time has been printed. Needs no cluster.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  tessera feed --from s3://backups/ledger --since 2027-01-08T00:00:00Z
+  tessera feed --from s3://backups/ledger --after \"$(cat cursor)\" --part 0/4")]
+pub struct Args {
+    #[command(flatten)]
+    source: Source,
+    /// Begin with the first transaction that an export at this time lacks [default: the oldest time that can be exported]
+    #[arg(long, value_name = "TIME", value_parser = time::parse)]
+    since: Option<Timestamp>,
+    /// Go on after the line that had this cursor
+    #[arg(long, value_name = "CURSOR", conflicts_with = "since")]
+    after: Option<Cursor>,
+    /// End once every transaction below this time has been printed [default: never]
+    #[arg(long, value_name = "TIME", value_parser = time::parse)]
+    until: Option<Timestamp>,
+    /// Only the writes to keys that begin so, and the transactions that have such a write or home key
+    #[arg(long, value_parser = unescape)]
+    prefix: Option<Bytes>,
+    /// Only this share of the transactions, counted from 0, so that N consumers can divide the work
+    #[arg(long, value_name = "I/N", default_value = "0/1", value_parser = parse_part)]
+    part: (u32, u32),
+    /// Go on where `tessera range resume` may have lost writes. The error that stops the feed there names the mark
+    #[arg(long, value_name = "MARK", value_parser = time::parse)]
+    acknowledge: Option<Timestamp>,
+}
+
+#[derive(Serialize)]
+struct Line {
+    cursor: String,
+    at: String,
+    version: String,
+    id: Option<Id>,
+    verdict: &'static str,
+    writes: Vec<Written>,
+}
+
+#[derive(Serialize)]
+struct Id {
+    home_key: String,
+    uuid: String,
+}
+
+#[derive(Serialize)]
+struct Written {
+    key: String,
+    value: Option<String>,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let Args { source, since, after, until, prefix, part: (part, parts), acknowledge } = args;
+    let prefix = Key::new(prefix.unwrap_or_default());
+    let options = FeedOptions { prefix, part, parts, acknowledged: acknowledge.unwrap_or_default() };
+    let work = move || {
+        let archive = source.open()?;
+        let start = match after {
+            Some(cursor) => cursor,
+            None => Cursor::since(archive.cluster(), since.map_or_else(|| oldest(&archive), Ok)?),
+        };
+        let (feed, until) = (archive.feed(start, options)?, until.unwrap_or(Timestamp::MAX));
+        if start >= Cursor::since(archive.cluster(), until) {
+            return Ok(());
+        }
+        archive.check_begun(start)?;
+        to_stdout(|stdout| follow(feed, archive.cluster(), until, stdout))
+    };
+    tokio::task::spawn_blocking(work).await?
+}
+
+fn oldest(archive: &Archive) -> Result<Timestamp, Error> {
+    // If no time can be restored, the search for the newest says why.
+    archive.windows()?.restorable.first().map_or_else(|| archive.newest(), |window| Ok(*window.start()))
+}
+
+fn follow(mut feed: Feed, cluster: ClusterId, until: Timestamp, stdout: &mut impl Write) -> Result<()> {
+    let mut news_at = Instant::now();
+    loop {
+        let resolved = match feed.poll() {
+            Ok(Event::Transaction(transaction)) if transaction.cursor.version.at < until => {
+                writeln!(stdout, "{}", serde_json::to_string(&Line::of(transaction))?)?;
+                continue;
+            }
+            Ok(Event::Transaction(_)) => Ok(until),
+            Ok(Event::Resolved(time, _)) => Ok(time.min(until)),
+            Ok(Event::Waiting(gap)) => Err(gap.to_string()),
+            Err(error @ (Error::Unreachable { .. } | Error::Missing { .. })) => Err(error.to_string()),
+            Err(Error::Gap(gap)) if let GapKind::Resumed(mark) = gap.kind => {
+                let advice = format!("begin again from an export, or go on with --acknowledge {mark}");
+                return Err(Exit::Refused.because(format!("{gap}; {advice}")));
+            }
+            Err(error) => return Err(error.into()),
+        };
+        if let Ok(time) = resolved {
+            let cursor = Cursor::since(cluster, time).to_string();
+            writeln!(stdout, "{}", json!({"resolved": time.to_string(), "cursor": cursor}))?;
+        }
+        stdout.flush()?;
+        match resolved {
+            Ok(time) if time == until => return Ok(()),
+            Ok(_) => news_at = Instant::now(),
+            Err(obstacle) if news_at.elapsed() >= EXPLAINED_EVERY => {
+                note(format_args!("waiting, since {obstacle}"));
+                news_at = Instant::now();
+            }
+            Err(_) => sleep(ASKED_EVERY),
+        }
+    }
+}
+
+impl Line {
+    fn of(Transaction { cursor, outcome, writes }: Transaction) -> Self {
+        let encode = |bytes: &[u8]| BASE64_STANDARD.encode(bytes);
+        let verdict = outcome.as_ref().and_then(|(_, row)| verdict_of(row));
+        let writes = writes
+            .iter()
+            .map(|(key, value)| Written { key: encode(key), value: value.as_deref().map(encode) });
+        Self {
+            cursor: cursor.to_string(),
+            at: cursor.version.at.to_string(),
+            version: version_text(cursor.version),
+            id: outcome.map(|(id, _)| Id {
+                home_key: encode(&id.home),
+                uuid: uuid::Uuid::from_bytes(id.uuid.0).to_string(),
+            }),
+            verdict: verdict.map_or("committed", |verdict| verdict_parts(verdict).0),
+            writes: writes.collect(),
+        }
+    }
+}
+
+fn parse_part(text: &str) -> Result<(u32, u32), &'static str> {
+    let numbers = text.split_once('/').and_then(|(part, parts)| part.parse().ok().zip(parts.parse().ok()));
+    numbers.filter(|(part, parts)| part < parts).ok_or("write one of 0/4, 1/4, 2/4 and 3/4, or the like")
+}

@@ -1,0 +1,115 @@
+//! `tessera import`: the lines of an export, made into a new archive.
+
+use std::borrow::Cow;
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use hex::FromHex;
+use serde::Deserialize;
+use serde_json::json;
+use tessera_api::checked_key;
+use tessera_archive::{Import, Location};
+use tessera_model::{Key, Timestamp, VALUE_BYTES_MAX, Version};
+
+use crate::backup::{Access, Counts, time};
+use crate::common::Common;
+use crate::exit::Exit;
+use crate::output::count;
+
+/// Room for the largest row, even if its slashes are escaped.
+const LINE_BYTES_MAX: usize = 4 * VALUE_BYTES_MAX;
+/// A cluster orders every transaction after its rows' versions, so one from the far future would expire all request ids.
+const CLOCK_LEAD_MAX: Duration = Duration::from_secs(60);
+
+/// Make a new archive of the lines that `tessera export` prints
+///
+/// The lines may come in any order, and may leave out the version. Nothing is written until all have been checked.
+/// An import that was stopped can be run again. Temporary files take up to twice as much as the rows.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tessera import rows.jsonl --to s3://backups/imported")]
+pub struct Args {
+    /// The lines, or - for standard input
+    file: PathBuf,
+    /// Where there is no archive yet: file:///FOLDER, or s3://BUCKET/PREFIX with the usual AWS_* variables
+    #[arg(long, value_name = "URL")]
+    to: String,
+    #[command(flatten)]
+    access: Access,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "an object with a key and a value")]
+struct Line<'a> {
+    #[serde(borrow)]
+    key: Cow<'a, str>,
+    #[serde(borrow)]
+    value: Cow<'a, str>,
+    version: Option<String>,
+}
+
+pub async fn run(Args { file, to, access }: Args, common: &Common) -> Result<()> {
+    to.parse::<Location>()?;
+    let work = Counts::show(move |counts| {
+        let mut import = Import::new(access.options());
+        read(&file, &mut import, counts)?;
+        Ok((import.finish(&to, time::now(), || counts.add_row())?, counts.rows()))
+    });
+    let (at, rows) = work.await?;
+    common
+        .print(json!({"at": at.to_string(), "rows": rows}), format_args!("Imported {}.", count(rows, "row")));
+    Ok(())
+}
+
+fn read(file: &Path, import: &mut Import, counts: &Counts) -> Result<()> {
+    let unreadable = |error| Exit::Invalid.because(format!("cannot read {}: {error}", file.display()));
+    let input: Box<dyn Read> = if file == Path::new("-") {
+        Box::new(io::stdin())
+    } else {
+        Box::new(File::open(file).map_err(unreadable)?)
+    };
+    let (mut input, mut line) = (BufReader::with_capacity(256 << 10, input), Vec::new());
+    let latest = time::now() + CLOCK_LEAD_MAX;
+    while input.by_ref().take(LINE_BYTES_MAX as u64 + 1).read_until(b'\n', &mut line).map_err(unreadable)? > 0
+    {
+        let number = counts.add_line();
+        let wrong = |why| Exit::Invalid.because(format!("line {number}: {why:#}; nothing was written"));
+        if let Some((key, value, version)) = parse(&line, latest).map_err(wrong)? {
+            import.push(number, &key, &value, version)?;
+        }
+        line.clear();
+    }
+    Ok(())
+}
+
+/// `None` for a blank line.
+fn parse(line: &[u8], latest: Timestamp) -> Result<Option<(Key, Vec<u8>, Version)>> {
+    ensure!(line.len() <= LINE_BYTES_MAX, "it is longer than any row's");
+    let text = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line).trim_ascii_end();
+    if text.is_empty() {
+        return Ok(None);
+    }
+    let Line { key, value, version } = serde_json::from_slice(text)
+        .map_err(|error| anyhow!(error.to_string().replace(" at line 1 ", " at ")))?;
+    let key = checked_key("the key", &BASE64_STANDARD.decode(&*key).ok().context("the key is not base64")?)?;
+    let value = BASE64_STANDARD.decode(&*value).ok().context("the value is not base64")?;
+    ensure!(
+        value.len() <= VALUE_BYTES_MAX,
+        "the value has {} bytes; the limit is {VALUE_BYTES_MAX}",
+        value.len()
+    );
+    let version = match version {
+        Some(text) => Version::from_bytes(
+            FromHex::from_hex(text).ok().context("the version is not 48 hexadecimal digits")?,
+        ),
+        None => Version { at: Timestamp(1), ..Version::default() },
+    };
+    ensure!(
+        version.at <= latest,
+        "the version lies in the future; leave it out, or set this machine's clock"
+    );
+    Ok(Some((key, value, version)))
+}

@@ -402,3 +402,29 @@ tests:
         exp_alerts:
           - exp_labels: {job: tessera, instance: n1, severity: ticket}
             exp_annotations: {summary: "n1 lacks the room or the speed to catch up with 3 ranges"}
+
+  - name: an archive that stays away pages, and one that is away for three minutes does not
+    interval: 1m
+    input_series:
+      - {series: 'tessera_archive_lag_seconds{job="tessera", instance="n1"}', values: 0+60x70}
+      - {series: 'tessera_archive_lag_seconds{job="tessera-b", instance="n2"}', values: 0+60x3 2x70}
+      - {series: 'tessera_archive_failing{job="tessera", instance="n1"}', values: 1x70}
+      - {series: 'tessera_archive_failing{job="tessera-b", instance="n2"}', values: 0x4 1x2 0x60}
+      - {series: 'tessera_archive_ranges_without_base{job="tessera", instance="n1"}', values: 2x70}
+      - {series: 'tessera_archive_ranges_without_base{job="tessera-b", instance="n2"}', values: 0x30 2x40}
+    alert_rule_test:
+      - alertname: TesseraArchiveLagging
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {job: tessera, severity: page}
+            exp_annotations: {summary: "The archive is 10m 0s behind"}
+      - alertname: TesseraArchiveFailing
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {job: tessera, instance: n1, severity: ticket}
+            exp_annotations: {summary: "n1 cannot write to the archive"}
+      - alertname: TesseraArchiveLacksBase
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {job: tessera, severity: ticket}
+            exp_annotations: {summary: "The archive has no base of 2 ranges, and so can restore no recent time"}

@@ -247,3 +247,24 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} cannot keep its anchor, so its next restart counts as a reboot"
+
+  - name: tessera-archive
+    rules:
+      - alert: TesseraArchiveLagging
+        expr: max by (job) (tessera_archive_lag_seconds) > 120
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The archive is {{ $value | humanizeDuration }} behind"
+      - alert: TesseraArchiveFailing
+        expr: avg_over_time(tessera_archive_failing[5m]) > 0.5
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write to the archive"
+      - alert: TesseraArchiveLacksBase
+        expr: sum by (job) (tessera_archive_ranges_without_base) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "The archive has no base of {{ $value }} ranges, and so can restore no recent time"

@@ -1062,6 +1062,7 @@ type ReportResponse struct {
 	ComparisonOverdue bool                   `protobuf:"varint,71,opt,name=comparison_overdue,json=comparisonOverdue,proto3" json:"comparison_overdue,omitempty"`
 	Forked            []string               `protobuf:"bytes,43,rep,name=forked,proto3" json:"forked,omitempty"`
 	Headroom          string                 `protobuf:"bytes,30,opt,name=headroom,proto3" json:"headroom,omitempty"`
+	Archive           *ArchiveReport         `protobuf:"bytes,90,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1285,6 +1286,225 @@ func (x *ReportResponse) GetHeadroom() string {
 	return ""
 }
 
+func (x *ReportResponse) GetArchive() *ArchiveReport {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+type ArchiveReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Since         uint64                 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
+	Failure       string                 `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
+	Spans         []*ArchivedSpan        `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveReport) Reset() {
+	*x = ArchiveReport{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveReport) ProtoMessage() {}
+
+func (x *ArchiveReport) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveReport.ProtoReflect.Descriptor instead.
+func (*ArchiveReport) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ArchiveReport) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *ArchiveReport) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+func (x *ArchiveReport) GetSpans() []*ArchivedSpan {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+type ArchivedSpan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Range         uint64                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
+	Start         []byte                 `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	Until         uint64                 `protobuf:"varint,4,opt,name=until,proto3" json:"until,omitempty"`
+	LagMs         uint64                 `protobuf:"varint,5,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	Resolved      uint64                 `protobuf:"varint,6,opt,name=resolved,proto3" json:"resolved,omitempty"`
+	Base          *Base                  `protobuf:"bytes,7,opt,name=base,proto3" json:"base,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchivedSpan) Reset() {
+	*x = ArchivedSpan{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchivedSpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchivedSpan) ProtoMessage() {}
+
+func (x *ArchivedSpan) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchivedSpan.ProtoReflect.Descriptor instead.
+func (*ArchivedSpan) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ArchivedSpan) GetRange() uint64 {
+	if x != nil {
+		return x.Range
+	}
+	return 0
+}
+
+func (x *ArchivedSpan) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *ArchivedSpan) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *ArchivedSpan) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *ArchivedSpan) GetLagMs() uint64 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
+}
+
+func (x *ArchivedSpan) GetResolved() uint64 {
+	if x != nil {
+		return x.Resolved
+	}
+	return 0
+}
+
+func (x *ArchivedSpan) GetBase() *Base {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
+type Base struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	Writer        uint32                 `protobuf:"varint,3,opt,name=writer,proto3" json:"writer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Base) Reset() {
+	*x = Base{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Base) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Base) ProtoMessage() {}
+
+func (x *Base) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Base.ProtoReflect.Descriptor instead.
+func (*Base) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Base) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Base) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Base) GetWriter() uint32 {
+	if x != nil {
+		return x.Writer
+	}
+	return 0
+}
+
 type QuietPeer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1295,7 +1515,7 @@ type QuietPeer struct {
 
 func (x *QuietPeer) Reset() {
 	*x = QuietPeer{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[15]
+	mi := &file_tessera_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1527,7 @@ func (x *QuietPeer) String() string {
 func (*QuietPeer) ProtoMessage() {}
 
 func (x *QuietPeer) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[15]
+	mi := &file_tessera_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1540,7 @@ func (x *QuietPeer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuietPeer.ProtoReflect.Descriptor instead.
 func (*QuietPeer) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *QuietPeer) GetName() string {
@@ -1356,7 +1576,7 @@ type RangeReport struct {
 
 func (x *RangeReport) Reset() {
 	*x = RangeReport{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[16]
+	mi := &file_tessera_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1588,7 @@ func (x *RangeReport) String() string {
 func (*RangeReport) ProtoMessage() {}
 
 func (x *RangeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[16]
+	mi := &file_tessera_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1601,7 @@ func (x *RangeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeReport.ProtoReflect.Descriptor instead.
 func (*RangeReport) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RangeReport) GetRange() uint64 {
@@ -1477,7 +1697,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[17]
+	mi := &file_tessera_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1709,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[17]
+	mi := &file_tessera_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1722,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Dispute) GetAttempt() string {
@@ -1575,7 +1795,7 @@ type CopyProgress struct {
 
 func (x *CopyProgress) Reset() {
 	*x = CopyProgress{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[18]
+	mi := &file_tessera_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1807,7 @@ func (x *CopyProgress) String() string {
 func (*CopyProgress) ProtoMessage() {}
 
 func (x *CopyProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[18]
+	mi := &file_tessera_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1820,7 @@ func (x *CopyProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyProgress.ProtoReflect.Descriptor instead.
 func (*CopyProgress) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CopyProgress) GetSource() string {
@@ -1654,7 +1874,7 @@ type StuckRequest struct {
 
 func (x *StuckRequest) Reset() {
 	*x = StuckRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[19]
+	mi := &file_tessera_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1886,7 @@ func (x *StuckRequest) String() string {
 func (*StuckRequest) ProtoMessage() {}
 
 func (x *StuckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[19]
+	mi := &file_tessera_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1899,7 @@ func (x *StuckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StuckRequest.ProtoReflect.Descriptor instead.
 func (*StuckRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StuckRequest) GetLimit() uint32 {
@@ -1698,7 +1918,7 @@ type StuckResponse struct {
 
 func (x *StuckResponse) Reset() {
 	*x = StuckResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[20]
+	mi := &file_tessera_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1930,7 @@ func (x *StuckResponse) String() string {
 func (*StuckResponse) ProtoMessage() {}
 
 func (x *StuckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[20]
+	mi := &file_tessera_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1943,7 @@ func (x *StuckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StuckResponse.ProtoReflect.Descriptor instead.
 func (*StuckResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StuckResponse) GetAttempts() []*StuckAttempt {
@@ -1750,7 +1970,7 @@ type StuckAttempt struct {
 
 func (x *StuckAttempt) Reset() {
 	*x = StuckAttempt{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[21]
+	mi := &file_tessera_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1982,7 @@ func (x *StuckAttempt) String() string {
 func (*StuckAttempt) ProtoMessage() {}
 
 func (x *StuckAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[21]
+	mi := &file_tessera_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1995,7 @@ func (x *StuckAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StuckAttempt.ProtoReflect.Descriptor instead.
 func (*StuckAttempt) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StuckAttempt) GetAttempt() string {
@@ -1857,6 +2077,8 @@ type ChangeRequest struct {
 	//	*ChangeRequest_Condemn
 	//	*ChangeRequest_Disown
 	//	*ChangeRequest_Finalize
+	//	*ChangeRequest_StartBackup
+	//	*ChangeRequest_StopBackup
 	Change        isChangeRequest_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1864,7 +2086,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[22]
+	mi := &file_tessera_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +2098,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[22]
+	mi := &file_tessera_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +2111,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ChangeRequest) GetChange() isChangeRequest_Change {
@@ -2007,6 +2229,24 @@ func (x *ChangeRequest) GetFinalize() *Finalize {
 	return nil
 }
 
+func (x *ChangeRequest) GetStartBackup() *Archive {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeRequest_StartBackup); ok {
+			return x.StartBackup
+		}
+	}
+	return nil
+}
+
+func (x *ChangeRequest) GetStopBackup() *StopBackup {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeRequest_StopBackup); ok {
+			return x.StopBackup
+		}
+	}
+	return nil
+}
+
 type isChangeRequest_Change interface {
 	isChangeRequest_Change()
 }
@@ -2059,6 +2299,14 @@ type ChangeRequest_Finalize struct {
 	Finalize *Finalize `protobuf:"bytes,40,opt,name=finalize,proto3,oneof"`
 }
 
+type ChangeRequest_StartBackup struct {
+	StartBackup *Archive `protobuf:"bytes,50,opt,name=start_backup,json=startBackup,proto3,oneof"`
+}
+
+type ChangeRequest_StopBackup struct {
+	StopBackup *StopBackup `protobuf:"bytes,51,opt,name=stop_backup,json=stopBackup,proto3,oneof"`
+}
+
 func (*ChangeRequest_Move) isChangeRequest_Change() {}
 
 func (*ChangeRequest_Cancel) isChangeRequest_Change() {}
@@ -2083,6 +2331,362 @@ func (*ChangeRequest_Disown) isChangeRequest_Change() {}
 
 func (*ChangeRequest_Finalize) isChangeRequest_Change() {}
 
+func (*ChangeRequest_StartBackup) isChangeRequest_Change() {}
+
+func (*ChangeRequest_StopBackup) isChangeRequest_Change() {}
+
+type Archive struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	TickMs        uint32                 `protobuf:"varint,2,opt,name=tick_ms,json=tickMs,proto3" json:"tick_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Archive) Reset() {
+	*x = Archive{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Archive) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Archive) ProtoMessage() {}
+
+func (x *Archive) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Archive.ProtoReflect.Descriptor instead.
+func (*Archive) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Archive) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *Archive) GetTickMs() uint32 {
+	if x != nil {
+		return x.TickMs
+	}
+	return 0
+}
+
+type StopBackup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StopBackup) Reset() {
+	*x = StopBackup{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StopBackup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StopBackup) ProtoMessage() {}
+
+func (x *StopBackup) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StopBackup.ProtoReflect.Descriptor instead.
+func (*StopBackup) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{27}
+}
+
+type ProbeArchiveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Archive       *Archive               `protobuf:"bytes,1,opt,name=archive,proto3" json:"archive,omitempty"`
+	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	First         bool                   `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeArchiveRequest) Reset() {
+	*x = ProbeArchiveRequest{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeArchiveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeArchiveRequest) ProtoMessage() {}
+
+func (x *ProbeArchiveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeArchiveRequest.ProtoReflect.Descriptor instead.
+func (*ProbeArchiveRequest) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ProbeArchiveRequest) GetArchive() *Archive {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+func (x *ProbeArchiveRequest) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *ProbeArchiveRequest) GetFirst() bool {
+	if x != nil {
+		return x.First
+	}
+	return false
+}
+
+type ProbeArchiveResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeArchiveResponse) Reset() {
+	*x = ProbeArchiveResponse{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeArchiveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeArchiveResponse) ProtoMessage() {}
+
+func (x *ProbeArchiveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeArchiveResponse.ProtoReflect.Descriptor instead.
+func (*ProbeArchiveResponse) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{29}
+}
+
+type CutNowRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutNowRequest) Reset() {
+	*x = CutNowRequest{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutNowRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutNowRequest) ProtoMessage() {}
+
+func (x *CutNowRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutNowRequest.ProtoReflect.Descriptor instead.
+func (*CutNowRequest) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{30}
+}
+
+type CutNowResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	At            uint64                 `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutNowResponse) Reset() {
+	*x = CutNowResponse{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutNowResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutNowResponse) ProtoMessage() {}
+
+func (x *CutNowResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutNowResponse.ProtoReflect.Descriptor instead.
+func (*CutNowResponse) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *CutNowResponse) GetAt() uint64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+type WriteBaseRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Range         uint64                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
+	From          uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteBaseRequest) Reset() {
+	*x = WriteBaseRequest{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteBaseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteBaseRequest) ProtoMessage() {}
+
+func (x *WriteBaseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteBaseRequest.ProtoReflect.Descriptor instead.
+func (*WriteBaseRequest) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *WriteBaseRequest) GetRange() uint64 {
+	if x != nil {
+		return x.Range
+	}
+	return 0
+}
+
+func (x *WriteBaseRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+type WriteBaseResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteBaseResponse) Reset() {
+	*x = WriteBaseResponse{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteBaseResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteBaseResponse) ProtoMessage() {}
+
+func (x *WriteBaseResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteBaseResponse.ProtoReflect.Descriptor instead.
+func (*WriteBaseResponse) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{33}
+}
+
 type ConfirmRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -2092,7 +2696,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[23]
+	mi := &file_tessera_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2708,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[23]
+	mi := &file_tessera_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2721,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ConfirmRequest) GetEpoch() uint64 {
@@ -2137,7 +2741,7 @@ type ConfirmResponse struct {
 
 func (x *ConfirmResponse) Reset() {
 	*x = ConfirmResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[24]
+	mi := &file_tessera_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2753,7 @@ func (x *ConfirmResponse) String() string {
 func (*ConfirmResponse) ProtoMessage() {}
 
 func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[24]
+	mi := &file_tessera_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2766,7 @@ func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ConfirmResponse) GetMember() uint32 {
@@ -2197,7 +2801,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[25]
+	mi := &file_tessera_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2813,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[25]
+	mi := &file_tessera_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2826,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *OverruleRequest) GetRuling() isOverruleRequest_Ruling {
@@ -2351,7 +2955,7 @@ type KeptRows struct {
 
 func (x *KeptRows) Reset() {
 	*x = KeptRows{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[26]
+	mi := &file_tessera_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2363,7 +2967,7 @@ func (x *KeptRows) String() string {
 func (*KeptRows) ProtoMessage() {}
 
 func (x *KeptRows) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[26]
+	mi := &file_tessera_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2376,7 +2980,7 @@ func (x *KeptRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptRows.ProtoReflect.Descriptor instead.
 func (*KeptRows) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *KeptRows) GetName() string {
@@ -2404,7 +3008,7 @@ type TrustedLife struct {
 
 func (x *TrustedLife) Reset() {
 	*x = TrustedLife{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[27]
+	mi := &file_tessera_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2416,7 +3020,7 @@ func (x *TrustedLife) String() string {
 func (*TrustedLife) ProtoMessage() {}
 
 func (x *TrustedLife) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[27]
+	mi := &file_tessera_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2429,7 +3033,7 @@ func (x *TrustedLife) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustedLife.ProtoReflect.Descriptor instead.
 func (*TrustedLife) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *TrustedLife) GetName() string {
@@ -2463,7 +3067,7 @@ type SetAsideDisk struct {
 
 func (x *SetAsideDisk) Reset() {
 	*x = SetAsideDisk{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[28]
+	mi := &file_tessera_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +3079,7 @@ func (x *SetAsideDisk) String() string {
 func (*SetAsideDisk) ProtoMessage() {}
 
 func (x *SetAsideDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[28]
+	mi := &file_tessera_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +3092,7 @@ func (x *SetAsideDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAsideDisk.ProtoReflect.Descriptor instead.
 func (*SetAsideDisk) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SetAsideDisk) GetName() string {
@@ -2514,7 +3118,7 @@ type Orphans struct {
 
 func (x *Orphans) Reset() {
 	*x = Orphans{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[29]
+	mi := &file_tessera_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +3130,7 @@ func (x *Orphans) String() string {
 func (*Orphans) ProtoMessage() {}
 
 func (x *Orphans) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[29]
+	mi := &file_tessera_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +3143,7 @@ func (x *Orphans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orphans.ProtoReflect.Descriptor instead.
 func (*Orphans) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Orphans) GetAttempts() []string {
@@ -2558,7 +3162,7 @@ type OverruleResponse struct {
 
 func (x *OverruleResponse) Reset() {
 	*x = OverruleResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[30]
+	mi := &file_tessera_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2570,7 +3174,7 @@ func (x *OverruleResponse) String() string {
 func (*OverruleResponse) ProtoMessage() {}
 
 func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[30]
+	mi := &file_tessera_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2583,7 +3187,7 @@ func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleResponse.ProtoReflect.Descriptor instead.
 func (*OverruleResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *OverruleResponse) GetUnchanged() bool {
@@ -2603,7 +3207,7 @@ type Finalize struct {
 
 func (x *Finalize) Reset() {
 	*x = Finalize{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[31]
+	mi := &file_tessera_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2615,7 +3219,7 @@ func (x *Finalize) String() string {
 func (*Finalize) ProtoMessage() {}
 
 func (x *Finalize) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[31]
+	mi := &file_tessera_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2628,7 +3232,7 @@ func (x *Finalize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finalize.ProtoReflect.Descriptor instead.
 func (*Finalize) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Finalize) GetVersion() uint32 {
@@ -2657,7 +3261,7 @@ type MoveRange struct {
 
 func (x *MoveRange) Reset() {
 	*x = MoveRange{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[32]
+	mi := &file_tessera_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2669,7 +3273,7 @@ func (x *MoveRange) String() string {
 func (*MoveRange) ProtoMessage() {}
 
 func (x *MoveRange) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[32]
+	mi := &file_tessera_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2682,7 +3286,7 @@ func (x *MoveRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRange.ProtoReflect.Descriptor instead.
 func (*MoveRange) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *MoveRange) GetRange() uint64 {
@@ -2723,7 +3327,7 @@ type CancelMove struct {
 
 func (x *CancelMove) Reset() {
 	*x = CancelMove{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[33]
+	mi := &file_tessera_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2735,7 +3339,7 @@ func (x *CancelMove) String() string {
 func (*CancelMove) ProtoMessage() {}
 
 func (x *CancelMove) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[33]
+	mi := &file_tessera_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2748,7 +3352,7 @@ func (x *CancelMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMove.ProtoReflect.Descriptor instead.
 func (*CancelMove) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CancelMove) GetRange() uint64 {
@@ -2775,7 +3379,7 @@ type MergeRanges struct {
 
 func (x *MergeRanges) Reset() {
 	*x = MergeRanges{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[34]
+	mi := &file_tessera_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2787,7 +3391,7 @@ func (x *MergeRanges) String() string {
 func (*MergeRanges) ProtoMessage() {}
 
 func (x *MergeRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[34]
+	mi := &file_tessera_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2800,7 +3404,7 @@ func (x *MergeRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRanges.ProtoReflect.Descriptor instead.
 func (*MergeRanges) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *MergeRanges) GetLeft() uint64 {
@@ -2838,7 +3442,7 @@ type SettingsChange struct {
 
 func (x *SettingsChange) Reset() {
 	*x = SettingsChange{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[35]
+	mi := &file_tessera_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2850,7 +3454,7 @@ func (x *SettingsChange) String() string {
 func (*SettingsChange) ProtoMessage() {}
 
 func (x *SettingsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[35]
+	mi := &file_tessera_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2863,7 +3467,7 @@ func (x *SettingsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsChange.ProtoReflect.Descriptor instead.
 func (*SettingsChange) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SettingsChange) GetReplicas() uint32 {
@@ -2966,7 +3570,7 @@ type ChangeResponse struct {
 
 func (x *ChangeResponse) Reset() {
 	*x = ChangeResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[36]
+	mi := &file_tessera_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2978,7 +3582,7 @@ func (x *ChangeResponse) String() string {
 func (*ChangeResponse) ProtoMessage() {}
 
 func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[36]
+	mi := &file_tessera_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2991,7 +3595,7 @@ func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ChangeResponse) GetEpoch() uint64 {
@@ -3011,7 +3615,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[37]
+	mi := &file_tessera_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3023,7 +3627,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[37]
+	mi := &file_tessera_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3036,7 +3640,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CompareRequest) GetStart() []byte {
@@ -3064,7 +3668,7 @@ type CompareResponse struct {
 
 func (x *CompareResponse) Reset() {
 	*x = CompareResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[38]
+	mi := &file_tessera_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3076,7 +3680,7 @@ func (x *CompareResponse) String() string {
 func (*CompareResponse) ProtoMessage() {}
 
 func (x *CompareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[38]
+	mi := &file_tessera_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3089,7 +3693,7 @@ func (x *CompareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareResponse.ProtoReflect.Descriptor instead.
 func (*CompareResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *CompareResponse) GetEnd() []byte {
@@ -3126,7 +3730,7 @@ type ComparedReplica struct {
 
 func (x *ComparedReplica) Reset() {
 	*x = ComparedReplica{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[39]
+	mi := &file_tessera_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3138,7 +3742,7 @@ func (x *ComparedReplica) String() string {
 func (*ComparedReplica) ProtoMessage() {}
 
 func (x *ComparedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[39]
+	mi := &file_tessera_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3151,7 +3755,7 @@ func (x *ComparedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComparedReplica.ProtoReflect.Descriptor instead.
 func (*ComparedReplica) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ComparedReplica) GetNode() uint32 {
@@ -3253,7 +3857,7 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03map\x18\x02 \x01(\fR\x03map\"%\n" +
 	"\rReportRequest\x12\x14\n" +
-	"\x05brief\x18\x01 \x01(\bR\x05brief\"\xc1\b\n" +
+	"\x05brief\x18\x01 \x01(\bR\x05brief\"\xf6\b\n" +
 	"\x0eReportResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x14\n" +
@@ -3283,7 +3887,8 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\x11comparison_age_ms\x18F \x01(\x04R\x0fcomparisonAgeMs\x12-\n" +
 	"\x12comparison_overdue\x18G \x01(\bR\x11comparisonOverdue\x12\x16\n" +
 	"\x06forked\x18+ \x03(\tR\x06forked\x12\x1a\n" +
-	"\bheadroom\x18\x1e \x01(\tR\bheadroom\x1a;\n" +
+	"\bheadroom\x18\x1e \x01(\tR\bheadroom\x123\n" +
+	"\aarchive\x18Z \x01(\v2\x19.tessera.v1.ArchiveReportR\aarchive\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a:\n" +
@@ -3292,7 +3897,23 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\f\n" +
 	"\n" +
 	"_set_asideB\a\n" +
-	"\x05_life\":\n" +
+	"\x05_life\"o\n" +
+	"\rArchiveReport\x12\x14\n" +
+	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x18\n" +
+	"\afailure\x18\x02 \x01(\tR\afailure\x12.\n" +
+	"\x05spans\x18\x03 \x03(\v2\x18.tessera.v1.ArchivedSpanR\x05spans\"\xbb\x01\n" +
+	"\fArchivedSpan\x12\x14\n" +
+	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\x12\x14\n" +
+	"\x05until\x18\x04 \x01(\x04R\x05until\x12\x15\n" +
+	"\x06lag_ms\x18\x05 \x01(\x04R\x05lagMs\x12\x1a\n" +
+	"\bresolved\x18\x06 \x01(\x04R\bresolved\x12$\n" +
+	"\x04base\x18\a \x01(\v2\x10.tessera.v1.BaseR\x04base\"B\n" +
+	"\x04Base\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x16\n" +
+	"\x06writer\x18\x03 \x01(\rR\x06writer\":\n" +
 	"\tQuietPeer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bquiet_ms\x18\x02 \x01(\x04R\aquietMs\"\xf7\x02\n" +
@@ -3342,7 +3963,7 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\x12\x1b\n" +
 	"\twaits_for\x18\a \x01(\tR\bwaitsFor\x12\x16\n" +
 	"\x06silent\x18\b \x03(\tR\x06silent\x12\x16\n" +
-	"\x06orphan\x18\t \x01(\bR\x06orphan\"\xf1\x03\n" +
+	"\x06orphan\x18\t \x01(\bR\x06orphan\"\xe6\x04\n" +
 	"\rChangeRequest\x12+\n" +
 	"\x04move\x18\x01 \x01(\v2\x15.tessera.v1.MoveRangeH\x00R\x04move\x120\n" +
 	"\x06cancel\x18\x14 \x01(\v2\x16.tessera.v1.CancelMoveH\x00R\x06cancel\x12\x16\n" +
@@ -3356,8 +3977,28 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\acondemn\x18\t \x01(\rH\x00R\acondemn\x12\x18\n" +
 	"\x06disown\x18\n" +
 	" \x01(\rH\x00R\x06disown\x122\n" +
-	"\bfinalize\x18( \x01(\v2\x14.tessera.v1.FinalizeH\x00R\bfinalizeB\b\n" +
-	"\x06changeJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05\"&\n" +
+	"\bfinalize\x18( \x01(\v2\x14.tessera.v1.FinalizeH\x00R\bfinalize\x128\n" +
+	"\fstart_backup\x182 \x01(\v2\x13.tessera.v1.ArchiveH\x00R\vstartBackup\x129\n" +
+	"\vstop_backup\x183 \x01(\v2\x16.tessera.v1.StopBackupH\x00R\n" +
+	"stopBackupB\b\n" +
+	"\x06changeJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05\"4\n" +
+	"\aArchive\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12\x17\n" +
+	"\atick_ms\x18\x02 \x01(\rR\x06tickMs\"\f\n" +
+	"\n" +
+	"StopBackup\"p\n" +
+	"\x13ProbeArchiveRequest\x12-\n" +
+	"\aarchive\x18\x01 \x01(\v2\x13.tessera.v1.ArchiveR\aarchive\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x14\n" +
+	"\x05first\x18\x03 \x01(\bR\x05first\"\x16\n" +
+	"\x14ProbeArchiveResponse\"\x0f\n" +
+	"\rCutNowRequest\" \n" +
+	"\x0eCutNowResponse\x12\x0e\n" +
+	"\x02at\x18\x01 \x01(\x04R\x02at\"<\n" +
+	"\x10WriteBaseRequest\x12\x14\n" +
+	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\"\x13\n" +
+	"\x11WriteBaseResponse\"&\n" +
 	"\x0eConfirmRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"V\n" +
 	"\x0fConfirmResponse\x12\x16\n" +
@@ -3474,7 +4115,7 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\rFINDING_SOUND\x10\x01\x12\x15\n" +
 	"\x11FINDING_UNCHECKED\x10\x02\x12\x13\n" +
 	"\x0fFINDING_DAMAGED\x10\x03\x12\x14\n" +
-	"\x10FINDING_DISPUTED\x10\x042\xa0\x05\n" +
+	"\x10FINDING_DISPUTED\x10\x042\xfe\x06\n" +
 	"\x05Admin\x12E\n" +
 	"\bIdentify\x12\x1b.tessera.v1.IdentifyRequest\x1a\x1c.tessera.v1.IdentifyResponse\x12<\n" +
 	"\x05Found\x12\x18.tessera.v1.FoundRequest\x1a\x19.tessera.v1.FoundResponse\x12B\n" +
@@ -3485,7 +4126,10 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\x06Change\x12\x19.tessera.v1.ChangeRequest\x1a\x1a.tessera.v1.ChangeResponse\x12B\n" +
 	"\aConfirm\x12\x1a.tessera.v1.ConfirmRequest\x1a\x1b.tessera.v1.ConfirmResponse\x12E\n" +
 	"\bOverrule\x12\x1b.tessera.v1.OverruleRequest\x1a\x1c.tessera.v1.OverruleResponse\x12B\n" +
-	"\aCompare\x12\x1a.tessera.v1.CompareRequest\x1a\x1b.tessera.v1.CompareResponse2N\n" +
+	"\aCompare\x12\x1a.tessera.v1.CompareRequest\x1a\x1b.tessera.v1.CompareResponse\x12Q\n" +
+	"\fProbeArchive\x12\x1f.tessera.v1.ProbeArchiveRequest\x1a .tessera.v1.ProbeArchiveResponse\x12?\n" +
+	"\x06CutNow\x12\x19.tessera.v1.CutNowRequest\x1a\x1a.tessera.v1.CutNowResponse\x12H\n" +
+	"\tWriteBase\x12\x1c.tessera.v1.WriteBaseRequest\x1a\x1d.tessera.v1.WriteBaseResponse2N\n" +
 	"\aGateway\x12C\n" +
 	"\x06Tunnel\x12\x19.tessera.v1.TunnelRequest\x1a\x1a.tessera.v1.TunnelResponse(\x010\x01B@\n" +
 	"\n" +
@@ -3504,105 +4148,128 @@ func file_tessera_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tessera_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tessera_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_tessera_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_tessera_v1_admin_proto_goTypes = []any{
-	(DisputeState)(0),        // 0: tessera.v1.DisputeState
-	(Condition)(0),           // 1: tessera.v1.Condition
-	(Finding)(0),             // 2: tessera.v1.Finding
-	(*TunnelRequest)(nil),    // 3: tessera.v1.TunnelRequest
-	(*TunnelResponse)(nil),   // 4: tessera.v1.TunnelResponse
-	(*Profile)(nil),          // 5: tessera.v1.Profile
-	(*IdentifyRequest)(nil),  // 6: tessera.v1.IdentifyRequest
-	(*IdentifyResponse)(nil), // 7: tessera.v1.IdentifyResponse
-	(*FoundRequest)(nil),     // 8: tessera.v1.FoundRequest
-	(*FoundResponse)(nil),    // 9: tessera.v1.FoundResponse
-	(*RoutingRequest)(nil),   // 10: tessera.v1.RoutingRequest
-	(*RoutingResponse)(nil),  // 11: tessera.v1.RoutingResponse
-	(*NodeRoute)(nil),        // 12: tessera.v1.NodeRoute
-	(*RangeRoute)(nil),       // 13: tessera.v1.RangeRoute
-	(*StatusRequest)(nil),    // 14: tessera.v1.StatusRequest
-	(*StatusResponse)(nil),   // 15: tessera.v1.StatusResponse
-	(*ReportRequest)(nil),    // 16: tessera.v1.ReportRequest
-	(*ReportResponse)(nil),   // 17: tessera.v1.ReportResponse
-	(*QuietPeer)(nil),        // 18: tessera.v1.QuietPeer
-	(*RangeReport)(nil),      // 19: tessera.v1.RangeReport
-	(*Dispute)(nil),          // 20: tessera.v1.Dispute
-	(*CopyProgress)(nil),     // 21: tessera.v1.CopyProgress
-	(*StuckRequest)(nil),     // 22: tessera.v1.StuckRequest
-	(*StuckResponse)(nil),    // 23: tessera.v1.StuckResponse
-	(*StuckAttempt)(nil),     // 24: tessera.v1.StuckAttempt
-	(*ChangeRequest)(nil),    // 25: tessera.v1.ChangeRequest
-	(*ConfirmRequest)(nil),   // 26: tessera.v1.ConfirmRequest
-	(*ConfirmResponse)(nil),  // 27: tessera.v1.ConfirmResponse
-	(*OverruleRequest)(nil),  // 28: tessera.v1.OverruleRequest
-	(*KeptRows)(nil),         // 29: tessera.v1.KeptRows
-	(*TrustedLife)(nil),      // 30: tessera.v1.TrustedLife
-	(*SetAsideDisk)(nil),     // 31: tessera.v1.SetAsideDisk
-	(*Orphans)(nil),          // 32: tessera.v1.Orphans
-	(*OverruleResponse)(nil), // 33: tessera.v1.OverruleResponse
-	(*Finalize)(nil),         // 34: tessera.v1.Finalize
-	(*MoveRange)(nil),        // 35: tessera.v1.MoveRange
-	(*CancelMove)(nil),       // 36: tessera.v1.CancelMove
-	(*MergeRanges)(nil),      // 37: tessera.v1.MergeRanges
-	(*SettingsChange)(nil),   // 38: tessera.v1.SettingsChange
-	(*ChangeResponse)(nil),   // 39: tessera.v1.ChangeResponse
-	(*CompareRequest)(nil),   // 40: tessera.v1.CompareRequest
-	(*CompareResponse)(nil),  // 41: tessera.v1.CompareResponse
-	(*ComparedReplica)(nil),  // 42: tessera.v1.ComparedReplica
-	nil,                      // 43: tessera.v1.ReportResponse.CountersEntry
-	nil,                      // 44: tessera.v1.ReportResponse.AnswersEntry
+	(DisputeState)(0),            // 0: tessera.v1.DisputeState
+	(Condition)(0),               // 1: tessera.v1.Condition
+	(Finding)(0),                 // 2: tessera.v1.Finding
+	(*TunnelRequest)(nil),        // 3: tessera.v1.TunnelRequest
+	(*TunnelResponse)(nil),       // 4: tessera.v1.TunnelResponse
+	(*Profile)(nil),              // 5: tessera.v1.Profile
+	(*IdentifyRequest)(nil),      // 6: tessera.v1.IdentifyRequest
+	(*IdentifyResponse)(nil),     // 7: tessera.v1.IdentifyResponse
+	(*FoundRequest)(nil),         // 8: tessera.v1.FoundRequest
+	(*FoundResponse)(nil),        // 9: tessera.v1.FoundResponse
+	(*RoutingRequest)(nil),       // 10: tessera.v1.RoutingRequest
+	(*RoutingResponse)(nil),      // 11: tessera.v1.RoutingResponse
+	(*NodeRoute)(nil),            // 12: tessera.v1.NodeRoute
+	(*RangeRoute)(nil),           // 13: tessera.v1.RangeRoute
+	(*StatusRequest)(nil),        // 14: tessera.v1.StatusRequest
+	(*StatusResponse)(nil),       // 15: tessera.v1.StatusResponse
+	(*ReportRequest)(nil),        // 16: tessera.v1.ReportRequest
+	(*ReportResponse)(nil),       // 17: tessera.v1.ReportResponse
+	(*ArchiveReport)(nil),        // 18: tessera.v1.ArchiveReport
+	(*ArchivedSpan)(nil),         // 19: tessera.v1.ArchivedSpan
+	(*Base)(nil),                 // 20: tessera.v1.Base
+	(*QuietPeer)(nil),            // 21: tessera.v1.QuietPeer
+	(*RangeReport)(nil),          // 22: tessera.v1.RangeReport
+	(*Dispute)(nil),              // 23: tessera.v1.Dispute
+	(*CopyProgress)(nil),         // 24: tessera.v1.CopyProgress
+	(*StuckRequest)(nil),         // 25: tessera.v1.StuckRequest
+	(*StuckResponse)(nil),        // 26: tessera.v1.StuckResponse
+	(*StuckAttempt)(nil),         // 27: tessera.v1.StuckAttempt
+	(*ChangeRequest)(nil),        // 28: tessera.v1.ChangeRequest
+	(*Archive)(nil),              // 29: tessera.v1.Archive
+	(*StopBackup)(nil),           // 30: tessera.v1.StopBackup
+	(*ProbeArchiveRequest)(nil),  // 31: tessera.v1.ProbeArchiveRequest
+	(*ProbeArchiveResponse)(nil), // 32: tessera.v1.ProbeArchiveResponse
+	(*CutNowRequest)(nil),        // 33: tessera.v1.CutNowRequest
+	(*CutNowResponse)(nil),       // 34: tessera.v1.CutNowResponse
+	(*WriteBaseRequest)(nil),     // 35: tessera.v1.WriteBaseRequest
+	(*WriteBaseResponse)(nil),    // 36: tessera.v1.WriteBaseResponse
+	(*ConfirmRequest)(nil),       // 37: tessera.v1.ConfirmRequest
+	(*ConfirmResponse)(nil),      // 38: tessera.v1.ConfirmResponse
+	(*OverruleRequest)(nil),      // 39: tessera.v1.OverruleRequest
+	(*KeptRows)(nil),             // 40: tessera.v1.KeptRows
+	(*TrustedLife)(nil),          // 41: tessera.v1.TrustedLife
+	(*SetAsideDisk)(nil),         // 42: tessera.v1.SetAsideDisk
+	(*Orphans)(nil),              // 43: tessera.v1.Orphans
+	(*OverruleResponse)(nil),     // 44: tessera.v1.OverruleResponse
+	(*Finalize)(nil),             // 45: tessera.v1.Finalize
+	(*MoveRange)(nil),            // 46: tessera.v1.MoveRange
+	(*CancelMove)(nil),           // 47: tessera.v1.CancelMove
+	(*MergeRanges)(nil),          // 48: tessera.v1.MergeRanges
+	(*SettingsChange)(nil),       // 49: tessera.v1.SettingsChange
+	(*ChangeResponse)(nil),       // 50: tessera.v1.ChangeResponse
+	(*CompareRequest)(nil),       // 51: tessera.v1.CompareRequest
+	(*CompareResponse)(nil),      // 52: tessera.v1.CompareResponse
+	(*ComparedReplica)(nil),      // 53: tessera.v1.ComparedReplica
+	nil,                          // 54: tessera.v1.ReportResponse.CountersEntry
+	nil,                          // 55: tessera.v1.ReportResponse.AnswersEntry
 }
 var file_tessera_v1_admin_proto_depIdxs = []int32{
 	5,  // 0: tessera.v1.IdentifyResponse.profile:type_name -> tessera.v1.Profile
 	12, // 1: tessera.v1.RoutingResponse.nodes:type_name -> tessera.v1.NodeRoute
 	13, // 2: tessera.v1.RoutingResponse.ranges:type_name -> tessera.v1.RangeRoute
-	43, // 3: tessera.v1.ReportResponse.counters:type_name -> tessera.v1.ReportResponse.CountersEntry
-	18, // 4: tessera.v1.ReportResponse.quiet:type_name -> tessera.v1.QuietPeer
-	19, // 5: tessera.v1.ReportResponse.ranges:type_name -> tessera.v1.RangeReport
-	44, // 6: tessera.v1.ReportResponse.answers:type_name -> tessera.v1.ReportResponse.AnswersEntry
-	1,  // 7: tessera.v1.RangeReport.condition:type_name -> tessera.v1.Condition
-	21, // 8: tessera.v1.RangeReport.copy:type_name -> tessera.v1.CopyProgress
-	20, // 9: tessera.v1.RangeReport.disputes:type_name -> tessera.v1.Dispute
-	0,  // 10: tessera.v1.Dispute.state:type_name -> tessera.v1.DisputeState
-	24, // 11: tessera.v1.StuckResponse.attempts:type_name -> tessera.v1.StuckAttempt
-	35, // 12: tessera.v1.ChangeRequest.move:type_name -> tessera.v1.MoveRange
-	36, // 13: tessera.v1.ChangeRequest.cancel:type_name -> tessera.v1.CancelMove
-	37, // 14: tessera.v1.ChangeRequest.merge:type_name -> tessera.v1.MergeRanges
-	38, // 15: tessera.v1.ChangeRequest.configure:type_name -> tessera.v1.SettingsChange
-	34, // 16: tessera.v1.ChangeRequest.finalize:type_name -> tessera.v1.Finalize
-	32, // 17: tessera.v1.OverruleRequest.end_orphans:type_name -> tessera.v1.Orphans
-	31, // 18: tessera.v1.OverruleRequest.reinstate:type_name -> tessera.v1.SetAsideDisk
-	30, // 19: tessera.v1.OverruleRequest.trust_life:type_name -> tessera.v1.TrustedLife
-	29, // 20: tessera.v1.OverruleRequest.keep_rows:type_name -> tessera.v1.KeptRows
-	42, // 21: tessera.v1.CompareResponse.replicas:type_name -> tessera.v1.ComparedReplica
-	2,  // 22: tessera.v1.ComparedReplica.finding:type_name -> tessera.v1.Finding
-	6,  // 23: tessera.v1.Admin.Identify:input_type -> tessera.v1.IdentifyRequest
-	8,  // 24: tessera.v1.Admin.Found:input_type -> tessera.v1.FoundRequest
-	10, // 25: tessera.v1.Admin.Routing:input_type -> tessera.v1.RoutingRequest
-	14, // 26: tessera.v1.Admin.Status:input_type -> tessera.v1.StatusRequest
-	16, // 27: tessera.v1.Admin.Report:input_type -> tessera.v1.ReportRequest
-	22, // 28: tessera.v1.Admin.Stuck:input_type -> tessera.v1.StuckRequest
-	25, // 29: tessera.v1.Admin.Change:input_type -> tessera.v1.ChangeRequest
-	26, // 30: tessera.v1.Admin.Confirm:input_type -> tessera.v1.ConfirmRequest
-	28, // 31: tessera.v1.Admin.Overrule:input_type -> tessera.v1.OverruleRequest
-	40, // 32: tessera.v1.Admin.Compare:input_type -> tessera.v1.CompareRequest
-	3,  // 33: tessera.v1.Gateway.Tunnel:input_type -> tessera.v1.TunnelRequest
-	7,  // 34: tessera.v1.Admin.Identify:output_type -> tessera.v1.IdentifyResponse
-	9,  // 35: tessera.v1.Admin.Found:output_type -> tessera.v1.FoundResponse
-	11, // 36: tessera.v1.Admin.Routing:output_type -> tessera.v1.RoutingResponse
-	15, // 37: tessera.v1.Admin.Status:output_type -> tessera.v1.StatusResponse
-	17, // 38: tessera.v1.Admin.Report:output_type -> tessera.v1.ReportResponse
-	23, // 39: tessera.v1.Admin.Stuck:output_type -> tessera.v1.StuckResponse
-	39, // 40: tessera.v1.Admin.Change:output_type -> tessera.v1.ChangeResponse
-	27, // 41: tessera.v1.Admin.Confirm:output_type -> tessera.v1.ConfirmResponse
-	33, // 42: tessera.v1.Admin.Overrule:output_type -> tessera.v1.OverruleResponse
-	41, // 43: tessera.v1.Admin.Compare:output_type -> tessera.v1.CompareResponse
-	4,  // 44: tessera.v1.Gateway.Tunnel:output_type -> tessera.v1.TunnelResponse
-	34, // [34:45] is the sub-list for method output_type
-	23, // [23:34] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	54, // 3: tessera.v1.ReportResponse.counters:type_name -> tessera.v1.ReportResponse.CountersEntry
+	21, // 4: tessera.v1.ReportResponse.quiet:type_name -> tessera.v1.QuietPeer
+	22, // 5: tessera.v1.ReportResponse.ranges:type_name -> tessera.v1.RangeReport
+	55, // 6: tessera.v1.ReportResponse.answers:type_name -> tessera.v1.ReportResponse.AnswersEntry
+	18, // 7: tessera.v1.ReportResponse.archive:type_name -> tessera.v1.ArchiveReport
+	19, // 8: tessera.v1.ArchiveReport.spans:type_name -> tessera.v1.ArchivedSpan
+	20, // 9: tessera.v1.ArchivedSpan.base:type_name -> tessera.v1.Base
+	1,  // 10: tessera.v1.RangeReport.condition:type_name -> tessera.v1.Condition
+	24, // 11: tessera.v1.RangeReport.copy:type_name -> tessera.v1.CopyProgress
+	23, // 12: tessera.v1.RangeReport.disputes:type_name -> tessera.v1.Dispute
+	0,  // 13: tessera.v1.Dispute.state:type_name -> tessera.v1.DisputeState
+	27, // 14: tessera.v1.StuckResponse.attempts:type_name -> tessera.v1.StuckAttempt
+	46, // 15: tessera.v1.ChangeRequest.move:type_name -> tessera.v1.MoveRange
+	47, // 16: tessera.v1.ChangeRequest.cancel:type_name -> tessera.v1.CancelMove
+	48, // 17: tessera.v1.ChangeRequest.merge:type_name -> tessera.v1.MergeRanges
+	49, // 18: tessera.v1.ChangeRequest.configure:type_name -> tessera.v1.SettingsChange
+	45, // 19: tessera.v1.ChangeRequest.finalize:type_name -> tessera.v1.Finalize
+	29, // 20: tessera.v1.ChangeRequest.start_backup:type_name -> tessera.v1.Archive
+	30, // 21: tessera.v1.ChangeRequest.stop_backup:type_name -> tessera.v1.StopBackup
+	29, // 22: tessera.v1.ProbeArchiveRequest.archive:type_name -> tessera.v1.Archive
+	43, // 23: tessera.v1.OverruleRequest.end_orphans:type_name -> tessera.v1.Orphans
+	42, // 24: tessera.v1.OverruleRequest.reinstate:type_name -> tessera.v1.SetAsideDisk
+	41, // 25: tessera.v1.OverruleRequest.trust_life:type_name -> tessera.v1.TrustedLife
+	40, // 26: tessera.v1.OverruleRequest.keep_rows:type_name -> tessera.v1.KeptRows
+	53, // 27: tessera.v1.CompareResponse.replicas:type_name -> tessera.v1.ComparedReplica
+	2,  // 28: tessera.v1.ComparedReplica.finding:type_name -> tessera.v1.Finding
+	6,  // 29: tessera.v1.Admin.Identify:input_type -> tessera.v1.IdentifyRequest
+	8,  // 30: tessera.v1.Admin.Found:input_type -> tessera.v1.FoundRequest
+	10, // 31: tessera.v1.Admin.Routing:input_type -> tessera.v1.RoutingRequest
+	14, // 32: tessera.v1.Admin.Status:input_type -> tessera.v1.StatusRequest
+	16, // 33: tessera.v1.Admin.Report:input_type -> tessera.v1.ReportRequest
+	25, // 34: tessera.v1.Admin.Stuck:input_type -> tessera.v1.StuckRequest
+	28, // 35: tessera.v1.Admin.Change:input_type -> tessera.v1.ChangeRequest
+	37, // 36: tessera.v1.Admin.Confirm:input_type -> tessera.v1.ConfirmRequest
+	39, // 37: tessera.v1.Admin.Overrule:input_type -> tessera.v1.OverruleRequest
+	51, // 38: tessera.v1.Admin.Compare:input_type -> tessera.v1.CompareRequest
+	31, // 39: tessera.v1.Admin.ProbeArchive:input_type -> tessera.v1.ProbeArchiveRequest
+	33, // 40: tessera.v1.Admin.CutNow:input_type -> tessera.v1.CutNowRequest
+	35, // 41: tessera.v1.Admin.WriteBase:input_type -> tessera.v1.WriteBaseRequest
+	3,  // 42: tessera.v1.Gateway.Tunnel:input_type -> tessera.v1.TunnelRequest
+	7,  // 43: tessera.v1.Admin.Identify:output_type -> tessera.v1.IdentifyResponse
+	9,  // 44: tessera.v1.Admin.Found:output_type -> tessera.v1.FoundResponse
+	11, // 45: tessera.v1.Admin.Routing:output_type -> tessera.v1.RoutingResponse
+	15, // 46: tessera.v1.Admin.Status:output_type -> tessera.v1.StatusResponse
+	17, // 47: tessera.v1.Admin.Report:output_type -> tessera.v1.ReportResponse
+	26, // 48: tessera.v1.Admin.Stuck:output_type -> tessera.v1.StuckResponse
+	50, // 49: tessera.v1.Admin.Change:output_type -> tessera.v1.ChangeResponse
+	38, // 50: tessera.v1.Admin.Confirm:output_type -> tessera.v1.ConfirmResponse
+	44, // 51: tessera.v1.Admin.Overrule:output_type -> tessera.v1.OverruleResponse
+	52, // 52: tessera.v1.Admin.Compare:output_type -> tessera.v1.CompareResponse
+	32, // 53: tessera.v1.Admin.ProbeArchive:output_type -> tessera.v1.ProbeArchiveResponse
+	34, // 54: tessera.v1.Admin.CutNow:output_type -> tessera.v1.CutNowResponse
+	36, // 55: tessera.v1.Admin.WriteBase:output_type -> tessera.v1.WriteBaseResponse
+	4,  // 56: tessera.v1.Gateway.Tunnel:output_type -> tessera.v1.TunnelResponse
+	43, // [43:57] is the sub-list for method output_type
+	29, // [29:43] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_tessera_v1_admin_proto_init() }
@@ -3616,7 +4283,7 @@ func file_tessera_v1_admin_proto_init() {
 	}
 	file_tessera_v1_admin_proto_msgTypes[10].OneofWrappers = []any{}
 	file_tessera_v1_admin_proto_msgTypes[14].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[22].OneofWrappers = []any{
+	file_tessera_v1_admin_proto_msgTypes[25].OneofWrappers = []any{
 		(*ChangeRequest_Move)(nil),
 		(*ChangeRequest_Cancel)(nil),
 		(*ChangeRequest_Split)(nil),
@@ -3629,9 +4296,11 @@ func file_tessera_v1_admin_proto_init() {
 		(*ChangeRequest_Condemn)(nil),
 		(*ChangeRequest_Disown)(nil),
 		(*ChangeRequest_Finalize)(nil),
+		(*ChangeRequest_StartBackup)(nil),
+		(*ChangeRequest_StopBackup)(nil),
 	}
-	file_tessera_v1_admin_proto_msgTypes[24].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[25].OneofWrappers = []any{
+	file_tessera_v1_admin_proto_msgTypes[35].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[36].OneofWrappers = []any{
 		(*OverruleRequest_TrustDisk)(nil),
 		(*OverruleRequest_Resume)(nil),
 		(*OverruleRequest_TrustReboot)(nil),
@@ -3640,15 +4309,15 @@ func file_tessera_v1_admin_proto_init() {
 		(*OverruleRequest_TrustLife)(nil),
 		(*OverruleRequest_KeepRows)(nil),
 	}
-	file_tessera_v1_admin_proto_msgTypes[35].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[39].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[46].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[50].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessera_v1_admin_proto_rawDesc), len(file_tessera_v1_admin_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   42,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

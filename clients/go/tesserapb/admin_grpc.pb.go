@@ -19,16 +19,19 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_Identify_FullMethodName = "/tessera.v1.Admin/Identify"
-	Admin_Found_FullMethodName    = "/tessera.v1.Admin/Found"
-	Admin_Routing_FullMethodName  = "/tessera.v1.Admin/Routing"
-	Admin_Status_FullMethodName   = "/tessera.v1.Admin/Status"
-	Admin_Report_FullMethodName   = "/tessera.v1.Admin/Report"
-	Admin_Stuck_FullMethodName    = "/tessera.v1.Admin/Stuck"
-	Admin_Change_FullMethodName   = "/tessera.v1.Admin/Change"
-	Admin_Confirm_FullMethodName  = "/tessera.v1.Admin/Confirm"
-	Admin_Overrule_FullMethodName = "/tessera.v1.Admin/Overrule"
-	Admin_Compare_FullMethodName  = "/tessera.v1.Admin/Compare"
+	Admin_Identify_FullMethodName     = "/tessera.v1.Admin/Identify"
+	Admin_Found_FullMethodName        = "/tessera.v1.Admin/Found"
+	Admin_Routing_FullMethodName      = "/tessera.v1.Admin/Routing"
+	Admin_Status_FullMethodName       = "/tessera.v1.Admin/Status"
+	Admin_Report_FullMethodName       = "/tessera.v1.Admin/Report"
+	Admin_Stuck_FullMethodName        = "/tessera.v1.Admin/Stuck"
+	Admin_Change_FullMethodName       = "/tessera.v1.Admin/Change"
+	Admin_Confirm_FullMethodName      = "/tessera.v1.Admin/Confirm"
+	Admin_Overrule_FullMethodName     = "/tessera.v1.Admin/Overrule"
+	Admin_Compare_FullMethodName      = "/tessera.v1.Admin/Compare"
+	Admin_ProbeArchive_FullMethodName = "/tessera.v1.Admin/ProbeArchive"
+	Admin_CutNow_FullMethodName       = "/tessera.v1.Admin/CutNow"
+	Admin_WriteBase_FullMethodName    = "/tessera.v1.Admin/WriteBase"
 )
 
 // AdminClient is the client API for Admin service.
@@ -45,6 +48,9 @@ type AdminClient interface {
 	Confirm(ctx context.Context, in *ConfirmRequest, opts ...grpc.CallOption) (*ConfirmResponse, error)
 	Overrule(ctx context.Context, in *OverruleRequest, opts ...grpc.CallOption) (*OverruleResponse, error)
 	Compare(ctx context.Context, in *CompareRequest, opts ...grpc.CallOption) (*CompareResponse, error)
+	ProbeArchive(ctx context.Context, in *ProbeArchiveRequest, opts ...grpc.CallOption) (*ProbeArchiveResponse, error)
+	CutNow(ctx context.Context, in *CutNowRequest, opts ...grpc.CallOption) (*CutNowResponse, error)
+	WriteBase(ctx context.Context, in *WriteBaseRequest, opts ...grpc.CallOption) (*WriteBaseResponse, error)
 }
 
 type adminClient struct {
@@ -155,6 +161,36 @@ func (c *adminClient) Compare(ctx context.Context, in *CompareRequest, opts ...g
 	return out, nil
 }
 
+func (c *adminClient) ProbeArchive(ctx context.Context, in *ProbeArchiveRequest, opts ...grpc.CallOption) (*ProbeArchiveResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ProbeArchiveResponse)
+	err := c.cc.Invoke(ctx, Admin_ProbeArchive_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) CutNow(ctx context.Context, in *CutNowRequest, opts ...grpc.CallOption) (*CutNowResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CutNowResponse)
+	err := c.cc.Invoke(ctx, Admin_CutNow_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) WriteBase(ctx context.Context, in *WriteBaseRequest, opts ...grpc.CallOption) (*WriteBaseResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteBaseResponse)
+	err := c.cc.Invoke(ctx, Admin_WriteBase_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -169,6 +205,9 @@ type AdminServer interface {
 	Confirm(context.Context, *ConfirmRequest) (*ConfirmResponse, error)
 	Overrule(context.Context, *OverruleRequest) (*OverruleResponse, error)
 	Compare(context.Context, *CompareRequest) (*CompareResponse, error)
+	ProbeArchive(context.Context, *ProbeArchiveRequest) (*ProbeArchiveResponse, error)
+	CutNow(context.Context, *CutNowRequest) (*CutNowResponse, error)
+	WriteBase(context.Context, *WriteBaseRequest) (*WriteBaseResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -208,6 +247,15 @@ func (UnimplementedAdminServer) Overrule(context.Context, *OverruleRequest) (*Ov
 }
 func (UnimplementedAdminServer) Compare(context.Context, *CompareRequest) (*CompareResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Compare not implemented")
+}
+func (UnimplementedAdminServer) ProbeArchive(context.Context, *ProbeArchiveRequest) (*ProbeArchiveResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ProbeArchive not implemented")
+}
+func (UnimplementedAdminServer) CutNow(context.Context, *CutNowRequest) (*CutNowResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CutNow not implemented")
+}
+func (UnimplementedAdminServer) WriteBase(context.Context, *WriteBaseRequest) (*WriteBaseResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method WriteBase not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -410,6 +458,60 @@ func _Admin_Compare_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_ProbeArchive_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ProbeArchiveRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ProbeArchive(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ProbeArchive_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ProbeArchive(ctx, req.(*ProbeArchiveRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_CutNow_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CutNowRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).CutNow(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_CutNow_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).CutNow(ctx, req.(*CutNowRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_WriteBase_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(WriteBaseRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).WriteBase(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_WriteBase_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).WriteBase(ctx, req.(*WriteBaseRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -456,6 +558,18 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Compare",
 			Handler:    _Admin_Compare_Handler,
+		},
+		{
+			MethodName: "ProbeArchive",
+			Handler:    _Admin_ProbeArchive_Handler,
+		},
+		{
+			MethodName: "CutNow",
+			Handler:    _Admin_CutNow_Handler,
+		},
+		{
+			MethodName: "WriteBase",
+			Handler:    _Admin_WriteBase_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

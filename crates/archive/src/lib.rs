@@ -25,7 +25,6 @@ mod notes;
 mod prune;
 mod read;
 mod region;
-mod sums;
 mod verify;
 mod write;
 
@@ -43,6 +42,5 @@ pub use read::feed::{Cursor, Event, Feed, FeedOptions, Transaction};
 pub use read::newest_parts::FoundPart;
 pub use read::windows::Windows;
 pub use region::{Gap, GapKind, Region, cells_of};
-pub use sums::{Logged, absolute_writes};
 pub use verify::Verified;
 pub use write::{PartEnd, PartWriter, Sealed, SliceWriter};

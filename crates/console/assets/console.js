@@ -10,6 +10,8 @@ const PAUSE_MIN_MS = 1000;
 /** Well within the time for which a node goes on gathering after a request. */
 const PAUSE_MAX_MS = 5000;
 const FETCH_TIMEOUT_MS = 20_000;
+/** Above the lag that the longest tick gives. */
+const ARCHIVE_LATE_MS = 90_000;
 const find = document.querySelector("#find");
 
 let picture = null;
@@ -60,18 +62,25 @@ function drawChoice() {
   drawMosaic(picture, isChosen, (range) => point({ range: range?.id }));
 }
 
-function drawSummary({ host, epoch, nodes, ranges, points }) {
+function drawSummary({ host, epoch, nodes, ranges, points, archive }) {
   const now = points.at(-1);
   const having = (health) => ranges.filter((range) => range.health === health).length;
   const [degraded, unavailable] = [having("degraded"), having("unavailable")];
   const down = nodes.filter((node) => !isUp(node));
+  const failing = Object.keys(archive?.failures ?? {}).length;
+  const isLate = archive && (archive.lag_ms ?? Infinity) > ARCHIVE_LATE_MS;
+  const unbased = archive?.ranges_without_base.length;
   const troubles = [
     down.length && (down.length === 1 ? `${down[0].name} is ${down[0].state}` : `${count(down.length, "node")} down`),
     unavailable && `${count(unavailable, "range")} without a majority`,
     degraded && `${count(degraded, "range")} degraded`,
     !unavailable && "every range has a majority",
+    failing && `${count(failing, "node")} cannot write to the archive`,
+    isLate && `range ${archive.slowest_range} holds back the archive`,
+    unbased && `the archive has no base of ${count(unbased, "range")}`,
   ];
-  if (unavailable || degraded || down.length) say(unavailable ? "unavailable" : "degraded", troubles.filter(Boolean).join(" · "));
+  if (unavailable || degraded || down.length || failing || isLate || unbased)
+    say(unavailable ? "unavailable" : "degraded", troubles.filter(Boolean).join(" · "));
   else say("good", "Every node and range is healthy");
   document.querySelector("#source").textContent = `as ${host} sees it${now ? ` at ${clock(now.at_ms)}` : ""}`;
 
@@ -86,6 +95,7 @@ function drawSummary({ host, epoch, nodes, ranges, points }) {
     figure("Fast path", share == null ? "–" : whole(100 * share), "%"),
     figure("Nodes up", whole(nodes.length - down.length), `of ${whole(nodes.length)}`, down.length ? "degraded" : ""),
     figure("Ranges", whole(ranges.length), moving > 0 && `· ${whole(moving)} moving`),
+    ...(archive ? [figure("Archive lag", archive.lag_ms == null ? "–" : (archive.lag_ms / 1000).toFixed(1), "s", isLate ? "degraded" : "")] : []),
     figure("Epoch", whole(epoch)),
   );
 }

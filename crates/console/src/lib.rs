@@ -3,6 +3,7 @@
 //! All of it is read on demand from counters that the node keeps anyway. A node that nobody looks at
 //! has no thread, timer or connection for it.
 
+mod archive;
 mod exposition;
 mod health;
 mod metrics;
@@ -19,6 +20,7 @@ use tessera_map::Profile;
 use tessera_node::Handle;
 use tessera_server::restrict;
 
+pub use self::archive::ArchiveHealth;
 use self::watch::Watch;
 
 /// The node whose port this is.

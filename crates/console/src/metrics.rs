@@ -14,7 +14,7 @@ use tessera_api::name_of;
 use tessera_map::placement::{outage, stranded};
 use tessera_map::{Health, Map, Member, Range, Standing, Step};
 use tessera_model::{RangeId, Timestamp};
-use tessera_node::{LATENCY_BOUNDS_US, Meters, Space, Traffic, bytes_under};
+use tessera_node::{ArchiveStatus, LATENCY_BOUNDS_US, Meters, Space, Traffic, bytes_under};
 use tessera_protocol::disk::Headroom;
 use tessera_protocol::report::{ClockReport, Condition, Report, Stuck};
 use tessera_server::{LogWriter, process};
@@ -29,15 +29,17 @@ const QUIET_PEERS_MAX: usize = 16;
 
 pub async fn scrape(State(host): State<Host>) -> impl IntoResponse {
     let (report, stuck) = (host.node.report().await, host.node.stuck(STUCK_MAX).await);
+    let archived = host.node.archive_status().await;
     // The thread that called also talks to clients, and must not wait for a disk or walk a large map.
-    let text = tessera_access::on_own_thread("metrics", move || render(&host, &report, &stuck)).await;
+    let text =
+        tessera_access::on_own_thread("metrics", move || render(&host, &report, &stuck, archived)).await;
     text.map(|text| ([(header::CONTENT_TYPE, CONTENT_TYPE)], text)).map_err(|error| {
         let advice = format!("no thread could be made for this scrape: {error}; raise the node's limits\n");
         (StatusCode::SERVICE_UNAVAILABLE, advice)
     })
 }
 
-fn render(host: &Host, report: &Report, stuck: &[Stuck]) -> String {
+fn render(host: &Host, report: &Report, stuck: &[Stuck], archived: Option<ArchiveStatus>) -> String {
     let mut out = Exposition::default();
     let identity =
         [("node", &*host.profile.name), ("zone", &host.profile.zone), ("version", env!("CARGO_PKG_VERSION"))];
@@ -70,6 +72,7 @@ fn render(host: &Host, report: &Report, stuck: &[Stuck]) -> String {
         cluster(&mut out, &map, report);
         time(&mut out, &map, report.clock);
     }
+    archive(&mut out, archived);
     connections(&mut out, host);
     runtime(&mut out, host.node.meters());
     let headroom = host.node.headroom();
@@ -259,6 +262,25 @@ fn flagged_unavailable(map: &Map) -> BTreeSet<RangeId> {
     let absent = map.unsettled_members().filter(|member| !is_up(member.id));
     let ranges = absent.flat_map(|member| map.held_by(member.id));
     ranges.filter(|range| !has_majority(range)).map(|range| range.id).collect()
+}
+
+fn archive(out: &mut Exposition, status: Option<ArchiveStatus>) {
+    out.gauge("tessera_archive_set", "Whether the map names an archive.").value(u8::from(status.is_some()));
+    let ArchiveStatus { failure, log_bytes, spans, .. } = status.unwrap_or_default();
+    out.gauge(
+        "tessera_archive_lag_seconds",
+        "How old the newest archived time is, in the slowest of this node's ranges.",
+    )
+    .value(spans.iter().map(|span| span.lag).max().unwrap_or_default().as_secs_f64());
+    out.gauge(
+        "tessera_archive_ranges_without_base",
+        "Ranges that this node ships, and that need a new base.",
+    )
+    .value(spans.iter().filter(|span| span.duty.ships && span.base.is_none()).count());
+    out.gauge("tessera_archive_failing", "Whether the node's last try to write to the archive failed.")
+        .value(u8::from(failure.is_some()));
+    out.gauge("tessera_archive_log_bytes", "What the writes that may not be archived yet take of the disk.")
+        .value(log_bytes);
 }
 
 fn connections(out: &mut Exposition, host: &Host) {

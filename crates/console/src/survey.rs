@@ -22,6 +22,7 @@ use self::activity::Activity;
 use self::nodes::NodeView;
 use self::ranges::{MoveView, RangeView};
 use self::timeline::Timeline;
+use crate::ArchiveHealth;
 
 /// Moves that are shown with their details. The mosaic marks them all.
 const MOVES_MAX: usize = 50;
@@ -39,6 +40,7 @@ pub struct Picture<'a> {
     ranges: Vec<RangeView>,
     /// Oldest first.
     moves: Vec<MoveView>,
+    archive: Option<ArchiveHealth>,
     #[serde(flatten)]
     timeline: &'a Timeline,
 }
@@ -79,10 +81,20 @@ impl Survey {
         let at_ms = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis();
         self.timeline.extend(at_ms, &round, &nodes);
 
+        let archive = ArchiveHealth::of(map, heard.values().map(|(_, report)| report));
         self.earlier.extend(heard);
         self.earlier.retain(|&node, _| map.is_present(node));
         let (host, timeline) = (&self.host, &self.timeline);
-        Picture { host, epoch: map.epoch().0, period_ms: period.as_millis(), nodes, ranges, moves, timeline }
+        Picture {
+            host,
+            epoch: map.epoch().0,
+            period_ms: period.as_millis(),
+            nodes,
+            ranges,
+            moves,
+            archive,
+            timeline,
+        }
     }
 }
 

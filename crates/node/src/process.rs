@@ -10,7 +10,7 @@ use tracing::{debug, info, warn};
 use crate::folder::DataFolder;
 use crate::inbox::Inbox;
 use crate::peers::Peers;
-use crate::{Meters, Options};
+use crate::{Archiver, Meters, Options};
 
 pub struct Process {
     /// Runs the driver on the core thread, and the connections to peers.
@@ -21,6 +21,7 @@ pub struct Process {
     pub peers: Peers<Inbox>,
     pub map: watch::Sender<Option<Map>>,
     pub meters: Arc<Meters>,
+    pub archiver: Arc<Archiver>,
 }
 
 impl Process {

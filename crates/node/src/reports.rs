@@ -84,7 +84,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn callers_who_stay_and_callers_who_hang_up_order_one_report_between_them() {
         let inbox = Arc::new(Inbox::new(&Limits::default()));
-        let node = Handle::new(inbox.clone(), watch::channel(None).1, Arc::default());
+        let node = Handle::new(inbox.clone(), watch::channel(None).1, Arc::default(), Arc::default());
         inbox.open();
         for _ in 0..100 {
             assert!(timeout(Duration::from_millis(1), node.report()).await.is_err());

@@ -1,6 +1,9 @@
 //! `tessera backup`, and what it shares with `export`, `feed` and `import`.
 
 mod access;
+mod control;
+mod health;
+mod restorable;
 pub mod time;
 mod upkeep;
 
@@ -9,11 +12,40 @@ use std::time::Duration;
 use anyhow::Result;
 
 pub use self::access::{Access, Counts, Source, exit_of, to_stdout};
+pub use self::health::{ArchiveStatus, warn_of_unshipped_writes};
 use crate::common::Common;
 
 /// Back the cluster up continuously to a folder or a bucket, and look after that archive
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Have the nodes write all rows, and from then on every write, to an archive
+    ///
+    /// Each node must accept the URL (`serve --archives`), and takes its keys from its own AWS_* variables. A folder must
+    /// be one that all nodes share. Returns once the archive can restore the present moment.
+    #[command(
+        after_help = "Examples:\n  tessera backup start --to s3://backups/ledger\n  tessera backup start --to file:///mnt/archive"
+    )]
+    Start {
+        /// The archive: file:///FOLDER, or s3://BUCKET/PREFIX
+        #[arg(long, value_name = "URL")]
+        to: String,
+        /// How often each node ships an object [default: 1s, or as it is]
+        #[arg(long, value_name = "DURATION", value_parser = parse_tick)]
+        tick: Option<Duration>,
+        /// Nodes that need not show that they reach the archive
+        #[arg(long, value_name = "NAME", value_delimiter = ',')]
+        without: Vec<String>,
+    },
+    /// Write nothing more to the archive, which stays as it is
+    #[command(after_help = "Example:\n  tessera backup stop")]
+    Stop,
+    /// Wait until the archive has all that was answered so far, and print a time that has it
+    #[command(after_help = "Example:\n  tessera backup now --json")]
+    Now {
+        /// Also write all rows anew, so that older objects can be pruned
+        #[arg(long)]
+        base: bool,
+    },
     /// Read all of an archive, and show the times that it can restore
     ///
     /// Checks every checksum, that the writes leave no gap, that objects agree where they overlap, and that each base
@@ -36,7 +68,17 @@ pub enum Command {
 
 pub async fn run(command: Command, common: &Common) -> Result<()> {
     match command {
+        Command::Start { to, tick, without } => control::start(&to, tick, &without, common).await,
+        Command::Stop => control::stop(common).await,
+        Command::Now { base } => control::now(base, common).await,
         Command::Verify(source) => upkeep::verify(source, common).await,
         Command::Prune { keep, source } => upkeep::prune(source, keep, common).await,
     }
+}
+
+fn parse_tick(text: &str) -> Result<Duration, &'static str> {
+    let fits = |tick: &Duration| {
+        (10..=60_000).contains(&tick.as_millis()) && tick.subsec_nanos().is_multiple_of(1_000_000)
+    };
+    humantime::parse_duration(text).ok().filter(fits).ok_or("give whole milliseconds from 10ms to 1m")
 }

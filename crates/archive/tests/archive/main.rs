@@ -6,6 +6,5 @@ mod histories;
 mod model;
 mod rules;
 mod s3;
-mod sums;
 mod support;
 mod writers;

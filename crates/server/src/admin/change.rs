@@ -5,11 +5,19 @@ use std::hash::{BuildHasher, RandomState};
 use tessera_api::{Invalid, checked_key, pb};
 use tessera_map::{Change, ClusterVersion, Map, Reason};
 use tessera_model::{Epoch, NodeId, RangeId};
+use tessera_node::ArchiveAccess;
 use tonic::Status;
+
+use super::archive;
 
 const DESCRIPTION_CHARACTERS_MAX: usize = 512;
 
-pub fn resolve(map: &Map, request: pb::ChangeRequest, has_tls: bool) -> Result<Change, Status> {
+pub fn resolve(
+    map: &Map,
+    request: pb::ChangeRequest,
+    has_tls: bool,
+    archives: &ArchiveAccess,
+) -> Result<Change, Status> {
     use pb::change_request::Change as Asked;
     Ok(match request.change.ok_or_else(|| Invalid::new("change", "is missing; set one"))? {
         Asked::Move(pb::MoveRange { range, from, to, for_merge }) => {
@@ -34,6 +42,8 @@ pub fn resolve(map: &Map, request: pb::ChangeRequest, has_tls: bool) -> Result<C
         Asked::Condemn(node) => Change::Condemn(NodeId(node)),
         Asked::Finalize(it) => Change::Finalize { version: it.version, last_node: NodeId(it.last_node) },
         Asked::Disown(node) => Change::Disown(NodeId(node)),
+        Asked::StartBackup(to) => Change::Archive(Some(archive::destination(map, archives, &to)?)),
+        Asked::StopBackup(_) => Change::Archive(None),
         Asked::Configure(change) => Change::Configure(change.into()),
         Asked::VerifyAllWrites(_) if map.version() < ClusterVersion::V8 => {
             return Err(Status::failed_precondition("that setting needs cluster version 8"));
@@ -57,6 +67,8 @@ pub fn describe(request: &pb::ChangeRequest) -> String {
         Some(Asked::Disown(node)) => format!("node disown --force, which replaces member {node}"),
         Some(Asked::Finalize(it)) => format!("upgrade finalize, to version {}", it.version),
         Some(Asked::VerifyAllWrites(is_on)) => format!("settings --verify-all-writes {is_on}"),
+        Some(Asked::StartBackup(to)) => archive::describe(to),
+        Some(Asked::StopBackup(_)) => "backup stop".into(),
         Some(other) => format!("{other:?}"),
         None => "nothing".into(),
     };

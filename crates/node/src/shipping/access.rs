@@ -1,0 +1,93 @@
+//! Which archives a node may write to, and the check that all nodes find the same one at a URL.
+
+use tessera_archive::{Archive, Location, NoteKind, Options};
+use tessera_map::{Destination, Map};
+use tessera_protocol::disk::is_outcome_row;
+
+/// The period of a new archive, in ticks.
+pub(super) const PERIOD_TICKS: u32 = 300;
+
+/// The keys come from the node's environment.
+#[derive(Clone, Debug, Default)]
+pub struct ArchiveAccess {
+    /// An archive must lie within one of these, so that no administrator alone can have rows sent, or files written, elsewhere.
+    /// If there are none, a node of `tessera dev` accepts any archive.
+    pub accepted: Vec<Location>,
+    /// As in [`Options`].
+    pub uses_machine_role: bool,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ShippingError {
+    #[error(transparent)]
+    Archive(#[from] tessera_archive::Error),
+    #[error("the node does not accept {0}; add that URL, or one above it, to its --archives")]
+    NotAccepted(String),
+    #[error(
+        "{0} lacks what another node has just written there; give all nodes the same bucket, or one shared folder"
+    )]
+    NotShared(String),
+    #[error(
+        "the archive's notes/settings tell of a removed node that this node's map does not; \
+         if that lasts, it is cut off from the cluster, or was given a false map"
+    )]
+    MissedRemoval,
+}
+
+impl ArchiveAccess {
+    /// `None` unless the URL is valid, and so free of secrets.
+    pub fn spell(url: &str) -> Option<String> {
+        url.parse::<Location>().ok().map(|location| location.to_string())
+    }
+
+    /// Returns the URL in the spelling that the map keeps.
+    pub fn accept(&self, map: &Map, url: &str) -> Result<String, ShippingError> {
+        let location: Location = url.parse()?;
+        let is_accepted = self.accepted.iter().any(|outer| location.is_within(outer))
+            || self.accepted.is_empty() && map.settings().development;
+        if is_accepted {
+            Ok(location.to_string())
+        } else {
+            Err(ShippingError::NotAccepted(location.to_string()))
+        }
+    }
+
+    /// It begins no archive, which on a machine that lacks the mount would be one of its own.
+    pub(super) fn open(&self, map: &Map, to: &Destination) -> Result<Archive, ShippingError> {
+        Ok(Archive::open(&self.accept(map, &to.url)?, self.options(to))?.of_cluster(map.cluster())?)
+    }
+
+    /// The first node begins the archive if there is none, and writes the nonce. Each other reads it, and writes it again.
+    pub(super) fn probe(
+        &self,
+        map: &Map,
+        to: &Destination,
+        nonce: u64,
+        is_first: bool,
+    ) -> Result<(), ShippingError> {
+        let url = self.accept(map, &to.url)?;
+        let archive = if is_first {
+            Archive::create(&url, map.cluster(), self.options(to))?
+        } else {
+            match self.open(map, to) {
+                Ok(archive) if archive.notes(NoteKind::Probe)?.iter().any(|it| it.number == nonce) => archive,
+                Ok(_) | Err(ShippingError::Archive(tessera_archive::Error::NoArchive { .. })) => {
+                    return Err(ShippingError::NotShared(url));
+                }
+                Err(error) => return Err(error),
+            }
+        };
+        Ok(archive.put_note(NoteKind::Probe, nonce, &[]).map(drop)?)
+    }
+
+    fn options(&self, to: &Destination) -> Options {
+        Options {
+            uses_machine_role: self.uses_machine_role,
+            object_memory_bytes: usize::MAX,
+            period: to.tick.saturating_mul(PERIOD_TICKS),
+            // All of a node's work is tried again anyway, and another holder may have done it by then.
+            retry_for: std::time::Duration::from_secs(2),
+            ..Options::new(is_outcome_row)
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! What the archive keeps of the map, for a restore. It also stops a node that has missed a removal.
+//!
+//! The removed node may have given that one a false map, under which it would ship false slices.
+
+use std::time::{Duration, Instant};
+
+use serde::Serialize;
+use tessera_archive::{Archive, NoteKind};
+use tessera_map::{Map, Settings};
+use tessera_model::Epoch;
+
+use super::ShippingError;
+
+/// A listing before each object would double a node's requests.
+const CHECKED_EVERY: Duration = Duration::from_secs(10);
+/// A note's number is the count of removals, and below that the epoch.
+const EPOCH_BITS: u32 = 40;
+
+/// It is stored as JSON, so fields may be added. A removed node may still read the archive, so no seal is among them.
+#[derive(Serialize)]
+struct Kept<'a> {
+    settings: &'a Settings,
+    verify_all_writes: bool,
+    removed_names: Vec<&'a str>,
+}
+
+#[derive(Default)]
+pub struct SettingsNote {
+    /// Under the map of this epoch.
+    content: (Epoch, Vec<u8>),
+    checked_at: Option<Instant>,
+}
+
+impl SettingsNote {
+    /// Makes the next check ask the archive.
+    pub fn doubt(&mut self) {
+        self.checked_at = None;
+    }
+
+    /// Fails if the archive knows of more removals than this map. Brings its note up to date if the map is newer.
+    pub fn check(&mut self, archive: &Archive, map: &Map) -> Result<(), ShippingError> {
+        if self.content.0 != map.epoch() {
+            let (_, earlier) = std::mem::replace(&mut self.content, (map.epoch(), encode(map)));
+            self.checked_at.take_if(|_| earlier != self.content.1);
+        }
+        if self.checked_at.is_some_and(|at| at.elapsed() < CHECKED_EVERY) {
+            return Ok(());
+        }
+        let (began, number) = (Instant::now(), map.removals() << EPOCH_BITS | map.epoch().0);
+        match archive.notes(NoteKind::Settings)?.pop() {
+            Some(note) if note.number >> EPOCH_BITS > map.removals() => {
+                return Err(ShippingError::MissedRemoval);
+            }
+            Some(note) if note.number >= number => {}
+            Some(note)
+                if note.number >> EPOCH_BITS == map.removals()
+                    && archive.note(note).is_ok_and(|content| *content == self.content.1) => {}
+            _ => _ = archive.put_note(NoteKind::Settings, number, &self.content.1)?,
+        }
+        self.checked_at = Some(began);
+        Ok(())
+    }
+}
+
+fn encode(map: &Map) -> Vec<u8> {
+    let (settings, removed_names) = (map.settings(), map.removed_names().collect());
+    let kept = Kept { settings, verify_all_writes: map.verifies_all_writes(), removed_names };
+    serde_json::to_vec(&kept).expect("it has only names and numbers")
+}
+
+#[cfg(test)]
+mod tests {
+    use tessera_archive::Options;
+    use tessera_map::{Candidate, Change, Profile};
+    use tessera_model::{ClusterId, NodeId, Span};
+
+    use super::*;
+
+    #[test]
+    fn a_removal_is_archived_without_its_seal_and_stops_a_node_that_missed_it() {
+        const SEAL: u64 = 987_654_321_123;
+        let founder = |token| {
+            let [peer_address, client_address, http_address] = [(); 3].map(|()| format!("a{token}").into());
+            let profile = Profile {
+                name: format!("n{token}"),
+                zone: "z".into(),
+                peer_address,
+                client_address,
+                http_address,
+            };
+            Candidate { profile, token }
+        };
+        let layout = [Span::data(), Span::system()].map(|span| (span, (1..=3).map(NodeId).collect()));
+        let before =
+            Map::found(ClusterId(1), Settings::default(), (1..=4).map(founder).collect(), layout.into());
+        let removal = Change::Revoke { name: "n4".into(), member: Some(NodeId(4)), seal: Some(SEAL) };
+        let after = before.advance(&before.draft([&removal]).0.unwrap()).unwrap();
+        let folder = tempfile::tempdir().unwrap();
+        let url = format!("file://{}", folder.path().display());
+        let archive = Archive::create(&url, ClusterId(1), Options::new(|_| true)).unwrap();
+
+        let [mut deceived, mut informed] = [(); 2].map(|()| SettingsNote::default());
+        deceived.check(&archive, &before).unwrap();
+        informed.check(&archive, &before).unwrap();
+        informed.check(&archive, &after).unwrap();
+        deceived.doubt();
+        for _try in 0..2 {
+            assert!(matches!(deceived.check(&archive, &before), Err(ShippingError::MissedRemoval)));
+        }
+        let [_, newest] = archive.notes(NoteKind::Settings).unwrap()[..] else {
+            panic!("there are not two notes")
+        };
+        let text = String::from_utf8(archive.note(newest).unwrap().to_vec()).unwrap();
+        assert!(text.contains(r#""removed_names":["n4"]"#) && !text.contains(&SEAL.to_string()), "{text}");
+    }
+}

@@ -1,0 +1,87 @@
+//! Carries out the protocol's orders, each with one object, and has the small ones joined later.
+
+use std::sync::mpsc::{Receiver, SyncSender};
+
+use tessera_archive::{Archive, Joiner, Receipt, Write};
+use tessera_model::{Span, Timestamp};
+use tessera_protocol::backup::{Ending, Order, Region};
+
+use super::access::PERIOD_TICKS;
+use super::settings::SettingsNote;
+use super::{Job, Link, ShippingError};
+use crate::Meter;
+
+/// Further objects are left as they are.
+pub const RECEIPTS_MAX: usize = 1024;
+/// A range that was resumed leaves a gap in the slices, so no object needs a mark for that.
+pub const NEVER_RESUMED: Timestamp = Timestamp(0);
+
+struct Shipper<'a> {
+    link: &'a Link,
+    receipts: SyncSender<Receipt>,
+    settings: SettingsNote,
+    /// Those of the last object.
+    spans: Vec<Span>,
+}
+
+pub(super) fn ship(link: &Link, orders: Receiver<Order>, receipts: SyncSender<Receipt>) {
+    let mut shipper = Shipper { link, receipts, settings: SettingsNote::default(), spans: vec![] };
+    for order in orders {
+        let done = link.note(Job::Slices, shipper.carry_out(&order));
+        let (regions, end) = done.unwrap_or((vec![], Ending::Failed));
+        link.end_order(regions, end);
+    }
+}
+
+impl<'a> Shipper<'a> {
+    fn open(&self) -> Result<&'a Archive, ShippingError> {
+        let link = self.link;
+        let Some(archive) = link.archive.get() else {
+            let archive = link.access.open(&link.map(), &link.destination())?;
+            return Ok(link.archive.get_or_init(|| archive));
+        };
+        Ok(archive)
+    }
+
+    fn carry_out(&mut self, order: &Order) -> Result<(Vec<Region>, Ending), ShippingError> {
+        let (link, archive) = (self.link, self.open());
+        let period = archive.as_ref().map_or(order.tick * PERIOD_TICKS, |archive| archive.period());
+        // Even without an archive, since this also trims what other holders have shipped.
+        let Some(shipment) = link.with_log(|log| log.slices(order, period)) else {
+            return Ok((vec![], Ending::Failed));
+        };
+        let (archive, end) = (archive?, if shipment.has_more { Ending::More } else { Ending::Done });
+        let regions: Vec<_> = shipment.slices.iter().map(|slice| slice.region.clone()).collect();
+        if regions.is_empty() {
+            return Ok((regions, end));
+        }
+        // A node that has been deceived finds its peers late, and steps in for them.
+        if !regions.iter().map(|region| &region.span).eq(&self.spans) {
+            self.spans = regions.iter().map(|region| region.span.clone()).collect();
+            self.settings.doubt();
+        }
+        self.settings.check(archive, &link.map())?;
+
+        let mut object = archive.slice_writer(link.origin());
+        for slice in shipment.slices {
+            let Region { span, times } = slice.region;
+            let writes =
+                slice.writes.into_iter().map(|(version, cell, value)| Write { version, cell, value });
+            object.add(tessera_archive::Region { span, times }, NEVER_RESUMED, writes)?;
+        }
+        let mut object = object.finish()?;
+        archive.put(&mut object)?;
+        link.meters.add(Meter::ArchivedSliceBytes, object.bytes());
+        _ = self.receipts.try_send(object.receipt());
+        Ok((regions, end))
+    }
+}
+
+pub(super) fn join(link: &Link, receipts: Receiver<Receipt>) {
+    let mut joiner = Joiner::default();
+    for receipt in receipts {
+        if let Err(error) = joiner.add(link.archive.get().expect("an object was stored in it"), receipt) {
+            tracing::warn!(%error, "some small objects stay in the archive, which only slows its readers");
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! The calls behind `tessera backup`.
+
+use std::time::Duration;
+
+use tessera_api::pb;
+use tessera_map::{ClusterVersion, Destination, Map};
+use tessera_node::{ArchiveAccess, ArchiveStatus, Handle, ShippingError, SpanStatus};
+use tonic::Status;
+
+pub fn destination(map: &Map, access: &ArchiveAccess, asked: &pb::Archive) -> Result<Destination, Status> {
+    let tick = Duration::from_millis(asked.tick_ms.into());
+    if map.version() < ClusterVersion::V8 {
+        return Err(Status::failed_precondition(
+            "an archive needs cluster version 8; see `tessera upgrade status`",
+        ));
+    } else if !Destination::TICKS.contains(&tick) {
+        return Err(Status::invalid_argument(format!("the tick must lie in {:?}", Destination::TICKS)));
+    }
+    Ok(Destination { url: access.accept(map, &asked.url).map_err(refusal)?, tick })
+}
+
+/// For the audit log. A URL that is not valid may have keys in it.
+pub fn describe(asked: &pb::Archive) -> String {
+    let url = ArchiveAccess::spell(&asked.url).unwrap_or("(not a valid URL)".into());
+    format!("backup start --to {url} --tick {}ms", asked.tick_ms)
+}
+
+fn refusal(error: ShippingError) -> Status {
+    Status::failed_precondition(error.to_string())
+}
+
+pub async fn probe(node: Handle, map: Map, request: pb::ProbeArchiveRequest) -> Result<(), Status> {
+    let to = destination(&map, &node.archiver().access, &request.archive.unwrap_or_default())?;
+    let work = move || node.archiver().probe(&map, &to, request.nonce, request.first);
+    tessera_access::on_own_thread("ship-probe", work).await?.map_err(refusal)
+}
+
+pub async fn now(node: &Handle, map: &Map) -> Result<pb::CutNowResponse, Status> {
+    if map.archive().is_none() {
+        return Err(Status::failed_precondition("the node's map names no archive"));
+    }
+    let at = node.now().await.map_err(super::not_running)?.map_err(|spans| {
+        let ranges = spans.iter().flat_map(|span| map.ranges_over(span)).take(8);
+        let ranges: Vec<_> = ranges.map(|range| range.id.to_string()).collect();
+        Status::unavailable(format!("no majority answers in ranges {}", ranges.join(", ")))
+    })?;
+    Ok(pb::CutNowResponse { at: at.0 })
+}
+
+pub fn report(ArchiveStatus { since, failure, spans, .. }: ArchiveStatus) -> pb::ArchiveReport {
+    let span = |SpanStatus { duty, lag, base }| pb::ArchivedSpan {
+        range: duty.range.0,
+        start: duty.span.start.to_vec().into(),
+        end: duty.span.end.to_vec().into(),
+        until: duty.archived.unwrap_or_default().end.0,
+        lag_ms: lag.as_millis() as u64,
+        resolved: duty.resolved.0,
+        base: base.map(|base| pb::Base {
+            from: base.times.start.0,
+            to: base.times.end.0,
+            writer: base.writer.0,
+        }),
+    };
+    pb::ArchiveReport {
+        since: since.0,
+        failure: failure.unwrap_or_default(),
+        spans: spans.into_iter().map(span).collect(),
+    }
+}

@@ -1,0 +1,143 @@
+//! Waits until the archive can restore a cut that has all that was answered so far.
+//!
+//! The ranges' majorities give a time. Each holder reports from when to when its ranges can be restored. A base may end
+//! after that time, and any later cut will do as well, so the result is the earliest that all keys have.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use tessera_api::pb;
+use tessera_console::ArchiveHealth;
+use tessera_map::{Map, Range};
+use tessera_model::{Epoch, NodeId, RangeId, Timestamp};
+use tonic::Code;
+
+use super::health::failures;
+use crate::cluster::{Cluster, PATIENCE, ask};
+use crate::exit::Exit;
+use crate::output::{note, some_of};
+
+/// Longer than a node waits for the ranges.
+const NOW_PATIENCE: Duration = Duration::from_secs(15);
+const ASKED_EVERY: Duration = Duration::from_millis(100);
+const SHOWN_EVERY: Duration = Duration::from_secs(5);
+
+/// What a node says of a range.
+type Word<'a> = (NodeId, &'a pb::ArchivedSpan);
+
+pub async fn wait_until_restorable(cluster: &mut Cluster, new_base: bool) -> Result<Timestamp> {
+    let none = || Exit::Refused.because("the cluster has no archive; set one with `tessera backup start`");
+    let since = cluster.map.archive().ok_or_else(none)?.since;
+    let now = ask_now(cluster, since).await?;
+    let base_from = if new_base { now } else { 0 };
+    let (mut writers, mut shown_at) = (HashMap::new(), Instant::now());
+    loop {
+        let (began, reports) = (Instant::now(), cluster.reports(|_| true).await);
+        let (mut at, mut until, mut unbased) = (now, (u64::MAX, RangeId(0)), vec![]);
+        for range in cluster.map.ranges().filter(|range| !range.is_system()) {
+            let word_of = |node| {
+                let archive =
+                    reports.get(&node)?.archive.as_ref().filter(|archive| archive.since == since.0)?;
+                let has_its_keys = |span: &&pb::ArchivedSpan| {
+                    *span.start == *range.span.start && *span.end == *range.span.end
+                };
+                Some((node, archive.spans.iter().find(has_its_keys)?))
+            };
+            let words: Vec<_> = range.holders().into_iter().filter_map(word_of).collect();
+            let windows = words.iter().filter_map(|(_, span)| {
+                Some((span.base.filter(|base| base.from >= base_from)?.to, span.until))
+            });
+            match windows.max_by_key(|&(_, end)| end) {
+                Some((start, end)) => (at, until) = (at.max(start), until.min((end, range.id))),
+                None => {
+                    unbased.push(range.id);
+                    if new_base {
+                        order_base(&cluster.map, range, &words, now, &mut writers).await;
+                    }
+                }
+            }
+        }
+        if unbased.is_empty() && at <= until.0 {
+            return Ok(Timestamp(at));
+        }
+        if shown_at.elapsed() >= SHOWN_EVERY {
+            shown_at = Instant::now();
+            match unbased.len() {
+                0 => note(format_args!("waiting for the writes of range {}", until.1)),
+                left => note(format_args!("waiting for {left} bases, of ranges {}", some_of(unbased))),
+            }
+            ArchiveHealth::of(&cluster.map, reports.values()).iter().filter_map(failures).for_each(note);
+        }
+        tokio::time::sleep(ASKED_EVERY + began.elapsed().min(SHOWN_EVERY)).await;
+        refresh(cluster, since, reports.values().map(|report| report.epoch).max()).await?;
+    }
+}
+
+/// Goes on to a newer map if some node has one, and fails unless that names the same archive.
+async fn refresh(cluster: &mut Cluster, since: Epoch, newest: Option<u64>) -> Result<()> {
+    if newest > Some(cluster.map.epoch().0) {
+        cluster.follow().await;
+    }
+    let same = cluster.map.archive().filter(|setting| setting.since == since);
+    same.map(drop)
+        .ok_or_else(|| Exit::Declined.because("the backup was stopped meanwhile, or given another archive"))
+}
+
+async fn ask_now(cluster: &mut Cluster, since: Epoch) -> Result<u64> {
+    loop {
+        let reports = cluster.reports(|_| true).await;
+        let serving = reports.iter().filter(|(_, report)| report.serving && report.archive.is_some());
+        let serving: Vec<_> = serving.filter_map(|(&node, _)| cluster.map.member(node)).collect();
+        if let Some(member) = fastrand::choice(serving) {
+            let address = &member.profile.client_address;
+            match ask(address, NOW_PATIENCE, async |admin| admin.cut_now(pb::CutNowRequest {}).await).await {
+                Ok(answer) => return Ok(answer.at),
+                Err(status) if status.code() == Code::PermissionDenied => {
+                    return Err(Exit::Denied.because(status.message()));
+                }
+                Err(status) => note(format_args!(
+                    "asking again, since {} found no time: {}",
+                    member.profile.name,
+                    status.message()
+                )),
+            }
+        } else {
+            note("waiting for a node that serves");
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        refresh(cluster, since, reports.values().map(|report| report.epoch).max()).await?;
+    }
+}
+
+/// Keeps to the holder that it has asked for as long as that is fit, and reminds it, since it may have restarted.
+///
+/// It prefers one that did not write the last base, so that verifying the archive compares two replicas.
+async fn order_base(
+    map: &Map,
+    range: &Range,
+    words: &[Word<'_>],
+    from: u64,
+    writers: &mut HashMap<RangeId, (NodeId, Instant)>,
+) {
+    let last = words
+        .iter()
+        .filter_map(|(_, span)| span.base)
+        .max_by_key(|base| base.from)
+        .map(|base| NodeId(base.writer));
+    let asked = writers.get(&range.id).copied();
+    let fit = words.iter().filter(|(_, span)| span.resolved > 0).map(|&(node, _)| node);
+    let Some(writer) =
+        fit.max_by_key(|&node| (asked.is_some_and(|it| it.0 == node), Some(node) != last, fastrand::u32(..)))
+    else {
+        return;
+    };
+    if asked.is_none_or(|(node, at)| node != writer || at.elapsed() >= SHOWN_EVERY)
+        && let Some(member) = map.member(writer)
+    {
+        let request = pb::WriteBaseRequest { range: range.id.0, from };
+        _ = ask(&member.profile.client_address, PATIENCE, async |admin| admin.write_base(request).await)
+            .await;
+        writers.insert(range.id, (writer, Instant::now()));
+    }
+}

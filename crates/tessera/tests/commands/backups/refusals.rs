@@ -1,0 +1,86 @@
+//! Archives that a cluster does not take.
+
+use tessera_api::pb;
+use tessera_api::pb::change_request::Change;
+use tonic::Code;
+
+use super::place::{Place, SECRET};
+use crate::access::connect;
+use crate::harness::{Dev, Process, eventually, strings};
+
+#[tokio::test]
+async fn only_an_administrator_sets_an_archive_and_only_one_that_the_nodes_accept() {
+    let place = Place::folder();
+    let dev = Dev::start(&format!("--nodes 3 --ranges 1 --tls -- --archives s3://other,{}", place.url));
+    dev.certify("read-write wallet --prefix acct/");
+    let archive = pb::Archive { url: place.url.clone(), tick_ms: 1000 };
+    for holder in ["wallet", "n2"] {
+        let tls = tessera_client::Tls::load(dev.certs(holder)).unwrap();
+        let mut admin = tessera_client::admin(&dev.address(), Some(&tls)).unwrap();
+        let probe = pb::ProbeArchiveRequest { archive: Some(archive.clone()), nonce: 1, first: true };
+        let refusals = [
+            admin
+                .change(pb::ChangeRequest { change: Some(Change::StartBackup(archive.clone())) })
+                .await
+                .unwrap_err(),
+            admin.probe_archive(probe).await.unwrap_err(),
+            admin.cut_now(pb::CutNowRequest {}).await.unwrap_err(),
+            admin.write_base(pb::WriteBaseRequest { range: 1, from: 0 }).await.unwrap_err(),
+        ];
+        assert_eq!(refusals.map(|refusal| refusal.code()), [Code::PermissionDenied; 4]);
+    }
+    for outside in ["-2", "/../other"] {
+        dev.refuses(&format!("backup start --to {}{outside}", place.url), 4, "to its --archives");
+    }
+    assert_eq!(place.path().parent().unwrap().read_dir().unwrap().count(), 0);
+
+    let url = format!("s3://id:{SECRET}@other/archive");
+    let ended = dev.run(&format!("backup start --to {url}"));
+    let change = Some(Change::StartBackup(pb::Archive { url, ..archive }));
+    let mut admin = connect(&dev, "admin").await.admin(&dev.address()).unwrap();
+    let refusal = admin.change(pb::ChangeRequest { change }).await.unwrap_err();
+    dev.wait_for_log("n1", "backup start --to (not a valid URL)");
+    assert!(!format!("{ended:?} {refusal} {}", dev.log("n1")).contains(SECRET));
+    ended.fails(2, "with no keys");
+
+    dev.run(&format!("backup start --to {}/ledger --tick 100ms", place.url)).succeeds();
+    assert!(dev.run("status").succeeds().contains(&format!("ARCHIVE\n{}/ledger is ", place.url)));
+}
+
+#[test]
+fn an_archive_is_set_only_if_every_node_finds_the_same_one() {
+    let (place, elsewhere) = (Place::bucket(), Place::bucket());
+    let dev = Dev::start_with("--nodes 3 --ranges 1", &place.variables());
+    let start = format!("backup start --to {} --tick 100ms", place.url);
+    let below_a_file = format!("backup start --to file://{}/cluster.json/archive", dev.folder().display());
+    dev.refuses(&below_a_file, 4, "n1 cannot use the archive");
+    dev.signal("n3", rustix::process::Signal::TERM);
+    dev.wait_for_end("n3");
+    dev.refuses(&start, 3, "name it with --without");
+
+    let wrong_key = [place.variables(), vec![("AWS_SECRET_ACCESS_KEY", "wrong")]].concat();
+    for (variables, reason) in
+        [(elsewhere.variables(), "give all nodes the same bucket"), (wrong_key, "check the keys")]
+    {
+        let _n3 = Process::start_with(strings(&dev.node("n3")["argv"]).into_iter().skip(1), &variables);
+        eventually("n3 serves", || {
+            (dev.json("status --probe")["nodes"][2]["health"] == "serving").then_some(())
+        });
+        dev.refuses(&start, 4, reason);
+    }
+    assert!(!elsewhere.path().exists());
+    dev.run(&format!("{start} --without n3")).succeeds();
+
+    Dev::start_with("--nodes 3 --ranges 1", &place.variables()).refuses(&start, 4, "belongs to cluster");
+}
+
+#[test]
+fn an_archive_needs_cluster_version_8() {
+    let place = Place::folder();
+    Dev::start("--nodes 3 --cluster-version 7").refuses(
+        &format!("backup start --to {}", place.url),
+        4,
+        "version 8",
+    );
+    assert!(!place.path().exists());
+}

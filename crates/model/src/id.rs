@@ -219,6 +219,15 @@ pub struct Version {
 impl Version {
     pub const BYTES: usize = 24;
 
+    /// The version of one of the transactions that share an attempt, given that of the first. They count up in the last
+    /// field, so no other attempt's version lies between them, whatever its timestamp.
+    #[inline]
+    #[must_use]
+    pub fn of_rider(mut self, rider: usize) -> Self {
+        self.attempt.boot.0 = self.attempt.boot.0.saturating_add(rider as u32);
+        self
+    }
+
     /// The form that clients see.
     #[inline]
     pub fn to_bytes(self) -> [u8; Self::BYTES] {

@@ -16,6 +16,7 @@ use tessera_model::{NodeId, RangeId};
 use crate::alarms::alarms;
 use crate::cluster::{Cluster, Reports};
 use crate::common::Common;
+use crate::orphans::MoreRequests;
 use crate::output::{escape, roughly, some_of};
 use crate::progress::{Progress, catching_up, held_up};
 
@@ -39,6 +40,7 @@ struct Attempt {
     attempt: String,
     home_key: Option<String>,
     uuid: Option<String>,
+    more_requests: MoreRequests,
     age_ms: u64,
     keys: BTreeSet<String>,
     waits: Vec<Wait>,
@@ -155,9 +157,10 @@ fn attempts(map: &Map, stuck: BTreeMap<NodeId, pb::StuckResponse>, args: &Args) 
         for seen in response.attempts.into_iter().filter(|seen| args.range.is_none_or(|id| id == seen.range))
         {
             let attempt = attempts.entry(seen.attempt.clone()).or_default();
-            attempt.attempt = seen.attempt;
+            attempt.attempt.clone_from(&seen.attempt);
             if let Ok(uuid) = uuid::Uuid::from_slice(&seen.uuid) {
                 (attempt.home_key, attempt.uuid) = (Some(escape(&seen.home_key)), Some(uuid.to_string()));
+                attempt.more_requests = MoreRequests::of(&seen);
             }
             attempt.age_ms = attempt.age_ms.max(seen.age_ms);
             attempt.keys.extend(seen.keys.iter().map(|key| escape(key)));
@@ -182,7 +185,7 @@ impl fmt::Display for Attempt {
         let age = roughly(Duration::from_millis(self.age_ms));
         write!(f, "attempt {}, {age} old, on {}", self.attempt, some_of(&self.keys))?;
         if let Some((home_key, uuid)) = self.home_key.as_ref().zip(self.uuid.as_ref()) {
-            write!(f, " (request {home_key} {uuid})")?;
+            write!(f, " (request {home_key} {uuid}{})", self.more_requests)?;
         }
         for Wait { node, range, waits_for, silent } in &self.waits {
             write!(f, "\n    range {range} on {node} waits for {waits_for}")?;

@@ -38,12 +38,41 @@ pub struct Orphans {
 pub struct Orphan {
     home_key: Option<String>,
     uuid: Option<String>,
+    more_requests: MoreRequests,
     keys: BTreeSet<String>,
     silent: BTreeSet<String>,
     #[serde(skip)]
     holders: BTreeSet<NodeId>,
     #[serde(skip)]
     is_disputed: bool,
+}
+
+/// The requests that share an attempt with its first.
+#[derive(Default, Serialize)]
+pub struct MoreRequests(Vec<Id>);
+
+#[derive(Serialize)]
+struct Id {
+    home_key: String,
+    uuid: String,
+}
+
+impl MoreRequests {
+    pub fn of(seen: &pb::StuckAttempt) -> Self {
+        let shown = |id: &pb::stuck_attempt::Id| {
+            Some(Id {
+                home_key: escape(&id.home_key),
+                uuid: uuid::Uuid::from_slice(&id.uuid).ok()?.to_string(),
+            })
+        };
+        Self(seen.more_requests.iter().filter_map(shown).collect())
+    }
+}
+
+impl fmt::Display for MoreRequests {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0.iter().try_for_each(|Id { home_key, uuid }| write!(f, ", {home_key} {uuid}"))
+    }
 }
 
 /// Since when each attempt has been an orphan by all accounts.
@@ -104,6 +133,7 @@ fn gather(map: &Map, stuck: &BTreeMap<NodeId, pb::StuckResponse>) -> BTreeMap<St
         let Some(orphan) = orphans.get_mut(&seen.attempt) else { continue };
         if let Ok(uuid) = uuid::Uuid::from_slice(&seen.uuid) {
             (orphan.home_key, orphan.uuid) = (Some(escape(&seen.home_key)), Some(uuid.to_string()));
+            orphan.more_requests = MoreRequests::of(seen);
         }
         orphan.keys.extend(seen.keys.iter().map(|key| escape(key)));
         if seen.orphan {
@@ -133,7 +163,7 @@ impl fmt::Display for Orphan {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "on {}", Vec::from_iter(self.keys.iter().cloned()).join(", "))?;
         if let Some((home_key, uuid)) = self.home_key.as_ref().zip(self.uuid.as_ref()) {
-            write!(f, " (request {home_key} {uuid})")?;
+            write!(f, " (request {home_key} {uuid}{})", self.more_requests)?;
         }
         if !self.silent.is_empty() {
             write!(f, "; no answer from {}", some_of(&self.silent))?;

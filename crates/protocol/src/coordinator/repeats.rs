@@ -21,6 +21,13 @@ const REPEATS_MAX: usize = 4;
 #[derive(Default)]
 pub(super) struct Repeats(KeyMap<Uuid, (CallId, Vec<CallId>)>);
 
+impl Repeats {
+    /// No other call with that UUID is.
+    pub fn is_first(&self, uuid: Uuid, id: CallId) -> bool {
+        self.0.get(&uuid).is_some_and(|(first, _)| *first == id)
+    }
+}
+
 impl Coordinator {
     /// Whether the new call waits for another. If not, later ones may wait for it.
     pub(super) fn joins(&mut self, context: &mut Context, id: CallId) -> bool {
@@ -46,7 +53,7 @@ impl Coordinator {
             && (call.is_admitted || call.request.weight() <= context.limits.light_bytes());
         if !is_repeat
             || !has_place
-            || self.calls[*first].attempt.is_none()
+            || self.calls[*first].attempt.is_none() && !self.calls[*first].is_riding
             || context.map.has_expired(claim.uuid)
         {
             return false;

@@ -13,6 +13,7 @@
 //! ```
 
 mod build;
+mod bundle;
 mod digest;
 mod step;
 mod tally;
@@ -24,11 +25,12 @@ use std::{fmt, iter};
 
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use tessera_model::codec::Reader;
+use tessera_model::codec::{Reader, put_string};
 use tessera_model::warm::{warm, warm_count};
 pub use tessera_model::{Action, KeyedStep};
 use tessera_model::{Cell, CellView, Uuid, Value};
 
+pub use self::bundle::{RIDERS_MAX, Rider};
 pub use self::digest::Digest;
 pub use self::step::Step;
 pub(crate) use self::tally::Tally;
@@ -38,12 +40,28 @@ const WARMED_BYTES_MAX: usize = 1 << 10;
 
 /// What would otherwise take a walk through the steps.
 mod traits {
+    use super::Action;
+
     pub const SCANS: u8 = 1;
     pub const WRITES: u8 = 2;
     /// It writes something other than deletes.
     pub const GROWS: u8 = 4;
     /// Its use of some cell may be a tally.
     pub const TALLIES: u8 = 8;
+    /// Since cluster version 8.
+    pub const BUNDLE: u8 = 16;
+
+    /// Those that a step gives its body.
+    #[inline]
+    pub fn of(action: Action) -> u8 {
+        match action {
+            Action::Scan { .. } => SCANS,
+            Action::Delete => WRITES,
+            Action::QuietAdd(_) => WRITES | GROWS | TALLIES,
+            _ if action.writes() => WRITES | GROWS,
+            _ => 0,
+        }
+    }
 }
 
 /// It may lie in the letter that brought it, and then keeps all of that alive until it is [detached](Self::detach).
@@ -72,6 +90,22 @@ pub enum Intent {
     Recall(Option<Digest>),
 }
 
+impl<'a> Claim<'a> {
+    #[inline]
+    fn read(intent: u8, mut from: Reader<'a>) -> Option<Self> {
+        let uuid = Uuid(from.array()?);
+        let intent = match intent {
+            1 => Intent::Run(Digest(from.array()?)),
+            2 => Intent::Close,
+            3 => Intent::Peek,
+            4 => Intent::Recall(None),
+            5 => Intent::Recall(Some(Digest(from.array()?))),
+            _ => return None,
+        };
+        Some(Self { home: from.0, uuid, intent })
+    }
+}
+
 impl Intent {
     /// Whether it gives an outcome to an id that has none.
     pub fn writes(self) -> bool {
@@ -87,6 +121,15 @@ pub struct Access {
     pub writes: bool,
 }
 
+impl Access {
+    /// Lists a cell that is used so.
+    #[inline]
+    fn write(self, key: &[u8], to: &mut Vec<u8>) {
+        to.push(u8::from(self.reads) | u8::from(self.writes) << 1);
+        put_string(to, key);
+    }
+}
+
 #[derive(Clone, Copy)]
 enum Section {
     Claim,
@@ -100,29 +143,25 @@ impl Body {
         (self.end - self.start) as usize
     }
 
+    /// That of a request. A share may be a bundle, and have many [`claims`](Self::claims).
     #[inline]
     pub fn claim(&self) -> Option<Claim<'_>> {
-        let (intent, mut claim) = (self.bytes()[1], self.section(Section::Claim)?);
-        let uuid = Uuid(claim.array()?);
-        let intent = match intent {
-            1 => Intent::Run(Digest(claim.array()?)),
-            2 => Intent::Close,
-            3 => Intent::Peek,
-            4 => Intent::Recall(None),
-            5 => Intent::Recall(Some(Digest(claim.array()?))),
-            _ => return None,
-        };
-        Some(Claim { home: claim.0, uuid, intent })
+        assert!(!self.is_bundle(), "a bundle has a claim for each rider");
+        Claim::read(self.bytes()[1], self.checked_section(Section::Claim))
     }
 
-    /// Each once, in the order of their first use. The claim's comes last.
+    #[inline]
+    pub fn claims(&self) -> impl Iterator<Item = Claim<'_>> {
+        self.riders().filter_map(Rider::claim)
+    }
+
+    /// Each once, in the order of their first use. The claims' come last.
     #[inline]
     pub fn cells(&self) -> impl Iterator<Item = (CellView<'_>, Access)> {
-        let (mut cells, mut is_claim_due) = (self.checked_section(Section::Cells), true);
+        let (mut cells, mut claims) = (self.checked_section(Section::Cells), self.claims());
         iter::from_fn(move || {
             read_cell(&mut cells).or_else(|| {
-                let Claim { home, uuid, intent } =
-                    std::mem::take(&mut is_claim_due).then(|| self.claim())??;
+                let Claim { home, uuid, intent } = claims.next()?;
                 Some((CellView::Outcome(home, uuid), Access { reads: true, writes: intent.writes() }))
             })
         })
@@ -136,14 +175,12 @@ impl Body {
 
     #[inline]
     pub fn guards(&self) -> impl Iterator<Item = Step<'_>> {
-        let mut steps = self.checked_section(Section::Guards);
-        iter::from_fn(move || Step::read(&mut steps))
+        Step::read_all(self.checked_section(Section::Guards))
     }
 
     #[inline]
     pub fn operations(&self) -> impl Iterator<Item = Step<'_>> {
-        let mut steps = self.checked_section(Section::Operations);
-        iter::from_fn(move || Step::read(&mut steps))
+        Step::read_all(self.checked_section(Section::Operations))
     }
 
     /// The guards on its timestamp.
@@ -261,21 +298,16 @@ impl Body {
 
     /// `None` unless all that the other methods and the evaluation rely on holds.
     fn check(&self) -> Option<()> {
-        let has_claim = !self.section(Section::Claim)?.is_empty();
-        (has_claim == self.claim().is_some()).then_some(())?;
-        let (mut cells, mut count) = (self.section(Section::Cells)?, 0u16);
+        for section in [Section::Claim, Section::Guards, Section::Operations] {
+            self.section(section)?;
+        }
+        let (mut cells, mut keys) = (self.section(Section::Cells)?, 0u16);
         while !cells.is_empty() {
             read_cell(&mut cells)?;
-            count = count.checked_add(1)?;
+            keys = keys.checked_add(1)?;
         }
-        for (section, are_guards) in [(Section::Guards, true), (Section::Operations, false)] {
-            let mut steps = self.section(section)?;
-            while !steps.is_empty() {
-                let Step { cell, action, .. } = Step::read(&mut steps)?;
-                (action.is_guard() == are_guards && cell.is_none_or(|cell| cell < count)).then_some(())?;
-            }
-        }
-        Some(())
+        self.riders().try_for_each(|rider| rider.check(keys))?;
+        if self.is_bundle() { self.check_table() } else { Some(()) }
     }
 }
 
@@ -302,6 +334,6 @@ impl fmt::Debug for Body {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let mut list = f.debug_list();
         list.entries(self.cells().map(|(cell, _)| cell)).entries(self.guards()).entries(self.operations());
-        list.entries(self.claim().map(|claim| claim.intent)).finish()
+        list.entries(self.claims().map(|claim| claim.intent)).finish()
     }
 }

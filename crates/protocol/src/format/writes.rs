@@ -6,12 +6,13 @@
 //! tally     kind: u8 | key | sum | delta | the row's version, if that is a later one
 //! ```
 
+use std::collections::BTreeMap;
 use std::{fmt, iter};
 
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tessera_model::codec::{Reader, put_signed, put_string};
-use tessera_model::{Cell, CellView, OVERHEAD_BYTES, Row, Span, Uuid, Value, Version};
+use tessera_model::{Cell, CellView, Key, OVERHEAD_BYTES, Row, Span, Uuid, Value, Version};
 
 const VERSION: u8 = 0;
 /// The bits of a cell's kind.
@@ -138,28 +139,34 @@ impl Writes {
         self.iter().filter(|write| write.delta.is_some()).map(|write| write.cell)
     }
 
-    /// Q4: makes the sums of one transaction anew, from other rows. Where `row` has none to give, or one that takes
-    /// no such delta, the old sum stays. Returns whether every row that was given has taken its delta.
-    pub(crate) fn add_up(&mut self, mut row: impl FnMut(CellView) -> Option<Option<Row>>) -> bool {
+    /// Q4: makes the sums of one attempt anew, from other rows. Where `row` has none to give, or one that takes
+    /// no such delta, the old sum stays. Returns the keys of the latter.
+    pub(crate) fn add_up(&mut self, mut row: impl FnMut(CellView) -> Option<Option<Row>>) -> Vec<Key> {
+        let mut misfits = Vec::new();
         if self.tallied().next().is_none() {
-            return true;
+            return misfits;
         }
-        let (mut anew, mut last, mut fits) = (Self::with_capacity(self.0.len()), None, true);
+        let (mut anew, mut last) = (Self::with_capacity(self.0.len()), None);
+        // Several riders may add to one key.
+        let mut sums = BTreeMap::<&[u8], Row>::new();
         for (version, write) in self.by_transaction() {
             if last.replace(version) != Some(version) {
                 anew.begin(version);
             }
-            let sum = write.delta.and_then(|delta| Some(sum(row(write.cell)?.as_ref(), delta, version)));
-            fits &= sum != Some(None);
-            match &sum.flatten() {
+            let key = write.cell.key();
+            let mut before = || sums.remove(key).map(Some).or_else(|| row(write.cell));
+            let sum = write.delta.and_then(|delta| Some(sum(before()?.as_ref(), delta, version)));
+            misfits.extend((sum == Some(None)).then(|| Key::new(key)));
+            match sum.flatten() {
                 Some(row) => {
-                    anew.push(version, Write { delta: write.delta, ..Write::of(write.cell, Some(row)) })
+                    anew.push(version, Write { delta: write.delta, ..Write::of(write.cell, Some(&row)) });
+                    sums.insert(key, row);
                 }
                 None => anew.push(version, Write { version, ..write }),
             }
         }
         *self = anew;
-        fits
+        misfits
     }
 }
 

@@ -22,8 +22,8 @@ impl Calm {
     pub const NONE: Self =
         Self { count: 0, debits: 0, credits: 0, floor: i128::MIN, ceiling: i128::MAX, is_loose: false };
 
-    pub fn with(self, Tally { low, high, delta }: Tally) -> Self {
-        let (debit, credit) = (i128::from(delta.min(0)), i128::from(delta.max(0)));
+    pub fn with(self, Tally { low, high, debit, credit }: Tally) -> Self {
+        let (debit, credit) = (i128::from(debit), i128::from(credit));
         Self {
             count: self.count + 1,
             debits: self.debits + debit,
@@ -34,9 +34,8 @@ impl Calm {
         }
     }
 
-    pub fn without(self, Tally { delta, .. }: Tally) -> Self {
-        let (debits, credits) =
-            (self.debits - i128::from(delta.min(0)), self.credits - i128::from(delta.max(0)));
+    pub fn without(self, Tally { debit, credit, .. }: Tally) -> Self {
+        let (debits, credits) = (self.debits - i128::from(debit), self.credits - i128::from(credit));
         Self { count: self.count - 1, debits, credits, is_loose: true, ..self }
     }
 
@@ -53,13 +52,15 @@ mod tests {
     fn it_holds_just_if_each_is_inside_its_window_whichever_of_the_others_commit() {
         let mut random = fastrand::Rng::with_seed(1);
         for _ in 0..20_000 {
-            let mut draw =
-                |_| Tally { low: random.i64(-20..2), high: random.i64(-2..20), delta: random.i64(-6..6) };
+            let mut draw = |_| {
+                let (low, high, delta) = (random.i64(-20..2), random.i64(-2..20), random.i64(-6..6));
+                Tally { low, high, debit: delta.min(0), credit: delta.max(0) }
+            };
             let tallies: [_; 4] = std::array::from_fn(&mut draw);
             let is_inside = |own: usize, committed: usize| {
                 let others = (0..4).filter(|&other| other != own && committed >> other & 1 == 1);
                 (tallies[own].low..=tallies[own].high)
-                    .contains(&others.map(|other| tallies[other].delta).sum())
+                    .contains(&others.map(|other| tallies[other].debit + tallies[other].credit).sum())
             };
             let expected = (0..4).all(|own| (0..16).all(|committed| is_inside(own, committed)));
             assert_eq!(tallies.into_iter().fold(Calm::NONE, Calm::with).holds(0), expected, "{tallies:?}");

@@ -27,6 +27,8 @@ pub(crate) struct Waiter {
     pub place: Version,
     pub generation: GenerationId,
     pub writes: bool,
+    /// Its attempt may take long although this range is well.
+    pub may_be_slow: bool,
     /// `None` if its use of the cell is exact.
     pub tally: Option<Tally>,
 }
@@ -109,6 +111,13 @@ impl Queue {
         }
     }
 
+    /// Whether a read, or a write, would conflict with a waiter from before `stuck`, or with one that may be slow
+    /// from before `late`.
+    pub fn may_hold_up(&self, writes: bool, late: Timestamp, stuck: Timestamp) -> bool {
+        let mut old = self.waiters.iter().take_while(|waiter| waiter.place.at < late);
+        old.any(|waiter| (writes || waiter.writes) && (waiter.may_be_slow || waiter.place.at < stuck))
+    }
+
     pub fn has_writer_up_to(&self, at: Timestamp) -> bool {
         self.ahead(Version { at: at.next(), ..Version::default() }, false).is_some()
     }
@@ -154,10 +163,20 @@ impl Queue {
 
     /// Whether the waiter at this place could pass the first, once those between them that are not calm have left.
     pub fn could_pass(&self, value: i64, place: Version) -> bool {
-        let front = self.calm(value).copied().filter(|calm| calm.count > 0);
-        let front = front.or_else(|| Some(Calm::NONE.with(self.first()?.tally?)));
+        let front = self.calm_front(value);
         let own = self.waiters.get(self.index(place)).and_then(|waiter| waiter.tally);
         self.is_calm(value, place) || front.zip(own).is_some_and(|(front, own)| front.with(own).holds(value))
+    }
+
+    /// Whether a tally that joined it now could pass all its waiters.
+    pub fn would_pass(&self, value: i64, tally: Tally) -> bool {
+        self.calm_front(value)
+            .is_some_and(|front| front.count == self.len() && front.with(tally).holds(value))
+    }
+
+    fn calm_front(&self, value: i64) -> Option<Calm> {
+        let front = self.calm(value).copied().filter(|calm| calm.count > 0);
+        front.or_else(|| Some(Calm::NONE.with(self.first()?.tally?)))
     }
 
     /// The waiters ahead of the place that do not write the cell.

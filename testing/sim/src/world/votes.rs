@@ -49,7 +49,7 @@ impl Poll {
         for step in share.body.operations().filter(|step| step.action.writes()) {
             cells[usize::from(step.cell.expect("a write has a cell"))].1 = true;
         }
-        if let Some((claim, (_, writes))) = share.body.claim().zip(cells.last_mut()) {
+        for (claim, (_, writes)) in share.body.claims().zip(&mut cells[share.body.keys().count()..]) {
             *writes = !matches!(claim.intent, Intent::Peek | Intent::Recall(_));
         }
         let scans = share.body.scans().map(|scan| scan.span).collect();
@@ -109,7 +109,7 @@ impl World {
                     notices.iter().for_each(|notice| self.hear_notice(from, notice))
                 }
                 Message::Range(_, ToRange::Recollected(_, memory)) => {
-                    for &(id, stance) in &memory.stances {
+                    for &(id, ref stance) in &memory.stances {
                         stance.vote.map_or(Ok(()), |vote| self.hear_vote(from, id, vote_time(vote)))?;
                         if let Some(poll) = self.monitor.polls.get_mut(&id).filter(|_| stance.applied) {
                             poll.told.push(to);

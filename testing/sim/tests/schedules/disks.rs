@@ -93,7 +93,7 @@ fn an_answer_from_before_a_restart_makes_no_quorum() {
 /// 2 comes back just as 3 dies, so the range waits until 2 has the body of all that 1 remembers.
 #[test]
 fn a_replica_that_has_much_to_recollect_is_not_long_about_it() {
-    let mut cluster = Script::traced(plan(&[&[1, 2, 3]]), Trace::default());
+    let mut cluster = Script::traced(unbundled(plan(&[&[1, 2, 3]])), Trace::default());
     cluster.crash(2);
     for round in 0..30 {
         for number in 0..100 {

@@ -15,7 +15,10 @@ fn resumed(meanwhile: fn(&mut Script)) -> Script {
         let is_word = matches!(message, Message::Share(_, ToShare::Part(..) | ToShare::Applied { .. }));
         is_word || parcel.from.0 == 1 && matches!(message, Message::Evaluated(..))
     });
-    (0..3).for_each(|_| _ = cluster.append(4, &["k1", "k0"]));
+    for _ in 0..3 {
+        cluster.append(4, &["k1", "k0"]);
+        cluster.run_for(Duration::from_micros(2));
+    }
     cluster.run_for(ms(100));
     cluster.roll_back(2);
     cluster.run_for(ms(1));

@@ -198,7 +198,7 @@ fn a_scan_over_its_own_writes_does_not_end_early() {
 /// All the ids are close to the highest, and no later attempt comes to make them look old.
 #[test]
 fn a_burst_is_recovered_though_the_range_then_falls_idle() {
-    let mut cluster = Script::new(4, &[&[1, 2, 3]]);
+    let mut cluster = Script::with(unbundled(Plan::calm(4, &[&[1, 2, 3]])));
     let votes =
         cluster.hold_messages(|_, message| matches!(message, Message::Proposer(_, ToProposer::Vote(_))));
     for _ in 0..300 {

@@ -168,7 +168,7 @@ fn large_reads_whose_coordinator_has_died_hold_up_no_writer_for_long() {
 #[test]
 fn values_that_are_loaded_beyond_the_bound_are_dropped_and_loaded_again() {
     const LISTS: usize = 100;
-    let mut cluster = with_large_lists(tight(), LISTS);
+    let mut cluster = with_large_lists(unbundled(tight()), LISTS);
     let before = cluster.loaded_bytes(1);
     cluster.delay(COORDINATOR, ms(15));
     let guarded = |number| {
@@ -223,7 +223,7 @@ fn a_queue_of_heavy_attempts_does_not_starve_those_of_another_range() {
 fn values_that_were_written_for_attempts_that_must_wait_are_dropped_too() {
     const LISTS: usize = 100;
     let plan = Plan { limits: tight().limits, ..Plan::calm(7, &[&[1, 2, 3], &[5, 6, 7]]) };
-    let mut cluster = with_large_lists(plan, LISTS);
+    let mut cluster = with_large_lists(unbundled(plan), LISTS);
     let late = cluster.hold(|parcel| parcel.from.0 > COORDINATOR && parcel.to.0 < COORDINATOR);
     let first: Vec<_> = (0..LISTS).map(|number| cluster.append(COORDINATOR, &[&list(number)])).collect();
     // These keep the slots while they wait for their other range.

@@ -28,7 +28,7 @@ impl Limits {
 
     /// How much the account may hold if this share is to join it. A flood of large shares leaves room for medium ones.
     fn bulk_room(&self, share: &Share) -> usize {
-        match share.body.weight() {
+        match share.bytes_per_rider() {
             _ if share.is_large() => self.bulk_bytes,
             bytes if bytes > SMALL_BYTES_MAX => self.bulk_bytes + self.bulk_bytes / 4,
             _ => usize::MAX,
@@ -43,7 +43,11 @@ impl Limits {
 
 impl Share {
     pub(crate) fn is_large(&self) -> bool {
-        self.body.weight() > MEDIUM_BYTES_MAX
+        self.bytes_per_rider() > MEDIUM_BYTES_MAX
+    }
+
+    fn bytes_per_rider(&self) -> usize {
+        self.body.weight() / self.body.rider_count()
     }
 }
 

@@ -1,5 +1,7 @@
 //! One guard or operation of a body.
 
+use std::iter;
+
 use tessera_model::Action;
 use tessera_model::codec::{Reader, put_number, put_signed, put_string};
 
@@ -63,6 +65,11 @@ impl<'a> Step<'a> {
                 buffer.push(reverse.into());
             }
         }
+    }
+
+    #[inline(always)]
+    pub(super) fn read_all(mut from: Reader<'a>) -> impl Iterator<Item = Self> {
+        iter::from_fn(move || Self::read(&mut from))
     }
 
     #[inline(always)]

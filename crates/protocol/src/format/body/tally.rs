@@ -13,26 +13,39 @@ pub(crate) struct Tally {
     /// Its *window*: the integers on which its guards hold, and none of its adds overflows.
     pub low: i64,
     pub high: i64,
-    pub delta: i64,
+    /// The least and the most that it may add, which is nothing if it does not commit. Only in a bundle are both other than zero.
+    pub debit: i64,
+    pub credit: i64,
 }
 
 impl Tally {
-    const NOTHING: Self = Self { low: i64::MIN, high: i64::MAX, delta: 0 };
+    const NOTHING: Self = Self { low: i64::MIN, high: i64::MAX, debit: 0, credit: 0 };
 
     /// `None` if the step makes the use exact, as do adds that together overflow.
     #[inline]
     fn then(self, action: Action) -> Option<Self> {
-        let Self { low, high, delta } = self;
+        let Self { low, high, debit, credit } = self;
         Some(match action {
             Action::Exists(true) => self,
             Action::AtLeast(least) => Self { low: low.max(least), ..self },
             Action::AtMost(most) => Self { high: high.min(most), ..self },
             Action::QuietAdd(more) => {
-                let delta = delta.checked_add(more)?;
+                let delta = (debit + credit).checked_add(more)?;
                 let (least, most) = (i64::MIN.saturating_sub(delta), i64::MAX.saturating_sub(delta));
-                Self { low: low.max(least), high: high.min(most), delta }
+                Self { low: low.max(least), high: high.min(most), debit: delta.min(0), credit: delta.max(0) }
             }
             _ => return None,
+        })
+    }
+
+    /// Joins the tally of a later rider. It must be inside its window whichever of the earlier ones commit.
+    #[inline]
+    fn and(self, later: Self) -> Option<Self> {
+        Some(Self {
+            low: self.low.max(later.low.checked_sub(self.debit)?),
+            high: self.high.min(later.high.checked_sub(self.credit)?),
+            debit: self.debit.checked_add(later.debit)?,
+            credit: self.credit.checked_add(later.credit)?,
         })
     }
 
@@ -58,20 +71,34 @@ impl Body {
         Self::own(&bytes)
     }
 
-    /// By the numbers of the cells. It ends where the rest are exact.
+    /// By the numbers of the cells. It ends where the rest are exact. A bundle's use is a tally if every rider's is.
     pub(crate) fn tallies(&self, cells: usize) -> SmallVec<[Option<Tally>; 6]> {
         if self.bytes()[0] & traits::TALLIES == 0 {
             return SmallVec::new();
         }
-        let keys = cells - usize::from(self.claim().is_some());
-        let mut tallies: SmallVec<[_; 6]> = smallvec![Some(Tally::NOTHING); keys];
-        let mut take = |Step { cell, action, .. }| {
+        let mut tallies: SmallVec<[_; 6]> = smallvec![Some(Tally::NOTHING); cells - self.claim_count()];
+        let take = |tallies: &mut [Option<Tally>], Step { cell, action, .. }| {
             if let Some(tally) = cell.map(|cell| &mut tallies[usize::from(cell)]) {
                 *tally = tally.and_then(|tally| tally.then(action));
             }
         };
-        self.guards().for_each(&mut take);
-        self.operations().for_each(&mut take);
+        if !self.is_bundle() {
+            self.guards().chain(self.operations()).for_each(|step| take(&mut tallies, step));
+            return tallies;
+        }
+        let (mut own, mut used) = (tallies.to_vec(), Vec::new());
+        for rider in self.riders() {
+            rider.guards().chain(rider.operations()).for_each(|step| {
+                take(&mut own, step);
+                used.extend(step.cell.map(usize::from));
+            });
+            used.sort_unstable();
+            used.dedup();
+            for cell in used.drain(..) {
+                let both = tallies[cell].zip(own[cell].replace(Tally::NOTHING));
+                tallies[cell] = both.and_then(|(earlier, own)| earlier.and(own));
+            }
+        }
         tallies
     }
 }
@@ -96,8 +123,14 @@ mod tests {
     #[test]
     fn a_use_is_a_tally_only_if_all_its_steps_allow() {
         let tally = |tests: &[Test], operations: &[_]| body(tests, operations).tallies(2)[0];
-        assert_eq!(tally(&[Test::AtLeast(5)], &[DEBIT]), Some(Tally { low: 5, high: i64::MAX, delta: -5 }));
-        assert_eq!(tally(&[], &[DEBIT; 2]), Some(Tally { low: i64::MIN + 10, high: i64::MAX, delta: -10 }));
+        assert_eq!(
+            tally(&[Test::AtLeast(5)], &[DEBIT]),
+            Some(Tally { low: 5, high: i64::MAX, debit: -5, credit: 0 })
+        );
+        assert_eq!(
+            tally(&[], &[DEBIT; 2]),
+            Some(Tally { low: i64::MIN + 10, high: i64::MAX, debit: -10, credit: 0 })
+        );
         assert_eq!(tally(&[Test::Exists(false)], &[DEBIT]), None);
         assert_eq!(tally(&[], &[DEBIT, Operation::Get]), None);
         assert_eq!(tally(&[], &[DEBIT, |key| Operation::QuietAdd(key, i64::MIN)]), None);

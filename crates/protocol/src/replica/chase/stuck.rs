@@ -14,6 +14,8 @@ use crate::replica::records::{Record, Records};
 use crate::report::{Stuck, Wait};
 
 const KEYS_MAX: usize = 8;
+/// Of keys and ids in one list. A thousand lone requests have fewer.
+const NAMES_MAX: usize = 16_000;
 
 /// The attempts that are old enough to be reported, with their ages.
 pub(in crate::replica) fn late(
@@ -37,6 +39,16 @@ pub(in crate::replica) fn describe_oldest<T: Ord, D>(
     std::iter::from_fn(|| late.pop()).filter_map(|(_, Reverse(one))| describe(one)).take(limit).collect()
 }
 
+/// Cuts a list of many bundles short, so that it fits one answer.
+pub(in crate::replica) fn within_room(mut list: Vec<Stuck>) -> Vec<Stuck> {
+    let mut names = 0;
+    list.retain(|stuck| {
+        names += stuck.keys.len() + stuck.more_requests.len();
+        names <= NAMES_MAX
+    });
+    list
+}
+
 pub(in crate::replica) fn stuck(
     context: &Context,
     evidence: Evidence,
@@ -51,14 +63,17 @@ pub(in crate::replica) fn stuck(
     let is_silent = |&node: &NodeId| context.takes_part(node) && context.is_quiet(node);
     let silent = union(voters).into_iter().filter(is_silent).collect();
     let cells = evidence.executor.outlook(context, &work.execution).cells();
+    let claims = record.share().into_iter().flat_map(|share| share.body.claims());
+    let mut requests = claims.map(|claim| RequestId { home: Key::new(claim.home), uuid: claim.uuid });
+    // An operator must mend the keys of an orphan by hand.
+    let orphan = record.share().filter(|_| waits_for == Wait::LostPart);
+    let keys_max = KEYS_MAX * orphan.map_or(1, |share| share.body.rider_count());
     Some(Stuck {
         attempt: id.attempt,
-        request: record
-            .share()
-            .and_then(|share| share.body.claim())
-            .map(|claim| RequestId { home: Key::new(claim.home), uuid: claim.uuid }),
+        request: requests.next(),
+        more_requests: requests.collect(),
         range: evidence.group.id(),
-        keys: cells.take(KEYS_MAX).map(|(slot, _)| slot.cell.key().clone()).collect(),
+        keys: cells.take(keys_max).map(|(slot, _)| slot.cell.key().clone()).collect(),
         age: context.now() - work.since,
         waits_for,
         silent,

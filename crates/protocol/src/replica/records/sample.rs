@@ -17,13 +17,13 @@ impl Records {
         archived.chain(self.in_full().map(|(_, record)| tallied(record))).take(attempts).flatten().collect()
     }
 
-    /// The lowest and the highest key of each later attempt that is not yet forgotten.
+    /// The lowest and the highest key of each rider of the later attempts that are not yet forgotten.
     pub fn extents_after(&self, journal: &Journal, after: AttemptId) -> impl Iterator<Item = (Key, Key)> {
         let archived = self.archive.iter().rev().take_while(move |entry| entry.id.attempt > after);
         let others = self.in_full().filter(move |(id, _)| id.attempt > after);
         archived
-            .filter_map(|entry| extent(&entry.in_full(journal)))
-            .chain(others.filter_map(|(_, record)| extent(record)))
+            .flat_map(|entry| extents(&entry.in_full(journal)))
+            .chain(others.flat_map(|(_, record)| extents(record)))
     }
 }
 
@@ -33,10 +33,18 @@ fn tallied(record: &Record) -> Vec<Key> {
     cells.filter(|(_, tally)| tally.is_some()).map(|((cell, _), _)| Key::new(cell.key())).collect()
 }
 
-fn extent(record: &Record) -> Option<(Key, Key)> {
+fn extents(record: &Record) -> Vec<(Key, Key)> {
     let ends = |keys: Vec<&[u8]>| Some((Key::new(keys.iter().min()?), Key::new(keys.iter().max()?)));
-    match &record.share {
-        Some(share) => ends(share.body.keys().collect()),
-        None => ends(record.effect()?.writes.iter().map(|write| write.cell.key()).collect()),
+    if let Some(share) = &record.share {
+        let keys = Vec::from_iter(share.body.keys());
+        let steps = share.body.riders().map(|rider| rider.guards().chain(rider.operations()));
+        steps
+            .filter_map(|steps| ends(steps.filter_map(|step| Some(keys[usize::from(step.cell?)])).collect()))
+            .collect()
+    } else {
+        let effect = record.effect();
+        let writes = Vec::from_iter(effect.iter().flat_map(|effect| effect.writes.by_transaction()));
+        let riders = writes.chunk_by(|(one, _), (other, _)| one == other);
+        riders.filter_map(|writes| ends(writes.iter().map(|(_, write)| write.cell.key()).collect())).collect()
     }
 }

@@ -3,7 +3,7 @@
 use tessera_model::{AttemptId, NodeId};
 
 use crate::context::Context;
-use crate::format::attempt::{Bar, ShareId};
+use crate::format::attempt::{Bar, Ruling, ShareId};
 use crate::format::message::Halt;
 use crate::replica::Replica;
 use crate::replica::chase::is_orphan;
@@ -51,7 +51,7 @@ impl Replica {
             if let Some(record) =
                 self.records.unfinished_mut(id).filter(|record| is_orphan(context, id, record))
             {
-                record.work_mut().into_iter().for_each(|work| work.ruling = Some(Err(Bar::Stale)));
+                record.work_mut().into_iter().for_each(|work| work.ruling = Some(Ruling::Barred(Bar::Stale)));
                 self.executor.wake(id);
             }
         }

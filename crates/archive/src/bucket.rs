@@ -17,7 +17,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use url::Url;
 
-use crate::location::parse_url;
+use crate::location::{is_name, parse_url};
 use crate::{Error, Location, Options, Result};
 
 /// How many reads are under way at once.
@@ -75,6 +75,10 @@ fn s3(url: &Url, options: &Options) -> Result<(AmazonS3Builder, Vec<String>)> {
         return Err(Error::Settings(
             "a key, token or region holds a space, a line break or the like; remove it".into(),
         ));
+    }
+    // It becomes part of a host's name.
+    if region.is_some_and(|region| !is_name(&region)) {
+        return Err(Error::Settings("the region must be a name such as eu-west-1".into()));
     }
     let endpoint =
         [Setting::S3Endpoint, Setting::Endpoint].iter().find_map(|it| builder.get_config_value(it));

@@ -30,7 +30,7 @@ mod write;
 
 pub use archive::{Archive, Options};
 pub use error::{Error, Result};
-pub use format::block::Write;
+pub use format::block::{Write, WriteView};
 pub use format::head::Origin;
 pub use import::Import;
 pub use join::{Joiner, Receipt};

@@ -40,7 +40,7 @@ impl FromStr for Location {
             ("file", _) if url.has_host() => {
                 "a folder's URL has three slashes, as in file:///var/archive".into()
             }
-            (scheme, Ok(path)) if scheme == "file" || scheme == "s3" && is_bucket_name(url.authority()) => {
+            (scheme, Ok(path)) if scheme == "file" || scheme == "s3" && is_name(url.authority()) => {
                 let trimmed = url.path().trim_end_matches('/').to_owned();
                 url.set_path(&trimmed);
                 return Ok(Self { url, path });
@@ -67,7 +67,7 @@ pub(crate) fn parse_url(text: &str, what: &str, form: &str) -> Result<Url> {
     Url::parse(text).ok().filter(is_plain).ok_or_else(wrong)
 }
 
-fn is_bucket_name(name: &str) -> bool {
+pub(crate) fn is_name(name: &str) -> bool {
     name.starts_with(|first: char| first.is_ascii_alphanumeric())
         && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte))
 }

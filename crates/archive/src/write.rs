@@ -122,20 +122,29 @@ impl SliceWriter {
         resumed: Timestamp,
         writes: impl IntoIterator<Item = Write>,
     ) -> Result<()> {
+        self.add_views(region, resumed, Vec::from_iter(writes).iter().map(Write::view))
+    }
+
+    /// The same for writes that are read where they lie.
+    pub fn add_views<'a>(
+        &mut self,
+        region: Region,
+        resumed: Timestamp,
+        writes: impl IntoIterator<Item = WriteView<'a>>,
+    ) -> Result<()> {
         self.body.guarded(|body| {
             let period = self.period.get_or_insert_with(|| body.archive.period_of(region.times.start));
             let fits = !region.is_empty() && Region::all_keys(period.clone()).intersect(&region) == region;
             require(fits, "an object's slices must each cover some of the clients' keys, within one period")?;
-            let (mut digest, mut last) = (Digest::default(), None::<Write>);
+            let (mut digest, mut last) = (Digest::default(), None::<WriteView>);
             for write in writes {
                 let is_inside =
                     region.span.contains(write.cell.key()) && region.times.contains(&write.version.at);
                 require(is_inside, "a write must lie in its slice")?;
-                let follows =
-                    last.as_ref().is_none_or(|it| (it.version, &it.cell) < (write.version, &write.cell));
+                let follows = last.is_none_or(|it| (it.version, it.cell) < (write.version, write.cell));
                 require(follows, "a slice's writes must be in the order of versions and cells")?;
-                digest.add(write.view());
-                body.push(write.view())?;
+                digest.add(write);
+                body.push(write)?;
                 last = Some(write);
             }
             self.slices.push((Slice { region, resumed, digest: digest.sum }, body.end_section()?));

@@ -78,12 +78,7 @@ impl<'a> WriteView<'a> {
     /// In the order of cells.
     #[inline]
     pub fn is_before(self, cell: &Cell) -> bool {
-        match (self.cell, cell.view()) {
-            (CellView::Value(a), CellView::Value(b)) => a < b,
-            (CellView::Outcome(a, a_uuid), CellView::Outcome(b, b_uuid)) => (a, a_uuid) < (b, b_uuid),
-            (CellView::Value(_), CellView::Outcome(..)) => true,
-            (CellView::Outcome(..), CellView::Value(_)) => false,
-        }
+        self.cell < cell.view()
     }
 
     pub fn is_loadable(self, is_outcome: fn(&[u8]) -> bool) -> bool {

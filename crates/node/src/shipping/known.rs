@@ -112,6 +112,8 @@ impl Known {
     pub fn learn(&mut self, forgotten: u64, found: FoundPart, reaches: Timestamp, learnt: Moment) {
         if forgotten == self.forgotten {
             let reaches = reaches.max(found.times.start);
+            let same = self.parts.get(&found.cells.start).filter(|part| part.found.times == found.times);
+            let learnt = same.map_or(learnt, |part| part.learnt);
             self.parts.insert(found.cells.clone(), Part { found, reaches, learnt });
         }
     }
@@ -173,6 +175,8 @@ mod tests {
         (0..2).for_each(|kind| known.learn(0, part(kind, 10), Timestamp(50), moment(0, 0)));
         assert_eq!(known.base(&duty(10)), None);
         (0..2).for_each(|kind| known.learn(1, part(kind, 10), Timestamp(50), moment(1000, 500)));
+        // It looks again before it writes a new one, which must not make this one seem light.
+        (0..2).for_each(|kind| known.learn(1, part(kind, 10), Timestamp(50), moment(1001, 600)));
         let base = known.base(&duty(50)).unwrap();
         assert_eq!(base.bytes_since(moment(1001, 600)), 800);
         assert!((195..=200).contains(&base.bytes_since(moment(2000, 600))));

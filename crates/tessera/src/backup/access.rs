@@ -39,6 +39,9 @@ pub struct Access {
 
 impl Access {
     pub fn options(self) -> Options {
+        // Each of the library's threads would touch a little of many huge pages, which triples the command's memory.
+        #[cfg(target_os = "linux")]
+        rustix::thread::disable_transparent_huge_pages(true).ok();
         Options {
             uses_machine_role: self.machine_role,
             scratch: self.scratch,

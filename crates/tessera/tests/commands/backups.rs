@@ -236,3 +236,48 @@ fn nodes_join_their_small_objects() {
     assert!(place.window().contains(&first));
     assert_exports(&place, &bank, [first, fastrand::u64(first..last), last]);
 }
+
+#[test]
+fn after_a_gap_two_holders_write_new_bases_unasked() {
+    let mut place = Place::folder();
+    let (dev, mut bank, first) = start("--nodes 3 --ranges 1", &place);
+    let names = ["n1", "n2", "n3"];
+    place.go_away();
+    bank.wait_for_transfers(100);
+    let lost = bank.acknowledged();
+    eventually("no node can ship", || (health(&dev)["failures"].as_object()?.len() == 3).then_some(()));
+    bank.wait_for_transfers(500);
+    for name in names {
+        let log = files_under(dev.text(name, "data_dir").as_ref());
+        let log = log.into_iter().filter(|file| file.parent().unwrap().ends_with("changelog"));
+        log.for_each(|file| fs::write(file, "").unwrap());
+    }
+    let bases = || names.map(|name| dev.log(name).matches("wrote a base").count());
+    let before = bases();
+    place.come_back();
+    eventually("two have written a base", || {
+        (bases().iter().zip(before).filter(|(a, b)| **a > *b).count() >= 2).then_some(())
+    });
+    bank.close();
+    let last = back_up(&dev, &bank, "now");
+    place.run(&format!("export --at {lost}")).fails(4, "the archive lacks the writes");
+    assert_exports(&place, &bank, [first, last]);
+    place.run("backup prune --keep 0s").succeeds();
+    assert!(*place.window().start() > lost);
+}
+
+#[test]
+fn a_folder_that_never_answers_holds_up_neither_another_archive_nor_a_shutdown() {
+    let (dead, place) = (Place::folder(), Place::folder());
+    let (mut dev, mut bank, _) = start("--nodes 3 --ranges 1", &dead);
+    // Opening it waits for a writer, which never comes.
+    let pipe = dead.path().join("pipe");
+    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
+    fs::rename(pipe, dead.path().join("ARCHIVE")).unwrap();
+    eventually("the archive lags", || health(&dev)["lag_ms"].as_u64().filter(|&lag| lag > 3000));
+    let at = back_up(&dev, &bank, &format!("start --to {}", place.url));
+    bank.close();
+    assert_exports(&place, &bank, [at]);
+    dev.stop();
+    ["n1", "n2", "n3"].into_iter().for_each(|name| dev.wait_for_log(name, ": stopped"));
+}

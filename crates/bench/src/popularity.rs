@@ -1,12 +1,15 @@
 //! Draws accounts by Zipf's law, from all of them or from those of one range.
 //!
 //! A fixed stride scatters the ranks over the accounts, so a range holds an arbitrary subset of
-//! ranks. The most popular accounts, the *head*, are in a table in account order. The rest are
+//! ranks. The most popular accounts, the *head*, are in an alias table. The rest are
 //! drawn by rejection under the head's lowest weight. The draw is exact, with a table a
 //! sixty-fourth the size of one over all accounts.
 
+mod alias;
+
 use std::ops::Range;
 
+use self::alias::AliasTable;
 use crate::accounts::Accounts;
 
 pub const ZIPF_EXPONENT: f64 = 0.99;
@@ -20,9 +23,8 @@ pub struct Popularity {
     hottest: u32,
     /// Undoes the stride, modulo the number of accounts.
     unstride: u64,
-    head: Vec<u32>,
-    /// The total weight of the head before each of its accounts, and at the end that of all.
-    weight_before: Vec<f64>,
+    /// In account order, with their weights.
+    head: Vec<(u32, f64)>,
     tail_weight_max: f64,
     /// Rejects most draws from the tail before their weight is computed.
     weight_times_rank_max: f64,
@@ -31,7 +33,7 @@ pub struct Popularity {
 /// Some consecutive accounts, made ready for drawing.
 pub struct Pool {
     pub accounts: Range<u32>,
-    head: Range<usize>,
+    head: AliasTable,
 }
 
 impl Popularity {
@@ -49,19 +51,15 @@ impl Popularity {
             .unwrap_or(0);
 
         let head_size = if exponent == 0.0 { 0 } else { accounts.0.div_ceil(HEAD_ONE_IN) };
-        let mut head: Vec<_> = (0..head_size).map(|rank| (ranked(hottest, rank), rank)).collect();
-        head.sort_unstable();
-        let sums = head.iter().scan(0.0, |sum, &(_, rank)| {
-            *sum += weight(rank.into(), exponent);
-            Some(*sum)
-        });
+        let mut head: Vec<_> =
+            (0..head_size).map(|rank| (ranked(hottest, rank), weight(rank.into(), exponent))).collect();
+        head.sort_unstable_by_key(|&(account, _)| account);
         Self {
             accounts: count,
             exponent,
             hottest,
             unstride,
-            weight_before: [0.0].into_iter().chain(sums).collect(),
-            head: head.into_iter().map(|(account, _)| account).collect(),
+            head,
             tail_weight_max: weight(head_size.into(), exponent),
             weight_times_rank_max: (count as f64).powf(1.0 - exponent).max(1.0),
         }
@@ -72,8 +70,8 @@ impl Popularity {
     }
 
     pub fn pool(&self, accounts: Range<u32>) -> Pool {
-        let before = |bound| self.head.partition_point(|&account| account < bound);
-        Pool { head: before(accounts.start)..before(accounts.end), accounts }
+        let before = |bound| self.head.partition_point(|&(account, _)| account < bound);
+        Pool { head: AliasTable::new(&self.head[before(accounts.start)..before(accounts.end)]), accounts }
     }
 
     /// The pool must not be empty.
@@ -81,14 +79,10 @@ impl Popularity {
         if self.head.is_empty() {
             return fastrand::u32(pool.accounts.clone());
         }
-        let weights = &self.weight_before[pool.head.start..=pool.head.end];
-        let head_weight = weights[weights.len() - 1] - weights[0];
-        let envelope = head_weight + pool.accounts.len() as f64 * self.tail_weight_max;
+        let envelope = pool.head.weight() + pool.accounts.len() as f64 * self.tail_weight_max;
         loop {
-            let point = fastrand::f64() * envelope;
-            if point < head_weight {
-                let passed = weights[1..weights.len() - 1].partition_point(|&sum| sum <= weights[0] + point);
-                return self.head[pool.head.start + passed];
+            if fastrand::f64() * envelope < pool.head.weight() {
+                return pool.head.draw();
             }
             let account = fastrand::u32(pool.accounts.clone());
             let (rank, height) = (self.rank(account), fastrand::f64() * self.tail_weight_max);
@@ -142,6 +136,19 @@ mod tests {
                     "{account}: {count}, not {expected}"
                 );
             }
+        }
+    }
+
+    /// The test above has a head of only sixteen accounts.
+    #[test]
+    fn a_long_head_is_drawn_by_its_weights() {
+        fastrand::seed(1);
+        let popularity = Popularity::new(Accounts(64_000), ZIPF_EXPONENT);
+        let (table, draws, mut counts) = (popularity.pool(0..64_000).head, 2_000_000, vec![0.0; 64_000]);
+        (0..draws).for_each(|_| counts[table.draw() as usize] += 1.0);
+        for (account, weight) in popularity.head {
+            let expected = f64::from(draws) * weight / table.weight();
+            assert!((counts[account as usize] - expected).abs() < 5.0 * expected.sqrt(), "{account}");
         }
     }
 

@@ -119,6 +119,11 @@ class Node:
             raise Failure(f"{self.name} has ended: {self.log.read_text()[-200:]}")
         return int(found[1]) >> 10
 
+    def written_bytes(self) -> int:
+        """What the process has sent to the device, compaction included."""
+        counts = dict(line.split(": ") for line in Path(f"/proc/{self.pid}/io").read_text().splitlines())
+        return int(counts["write_bytes"]) - int(counts["cancelled_write_bytes"])
+
     def disk_mib(self, folder):
         du = subprocess.run(["du", "-sm", self.data / "current" / folder], capture_output=True, text=True)
         return int(du.stdout.split()[0])

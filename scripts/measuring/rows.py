@@ -1,6 +1,7 @@
 """The rows of docs/benchmarks.md. Each takes a rate, or None for its own, and returns its figures."""
 
 import math
+import shutil
 import time
 from argparse import Namespace
 from concurrent.futures import ThreadPoolExecutor
@@ -20,6 +21,8 @@ SHORT_LIFE_SECONDS = 1.5
 # Added to each write and sync.
 SLOW_DISK_MS = 40
 FILL_ROW_BYTES, FILL_MB_PER_SECOND = 20_000, 30
+# A little more than a transfer and an account leave on three replicas, and how much of the free disk they may fill.
+KEPT_TRANSFER_BYTES, KEPT_ACCOUNT_BYTES, DISK_SHARE = 1500, 100, 0.7
 
 
 def row(function):
@@ -54,6 +57,34 @@ family(steady, {
 def closed_loop(clusters: Clusters, _options: Namespace, clients: int | None) -> dict[str, object]:
     """peak's mix from 4,096 clients that each send as soon as they are answered; @N is their number"""
     return Load(clusters.get(), clients=clients or 4096, moves_per_second=1).figures()
+
+
+@row
+def few_ranges(clusters: Clusters, options: Namespace, clients: int | None) -> dict[str, object]:
+    """a closed loop on one range for every three nodes, with no transfer across ranges; @N clients"""
+    cluster = clusters.get(ranges=options.nodes // 3)
+    holders = {name for entry in cluster.ranges() for name in entry["replicas"]}
+    return Load(cluster, clients=clients or 4096, cross_range=0).figures() | {"nodes_used": len(holders)}
+
+
+@row
+def long_run(clusters: Clusters, options: Namespace, rate: int | None) -> dict[str, object]:
+    """statements, for ten times --seconds or as long as the disk allows"""
+    cluster, rate = clusters.get(), rate or options.peak
+    room = DISK_SHARE * shutil.disk_usage(cluster.folder).free - KEPT_ACCOUNT_BYTES * options.accounts
+    seconds = min(10 * options.seconds, int(room / KEPT_TRANSFER_BYTES / rate))
+    if seconds < 10:
+        raise Failure(f"the disk of {cluster.folder} is too full; set TMPDIR to a folder with more room")
+    load = Load(cluster, rate=rate, seconds=seconds, statements_per_second=1000)
+    began, written_before, resident = load.elapsed(), sum(map(Node.written_bytes, cluster.nodes)), []
+    for tenth in range(1, 11):
+        load.sleep_until(seconds * tenth / 10)
+        resident.append(max(map(Node.resident_mib, cluster.nodes)))
+    written = sum(map(Node.written_bytes, cluster.nodes)) - written_before
+    figures = load.figures() | {"run_s": seconds, "mib_by_tenth": resident}
+    commits = load.between(began, seconds)[0] * (seconds - began)
+    clusters.stop()
+    return figures | {"written_bytes_each": round(written / max(1, commits))}
 
 
 def failure(clusters, options, rate, fault, needs_shim=False):

@@ -90,6 +90,10 @@ impl Settings {
         self.write_timeline(&Timeline::default(), &[])
     }
 
+    pub fn keeps_timeline(&self) -> bool {
+        self.timeline.is_some() || self.part.count > 1
+    }
+
     pub fn write_timeline(&self, timeline: &Timeline, moving: &[usize]) -> Result<()> {
         let Some(path) = self.timeline.as_ref().filter(|_| self.part.leads()) else { return Ok(()) };
         std::fs::write(path, timeline.csv(moving))

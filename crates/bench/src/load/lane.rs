@@ -67,7 +67,7 @@ impl<J: Job> Lane<J> {
             notes: Mutex::default(),
             job,
             timeout: settings.timeout,
-            keeps_timeline: settings.timeline.is_some() || settings.part.count > 1,
+            keeps_timeline: settings.keeps_timeline(),
             counts: Mutex::default(),
         }
     }

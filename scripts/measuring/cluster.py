@@ -202,7 +202,7 @@ class Cluster:
         self.nodes, self.loads = [], []
         command = [*pinned(shape.server_cores), options.tessera, "dev", "--dir", self.listing.parent]
         command += [f"--nodes={shape.nodes}", f"--ranges={shape.ranges}", f"--base-port={options.base_port}"]
-        command += [f"--zones={shape.zones}"]
+        command += [f"--zones={shape.zones}"] + (["--pin"] if options.pin else [])
         with ExitStack() as disks, (self.folder / "log").open("w") as log:
             # The shim must be told where the anchors are, since it spares them.
             anchors = tempfile.TemporaryDirectory(prefix="tessera-anchors-", dir="/dev/shm")

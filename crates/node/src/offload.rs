@@ -11,6 +11,8 @@ use std::time::{Duration, Instant};
 use tokio::runtime::Runtime;
 use tokio::sync::oneshot;
 
+use crate::pinning::unpinned;
+
 /// Turns grow longer as the thread nears its limit, since more gathers during each.
 const STRAINED_TURN: Duration = Duration::from_micros(600);
 const EASY_TURN: Duration = Duration::from_micros(300);
@@ -52,7 +54,7 @@ impl Offload {
                 _ = dismissal.await;
             })
         };
-        if thread::Builder::new().name("peers".into()).spawn_scoped(scope, serve).is_ok() {
+        if thread::Builder::new().name("peers".into()).spawn_scoped(scope, unpinned(serve)).is_ok() {
             _ = arrival.recv();
             self.on_duty = Some(on_duty);
         }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::Error;
+use crate::pinning::unpinned;
 
 const IDLE_MAX: Duration = Duration::from_secs(10);
 
@@ -89,7 +90,7 @@ impl<'scope, 'env, Job: Send + 'scope> Workers<'scope, 'env, Job> {
         for _ in 0..missing {
             let shared = self.shared.clone();
             let builder = thread::Builder::new().name(self.name.into());
-            builder.spawn_scoped(self.scope, move || shared.serve()).map_err(Error::Thread)?;
+            builder.spawn_scoped(self.scope, unpinned(move || shared.serve())).map_err(Error::Thread)?;
         }
         Ok(())
     }

@@ -52,6 +52,9 @@ pub struct Args {
     /// Let a new cluster repair, split, merge and balance its ranges; `tessera settings` changes this later
     #[arg(long)]
     autopilot: bool,
+    /// Give each node's protocol thread a core of its own. Use it for only one cluster on a machine at a time
+    #[arg(long)]
+    pin: bool,
     #[command(flatten)]
     folder: Folder,
     #[command(flatten)]
@@ -63,7 +66,7 @@ pub struct Args {
 
 pub async fn run(args: Args, common: &Common) -> Result<()> {
     let stop_requested = signals::stop_requested()?;
-    let Args { nodes, zones, base_port, tls, autopilot, folder, founding, serve_options } = args;
+    let Args { nodes, zones, base_port, tls, autopilot, pin, folder, founding, serve_options } = args;
     let autopilot = if autopilot { Autopilot::ON } else { Autopilot::OFF };
     founding.check(nodes)?;
     let (folder, _lock) = folder.claim()?;
@@ -78,6 +81,9 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
         certificate::adopt(&folder.certify("admin", Role::Admin)?)?;
     }
     let mut fleet = Fleet::new(folder, plan, serve_options)?;
+    if pin {
+        fleet.pin()?;
+    }
     let result = tokio::select! {
         result = tend(&mut fleet, &founding, autopilot, common) => result,
         () = stop_requested => Ok(()),

@@ -11,6 +11,8 @@ use std::thread::{self, JoinHandle};
 use tessera_map::{Address, Map};
 use tracing::warn;
 
+use crate::pinning::unpinned;
+
 const FILE: &str = "PEERS";
 
 pub struct Fellows {
@@ -42,7 +44,7 @@ impl Fellows {
                 _ = earlier.map(JoinHandle::join);
                 write_or_warn(&folder, &addresses);
             };
-            self.writer = thread::Builder::new().name("peers".into()).spawn(work).ok();
+            self.writer = thread::Builder::new().name("peers".into()).spawn(unpinned(work)).ok();
         }
     }
 

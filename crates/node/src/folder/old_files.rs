@@ -10,6 +10,7 @@ use tessera_map::Map;
 use tracing::warn;
 
 use super::{DataFolder, Halves, numbers_in};
+use crate::pinning::unpinned;
 
 const LABEL: &str = "MEMBER";
 
@@ -39,7 +40,7 @@ impl DataFolder {
                 }
             }
         };
-        if let Err(error) = thread::Builder::new().name("prune".into()).spawn(free) {
+        if let Err(error) = thread::Builder::new().name("prune".into()).spawn(unpinned(free)) {
             warn!("could not delete the old files that are in the way: {error}");
         }
     }

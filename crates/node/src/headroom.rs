@@ -1,7 +1,7 @@
 //! Living within the disk: budgets that fit it, and a watch on how much of it is left.
 
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
-use std::thread::{self, Scope};
+use std::thread::Scope;
 use std::time::{Duration, Instant};
 
 use tessera_budget::Work;
@@ -11,7 +11,7 @@ use tessera_store::{Space, Store};
 use tracing::{error, info};
 
 use crate::process::Process;
-use crate::{Background, Error, Options};
+use crate::{Background, Error, Options, threads};
 
 /// The next look comes before a disk this fast could have used up the margin.
 const BYTES_PER_SECOND_MAX: f64 = 2e9;
@@ -119,7 +119,7 @@ impl Process {
                 pause = look();
             }
         };
-        thread::Builder::new().name("headroom".into()).spawn_scoped(scope, run).map_err(Error::Thread)?;
+        threads::spawn_scoped(scope, "headroom", run).map_err(Error::Thread)?;
         Ok(Watch(watch))
     }
 

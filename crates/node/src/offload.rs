@@ -5,13 +5,13 @@
 //! done elsewhere. The connections stay on the one runtime, which is run by whichever thread entered it first.
 
 use std::sync::mpsc;
-use std::thread::{self, Scope};
+use std::thread::Scope;
 use std::time::{Duration, Instant};
 
 use tokio::runtime::Runtime;
 use tokio::sync::oneshot;
 
-use crate::pinning::unpinned;
+use crate::threads;
 
 /// Turns grow longer as the thread nears its limit, since more gathers during each.
 const STRAINED_TURN: Duration = Duration::from_micros(600);
@@ -54,7 +54,7 @@ impl Offload {
                 _ = dismissal.await;
             })
         };
-        if thread::Builder::new().name("peers".into()).spawn_scoped(scope, unpinned(serve)).is_ok() {
+        if threads::spawn_scoped(scope, "peers", serve).is_ok() {
             _ = arrival.recv();
             self.on_duty = Some(on_duty);
         }
@@ -63,6 +63,8 @@ impl Offload {
 
 #[cfg(test)]
 mod tests {
+    use std::thread;
+
     use super::*;
 
     #[test]

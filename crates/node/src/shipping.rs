@@ -14,7 +14,6 @@ mod settings;
 mod slices;
 
 use std::sync::{Arc, OnceLock, mpsc};
-use std::thread;
 
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
@@ -32,7 +31,7 @@ use self::known::Known;
 pub use self::known::{Base, SpanStatus};
 use crate::inbox::{Command, Inbox};
 use crate::process::Process;
-use crate::{Error, Meters};
+use crate::{Error, Meters, threads};
 
 /// What the rest of the process may know of shipping, and ask of it.
 #[derive(Default)]
@@ -226,7 +225,7 @@ enum Job {
 impl Link {
     fn spawn(self: &Arc<Self>, name: &str, work: impl FnOnce(&Self) + Send + 'static) -> Result<(), Error> {
         let link = self.clone();
-        thread::Builder::new().name(name.into()).spawn(move || work(&link)).map(drop).map_err(Error::Thread)
+        threads::spawn(name, move || work(&link)).map(drop).map_err(Error::Thread)
     }
 
     /// `None` once the life has ended, since the next opens the same files.

@@ -5,13 +5,13 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::thread::{self, Scope};
+use std::thread::Scope;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::Error;
-use crate::pinning::unpinned;
+use crate::threads;
 
 const IDLE_MAX: Duration = Duration::from_secs(10);
 
@@ -89,8 +89,7 @@ impl<'scope, 'env, Job: Send + 'scope> Workers<'scope, 'env, Job> {
         (0..wanted.min(idle)).for_each(|_| _ = self.shared.arrival.notify_one());
         for _ in 0..missing {
             let shared = self.shared.clone();
-            let builder = thread::Builder::new().name(self.name.into());
-            builder.spawn_scoped(self.scope, unpinned(move || shared.serve())).map_err(Error::Thread)?;
+            threads::spawn_scoped(self.scope, self.name, move || shared.serve()).map_err(Error::Thread)?;
         }
         Ok(())
     }
@@ -125,6 +124,8 @@ impl<Job> Drop for Workers<'_, '_, Job> {
 
 #[cfg(test)]
 mod tests {
+    use std::thread;
+
     use std::sync::{Barrier, mpsc};
 
     use super::*;

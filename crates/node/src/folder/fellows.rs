@@ -6,12 +6,12 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::thread::{self, JoinHandle};
+use std::thread::JoinHandle;
 
 use tessera_map::{Address, Map};
 use tracing::warn;
 
-use crate::pinning::unpinned;
+use crate::threads;
 
 const FILE: &str = "PEERS";
 
@@ -44,7 +44,7 @@ impl Fellows {
                 _ = earlier.map(JoinHandle::join);
                 write_or_warn(&folder, &addresses);
             };
-            self.writer = thread::Builder::new().name("peers".into()).spawn(unpinned(work)).ok();
+            self.writer = threads::spawn("peers", work).ok();
         }
     }
 

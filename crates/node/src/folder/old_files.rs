@@ -4,13 +4,13 @@
 //! members of this name. So each disk has a label that says whose it was, and one with any other label, or none, is left alone.
 
 use std::path::{Path, PathBuf};
-use std::{fs, io, thread};
+use std::{fs, io};
 
 use tessera_map::Map;
 use tracing::warn;
 
 use super::{DataFolder, Halves, numbers_in};
-use crate::pinning::unpinned;
+use crate::threads;
 
 const LABEL: &str = "MEMBER";
 
@@ -40,7 +40,7 @@ impl DataFolder {
                 }
             }
         };
-        if let Err(error) = thread::Builder::new().name("prune".into()).spawn(unpinned(free)) {
+        if let Err(error) = threads::spawn("prune", free) {
             warn!("could not delete the old files that are in the way: {error}");
         }
     }

@@ -3,13 +3,15 @@
 //! Anyone who reaches the port can ask for one, and each takes fresh memory and milliseconds of arithmetic.
 //! That must not be on the thread that votes.
 
-use std::{io, thread};
+use std::io;
 
 use tessera_access::{Port, Secured, Tls};
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
+
+use crate::threads;
 
 pub struct Handshakes {
     tls: Tls,
@@ -22,7 +24,7 @@ impl Handshakes {
     pub fn start(tls: Tls) -> io::Result<Self> {
         let (runtime, (_alive, dropped)) = (Builder::new_current_thread().build()?, oneshot::channel());
         let handle = runtime.handle().clone();
-        thread::Builder::new().name("handshakes".into()).spawn(move || runtime.block_on(dropped))?;
+        threads::spawn("handshakes", move || runtime.block_on(dropped))?;
         Ok(Self { tls, thread: handle, _alive })
     }
 

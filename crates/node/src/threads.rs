@@ -1,9 +1,29 @@
-//! Keeps a protocol thread on one core, whose cache then keeps the protocol's state.
+//! Starts the node's threads, and keeps a protocol thread on one core, whose cache then keeps the protocol's state.
 //!
-//! A new thread inherits the cores of the thread that starts it. So whatever a protocol thread starts
-//! must be [`unpinned`], or it would compete for that one core for all its life.
+//! A new thread inherits the cores of the thread that starts it, and would compete with a pinned one for all its life.
+//! Those that are started here leave that core first, and `clippy.toml` sees to it that all of this crate's are.
+#![expect(clippy::disallowed_methods, reason = "this is the one place")]
 
-pub use self::system::{Pinned, unpinned};
+use std::io;
+use std::thread::{Builder, JoinHandle, Scope, ScopedJoinHandle};
+
+pub use self::system::Pinned;
+use self::system::unpinned;
+
+pub fn spawn<T: Send + 'static>(
+    name: &str,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> io::Result<JoinHandle<T>> {
+    Builder::new().name(name.into()).spawn(unpinned(work))
+}
+
+pub fn spawn_scoped<'scope, T: Send + 'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    name: &str,
+    work: impl FnOnce() -> T + Send + 'scope,
+) -> io::Result<ScopedJoinHandle<'scope, T>> {
+    Builder::new().name(name.into()).spawn_scoped(scope, unpinned(work))
+}
 
 #[cfg(target_os = "linux")]
 mod system {

@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 use crate::part::Part;
 use crate::schedule::Schedule;
 
-const CLIENTS_PER_THREAD: u32 = 512;
+/// Each thread has its own stream to every node, so fewer threads send fuller batches.
+const CLIENTS_PER_THREAD: u32 = 1024;
 
 #[derive(Clone, Copy)]
 pub enum Demand {

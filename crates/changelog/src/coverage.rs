@@ -74,11 +74,11 @@ impl Coverage {
         }
     }
 
-    /// `end` says up to when to count a span that is still open, given the time up to which it is resolved.
-    pub fn regions(&self, end: impl Fn(Timestamp) -> Timestamp) -> Regions {
+    /// A span that is still open counts up to when it is resolved, or up to `end` if that is later.
+    pub fn regions(&self, end: Timestamp) -> Regions {
         let mut regions = self.closed.clone();
         for (keys, times) in self.open.iter() {
-            regions.add(&Region { span: keys.clone().into(), times: times.start..end(times.end) });
+            regions.add(&Region { span: keys.clone().into(), times: times.start..times.end.max(end) });
         }
         regions
     }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use tessera_model::{Cell, Key, Value, Version};
+use tessera_model::{Cell, Key, Timestamp, Value, Version};
 use tessera_protocol::backup::Region;
 use tessera_protocol::disk::{Write, Writes};
 
@@ -19,6 +19,9 @@ pub struct Slice {
 
 pub struct Slicer {
     slices: Vec<Slice>,
+    /// It keeps no write from here on, and ends the slices at the first of those.
+    end: Timestamp,
+    first_left_out: Timestamp,
     /// The tallies whose passers may lie further back.
     passed: BTreeMap<Key, Vec<Tally>>,
 }
@@ -32,9 +35,9 @@ struct Tally {
 
 impl Slicer {
     /// The regions must be in the order of their keys, which must not overlap.
-    pub fn new(regions: Vec<Region>) -> Self {
+    pub fn new(regions: Vec<Region>, end: Timestamp) -> Self {
         let slices = regions.into_iter().map(|region| Slice { region, writes: vec![] }).collect();
-        Self { slices, passed: BTreeMap::new() }
+        Self { slices, end, first_left_out: Timestamp::MAX, passed: BTreeMap::new() }
     }
 
     /// Takes the writes that were logged just before all that it has had.
@@ -50,11 +53,15 @@ impl Slicer {
         let Some(slice) = self.slices.get_mut(place).filter(|slice| slice.region.span.contains(key)) else {
             return;
         };
-        let line = slice.region.times.contains(&version.at).then_some(slice.writes.len());
+        let times = slice.region.times.start..slice.region.times.end.min(self.end);
+        if version.at >= self.end {
+            self.first_left_out = self.first_left_out.min(version.at);
+        }
+        let line = times.contains(&version.at).then_some(slice.writes.len());
         if line.is_some() {
             slice.writes.push((version, write.cell.to_cell(), write.value.map(Value::new)));
         }
-        let was_passed = write.version > version && version.at < slice.region.times.end;
+        let was_passed = write.version > version && version.at < times.end;
         let Some(delta) = write.delta.filter(|_| was_passed || !self.passed.is_empty()) else { return };
         let key = Key::new(key);
         let mut passed = self.passed.remove(&key).unwrap_or_default();
@@ -72,6 +79,7 @@ impl Slicer {
 
     pub fn finish(mut self) -> Vec<Slice> {
         for slice in &mut self.slices {
+            slice.region.times.end = slice.region.times.end.min(self.first_left_out);
             slice.writes.sort_unstable_by(|a, b| (a.0, &a.1).cmp(&(b.0, &b.1)));
         }
         self.slices

@@ -49,7 +49,7 @@ pub struct Order {
     pub tick: Duration,
     pub archived: Regions,
     pub left_to_others: Regions,
-    /// About how much of the log to read, if that is more than a tick's.
+    /// About how much of the log to read.
     pub bytes: u64,
 }
 

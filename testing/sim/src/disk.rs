@@ -1,9 +1,10 @@
 //! A disk: the real journal on a folder in memory, a [`Store`], and the work that waits for them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use fastrand::Rng;
-use tessera_model::Position;
+use tessera_changelog::{Changelog, MemoryFiles};
+use tessera_model::{JournalHash, Position};
 use tessera_protocol::disk::{BulkWork, JournalWork, ReadId, ReadWork, StoreWork};
 use tessera_wal::{Error, Journal, MemoryFolder, Options};
 
@@ -12,6 +13,7 @@ use crate::pledges::Pledges;
 use crate::store::Store;
 
 type Records = Vec<(Position, Vec<u8>)>;
+type Hashes = BTreeMap<Position, JournalHash>;
 
 /// What outlives a process.
 #[derive(Clone)]
@@ -19,6 +21,7 @@ pub struct Disk {
     folder: MemoryFolder,
     pub store: Store,
     pub backlog: Backlog,
+    pub log: MemoryFiles,
     /// The journal has promised to keep this much.
     pub synced: Position,
     pub pledges: Pledges,
@@ -34,6 +37,7 @@ impl Disk {
             folder,
             store: Store::default(),
             backlog: Backlog::default(),
+            log: MemoryFiles::default(),
             synced: Position(0),
             pledges: Pledges::default(),
             flipped: false,
@@ -42,7 +46,7 @@ impl Disk {
     }
 
     pub fn copy(&self) -> Self {
-        Self { folder: self.folder.fork(), ..self.clone() }
+        Self { folder: self.folder.fork(), log: self.log.fork(), ..self.clone() }
     }
 
     pub fn suspect(self) -> Self {
@@ -73,11 +77,12 @@ impl Disk {
     }
 
     /// Reads the journal to its end. `None` if that finds the damage which was done to it.
-    pub fn open(&mut self) -> Result<Option<(Records, Journal<MemoryFolder>)>, Error> {
+    pub fn open(&mut self) -> Result<Option<(Records, Hashes, Journal<MemoryFolder>)>, Error> {
         let flipped = std::mem::take(&mut self.flipped);
         let opened = Journal::open(self.folder.clone(), Options::tiny()).and_then(|mut reader| {
+            let hashes = reader.hashes()?;
             let records = reader.by_ref().collect::<Result<_, Error>>()?;
-            Ok((records, reader.finish()?))
+            Ok((records, hashes, reader.finish()?))
         });
         match opened {
             Err(Error::Corrupt(_) | Error::UnknownFormat(_)) if flipped => Ok(None),
@@ -96,6 +101,9 @@ impl Disk {
 /// What dies with a process.
 pub struct Drive {
     pub journal: Journal<MemoryFolder>,
+    /// The journal's, at each of its batches.
+    pub hashes: Hashes,
+    pub log: Changelog<MemoryFiles>,
     pub for_journal: Vec<JournalWork>,
     pub syncing: bool,
     pub for_store: VecDeque<StoreWork>,
@@ -108,9 +116,11 @@ pub struct Drive {
 }
 
 impl Drive {
-    pub fn new(journal: Journal<MemoryFolder>) -> Self {
+    pub fn new(journal: Journal<MemoryFolder>, hashes: Hashes, log: Changelog<MemoryFiles>) -> Self {
         Self {
             journal,
+            hashes,
+            log,
             for_journal: vec![],
             syncing: false,
             for_store: VecDeque::new(),

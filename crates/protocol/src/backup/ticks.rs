@@ -43,9 +43,9 @@ impl Ticks {
     /// Returns whether all ranges are fenced.
     pub(super) fn fence_some(&mut self, context: &mut Context, replicas: &mut Replicas) -> bool {
         let Some(tick) = context.map.archive().map(|archive| archive.destination.tick) else { return false };
-        let time = ripe_time(context).max(self.wanted.map(|wanted| wanted + tick));
-        let Some(time) = time.filter(|_| !context.disk_has_stalled()) else { return true };
-        let is_done = replicas.fence_some(context, time.round_down(tick), FENCES_MAX) < FENCES_MAX;
+        let bound = ripe_time(context).map(|time| time.round_down(tick)).max(self.wanted);
+        let Some(bound) = bound.filter(|_| !context.disk_has_stalled()) else { return true };
+        let is_done = replicas.fence_some(context, bound, FENCES_MAX) < FENCES_MAX;
         if !is_done {
             self.wake(context, context.now() + context.timing.lazy_sync);
         }

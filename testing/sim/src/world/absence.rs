@@ -67,8 +67,10 @@ impl World {
         self.rng.shuffle(&mut holders);
         let pair = holders.first_chunk().copied()?;
         self.nemesis = Default::default();
-        self.agenda
-            .retain(|next| next.is_work() || matches!(next, Happening::Arrival(_) | Happening::Resend(..)));
+        self.agenda.retain(|next| {
+            next.is_work()
+                || matches!(next, Happening::Arrival(_) | Happening::Resend(..) | Happening::Errand(..))
+        });
         self.storm_end = Duration::MAX;
         self.monitor.polls.values_mut().for_each(|poll| poll.is_over = true);
         Some(pair)

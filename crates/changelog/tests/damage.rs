@@ -1,0 +1,151 @@
+//! Whatever happens to its files, a log gives true slices or none.
+
+use std::io;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use fastrand::Rng;
+use tessera_changelog::{Changelog, Files, MemoryFiles};
+use tessera_model::{Cell, Epoch, JournalHash, Key, Position, Span, Timestamp, Value, Version};
+use tessera_protocol::backup::{Mark, Order, Regions};
+use tessera_protocol::disk::{StoreBatch, StoreEdit, Writes};
+
+/// Its segments hold a few batches each.
+const BUDGET: u64 = 64 << 10;
+
+fn write(at: u64) -> (Version, Cell, Option<Value>) {
+    (
+        Version { at: Timestamp(at), ..Version::default() },
+        Cell::Value(Key::new("k")),
+        Some((at as i64).into()),
+    )
+}
+
+/// Batch N writes at the time N, and resolves that.
+fn append(log: &Changelog<impl Files>, batches: Range<u64>) {
+    for at in batches {
+        let ((version, cell, value), next) = (write(at), Timestamp(at + 1));
+        let mark = Mark { span: Span::data(), resolved: next, unwritten: next, resumed: Timestamp(0) };
+        let edits = vec![
+            StoreEdit::Write(Writes::of(version, [(cell, value)])),
+            StoreEdit::Resolved(Epoch(1), mark.into()),
+        ];
+        assert!(log.append(&StoreBatch { position: Position(at), edits }, || Some(JournalHash(at))));
+    }
+}
+
+fn append_and_write(log: &Changelog<impl Files>, batches: Range<u64>) {
+    for at in batches {
+        append(log, at..at + 1);
+        log.write();
+    }
+}
+
+/// Returns the times that it has shipped, each with just its write.
+fn ship(log: &Changelog<impl Files>) -> Vec<(u64, u64)> {
+    let (archived, left_to_others) = (Regions::default(), Regions::default());
+    let mut order =
+        Order { archive: Epoch(1), tick: Duration::from_nanos(4), archived, left_to_others, bytes: 200 };
+    loop {
+        let shipment = log.slices(&order, Duration::from_nanos(16));
+        for slice in &shipment.slices {
+            let times = slice.region.times.start.0..slice.region.times.end.0;
+            assert_eq!(times.start / 16, (times.end - 1) / 16, "a slice lies within one period");
+            assert_eq!(slice.writes, Vec::from_iter(times.map(write)));
+            order.archived.add(&slice.region);
+        }
+        if !shipment.has_more {
+            return order.archived.iter().map(|region| (region.times.start.0, region.times.end.0)).collect();
+        }
+    }
+}
+
+#[test]
+fn files_with_wrong_bits_or_missing_ends_give_true_slices_and_the_log_goes_on() {
+    let mut starts = std::collections::BTreeSet::new();
+    for seed in 0..1000 {
+        let (files, rng) = (MemoryFiles::default(), &mut Rng::with_seed(seed));
+        append_and_write(&Changelog::open(files.clone(), BUDGET), 1..50);
+        files.harm(|bytes, _| match (rng.u8(..40), rng.usize(..bytes.len())) {
+            (0, place) => bytes[place] ^= 1 << rng.u8(..8),
+            (1, place) => bytes.truncate(place),
+            (2, _) => bytes.clear(),
+            _ => {}
+        });
+        let log = Changelog::open(files, BUDGET);
+        log.begin_replay(|last| (last.0 >= 44).then_some(JournalHash(last.0)));
+        for (at, (version, cell, value)) in (45..50).map(|at| (at, write(at))) {
+            let edits = vec![StoreEdit::Write(Writes::of(version, [(cell, value)]))];
+            _ = log.append(&StoreBatch { position: Position(at), edits }, || Some(JournalHash(at)));
+        }
+        append_and_write(&log, 50..60);
+        let [.., (start, 60)] = ship(&log)[..] else { panic!("seed {seed} ships nothing new") };
+        starts.insert(start);
+    }
+    assert!(starts.contains(&2) && starts.contains(&51) && starts.len() > 4, "{starts:?}");
+}
+
+#[test]
+fn the_log_of_another_journal_is_dropped() {
+    let files = MemoryFiles::default();
+    append_and_write(&Changelog::open(files.clone(), BUDGET), 1..10);
+    let log = Changelog::open(files, BUDGET);
+    log.begin_replay(|last| Some(JournalHash(!last.0)));
+    append_and_write(&log, 10..20);
+    assert_eq!(ship(&log), [(11, 20)]);
+}
+
+#[test]
+fn writes_that_a_slow_disk_cannot_take_are_left_out_and_leave_a_gap() {
+    let log = Changelog::open(MemoryFiles::default(), BUDGET);
+    append_and_write(&log, 1..10);
+    append(&log, 10..200);
+    log.write();
+    assert!(matches!(ship(&log)[..], [(2, 10), (100.., 200)]));
+}
+
+struct Fillable<'a>(MemoryFiles, &'a AtomicBool);
+
+impl Files for Fillable<'_> {
+    fn list(&self) -> io::Result<std::collections::BTreeMap<String, u64>> {
+        self.0.list()
+    }
+
+    fn read(&self, name: &str, bytes: Range<u64>) -> io::Result<Vec<u8>> {
+        self.0.read(name, bytes)
+    }
+
+    fn append(&self, name: &str, length: u64, bytes: &[u8]) -> io::Result<()> {
+        if self.1.load(Relaxed) {
+            Err(io::ErrorKind::StorageFull.into())
+        } else {
+            self.0.append(name, length, bytes)
+        }
+    }
+
+    fn truncate(&self, name: &str, length: u64) -> io::Result<()> {
+        self.0.truncate(name, length)
+    }
+
+    fn sync(&self, name: &str) -> io::Result<()> {
+        self.0.sync(name)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+}
+
+#[test]
+fn a_log_that_cannot_be_written_gives_its_room_back_and_begins_anew() {
+    let (files, is_full) = (MemoryFiles::default(), AtomicBool::new(false));
+    let log = Changelog::open(Fillable(files.clone(), &is_full), BUDGET);
+    append_and_write(&log, 1..10);
+    is_full.store(true, Relaxed);
+    append_and_write(&log, 10..20);
+    assert!(files.list().unwrap().is_empty());
+    is_full.store(false, Relaxed);
+    append_and_write(&log, 20..30);
+    assert_eq!(ship(&log), [(21, 30)]);
+}

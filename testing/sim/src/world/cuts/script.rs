@@ -1,0 +1,85 @@
+//! What a script can do about the archive.
+
+use std::time::Duration;
+
+use tessera_map::{Change, Destination};
+use tessera_model::{RangeId, Span, Ticket, Timestamp};
+use tessera_protocol::backup::{BaseRead, Region};
+
+use crate::Script;
+use crate::id::MachineId;
+
+impl Script {
+    /// Sets an archive, and waits until it has slices of all keys.
+    #[track_caller]
+    pub fn start_backup(&mut self, machine: u32, tick: Duration) {
+        self.propose(machine, Change::Archive(Some(Destination { url: "archive".into(), tick })));
+        self.run_until(|script| script.archived_until().is_some());
+    }
+
+    /// From now on a gap in the archive is no breach.
+    pub fn expect_gaps(&mut self) {
+        self.world.plan.backup.harms_logs = true;
+    }
+
+    /// Kills the machine, and gives it the change log of its backup.
+    #[track_caller]
+    pub fn roll_back_log(&mut self, machine: u32) {
+        self.kill(machine);
+        let machine = &mut self.world.machines[MachineId(machine)];
+        machine.disk.log = machine.backup.take().expect("the machine was backed up").log;
+    }
+
+    /// No slice can be stored for so long.
+    pub fn take_archive_away(&mut self, length: Duration) {
+        self.world.archive.away_until = self.world.now + length;
+    }
+
+    /// Asks for the time of a cut, and does not wait.
+    pub fn ask_now(&mut self, machine: u32) -> Ticket {
+        self.world.ask_for_now(MachineId(machine))
+    }
+
+    #[track_caller]
+    pub fn await_now(&mut self, ticket: Ticket) -> Result<Timestamp, Vec<Span>> {
+        self.run_until(|script| script.world.archive.nows[&ticket].1.is_some());
+        self.world.archive.nows[&ticket].1.clone().expect("just awaited")
+    }
+
+    /// Has the machine read the range's rows for a base, and does not wait.
+    pub fn read_base(&mut self, machine: u32, range: u64) -> Ticket {
+        let span = self.map().range(RangeId(range)).expect("the range is in the map").span.clone();
+        self.world.ask_for_base(MachineId(machine), BaseRead { span, cursor: None })
+    }
+
+    /// Returns whether it has given the first chunk.
+    #[track_caller]
+    pub fn await_base(&mut self, ticket: Ticket) -> bool {
+        self.run_until(|script| script.world.archive.bases[&ticket].1.is_some());
+        self.world.archive.bases[&ticket].1 == Some(true)
+    }
+
+    /// The end of the latest times of which the archive has all keys.
+    pub fn archived_until(&self) -> Option<Timestamp> {
+        self.world.shipped().latest(&Span::data()).map(|times| times.end)
+    }
+
+    pub fn archive_gaps(&self) -> Vec<Region> {
+        self.world.gaps()
+    }
+
+    /// How many objects the machine has stored.
+    pub fn shipments(&self, machine: u32) -> u64 {
+        self.world.archive.shipments.get(&MachineId(machine)).copied().unwrap_or_default()
+    }
+
+    /// Of the machine's change log.
+    pub fn log_bytes(&mut self, machine: u32) -> u64 {
+        self.world.process(MachineId(machine)).drive.log.bytes()
+    }
+
+    /// What a true clock says.
+    pub fn true_time(&self) -> Timestamp {
+        crate::time::WALL_ORIGIN + self.world.now
+    }
+}

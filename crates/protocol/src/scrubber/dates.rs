@@ -7,31 +7,63 @@ pub(crate) type Dated = Vec<(Span, Timestamp)>;
 
 /// It goes by keys, so splits and merges change nothing. Outcomes are under their [listing](Span::listing).
 #[derive(Default)]
-pub(super) struct Dates(RangeMap<Key, Timestamp>);
+pub(super) struct Dates {
+    dates: RangeMap<Key, Timestamp>,
+    /// Keys that the node has gained, of which it has no date or only a guess.
+    unknown: RangeSet<Key>,
+}
 
 impl Dates {
     pub fn set(&mut self, dated: &Dated) {
         for (span, date) in dated.iter().filter(|(span, _)| !span.is_empty()) {
-            self.0.insert(keys(span), *date);
+            self.dates.insert(keys(span), *date);
+            self.unknown.remove(keys(span));
         }
     }
 
     pub fn all(&self) -> impl Iterator<Item = (Span, Timestamp)> {
-        self.0.iter().map(|(keys, date)| (span(keys), *date))
+        self.dates.iter().map(|(keys, date)| (span(keys), *date))
     }
 
     pub fn within(&self, within: &Span) -> impl Iterator<Item = (Span, Timestamp)> {
         let parts =
-            self.0.overlapping(keys(within)).map(|(keys, date)| (span(keys).intersect(within), *date));
+            self.dates.overlapping(keys(within)).map(|(keys, date)| (span(keys).intersect(within), *date));
         parts.filter(|(part, _)| !part.is_empty())
     }
 
-    /// Forgets all other keys, and returns those of these that have no date.
-    pub fn confine(&mut self, held: impl Iterator<Item = Span>) -> Vec<Span> {
+    /// Without the guesses, which would replace a peer's true dates.
+    pub fn known_within(&self, within: &Span) -> impl Iterator<Item = (Span, Timestamp)> {
+        self.within(within).flat_map(|(part, date)| {
+            Vec::from_iter(self.unknown.gaps(&keys(&part)).map(|keys| (span(&keys), date)))
+        })
+    }
+
+    pub fn unknown(&self) -> impl Iterator<Item = Span> {
+        self.unknown.iter().map(span)
+    }
+
+    /// The parts of the span that the node holds. They may overlap.
+    pub fn held_of(&self, span: &Span) -> impl Iterator<Item = Span> {
+        let unknown = self.unknown().map(|unknown| unknown.intersect(span)).filter(|part| !part.is_empty());
+        self.within(span).map(|(part, _)| part).chain(unknown)
+    }
+
+    /// Forgets all other keys. Those of these that have no date are unknown.
+    pub fn confine(&mut self, held: impl Iterator<Item = Span>) {
         let held: RangeSet<_> = held.map(|span| keys(&span)).collect();
-        let gone = Vec::from_iter(self.0.iter().flat_map(|(keys, _)| held.gaps(keys)));
-        gone.into_iter().for_each(|keys| self.0.remove(keys));
-        held.iter().flat_map(|keys| self.0.gaps(keys)).map(|keys| span(&keys)).collect()
+        let former = self.dates.iter().map(|(keys, _)| keys).chain(self.unknown.iter());
+        for gone in Vec::from_iter(former.flat_map(|keys| held.gaps(keys))) {
+            self.dates.remove(gone.clone());
+            self.unknown.remove(gone);
+        }
+        self.unknown.extend(held.iter().flat_map(|keys| self.dates.gaps(keys)));
+    }
+
+    /// Gives this date to the keys that have none, which stay unknown. Returns whether there were any.
+    pub fn guess(&mut self, date: Timestamp) -> bool {
+        let undated = Vec::from_iter(self.unknown.iter().flat_map(|keys| self.dates.gaps(keys)));
+        self.dates.extend(undated.iter().map(|keys| (keys.clone(), date)));
+        !undated.is_empty()
     }
 }
 

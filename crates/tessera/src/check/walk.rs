@@ -15,13 +15,13 @@ use futures_util::future::select_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tessera_api::name_of;
 use tessera_api::pb::{self, Finding};
-use tessera_map::{Map, Range};
+use tessera_map::{Map, Range, majority};
 use tessera_model::{Key, NodeId, Span};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::{sleep, timeout};
 use tonic::Code;
 
-use crate::cluster::{Admin, Cluster, PATIENCE, admin};
+use crate::cluster::{Admin, Cluster, PATIENCE, admin, ask_each};
 use crate::exit::Exit;
 use crate::output::{count, note};
 
@@ -31,6 +31,10 @@ const RANGES_PER_NODE: usize = 2;
 const RANGES_AT_ONCE_MAX: usize = 256;
 /// How often a page is asked for, each time of another voter, before its silent replicas are given up.
 const TRIES: u32 = 6;
+/// For so long, the tries begin again if those replicas are only busy.
+const BUSY_PATIENCE: Duration = Duration::from_secs(30);
+/// How often a range is walked while moves keep bringing it new voters.
+const WALKS_MAX: u32 = 3;
 /// Between tries, and longer each time.
 const PAUSE: Duration = Duration::from_millis(50);
 
@@ -40,6 +44,7 @@ pub struct Checked {
     pub rows: u64,
     pub outcomes: u64,
     pub replicas: BTreeMap<NodeId, Replica>,
+    has_late_voter: bool,
 }
 
 /// The worst that any page found.
@@ -67,6 +72,7 @@ impl Checked {
             let node = NodeId(replica.node);
             // A move has made it a voter, and the earlier pages were compared without it.
             let is_late = !is_first && !self.replicas.contains_key(&node);
+            self.has_late_voter |= is_late;
             let finding = replica.finding().max(if is_late { Finding::Unchecked } else { Finding::Sound });
             if finding > self.finding(node) {
                 let pb::ComparedReplica { first_difference, held, held_by_majority, .. } = replica;
@@ -107,13 +113,30 @@ struct Walk<'a> {
 
 impl Walk<'_> {
     async fn range(&self, range: &Range) -> Result<Checked> {
-        let mut checked = Checked { range: range.clone(), rows: 0, outcomes: 0, replicas: BTreeMap::new() };
+        let mut checked = self.once(range).await?;
+        for _ in 1..WALKS_MAX {
+            if checked.has_late_voter && checked.replicas.values().all(|it| it.finding <= Finding::Unchecked)
+            {
+                checked = self.once(range).await?;
+            }
+        }
+        self.ranges_left.update(|left| left - 1);
+        Ok(checked)
+    }
+
+    async fn once(&self, range: &Range) -> Result<Checked> {
+        let mut checked = Checked {
+            range: range.clone(),
+            rows: 0,
+            outcomes: 0,
+            replicas: BTreeMap::new(),
+            has_late_voter: false,
+        };
         checked.rows = self.span(range.span.clone(), &mut checked).await?;
         // A range that has been given up would only be waited for again.
         if checked.replicas.values().any(|replica| replica.finding != Finding::Unchecked) {
             checked.outcomes = self.span(range.span.listing(), &mut checked).await?;
         }
-        self.ranges_left.update(|left| left - 1);
         Ok(checked)
     }
 
@@ -163,8 +186,8 @@ impl Walker<'_, '_> {
             pb::CompareRequest { start: Bytes::copy_from_slice(&self.rest.start), end: end.clone() };
         let unchecked = |replica: &pb::ComparedReplica| replica.finding() == Finding::Unchecked;
         let given_up = |replica: &pb::ComparedReplica| so_far.finding(NodeId(replica.node)) > Finding::Sound;
-        let mut best = None;
-        for tries in 0..TRIES {
+        let (mut best, mut tries, mut pause, began_at) = (None, 0, Duration::ZERO, Instant::now());
+        while tries < TRIES {
             let (voter, connection) = self.free_voter().await?;
             let page = ask(connection, request.clone()).await?;
             if let Some(page) = page.filter(|it| !it.replicas.iter().all(unchecked)) {
@@ -174,8 +197,13 @@ impl Walker<'_, '_> {
                 best = Some(page);
             }
             self.failed.push(voter);
-            sleep(PAUSE * tries).await;
+            sleep(pause).await;
+            pause = (pause + PAUSE).min(PAUSE * TRIES);
             self.walk.cluster.lock().await.refresh().await;
+            tries += 1;
+            if tries == TRIES && began_at.elapsed() < BUSY_PATIENCE && self.are_only_busy(so_far).await {
+                tries = 0;
+            }
         }
         let silent = |node: &NodeId| pb::ComparedReplica {
             node: node.0,
@@ -184,6 +212,24 @@ impl Walker<'_, '_> {
         };
         let replicas = so_far.range.replicas().iter().map(silent).collect();
         Ok(best.unwrap_or(pb::CompareResponse { end, rows: 0, replicas }))
+    }
+
+    /// Whether the voters that have not been given up are a majority, and each says that its replica is current.
+    async fn are_only_busy(&self, so_far: &Checked) -> bool {
+        let map = self.walk.cluster.lock().await.map.clone();
+        let range = map.range_of(&self.rest.start.home());
+        let is_awaited = |node| so_far.finding(node) <= Finding::Sound;
+        let awaited = range.replicas().iter().filter(|&&node| is_awaited(node));
+        let addresses = Vec::from_iter(
+            awaited.filter_map(|&node| Some(map.member(node)?.profile.client_address.to_string())),
+        );
+        let reports =
+            ask_each(&addresses, PATIENCE, async |admin| admin.report(pb::ReportRequest::default()).await)
+                .await;
+        let is_current =
+            |it: &pb::RangeReport| it.range == range.id.0 && it.condition() == pb::Condition::Current;
+        majority(range.replicas(), is_awaited)
+            && reports.into_iter().all(|report| report.is_ok_and(|it| it.ranges.iter().any(is_current)))
     }
 
     async fn free_voter(&mut self) -> Result<(NodeId, OwnedMutexGuard<Admin>)> {

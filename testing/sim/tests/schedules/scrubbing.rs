@@ -3,6 +3,7 @@
 use tessera_map::Change;
 use tessera_model::{Key, Operation};
 use tessera_protocol::report::Event;
+use tessera_sim::Trace;
 
 use super::*;
 
@@ -85,6 +86,25 @@ fn a_newcomer_that_is_told_no_dates_compares_at_once() {
     cluster.lift(rule);
     assert!(cluster.count(Event::PageCompared) > 0);
     cluster.finish();
+}
+
+/// Plans are as far apart as they ship, and nothing is due for days.
+#[test]
+fn neither_a_lost_question_nor_one_move_after_another_brings_a_comparison_on() {
+    for (moves, loss) in [(1, ms(62_000)), (3, ms(0))] {
+        let mut cluster = Script::traced(plan(&[&[1, 2, 3]]), Trace::default());
+        cluster.run_for(FORGETTING);
+        let rule = cluster.discard_messages(|_, message| matches!(message, Message::AskCompared(_)));
+        move_range(&mut cluster, 1, 1, 4);
+        cluster.run_for(loss);
+        cluster.lift(rule);
+        for from in 2..=moves {
+            cluster.run_for(FORGETTING);
+            move_range(&mut cluster, 1, from, from + 3);
+        }
+        cluster.run_for(ms(130_000) - loss);
+        assert_eq!(cluster.count(Event::PageCompared), 0);
+    }
 }
 
 #[test]

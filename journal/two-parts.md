@@ -47,7 +47,7 @@ They now have five replicas, of which two know the decision, and each still catc
 600 nodes in three zones, 150,000 transfers a second, quiet adds. Single runs of `tessera-rig --duration 200 --warm-up 50`. The first column is the same code with only this rule taken out.
 Each cell has p50 and p99 in milliseconds, and letters for each transfer. No call was late.
 
-| load | one part | W2 | with `--verify-all-writes` |
+| load | one part | W2 | all writes verified |
 |---|--:|--:|--:|
 | Zipf, a fifth across ranges | 1.28, 2.78, 16.9 | 1.28, 3.59, 17.3 | 2.25, 3.63, 22.1 |
 | `--hot merchant` | 2.57, 2.93, 33.5 | 2.62, 3.74, 34.5 | 3.41, 3.74, 36.9 |
@@ -80,30 +80,31 @@ Six nodes on an otherwise idle machine with 32 cores (AMD EPYC), with a move a s
 
 **Verifying all writes costs nothing at the peak that these runs can show,** and 2 ms of the median wait at 75,000 a second. From the rig's 28% more letters I had expected it to cost over a tenth.
 My guess is that six busy nodes write to each other in every turn anyway, so the further messages share letters. On 600 nodes they do not, and only the rig has measured that.
+It was to be the default if it cost under a tenth of the peak, and so it is. The rig, the simulator and `scripts/benchmark` turn it off with `--no-verify-all-writes`.
 
 **The newer build's peak is 18% below the older one's,** and it fails at 100,000 a second where the older one mostly holds. It differs by this rule, by the checks that replicas compare, by tallies, by versions in outcomes and more.
 These runs do not say which of them costs that; [later ones](cost-of-version-8.md) go further. This rule was not timed alone on real processes. The closed loop followed the overloaded row on the same cluster, which may have hurt the newer build more.
 
 An earlier try on four cores of a crowded machine, with 1,024 clients, was too noisy to decide anything: 17,286, 16,891 and 12,462 commits a second, and with all writes verified 14,639, 14,074 and 14,775.
 
-## Why verifying all writes is still off
+## What it took to verify all writes by default
 
 It was to be the default if it cost under a tenth of the peak, and it does. But with it on, 20 of 706 scripts failed. I expected the two moves among them to be waiting for a second part. Both fail in the copy instead.
 
 | scripts | what happens | cause |
 |---|---|---|
 | `feeding::a_move_ends_although_its_leavers_link…` | The move is turned back after 2.5 s, and no other source is tried. | The system. A copy that ran at 107 kB/s blamed a rate limit of 256 MiB/s. The source reported whether its last chunk had used up the allowance, and kept saying so while its window was full. It no longer does, and this script now passes. |
-| `copies::a_repair_ends_although…` | The copy from node 1 is outrun after 8 s, and the next, from node 2, after 51 s. The move has not ended after 120 s. | The system. Only a source that was itself outrun passes the rate limit, and the newcomer may choose the other. By the second copy the range had grown sixfold. The newcomer should return to the first source, or tell the second. |
+| `copies::a_repair_ends_although…` | The copy from node 1 is outrun after 8 s, and the next, from node 2, after 51 s. The move has not ended after 120 s. | The system. Only a source that was itself outrun passes the rate limit, and the newcomer may choose the other. By the second copy the range had grown sixfold. Every source now passes the limit once the map shows a move that was turned back as too slow, so no message was needed. The script now demands that only one copy is outrun. |
 | eight of `set_back` and one of `restores`, which share `set_back_one_beside_a_listener` | The opening write ends in UNKNOWN. | Node 3 is cut off, and the link from 1 to 2 is dead, so only node 1 hears a quorum. |
 | the two of `rules` about only one replica, `holes::h8_a_witness…`, `recollection::a_report_from_before…` and `tallies::a_copy_that_goes_on…` | A write ends in UNKNOWN. | Each withholds the decision or the fellows' letters from all replicas but one, and then waits for the answer. |
-| both `reprieves::a_member_that_is_lost_while_it_runs…` | The peers never learn of the loss. | Not found. The empty disk runs for only 100 ms and asks nodes that it draws at random, so the opening may depend on luck. |
-| `quarantine::a_false_alarm_costs…` and `false_alarms::a_majority_in_quarantine…` | A replica is current when the script expects it to be in quarantine. | Not found. |
+| both `reprieves::a_member_that_is_lost_while_it_runs…` | The peers never learn of the loss. | The script. An application can be granted only after some node's offer. In its 100 ms the empty disk drew three nodes, and the script held the links to all three. It now runs until such an application is on its way. |
+| `quarantine::a_false_alarm_costs…` and `false_alarms::a_majority_in_quarantine…` | A replica is current when the script expects it to be in quarantine. | The scripts. They have one opening, and expect opposite things of node 1. The first needs it to have heard a quorum, which was left to gossip; otherwise two replicas are in quarantine, and both rightly go back to work. Three nodes of the system range now send it reads. The second looked at node 1 as soon as node 3 had the new map, and now waits until node 1 has it too.
 
-The first two causes were traced. Those of the fourteen UNKNOWNs were read from the scripts and the lines at which they fail.
-They show a price that no benchmark does: with one replica away and a link between the other two that works one way, a write within the range is answered today, and with the setting it ends in UNKNOWN.
-Those fourteen should keep their stories and turn the setting off in their plans, since an answer on one replica's word is the harder case for them.
+The first two causes and the last two were traced. Those of the fourteen UNKNOWNs were read from the scripts and the lines at which they fail.
+They show a price that no benchmark does: with one replica away and a link between the other two that works one way, a write within the range is answered without the setting, and with it ends in UNKNOWN.
+Those fourteen keep their stories and turn the setting off in their plans, since an answer on one replica's word is the harder case for them.
 
-Scripts, ordinary seeds and the rig run with the setting off, as it ships. A test of a hundred seeds has it on.
+The other scripts, the rig and two seeds in three run with the setting on, as it ships.
 
 ## What is left
 

@@ -281,8 +281,8 @@ class Clusters:
             self.stop()
             self.current = Cluster(self.options, shape)
             self.current.await_start()
-            if self.options.verify_all_writes:
-                self.current.ask("settings", "--verify-all-writes", "true")
+            if self.options.no_verify_all_writes:
+                self.current.ask("settings", "--verify-all-writes", "false")
         return self.current
 
     def stop(self):

@@ -52,15 +52,14 @@ pub(crate) struct V8 {
     pub since: Epoch,
     /// A write within one range is answered only when two replicas have found the same, as one over several always is.
     /// One wrong replica can then confirm no payment that the others decline. It costs those writes a round trip, and
-    /// nothing measurable at the peak. It is off because some scripts fail with it, among them a repair of a range that
-    /// grows faster than the rate limit. Turn it on where an answer sets off what cannot be undone (`journal/two-parts.md`).
+    /// nothing measurable at the peak (`journal/two-parts.md`).
     pub verify_all_writes: bool,
     pub archive: Option<Arc<ArchiveSetting>>,
 }
 
 impl V8 {
     pub fn since(since: Epoch) -> Self {
-        Self { since, verify_all_writes: false, archive: None }
+        Self { since, verify_all_writes: true, archive: None }
     }
 }
 

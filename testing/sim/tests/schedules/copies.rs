@@ -308,14 +308,14 @@ fn a_drain_ends_although_outcomes_with_long_homes_outgrow_the_rate_limit() {
     panic!("the move never ends: {} copies were given up", cluster.count(Event::CopyOutrun));
 }
 
-/// The leaver is dead, so each of the two others may be tried once.
+/// The leaver is dead, so the second copy may have another source than the first.
 #[test]
 fn a_repair_ends_although_its_range_grows_faster_than_the_rate_limit() {
     let mut cluster = loaded(|plan| plan.timing.newcomer = ms(500));
     cluster.destroy(3);
     cluster.propose(1, Change::Drain(NodeId(3)));
     grow_until(&mut cluster, ms(4), has_moved);
-    assert!((1..=2).contains(&cluster.count(Event::CopyOutrun)));
+    assert_eq!(cluster.count(Event::CopyOutrun), 1);
 }
 
 /// Nothing is flushed, and it is the sources' disks that are slow, so passing the rate limit does not help.

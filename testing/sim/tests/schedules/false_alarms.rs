@@ -114,6 +114,7 @@ fn a_quarantine_ends_for_a_range_that_needs_it_though_its_node_keeps_pausing() {
 #[test]
 fn a_majority_in_quarantine_goes_back_to_work() {
     let mut cluster = alarmed(unattended(&[&[1, 2, 3]]), &[2], |_| {});
+    cluster.run_until(|cluster| cluster.node(1).map().unwrap().has_removed("m4"));
     assert_eq!(replica(&cluster, 1).unwrap().condition, Condition::Unvouched);
     commits_within_five_seconds(&mut cluster);
     assert!(cluster.read(2, "k0").starts_with("1,2,"));

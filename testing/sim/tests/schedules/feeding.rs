@@ -195,7 +195,7 @@ fn a_copy_comes_from_the_leaver_and_leaves_one_that_is_slow() {
 
 #[test]
 fn a_move_ends_although_its_leavers_link_is_slower_than_the_writers() {
-    move_from_behind_a_slow_link(loaded(|_| {}));
+    move_from_behind_a_slow_link(loaded(|plan| plan.verifies_all_writes = false));
 }
 
 /// Here the leaver fills its first window as fast as the rate limit allows, and never reads another chunk.

@@ -193,7 +193,7 @@ fn h8_a_witness_remembers_through_a_crash() {
     let mut plan = plan(&[&[1, 2, 3]]);
     // A fence would have 3 vote above B as well.
     plan.timing.fence = FORGETTING;
-    let mut cluster = Script::with(plan);
+    let mut cluster = Script::with(unverified(plan));
     let one_way = cluster.hold(|parcel| (parcel.from.0, parcel.to.0) == (1, 2));
     cluster.withhold(4, &[2], nothing);
     // A replica that starts waits for the bodies of what it recollects.

@@ -234,7 +234,7 @@ fn a_recollected_decision_outlasts_a_restart() {
 /// 2 reports a floor to 3 and loses it. 5 answers its recollection, and only then reaches that floor.
 #[test]
 fn a_report_from_before_a_restart_makes_no_quorum() {
-    let mut cluster = cluster(&[&[1, 2, 3, 5, 6]]);
+    let mut cluster = Script::with(unverified(plan(&[&[1, 2, 3, 5, 6]])));
     cluster.run_for(ms(10));
     cluster.cut(&[2], &[8, 9, 10, 11, 12]);
     cluster.back_up(2);

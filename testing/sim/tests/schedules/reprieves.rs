@@ -229,17 +229,26 @@ fn the_right_folder_patches_a_hole_in_the_only_replica_that_is_up_to_date() {
     cluster.finish();
 }
 
-/// 1 applies from an empty folder, and is back on its own before that is granted. Its peers then write nothing to it for a while.
-#[test]
-fn a_member_that_is_lost_while_it_runs_notices_what_it_was_not_told() {
-    let mut cluster = unattended_with_anchors();
+/// Returns the rule that keeps the application from the system range.
+fn apply_from_an_empty_folder_and_return(cluster: &mut Script) -> tessera_sim::RuleId {
     let late = cluster.hold(|parcel| parcel.to.0 >= 8);
     cluster.kill(1);
     cluster.back_up(1);
     cluster.swap_in_empty_disk(1);
     cluster.start(1);
     cluster.run_for(ms(100));
-    start_on_the_other_folder(&mut cluster);
+    // It asks nodes at random, and only an application that follows some node's offer can be granted.
+    let names_its_place = |parcel| format!("{parcel:?}").contains("namesake: Some");
+    cluster.run_until(|cluster| cluster.held(late).iter().cloned().any(names_its_place));
+    start_on_the_other_folder(cluster);
+    late
+}
+
+/// 1 applies from an empty folder, and is back on its own before that is granted. Its peers then write nothing to it for a while.
+#[test]
+fn a_member_that_is_lost_while_it_runs_notices_what_it_was_not_told() {
+    let mut cluster = unattended_with_anchors();
+    let late = apply_from_an_empty_folder_and_return(&mut cluster);
     let deafness = cluster.hold(|parcel| parcel.to.0 == 1);
     cluster.lift(late);
     cluster.run_until(|cluster| {
@@ -260,17 +269,12 @@ fn a_member_that_is_lost_while_it_runs_notices_what_it_was_not_told() {
 #[test]
 fn a_member_that_is_lost_while_it_runs_gets_the_notice_of_the_only_other_witness() {
     let mut cluster = unattended_with_anchors();
-    let late = cluster.hold(|parcel| parcel.to.0 >= 8);
-    cluster.kill(1);
-    cluster.back_up(1);
-    cluster.swap_in_empty_disk(1);
-    cluster.start(1);
-    cluster.run_for(ms(100));
-    start_on_the_other_folder(&mut cluster);
+    let late = apply_from_an_empty_folder_and_return(&mut cluster);
     // 4's answer tells 1 of its loss at once. If 1 learned of it epochs later, it would begin its streams afresh.
     let question = cluster.hold(|parcel| (parcel.from.0, parcel.to.0) == (1, 4));
     cluster.run_until(|cluster| !cluster.held(question).is_empty());
-    let unheard = cluster.hold(|parcel| parcel.from.0 == 1 && parcel.to.0 != 4);
+    let unheard =
+        cluster.hold(|parcel| parcel.from.0 == 1 && parcel.to.0 != 4 && parcel.envelope.sender().is_some());
     cluster.lift(late);
     let knows_of_the_loss = |cluster: &Script, peer| !cluster.node(peer).map().unwrap().is_present(NodeId(1));
     cluster.run_until(|cluster| knows_of_the_loss(cluster, 2) && knows_of_the_loss(cluster, 4));

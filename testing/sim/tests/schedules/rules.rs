@@ -139,7 +139,7 @@ fn refusals_alone_do_not_make_an_attempt_invalid() {
 /// R12. Only 1 has applied X, and it dies.
 #[test]
 fn what_only_one_replica_has_applied_is_not_forgotten() {
-    let mut cluster = cluster(&[&[1, 2, 3]]);
+    let mut cluster = Script::with(unverified(plan(&[&[1, 2, 3]])));
     let ignorance = cluster.withhold(1, &[2, 3], pre_accept);
     cluster.discard_messages(|parcel, message| parcel.to.0 == 1 && asks_for_help(message));
     cluster.commit(1, &["k0"]);
@@ -153,7 +153,7 @@ fn what_only_one_replica_has_applied_is_not_forgotten() {
 /// R10. The same, while the range splits. Had 1 retired the generation, only it could fill the others.
 #[test]
 fn a_generation_that_only_one_replica_has_finished_is_not_retired() {
-    let mut cluster = cluster(&[&[1, 2, 3]]);
+    let mut cluster = Script::with(unverified(plan(&[&[1, 2, 3]])));
     let ignorance = cluster.withhold(1, &[2, 3], pre_accept);
     cluster.discard_messages(|parcel, message| parcel.to.0 == 1 && asks_for_help(message));
     cluster.commit(1, &["k0"]);

@@ -27,7 +27,23 @@ The wrong row then has two votes. Later moves keep the right one, and `tessera c
 
 With three replicas of which one is gone, no rule can choose. The two that remain differ, each with valid checksums, and a run in which the first is wrong looks just like one in which the second is.
 `the_repair_of_a_dead_replica_spreads_no_wrong_row` plays both, and is expected to fail. Refusing the repair would not keep clients from reading the wrong replica, and would leave every other row of the range on two disks.
-Where three or more remain, a comparison could choose, and has not been built. [A checksum in each row](bug-repair-spreads-a-flipped-bit.md) catches a bit that flips after the row was first stored, so this is about rows that were wrong before.
+Where three or more remain, a comparison can choose, as the last section tells. [A checksum in each row](bug-repair-spreads-a-flipped-bit.md) catches a bit that flips after the row was first stored, so this is about rows that were wrong before.
 
 **A second reader's verdict.** The fix stands, but [a leaver with a slow link had its move turned back](bug-slow-leaver-turns-its-move-back.md), which is mended. Moves also end when the leaver is heard only now and then,
 has no room, or has lost its rows; `wrong_rows.rs` has those scripts.
+
+## Comparing a source that stays
+
+With every node up, can one wrong row and a change of the range make money? A split copies nothing, and an ordinary move copies the leaver, so those cannot.
+A move whose leaver gives no copy can, and so can an added replica: the copy seconds its source, and an overdraft to another range is confirmed. `two_parts/copies.rs` has all four stories.
+
+| option | verdict |
+|---|---|
+| The newcomer votes at once, but abstains until its rows have been compared | It would cover a dead replica too, and delay no repair. But the mark must outlast restarts, splits and further copies, and every place that sends a part or a page must heed it. Not built. |
+| Every newcomer waits for a comparison | A repair would stay on two disks for one more round of consensus for each 512 rows, and two survivors that differ still need an operator. |
+| **Only a newcomer whose source stays waits, and only while all replicas are up** | Chosen. Ordinary moves and repairs cost no more, and three replicas can always rule. |
+
+A page ends as soon as a majority has borne the source out, since the leaver that was too slow to copy would be too slow to compare.
+The wait is one round of consensus for each page, and was not timed on real processes. A page that nobody bears out for 30 s ends the comparison, so that no move waits for ever.
+
+What is left takes a second fault in the range: a replica that is dead, down or damaged during the copy, a voter that was away for so long that it needs a copy, or those 30 s.

@@ -28,6 +28,11 @@ impl Timing {
         self.compare_hot.min(self.comparison_step())
     }
 
+    /// For how long a move waits for one page of its source to be borne out. A replica may be up and yet give none.
+    pub(crate) fn vetting_patience(&self) -> Duration {
+        self.request * 6
+    }
+
     pub(crate) fn hot_key_pause(&self) -> Duration {
         self.quiet
     }

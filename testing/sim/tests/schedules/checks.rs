@@ -156,6 +156,32 @@ fn lists_that_are_lost_are_sent_again() {
     assert_repaired(&mut cluster, "9");
 }
 
+/// The sound replicas hear nothing of node 1 when they reach their floors, and it then forgets on their reports.
+#[test]
+fn a_replica_that_is_taken_for_down_is_sent_checks_with_the_reports() {
+    let mut cluster = with_90_on(1);
+    let stall = cluster.hold(|parcel| parcel.from.0 == 1 && [2, 3].contains(&parcel.to.0));
+    [2, 3].into_iter().for_each(|machine| cluster.commit(machine, &["k0"]));
+    cluster.run_for(FORGETTING);
+    pay(&mut cluster, Operation::Add, 7, NEAR, 50);
+    cluster.run_for(FORGETTING * 2);
+    cluster.lift(stall);
+    assert_repaired(&mut cluster, "10");
+}
+
+#[test]
+fn replicas_whose_links_stall_and_lose_nothing_still_compare() {
+    for wrong in 1..=3 {
+        let mut cluster = with_90_on(wrong);
+        pay(&mut cluster, Operation::Add, 7, NEAR, 1);
+        let stall =
+            cluster.hold_messages(|_, message| matches!(message, Message::Range(_, ToRange::Checks(_))));
+        cluster.run_for(ms(4000));
+        cluster.lift(stall);
+        assert_repaired(&mut cluster, "9");
+    }
+}
+
 /// A later write hides the wrong row, but not what it has caused.
 #[test]
 fn a_replica_that_was_away_compares_what_the_others_have_forgotten() {

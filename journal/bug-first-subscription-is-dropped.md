@@ -19,3 +19,16 @@ It does not help if the other peer freezes within those 80 ms.
 The first rule is nearer to the cause, and is worth having too. But it changes how every cluster starts. The failures look like openings that no longer come about, and lies of a removed node that take another course.
 **I did not trace them, so they may hide real faults.** They were in `copies`, `hold_ups`, `left_folders`, `lies`, `majorities`, `marks`, `quarantine` (two), `reprieves` (two), `witnesses` and `two_folders`.
 Those in `copies` and `reprieves` also fail with `verify-all-writes`.
+
+## A second try of the first rule
+
+The failure in `copies` was a real fault, and those in `reprieves` were [the scripts' own](two-parts.md). Once they were mended, the rule was written again, and only the ten files above were run. Four of 129 scripts failed. The rule was not kept.
+
+| script | what happens |
+|---|---|
+| `quarantine::made_up_votes_are_dropped_though_they_come_just_after…` | It is an expected failure, whose message names node 2. Node 1 now finds the contradiction first. |
+| `majorities::a_change_that_is_delayed…` | The delayed change is decided invalid, so no disk is condemned, and the opening does not come about. |
+| `witnesses::news_of_a_restart_outlasts_a_restart` | Node 4 exposes the rollback that the script has really made, and the range halts, as R14 says. Why it stays hidden without the rule was not traced. |
+| `hold_ups::results_that_a_writer_has_passed…` | The scan ends in a failure instead of being run again. It gets no wrong results. **This was not traced.** |
+
+Those in `left_folders`, `lies`, `marks` and `two_folders` did not fail again, so they are still unexplained.

@@ -16,6 +16,8 @@ CARGO = "--release --locked --workspace"
 PYTEST = "pytest --quiet -p no:cacheprovider"
 MAVEN = 'mvn --batch-mode --offline --file clients/java -Dmaven.repo.local="$PWD/target/tools/maven"'
 CONFORMANCE, JAVA_TESTS = "testing/acceptance/conformance", "testing/acceptance/test_java_client.py"
+SHIPPING = "testing/acceptance/shipping"
+APART = f"--ignore {CONFORMANCE} --ignore {JAVA_TESTS} --ignore {SHIPPING}"
 
 # Rust's test programs that want more than two cores.
 CORES = {"commands": 12, "seeds": 8, "schedules": 6, "exhaustive": 4, "damage": 4}
@@ -23,7 +25,8 @@ CORES = {"commands": 12, "seeds": 8, "schedules": 6, "exhaustive": 4, "damage": 
 LENIENT = {"schedules", "scenarios", "exhaustive", "pace"}
 
 CHECKS = [
-    Stage("acceptance", 6, f"{PYTEST} testing/acceptance --ignore {CONFORMANCE} --ignore {JAVA_TESTS}"),
+    Stage("acceptance", 6, f"{PYTEST} testing/acceptance {APART}"),
+    Stage("shipping", 3, f"{PYTEST} {SHIPPING}"),
     Stage("clients", 4, f"{PYTEST} {CONFORMANCE}"),
     Stage("go-client", 2, "go -C clients/go test -race -count=1 ."),
     Stage("java-client", 2, f"{MAVEN} surefire:test '-Dtest=!ClusterTest' && {PYTEST} {JAVA_TESTS}"),

@@ -150,20 +150,16 @@ impl Body {
         Claim::read(self.bytes()[1], self.checked_section(Section::Claim))
     }
 
-    #[inline]
-    pub fn claims(&self) -> impl Iterator<Item = Claim<'_>> {
-        self.riders().filter_map(Rider::claim)
-    }
-
     /// Each once, in the order of their first use. The claims' come last.
     #[inline]
     pub fn cells(&self) -> impl Iterator<Item = (CellView<'_>, Access)> {
         let (mut cells, mut claims) = (self.checked_section(Section::Cells), self.claims());
         iter::from_fn(move || {
-            read_cell(&mut cells).or_else(|| {
-                let Claim { home, uuid, intent } = claims.next()?;
-                Some((CellView::Outcome(home, uuid), Access { reads: true, writes: intent.writes() }))
-            })
+            if !cells.is_empty() {
+                return read_cell(&mut cells);
+            }
+            let Claim { home, uuid, intent } = claims.next()?;
+            Some((CellView::Outcome(home, uuid), Access { reads: true, writes: intent.writes() }))
         })
     }
 

@@ -106,13 +106,18 @@ impl Ruling {
     }
 }
 
-impl From<&[RiderRuling]> for Ruling {
-    fn from(riders: &[RiderRuling]) -> Self {
-        match riders {
-            [first, others @ ..] if others.iter().all(|other| other == first) => {
-                first.map_or_else(Self::Barred, Self::Ran)
-            }
-            _ => Self::Each(Arc::new(riders.to_vec())),
+impl From<RiderRuling> for Ruling {
+    #[inline]
+    fn from(of_all: RiderRuling) -> Self {
+        of_all.map_or_else(Self::Barred, Self::Ran)
+    }
+}
+
+impl From<Vec<RiderRuling>> for Ruling {
+    fn from(riders: Vec<RiderRuling>) -> Self {
+        match &riders[..] {
+            [first, others @ ..] if others.iter().all(|other| other == first) => Self::from(*first),
+            _ => Self::Each(Arc::new(riders)),
         }
     }
 }

@@ -35,7 +35,7 @@ impl Index {
         warm(&self.places[self.wrap(hash as usize)]);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn find(&self, hash: u32, is_it: impl Fn(SlotId) -> bool) -> Option<SlotId> {
         let place = self.probe(hash, |entry| entry == EMPTY || entry.hash == hash && is_it(entry.slot));
         Some(self.places[place].slot).filter(|&slot| slot != EMPTY.slot)

@@ -224,6 +224,20 @@ fn transfers_to_a_silent_range_leave_no_others_in_doubt() {
     cluster.finish();
 }
 
+#[test]
+fn a_bundle_that_is_stuck_is_reported_with_the_ids_of_all_its_riders() {
+    let mut cluster = bank();
+    cluster.hold(|parcel| (5..=7).contains(&parcel.from.0));
+    let calls = [(); 3].map(|()| pay(&mut cluster, 4, Operation::QuietAdd, ("k0", "k1", 10)));
+    cluster.run_for(ms(2));
+    cluster.crash(4);
+    cluster.run_for(FORGETTING);
+    let stuck = cluster.node(1).stuck(10).remove(0);
+    let ids = Vec::from_iter(stuck.request.into_iter().chain(stuck.more_requests));
+    assert_eq!(ids, calls.map(|call| cluster.request(call).id().cloned().unwrap()));
+    cluster.finish();
+}
+
 /// The first turn's requests have committed, but their replicas do not hear so until the second's have had time to pass.
 /// Each adds to `k0` if that holds at least so much. Returns whether the second's passed, and the verdicts.
 fn race(first: &[(i64, i64)], second: &[(i64, i64)]) -> (bool, Vec<Verdict>) {

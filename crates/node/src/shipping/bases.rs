@@ -16,8 +16,8 @@ use super::{Job, Link, ShippingError, parts};
 use crate::Meter;
 
 const ROUND_MAX: Duration = Duration::from_millis(250);
-/// Readers get through this much in seconds, so it is worth a base only once a day, for the sake of pruning.
-const SLICE_BYTES_MIN: u64 = 512 << 20;
+/// Slices that the copy rate would move in this time are worth a base only once a day, for the sake of pruning.
+const SLICE_SECONDS_MIN: u64 = 2;
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 
 pub(super) fn keep(link: &Link) {
@@ -81,6 +81,7 @@ fn moment(link: &Link) -> Moment {
 /// An object has slices of all that its node ships, and stays for as long as any of those ranges needs it. So the slices of
 /// all are weighed against the bases of all, or an idle range would keep those of the busy ones for ever.
 fn due<'a>(link: &Link, duties: &'a [Duty]) -> Vec<(&'a Duty, bool)> {
+    let bytes_min = link.map.lock().settings().copy_bytes_per_second.saturating_mul(SLICE_SECONDS_MIN);
     let (mut known, now) = (link.known.lock(), moment(link));
     let shipped = duties.iter().filter(|duty| duty.ships);
     let base_bytes: u64 = shipped.filter_map(|duty| known.base(duty)).map(|base| base.bytes).sum();
@@ -90,13 +91,10 @@ fn due<'a>(link: &Link, duties: &'a [Duty]) -> Vec<(&'a Duty, bool)> {
             return (from <= duty.resolved).then_some((duty, true));
         }
         let is_outweighed = known.base(duty).is_none_or(|base| {
-            outweighs(base.bytes_since(now), base_bytes, between(base.times.start, now.time))
+            let is_old = between(base.times.start, now.time) >= DAY;
+            base.bytes_since(now) >= if is_old { base_bytes } else { base_bytes.max(bytes_min) }
         });
         (duty.ships && is_outweighed).then_some((duty, false))
     };
     duties.iter().filter(can_read).filter_map(need).collect()
-}
-
-fn outweighs(slice_bytes: u64, base_bytes: u64, age: Duration) -> bool {
-    slice_bytes >= base_bytes && (slice_bytes >= SLICE_BYTES_MIN || age >= DAY)
 }

@@ -281,3 +281,27 @@ fn a_folder_that_never_answers_holds_up_neither_another_archive_nor_a_shutdown()
     dev.stop();
     ["n1", "n2", "n3"].into_iter().for_each(|name| dev.wait_for_log(name, ": stopped"));
 }
+
+#[test]
+fn a_base_that_the_slices_outweigh_is_written_anew_in_parts() {
+    let place = Place::folder();
+    let dev = Dev::start("--nodes 3 --ranges 1 -- --small");
+    dev.run("settings --copy-rate 10MiB").succeeds();
+    let first = time(&dev.json(&format!("backup start --to {} --tick 200ms", place.url))["at"]);
+    let bytes_of = |folder| {
+        Vec::from_iter(
+            files_under(&place.path().join(folder)).iter().flat_map(fs::metadata).map(|it| it.len()),
+        )
+    };
+    while bytes_of("slices").iter().sum::<u64>() < 24 << 20
+        || !bytes_of("bases").iter().any(|&it| it > 16 << 20)
+    {
+        assert!(bytes_of("slices").iter().sum::<u64>() < 256 << 20, "no new base was written");
+        dev.run("bench transfer --accounts 100 --rate 50 --seconds 1 --warmup 0 --row-bytes 50000")
+            .succeeds();
+    }
+    eventually("pruning passes the first base", || {
+        place.run("backup prune --keep 0s").succeeds();
+        (*place.window().start() > first + 1_000_000_000).then_some(())
+    });
+}

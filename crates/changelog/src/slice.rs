@@ -6,15 +6,17 @@
 
 use std::collections::BTreeMap;
 
-use tessera_model::{Cell, Key, Timestamp, Value, Version};
+use tessera_model::{Key, Timestamp, Version};
 use tessera_protocol::backup::Region;
 use tessera_protocol::disk::{Write, Writes};
+
+use crate::Lines;
 
 #[derive(Debug)]
 pub struct Slice {
     pub region: Region,
-    /// Every write in the region, in the order of versions and then of cells. `None` deletes.
-    pub writes: Vec<(Version, Cell, Option<Value>)>,
+    /// Every write in the region, in the order of versions and then of cells.
+    pub writes: Lines,
 }
 
 pub struct Slicer {
@@ -35,8 +37,12 @@ struct Tally {
 
 impl Slicer {
     /// The regions must be in the order of their keys, which must not overlap.
-    pub fn new(regions: Vec<Region>, end: Timestamp) -> Self {
-        let slices = regions.into_iter().map(|region| Slice { region, writes: vec![] }).collect();
+    pub fn new(regions: Vec<Region>, end: Timestamp, spare: Vec<Lines>) -> Self {
+        let mut spare = spare.into_iter();
+        let slices = regions
+            .into_iter()
+            .map(|region| Slice { region, writes: spare.next().unwrap_or_default() })
+            .collect();
         Self { slices, end, first_left_out: Timestamp::MAX, passed: BTreeMap::new() }
     }
 
@@ -57,10 +63,7 @@ impl Slicer {
         if version.at >= self.end {
             self.first_left_out = self.first_left_out.min(version.at);
         }
-        let line = times.contains(&version.at).then_some(slice.writes.len());
-        if line.is_some() {
-            slice.writes.push((version, write.cell.to_cell(), write.value.map(Value::new)));
-        }
+        let line = times.contains(&version.at).then(|| slice.writes.push(version, write.cell, write.value));
         let was_passed = write.version > version && version.at < times.end;
         let Some(delta) = write.delta.filter(|_| was_passed || !self.passed.is_empty()) else { return };
         let key = Key::new(key);
@@ -80,7 +83,7 @@ impl Slicer {
     pub fn finish(mut self) -> Vec<Slice> {
         for slice in &mut self.slices {
             slice.region.times.end = slice.region.times.end.min(self.first_left_out);
-            slice.writes.sort_unstable_by(|a, b| (a.0, &a.1).cmp(&(b.0, &b.1)));
+            slice.writes.sort();
         }
         self.slices
     }
@@ -88,10 +91,6 @@ impl Slicer {
 
 impl Slice {
     fn add(&mut self, line: Option<usize>, delta: i64) {
-        if let Some(value) = line.and_then(|line| self.writes[line].2.as_mut())
-            && let Some(sum) = value.integer()
-        {
-            *value = sum.wrapping_add(delta).into();
-        }
+        line.into_iter().for_each(|line| self.writes.add(line, delta));
     }
 }

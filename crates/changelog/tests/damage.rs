@@ -52,7 +52,7 @@ fn ship(log: &Changelog<impl Files>) -> Vec<(u64, u64)> {
         for slice in &shipment.slices {
             let times = slice.region.times.start.0..slice.region.times.end.0;
             assert_eq!(times.start / 16, (times.end - 1) / 16, "a slice lies within one period");
-            assert_eq!(slice.writes, Vec::from_iter(times.map(write)));
+            assert_eq!(slice.writes.to_vec(), Vec::from_iter(times.map(write)));
             order.archived.add(&slice.region);
         }
         if !shipment.has_more {

@@ -2,7 +2,7 @@
 
 use std::sync::mpsc::{Receiver, SyncSender};
 
-use tessera_archive::{Archive, Joiner, Receipt, Write};
+use tessera_archive::{Archive, Joiner, Receipt, WriteView};
 use tessera_model::{Span, Timestamp};
 use tessera_protocol::backup::{Ending, Order, Region};
 
@@ -63,12 +63,12 @@ impl<'a> Shipper<'a> {
         self.settings.check(archive, &link.map())?;
 
         let mut object = archive.slice_writer(link.origin());
-        for slice in shipment.slices {
-            let Region { span, times } = slice.region;
-            let writes =
-                slice.writes.into_iter().map(|(version, cell, value)| Write { version, cell, value });
-            object.add(tessera_archive::Region { span, times }, NEVER_RESUMED, writes)?;
+        for slice in &shipment.slices {
+            let Region { span, times } = slice.region.clone();
+            let writes = slice.writes.iter().map(|(version, cell, value)| WriteView { version, cell, value });
+            object.add_views(tessera_archive::Region { span, times }, NEVER_RESUMED, writes)?;
         }
+        link.with_log(|log| log.recycle(shipment.slices));
         let mut object = object.finish()?;
         archive.put(&mut object)?;
         link.meters.add(Meter::ArchivedSliceBytes, object.bytes());

@@ -61,6 +61,7 @@ impl World {
         if !self.has_ledger() {
             return Ok(());
         }
+        let writes = writes.to_vec();
         self.count("watched", "slices", 1);
         self.count("watched", "shipped-writes", writes.len() as u64);
         let cells = self.monitor.ledger.iter().filter(|(cell, _)| region.span.contains(cell.key()));

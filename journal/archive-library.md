@@ -3,7 +3,7 @@
 ## The problem
 
 There was no backup, no consistent export and no change feed. All three can rest on one thing: nodes ship their writes (*slices*) and rows (*parts* of a base)
-to a folder or a bucket, and everything else only reads that. `crates/archive` is that format and its readers. **No node or command uses it yet.**
+to a folder or a bucket, and everything else only reads that. `crates/archive` is that format and its readers. [shipping.md](shipping.md) says how nodes and commands use it.
 It is meant for 600 nodes that each ship an object a second, which is 2 million objects an hour, and for bases of 12 TB, which is 47,000 parts.
 
 ## Decisions
@@ -67,31 +67,15 @@ which is six times the rate of those transfers, and took 248 MB over long slices
 
 The crate adds `extra_traits` to the target's `libc`, which the build script of `librocksdb-sys` does not depend on. RocksDB is still compiled once.
 
-## How nodes should use it
+## How a restore should use it
 
-- Open it with `Archive::create(url, cluster, Options::new(is_outcome_row))`, on a thread of its own. Point `scratch` at the data disk, since `/tmp` may be memory.
-- Each tick, cut at `period_of`, pass each span's log through `absolute_writes`, `add` the results to one `SliceWriter`, and repeat `put` until it succeeds. Idle spans need their empty slices.
-  Ship each period again as a whole, between the same times, so that digests compare without reading. Join neighbouring spans, since readers pay for each slice.
-- `absolute_writes` holds the lines that it is given. They must run to the log's present end, and not stop within a replay.
-- Keep a span's resumption mark with its log. A resumption must raise the log's start, since slices that overlap with different marks disagree. A merge joins two ranges' `Halt`s, which must not change either span's mark.
-- For a base, write parts over both `cells_of(span)`, and begin another once `bytes()` is 256 MiB. Drop the writer to abandon a part. After a gap, have two replicas each write a base.
-- `put_note` holds the probe that all nodes read back, and the settings that a restore keeps. Pacing by the disk's budget is the caller's job.
-
-## How commands should use it
-
-| command | calls |
-|---|---|
-| export | `windows` for the newest time, and `cut_of_values`. Temporary files take about as much as the slices since the base, so export a large archive span by span |
-| restore | `sizes` to cut ranges, and `plan`. Each founder calls `planned_cut`, and must refuse ids below its `horizon` |
-| feed | `feed(Cursor::since(…))` or a parsed cursor, and `poll`. `Waiting` names the keys that hold it back. The caller decodes the verdict from the outcome's row |
-| import | `part_writer` with `from` equal to `to`. `read/sort.rs` can sort its lines, once it is made public |
-| verify, prune | `verify`; `prune`, and `prune_repeats` for the short slices |
+It calls `sizes` to cut ranges, and `plan`. Each founder calls `planned_cut`, and must refuse ids below its `horizon`.
 
 ## What is open
 
 - Nothing ran against a distant bucket or over a finished TLS handshake. At 20 ms a request, 64 at once read 3,200 heads a second. A follower needs 1,200 requests a second,
-  but an hour of short slices would cost a cut 11 minutes. So call `prune_repeats` a period or two behind, not an hour.
+  but an hour of short slices would cost a cut 11 minutes. So nodes join theirs a period or two behind.
 - `windows`, `verify` and `prune` read every head, and the last two cannot resume. A cut holds the heads of all parts, and `plan` all pieces that it names, at some hundreds of bytes each.
 - The feed cannot tell late slices from lost ones. `windows` can, once later ones exist.
 - A cluster of one node never prunes across a gap. Notes, and what a killed upload leaves, are never deleted.
-- If `ARCHIVE` is lost, `create` with the same cluster and period writes the same bytes again. A command should offer that.
+- If `ARCHIVE` is lost, `create` with the same cluster and period writes the same bytes again. `backup start` does that.

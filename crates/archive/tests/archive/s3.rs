@@ -129,10 +129,11 @@ fn wrong_keys_a_wrong_place_and_a_dead_server_are_told_apart() {
         fails_with(Archive::open(URL, wrong), &["prefix/ARCHIVE", "SignatureDoesNotMatch", "check the keys"]);
     assert!(!text.contains("mistyped"));
     server.stop();
-    fails_with(
-        archive.put_note(NoteKind::Probe, 1, b""),
-        &["prefix/notes/probe", "cannot be reached", "refused"],
-    );
+    let put = || {
+        fails_with(archive.put_note(NoteKind::Probe, 1, b""), &["prefix/notes/probe", "cannot be reached"])
+    };
+    // Each of its three requests so far may have left a connection, on which a request fails without a refusal.
+    assert!((0..4).any(|_| put().contains("refused")));
     fails_with(archive.verify(drop), &[URL, "cannot be reached"]);
 }
 

@@ -5,14 +5,18 @@ use std::collections::VecDeque;
 use smallvec::SmallVec;
 use tessera_model::{Instant, NodeId};
 
-use crate::HashMap;
 use crate::format::message::{Message, Messages, Sealed};
+use crate::{HashMap, Timing};
 
-/// Whether a client is waiting for a message.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// How long a message may wait for a letter to share.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Haste {
+    /// A client is waiting.
     Now,
+    /// Something else may be.
     Soon,
+    /// Nothing is. Whatever comes to wait for it has the outbox flushed.
+    Later,
 }
 
 #[derive(Default)]
@@ -20,8 +24,8 @@ pub(crate) struct Outboxes {
     by_node: HashMap<NodeId, Outbox>,
     /// The peers that have a letter due.
     due: Vec<NodeId>,
-    /// Those whose messages can wait: until when, and how often each outbox had been emptied by then.
-    lazy: VecDeque<(Instant, NodeId, u64)>,
+    /// Those whose messages can wait, for each of the two delays: until when, and how often each outbox had been emptied by then.
+    lazy: [VecDeque<(Instant, NodeId, u64)>; 2],
     /// Messages from this node to itself.
     loopback: VecDeque<Message>,
 }
@@ -31,6 +35,10 @@ struct Outbox {
     messages: Messages,
     /// A letter leaves at the end of this turn.
     due: bool,
+    /// If not, whether one of the messages must leave soon.
+    is_due_soon: bool,
+    /// Until then the peer may be waiting for whatever it is sent.
+    awaited_until: Instant,
     emptied: u64,
 }
 
@@ -44,33 +52,47 @@ impl Outboxes {
         &mut outbox.messages
     }
 
-    /// Where to put what rides on the next letter, which leaves by the deadline.
-    pub fn by(&mut self, deadline: impl FnOnce() -> Instant, to: NodeId) -> &mut Messages {
+    /// Where to put what rides on the next letter, which leaves in time for this haste.
+    pub fn lazily(&mut self, now: Instant, timing: &Timing, haste: Haste, to: NodeId) -> &mut Messages {
         let outbox = self.by_node.entry(to).or_default();
-        if outbox.messages.is_empty() {
-            self.lazy.push_back((deadline(), to, outbox.emptied));
+        let is_soon = haste < Haste::Later || now < outbox.awaited_until;
+        if !outbox.due && (outbox.messages.is_empty() || is_soon && !outbox.is_due_soon) {
+            outbox.is_due_soon = is_soon;
+            let delay = if is_soon { timing.lazy_sync } else { timing.hold() };
+            self.lazy[usize::from(is_soon)].push_back((now + delay, to, outbox.emptied));
         }
         &mut outbox.messages
     }
 
+    /// A probe shows that its sender waits for something, as a read does for the writers of its cell (R7).
+    pub fn on_probe(&mut self, from: NodeId, now: Instant, timing: &Timing) {
+        self.by_node.get_mut(&from).into_iter().for_each(|outbox| outbox.awaited_until = now + timing.hold());
+    }
+
+    pub fn holds_back(&self, node: NodeId) -> bool {
+        self.by_node.get(&node).is_some_and(|outbox| !outbox.due && !outbox.messages.is_empty())
+    }
+
     pub fn next_deadline(&self) -> Option<Instant> {
-        self.lazy.front().map(|(deadline, ..)| *deadline)
+        self.lazy.iter().filter_map(VecDeque::front).map(|(deadline, ..)| *deadline).min()
     }
 
     /// The next peer whose messages have waited long enough.
     pub fn take_overdue(&mut self, now: Instant) -> Option<NodeId> {
-        loop {
-            let &(deadline, node, emptied) = self.lazy.front()?;
-            let waits =
-                self.by_node.get(&node).is_some_and(|outbox| outbox.emptied == emptied && !outbox.due);
-            if waits && now < deadline {
-                return None;
+        self.lazy.iter_mut().find_map(|line| {
+            loop {
+                let &(deadline, node, emptied) = line.front()?;
+                let waits =
+                    self.by_node.get(&node).is_some_and(|outbox| outbox.emptied == emptied && !outbox.due);
+                if waits && now < deadline {
+                    return None;
+                }
+                line.pop_front();
+                if waits {
+                    return Some(node);
+                }
             }
-            self.lazy.pop_front();
-            if waits {
-                return Some(node);
-            }
-        }
+        })
     }
 
     /// The peers that get a letter this turn.

@@ -108,6 +108,16 @@ impl Group {
         }
     }
 
+    /// A change of the range waits for its fences and floors. Nothing else is in a hurry for them.
+    pub fn haste_of_floors(&self) -> Haste {
+        if self.range.step().is_some() { Haste::Soon } else { Haste::Later }
+    }
+
+    /// Sends the other holders whatever has been held back from them.
+    pub fn flush(&self, context: &mut Context) {
+        self.holders().iter().for_each(|&node| context.flush(node));
+    }
+
     /// In some open generation too few voters answer for this replica to reach floors, or forget, by its own means.
     pub fn lacks_a_quorum(&self, context: &Context) -> bool {
         !self.range.generations().all(|open| open.quorum(|node| !context.is_down(node)))

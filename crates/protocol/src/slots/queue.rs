@@ -56,6 +56,11 @@ impl Queue {
         self.waiters.first()
     }
 
+    /// Where the last waiter stands, if any two conflict.
+    pub fn last_rival(&self) -> Option<Version> {
+        self.waiters.last().filter(|_| self.len() > 1 && self.writers > 0).map(|last| last.place)
+    }
+
     /// The first, and those that may be calm with it.
     pub fn firsts(&self) -> impl Iterator<Item = &Waiter> {
         self.waiters.iter().take(self.calm.as_ref().map_or(1, |calm| calm.count.max(1)))

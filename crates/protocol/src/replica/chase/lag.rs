@@ -41,8 +41,8 @@ pub(super) fn lateness(
             || outlook.scans() > 0
             || outlook.cells().any(|(slot, _)| slot.queue.len() > 1)
     };
-    let is_harmless = age < timing.harmless_age()
-        && ranges().flat_map(Electorate::holders).any(|&node| context.is_crowded(node))
+    let is_crowded = || ranges().flat_map(Electorate::holders).any(|&node| context.is_crowded(node));
+    let is_harmless = (age < timing.held_age() || age < timing.harmless_age() && is_crowded())
         && !context.is_disturbed_since(work.since)
         && !context.is_quiet(coordinator)
         && !holds_up_others();

@@ -121,6 +121,8 @@ struct Failings {
     stalls: u32,
     /// Its bytes a second, if it was left for being slow.
     slowness: Option<Reverse<u64>>,
+    /// Its rate limit has let the writers outrun a copy, so its next passes that limit. Another source's would not.
+    was_limited: Reverse<bool>,
 }
 
 impl LeftSources {
@@ -173,6 +175,9 @@ impl LeftSources {
             context.count(Event::SlowSourceLeft);
             self.0.entry(source).or_default().slowness = Some(Reverse(copy.rate()));
         }
+        if copy.bottleneck() == Bottleneck::RateLimit {
+            self.0.entry(source).or_default().was_limited = Reverse(true);
+        }
         is_blamed
     }
 }
@@ -197,7 +202,7 @@ pub(super) fn leaver(
     let is_expected = !matches!(reason, Reason::Damaged | Reason::Lagging)
         && context.map.is_present(leaver)
         && context.map.member(leaver)?.health == Health::Up
-        && left.of(leaver) == Failings::default()
+        && left.of(leaver) <= Failings::default()
         && context.absence(leaver).max(refused_for(leaver)) < context.timing.leaver_patience();
     is_expected.then_some(leaver)
 }

@@ -23,7 +23,7 @@ pub struct Timing {
     /// The least time that a coordinator with a quorum waits for the last vote.
     pub last_vote: Duration,
     /// How long entries and messages that no client waits for are held back, to share a sync or a letter.
-    /// Those that nothing at all waits for are held back eight times as long.
+    /// Those that nothing at all waits for are held back up to 32 times as long.
     pub lazy_sync: Duration,
     /// How long edits that nothing waits for are held back, to share a write to the store.
     pub lazy_store: Duration,

@@ -9,14 +9,17 @@ use crate::format::message::{Message, Messages, Sealed};
 use crate::{HashMap, Timing};
 
 /// How long a message may wait for a letter to share.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Haste {
     /// A client is waiting.
+    #[default]
     Now,
     /// Something else may be.
     Soon,
     /// Nothing is. Whatever comes to wait for it has the outbox flushed.
     Later,
+    /// No attempt needs it in order to be applied.
+    Eventually,
 }
 
 #[derive(Default)]
@@ -24,8 +27,8 @@ pub(crate) struct Outboxes {
     by_node: HashMap<NodeId, Outbox>,
     /// The peers that have a letter due.
     due: Vec<NodeId>,
-    /// Those whose messages can wait, for each of the two delays: until when, and how often each outbox had been emptied by then.
-    lazy: [VecDeque<(Instant, NodeId, u64)>; 2],
+    /// Those whose messages can wait, for each delay: until when, and how often each outbox had been emptied by then.
+    lazy: [VecDeque<(Instant, NodeId, u64)>; 3],
     /// Messages from this node to itself.
     loopback: VecDeque<Message>,
 }
@@ -35,8 +38,8 @@ struct Outbox {
     messages: Messages,
     /// A letter leaves at the end of this turn.
     due: bool,
-    /// If not, whether one of the messages must leave soon.
-    is_due_soon: bool,
+    /// If not, that of the message which can wait least.
+    haste: Haste,
     /// Until then the peer may be waiting for whatever it is sent.
     awaited_until: Instant,
     emptied: u64,
@@ -55,11 +58,15 @@ impl Outboxes {
     /// Where to put what rides on the next letter, which leaves in time for this haste.
     pub fn lazily(&mut self, now: Instant, timing: &Timing, haste: Haste, to: NodeId) -> &mut Messages {
         let outbox = self.by_node.entry(to).or_default();
-        let is_soon = haste < Haste::Later || now < outbox.awaited_until;
-        if !outbox.due && (outbox.messages.is_empty() || is_soon && !outbox.is_due_soon) {
-            outbox.is_due_soon = is_soon;
-            let delay = if is_soon { timing.lazy_sync } else { timing.hold() };
-            self.lazy[usize::from(is_soon)].push_back((now + delay, to, outbox.emptied));
+        let haste = if now < outbox.awaited_until { Haste::Soon } else { haste };
+        if !outbox.due && (outbox.messages.is_empty() || haste < outbox.haste) {
+            outbox.haste = haste;
+            let (line, delay) = match haste {
+                Haste::Now | Haste::Soon => (0, timing.lazy_sync),
+                Haste::Later => (1, timing.hold()),
+                Haste::Eventually => (2, timing.long_hold()),
+            };
+            self.lazy[line].push_back((now + delay, to, outbox.emptied));
         }
         &mut outbox.messages
     }

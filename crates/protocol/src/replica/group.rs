@@ -108,9 +108,13 @@ impl Group {
         }
     }
 
-    /// A change of the range waits for its fences and floors. Nothing else is in a hurry for them.
-    pub fn haste_of_floors(&self) -> Haste {
-        if self.range.step().is_some() { Haste::Soon } else { Haste::Later }
+    /// A change of the range waits for its fences and floors, and so does a node whose memory is filling.
+    pub fn haste_of_floors(&self, context: &Context) -> Haste {
+        if self.range.step().is_some() || context.memory.bytes() >= context.limits.record_bytes / 4 {
+            Haste::Soon
+        } else {
+            Haste::Later
+        }
     }
 
     /// Sends the other holders whatever has been held back from them.

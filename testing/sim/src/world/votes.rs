@@ -100,7 +100,7 @@ impl World {
             match message {
                 &Message::Proposer(id, ToProposer::Vote(at)) => self.hear_vote(from, id, Some(at))?,
                 &Message::Proposer(id, ToProposer::Promise { vote, .. }) => self.hear_vote(from, id, vote)?,
-                Message::Share(id, ToShare::Decide(_)) => {
+                Message::Share(id, ToShare::Decide(_) | ToShare::Delegated { .. }) => {
                     self.monitor.polls.get_mut(id).into_iter().for_each(|poll| poll.is_over = true)
                 }
                 Message::Range(_, ToRange::Notice(notice)) => self.hear_notice(from, notice),

@@ -78,7 +78,8 @@ fn an_archived_record_has_witnessed_its_commit() {
     cluster.crash(2);
     // 1 would witness the decision again if it were told it.
     cluster.discard_messages(|parcel, message| {
-        parcel.to.0 == 1 && matches!(message, Message::Share(_, ToShare::Decide(_)))
+        parcel.to.0 == 1
+            && matches!(message, Message::Share(_, ToShare::Decide(_) | ToShare::Delegated { .. }))
     });
     cluster.lift(absence);
     cluster.run_for(ms(3000));

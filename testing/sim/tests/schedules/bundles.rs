@@ -148,7 +148,13 @@ fn an_expired_id_is_refused_alone() {
 fn an_outcome_is_kept_for_the_oldest_rider_of_a_bundle_that_waits() {
     let (mut cluster, payment) = forgetful();
     let stuck = cluster.withhold(7, &[1, 2, 3], |message| {
-        matches!(message, Message::Share(_, ToShare::PreAccept(_) | ToShare::Accept(..) | ToShare::Decide(_)))
+        matches!(
+            message,
+            Message::Share(
+                _,
+                ToShare::PreAccept(_) | ToShare::Accept(..) | ToShare::Decide(_) | ToShare::Delegated { .. }
+            )
+        )
     });
     cluster.append(7, &["k0", "k1"]);
     cluster.run_for(ms(5));

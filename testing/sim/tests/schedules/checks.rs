@@ -333,6 +333,8 @@ fn an_attempt_that_one_replica_lacks_is_a_difference() {
     other.commit(4, &["k0"]);
     other.run_for(ms(10));
     cluster.expect_to_differ(1);
+    // A copy that still remembered the write would halt node 1, which has found it invalid.
+    cluster.discard_messages(|_, message| wants_copy(message));
     let absence = remove_node_4(&mut cluster, &[2, 3]);
     cluster.run_for(ms(2000));
     cluster.read(3, "k0");

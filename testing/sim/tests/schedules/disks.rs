@@ -165,7 +165,7 @@ fn a_notice_that_follows_a_gap_certifies_nothing() {
 /// yet to apply it, and hears from 1 alone, who must not say that it never voted.
 #[test]
 fn a_replica_that_recollects_no_vote_recollects_the_decision() {
-    let mut cluster = cluster(&[&[1, 2, 3], &[4, 5, 6]]);
+    let mut cluster = direct(&[&[1, 2, 3], &[4, 5, 6]]);
     cluster.run_for(ms(10));
     cluster.back_up(1);
     let unfinished = cluster.withhold(7, &[4, 5, 6], |message| {

@@ -13,6 +13,8 @@ use super::*;
 fn unfenced(ranges: &[&[u32]]) -> Script {
     let mut plan = plan(ranges);
     plan.timing.fence = FORGETTING * 4;
+    // Effects are synced within 2 ms.
+    plan.timing.lazy_sync /= 8;
     let mut cluster = Script::with(plan);
     cluster.run_for(ms(10));
     cluster

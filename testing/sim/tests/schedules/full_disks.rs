@@ -94,7 +94,8 @@ fn with_a_large_write_to_compute() -> (Script, u64) {
     cluster.run_for(FORGETTING);
     let before = applied(&cluster, 3);
     let late = cluster.hold_messages(|parcel, message| {
-        parcel.to.0 == 3 && matches!(message, Message::Share(_, ToShare::Decide(_)))
+        parcel.to.0 == 3
+            && matches!(message, Message::Share(_, ToShare::Decide(_) | ToShare::Delegated { .. }))
     });
     cluster.commit(COORDINATOR, &["k0"]);
     fill(&mut cluster, &[3], Headroom::Tight);

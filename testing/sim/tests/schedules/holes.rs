@@ -199,8 +199,9 @@ fn h8_a_witness_remembers_through_a_crash() {
     // A replica that starts waits for the bodies of what it recollects.
     let body = |message: &Message| matches!(message, Message::Share(_, ToShare::Body(_)));
     let a_is_late = cluster.withhold(4, &[3], body);
-    let only_decision =
-        cluster.withhold(5, &[3], |message| matches!(message, Message::Share(_, ToShare::Decide(_))));
+    let only_decision = cluster.withhold(5, &[3], |message| {
+        matches!(message, Message::Share(_, ToShare::Decide(_) | ToShare::Delegated { .. }))
+    });
     let a = cluster.append(4, &["k0"]);
     cluster.run_for(ms(2));
     cluster.commit(5, &["k0"]);

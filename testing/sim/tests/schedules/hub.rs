@@ -12,7 +12,7 @@ const LISTS: [&str; 3] = ["k0", "k1", "k2"];
 fn wide_cluster() -> Script {
     let mut plan = plan(&[&HUB, &NEAR, &FAR]);
     plan.limits.direct_ranges = 2;
-    Script::with(plan)
+    Script::with(plan.without_delegates())
 }
 
 /// In the far range only 11 and 12 know that X committed. If the near range forgot X as soon as the hub had
@@ -22,7 +22,7 @@ fn a_wide_attempt_is_remembered_until_its_hub_vouches_for_every_range() {
     let (hub, near, far) = ([1, 2, 3, 4, 5], [6, 7, 8, 9, 10], [11, 12, 13, 14, 15]);
     let mut plan = Plan::calm(15, &[&hub, &near, &far]);
     plan.limits.direct_ranges = 2;
-    let mut cluster = Script::with(plan);
+    let mut cluster = Script::with(plan.without_delegates());
     let ignorance = cluster.withhold(11, &[13, 14, 15], pre_accept);
     cluster.commit(11, &LISTS);
     cluster.run_for(FORGETTING);

@@ -11,7 +11,7 @@ const LAG: Duration = ms(40);
 
 /// These machines lag, and the coordinator goes silent once it has sent the shares of a write to both ranges.
 fn abandoned(lagging: &[u32], lag: Duration) -> Script {
-    let mut cluster = cluster(&[&[1, 2, 3], &[4, 5, 6]]);
+    let mut cluster = direct(&[&[1, 2, 3], &[4, 5, 6]]);
     lagging.iter().for_each(|&machine| cluster.report_wait(machine, lag));
     for _ in 0..4 {
         cluster.run_for(ms(20));

@@ -9,7 +9,7 @@ use super::*;
 /// between they vote for a transfer, and owe 1 no notice. So their streams look whole at 1, and are not.
 #[test]
 fn a_node_that_skips_epochs_asks_for_its_peers_streams_again() {
-    let mut cluster = cluster(&[&[1, 2, 3], &[5, 6, 7]]);
+    let mut cluster = direct(&[&[1, 2, 3], &[5, 6, 7]]);
     cluster.commit(2, &["k0"]);
     let late = cluster.hold(|parcel| parcel.to.0 == 1 && parcel.from.0 <= 3);
     let lost = cluster.discard(|parcel| parcel.to.0 == 1 && parcel.from.0 > 3);

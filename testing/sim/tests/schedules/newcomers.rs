@@ -11,7 +11,7 @@ fn a_newcomer_does_not_take_the_word_of_a_peer_that_may_have_lost_the_joint_step
     let mut plan = plan(&[&[1, 2, 3, 5, 6], &[10, 11, 12]]);
     // Nobody notes how far its peers have come.
     plan.timing.fence = ms(5000);
-    let mut cluster = Script::with(plan);
+    let mut cluster = Script::with(plan.without_delegates());
     let slow = cluster.hold(|parcel| parcel.from.0 == 7 && parcel.to.0 > 7);
     cluster.begin_move(OPERATOR, 1, 6, 7);
     cluster.run_for(ms(100));

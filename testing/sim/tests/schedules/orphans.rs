@@ -7,7 +7,7 @@ use super::*;
 
 /// Range 2 has committed three transfers, and has none of their parts, when range 1 loses them. Whatever halts is resumed.
 fn resumed(meanwhile: fn(&mut Script)) -> Script {
-    let mut cluster = unattended(&[&[1, 2, 3], &[4, 5, 6]]);
+    let mut cluster = unattended_and_direct(&[&[1, 2, 3], &[4, 5, 6]]);
     cluster.run_for(ms(10));
     cluster.back_up(2);
     let missed = cluster.isolate(&[3]);
@@ -72,7 +72,7 @@ fn attempts_that_a_resumed_range_has_found_invalid_are_ended_in_their_other_rang
 
 #[test]
 fn an_attempt_that_is_only_late_is_not_ended() {
-    let mut cluster = unattended(&[&[1, 2, 3], &[4, 5, 6]]);
+    let mut cluster = unattended_and_direct(&[&[1, 2, 3], &[4, 5, 6]]);
     let late = cluster.discard_messages(|parcel, message| {
         parcel.to.0 > 3 && matches!(message, Message::Share(_, ToShare::Part(..) | ToShare::Applied { .. }))
     });
@@ -90,7 +90,7 @@ fn an_attempt_that_is_only_late_is_not_ended() {
 /// So one replica's word is no reason to end an attempt, and `tessera range resume` asks for a quorum's.
 #[test]
 fn a_replica_that_returns_late_takes_a_sound_attempt_for_an_orphan_until_it_has_asked() {
-    let mut cluster = unattended(&[&[1, 2, 3], &[4, 5, 6]]);
+    let mut cluster = unattended_and_direct(&[&[1, 2, 3], &[4, 5, 6]]);
     let late = cluster.discard_messages(|parcel, message| {
         parcel.to.0 == 6 && matches!(message, Message::Share(_, ToShare::Part(..) | ToShare::Applied { .. }))
     });

@@ -242,11 +242,13 @@ fn a_report_from_before_a_restart_makes_no_quorum() {
     let late = cluster.hold_messages(|parcel, message| {
         [3, 5].contains(&parcel.to.0)
             && parcel.from.0 == 4
-            && matches!(message, Message::Share(_, ToShare::Decide(_)))
+            && matches!(message, Message::Share(_, ToShare::Decide(_) | ToShare::Delegated { .. }))
     });
     let no_talk = cluster
         .discard_messages(|parcel, message| parcel.from.0 != 4 && matches!(message, Message::Share(..)));
-    cluster.withhold(4, &[1, 6], |message| !matches!(message, Message::Share(_, ToShare::Decide(_))));
+    cluster.withhold(4, &[1, 6], |message| {
+        !matches!(message, Message::Share(_, ToShare::Decide(_) | ToShare::Delegated { .. }))
+    });
     cluster.commit(4, &["k0"]);
     cluster.cut(&[4], &[1, 6]);
     cluster.run_for(ms(900));
@@ -400,7 +402,7 @@ fn a_recovery_discounts_a_restarted_voter_although_it_had_a_quorum() {
 /// 1 has heard a quorum of range 2 apply a write, and still waits for range 3. 5 has only one folder, so it must say it again (R19).
 #[test]
 fn a_restarted_replica_is_asked_again_although_a_quorum_had_applied() {
-    let mut cluster = cluster(&[&[1, 2, 3], &[5, 6, 7], &[8, 9, 10]]);
+    let mut cluster = direct(&[&[1, 2, 3], &[5, 6, 7], &[8, 9, 10]]);
     cluster.run_for(ms(10));
     let silence = |cluster: &mut Script, machines: &'static [u32]| {
         cluster.discard_messages(move |parcel, message| {

@@ -438,7 +438,9 @@ fn a_healthy_range_does_not_wait_for_a_recovery_that_has_ended() {
     let unheard = cluster.withhold(4, &[2], nothing);
     let losses = cluster.discard_messages(|parcel, message| match message {
         Message::Share(_, ToShare::Prepare(_)) => parcel.from.0 != 3,
-        Message::Share(_, ToShare::Accept(..) | ToShare::Decide(_)) => parcel.to.0 > 3,
+        Message::Share(_, ToShare::Accept(..) | ToShare::Decide(_) | ToShare::Delegated { .. }) => {
+            parcel.to.0 > 3
+        }
         Message::Proposer(..) => parcel.to.0 != 3,
         _ => false,
     });

@@ -57,6 +57,8 @@ fn each_behind_in_one_half() -> (Script, RuleId) {
     cluster.commit(4, &["k0.0"]);
     cluster.commit(5, &["k1"]);
     cluster.run_until(|cluster| [2, 3].iter().all(|&it| has_condition(cluster, it, Condition::Behind)));
+    // Each has then forgotten what the other lacks.
+    cluster.run_for(ms(50));
     cluster.destroy(1);
     cluster.propose(OPERATOR, cluster.merge_of(1));
     cluster.run_for(ms(1000));

@@ -14,7 +14,8 @@ fn the_fast_path_needs_every_vote() {
     let mut cluster = cluster(&[&[1, 2, 3]]);
     let absence = cluster.isolate(&[3]);
     cluster.discard_messages(|parcel, message| {
-        parcel.from.0 == 1 && matches!(message, Message::Share(_, ToShare::Decide(_)))
+        parcel.from.0 == 1
+            && matches!(message, Message::Share(_, ToShare::Decide(_) | ToShare::Delegated { .. }))
     });
     cluster.commit(1, &["k0"]);
     cluster.crash(1);

@@ -12,7 +12,7 @@ fn prepare(message: &Message) -> bool {
 /// all nodes. 3 answers, and is then gone for good.
 #[test]
 fn a_ruling_comes_with_the_answer() {
-    let mut cluster = cluster(&[&[1, 2, 3], &[5, 6, 7]]);
+    let mut cluster = direct(&[&[1, 2, 3], &[5, 6, 7]]);
     cluster.run_for(ms(10));
     let is_result =
         |message: &Message| matches!(message, Message::Share(_, ToShare::Part(..) | ToShare::Applied { .. }));
@@ -117,7 +117,7 @@ fn a_witness_keeps_its_promise_for_an_invalid_attempt() {
             Message::Share(_, ToShare::Prepare(_)) => from != 7 || to > 2,
             Message::Share(_, ToShare::Accept(..)) if from == 4 => to == 1 || to == 7,
             Message::Share(_, ToShare::Accept(..)) => to < 4,
-            Message::Share(_, ToShare::Decide(_)) => to == 2 || to == 3,
+            Message::Share(_, ToShare::Decide(_) | ToShare::Delegated { .. }) => to == 2 || to == 3,
             _ => false,
         }
     });

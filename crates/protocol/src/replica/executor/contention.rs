@@ -13,4 +13,13 @@ impl Executor {
                 || touch.writes && is_scanned(slot)
         }) || execution.has_scans()
     }
+
+    /// A replica takes a tally for stuck, and so keeps its queue short, only once a much later one has passed it there.
+    pub fn shows_a_tally_stuck(&self, context: &Context, execution: &Execution) -> bool {
+        let long_ago = execution.place.map(|place| place.at - context.timing.tally_patience());
+        self.outlook(context, execution)
+            .cells()
+            .filter_map(|(slot, _)| slot.first_tally(true))
+            .any(|at| Some(at) < long_ago)
+    }
 }

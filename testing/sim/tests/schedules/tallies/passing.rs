@@ -99,7 +99,10 @@ fn an_add_does_not_pass_a_read_that_is_still_in_line() {
 /// W takes the balance near its limit and X takes it back, so that X alone would overflow.
 #[test]
 fn a_straggler_replays_an_add_only_after_all_that_were_applied_below_it() {
-    let mut cluster = opened(Plan { backlogs_last: true, ..plan(&[&[1, 2, 3], &[5, 6, 7], &[4, 10, 11]]) });
+    let mut cluster = opened(Plan {
+        backlogs_last: true,
+        ..plan(&[&[1, 2, 3], &[5, 6, 7], &[4, 10, 11]]).without_delegates()
+    });
     let doubt = leave_in_doubt(&mut cluster);
     let guard = Guard { key: Key::new("k0"), test: Test::AtLeast(100) };
     cluster.write(8, vec![guard], vec![Operation::QuietAdd(Key::new("k1"), 1)]);

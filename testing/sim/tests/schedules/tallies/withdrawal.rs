@@ -68,7 +68,8 @@ struct StuckRead {
 
 impl StuckRead {
     fn new(guards: Vec<Guard>) -> Self {
-        let mut cluster = bank(&[&[1, 2, 3], &[5, 6, 7]], 1 << 20);
+        let mut cluster =
+            opened(Plan { backlog_bytes: 1 << 20, ..plan(&[&[1, 2, 3], &[5, 6, 7]]).without_delegates() });
         let slow = cluster.hold(|parcel| parcel.from.0 == 8 && (5..=7).contains(&parcel.to.0));
         cluster.discard_messages(|_, message| matches!(message, Message::Share(_, ToShare::Prepare(_))));
         add(&mut cluster, 8, &[("k0", 7), ("k1", 7)]);

@@ -340,7 +340,10 @@ fn a_straggler_replays_every_delta_of_a_bundle() {
 
 /// So many riders each read so many large values, which are the same for all or different. Returns the counts.
 fn with_large_values(riders: usize, values: usize, are_shared: bool) -> [u64; 3] {
-    let mut cluster = Script::traced(Plan { tallies: true, ..plan(&[&[1, 2, 3]]) }, Trace::default());
+    let mut plan = Plan { tallies: true, ..plan(&[&[1, 2, 3]]) };
+    // So most of the rows that are loaded ahead are dropped again.
+    plan.limits.unstored_bytes = 8 * VALUE_BYTES_MAX;
+    let mut cluster = Script::traced(plan, Trace::default());
     let keys = Vec::from_iter(
         (0..if are_shared { values } else { riders * values }).map(|n| Key::new(format!("k0/{n}"))),
     );
@@ -365,6 +368,7 @@ fn with_large_values(riders: usize, values: usize, are_shared: bool) -> [u64; 3]
 #[test]
 fn riders_that_are_each_within_the_limits_commit_though_together_they_are_not() {
     assert_eq!(with_large_values(2, 3, false), [1, 2, 2]);
+    assert_eq!(with_large_values(8, 1, false), [1, 8, 8]);
     assert_eq!(with_large_values(6, 1, true), [1, 6, 6]);
 }
 
@@ -406,6 +410,21 @@ fn reads_share_an_attempt_only_with_each_other() {
     let writes = [10, 20].map(|amount| pay(&mut cluster, 1, Operation::QuietAdd, ("k0", "k1", amount)));
     assert_eq!(reads.map(|call| sums(&mut cluster, call)), [vec![100, 100], vec![100]]);
     assert_eq!((writes.map(|call| verdict(&mut cluster, call)), counts(&cluster)), ([DONE; 2], [2, 4, 0]));
+    cluster.finish();
+}
+
+/// `B5-withdrawal-fails-all`.
+#[test]
+fn a_read_is_answered_though_its_bundle_is_withdrawn_for_the_sake_of_another() {
+    let mut cluster = bank();
+    let doubt = leave_in_doubt(&mut cluster);
+    cluster.crash(8);
+    let [blocked, free] = [["k0", "k0.a"], ["k0.a", "k0.b"]].map(|keys| cluster.get(4, &keys));
+    cluster.run_for(ms(2));
+    let passer = add(&mut cluster, 2, &[("k0", 20)]);
+    assert_eq!([passer, free].map(|call| verdict(&mut cluster, call)), [DONE; 2]);
+    assert_eq!((cluster.await_reply(blocked), counts(&cluster)), (Err(Failure::Unknown), [1, 2, 2]));
+    cluster.lift(doubt);
     cluster.finish();
 }
 

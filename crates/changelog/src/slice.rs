@@ -4,6 +4,9 @@
 //! has passed another, its sum lacks the other's delta, and the other's has its delta too soon. A tally that was passed
 //! shows it, since its row has a later version than its own. So the log is read backwards, and each such pair is put right.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 
 use tessera_model::{Key, Timestamp, Version};

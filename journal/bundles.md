@@ -48,6 +48,19 @@ Instructions for a quiet transfer in `benches/transfers.rs`, on all six nodes to
 A second round, which forced more inlining and gave the ruling a short way, gained nothing. What remains is spread over the evaluator, the sorting of a turn's requests by range, and the ruling. In a full bundle the profile is flat: copying is 13%, SipHash 8%, and slots and evaluation most of the rest.
 Those are paid for each cell, so larger bundles would gain little, and a turn still takes 64 requests.
 
+The first version alone, `7337f3c0` against `0aeab6cc`, on 32 quiet cores with a million accounts. These are three alternating runs of 6 to 10 s, and every audit was clean.
+
+| | before | after |
+|---|--:|--:|
+| three nodes, three ranges, closed loop: transfers a second | 61,000; 65,000; 66,000 | 83,000; 92,000; 96,000 |
+| the same: µs a transfer | 88 | 68 |
+| one account pays half of 75,000/s, open loop: its transfers a second | 28,000 | 34,000; 38,000; 36,000 |
+| the same: transfers given up | 35,000; 48,000; 27,000 | 3,800; 0; 0 |
+| six nodes, 600 ranges, Zipf, closed loop | 68,000; 77,000; 78,000 | 66,000; 78,000; 69,000 |
+| the same, offered 100,000/s, which overloads both | 84,000; 97,000; 96,000 | 81,000; 93,000; 97,000 |
+
+**So bundles gain two fifths where ranges are hot, and on 600 ranges nothing, or lose a few percent.**
+
 Three real nodes and the generator on four cores, with 100,000 accounts, for 5 s. The host had 50 to 85 runnable threads on 32 cores, and one build varied by half from run to run.
 **Only the direction can be believed.** Every audit was clean.
 
@@ -71,7 +84,7 @@ In the rig, turns take no time unless costs are given, so no bundle forms and 60
 The prototype's open loops were bad: a p99 of 676 ms at 60,000/s, and lost transfers at 75,000/s, where its closed loop gave 68,700/s. The second was simply over capacity.
 For the first, **a bundle's size follows the queue**. On one range, bundles had 4.6 riders at 10,000/s and saved no processor time (260 µs a transfer before, 263 after; p99 15 and 18 ms).
 They had 61 only behind a standing queue of 1,024. So a closed loop's rate is reached only with a closed loop's waits, and 87% of it leaves nothing with which to work off a stall. That is inferred, and not shown.
-One run here at 20,000/s had a p99 of 537 ms against 22 ms before, but its generator was itself 43 ms late for want of a core. It proves nothing either way, and a quiet machine has yet to settle it.
+One run here at 20,000/s had a p99 of 537 ms against 22 ms before, but its generator was itself 43 ms late for want of a core. It proves nothing either way, and on the quiet machine the hot account's open loop was better with bundles.
 
 ## Wrong guesses
 

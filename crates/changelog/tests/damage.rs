@@ -149,3 +149,13 @@ fn a_log_that_cannot_be_written_gives_its_room_back_and_begins_anew() {
     append_and_write(&log, 20..30);
     assert_eq!(ship(&log), [(21, 30)]);
 }
+
+/// An upgrade must not cost the archive what a node had yet to ship.
+#[test]
+fn the_files_keep_their_format() {
+    let (files, mut all) = (MemoryFiles::default(), vec![]);
+    append_and_write(&Changelog::open(files.clone(), BUDGET), 1..3);
+    files.harm(|bytes, _| all.extend_from_slice(bytes));
+    assert_eq!(Vec::from_iter(files.list().unwrap().into_keys()), ["0.bodies", "0.heads"]);
+    assert_eq!(xxhash_rust::xxh3::xxh3_64(&all), 17_197_338_286_412_300_477);
+}

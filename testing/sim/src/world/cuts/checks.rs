@@ -1,9 +1,9 @@
 //! Every mark, slice, base and "now" is compared with the ledger of all writes, whose sums are in the order of their versions.
 
 use tessera_changelog::Slice;
-use tessera_model::{Answer, Cell, Span, Ticket, Timestamp};
+use tessera_model::{Answer, Cell, Epoch, Span, Ticket, Timestamp};
 use tessera_protocol::backup::{BaseChunk, BaseRead, Region};
-use tessera_protocol::disk::StoreEdit;
+use tessera_protocol::disk::{StoreBatch, StoreEdit};
 use tessera_protocol::report::Event;
 
 use crate::breach::{Breach, Checked};
@@ -20,22 +20,11 @@ impl World {
     /// C1. Call it before the ledger has the edit.
     pub fn watch_resolution(&mut self, id: MachineId, edit: &StoreEdit) -> Checked {
         match edit {
-            StoreEdit::Resolved(archive, mark) => {
+            StoreEdit::Resolved(_, mark) => {
                 self.count("watched", "marks", 1);
-                let marked = self.archive.marked.entry((id, *archive)).or_default();
-                let newcomer =
-                    self.monitor.newest.as_ref().and_then(|map| map.range_of(&mark.span.start).newcomer());
-                if marked.gaps(&mark.span.keys()).next().is_some() && newcomer != self.machines[id].node {
-                    self.archive.fresh_starts.insert(mark.unwritten);
-                }
-                marked.insert(mark.span.keys());
                 self.archive
                     .resolved
                     .add(&Region { span: mark.span.clone(), times: Timestamp(0)..mark.resolved });
-            }
-            StoreEdit::Install(_, span) => {
-                let ours = self.archive.marked.iter_mut().filter(|((machine, _), _)| *machine == id);
-                ours.for_each(|(_, marked)| marked.remove(span.keys()));
             }
             StoreEdit::Write(writes) if !self.archive.resolved.is_empty() && self.has_ledger() => {
                 for (version, write) in writes.by_transaction().filter(|_| !self.monitor.wrong.contains(&id))
@@ -54,6 +43,26 @@ impl World {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Notes where a voter's log begins. Returns the spans that the batch marks, which count once the log is written.
+    pub fn watch_starts(&mut self, id: MachineId, batch: &StoreBatch) -> Vec<(Epoch, Span)> {
+        let mut spans = vec![];
+        for edit in &batch.edits {
+            if let StoreEdit::Resolved(archive, mark) = edit {
+                let marked = self.archive.marked.entry((id, *archive)).or_default();
+                let newcomer =
+                    self.monitor.newest.as_ref().and_then(|map| map.range_of(&mark.span.start).newcomer());
+                if marked.gaps(&mark.span.keys()).next().is_some() && newcomer != self.machines[id].node {
+                    self.archive.fresh_starts.insert(mark.unwritten);
+                }
+                spans.push((*archive, mark.span.clone()));
+            } else if let StoreEdit::Install(_, span) = edit {
+                let ours = self.archive.marked.iter_mut().filter(|((machine, _), _)| *machine == id);
+                ours.for_each(|(_, marked)| marked.remove(span.keys()));
+            }
+        }
+        spans
     }
 
     /// C5.

@@ -1,0 +1,53 @@
+# Cuts: the cluster's half of a continuous backup
+
+## The problem
+
+[The archive's library](archive-library.md) could tile slices and bases, but nothing made them. A node has to know for which keys and times it has *every* write,
+through moves, copies, restarts and damage, without a leader, and without a further message or sync for a transaction. [The protocol](../docs/protocol.md#cuts) has the rules.
+
+## Decisions
+
+The options in the last column come from the first design, and were not built unless a figure is given.
+
+| decision | why | instead of |
+|---|---|---|
+| The log's own marks say where it is whole | A mark names the time above all writes so far. So turning the log on, a copy, a trim, the budget, a full disk and damage are one case: the log begins later. Nothing is added to the journal | A start for each span, which each of those events must raise |
+| A copy brings no log. A leaver ships its own, and a newcomer waits for its vote until the logs overlap | A log may be 8 GiB of all a node's ranges, and would have to be filtered into each copy, with its estimate, bookmarks and hash | A log that travels |
+| A mark needs a quorum's reports | Reports follow the checks. With its own floors alone, a replica with a wrong row shipped what it computed from it (`C1-uncompared`) | The replica's own floors; or the forgotten ones, which wait one to two seconds for a dead node |
+| A replay repeats no marks | It knows neither the holes nor the highest timestamp. So the log syncs a span's first and last mark by itself | A mark for each replayed floor |
+| Sums are put right pair by pair, reading backwards | Only a tally whose row has a later version needs it. Its memory goes by the slice, even if a tally was stuck for an hour | Sorting all lines to the log's end by cell |
+| A resumption is a real gap of at least a nanosecond | A merge joins two ranges' times of resumption, and replicas hear of one at different moments, so slices that carried it would disagree | That time in every slice |
+| Each holder ships what it does not know to be archived | One rule covers the handover, leavers, lost letters and the times that the usual shipper lacks | A shipper, and a time after which others step in |
+| Each chunk of a base stands alone | The protocol keeps no state between chunks, and the node chooses and paces the parts | Parts that the protocol begins, ends and abandons |
+| The log is a crate over a trait of files | The simulator runs it, with its checksums and its recovery | A model of it in the simulator |
+
+## What failed
+
+- **A tick's fence starved a range's own rounds.** A round leaves its fence to a peer that has just raised one. With clocks behind the attempts, ticks raised a useless fence
+  before every round, and nothing was forgotten: 16 of the first 600 seeds.
+- **Asking for a cut dragged time ahead.** Marks were always rounded to ticks, so a cut ahead of the clocks was rounded up, and the next question began from there: 1 of 1,000 seeds.
+  Floors that are ahead of the clocks are no longer rounded.
+- **A wrong row was shipped.** The guess was that a quorum's reports imply compared checks. But a peer that seemed down was sent reports without checks, and counted them. A script showed it at its first run.
+- **A jump of the clocks by 37 hours was shipped a tick at a time.** A slice now runs on to the next write.
+- Without the newcomer's wait, six quick moves leave a gap (`C4-hasty-newcomer`).
+- The simulator was wrong twice about gaps. It dropped the shipping under way when an epilogue began, and it took a first mark for logged that a crash had kept from the store.
+
+## Figures
+
+In 1,500 seeds with an archive, under all faults, 741,000 marks, 217,000 slices with 1.2 million writes, 80,000 chunks of bases and 48,000 cuts were all true.
+So were 61,000 slices in 400 seeds with quiet adds. Each of 29 mutants fails the script that names it.
+
+Of 4,347 checks at the end of a storm, in seeds with sound logs and no halt, 32 found a gap. Each ended where a voter's log began: when the archive was set, or after that voter's copy.
+The second kind is the price of a log that does not travel. In one that was traced, all holders but one took copies within half a second, and that one died.
+Those seeds often have no backlog, so that every straggler copies.
+
+In simulated time, with a tick of a second, the archive of idle ranges lags by less than two seconds, and by less than three when any holder loses power.
+[The backup's journal](backup.md) has the figures of real processes. While no archive is set there is no timer, message or file. A turn looks at two empty lists, and a batch of the store takes one lock; that was not timed.
+
+## What is open
+
+- An attempt that is stuck holds its range's mark, and the node's whole log with it. Beyond the budget that leaves a gap in that range. Parking the files in the archive would avoid it.
+- What is archived is remembered only by running holders. After all have restarted, they ship what is left in their logs again.
+- A wrong balance under adds that always pass one another is not compared, and so can be shipped. After a resumption, too, replicas may differ until they are compared, and a base has one's rows.
+- A node that a removed one has deceived ships until its quarantine begins. Only the archive's readers can then find that slices differ.
+- A start reads the heads of the whole log, about 5 KB for each second of it at 100 ranges, and its last 64 MiB. That was not timed on a full log.

@@ -13,6 +13,7 @@ pub trait Files {
     fn read(&self, name: &str, bytes: Range<u64>) -> io::Result<Vec<u8>>;
     /// Adds to a file of this length, and creates it if need be.
     fn append(&self, name: &str, length: u64, bytes: &[u8]) -> io::Result<()>;
+    /// A file that is shorter gets zeros.
     fn truncate(&self, name: &str, length: u64) -> io::Result<()>;
     /// Its name too.
     fn sync(&self, name: &str) -> io::Result<()>;
@@ -68,7 +69,7 @@ impl Files for MemoryFiles {
 
     fn truncate(&self, name: &str, length: u64) -> io::Result<()> {
         self.with(name, |file| {
-            file.bytes.truncate(length as usize);
+            file.bytes.resize(length as usize, 0);
             file.synced = file.synced.min(file.bytes.len());
         })
     }

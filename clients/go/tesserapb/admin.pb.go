@@ -1063,6 +1063,8 @@ type ReportResponse struct {
 	Forked            []string               `protobuf:"bytes,43,rep,name=forked,proto3" json:"forked,omitempty"`
 	Headroom          string                 `protobuf:"bytes,30,opt,name=headroom,proto3" json:"headroom,omitempty"`
 	Archive           *ArchiveReport         `protobuf:"bytes,90,opt,name=archive,proto3" json:"archive,omitempty"`
+	Waiting           map[string]uint64      `protobuf:"bytes,100,rep,name=waiting,proto3" json:"waiting,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	HotKeys           []*HotKey              `protobuf:"bytes,101,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1293,6 +1295,72 @@ func (x *ReportResponse) GetArchive() *ArchiveReport {
 	return nil
 }
 
+func (x *ReportResponse) GetWaiting() map[string]uint64 {
+	if x != nil {
+		return x.Waiting
+	}
+	return nil
+}
+
+func (x *ReportResponse) GetHotKeys() []*HotKey {
+	if x != nil {
+		return x.HotKeys
+	}
+	return nil
+}
+
+type HotKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Requests      uint64                 `protobuf:"varint,2,opt,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HotKey) Reset() {
+	*x = HotKey{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HotKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HotKey) ProtoMessage() {}
+
+func (x *HotKey) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
+func (*HotKey) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *HotKey) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *HotKey) GetRequests() uint64 {
+	if x != nil {
+		return x.Requests
+	}
+	return 0
+}
+
 type ArchiveReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Since         uint64                 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
@@ -1304,7 +1372,7 @@ type ArchiveReport struct {
 
 func (x *ArchiveReport) Reset() {
 	*x = ArchiveReport{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[15]
+	mi := &file_tessera_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1384,7 @@ func (x *ArchiveReport) String() string {
 func (*ArchiveReport) ProtoMessage() {}
 
 func (x *ArchiveReport) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[15]
+	mi := &file_tessera_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1397,7 @@ func (x *ArchiveReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReport.ProtoReflect.Descriptor instead.
 func (*ArchiveReport) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ArchiveReport) GetSince() uint64 {
@@ -1368,7 +1436,7 @@ type ArchivedSpan struct {
 
 func (x *ArchivedSpan) Reset() {
 	*x = ArchivedSpan{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[16]
+	mi := &file_tessera_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1448,7 @@ func (x *ArchivedSpan) String() string {
 func (*ArchivedSpan) ProtoMessage() {}
 
 func (x *ArchivedSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[16]
+	mi := &file_tessera_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1461,7 @@ func (x *ArchivedSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedSpan.ProtoReflect.Descriptor instead.
 func (*ArchivedSpan) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ArchivedSpan) GetRange() uint64 {
@@ -1456,7 +1524,7 @@ type Base struct {
 
 func (x *Base) Reset() {
 	*x = Base{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[17]
+	mi := &file_tessera_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1536,7 @@ func (x *Base) String() string {
 func (*Base) ProtoMessage() {}
 
 func (x *Base) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[17]
+	mi := &file_tessera_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1549,7 @@ func (x *Base) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Base.ProtoReflect.Descriptor instead.
 func (*Base) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Base) GetFrom() uint64 {
@@ -1515,7 +1583,7 @@ type QuietPeer struct {
 
 func (x *QuietPeer) Reset() {
 	*x = QuietPeer{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[18]
+	mi := &file_tessera_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1595,7 @@ func (x *QuietPeer) String() string {
 func (*QuietPeer) ProtoMessage() {}
 
 func (x *QuietPeer) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[18]
+	mi := &file_tessera_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1608,7 @@ func (x *QuietPeer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuietPeer.ProtoReflect.Descriptor instead.
 func (*QuietPeer) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *QuietPeer) GetName() string {
@@ -1576,7 +1644,7 @@ type RangeReport struct {
 
 func (x *RangeReport) Reset() {
 	*x = RangeReport{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[19]
+	mi := &file_tessera_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1656,7 @@ func (x *RangeReport) String() string {
 func (*RangeReport) ProtoMessage() {}
 
 func (x *RangeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[19]
+	mi := &file_tessera_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1669,7 @@ func (x *RangeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeReport.ProtoReflect.Descriptor instead.
 func (*RangeReport) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RangeReport) GetRange() uint64 {
@@ -1697,7 +1765,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[20]
+	mi := &file_tessera_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1777,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[20]
+	mi := &file_tessera_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1790,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Dispute) GetAttempt() string {
@@ -1795,7 +1863,7 @@ type CopyProgress struct {
 
 func (x *CopyProgress) Reset() {
 	*x = CopyProgress{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[21]
+	mi := &file_tessera_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +1875,7 @@ func (x *CopyProgress) String() string {
 func (*CopyProgress) ProtoMessage() {}
 
 func (x *CopyProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[21]
+	mi := &file_tessera_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +1888,7 @@ func (x *CopyProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyProgress.ProtoReflect.Descriptor instead.
 func (*CopyProgress) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CopyProgress) GetSource() string {
@@ -1874,7 +1942,7 @@ type StuckRequest struct {
 
 func (x *StuckRequest) Reset() {
 	*x = StuckRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[22]
+	mi := &file_tessera_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +1954,7 @@ func (x *StuckRequest) String() string {
 func (*StuckRequest) ProtoMessage() {}
 
 func (x *StuckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[22]
+	mi := &file_tessera_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +1967,7 @@ func (x *StuckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StuckRequest.ProtoReflect.Descriptor instead.
 func (*StuckRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StuckRequest) GetLimit() uint32 {
@@ -1918,7 +1986,7 @@ type StuckResponse struct {
 
 func (x *StuckResponse) Reset() {
 	*x = StuckResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[23]
+	mi := &file_tessera_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +1998,7 @@ func (x *StuckResponse) String() string {
 func (*StuckResponse) ProtoMessage() {}
 
 func (x *StuckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[23]
+	mi := &file_tessera_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2011,7 @@ func (x *StuckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StuckResponse.ProtoReflect.Descriptor instead.
 func (*StuckResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StuckResponse) GetAttempts() []*StuckAttempt {
@@ -1964,13 +2032,14 @@ type StuckAttempt struct {
 	WaitsFor      string                 `protobuf:"bytes,7,opt,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
 	Silent        []string               `protobuf:"bytes,8,rep,name=silent,proto3" json:"silent,omitempty"`
 	Orphan        bool                   `protobuf:"varint,9,opt,name=orphan,proto3" json:"orphan,omitempty"`
+	MoreRequests  []*StuckAttempt_Id     `protobuf:"bytes,10,rep,name=more_requests,json=moreRequests,proto3" json:"more_requests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StuckAttempt) Reset() {
 	*x = StuckAttempt{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[24]
+	mi := &file_tessera_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +2051,7 @@ func (x *StuckAttempt) String() string {
 func (*StuckAttempt) ProtoMessage() {}
 
 func (x *StuckAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[24]
+	mi := &file_tessera_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +2064,7 @@ func (x *StuckAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StuckAttempt.ProtoReflect.Descriptor instead.
 func (*StuckAttempt) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StuckAttempt) GetAttempt() string {
@@ -2061,6 +2130,13 @@ func (x *StuckAttempt) GetOrphan() bool {
 	return false
 }
 
+func (x *StuckAttempt) GetMoreRequests() []*StuckAttempt_Id {
+	if x != nil {
+		return x.MoreRequests
+	}
+	return nil
+}
+
 type ChangeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Change:
@@ -2086,7 +2162,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[25]
+	mi := &file_tessera_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2174,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[25]
+	mi := &file_tessera_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2187,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChangeRequest) GetChange() isChangeRequest_Change {
@@ -2345,7 +2421,7 @@ type Archive struct {
 
 func (x *Archive) Reset() {
 	*x = Archive{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[26]
+	mi := &file_tessera_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2357,7 +2433,7 @@ func (x *Archive) String() string {
 func (*Archive) ProtoMessage() {}
 
 func (x *Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[26]
+	mi := &file_tessera_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2370,7 +2446,7 @@ func (x *Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archive.ProtoReflect.Descriptor instead.
 func (*Archive) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Archive) GetUrl() string {
@@ -2395,7 +2471,7 @@ type StopBackup struct {
 
 func (x *StopBackup) Reset() {
 	*x = StopBackup{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[27]
+	mi := &file_tessera_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2407,7 +2483,7 @@ func (x *StopBackup) String() string {
 func (*StopBackup) ProtoMessage() {}
 
 func (x *StopBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[27]
+	mi := &file_tessera_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2420,7 +2496,7 @@ func (x *StopBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopBackup.ProtoReflect.Descriptor instead.
 func (*StopBackup) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 type ProbeArchiveRequest struct {
@@ -2434,7 +2510,7 @@ type ProbeArchiveRequest struct {
 
 func (x *ProbeArchiveRequest) Reset() {
 	*x = ProbeArchiveRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[28]
+	mi := &file_tessera_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2446,7 +2522,7 @@ func (x *ProbeArchiveRequest) String() string {
 func (*ProbeArchiveRequest) ProtoMessage() {}
 
 func (x *ProbeArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[28]
+	mi := &file_tessera_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2459,7 +2535,7 @@ func (x *ProbeArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ProbeArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ProbeArchiveRequest) GetArchive() *Archive {
@@ -2491,7 +2567,7 @@ type ProbeArchiveResponse struct {
 
 func (x *ProbeArchiveResponse) Reset() {
 	*x = ProbeArchiveResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[29]
+	mi := &file_tessera_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2503,7 +2579,7 @@ func (x *ProbeArchiveResponse) String() string {
 func (*ProbeArchiveResponse) ProtoMessage() {}
 
 func (x *ProbeArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[29]
+	mi := &file_tessera_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2516,7 +2592,7 @@ func (x *ProbeArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ProbeArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 type CutNowRequest struct {
@@ -2527,7 +2603,7 @@ type CutNowRequest struct {
 
 func (x *CutNowRequest) Reset() {
 	*x = CutNowRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[30]
+	mi := &file_tessera_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2539,7 +2615,7 @@ func (x *CutNowRequest) String() string {
 func (*CutNowRequest) ProtoMessage() {}
 
 func (x *CutNowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[30]
+	mi := &file_tessera_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2552,7 +2628,7 @@ func (x *CutNowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutNowRequest.ProtoReflect.Descriptor instead.
 func (*CutNowRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 type CutNowResponse struct {
@@ -2564,7 +2640,7 @@ type CutNowResponse struct {
 
 func (x *CutNowResponse) Reset() {
 	*x = CutNowResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[31]
+	mi := &file_tessera_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2576,7 +2652,7 @@ func (x *CutNowResponse) String() string {
 func (*CutNowResponse) ProtoMessage() {}
 
 func (x *CutNowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[31]
+	mi := &file_tessera_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2589,7 +2665,7 @@ func (x *CutNowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutNowResponse.ProtoReflect.Descriptor instead.
 func (*CutNowResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CutNowResponse) GetAt() uint64 {
@@ -2609,7 +2685,7 @@ type WriteBaseRequest struct {
 
 func (x *WriteBaseRequest) Reset() {
 	*x = WriteBaseRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[32]
+	mi := &file_tessera_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2621,7 +2697,7 @@ func (x *WriteBaseRequest) String() string {
 func (*WriteBaseRequest) ProtoMessage() {}
 
 func (x *WriteBaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[32]
+	mi := &file_tessera_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2634,7 +2710,7 @@ func (x *WriteBaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBaseRequest.ProtoReflect.Descriptor instead.
 func (*WriteBaseRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WriteBaseRequest) GetRange() uint64 {
@@ -2659,7 +2735,7 @@ type WriteBaseResponse struct {
 
 func (x *WriteBaseResponse) Reset() {
 	*x = WriteBaseResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[33]
+	mi := &file_tessera_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2671,7 +2747,7 @@ func (x *WriteBaseResponse) String() string {
 func (*WriteBaseResponse) ProtoMessage() {}
 
 func (x *WriteBaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[33]
+	mi := &file_tessera_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2684,7 +2760,7 @@ func (x *WriteBaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBaseResponse.ProtoReflect.Descriptor instead.
 func (*WriteBaseResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 type ConfirmRequest struct {
@@ -2696,7 +2772,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[34]
+	mi := &file_tessera_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2708,7 +2784,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[34]
+	mi := &file_tessera_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2721,7 +2797,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ConfirmRequest) GetEpoch() uint64 {
@@ -2741,7 +2817,7 @@ type ConfirmResponse struct {
 
 func (x *ConfirmResponse) Reset() {
 	*x = ConfirmResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[35]
+	mi := &file_tessera_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2753,7 +2829,7 @@ func (x *ConfirmResponse) String() string {
 func (*ConfirmResponse) ProtoMessage() {}
 
 func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[35]
+	mi := &file_tessera_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2766,7 +2842,7 @@ func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ConfirmResponse) GetMember() uint32 {
@@ -2801,7 +2877,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[36]
+	mi := &file_tessera_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2813,7 +2889,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[36]
+	mi := &file_tessera_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2826,7 +2902,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *OverruleRequest) GetRuling() isOverruleRequest_Ruling {
@@ -2955,7 +3031,7 @@ type KeptRows struct {
 
 func (x *KeptRows) Reset() {
 	*x = KeptRows{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[37]
+	mi := &file_tessera_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2967,7 +3043,7 @@ func (x *KeptRows) String() string {
 func (*KeptRows) ProtoMessage() {}
 
 func (x *KeptRows) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[37]
+	mi := &file_tessera_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2980,7 +3056,7 @@ func (x *KeptRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptRows.ProtoReflect.Descriptor instead.
 func (*KeptRows) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *KeptRows) GetName() string {
@@ -3008,7 +3084,7 @@ type TrustedLife struct {
 
 func (x *TrustedLife) Reset() {
 	*x = TrustedLife{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[38]
+	mi := &file_tessera_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3020,7 +3096,7 @@ func (x *TrustedLife) String() string {
 func (*TrustedLife) ProtoMessage() {}
 
 func (x *TrustedLife) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[38]
+	mi := &file_tessera_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3033,7 +3109,7 @@ func (x *TrustedLife) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustedLife.ProtoReflect.Descriptor instead.
 func (*TrustedLife) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *TrustedLife) GetName() string {
@@ -3067,7 +3143,7 @@ type SetAsideDisk struct {
 
 func (x *SetAsideDisk) Reset() {
 	*x = SetAsideDisk{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[39]
+	mi := &file_tessera_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3079,7 +3155,7 @@ func (x *SetAsideDisk) String() string {
 func (*SetAsideDisk) ProtoMessage() {}
 
 func (x *SetAsideDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[39]
+	mi := &file_tessera_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3092,7 +3168,7 @@ func (x *SetAsideDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAsideDisk.ProtoReflect.Descriptor instead.
 func (*SetAsideDisk) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SetAsideDisk) GetName() string {
@@ -3118,7 +3194,7 @@ type Orphans struct {
 
 func (x *Orphans) Reset() {
 	*x = Orphans{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[40]
+	mi := &file_tessera_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3130,7 +3206,7 @@ func (x *Orphans) String() string {
 func (*Orphans) ProtoMessage() {}
 
 func (x *Orphans) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[40]
+	mi := &file_tessera_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3143,7 +3219,7 @@ func (x *Orphans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orphans.ProtoReflect.Descriptor instead.
 func (*Orphans) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Orphans) GetAttempts() []string {
@@ -3162,7 +3238,7 @@ type OverruleResponse struct {
 
 func (x *OverruleResponse) Reset() {
 	*x = OverruleResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[41]
+	mi := &file_tessera_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3174,7 +3250,7 @@ func (x *OverruleResponse) String() string {
 func (*OverruleResponse) ProtoMessage() {}
 
 func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[41]
+	mi := &file_tessera_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3187,7 +3263,7 @@ func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleResponse.ProtoReflect.Descriptor instead.
 func (*OverruleResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *OverruleResponse) GetUnchanged() bool {
@@ -3207,7 +3283,7 @@ type Finalize struct {
 
 func (x *Finalize) Reset() {
 	*x = Finalize{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[42]
+	mi := &file_tessera_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3219,7 +3295,7 @@ func (x *Finalize) String() string {
 func (*Finalize) ProtoMessage() {}
 
 func (x *Finalize) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[42]
+	mi := &file_tessera_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3232,7 +3308,7 @@ func (x *Finalize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finalize.ProtoReflect.Descriptor instead.
 func (*Finalize) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Finalize) GetVersion() uint32 {
@@ -3261,7 +3337,7 @@ type MoveRange struct {
 
 func (x *MoveRange) Reset() {
 	*x = MoveRange{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[43]
+	mi := &file_tessera_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3273,7 +3349,7 @@ func (x *MoveRange) String() string {
 func (*MoveRange) ProtoMessage() {}
 
 func (x *MoveRange) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[43]
+	mi := &file_tessera_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3286,7 +3362,7 @@ func (x *MoveRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRange.ProtoReflect.Descriptor instead.
 func (*MoveRange) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *MoveRange) GetRange() uint64 {
@@ -3327,7 +3403,7 @@ type CancelMove struct {
 
 func (x *CancelMove) Reset() {
 	*x = CancelMove{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[44]
+	mi := &file_tessera_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3339,7 +3415,7 @@ func (x *CancelMove) String() string {
 func (*CancelMove) ProtoMessage() {}
 
 func (x *CancelMove) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[44]
+	mi := &file_tessera_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3352,7 +3428,7 @@ func (x *CancelMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMove.ProtoReflect.Descriptor instead.
 func (*CancelMove) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *CancelMove) GetRange() uint64 {
@@ -3379,7 +3455,7 @@ type MergeRanges struct {
 
 func (x *MergeRanges) Reset() {
 	*x = MergeRanges{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[45]
+	mi := &file_tessera_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3391,7 +3467,7 @@ func (x *MergeRanges) String() string {
 func (*MergeRanges) ProtoMessage() {}
 
 func (x *MergeRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[45]
+	mi := &file_tessera_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3404,7 +3480,7 @@ func (x *MergeRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRanges.ProtoReflect.Descriptor instead.
 func (*MergeRanges) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *MergeRanges) GetLeft() uint64 {
@@ -3442,7 +3518,7 @@ type SettingsChange struct {
 
 func (x *SettingsChange) Reset() {
 	*x = SettingsChange{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[46]
+	mi := &file_tessera_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3454,7 +3530,7 @@ func (x *SettingsChange) String() string {
 func (*SettingsChange) ProtoMessage() {}
 
 func (x *SettingsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[46]
+	mi := &file_tessera_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3467,7 +3543,7 @@ func (x *SettingsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsChange.ProtoReflect.Descriptor instead.
 func (*SettingsChange) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SettingsChange) GetReplicas() uint32 {
@@ -3570,7 +3646,7 @@ type ChangeResponse struct {
 
 func (x *ChangeResponse) Reset() {
 	*x = ChangeResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[47]
+	mi := &file_tessera_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3582,7 +3658,7 @@ func (x *ChangeResponse) String() string {
 func (*ChangeResponse) ProtoMessage() {}
 
 func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[47]
+	mi := &file_tessera_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3595,7 +3671,7 @@ func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ChangeResponse) GetEpoch() uint64 {
@@ -3615,7 +3691,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[48]
+	mi := &file_tessera_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3627,7 +3703,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[48]
+	mi := &file_tessera_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3640,7 +3716,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *CompareRequest) GetStart() []byte {
@@ -3668,7 +3744,7 @@ type CompareResponse struct {
 
 func (x *CompareResponse) Reset() {
 	*x = CompareResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[49]
+	mi := &file_tessera_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3680,7 +3756,7 @@ func (x *CompareResponse) String() string {
 func (*CompareResponse) ProtoMessage() {}
 
 func (x *CompareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[49]
+	mi := &file_tessera_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3693,7 +3769,7 @@ func (x *CompareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareResponse.ProtoReflect.Descriptor instead.
 func (*CompareResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *CompareResponse) GetEnd() []byte {
@@ -3730,7 +3806,7 @@ type ComparedReplica struct {
 
 func (x *ComparedReplica) Reset() {
 	*x = ComparedReplica{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[50]
+	mi := &file_tessera_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3742,7 +3818,7 @@ func (x *ComparedReplica) String() string {
 func (*ComparedReplica) ProtoMessage() {}
 
 func (x *ComparedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[50]
+	mi := &file_tessera_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3755,7 +3831,7 @@ func (x *ComparedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComparedReplica.ProtoReflect.Descriptor instead.
 func (*ComparedReplica) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ComparedReplica) GetNode() uint32 {
@@ -3789,6 +3865,58 @@ func (x *ComparedReplica) GetHeld() []byte {
 func (x *ComparedReplica) GetHeldByMajority() []byte {
 	if x != nil {
 		return x.HeldByMajority
+	}
+	return nil
+}
+
+type StuckAttempt_Id struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	HomeKey       []byte                 `protobuf:"bytes,1,opt,name=home_key,json=homeKey,proto3" json:"home_key,omitempty"`
+	Uuid          []byte                 `protobuf:"bytes,2,opt,name=uuid,proto3" json:"uuid,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StuckAttempt_Id) Reset() {
+	*x = StuckAttempt_Id{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StuckAttempt_Id) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StuckAttempt_Id) ProtoMessage() {}
+
+func (x *StuckAttempt_Id) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StuckAttempt_Id.ProtoReflect.Descriptor instead.
+func (*StuckAttempt_Id) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{25, 0}
+}
+
+func (x *StuckAttempt_Id) GetHomeKey() []byte {
+	if x != nil {
+		return x.HomeKey
+	}
+	return nil
+}
+
+func (x *StuckAttempt_Id) GetUuid() []byte {
+	if x != nil {
+		return x.Uuid
 	}
 	return nil
 }
@@ -3857,7 +3985,8 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03map\x18\x02 \x01(\fR\x03map\"%\n" +
 	"\rReportRequest\x12\x14\n" +
-	"\x05brief\x18\x01 \x01(\bR\x05brief\"\xf6\b\n" +
+	"\x05brief\x18\x01 \x01(\bR\x05brief\"\xa4\n" +
+	"\n" +
 	"\x0eReportResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x14\n" +
@@ -3888,16 +4017,24 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\x12comparison_overdue\x18G \x01(\bR\x11comparisonOverdue\x12\x16\n" +
 	"\x06forked\x18+ \x03(\tR\x06forked\x12\x1a\n" +
 	"\bheadroom\x18\x1e \x01(\tR\bheadroom\x123\n" +
-	"\aarchive\x18Z \x01(\v2\x19.tessera.v1.ArchiveReportR\aarchive\x1a;\n" +
+	"\aarchive\x18Z \x01(\v2\x19.tessera.v1.ArchiveReportR\aarchive\x12A\n" +
+	"\awaiting\x18d \x03(\v2'.tessera.v1.ReportResponse.WaitingEntryR\awaiting\x12-\n" +
+	"\bhot_keys\x18e \x03(\v2\x12.tessera.v1.HotKeyR\ahotKeys\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a:\n" +
 	"\fAnswersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a:\n" +
+	"\fWaitingEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\f\n" +
 	"\n" +
 	"_set_asideB\a\n" +
-	"\x05_life\"o\n" +
+	"\x05_life\"6\n" +
+	"\x06HotKey\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1a\n" +
+	"\brequests\x18\x02 \x01(\x04R\brequests\"o\n" +
 	"\rArchiveReport\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x18\n" +
 	"\afailure\x18\x02 \x01(\tR\afailure\x12.\n" +
@@ -3953,7 +4090,7 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\fStuckRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\"E\n" +
 	"\rStuckResponse\x124\n" +
-	"\battempts\x18\x01 \x03(\v2\x18.tessera.v1.StuckAttemptR\battempts\"\xe5\x01\n" +
+	"\battempts\x18\x01 \x03(\v2\x18.tessera.v1.StuckAttemptR\battempts\"\xdc\x02\n" +
 	"\fStuckAttempt\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\tR\aattempt\x12\x19\n" +
 	"\bhome_key\x18\x02 \x01(\fR\ahomeKey\x12\x12\n" +
@@ -3963,7 +4100,12 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\x12\x1b\n" +
 	"\twaits_for\x18\a \x01(\tR\bwaitsFor\x12\x16\n" +
 	"\x06silent\x18\b \x03(\tR\x06silent\x12\x16\n" +
-	"\x06orphan\x18\t \x01(\bR\x06orphan\"\xe6\x04\n" +
+	"\x06orphan\x18\t \x01(\bR\x06orphan\x12@\n" +
+	"\rmore_requests\x18\n" +
+	" \x03(\v2\x1b.tessera.v1.StuckAttempt.IdR\fmoreRequests\x1a3\n" +
+	"\x02Id\x12\x19\n" +
+	"\bhome_key\x18\x01 \x01(\fR\ahomeKey\x12\x12\n" +
+	"\x04uuid\x18\x02 \x01(\fR\x04uuid\"\xe6\x04\n" +
 	"\rChangeRequest\x12+\n" +
 	"\x04move\x18\x01 \x01(\v2\x15.tessera.v1.MoveRangeH\x00R\x04move\x120\n" +
 	"\x06cancel\x18\x14 \x01(\v2\x16.tessera.v1.CancelMoveH\x00R\x06cancel\x12\x16\n" +
@@ -4148,7 +4290,7 @@ func file_tessera_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tessera_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tessera_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_tessera_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_tessera_v1_admin_proto_goTypes = []any{
 	(DisputeState)(0),            // 0: tessera.v1.DisputeState
 	(Condition)(0),               // 1: tessera.v1.Condition
@@ -4168,108 +4310,114 @@ var file_tessera_v1_admin_proto_goTypes = []any{
 	(*StatusResponse)(nil),       // 15: tessera.v1.StatusResponse
 	(*ReportRequest)(nil),        // 16: tessera.v1.ReportRequest
 	(*ReportResponse)(nil),       // 17: tessera.v1.ReportResponse
-	(*ArchiveReport)(nil),        // 18: tessera.v1.ArchiveReport
-	(*ArchivedSpan)(nil),         // 19: tessera.v1.ArchivedSpan
-	(*Base)(nil),                 // 20: tessera.v1.Base
-	(*QuietPeer)(nil),            // 21: tessera.v1.QuietPeer
-	(*RangeReport)(nil),          // 22: tessera.v1.RangeReport
-	(*Dispute)(nil),              // 23: tessera.v1.Dispute
-	(*CopyProgress)(nil),         // 24: tessera.v1.CopyProgress
-	(*StuckRequest)(nil),         // 25: tessera.v1.StuckRequest
-	(*StuckResponse)(nil),        // 26: tessera.v1.StuckResponse
-	(*StuckAttempt)(nil),         // 27: tessera.v1.StuckAttempt
-	(*ChangeRequest)(nil),        // 28: tessera.v1.ChangeRequest
-	(*Archive)(nil),              // 29: tessera.v1.Archive
-	(*StopBackup)(nil),           // 30: tessera.v1.StopBackup
-	(*ProbeArchiveRequest)(nil),  // 31: tessera.v1.ProbeArchiveRequest
-	(*ProbeArchiveResponse)(nil), // 32: tessera.v1.ProbeArchiveResponse
-	(*CutNowRequest)(nil),        // 33: tessera.v1.CutNowRequest
-	(*CutNowResponse)(nil),       // 34: tessera.v1.CutNowResponse
-	(*WriteBaseRequest)(nil),     // 35: tessera.v1.WriteBaseRequest
-	(*WriteBaseResponse)(nil),    // 36: tessera.v1.WriteBaseResponse
-	(*ConfirmRequest)(nil),       // 37: tessera.v1.ConfirmRequest
-	(*ConfirmResponse)(nil),      // 38: tessera.v1.ConfirmResponse
-	(*OverruleRequest)(nil),      // 39: tessera.v1.OverruleRequest
-	(*KeptRows)(nil),             // 40: tessera.v1.KeptRows
-	(*TrustedLife)(nil),          // 41: tessera.v1.TrustedLife
-	(*SetAsideDisk)(nil),         // 42: tessera.v1.SetAsideDisk
-	(*Orphans)(nil),              // 43: tessera.v1.Orphans
-	(*OverruleResponse)(nil),     // 44: tessera.v1.OverruleResponse
-	(*Finalize)(nil),             // 45: tessera.v1.Finalize
-	(*MoveRange)(nil),            // 46: tessera.v1.MoveRange
-	(*CancelMove)(nil),           // 47: tessera.v1.CancelMove
-	(*MergeRanges)(nil),          // 48: tessera.v1.MergeRanges
-	(*SettingsChange)(nil),       // 49: tessera.v1.SettingsChange
-	(*ChangeResponse)(nil),       // 50: tessera.v1.ChangeResponse
-	(*CompareRequest)(nil),       // 51: tessera.v1.CompareRequest
-	(*CompareResponse)(nil),      // 52: tessera.v1.CompareResponse
-	(*ComparedReplica)(nil),      // 53: tessera.v1.ComparedReplica
-	nil,                          // 54: tessera.v1.ReportResponse.CountersEntry
-	nil,                          // 55: tessera.v1.ReportResponse.AnswersEntry
+	(*HotKey)(nil),               // 18: tessera.v1.HotKey
+	(*ArchiveReport)(nil),        // 19: tessera.v1.ArchiveReport
+	(*ArchivedSpan)(nil),         // 20: tessera.v1.ArchivedSpan
+	(*Base)(nil),                 // 21: tessera.v1.Base
+	(*QuietPeer)(nil),            // 22: tessera.v1.QuietPeer
+	(*RangeReport)(nil),          // 23: tessera.v1.RangeReport
+	(*Dispute)(nil),              // 24: tessera.v1.Dispute
+	(*CopyProgress)(nil),         // 25: tessera.v1.CopyProgress
+	(*StuckRequest)(nil),         // 26: tessera.v1.StuckRequest
+	(*StuckResponse)(nil),        // 27: tessera.v1.StuckResponse
+	(*StuckAttempt)(nil),         // 28: tessera.v1.StuckAttempt
+	(*ChangeRequest)(nil),        // 29: tessera.v1.ChangeRequest
+	(*Archive)(nil),              // 30: tessera.v1.Archive
+	(*StopBackup)(nil),           // 31: tessera.v1.StopBackup
+	(*ProbeArchiveRequest)(nil),  // 32: tessera.v1.ProbeArchiveRequest
+	(*ProbeArchiveResponse)(nil), // 33: tessera.v1.ProbeArchiveResponse
+	(*CutNowRequest)(nil),        // 34: tessera.v1.CutNowRequest
+	(*CutNowResponse)(nil),       // 35: tessera.v1.CutNowResponse
+	(*WriteBaseRequest)(nil),     // 36: tessera.v1.WriteBaseRequest
+	(*WriteBaseResponse)(nil),    // 37: tessera.v1.WriteBaseResponse
+	(*ConfirmRequest)(nil),       // 38: tessera.v1.ConfirmRequest
+	(*ConfirmResponse)(nil),      // 39: tessera.v1.ConfirmResponse
+	(*OverruleRequest)(nil),      // 40: tessera.v1.OverruleRequest
+	(*KeptRows)(nil),             // 41: tessera.v1.KeptRows
+	(*TrustedLife)(nil),          // 42: tessera.v1.TrustedLife
+	(*SetAsideDisk)(nil),         // 43: tessera.v1.SetAsideDisk
+	(*Orphans)(nil),              // 44: tessera.v1.Orphans
+	(*OverruleResponse)(nil),     // 45: tessera.v1.OverruleResponse
+	(*Finalize)(nil),             // 46: tessera.v1.Finalize
+	(*MoveRange)(nil),            // 47: tessera.v1.MoveRange
+	(*CancelMove)(nil),           // 48: tessera.v1.CancelMove
+	(*MergeRanges)(nil),          // 49: tessera.v1.MergeRanges
+	(*SettingsChange)(nil),       // 50: tessera.v1.SettingsChange
+	(*ChangeResponse)(nil),       // 51: tessera.v1.ChangeResponse
+	(*CompareRequest)(nil),       // 52: tessera.v1.CompareRequest
+	(*CompareResponse)(nil),      // 53: tessera.v1.CompareResponse
+	(*ComparedReplica)(nil),      // 54: tessera.v1.ComparedReplica
+	nil,                          // 55: tessera.v1.ReportResponse.CountersEntry
+	nil,                          // 56: tessera.v1.ReportResponse.AnswersEntry
+	nil,                          // 57: tessera.v1.ReportResponse.WaitingEntry
+	(*StuckAttempt_Id)(nil),      // 58: tessera.v1.StuckAttempt.Id
 }
 var file_tessera_v1_admin_proto_depIdxs = []int32{
 	5,  // 0: tessera.v1.IdentifyResponse.profile:type_name -> tessera.v1.Profile
 	12, // 1: tessera.v1.RoutingResponse.nodes:type_name -> tessera.v1.NodeRoute
 	13, // 2: tessera.v1.RoutingResponse.ranges:type_name -> tessera.v1.RangeRoute
-	54, // 3: tessera.v1.ReportResponse.counters:type_name -> tessera.v1.ReportResponse.CountersEntry
-	21, // 4: tessera.v1.ReportResponse.quiet:type_name -> tessera.v1.QuietPeer
-	22, // 5: tessera.v1.ReportResponse.ranges:type_name -> tessera.v1.RangeReport
-	55, // 6: tessera.v1.ReportResponse.answers:type_name -> tessera.v1.ReportResponse.AnswersEntry
-	18, // 7: tessera.v1.ReportResponse.archive:type_name -> tessera.v1.ArchiveReport
-	19, // 8: tessera.v1.ArchiveReport.spans:type_name -> tessera.v1.ArchivedSpan
-	20, // 9: tessera.v1.ArchivedSpan.base:type_name -> tessera.v1.Base
-	1,  // 10: tessera.v1.RangeReport.condition:type_name -> tessera.v1.Condition
-	24, // 11: tessera.v1.RangeReport.copy:type_name -> tessera.v1.CopyProgress
-	23, // 12: tessera.v1.RangeReport.disputes:type_name -> tessera.v1.Dispute
-	0,  // 13: tessera.v1.Dispute.state:type_name -> tessera.v1.DisputeState
-	27, // 14: tessera.v1.StuckResponse.attempts:type_name -> tessera.v1.StuckAttempt
-	46, // 15: tessera.v1.ChangeRequest.move:type_name -> tessera.v1.MoveRange
-	47, // 16: tessera.v1.ChangeRequest.cancel:type_name -> tessera.v1.CancelMove
-	48, // 17: tessera.v1.ChangeRequest.merge:type_name -> tessera.v1.MergeRanges
-	49, // 18: tessera.v1.ChangeRequest.configure:type_name -> tessera.v1.SettingsChange
-	45, // 19: tessera.v1.ChangeRequest.finalize:type_name -> tessera.v1.Finalize
-	29, // 20: tessera.v1.ChangeRequest.start_backup:type_name -> tessera.v1.Archive
-	30, // 21: tessera.v1.ChangeRequest.stop_backup:type_name -> tessera.v1.StopBackup
-	29, // 22: tessera.v1.ProbeArchiveRequest.archive:type_name -> tessera.v1.Archive
-	43, // 23: tessera.v1.OverruleRequest.end_orphans:type_name -> tessera.v1.Orphans
-	42, // 24: tessera.v1.OverruleRequest.reinstate:type_name -> tessera.v1.SetAsideDisk
-	41, // 25: tessera.v1.OverruleRequest.trust_life:type_name -> tessera.v1.TrustedLife
-	40, // 26: tessera.v1.OverruleRequest.keep_rows:type_name -> tessera.v1.KeptRows
-	53, // 27: tessera.v1.CompareResponse.replicas:type_name -> tessera.v1.ComparedReplica
-	2,  // 28: tessera.v1.ComparedReplica.finding:type_name -> tessera.v1.Finding
-	6,  // 29: tessera.v1.Admin.Identify:input_type -> tessera.v1.IdentifyRequest
-	8,  // 30: tessera.v1.Admin.Found:input_type -> tessera.v1.FoundRequest
-	10, // 31: tessera.v1.Admin.Routing:input_type -> tessera.v1.RoutingRequest
-	14, // 32: tessera.v1.Admin.Status:input_type -> tessera.v1.StatusRequest
-	16, // 33: tessera.v1.Admin.Report:input_type -> tessera.v1.ReportRequest
-	25, // 34: tessera.v1.Admin.Stuck:input_type -> tessera.v1.StuckRequest
-	28, // 35: tessera.v1.Admin.Change:input_type -> tessera.v1.ChangeRequest
-	37, // 36: tessera.v1.Admin.Confirm:input_type -> tessera.v1.ConfirmRequest
-	39, // 37: tessera.v1.Admin.Overrule:input_type -> tessera.v1.OverruleRequest
-	51, // 38: tessera.v1.Admin.Compare:input_type -> tessera.v1.CompareRequest
-	31, // 39: tessera.v1.Admin.ProbeArchive:input_type -> tessera.v1.ProbeArchiveRequest
-	33, // 40: tessera.v1.Admin.CutNow:input_type -> tessera.v1.CutNowRequest
-	35, // 41: tessera.v1.Admin.WriteBase:input_type -> tessera.v1.WriteBaseRequest
-	3,  // 42: tessera.v1.Gateway.Tunnel:input_type -> tessera.v1.TunnelRequest
-	7,  // 43: tessera.v1.Admin.Identify:output_type -> tessera.v1.IdentifyResponse
-	9,  // 44: tessera.v1.Admin.Found:output_type -> tessera.v1.FoundResponse
-	11, // 45: tessera.v1.Admin.Routing:output_type -> tessera.v1.RoutingResponse
-	15, // 46: tessera.v1.Admin.Status:output_type -> tessera.v1.StatusResponse
-	17, // 47: tessera.v1.Admin.Report:output_type -> tessera.v1.ReportResponse
-	26, // 48: tessera.v1.Admin.Stuck:output_type -> tessera.v1.StuckResponse
-	50, // 49: tessera.v1.Admin.Change:output_type -> tessera.v1.ChangeResponse
-	38, // 50: tessera.v1.Admin.Confirm:output_type -> tessera.v1.ConfirmResponse
-	44, // 51: tessera.v1.Admin.Overrule:output_type -> tessera.v1.OverruleResponse
-	52, // 52: tessera.v1.Admin.Compare:output_type -> tessera.v1.CompareResponse
-	32, // 53: tessera.v1.Admin.ProbeArchive:output_type -> tessera.v1.ProbeArchiveResponse
-	34, // 54: tessera.v1.Admin.CutNow:output_type -> tessera.v1.CutNowResponse
-	36, // 55: tessera.v1.Admin.WriteBase:output_type -> tessera.v1.WriteBaseResponse
-	4,  // 56: tessera.v1.Gateway.Tunnel:output_type -> tessera.v1.TunnelResponse
-	43, // [43:57] is the sub-list for method output_type
-	29, // [29:43] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	55, // 3: tessera.v1.ReportResponse.counters:type_name -> tessera.v1.ReportResponse.CountersEntry
+	22, // 4: tessera.v1.ReportResponse.quiet:type_name -> tessera.v1.QuietPeer
+	23, // 5: tessera.v1.ReportResponse.ranges:type_name -> tessera.v1.RangeReport
+	56, // 6: tessera.v1.ReportResponse.answers:type_name -> tessera.v1.ReportResponse.AnswersEntry
+	19, // 7: tessera.v1.ReportResponse.archive:type_name -> tessera.v1.ArchiveReport
+	57, // 8: tessera.v1.ReportResponse.waiting:type_name -> tessera.v1.ReportResponse.WaitingEntry
+	18, // 9: tessera.v1.ReportResponse.hot_keys:type_name -> tessera.v1.HotKey
+	20, // 10: tessera.v1.ArchiveReport.spans:type_name -> tessera.v1.ArchivedSpan
+	21, // 11: tessera.v1.ArchivedSpan.base:type_name -> tessera.v1.Base
+	1,  // 12: tessera.v1.RangeReport.condition:type_name -> tessera.v1.Condition
+	25, // 13: tessera.v1.RangeReport.copy:type_name -> tessera.v1.CopyProgress
+	24, // 14: tessera.v1.RangeReport.disputes:type_name -> tessera.v1.Dispute
+	0,  // 15: tessera.v1.Dispute.state:type_name -> tessera.v1.DisputeState
+	28, // 16: tessera.v1.StuckResponse.attempts:type_name -> tessera.v1.StuckAttempt
+	58, // 17: tessera.v1.StuckAttempt.more_requests:type_name -> tessera.v1.StuckAttempt.Id
+	47, // 18: tessera.v1.ChangeRequest.move:type_name -> tessera.v1.MoveRange
+	48, // 19: tessera.v1.ChangeRequest.cancel:type_name -> tessera.v1.CancelMove
+	49, // 20: tessera.v1.ChangeRequest.merge:type_name -> tessera.v1.MergeRanges
+	50, // 21: tessera.v1.ChangeRequest.configure:type_name -> tessera.v1.SettingsChange
+	46, // 22: tessera.v1.ChangeRequest.finalize:type_name -> tessera.v1.Finalize
+	30, // 23: tessera.v1.ChangeRequest.start_backup:type_name -> tessera.v1.Archive
+	31, // 24: tessera.v1.ChangeRequest.stop_backup:type_name -> tessera.v1.StopBackup
+	30, // 25: tessera.v1.ProbeArchiveRequest.archive:type_name -> tessera.v1.Archive
+	44, // 26: tessera.v1.OverruleRequest.end_orphans:type_name -> tessera.v1.Orphans
+	43, // 27: tessera.v1.OverruleRequest.reinstate:type_name -> tessera.v1.SetAsideDisk
+	42, // 28: tessera.v1.OverruleRequest.trust_life:type_name -> tessera.v1.TrustedLife
+	41, // 29: tessera.v1.OverruleRequest.keep_rows:type_name -> tessera.v1.KeptRows
+	54, // 30: tessera.v1.CompareResponse.replicas:type_name -> tessera.v1.ComparedReplica
+	2,  // 31: tessera.v1.ComparedReplica.finding:type_name -> tessera.v1.Finding
+	6,  // 32: tessera.v1.Admin.Identify:input_type -> tessera.v1.IdentifyRequest
+	8,  // 33: tessera.v1.Admin.Found:input_type -> tessera.v1.FoundRequest
+	10, // 34: tessera.v1.Admin.Routing:input_type -> tessera.v1.RoutingRequest
+	14, // 35: tessera.v1.Admin.Status:input_type -> tessera.v1.StatusRequest
+	16, // 36: tessera.v1.Admin.Report:input_type -> tessera.v1.ReportRequest
+	26, // 37: tessera.v1.Admin.Stuck:input_type -> tessera.v1.StuckRequest
+	29, // 38: tessera.v1.Admin.Change:input_type -> tessera.v1.ChangeRequest
+	38, // 39: tessera.v1.Admin.Confirm:input_type -> tessera.v1.ConfirmRequest
+	40, // 40: tessera.v1.Admin.Overrule:input_type -> tessera.v1.OverruleRequest
+	52, // 41: tessera.v1.Admin.Compare:input_type -> tessera.v1.CompareRequest
+	32, // 42: tessera.v1.Admin.ProbeArchive:input_type -> tessera.v1.ProbeArchiveRequest
+	34, // 43: tessera.v1.Admin.CutNow:input_type -> tessera.v1.CutNowRequest
+	36, // 44: tessera.v1.Admin.WriteBase:input_type -> tessera.v1.WriteBaseRequest
+	3,  // 45: tessera.v1.Gateway.Tunnel:input_type -> tessera.v1.TunnelRequest
+	7,  // 46: tessera.v1.Admin.Identify:output_type -> tessera.v1.IdentifyResponse
+	9,  // 47: tessera.v1.Admin.Found:output_type -> tessera.v1.FoundResponse
+	11, // 48: tessera.v1.Admin.Routing:output_type -> tessera.v1.RoutingResponse
+	15, // 49: tessera.v1.Admin.Status:output_type -> tessera.v1.StatusResponse
+	17, // 50: tessera.v1.Admin.Report:output_type -> tessera.v1.ReportResponse
+	27, // 51: tessera.v1.Admin.Stuck:output_type -> tessera.v1.StuckResponse
+	51, // 52: tessera.v1.Admin.Change:output_type -> tessera.v1.ChangeResponse
+	39, // 53: tessera.v1.Admin.Confirm:output_type -> tessera.v1.ConfirmResponse
+	45, // 54: tessera.v1.Admin.Overrule:output_type -> tessera.v1.OverruleResponse
+	53, // 55: tessera.v1.Admin.Compare:output_type -> tessera.v1.CompareResponse
+	33, // 56: tessera.v1.Admin.ProbeArchive:output_type -> tessera.v1.ProbeArchiveResponse
+	35, // 57: tessera.v1.Admin.CutNow:output_type -> tessera.v1.CutNowResponse
+	37, // 58: tessera.v1.Admin.WriteBase:output_type -> tessera.v1.WriteBaseResponse
+	4,  // 59: tessera.v1.Gateway.Tunnel:output_type -> tessera.v1.TunnelResponse
+	46, // [46:60] is the sub-list for method output_type
+	32, // [32:46] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_tessera_v1_admin_proto_init() }
@@ -4283,7 +4431,7 @@ func file_tessera_v1_admin_proto_init() {
 	}
 	file_tessera_v1_admin_proto_msgTypes[10].OneofWrappers = []any{}
 	file_tessera_v1_admin_proto_msgTypes[14].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[25].OneofWrappers = []any{
+	file_tessera_v1_admin_proto_msgTypes[26].OneofWrappers = []any{
 		(*ChangeRequest_Move)(nil),
 		(*ChangeRequest_Cancel)(nil),
 		(*ChangeRequest_Split)(nil),
@@ -4299,8 +4447,8 @@ func file_tessera_v1_admin_proto_init() {
 		(*ChangeRequest_StartBackup)(nil),
 		(*ChangeRequest_StopBackup)(nil),
 	}
-	file_tessera_v1_admin_proto_msgTypes[35].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[36].OneofWrappers = []any{
+	file_tessera_v1_admin_proto_msgTypes[36].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[37].OneofWrappers = []any{
 		(*OverruleRequest_TrustDisk)(nil),
 		(*OverruleRequest_Resume)(nil),
 		(*OverruleRequest_TrustReboot)(nil),
@@ -4309,15 +4457,15 @@ func file_tessera_v1_admin_proto_init() {
 		(*OverruleRequest_TrustLife)(nil),
 		(*OverruleRequest_KeepRows)(nil),
 	}
-	file_tessera_v1_admin_proto_msgTypes[46].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[50].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[47].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[51].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessera_v1_admin_proto_rawDesc), len(file_tessera_v1_admin_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   53,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -246,7 +246,11 @@ impl Dispatcher {
         if let Some(winner) = call.open.iter().position(|&(asked, _)| asked == link) {
             let (wait, late) = (self.now - call.open[winner].1, self.pace.hedge());
             let retried = (call.failures > 0).then_some(Resend::Retry);
-            self.pace.verdict(wait, if winner > 0 { Some(Resend::Hedge) } else { retried });
+            self.pace.verdict(
+                wait,
+                if winner > 0 { Some(Resend::Hedge) } else { retried },
+                call.met_overload(),
+            );
             if wait <= late {
                 self.links[link].health.served(true, self.now);
             }

@@ -106,6 +106,8 @@ fn protocol(out: &mut Exposition, report: &Report, stuck: &[Stuck]) {
     out.counter("tessera_events_total", "Events of the protocol, such as fast_path and slow_path.")
         .by("event", report.counters.iter().map(|(event, count)| (<&str>::from(event), count)));
     out.gauge("tessera_requests", "Requests being coordinated.").value(report.requests);
+    out.gauge("tessera_requests_waiting", "Requests that wait for room, by what limits them.")
+        .by("limit", report.waiting_by_limit().map(|(by, count)| (<&str>::from(by), count)));
     out.gauge("tessera_records", "Attempts that this node's replicas remember.").value(report.records);
     out.gauge("tessera_record_bytes", "Memory that those records hold.").value(report.record_bytes);
 

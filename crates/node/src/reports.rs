@@ -74,6 +74,7 @@ impl State {
 #[cfg(test)]
 mod tests {
     use tessera_protocol::Limits;
+    use tessera_protocol::flow::Capacity;
     use tokio::sync::watch;
     use tokio::time::timeout;
 
@@ -92,7 +93,7 @@ mod tests {
         let ask = |node: Handle| tokio::spawn(async move { node.report().await });
         let staying = Vec::from_iter((0..100).map(|_| ask(node.clone())));
         tokio::time::sleep(Duration::from_secs(1)).await;
-        assert_eq!(inbox.take(0, std::time::Duration::ZERO).commands.len(), 1);
+        assert_eq!(inbox.take(Capacity::ENDLESS).commands.len(), 1);
 
         inbox.close();
         for caller in staying {

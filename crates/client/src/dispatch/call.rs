@@ -5,6 +5,7 @@ use std::time::Instant;
 use smallvec::SmallVec;
 use tessera_api::pb;
 use tokio::sync::oneshot;
+use tonic::Code;
 
 use super::pace::Resend;
 use crate::error::{is_conclusive, is_rejection};
@@ -86,6 +87,13 @@ impl Call {
         let in_doubt = self.may_have_run();
         let cause = self.last_failure.map_or(Cause::Silence, |failure| failure.1);
         let _ = self.request.reply.send(Err(Undecided { in_doubt, cause }));
+    }
+
+    pub fn met_overload(&self) -> bool {
+        matches!(
+            self.last_failure.as_deref(),
+            Some((_, Cause::Refused { code: Code::ResourceExhausted, .. }))
+        )
     }
 
     pub fn next_resend(&self) -> Resend {

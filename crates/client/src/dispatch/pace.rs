@@ -15,6 +15,11 @@ const HEDGES_PER_VERDICT: f64 = 0.002;
 /// A resend that brings the verdict pays for more than itself. So each kind multiplies while it
 /// mostly helps, and dies out while it does not.
 const RESENDS_PER_SUCCESS: f64 = 1.5;
+/// But what an overload has left over should get only the room that new requests leave. So its retries multiply only while
+/// they are answered promptly.
+const RESENDS_PER_SUCCESS_AFTER_OVERLOAD: f64 = 0.5;
+/// A node that has no room to spare takes longer than this, beyond what its distance and its disks explain.
+const PROMPT_WAIT: Duration = Duration::from_millis(40);
 /// Lets a client that gets no verdicts find out that the cluster is back.
 const RESENDS_PER_SECOND: f64 = 50.0;
 pub(super) const RESENDS_SAVED_MAX: f64 = 1000.0;
@@ -32,6 +37,7 @@ pub(super) struct Pace {
     /// The median, unlike a mean or a high percentile, is not dragged up by the one slow node
     /// that it is there to expose.
     median: Duration,
+    fastest: Duration,
     answers: u32,
     /// Of each kind.
     resends: [f64; 2],
@@ -39,11 +45,11 @@ pub(super) struct Pace {
 
 impl Pace {
     pub fn new(slow: Duration) -> Self {
-        Self { slow, median: Duration::ZERO, answers: 0, resends: [RESENDS_SAVED_MAX; 2] }
+        Self { slow, median: Duration::ZERO, fastest: HEDGE_MAX, answers: 0, resends: [RESENDS_SAVED_MAX; 2] }
     }
 
     /// It may have been brought by a resend.
-    pub fn verdict(&mut self, wait: Duration, brought_by: Option<Resend>) {
+    pub fn verdict(&mut self, wait: Duration, brought_by: Option<Resend>, after_overload: bool) {
         self.answers = MEDIAN_INERTIA.min(self.answers + 1);
         let step = self.median / self.answers + Duration::from_nanos(1);
         self.median = match self.answers {
@@ -53,7 +59,13 @@ impl Pace {
         };
         self.earn(Resend::Retry, RETRIES_PER_VERDICT);
         self.earn(Resend::Hedge, HEDGES_PER_VERDICT);
-        brought_by.into_iter().for_each(|kind| self.earn(kind, RESENDS_PER_SUCCESS));
+        self.fastest = self.fastest.min(wait);
+        let earned = if after_overload && wait > PROMPT_WAIT + 2 * self.fastest {
+            RESENDS_PER_SUCCESS_AFTER_OVERLOAD
+        } else {
+            RESENDS_PER_SUCCESS
+        };
+        brought_by.into_iter().for_each(|kind| self.earn(kind, earned));
     }
 
     pub fn pass(&mut self, elapsed: Duration) {

@@ -6,35 +6,40 @@ use super::*;
 
 /// Submits a batch, and returns the failure that it met in the inbox, if any.
 fn submit(inbox: &Inbox, count: u64) -> Option<Failure> {
+    submit_and_watch(inbox, count)()
+}
+
+fn submit_and_watch(inbox: &Inbox, count: u64) -> impl FnMut() -> Option<Failure> {
     let (sender, mut replies) = mpsc::unbounded_channel();
     let requests = (0..count).map(|tag| (tag, Request::Transact(Transaction::default()).into()));
     inbox.submit(Submission::Batch(requests.collect(), Arc::new(sender)), None);
-    replies.try_recv().ok()?.pop()?.1.err()
+    move || replies.try_recv().ok()?.pop()?.1.err()
 }
 
 #[test]
 fn a_flood_of_requests_is_refused_and_holds_up_no_completion() {
     let inbox = Inbox::new(&Limits { requests: 100, ..Limits::default() });
     inbox.open();
-    (0..10).for_each(|_| assert_eq!(submit(&inbox, 10), None));
-    assert_eq!(submit(&inbox, 1), Some(Failure::Overloaded));
+    let mut oldest = submit_and_watch(&inbox, 10);
+    (1..10).for_each(|_| assert_eq!(submit(&inbox, 10), None));
+    assert_eq!([oldest(), submit(&inbox, 1), oldest()], [None, None, Some(Failure::Overloaded)]);
     inbox.complete([Completion::Synced(Position(1))]);
 
-    let input = inbox.take(usize::MAX, Duration::ZERO);
-    assert_eq!((input.completions.len(), input.submissions.len(), input.more), (1, 7, true));
+    let input = inbox.take(Capacity::ENDLESS);
+    assert_eq!((input.completions.len(), input.submissions.len(), input.more), (1, 8, true));
     assert_eq!(submit(&inbox, 1), None);
 }
 
 #[tokio::test]
-async fn requests_yield_to_a_backlog_of_envelopes_but_not_for_ever() {
+async fn a_backlog_of_envelopes_keeps_no_request_from_the_room_that_there_is() {
     let inbox = Inbox::new(&Limits::default());
     inbox.open();
     submit(&inbox, 1);
     for _ in 0..100 {
         inbox.deliver(vec![], TURN_PEER_BYTES).await;
     }
-    let turn = (1..100).find(|_| !inbox.take(usize::MAX, Duration::ZERO).submissions.is_empty());
-    assert_eq!(turn, Some(32));
+    let turn = (1..100).find(|_| !inbox.take(Capacity::ENDLESS).submissions.is_empty());
+    assert_eq!(turn, Some(1));
 }
 
 #[test]
@@ -43,9 +48,14 @@ fn requests_wait_for_room_and_then_go_in_order() {
     inbox.open();
     [10, 1].into_iter().for_each(|count| assert_eq!(submit(&inbox, count), None));
     let counts = |room| {
-        inbox.take(room, Duration::ZERO).submissions.iter().map(|taken| taken.count).collect::<Vec<_>>()
+        inbox
+            .take(Capacity { room, ..Capacity::ENDLESS })
+            .submissions
+            .iter()
+            .map(|taken| taken.count)
+            .collect::<Vec<_>>()
     };
-    assert_eq!([counts(9), counts(11)].concat(), [10, 1]);
+    assert_eq!([0, 9, 11].map(counts), [vec![], vec![10], vec![1]]);
 }
 
 #[test]
@@ -56,7 +66,7 @@ fn requests_are_taken_only_while_a_node_runs() {
     assert_eq!(submit(&inbox, 1), None);
     inbox.stop();
     assert_eq!(submit(&inbox, 1), Some(Failure::NotServing));
-    let input = inbox.take(usize::MAX, Duration::ZERO);
+    let input = inbox.take(Capacity::ENDLESS);
     assert_eq!((input.submissions.len(), input.stop), (1, true));
 }
 
@@ -68,7 +78,7 @@ fn one_life_never_hears_from_the_disk_of_another() {
     inbox.close();
     inbox.complete([Completion::Synced(Position(2))]);
     inbox.open();
-    assert!(inbox.take(usize::MAX, Duration::ZERO).completions.is_empty());
+    assert!(inbox.take(Capacity::ENDLESS).completions.is_empty());
 }
 
 #[test]
@@ -81,7 +91,7 @@ fn loaded_rows_come_no_faster_than_they_are_taken() {
         scope.spawn(|| (0..100).for_each(|_| load()));
         let take_late = |_| {
             std::thread::sleep(Duration::from_millis(20));
-            inbox.take(usize::MAX, Duration::ZERO).completions.len()
+            inbox.take(Capacity::ENDLESS).completions.len()
         };
         let most = (0..5).map(take_late).max();
         inbox.close();

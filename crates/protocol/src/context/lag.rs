@@ -40,6 +40,11 @@ impl Context {
         self.lag(node).at(self.now())
     }
 
+    /// This node is short of processor time.
+    pub fn is_busy(&self) -> bool {
+        self.node.lag_gauge.is_busy(&self.timing)
+    }
+
     pub fn is_crowded(&self, node: NodeId) -> bool {
         self.lag(node).is_crowded(self.now())
     }

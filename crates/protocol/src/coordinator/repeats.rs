@@ -26,6 +26,10 @@ impl Repeats {
     pub fn is_first(&self, uuid: Uuid, id: CallId) -> bool {
         self.0.get(&uuid).is_some_and(|(first, _)| *first == id)
     }
+
+    pub fn knows(&self, request: &Body) -> bool {
+        request.claim().is_some_and(|claim| self.0.contains_key(&claim.uuid))
+    }
 }
 
 impl Coordinator {

@@ -6,9 +6,8 @@
 //! | who | module | refuses when |
 //! |---|---|---|
 //! | its node | `disk` | the node's disk has stalled, or it is busy catching up |
-//! | the coordinator | `requests` | more are in flight than it has lately answered, read-only scans have half of that room, or a key is jammed, or was so lately and has used up its smaller room |
+//! | the coordinator | `requests` | its calls have taken their memory, it is given far more than its window, or read-only scans have half of that |
 //! | | `bulk` | it is large, and those in flight have taken the smaller room for such requests |
-//! | | `stalls` | room is short, and others have stalled on the request's ranges or keys |
 //! | the same, for each attempt | `requests` | it reaches many ranges, and the shares of others that do have taken the room for that |
 //! | | `attempts` | a range has no quorum that answers and is not stranded, or the quorum's letters have piled up |
 //! | | `headroom` | no quorum has room on its disks for what the attempt writes |
@@ -16,13 +15,12 @@
 //! | each replica | `votes` | its node's memory is full, its disk is behind, or a coordinator that hears far too late has a vote already |
 //! | | `bulk` | the share is medium or large, and the node's records, unstored writes, unsent results and unwritten blocks together take too much |
 //! | | `headroom` | its own disk has too little left of its reserve |
-//! | | `queues` | the attempt would wait too long behind others, or could not pass a tally that is stuck |
+//! | | `queues` | a queue stands still or is seconds deep, the attempt would lengthen a chain, or could not pass a tally that is stuck |
 //!
 //! What an attempt loads, computes and sends is known only after its votes, so `weight` paces that and refuses nothing.
 //!
 //! None of it carries safety, since a slow network could do as much. Its times are in `timing/admission.rs`, and
-//! its sizes in [`Limits`](crate::Limits). Before all this, a request waits in the [`Intake`](crate::flow::Intake) while
-//! [`Admission::room`] is zero.
+//! its sizes in [`Limits`](crate::Limits). Before all this, a request waits in [lines](crate::flow) for room.
 
 mod attempts;
 mod bulk;
@@ -41,6 +39,6 @@ pub(crate) use self::headroom::headroom_to_vote;
 pub(crate) use self::queues::{Latecomers, Served, yields_to_tallies};
 pub(crate) use self::requests::{Admission, Pass};
 pub(crate) use self::scans::{OpenScans, ScanQueue, scans_would_wait};
-pub(crate) use self::stalls::{has_stalled, is_read_stuck, patience_with_read};
+pub(crate) use self::stalls::{has_stalled, is_overdue, is_read_stuck, patience_with_read};
 pub(crate) use self::votes::{has_room_for_attempt, must_take_turns};
 pub(crate) use self::weight::Burden;

@@ -16,7 +16,7 @@ const PERIOD_MAX: Duration = Duration::from_secs(5);
 const UNDER_WAY_MIN: usize = 64;
 
 #[derive(Default)]
-pub struct Forecast {
+pub(super) struct Forecast {
     /// This period, and the one before.
     periods: [Period; 2],
 }

@@ -21,6 +21,9 @@ pub(crate) struct LagGauge {
     least: [Duration; 2],
     period_start: Instant,
     lag: Lag,
+    /// Of the waits of about the last `Timing::target_time`. Each counts for as long as it lasted.
+    mean: Duration,
+    noted_at: Instant,
 }
 
 impl Lag {
@@ -47,6 +50,10 @@ impl Lag {
 impl LagGauge {
     /// The oldest letter of this turn has waited so long.
     pub fn note_wait(&mut self, wait: Duration, now: Instant, timing: &Timing) {
+        let memory = timing.target_time();
+        let elapsed = now - std::mem::replace(&mut self.noted_at, now);
+        let weight = elapsed.div_duration_f32(memory + elapsed);
+        self.mean = self.mean.mul_f32(1.0 - weight) + wait.mul_f32(weight);
         let least_lag = timing.least_lag();
         if now - self.period_start >= least_lag {
             (self.least, self.period_start) = ([wait, self.least[0]], now);
@@ -56,6 +63,10 @@ impl LagGauge {
             lag if lag >= least_lag => self.lag.set(lag, now, timing),
             _ => self.lag.end(),
         }
+    }
+
+    pub fn is_busy(&self, timing: &Timing) -> bool {
+        self.mean >= timing.busy_wait()
     }
 
     pub fn lag(&self) -> Lag {

@@ -11,6 +11,11 @@ impl Timing {
         self.quiet / 4
     }
 
+    /// A node is busy if its letters wait this long on average.
+    pub(crate) fn busy_wait(&self) -> Duration {
+        self.quiet / 40
+    }
+
     pub(crate) fn crowding_lag(&self) -> Duration {
         self.quiet / 2
     }
@@ -18,11 +23,6 @@ impl Timing {
     /// For how long after such a lag a node is crowded. What its lag explains is judged anew as often.
     pub(crate) fn crowding_memory(&self) -> Duration {
         self.fence
-    }
-
-    /// A node's own requests wait long before it lags so much. So other coordinators are sending it more than it can do.
-    pub(crate) fn flooded_lag(&self) -> Duration {
-        self.quiet * 2
     }
 
     /// No node is believed to lag more.

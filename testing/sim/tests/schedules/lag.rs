@@ -62,8 +62,8 @@ fn lag_does_not_explain_a_broken_connection() {
 }
 
 #[test]
-fn a_long_queue_of_quiet_adds_takes_no_more_only_if_its_nodes_lag_far_behind() {
-    let refused = [LAG, LAG * 3].map(|lag| {
+fn a_long_queue_of_quiet_adds_takes_no_more_only_if_its_nodes_lag() {
+    let refused = [Duration::ZERO, LAG * 3].map(|lag| {
         let mut cluster = Script::traced(Plan { tallies: true, ..plan(&[&[1, 2, 3]]) }, Trace::default());
         cluster.write(COORDINATOR, vec![], vec![Operation::Put(Key::new("k0"), 0.into())]);
         cluster.run_for(ms(50));

@@ -257,7 +257,7 @@ fn a_queue_that_is_full_of_writers_has_room_for_a_reader() {
         cluster.append(coordinator, &["k0"]);
         cluster.run_for(ms(1));
     }
-    cluster.run_for(ms(100));
+    cluster.run_for(ms(270));
     let writer = cluster.append(5, &["k0"]);
     assert_eq!(cluster.await_reply(writer), Err(Failure::Overloaded));
     let reader = cluster.get(5, &["k0", "k0.1"]);

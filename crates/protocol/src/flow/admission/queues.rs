@@ -2,11 +2,9 @@
 //! executed long after its client had given up.
 //!
 //! One rule judges the queue of each cell, and another the chains that run from cell to cell, and through scans.
-//! Neither counts the tallies that a tally can pass, unless their queue is long and the node lags far behind. A third
-//! keeps a queue calm while its first tally is stuck.
+//! Neither counts the tallies that a tally can pass. A third keeps a queue calm while its first tally is stuck.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use tessera_model::{Key, Timestamp, Version};
 
@@ -27,6 +25,7 @@ const SCANS_MIN: usize = 64;
 pub(crate) struct Served {
     count: usize,
     halved_at: Timestamp,
+    last_at: Timestamp,
 }
 
 impl Served {
@@ -34,7 +33,7 @@ impl Served {
         if at > self.halved_at + timing.served_half_life() {
             (self.count, self.halved_at) = (self.count / 2, at);
         }
-        self.count += 1;
+        (self.count, self.last_at) = (self.count + 1, at);
     }
 
     pub(super) fn lately(&self, time: Timestamp, timing: &Timing) -> usize {
@@ -50,7 +49,8 @@ fn is_long(queue: &Queue) -> bool {
 fn is_jammed(queue: &Queue, time: Timestamp, writes: bool, timing: &Timing) -> bool {
     let waits_for = |age| queue.ahead(Version { at: time - age, ..Version::default() }, writes).is_some();
     // Readers wait side by side. Refusing them too would starve any that reads many busy keys.
-    let long = writes && is_long(queue);
+    // A queue that moves is kept short by its coordinators' windows. Replicas would each choose other writers to refuse.
+    let long = writes && is_long(queue) && queue.served.last_at < time - timing.long_queue_wait();
     queue.len() > 1 && waits_for(if long { timing.long_queue_wait() } else { timing.queue_wait() })
 }
 
@@ -78,13 +78,7 @@ pub(crate) struct Latecomers {
 
 impl Latecomers {
     /// Lets an attempt have a vote, or refuses. It names the key only if all its requests would wait too long.
-    pub fn admit(
-        &mut self,
-        share: &Share,
-        outlook: Outlook,
-        lag: Duration,
-        timing: &Timing,
-    ) -> Result<(), Option<Key>> {
+    pub fn admit(&mut self, share: &Share, outlook: Outlook, timing: &Timing) -> Result<(), Option<Key>> {
         if outlook.scans() == 0 && outlook.cells().all(|(slot, _)| slot.queue.len() == 1) {
             return Ok(());
         }
@@ -106,9 +100,7 @@ impl Latecomers {
         };
         let mut jammed =
             outlook.cells().filter(|(slot, touch)| is_jammed(&slot.queue, time, touch.writes, timing));
-        // Tallies do not wait for each other, but every coordinator would go on sending them to a node that has no time left.
-        let floods = |slot: &Slot| lag >= timing.flooded_lag() && is_long(&slot.queue);
-        if let Some((slot, _)) = jammed.find(|(slot, touch)| floods(slot) || !passes(slot, touch.is_tally)) {
+        if let Some((slot, _)) = jammed.find(|(slot, touch)| !passes(slot, touch.is_tally)) {
             return Err(Some(slot.cell.key().clone()));
         }
         // A scan meets the worst of many queues, so it is refused only when there is no hope. While it

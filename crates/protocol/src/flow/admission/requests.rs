@@ -1,111 +1,107 @@
-//! Refusing requests before they cost anything.
+//! What a coordinator's calls hold, from their admission until they leave: places in the node's window and in those
+//! of their [`Gates`], and memory.
 //!
-//! How much is let in follows how much has lately come out. Calls that have stalled will not come out soon,
-//! and count only against the requests that would join them.
+//! Calls that have stalled will not come out soon, and count only against the requests that would join them.
 
-use std::collections::BTreeSet;
-use std::ops::{AddAssign, SubAssign};
+use tessera_model::Instant;
 
-use tessera_model::{Instant, Key};
-
-use super::queues::WRITERS_MIN;
-use super::stalls::{Place, Stalls};
 use crate::context::Context;
-use crate::{Body, KeyMap};
+use crate::flow::Capacity;
+use crate::flow::forecast::Forecast;
+use crate::flow::gates::{GateIds, Gates, Took};
+use crate::flow::window::{Margin, OWN_WINDOW_MIN, Window};
+use crate::{Body, Limits};
 
-/// There is room for this share of the limit on requests however slowly they are answered.
-const ROOM_MIN_DIVISOR: usize = 8;
-/// The same for those that write a hot key. They wait for each other, so more of them would only wait longer.
-const HOT_ROOM_MIN_DIVISOR: usize = 128;
+/// Unless the node is busy, its window has this share of the limit on requests however slowly they are answered.
+const USUAL_WINDOW_DIVISOR: usize = 8;
+/// The window grows to so many times the calls under way, and so has room for those that a short stall holds up.
+const SPARE_FACTOR: usize = 16;
 /// Shares that take no more are bounded well enough by the number of calls.
 const SPREAD_BYTES_FREE: usize = 32 << 10;
 
-#[derive(Default)]
 pub(crate) struct Admission {
-    inside: Load,
-    /// Those inside that have not stalled.
-    moving: Load,
+    pub gates: Gates,
+    /// It counts the calls that have not stalled.
+    window: Window,
+    forecast: Forecast,
+    inside_calls: usize,
+    inside_bytes: usize,
+    /// Of the calls in the window: their bytes, and how many scan and do not write.
+    moving_bytes: usize,
+    moving_scans: usize,
     /// What the shares of those inside take, beyond the requests themselves.
     spread_bytes: usize,
     /// What of that is still held for calls that have left, and until when.
     resting: Vec<(Instant, usize)>,
-    /// Requests answered in this period of `Timing::throughput_period`, and in the one before.
-    answered: [usize; 2],
-    period_start: Instant,
-    /// Keys whose replicas have no room for more writers, or lately had none. They stay *hot* for a while.
-    jammed: KeyMap<Key, Heat>,
-    stalls: Stalls,
-}
-
-#[derive(Default)]
-struct Heat {
-    jammed_at: Instant,
-    /// The calls inside that came while the key was hot.
-    writers: usize,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Load {
-    calls: usize,
-    bytes: usize,
-    /// The calls that scan and do not write.
-    scans: usize,
-    /// The calls that write a hot key.
-    hot: usize,
 }
 
 /// What a call holds from its admission until it leaves.
 pub(crate) struct Pass {
-    load: Load,
-    hot_keys: Vec<Key>,
+    bytes: usize,
+    only_scans: bool,
+    has_stalled: bool,
+    gates: GateIds,
+    began: Instant,
+    decided_at: Option<Instant>,
     spread_bytes: usize,
     spread_at: Instant,
-    standing: Standing,
-}
-
-enum Standing {
-    Moving,
-    /// Let in to find out whether calls still stall at the place.
-    OnTrial(Box<Place>),
-    Stalled(Box<[Place]>),
 }
 
 impl Pass {
     pub fn has_stalled(&self) -> bool {
-        matches!(self.standing, Standing::Stalled(_))
+        self.has_stalled
+    }
+
+    /// From now on the call waits for its turn at its keys.
+    pub fn note_decision(&mut self, now: Instant) {
+        self.decided_at = Some(now);
     }
 }
 
 impl Admission {
+    pub fn new(limits: &Limits) -> Self {
+        Self {
+            gates: Gates::default(),
+            window: Window::new(usual_window(limits)),
+            forecast: Forecast::default(),
+            inside_calls: 0,
+            inside_bytes: 0,
+            moving_bytes: 0,
+            moving_scans: 0,
+            spread_bytes: 0,
+            resting: Vec::new(),
+        }
+    }
+
     /// Says whether the request may go on. Either way it must `leave`.
     pub fn admit(&mut self, context: &Context, bytes: usize, request: &Body) -> (Pass, bool) {
-        let only_scans = request.has_scans() && !request.writes();
-        let hot_keys = self.hot_keys(context, request);
-        let is_hot = !hot_keys.is_empty();
-        let is_jammed = hot_keys.iter().any(|key| self.is_jammed(context, &self.jammed[key]))
-            || is_hot && self.moving.hot >= self.earned_above(context, HOT_ROOM_MIN_DIVISOR);
-        hot_keys.iter().for_each(|key| self.heat(key).writers += 1);
-        let mut pass = Pass {
-            load: Load { calls: 1, bytes, scans: only_scans.into(), hot: is_hot.into() },
-            hot_keys,
-            spread_bytes: 0,
-            spread_at: context.now(),
-            standing: Standing::Moving,
-        };
+        let (limits, now) = (&context.limits, context.now());
+        let (only_scans, room_bytes) = (request.has_scans() && !request.writes(), limits.request_room(bytes));
         // A burst of scans is inside before any disk's queue shows it, and must leave room for writers.
-        let crowds_out = only_scans && self.moving.scans * 2 >= self.earned(context);
-        let room_bytes = context.limits.request_room(bytes);
-        let mut admitted = self.has_room(context, room_bytes) && !crowds_out && !is_jammed;
-        if admitted && self.is_crowded(context, room_bytes) {
-            match self.stalls.admit(context, request) {
-                Ok(None) => {}
-                Ok(Some(place)) => pass.standing = Standing::OnTrial(Box::new(place)),
-                Err(_) => admitted = false,
-            }
-        }
-        self.inside += pass.load;
-        self.moving += pass.load;
-        (pass, admitted)
+        let size = self.window.size().max(usual_window(limits));
+        let crowds_out = only_scans && self.moving_scans * 2 >= size;
+        // Requests leave the intake several at a time, and so may overfill the window a little.
+        let is_admitted = !crowds_out
+            && self.window.under_way() < size + size / USUAL_WINDOW_DIVISOR
+            && self.moving_bytes <= room_bytes
+            && self.inside_calls / 2 < limits.requests
+            && self.inside_bytes / 2 <= room_bytes;
+        self.window.enter();
+        self.inside_calls += 1;
+        self.inside_bytes += bytes;
+        self.moving_bytes += bytes;
+        self.moving_scans += usize::from(only_scans);
+        let pass = Pass {
+            bytes,
+            only_scans,
+            has_stalled: false,
+            gates: self.gates.enter(context, request),
+            began: now,
+            decided_at: None,
+            spread_bytes: 0,
+            spread_at: now,
+        };
+        (pass, is_admitted)
     }
 
     /// Says whether the call may build shares that take so many bytes, in place of any that it had. Those of wide
@@ -128,113 +124,62 @@ impl Admission {
         fits
     }
 
-    /// How many more requests would be let in. An idle node is offered anything, or a batch larger
-    /// than its limit would wait in vain.
-    pub fn room(&self, context: &Context) -> usize {
-        match self.moving.calls {
-            0 => usize::MAX,
-            moving => self.earned(context).saturating_sub(moving),
-        }
+    pub fn room(&self) -> usize {
+        self.window.room()
     }
 
-    fn earned(&self, context: &Context) -> usize {
-        self.earned_above(context, ROOM_MIN_DIVISOR)
-    }
-
-    fn earned_above(&self, context: &Context, min_divisor: usize) -> usize {
-        let limit = context.limits.requests;
-        self.earned_alone().max(limit.div_ceil(min_divisor)).min(limit)
-    }
-
-    /// Half a period's answers: a longer queue would add to the waits and not to the throughput.
-    fn earned_alone(&self) -> usize {
-        self.answered[0].max(self.answered[1]) / 2
-    }
-
-    fn has_room(&self, context: &Context, room_bytes: usize) -> bool {
-        let limits = &context.limits;
-        self.moving.calls < self.earned(context)
-            && self.moving.bytes <= room_bytes
-            && self.inside.calls / 2 < limits.requests
-            && self.inside.bytes / 2 <= room_bytes
-    }
-
-    /// The last quarter of the room is kept for requests that are not likely to stall.
-    fn is_crowded(&self, context: &Context, room_bytes: usize) -> bool {
-        self.moving.calls < self.inside.calls
-            && (self.inside.calls * 4 >= self.earned(context) * 3 || self.inside.bytes >= room_bytes / 4 * 3)
-    }
-
-    /// Those of a writer's keys that were lately called jammed, each once.
-    fn hot_keys(&self, context: &Context, request: &Body) -> Vec<Key> {
-        if self.jammed.is_empty() || !request.writes() {
-            return vec![];
-        }
-        let known = request.keys().filter_map(|key| self.jammed.get_key_value(key));
-        let hot = known.filter(|(_, heat)| heat.is_felt(context)).map(|(key, _)| key.clone());
-        BTreeSet::from_iter(hot).into_iter().collect()
-    }
-
-    /// Given more writers than a queue has room for, each replica takes other ones, and none may get a quorum.
-    /// One key would also take the room of all that are hot.
-    fn is_jammed(&self, context: &Context, heat: &Heat) -> bool {
-        context.now() - heat.jammed_at < context.timing.jam_memory()
-            || heat.writers >= WRITERS_MIN + self.earned_alone()
-    }
-
-    fn heat(&mut self, key: &Key) -> &mut Heat {
-        self.jammed.get_mut(key).expect("a key is kept while its writers are counted")
+    pub fn capacity(&mut self, now: Instant) -> Capacity {
+        Capacity { room: self.room(), service_time: self.forecast.service_time(now, self.window.under_way()) }
     }
 
     pub fn stall(&mut self, context: &Context, pass: &mut Pass, request: &Body) {
-        self.moving -= pass.load;
-        pass.standing = Standing::Stalled(self.stalls.add(context, request));
+        self.leave_window(pass);
+        self.gates.stall(context, &mut pass.gates, request);
+        pass.has_stalled = true;
     }
 
     pub fn leave(&mut self, context: &Context, pass: Pass, request: &Body, answered: bool) {
         let now = context.now();
-        if now - self.period_start >= context.timing.throughput_period() {
-            (self.answered, self.period_start) = ([0, self.answered[0]], now);
-            self.jammed.retain(|_, heat| heat.writers > 0 || heat.is_felt(context));
-        }
-        pass.hot_keys.iter().for_each(|key| self.heat(key).writers -= 1);
-        self.answered[0] += usize::from(answered);
-        self.inside -= pass.load;
+        self.inside_calls -= 1;
+        self.inside_bytes -= pass.bytes;
         if pass.spread_bytes > 0 {
             self.resting.push((now + context.timing.wide_rest(now - pass.spread_at), pass.spread_bytes));
         }
-        match pass.standing {
-            Standing::Stalled(places) => return self.stalls.remove(&places, answered),
-            Standing::OnTrial(place) => self.stalls.end_trial(&place),
-            Standing::Moving => {}
-        }
-        self.moving -= pass.load;
+        self.gates.leave(&pass.gates, pass.has_stalled);
+        let took = Took { in_all: now - pass.began, to_decide: pass.decided_at.unwrap_or(now) - pass.began };
         if answered {
-            self.stalls.got_through(context, request);
+            self.gates.note_answer(context, &pass.gates, request, took);
+            self.forecast.note_answer(now, took.in_all);
+        }
+        if !pass.has_stalled {
+            if answered {
+                self.steer(context, took);
+            }
+            self.leave_window(&pass);
         }
     }
 
-    pub fn jam(&mut self, context: &Context, key: Key) {
-        self.jammed.entry(key).or_default().jammed_at = context.now();
+    fn leave_window(&mut self, pass: &Pass) {
+        self.window.leave();
+        self.moving_bytes -= pass.bytes;
+        self.moving_scans -= usize::from(pass.only_scans);
+    }
+
+    /// Only at a busy node is it certain that fewer calls would be faster. Slow disks and distant peers need many under way.
+    fn steer(&mut self, context: &Context, took: Took) {
+        let (timing, usual) = (&context.timing, usual_window(&context.limits));
+        let (margin, least) = if context.is_busy() {
+            (Margin::of(took.in_all, timing.target_time()), usual.min(OWN_WINDOW_MIN))
+        } else if self.window.size() < usual {
+            (Margin::WIDEST, usual)
+        } else {
+            (Margin::of(took.in_all, timing.idle_target_time()), usual)
+        };
+        let most = (self.window.under_way() * SPARE_FACTOR).min(context.limits.requests - usual).max(usual);
+        self.window.steer(margin, least, most);
     }
 }
 
-impl Heat {
-    fn is_felt(&self, context: &Context) -> bool {
-        context.now() - self.jammed_at < context.timing.heat_memory()
-    }
-}
-
-impl AddAssign for Load {
-    fn add_assign(&mut self, other: Self) {
-        (self.calls, self.bytes) = (self.calls + other.calls, self.bytes + other.bytes);
-        (self.scans, self.hot) = (self.scans + other.scans, self.hot + other.hot);
-    }
-}
-
-impl SubAssign for Load {
-    fn sub_assign(&mut self, other: Self) {
-        (self.calls, self.bytes) = (self.calls - other.calls, self.bytes - other.bytes);
-        (self.scans, self.hot) = (self.scans - other.scans, self.hot - other.hot);
-    }
+fn usual_window(limits: &Limits) -> usize {
+    limits.requests.div_ceil(USUAL_WINDOW_DIVISOR)
 }

@@ -1,8 +1,10 @@
 //! All times are in milliseconds, and a request is named by the time of its arrival.
 
 use super::*;
+use crate::Limits;
+use crate::flow::{Capacity, Intake, Taken};
 
-const ROOMY: Capacity = Capacity { room: usize::MAX, service_time: Duration::ZERO, backlog: None };
+const ROOMY: Capacity = Capacity::ENDLESS;
 const FULL: Capacity = Capacity { room: 0, ..ROOMY };
 
 fn at(millis: u64) -> Instant {
@@ -21,7 +23,9 @@ fn request(arrived: u64, timeout: Option<u64>) -> Waiting<u64> {
 
 fn intake(requests: impl IntoIterator<Item = (u64, Option<u64>)>) -> Intake<u64> {
     let mut intake = Intake::new(&Limits::default());
-    requests.into_iter().for_each(|(arrived, timeout)| intake.push(request(arrived, timeout)).unwrap());
+    requests
+        .into_iter()
+        .for_each(|(arrived, timeout)| assert!(intake.push(request(arrived, timeout)).is_empty()));
     intake
 }
 
@@ -32,30 +36,35 @@ fn turn(intake: &mut Intake<u64>, now: u64, capacity: Capacity) -> [Vec<u64>; 2]
 }
 
 #[test]
-fn a_standing_queue_is_kept_short_until_it_has_refused_none_for_a_while() {
-    let mut intake = intake([0, 100, 200, 245, 600].map(|arrived| (arrived, None)));
-    let shed = [249, 250, 251, 265, 700, 850].map(|now| turn(&mut intake, now, FULL)[1].len());
-    assert_eq!(shed, [0, 1, 2, 1, 0, 1]);
+fn a_line_that_has_refused_a_request_serves_its_newest_first_for_a_while() {
+    let mut intake = intake([0, 490, 495].map(|arrived| (arrived, None)));
+    assert_eq!(turn(&mut intake, 500, ROOMY), [vec![495, 490], vec![0]]);
+    for (now, order) in [(749, [741, 740]), (750, [740, 741])] {
+        [740, 741].into_iter().for_each(|arrived| _ = intake.push(request(arrived, None)));
+        assert_eq!(turn(&mut intake, now, ROOMY)[0], order);
+    }
 }
 
 #[test]
-fn a_request_that_only_yields_to_envelopes_does_not_wait_without_end() {
-    let (mut intake, busy) = (intake([(0, None)]), Capacity { backlog: Some(Duration::ZERO), ..ROOMY });
-    assert_eq!([499, 500].map(|now| turn(&mut intake, now, busy)[1].len()), [0, 1]);
+fn a_request_without_a_timeout_does_not_wait_without_end() {
+    assert_eq!([499, 500].map(|now| turn(&mut intake([(0, None)]), now, FULL)[1].len()), [0, 1]);
 }
 
 #[test]
-fn requests_outwait_a_long_stall_and_begin_in_order() {
-    let mut intake = intake([(0, Some(10_000)), (1, Some(6000)), (2, Some(20_000))]);
-    assert_eq!(turn(&mut intake, 5000, FULL), [vec![], vec![]]);
-    assert_eq!(turn(&mut intake, 5001, ROOMY), [vec![0, 1, 2], vec![]]);
+fn requests_outwait_a_stall_and_begin_in_order_if_it_was_short() {
+    for (stall, order) in [(200, vec![0, 1, 2]), (5000, vec![2, 1, 0])] {
+        let mut intake = intake([(0, Some(10_000)), (1, Some(6000)), (2, Some(20_000))]);
+        assert_eq!(turn(&mut intake, stall, FULL), [vec![], vec![]]);
+        assert_eq!(intake.held_back(at(stall)), 3);
+        assert_eq!(turn(&mut intake, stall + 1, ROOMY), [order, vec![]]);
+    }
 }
 
 #[test]
 fn a_refusal_comes_before_the_deadline_wherever_the_request_stands() {
     let mut intake = intake([(0, Some(10_000)), (1, Some(8000)), (2, Some(10_000))]);
     assert_eq!(turn(&mut intake, 7001, FULL), [vec![], vec![1]]);
-    assert_eq!(turn(&mut intake, 7002, ROOMY), [vec![0, 2], vec![]]);
+    assert_eq!(turn(&mut intake, 7002, ROOMY), [vec![2, 0], vec![]]);
 }
 
 #[test]
@@ -69,10 +78,11 @@ fn what_would_be_answered_too_late_does_not_begin() {
 fn a_full_line_of_patient_callers_keeps_no_others_out() {
     let mut intake = intake(vec![(0, Some(10_000)); Limits::default().requests]);
     turn(&mut intake, 0, ROOMY);
-    while intake.push(request(0, Some(10_000))).is_ok() {}
+    while intake.push(request(0, Some(10_000))).is_empty() {}
     for _ in 0..100 {
-        intake.push(request(1, None)).unwrap();
-        intake.push(request(2, Some(150))).unwrap();
+        for newer in [request(1, None), request(2, Some(150))] {
+            assert_eq!(Vec::from_iter(intake.push(newer).iter().map(|shed| shed.requests)), [0]);
+        }
     }
     let [begun, _] = turn(&mut intake, 3, ROOMY);
     let shares = [0, 1, 2].map(|line| begun.iter().filter(|&&arrived| arrived == line).count());

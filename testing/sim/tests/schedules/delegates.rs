@@ -8,6 +8,7 @@ use tessera_protocol::message::ToProposer;
 use tessera_protocol::report::{Condition, Event};
 use tessera_sim::{Parcel, RuleId};
 
+use super::reprieves::{stray, three_nodes};
 use super::*;
 
 const RANGES: [&[u32]; 2] = [&[1, 2, 3], &[4, 5, 6]];
@@ -17,6 +18,8 @@ const ACCOUNTS: [&str; 2] = ["k0/account", "k1/account"];
 const DELEGATE: u32 = 4;
 const SECONDER: u32 = 5;
 const BYSTANDER: u32 = 6;
+/// The spare machine.
+const STRANGER: u32 = 13;
 /// Less than anything is held back for, or it takes to find a peer quiet.
 const AT_ONCE: Duration = ms(8);
 /// For a delegated attempt to be finished everywhere.
@@ -317,7 +320,7 @@ fn a_move_waits_for_nothing_that_is_held_back() {
     let mut cluster = two_ranges();
     cluster.commit(1, &BOTH);
     cluster.begin_move(OPERATOR, 2, BYSTANDER, 7);
-    for _ in 0..28 {
+    for _ in 0..24 {
         pay(&mut cluster, 1, -1);
         cluster.run_for(ms(10));
     }
@@ -407,13 +410,17 @@ fn the_first_packet_of_a_stranger_is_no_gap_but_its_second_is() {
             parcel.to.0 == 4 && matches!(message, Message::Proposer(_, ToProposer::Vote(_)))
         });
         let questions = watch(&mut cluster, |parcel, message| {
-            parcel.from.0 == 5 && matches!(message, Message::Share(_, ToShare::Ask { body: false, .. }))
+            parcel.from.0 == 5
+                && matches!(message, Message::Share(id, ToShare::Ask { .. }) if id.attempt.coordinator == NodeId(4))
         });
-        let loss = cluster.discard(move |parcel| first_is_lost && (parcel.from.0, parcel.to.0) == (7, 5));
+        let loss =
+            cluster.discard(move |parcel| first_is_lost && (parcel.from.0, parcel.to.0) == (STRANGER, 5));
         cluster.append(4, &["k1"]);
-        cluster.commit(7, &["k1.other"]);
+        cluster.start(STRANGER);
+        cluster.run_until(|cluster| cluster.report(STRANGER).serving);
+        cluster.commit(STRANGER, &["k1.other"]);
         cluster.lift(loss);
-        cluster.commit(7, &["k1.other"]);
+        cluster.commit(STRANGER, &["k1.other"]);
         cluster.run_for(ms(200));
         assert_eq!(questions.get() > 0, first_is_lost);
         cluster.finish();
@@ -442,4 +449,20 @@ fn a_spare_part_is_sent_as_soon_as_the_second_is_late() {
         assert_prompt(&mut cluster, call);
         cluster.finish();
     }
+}
+
+/// R19: no coordinator might hear both folders in time.
+#[test]
+fn a_write_to_ranges_on_a_node_with_two_folders_is_not_delegated() {
+    let mut cluster = three_nodes(&[&[1, 2, 3], &[1, 2, 3]]);
+    let is_delegated = |cluster: &mut Script| {
+        cluster.run_for(ms(500));
+        let before = cluster.count(Event::Delegated);
+        cluster.commit(3, &BOTH);
+        cluster.count(Event::Delegated) > before
+    };
+    assert!(is_delegated(&mut cluster));
+    stray(&mut cluster);
+    assert!(!is_delegated(&mut cluster));
+    cluster.finish();
 }

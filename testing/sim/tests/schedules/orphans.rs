@@ -2,20 +2,30 @@
 
 use tessera_protocol::Overrule;
 use tessera_protocol::report::Wait;
+use tessera_sim::Parcel;
 
 use super::*;
 
 /// Range 2 has committed three transfers, and has none of their parts, when range 1 loses them. Whatever halts is resumed.
 fn resumed(meanwhile: fn(&mut Script)) -> Script {
-    let mut cluster = unattended_and_direct(&[&[1, 2, 3], &[4, 5, 6]]);
+    let is_lost = |parcel: &Parcel, message: &Message| {
+        let is_word = matches!(message, Message::Share(_, ToShare::Part(..) | ToShare::Applied { .. }));
+        is_word || parcel.from.0 == 1 && matches!(message, Message::Evaluated(..))
+    };
+    lose_transfers(unattended_and_direct(&[&[1, 2, 3], &[4, 5, 6]]), 3, is_lost, meanwhile)
+}
+
+fn lose_transfers(
+    mut cluster: Script,
+    count: usize,
+    is_lost: fn(&Parcel, &Message) -> bool,
+    meanwhile: fn(&mut Script),
+) -> Script {
     cluster.run_for(ms(10));
     cluster.back_up(2);
     let missed = cluster.isolate(&[3]);
-    let unevaluated = cluster.discard_messages(|parcel, message| {
-        let is_word = matches!(message, Message::Share(_, ToShare::Part(..) | ToShare::Applied { .. }));
-        is_word || parcel.from.0 == 1 && matches!(message, Message::Evaluated(..))
-    });
-    for _ in 0..3 {
+    let unevaluated = cluster.discard_messages(is_lost);
+    for _ in 0..count {
         cluster.append(4, &["k1", "k0"]);
         cluster.run_for(Duration::from_micros(2));
     }
@@ -108,4 +118,20 @@ fn a_replica_that_returns_late_takes_a_sound_attempt_for_an_orphan_until_it_has_
     cluster.run_for(ms(5000));
     assert_eq!(cluster.read(6, "k1"), "1,");
     cluster.finish();
+}
+
+/// Its fellows must not be left with an orphan, which an operator would end with no effect.
+#[test]
+fn a_ruling_that_only_a_delegate_has_reaches_its_fellows_although_the_other_range_has_lost_the_attempt() {
+    let is_lost = |parcel: &Parcel, message: &Message| match message {
+        Message::Share(_, ToShare::Part(..) | ToShare::Relayed { .. }) => true,
+        Message::Share(_, ToShare::Ruled { .. } | ToShare::Applied { .. }) => parcel.to.0 <= 3,
+        _ => false,
+    };
+    let retire = |cluster: &mut Script| move_range(cluster, 1, 1, 7);
+    let cluster = lose_transfers(unattended(&[&[1, 2, 3], &[4, 5, 6]]), 1, is_lost, retire);
+    for machine in 4..=6 {
+        assert!(!cluster.report(machine).ranges[0].has_orphans);
+        assert_eq!(cluster.stored_value(machine, "k1").as_deref(), Some("1,"), "on {machine}");
+    }
 }

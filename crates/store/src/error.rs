@@ -28,6 +28,15 @@ pub enum Error {
 }
 
 impl Error {
+    /// RocksDB's C interface gives an error only as text, which begins with its kind.
+    pub(crate) fn of_status(status: String) -> Self {
+        if status.starts_with("Corruption") || is_failed_read(&status) {
+            Self::Corrupt(status)
+        } else {
+            Self::Io(status)
+        }
+    }
+
     /// In RocksDB's words, so that it is dealt with likewise.
     pub(crate) fn of_failed_read(what: &str, error: &std::io::Error) -> Self {
         Self::Corrupt(format!("While pread of {what}: {error}"))
@@ -51,11 +60,7 @@ impl From<std::io::Error> for Error {
 
 impl From<rocksdb::Error> for Error {
     fn from(error: rocksdb::Error) -> Self {
-        match error.kind() {
-            rocksdb::ErrorKind::Corruption => Self::Corrupt(error.into_string()),
-            _ if is_failed_read(error.as_ref()) => Self::Corrupt(error.into_string()),
-            _ => Self::Io(error.into_string()),
-        }
+        Self::of_status(error.into_string())
     }
 }
 

@@ -1,9 +1,10 @@
 //! Pages of rows in key order, within one budget.
 //!
 //! The scans of one request walk no stretch of the store twice. However many they are, they cost one
-//! pass over the rows that they return and the deleted rows between those, and a seek each.
+//! pass over the rows that they return and the deleted rows between those, and a seek or two each.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use rangemap::RangeSet;
 use tessera_model::{Key, LISTING_PREFIX, Row};
@@ -74,7 +75,14 @@ impl Scanner<'_> {
         let (span, reverse) = (scan.span.start.clone()..scan.span.end.clone(), scan.reverse);
         let mut filler = Filler { rows_max: scan.rows_max, budget: &mut self.budget, page: Page::default() };
         let mut known = directed(self.known.range(span.clone()), reverse).peekable();
-        let gaps: Vec<_> = self.walked.gaps(&span).collect();
+        let mut gaps = Vec::new();
+        for Range { start, end } in self.walked.gaps(&span) {
+            let (keys, rows) = (start.to_vec()..end.to_vec(), scan.rows_max.min(filler.budget.rows));
+            match self.rows.tables.summaries.likely_end(&keys, reverse, rows).map(Key::new) {
+                Some(middle) => gaps.extend([start..middle.clone(), middle..end]),
+                None => gaps.push(start..end),
+            }
+        }
         for mut gap in directed(gaps.into_iter(), reverse) {
             let precedes = |key: &Key| if reverse { *key >= gap.end } else { *key < gap.start };
             while let Some((key, row)) = known.next_if(|(key, _)| !filler.is_full() && precedes(key)) {

@@ -1,9 +1,8 @@
 //! Reads a span in key order across the buffers and RocksDB. The newest record of a key wins.
 
-use rocksdb::{DBRawIterator, ReadOptions};
-
 use crate::cell::{Bounds, Family};
 use crate::rows::{Cursor, Record, Rows, Snapshot};
+use crate::tables::TablesIterator;
 use crate::{Error, row_checksum};
 
 pub struct Walk<'a> {
@@ -23,7 +22,7 @@ impl Walk<'_> {
         self.run_at(rows, None, visit)
     }
 
-    /// The same for the rows of a snapshot, if there is one.
+    /// The same for the rows of a snapshot, if there is one. Only such a walk goes by the tables' summaries.
     pub fn run_at(
         self,
         rows: &Rows,
@@ -38,17 +37,10 @@ impl Walk<'_> {
                 .iter()
                 .map(|buffer| buffer.cursor(family, self.keys.clone(), self.reverse, undo.take()));
             sources.extend(cursors.map(Source::Buffer));
-            let mut options = ReadOptions::default();
-            if let Some(snapshot) = snapshot {
-                options.set_snapshot(&snapshot.tables);
-            }
-            let mut iterator = rows.tables.iterator(family, self.keys.clone(), options);
-            if self.reverse {
-                iterator.seek_to_last()
-            } else {
-                iterator.seek_to_first()
-            }
-            iterator.status()?;
+            let passed =
+                snapshot.map_or(vec![], |_| rows.tables.summaries.tables_without(family, &self.keys));
+            let (at, keys) = (snapshot.map(|snapshot| &snapshot.tables), (family, self.keys.clone()));
+            let iterator = TablesIterator::open(&rows.tables, at, keys, self.reverse, passed)?;
             sources.push(Source::Tables(iterator));
         }
         sources.retain(|source| source.record().is_some());
@@ -68,7 +60,7 @@ impl Walk<'_> {
             key.clone_into(&mut passed);
             for source in &mut sources {
                 if source.record().is_some_and(|(key, _)| key == passed) {
-                    source.advance(self.reverse)?;
+                    source.advance()?;
                 }
             }
         }
@@ -77,7 +69,7 @@ impl Walk<'_> {
 
 enum Source<'a> {
     Buffer(Cursor<'a>),
-    Tables(DBRawIterator<'a>),
+    Tables(TablesIterator<'a>),
 }
 
 impl Source<'_> {
@@ -88,19 +80,10 @@ impl Source<'_> {
         }
     }
 
-    fn advance(&mut self, reverse: bool) -> Result<(), Error> {
+    fn advance(&mut self) -> Result<(), Error> {
         match self {
             Self::Buffer(cursor) => cursor.advance(),
-            Self::Tables(iterator) => {
-                if reverse {
-                    iterator.prev()
-                } else {
-                    iterator.next()
-                }
-                if !iterator.valid() {
-                    iterator.status()?;
-                }
-            }
+            Self::Tables(iterator) => iterator.advance()?,
         }
         Ok(())
     }

@@ -15,11 +15,12 @@ use super::buffer::Buffer;
 use super::log::Log;
 use super::{Buffers, Rows};
 use crate::cell::{Bounds, Family};
+use crate::tables::TablesSnapshot;
 
 pub struct Snapshot<'a> {
     rows: &'a Rows,
     pub buffers: Buffers,
-    pub tables: rocksdb::Snapshot<'a>,
+    pub tables: TablesSnapshot<'a>,
     pub undo: Arc<Undo>,
 }
 
@@ -35,7 +36,7 @@ impl<'a> Snapshot<'a> {
         };
         let undo = Arc::new(undo);
         rows.snapshots.0.lock().push(undo.clone());
-        Self { rows, buffers, tables: rows.tables.db.snapshot(), undo }
+        Self { rows, buffers, tables: TablesSnapshot::take(&rows.tables), undo }
     }
 
     /// Whether part of its span has been cleared or replaced, which deletes whole files from under it.

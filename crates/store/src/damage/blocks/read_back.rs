@@ -17,20 +17,32 @@ const PIECE_BYTES: usize = 256 << 10;
 
 /// The first key and the end of each range tombstone.
 type Tombstones = Vec<Range<Vec<u8>>>;
+/// Fills the bytes from this offset of the file.
+type ReadAt<'a> = &'a dyn Fn(&File, &mut [u8], u64) -> io::Result<()>;
 
 /// Hands over the key of each entry in order, with its stored row unless it is a deletion.
 /// `None` if a block is bad or malformed, or a key is not where a search would look for it.
 pub fn read_back(table: &Path, take: impl FnMut(&[u8], Option<&[u8]>)) -> io::Result<Option<Tombstones>> {
+    read_back_by(table, &File::read_exact_at, take)
+}
+
+/// The same, for a caller that paces the reading, or may end it.
+pub fn read_back_by(
+    table: &Path,
+    read: ReadAt,
+    take: impl FnMut(&[u8], Option<&[u8]>),
+) -> io::Result<Option<Tombstones>> {
     let file = File::open(table)?;
     let end = file.metadata()?.len() as usize;
-    let mut reader = Reader { file, end, salt: 0, piece: Vec::new(), piece_start: 0, failure: None };
+    let mut reader = Reader { file, read, end, salt: 0, piece: Vec::new(), piece_start: 0, failure: None };
     let tombstones = reader.read_all(take);
     reader.failure.map_or(Ok(tombstones), Err)
 }
 
 /// Unlike an [`Outline`], it keeps only the piece that it read last.
-struct Reader {
+struct Reader<'a> {
     file: File,
+    read: ReadAt<'a>,
     end: usize,
     salt: u32,
     piece: Vec<u8>,
@@ -38,7 +50,7 @@ struct Reader {
     failure: Option<io::Error>,
 }
 
-impl Reader {
+impl Reader<'_> {
     fn read_all(&mut self, mut take: impl FnMut(&[u8], Option<&[u8]>)) -> Option<Tombstones> {
         let body_bytes = self.end.checked_sub(FOOTER_BYTES)?;
         let (salt, metaindex) = read_footer(self.bytes(body_bytes..self.end)?.first_chunk()?, body_bytes)?;
@@ -83,7 +95,7 @@ impl Reader {
         if place.start < self.piece_start || place.end > self.piece_start + self.piece.len() {
             self.piece_start = place.start;
             self.piece.resize(PIECE_BYTES.clamp(place.len(), self.end - place.start), 0);
-            self.failure = self.file.read_exact_at(&mut self.piece, place.start as u64).err();
+            self.failure = (self.read)(&self.file, &mut self.piece, place.start as u64).err();
         }
         self.failure.is_none().then(|| &self.piece[place.start - self.piece_start..][..place.len()])
     }

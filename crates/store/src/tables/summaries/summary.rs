@@ -1,0 +1,229 @@
+//! What one table has under each prefix: about how many rows, and between which suffixes.
+//!
+//! It may claim keys that the table lacks, and never denies one that it has. That holds after a bit has flipped in it too,
+//! because each piece that could deny a key has a sum, which is checked at each use.
+
+use std::ops::RangeInclusive;
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::cell::Bounds;
+
+/// A key's *prefixes* end with a separator. Only the first few count, and only within so many bytes.
+const PREFIXES_MAX: usize = 6;
+const PREFIX_BYTES_MAX: usize = 128;
+/// A bucket is a cache line. It is half full on average, and about one in 300 is full.
+const BUCKET_PREFIXES: usize = 20;
+
+fn prefixes(key: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let ends =
+        key.iter().zip(1..=PREFIX_BYTES_MAX).filter(|(byte, _)| matches!(byte, b'/' | b':' | b'#' | b'|'));
+    ends.map(|(_, end)| &key[..end]).take(PREFIXES_MAX)
+}
+
+/// The first 16 bytes after a prefix, filled up with zeros. A higher key never has a lower one.
+pub type Suffix = u128;
+
+#[derive(Clone, Copy)]
+pub struct Prefix<'a> {
+    bytes: &'a [u8],
+    hash: u64,
+}
+
+impl<'a> Prefix<'a> {
+    fn new(bytes: &'a [u8]) -> Self {
+        Self { bytes, hash: xxh3_64(bytes) }
+    }
+
+    /// The longest that all these keys have.
+    pub fn of_all(Bounds { start, end }: &'a Bounds) -> Option<Self> {
+        let is_shared = |prefix: &&[u8]| {
+            let (separator, name) = prefix.split_last().expect("it ends with a separator");
+            end.starts_with(prefix) || end.split_last() == Some((&(separator + 1), name))
+        };
+        prefixes(start).filter(is_shared).last().map(Self::new)
+    }
+
+    /// The key has this prefix, or is above all that have it.
+    pub fn suffix(self, key: &[u8]) -> Suffix {
+        key.strip_prefix(self.bytes).map_or(Suffix::MAX, |rest| {
+            let (mut bytes, length) = ([0; size_of::<Suffix>()], rest.len().min(size_of::<Suffix>()));
+            bytes[..length].copy_from_slice(&rest[..length]);
+            Suffix::from_be_bytes(bytes)
+        })
+    }
+
+    pub fn key(self, suffix: Suffix) -> Vec<u8> {
+        [self.bytes, &suffix.to_be_bytes()].concat()
+    }
+}
+
+/// What a table may have under one prefix.
+pub struct Holding {
+    /// Of its rows and its deletions.
+    pub suffixes: RangeInclusive<Suffix>,
+    /// An estimate, on which no answer may depend.
+    pub rows: usize,
+}
+
+pub struct Summary {
+    buckets: Box<[Bucket]>,
+    /// For all prefixes of each length together. Where rows are named by their time, a table has one short stretch of it.
+    suffixes: Box<[Suffixes]>,
+}
+
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+struct Bucket {
+    /// Zero where there is none. A full bucket may have had to leave some out.
+    fingerprints: [u16; BUCKET_PREFIXES],
+    rows: [u8; BUCKET_PREFIXES],
+    sum: u32,
+}
+
+#[derive(Clone, Copy)]
+struct Suffixes {
+    least: Suffix,
+    greatest: Suffix,
+    /// The exclusive or of those.
+    sum: Suffix,
+}
+
+impl Suffixes {
+    const NONE: Self = Self { least: Suffix::MAX, greatest: 0, sum: Suffix::MAX };
+
+    /// A sum that was wrong stays wrong.
+    fn add(&mut self, suffix: Suffix) {
+        let (least, greatest) = (self.least.min(suffix), self.greatest.max(suffix));
+        *self = Self { least, greatest, sum: self.sum ^ self.least ^ self.greatest ^ least ^ greatest };
+    }
+
+    fn checked(self) -> RangeInclusive<Suffix> {
+        if self.least ^ self.greatest == self.sum { self.least..=self.greatest } else { 0..=Suffix::MAX }
+    }
+}
+
+impl Summary {
+    /// `None` if the table surely has no key with this prefix.
+    pub fn holding(&self, prefix: Prefix) -> Option<Holding> {
+        let (bucket, fingerprint) = self.place(prefix.hash);
+        let Bucket { fingerprints, rows, sum } = self.buckets[bucket];
+        let is_sound = || fingerprints.into_iter().map(u32::from).sum::<u32>() == sum;
+        let rows = match fingerprints.iter().position(|other| *other == fingerprint) {
+            Some(slot) => rows[slot].into(),
+            None if fingerprints.contains(&0) && is_sound() => return None,
+            None => 0,
+        };
+        Some(Holding { suffixes: self.suffixes[prefix.bytes.len() - 1].checked(), rows })
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of_val(&*self.buckets) + size_of_val(&*self.suffixes)
+    }
+
+    fn place(&self, hash: u64) -> (usize, u16) {
+        ((((hash >> 32) * self.buckets.len() as u64) >> 32) as usize, (hash as u16).max(1))
+    }
+}
+
+/// Takes a table's keys in order.
+pub struct Builder {
+    /// The hash of each prefix, and its rows.
+    found: Vec<(u64, u8)>,
+    /// Of those hashes.
+    sum: u64,
+    /// Where among them the prefixes of the last key are.
+    latest: [usize; PREFIXES_MAX],
+    suffixes: Box<[Suffixes]>,
+}
+
+impl Default for Builder {
+    fn default() -> Self {
+        let suffixes = [Suffixes::NONE; PREFIX_BYTES_MAX].into();
+        Self { found: vec![], sum: 0, latest: [0; _], suffixes }
+    }
+}
+
+impl Builder {
+    pub fn add(&mut self, key: &[u8], is_row: bool) {
+        for (prefix, latest) in prefixes(key).map(Prefix::new).zip(&mut self.latest) {
+            if self.found.get(*latest).is_none_or(|(hash, _)| *hash != prefix.hash) {
+                *latest = self.found.len();
+                self.found.push((prefix.hash, 0));
+                self.sum = self.sum.wrapping_add(prefix.hash);
+            }
+            let (_, rows) = &mut self.found[*latest];
+            *rows = rows.saturating_add(is_row.into());
+            self.suffixes[prefix.bytes.len() - 1].add(prefix.suffix(key));
+        }
+    }
+
+    /// `None` if what it has gathered has changed in memory.
+    pub fn finish(self) -> Option<Summary> {
+        let Self { found, mut sum, suffixes, .. } = self;
+        let buckets = vec![Bucket::default(); found.len() / (BUCKET_PREFIXES / 2) + 1].into();
+        let mut summary = Summary { buckets, suffixes };
+        for (hash, rows) in found {
+            sum = sum.wrapping_sub(hash);
+            let (bucket, fingerprint) = summary.place(hash);
+            let bucket = &mut summary.buckets[bucket];
+            if let Some(slot) = bucket.fingerprints.iter().position(|other| *other == 0) {
+                (bucket.fingerprints[slot], bucket.rows[slot]) = (fingerprint, rows);
+                bucket.sum += u32::from(fingerprint);
+            }
+        }
+        (sum == 0).then_some(summary)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn keys(accounts: u32) -> Vec<Vec<u8>> {
+        (0..accounts).map(|account| format!("acct/{account:06}/row {}", account % 7).into()).collect()
+    }
+
+    fn gather(keys: &[Vec<u8>]) -> Builder {
+        let mut builder = Builder::default();
+        keys.iter().for_each(|key| builder.add(key, true));
+        builder
+    }
+
+    fn admits(summary: &Summary, key: &[u8]) -> bool {
+        let holds =
+            |prefix| summary.holding(prefix).is_some_and(|it| it.suffixes.contains(&prefix.suffix(key)));
+        prefixes(key).map(Prefix::new).all(holds)
+    }
+
+    #[test]
+    fn no_key_is_denied_though_buckets_are_full() {
+        let keys = keys(100_000);
+        let summary = gather(&keys).finish().unwrap();
+        assert!(summary.buckets.iter().any(|bucket| !bucket.fingerprints.contains(&0)));
+        assert!(keys.iter().all(|key| admits(&summary, key)));
+    }
+
+    #[test]
+    fn no_key_is_denied_whichever_bit_flips() {
+        let keys = keys(5);
+        let try_flip = |flip: &dyn Fn(&mut Summary)| {
+            let mut summary = gather(&keys).finish().unwrap();
+            assert!(!admits(&summary, b"acct/000009/row 1") && !admits(&summary, b"acct/000001/row 9"));
+            flip(&mut summary);
+            assert!(keys.iter().all(|key| admits(&summary, key)));
+        };
+        for bit in 0..16 * BUCKET_PREFIXES {
+            try_flip(&|summary| summary.buckets[0].fingerprints[bit / 16] ^= 1 << (bit % 16));
+        }
+        for bit in 0..Suffix::BITS {
+            try_flip(&|summary| summary.suffixes.iter_mut().for_each(|it| it.least ^= 1 << bit));
+            try_flip(&|summary| summary.suffixes.iter_mut().for_each(|it| it.greatest ^= 1 << bit));
+        }
+        for bit in 0..u64::BITS {
+            let mut builder = gather(&keys);
+            builder.found[2].0 ^= 1 << bit;
+            assert!(builder.finish().is_none());
+        }
+    }
+}

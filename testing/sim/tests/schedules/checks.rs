@@ -226,6 +226,8 @@ fn a_halt_outlasts_restarts() {
     for _ in 0..3 {
         [1, 2].into_iter().for_each(|machine| cluster.kill(machine));
         [1, 2].into_iter().for_each(|machine| cluster.start(machine));
+        // Later they could have found the difference anew.
+        assert_eq!([1, 2].map(|machine| replica(&cluster, machine).unwrap().disputes.len()), [1; 2]);
         cluster.run_for(FORGETTING * 2);
         assert_eq!([1, 2].map(|machine| condition(&cluster, machine)), [Condition::Disputed; 2]);
     }

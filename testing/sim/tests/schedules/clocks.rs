@@ -90,18 +90,20 @@ fn a_zone_that_restarts_alone_believes_no_clock_and_still_serves_its_own_range()
 
 #[test]
 fn a_wild_sample_is_taken_again_before_another_zone_can_side_with_it() {
-    let mut cluster = zoned(&[&[2, 5, 8], &[1, 2, 3]]);
-    set_clocks(&mut cluster, [2, 5, 8, 11], TWO_DAYS_MS);
-    (1..=OPERATOR).for_each(|machine| cluster.commit(machine, &["k0"]));
-    set_clocks(&mut cluster, [2, 5, 8, 11], 0);
-    cluster.run_for(ms(3000));
-    set_clocks(&mut cluster, [1, 4, 7, 10], TWO_DAYS_MS);
-    cluster.run_for(ms(3000));
-    for machine in [1, 4, 7, 10] {
-        let clock = cluster.report(machine).clock.unwrap();
-        assert!(clock.timestamps + ms(3_600_000) < clock.own, "m{machine} has {clock:?}");
+    for way in BOTH_WAYS {
+        let mut cluster = Script::with(way(Plan { zones: 3, ..plan(&[&[2, 5, 8], &[1, 2, 3]]) }));
+        set_clocks(&mut cluster, [2, 5, 8, 11], TWO_DAYS_MS);
+        (1..=OPERATOR).for_each(|machine| cluster.commit(machine, &["k0"]));
+        set_clocks(&mut cluster, [2, 5, 8, 11], 0);
+        cluster.run_for(ms(3000));
+        set_clocks(&mut cluster, [1, 4, 7, 10], TWO_DAYS_MS);
+        cluster.run_for(ms(3000));
+        for machine in [1, 4, 7, 10] {
+            let clock = cluster.report(machine).clock.unwrap();
+            assert!(clock.timestamps + ms(3_600_000) < clock.own, "m{machine} has {clock:?}");
+        }
+        cluster.finish();
     }
-    cluster.finish();
 }
 
 #[test]

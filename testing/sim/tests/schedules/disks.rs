@@ -113,52 +113,57 @@ fn a_replica_that_has_much_to_recollect_is_not_long_about_it() {
 /// below B on 2, 4 and 5. So the old word of 2 must not make a certificate for B with those of 1 and 3.
 #[test]
 fn a_notice_from_before_a_restart_certifies_nothing() {
-    let mut plan = plan(&[&[1, 2, 3, 4, 5]]);
-    plan.timing.fence = FORGETTING;
-    let mut cluster = Script::with(plan);
-    cluster.run_for(ms(10));
-    cluster.back_up(2);
-    let silence = cluster.discard(|parcel| parcel.from.0 == 2 && parcel.to.0 != 1);
-    let a_is_late = cluster.hold(|parcel| parcel.from.0 == 7);
-    let b_is_late = cluster.hold(|parcel| parcel.from.0 == 6 && parcel.to.0 != 2);
-    for coordinator in [7, 6] {
-        cluster.append(coordinator, &["k0"]);
+    for way in BOTH_WAYS {
+        let mut plan = plan(&[&[1, 2, 3, 4, 5]]);
+        plan.timing.fence = FORGETTING;
+        let mut cluster = Script::with(way(plan));
+        cluster.run_for(ms(10));
+        cluster.back_up(2);
+        let silence = cluster.discard(|parcel| parcel.from.0 == 2 && parcel.to.0 != 1);
+        let a_is_late = cluster.hold(|parcel| parcel.from.0 == 7);
+        let b_is_late = cluster.hold(|parcel| parcel.from.0 == 6 && parcel.to.0 != 2);
+        for coordinator in [7, 6] {
+            cluster.append(coordinator, &["k0"]);
+            cluster.run_for(ms(1));
+            cluster.pause(coordinator, ms(1030));
+        }
+        cluster.run_until(|cluster| cluster.count(Event::BodyFetched) > 0);
         cluster.run_for(ms(1));
-        cluster.pause(coordinator, ms(1030));
+        cluster.roll_back(2);
+        cluster.lift(silence);
+        cluster.cut(&[1], &[2, 4, 5, 7]);
+        cluster
+            .discard_messages(|parcel, message| parcel.from.0 == 1 && matches!(message, Message::Share(..)));
+        cluster.withhold(7, &[3], nothing);
+        cluster.start(2);
+        cluster.run_until(|cluster| replica(cluster, 2).unwrap().condition == Condition::Current);
+        cluster.lift(a_is_late);
+        cluster.run_for(ms(5));
+        cluster.lift(b_is_late);
+        cluster.run_for(ms(500));
+        assert_eq!(cluster.read(4, "k0"), "1,2,");
+        cluster.finish();
     }
-    cluster.run_until(|cluster| cluster.count(Event::BodyFetched) > 0);
-    cluster.run_for(ms(1));
-    cluster.roll_back(2);
-    cluster.lift(silence);
-    cluster.cut(&[1], &[2, 4, 5, 7]);
-    cluster.discard_messages(|parcel, message| parcel.from.0 == 1 && matches!(message, Message::Share(..)));
-    cluster.withhold(7, &[3], nothing);
-    cluster.start(2);
-    cluster.run_until(|cluster| replica(cluster, 2).unwrap().condition == Condition::Current);
-    cluster.lift(a_is_late);
-    cluster.run_for(ms(5));
-    cluster.lift(b_is_late);
-    cluster.run_for(ms(500));
-    assert_eq!(cluster.read(4, "k0"), "1,2,");
-    cluster.finish();
 }
 
 /// 1 misses A, and the letter in which 2 tells of it. The notice of B that follows the gap must not make a certificate.
 #[test]
 fn a_notice_that_follows_a_gap_certifies_nothing() {
-    let mut cluster = cluster(&[&[1, 2, 3]]);
-    cluster.commit(6, &["k0"]);
-    cluster.run_for(ms(10));
-    let apart = cluster.cut(&[1], &[3, 7]);
-    let gap = cluster.discard(|parcel| (parcel.from.0, parcel.to.0) == (2, 1));
-    cluster.append(7, &["k0"]);
-    cluster.run_for(ms(2));
-    cluster.lift(gap);
-    cluster.commit(6, &["k0"]);
-    cluster.run_for(ms(500));
-    assert_eq!(cluster.read(1, "k0"), "1,2,3,");
-    cluster.lift(apart);
-    cluster.finish();
+    for way in BOTH_WAYS {
+        let mut cluster = Script::with(way(plan(&[&[1, 2, 3]])));
+        cluster.commit(6, &["k0"]);
+        cluster.run_for(ms(10));
+        let apart = cluster.cut(&[1], &[3, 7]);
+        let gap = cluster.discard(|parcel| (parcel.from.0, parcel.to.0) == (2, 1));
+        cluster.append(7, &["k0"]);
+        cluster.run_for(ms(2));
+        cluster.lift(gap);
+        cluster.commit(6, &["k0"]);
+        cluster.run_for(ms(500));
+        assert_eq!(cluster.read(1, "k0"), "1,2,3,");
+        cluster.lift(apart);
+        cluster.finish();
+    }
 }
 
 /// 2 and 3 have voted for a transfer and applied it, so 1 need not vote again. But its other range has

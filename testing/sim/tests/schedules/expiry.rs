@@ -14,7 +14,7 @@ fn an_outcome_is_kept_for_a_resend_that_is_an_exception_to_the_floor() {
     plan.faults.push((Fault::ShortRetention, 0));
     plan.settings.retention = ms(2000);
     plan.limits.checkpoint_bytes = 2 << 10;
-    let mut cluster = Script::traced(plan, Trace::default());
+    let mut cluster = Script::traced(plan.without_delegates(), Trace::default());
     let payment = cluster.append(1, &["k0"]);
     cluster.await_reply(payment).expect("nothing has failed yet");
     let stuck = cluster.withhold(7, &[1, 2, 3], |message| {

@@ -61,6 +61,7 @@ fn h2_a_summary_comes_with_its_floors() {
     });
     cluster.lift(absence);
     move_range(&mut cluster, 1, 1, 4);
+    assert_eq!(cluster.count(Event::Outvoted), 0, "only a comparison has found what 3 lacks");
     cluster.destroy(2);
     assert_eq!(cluster.read(4, "k0"), "1,");
     cluster.finish();
@@ -209,7 +210,14 @@ fn h8_a_witness_remembers_through_a_crash() {
     cluster.withhold(5, &[3], body);
     restart(&mut cluster, &[3]);
     cluster.lift(a_is_late);
+    // 4 asks again only if it may have missed a packet.
+    let gap = cluster.discard(|parcel| (parcel.from.0, parcel.to.0) == (3, 4));
+    cluster.append(4, &["k0.lost"]);
+    cluster.run_for(ms(2));
+    cluster.lift(gap);
+    cluster.append(4, &["k0.next"]);
     cluster.run_for(ms(200));
+    assert!(cluster.reply(a).is_some() && cluster.count(Event::Retried) == 0, "3 has not voted for A");
     cluster.lift(one_way);
     assert!(cluster.await_reply(a).is_ok());
     assert_eq!(cluster.read(1, "k0"), "2,1,");

@@ -50,16 +50,19 @@ fn a_folder_that_was_left_beside_its_anchor_loses_nothing_with_a_later_replica()
 
 #[test]
 fn a_later_replica_remembers_a_move_through_its_own_restart() {
-    let mut cluster = with_a_later_replica();
-    // An idle node is slow to sync its map, and the range would wait for 4 if 3 lost the last one.
-    cluster.run_for(ms(30_000));
-    cluster.kill(3);
-    [2, 3].into_iter().for_each(|machine| cluster.start(machine));
-    has_both_writes_or_refuses(&mut cluster);
-    cluster.start(1);
-    cluster.run_for(FORGETTING);
-    assert_eq!((cluster.read(3, "k0"), cluster.count(Event::RangeHalted)), ("1,2,".into(), 0));
-    cluster.finish();
+    // After the longer wait, a checkpoint has the move.
+    for wait in [ms(3000), ms(30_000)] {
+        let mut cluster = with_a_later_replica();
+        // An idle node is slow to sync its map, and the range would wait for 4 if 3 lost the last one.
+        cluster.run_for(wait);
+        cluster.kill(3);
+        [2, 3].into_iter().for_each(|machine| cluster.start(machine));
+        has_both_writes_or_refuses(&mut cluster);
+        cluster.start(1);
+        cluster.run_for(FORGETTING);
+        assert_eq!((cluster.read(3, "k0"), cluster.count(Event::RangeHalted)), ("1,2,".into(), 0));
+        cluster.finish();
+    }
 }
 
 /// They are more than a chain of boots holds.

@@ -160,25 +160,27 @@ fn an_attempt_that_writes_elsewhere_is_not_withdrawn() {
 /// `Q6-withdraws-alone`. Only 1 has fenced R, so 2 and 3 could still confirm it.
 #[test]
 fn a_read_stays_in_line_until_a_quorum_has_fenced_it() {
-    let mut cluster = bank(&[&[1, 2, 3], &[5, 6, 7]], 1 << 20);
-    leave_in_doubt(&mut cluster);
-    cluster.crash(8);
-    cluster.get(4, &["k0"]);
-    cluster.run_for(ms(2));
-    cluster.discard_messages(|parcel, message| {
-        parcel.to.0 != 1 && matches!(message, Message::Share(_, ToShare::HoldsUp))
-    });
-    let unheard = cluster.hold_messages(|parcel, message| {
+    for way in BOTH_WAYS {
+        let mut cluster = opened(way(plan(&[&[1, 2, 3], &[5, 6, 7]])));
+        leave_in_doubt(&mut cluster);
+        cluster.crash(8);
+        cluster.get(4, &["k0"]);
+        cluster.run_for(ms(2));
+        cluster.discard_messages(|parcel, message| {
+            parcel.to.0 != 1 && matches!(message, Message::Share(_, ToShare::HoldsUp))
+        });
+        let unheard = cluster.hold_messages(|parcel, message| {
         let is_of_reads = matches!(message, Message::Range(_, ToRange::Notice(Notice::Fenced { fence, .. })) if fence.scans.0 > 0);
         parcel.from.0 == 1 && is_of_reads
     });
-    let passer = add(&mut cluster, 1, &[("k0", 20)]);
-    cluster.run_until(|cluster| !cluster.held(unheard).is_empty());
-    cluster.run_for(ms(20));
-    assert_eq!(cluster.reply(passer), None);
-    cluster.lift(unheard);
-    assert_eq!(verdict(&mut cluster, passer), Verdict::Committed);
-    cluster.finish();
+        let passer = add(&mut cluster, 1, &[("k0", 20)]);
+        cluster.run_until(|cluster| !cluster.held(unheard).is_empty());
+        cluster.run_for(ms(20));
+        assert_eq!(cluster.reply(passer), None);
+        cluster.lift(unheard);
+        assert_eq!(verdict(&mut cluster, passer), Verdict::Committed);
+        cluster.finish();
+    }
 }
 
 /// `Q6-slow-holder-fences`. The page waits on 3 for an add that the others have long applied, and another add waits behind it.

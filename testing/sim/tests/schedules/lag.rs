@@ -7,11 +7,15 @@ use tessera_sim::Trace;
 use super::*;
 
 const COORDINATOR: u32 = 7;
+const RANGES: [&[u32]; 2] = [&[1, 2, 3], &[4, 5, 6]];
 const LAG: Duration = ms(40);
 
 /// These machines lag, and the coordinator goes silent once it has sent the shares of a write to both ranges.
 fn abandoned(lagging: &[u32], lag: Duration) -> Script {
-    let mut cluster = direct(&[&[1, 2, 3], &[4, 5, 6]]);
+    abandon(cluster(&RANGES), lagging, lag)
+}
+
+fn abandon(mut cluster: Script, lagging: &[u32], lag: Duration) -> Script {
     lagging.iter().for_each(|&machine| cluster.report_wait(machine, lag));
     for _ in 0..4 {
         cluster.run_for(ms(20));
@@ -33,9 +37,10 @@ fn wait_behind_it(mut cluster: Script) -> Duration {
     wait
 }
 
+/// With delegates they would not hear of that lag. See `journal/delegates.md`.
 #[test]
 fn prompt_replicas_leave_an_attempt_alone_while_its_other_range_lags() {
-    let mut cluster = abandoned(&[4, 5, 6], LAG);
+    let mut cluster = abandon(direct(&RANGES), &[4, 5, 6], LAG);
     cluster.append(1, &["k0"]);
     cluster.run_for(LAG * 15);
     assert_eq!(cluster.count(Event::RecoveryStarted), 0);
@@ -63,10 +68,11 @@ fn lag_does_not_explain_a_broken_connection() {
 
 #[test]
 fn a_long_queue_of_quiet_adds_takes_no_more_only_if_its_nodes_lag() {
-    let refused = [Duration::ZERO, LAG * 3].map(|lag| {
+    let refused = [(Duration::ZERO, None), (LAG, Some(ms(10_000))), (LAG * 3, None)].map(|(lag, timeout)| {
         let mut cluster = Script::traced(Plan { tallies: true, ..plan(&[&[1, 2, 3]]) }, Trace::default());
         cluster.write(COORDINATOR, vec![], vec![Operation::Put(Key::new("k0"), 0.into())]);
         cluster.run_for(ms(50));
+        timeout.into_iter().for_each(|timeout| cluster.name_timeout(timeout));
         for machine in 1..=3 {
             cluster.delay(machine, ms(120));
             cluster.report_wait(machine, lag);
@@ -80,5 +86,5 @@ fn a_long_queue_of_quiet_adds_takes_no_more_only_if_its_nodes_lag() {
         cluster.finish();
         refused
     });
-    assert!(refused[0] == 0 && (20..150).contains(&refused[1]), "{refused:?}");
+    assert!(refused[..2] == [0, 0] && (20..150).contains(&refused[2]), "{refused:?}");
 }

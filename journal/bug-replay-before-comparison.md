@@ -18,3 +18,6 @@ The rule holds for a replica that is not behind and hears a quorum. It can alway
 [still takes what it can get](bug-straggler-replays-an-overdraft.md).
 
 **Tests.** `a_replica_that_lacks_a_body_replays_no_effect_that_nobody_has_seconded`, with the mutants `W1-block-alone` and `W1-block-unlike`.
+
+**A second reader** asked whether this rule, the comparison of sources, or verifying all writes can stop a range for good with one node down, and found no way.
+A committed attempt has two voters, so one that is up has its body. If that one has dropped the body, its floors put the asker behind, and the rule no longer holds. `two_parts/one_down.rs` has the scripts.

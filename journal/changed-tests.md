@@ -940,3 +940,51 @@ The monitor allowed that only for keys whose tally some store had written, and n
 
 A second reader confirmed from the trace that the mistake was the monitor's, and found the new check **not quite as strict**. It also exempts the keys of adds that never commit. It is stricter in that a planted wrong row no longer exempts every key.
 Reads of lost rows are caught as before. To close the gap, the monitor would have to take the keys from the effects in journals or messages.
+
+## A second reading of all that has changed since `8a234b3a`
+
+Someone who wrote none of it compared each changed test with its former self. Reading the differences was not enough: **most scripts that had become weaker had not been edited at all.**
+Delegates, bundles, verified writes and the comparison of sources had taken them round the situations that they were written for, and they still passed.
+Running about 600 mutants against the scripts that they name found 21 that some named script no longer caught, and one more that came later. That run takes four minutes on four cores.
+It was not repeated at `8a234b3a`, so some of these may have been blind before. The mutants that name no script, or only an exploration, were not run.
+
+### Weaker, and now restored
+
+Each script now fails with its mutant, and passes without it.
+
+| mutant or test | why it was weaker | now |
+|---|---|---|
+| `H8` | The coordinator never asked the restarted replica for its vote, since nothing disturbed it. | It loses a packet, and its first attempt must be the one that commits. |
+| `H2`, `copy-leaver` | The comparison of a newcomer's source repaired what the mutant had broken. | Nobody may have been outvoted. |
+| `R8-exceptions` | The transfer that was to be stuck went through delegates. | The direct exchange. |
+| `Q6-withdraws-alone`, `R14-set-back-note`, `steady-gap`, `steady-message`, `steady-unfollowed`, `clock-stale`, `bug-repeats-breed` | They hang on which packet carries what, and when. The causes were not traced further. | Each is played both as Tessera ships, and with one part enough, no delegates and the former short holds. |
+| `R14-arrival-kept` | A checkpoint came during the script's wait, and carried the arrival. | It is also played with a shorter wait. |
+| `W1-journal` | The replicas found the difference anew. | They must know of it as soon as they have started. |
+| `bug-one-slow-echo` | Its ten requests shared one attempt. | No bundles. |
+| `bug-refusals`, `bug-winners-places` | The mutants stayed within the bounds, with 3 answers in place of 104, and 28 in place of 56. | The bounds are 30 and 38, and were 1 and 10. |
+| `first-packet-any`, `first-packet-gap`, `hold-move` | Their new scripts never caught them. | Their author mended those. |
+| The archive's `sums.rs` | It was deleted with the code that it tested, and the slicer had no test of random orders. | `changelog/src/slice/tests.rs` tries the same 3,000, with riders too. Repeats are left out, since the log takes each batch once. |
+| Three stories in `lag.rs` | They had lost their delegates with the fourth. | They have them again. |
+
+### Weaker, and left so
+
+- `prompt_replicas_leave_an_attempt_alone_while_its_other_range_lags` was moved to the direct exchange because it fails its assertion with delegates. That is [a cost of those](delegates.md), and no change of the story.
+- At a lag of 40 ms, no quiet add used to be refused. That is now demanded only of requests that name a timeout.
+- A full queue that stood still refused a writer within 100 ms, and is now given 270.
+- After a long stall, or in a full line, the oldest requests used to be served. The newest now are, by design.
+- Nothing succeeds `sums_that_cannot_be_are_refused`. The slicer leaves a sum that is no integer as it is.
+- `stale_rows_outlast_restarts`, `…notices_what_it_was_not_told` and `…has_room_for_a_reader` do not catch `R11-short-fact-drops-note`, `R18-gap` and `gate-holds-readers`. The first two do so under some seeds.
+  Each mutant is caught by its other script, and now names only that.
+- `an_attempt_that_one_replica_lacks_is_a_difference` now keeps copies away, so it shows the alarm and nothing after it. Its write is forged, which is outside the fault model.
+- `made_up_votes_are_dropped_though_they_come_just_after_the_last_contact` expects any node to hear two decisions, where it expected node 2. It is now node 1. The test records a stated limit, which is the same for either.
+
+### As strict, or stricter
+
+- **Scripts that turn delegates off.** With delegates on, 13 of them fail, and all but the one above only miss their opening or a count of direct messages. The direct exchange still ships as the way back.
+  Where delegates have code of their own, it has its own scripts, which catch their mutants: the count of R12 over three ranges, a restarted voter's word, and W2. An orphan beside a delegate has a script, and no mutant.
+  Withdrawals and survivors that have forgotten apart use the same code either way, and meet delegates only in seeds.
+- **Scripts that turn bundles or verified writes off** run as they did before. With bundles on, three of the four miss a count of attempts or loads. In the fourth, riders that are sent back queue behind later requests, which the script holds up.
+- **The reference model** takes from the product only which riders were sent back. A rider that should have been, and was not, still gives a wrong answer there.
+- **The two pinned seeds** had lost their faults before, and have scripts.
+- The tests of the decoder, of S3's errors, of the Go client and the Python driver, the openings in `reprieves.rs`, `quarantine.rs`, `false_alarms.rs` and `forks.rs`, and the count of wasted attempts keep their assertions.
+  The fuzzer's contract now allows an id on a read with a premise, as the API does. A repair may have only one copy outrun, and the flooded key must now commit.

@@ -449,7 +449,8 @@ fn refusals_do_not_keep_a_node_full() {
         cluster.await_reply(call).is_ok()
     };
     let answers: Vec<_> = (0..600).map(&mut ask).collect();
-    assert!(answers[..300].contains(&false) && answers[300..].contains(&true));
+    let late = answers[300..].iter().filter(|&&is_answered| is_answered).count();
+    assert!(answers[..300].contains(&false) && late >= 30, "{late} of the last 300 were answered");
     cluster.finish();
 }
 

@@ -43,7 +43,13 @@ fn options(folder: &Path, name: &str) -> Options {
     };
     Options {
         data_dir: folder.join(name),
-        config: Config { profile, seeds: vec![], timing: Timing::default(), limits: Limits::default() },
+        config: Config {
+            profile,
+            seeds: vec![],
+            timing: Timing::default(),
+            limits: Limits::default(),
+            lanes: Default::default(),
+        },
         peer_listen: address,
         tls: None,
         resources: Resources { anchors: ANCHORS.with(|folder| folder.path().into()), ..Resources::small() },

@@ -35,6 +35,20 @@ impl RecordMemory {
         self.bytes -= bytes;
     }
 
+    pub(super) fn totals(&self) -> [usize; 2] {
+        [self.bytes, self.computed_bytes]
+    }
+
+    pub(super) fn set_totals(&mut self, totals: [usize; 2]) {
+        [self.bytes, self.computed_bytes] = totals;
+    }
+
+    /// Takes in what a branch has charged, refunded and deferred since it had these totals.
+    pub(super) fn join(&mut self, branch: &mut Self, at_fork: [usize; 2]) {
+        self.set_totals([0, 1].map(|kind| self.totals()[kind] + branch.totals()[kind] - at_fork[kind]));
+        branch.deferred_drops.drain(..).for_each(|record| self.drop_later(record));
+    }
+
     pub fn blank<Record: Any + Default>(&mut self) -> Box<Record> {
         self.spares.pop().map_or_else(Box::default, |spare| spare.downcast().expect("records have one type"))
     }

@@ -30,6 +30,15 @@ impl Held {
         self.messages.push(message);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.recipients.is_empty()
+    }
+
+    pub fn extend(&mut self, later: &Self) {
+        self.recipients.extend_from_slice(&later.recipients);
+        self.messages.extend(&later.messages);
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (Haste, NodeId, Packed<'_>)> {
         self.recipients.iter().zip(self.messages.iter()).map(|(&(haste, to), message)| (haste, to, message))
     }

@@ -15,7 +15,19 @@ const STEPS: usize = 32;
 
 /// Where a fact begins, among the bytes that the node has journaled since its start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Offset(pub(super) u64);
+#[repr(Rust, packed(4))]
+pub(crate) struct Offset {
+    /// For a fact that a lane has written, where the journal ended at the fork. That is in the fact's own batch.
+    pub(super) at: u64,
+    /// For such a fact, its lane and its place in that lane's branch.
+    pub(super) in_branch: u32,
+}
+
+impl Offset {
+    pub(super) fn new(at: u64) -> Self {
+        Self { at, in_branch: 0 }
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Ring {
@@ -36,7 +48,7 @@ impl Ring {
     }
 
     pub fn end(&self) -> Offset {
-        Offset(self.start.0 + self.bytes.len() as u64)
+        Offset::new(self.start.at + self.bytes.len() as u64)
     }
 
     pub fn push(&mut self, position: Position, bytes: &[u8]) {
@@ -52,7 +64,7 @@ impl Ring {
     pub fn from(&self, offset: Offset) -> (Position, Cow<'_, [u8]>) {
         let next = self.batches.partition_point(|(start, _)| *start <= offset);
         let end = self.batches.get(next).map_or(self.end(), |(start, _)| *start);
-        let [start, end] = [offset, end].map(|offset| (offset.0 - self.start.0) as usize);
+        let [start, end] = [offset, end].map(|offset| (offset.at - self.start.at) as usize);
         let (first, second) = self.bytes.as_slices();
         let bytes = match start.checked_sub(first.len()) {
             Some(wrapped) => second[wrapped..end - first.len()].into(),
@@ -65,7 +77,7 @@ impl Ring {
     /// What lies in one piece from the offset on, which takes no search. That may end within a fact.
     #[inline]
     pub fn piece_from(&self, offset: Offset) -> &[u8] {
-        let ((first, second), start) = (self.bytes.as_slices(), (offset.0 - self.start.0) as usize);
+        let ((first, second), start) = (self.bytes.as_slices(), (offset.at - self.start.at) as usize);
         match start.checked_sub(first.len()) {
             Some(wrapped) => second.get(wrapped..).unwrap_or_default(),
             None => &first[start..],
@@ -75,7 +87,7 @@ impl Ring {
     /// If it is over its limit, the offset before which it had better drop its batches.
     pub fn overflow(&self) -> Option<Offset> {
         let excess = self.bytes.len().checked_sub(self.limit + 1)?;
-        Some(Offset(self.start.0 + (excess + self.limit / STEPS) as u64))
+        Some(Offset::new(self.start.at + (excess + self.limit / STEPS) as u64))
     }
 
     /// Drops the batches that end by the offset.
@@ -87,7 +99,7 @@ impl Ring {
         {
             start = next;
         }
-        self.bytes.drain(..(start.0 - self.start.0) as usize);
+        self.bytes.drain(..(start.at - self.start.at) as usize);
         self.start = start;
         if self.bytes.capacity() > 2 * self.room() {
             self.bytes.shrink_to(self.room());
@@ -112,9 +124,9 @@ mod tests {
             all.extend((0..batch.len()).map(|index| (position, batch[index..].to_vec())));
             ring.overflow().into_iter().for_each(|offset| ring.drop_before(offset));
             ring.push(position, &batch);
-            for offset in ring.start().0..ring.end().0 {
-                let (position, bytes) = ring.from(Offset(offset));
-                let piece = ring.piece_from(Offset(offset));
+            for offset in ring.start().at..ring.end().at {
+                let (position, bytes) = ring.from(Offset::new(offset));
+                let piece = ring.piece_from(Offset::new(offset));
                 assert!(!piece.is_empty() && (piece.starts_with(&bytes) || bytes.starts_with(piece)));
                 assert_eq!((position, bytes.into_owned()), all[offset as usize]);
             }

@@ -38,8 +38,11 @@ impl Replica {
 
     pub(super) fn set_plight(&mut self, context: &mut Context, plight: Option<Plight>) {
         if std::mem::replace(&mut self.plight, plight) != plight {
-            context.node.stranded.retain(|&(range, _)| range != self.group.id());
-            context.node.stranded.extend(plight.map(|plight| (self.group.id(), plight)));
+            let id = self.group.id();
+            context.on_node(move |context| {
+                context.node.stranded.retain(|&(range, _)| range != id);
+                context.node.stranded.extend(plight.map(|plight| (id, plight)));
+            });
         }
     }
 

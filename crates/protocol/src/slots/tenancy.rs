@@ -2,51 +2,58 @@
 
 use slotmap::Key as _;
 
-use super::{Owner, SlotId};
+use super::{SlotId, Tenant};
 
 const BLOCK_SLOTS: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Tenancy {
+    lane: u8,
     /// Null for a free slot.
-    owners: Vec<Owner>,
+    owners: Vec<Tenant>,
     /// For each block of slots, a bit of every owner that has had one of them since the last refresh. So a range
     /// that is stuck with a million slots costs the scans of others little.
     blocks: Vec<u64>,
 }
 
 impl Tenancy {
+    pub fn new(lane: u8) -> Self {
+        Self { lane, ..Self::default() }
+    }
+
     pub fn len(&self) -> usize {
         self.owners.len()
     }
 
-    pub fn owner(&self, id: SlotId) -> Owner {
+    pub fn owner(&self, id: SlotId) -> Tenant {
         self.owners[id.index()]
     }
 
-    pub fn of(&self, owner: Owner) -> impl Iterator<Item = SlotId> {
+    pub fn of(&self, owner: Tenant) -> impl Iterator<Item = SlotId> {
         let blocks = self.blocks.iter().zip(self.owners.chunks(BLOCK_SLOTS)).enumerate();
         blocks.filter(move |(_, (bits, _))| *bits & bit(owner) != 0).flat_map(move |(block, (_, owners))| {
             let numbered = ((block * BLOCK_SLOTS) as u32..).zip(owners);
-            numbered.filter(move |(_, other)| **other == owner).map(|(index, _)| SlotId(index))
+            numbered
+                .filter(move |(_, other)| **other == owner)
+                .map(|(index, _)| SlotId::new(self.lane, index))
         })
     }
 
     /// Adds a free slot.
     pub fn grow(&mut self) {
-        self.owners.push(Owner::null());
+        self.owners.push(Tenant::null());
         self.blocks.resize(self.owners.len().div_ceil(BLOCK_SLOTS), 0);
     }
 
     #[inline]
-    pub fn set(&mut self, id: SlotId, owner: Owner) {
+    pub fn set(&mut self, id: SlotId, owner: Tenant) {
         self.owners[id.index()] = owner;
         self.blocks[id.index() / BLOCK_SLOTS] |= bit(owner);
     }
 
     #[inline]
     pub fn clear(&mut self, id: SlotId) {
-        self.owners[id.index()] = Owner::null();
+        self.owners[id.index()] = Tenant::null();
     }
 
     pub fn refresh(&mut self) {
@@ -63,11 +70,15 @@ impl Tenancy {
             .truncate(self.owners.iter().rposition(|owner| !owner.is_null()).map_or(0, |last| last + 1));
         self.owners.shrink_to(4 * self.owners.len());
         self.blocks.truncate(self.owners.len().div_ceil(BLOCK_SLOTS));
-        (0..self.owners.len() as u32).rev().map(SlotId).filter(|&id| self.owner(id).is_null()).collect()
+        (0..self.owners.len() as u32)
+            .rev()
+            .map(|index| SlotId::new(self.lane, index))
+            .filter(|&id| self.owner(id).is_null())
+            .collect()
     }
 }
 
 #[inline]
-fn bit(owner: Owner) -> u64 {
+fn bit(owner: Tenant) -> u64 {
     1 << (owner.data().as_ffi() % u64::from(u64::BITS))
 }

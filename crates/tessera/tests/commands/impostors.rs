@@ -16,7 +16,13 @@ use crate::harness::{Dev, Process, anchors, eventually, free_ports, strings, tes
 
 fn impostor(dev: &Dev, holder: &str, profile: Profile, data_dir: PathBuf) -> (Handle, Running) {
     let (peer_listen, seeds) = (profile.peer_address.to_string(), vec![dev.text("n1", "peer").into()]);
-    let config = Config { profile, seeds, timing: Timing::default(), limits: Limits::default() };
+    let config = Config {
+        profile,
+        seeds,
+        timing: Timing::default(),
+        limits: Limits::default(),
+        lanes: Default::default(),
+    };
     let tls = Some(Tls::load(dev.certs(holder)).unwrap());
     let resources = Resources { anchors: anchors(), ..Resources::small() };
     tessera_node::start(Options { data_dir, config, peer_listen, tls, resources }).unwrap()

@@ -8,6 +8,7 @@ use tessera_protocol::report::Event;
 
 use super::censor::Censor;
 use super::{Happening, World};
+use crate::LanePlan;
 use crate::describe::names;
 use crate::dice::Dice;
 use crate::disk::Lane;
@@ -121,7 +122,9 @@ impl World {
                 }
             }
             Fault::Ambush if self.nemesis.ambushes.len() < Nemesis::AMBUSHES_MAX => {
-                let event = Cue::Event(self.rng.pick(Event::iter())?);
+                let event = Cue::Event(
+                    self.rng.pick(Event::iter().filter(|event| !LanePlan::EVENTS.contains(event)))?,
+                );
                 let cues = [
                     Cue::Reply,
                     Cue::Reply,

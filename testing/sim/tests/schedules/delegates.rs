@@ -26,7 +26,7 @@ const AT_ONCE: Duration = ms(8);
 const FINISHING: Duration = ms(240);
 
 /// Both accounts have 10, and all the nodes have met.
-fn settled(plan: Plan) -> Script {
+pub(super) fn settled(plan: Plan) -> Script {
     let mut cluster = Script::with(plan);
     for machine in 1..=7 {
         let call = cluster.write(
@@ -55,7 +55,10 @@ fn pay(cluster: &mut Script, machine: u32, amount: i64) -> usize {
 }
 
 /// Counts the packets that have such a message, from now on.
-fn watch(cluster: &mut Script, matches: impl Fn(&Parcel, &Message) -> bool + 'static) -> Rc<Cell<usize>> {
+pub(super) fn watch(
+    cluster: &mut Script,
+    matches: impl Fn(&Parcel, &Message) -> bool + 'static,
+) -> Rc<Cell<usize>> {
     let count = Rc::new(Cell::new(0));
     let counted = count.clone();
     cluster.discard(move |parcel| {
@@ -68,7 +71,7 @@ fn watch(cluster: &mut Script, matches: impl Fn(&Parcel, &Message) -> bool + 'st
 }
 
 /// Begins a write at 1, and stops when such a message is on its way.
-fn write_until(
+pub(super) fn write_until(
     cluster: &mut Script,
     matches: impl Fn(&Parcel, &Message) -> bool + 'static,
 ) -> (usize, RuleId) {
@@ -92,11 +95,11 @@ fn is_relayed(message: &Message) -> bool {
     matches!(message, Message::Share(_, ToShare::Relayed { .. }))
 }
 
-fn is_applied(message: &Message) -> bool {
+pub(super) fn is_applied(message: &Message) -> bool {
     matches!(message, Message::Share(_, ToShare::Applied { .. }))
 }
 
-fn is_covered(message: &Message) -> bool {
+pub(super) fn is_covered(message: &Message) -> bool {
     matches!(message, Message::Share(_, ToShare::Covered(_)))
 }
 

@@ -125,10 +125,12 @@ impl Burden {
 impl Context {
     /// The writes are in this batch of the journal.
     pub fn add_computed(&mut self, range: RangeId, position: Position, bytes: usize) {
-        self.burden.turns.served.insert(range);
-        self.burden.computed.push_back((position, bytes));
-        self.burden.lately.0 += bytes;
-        self.burden.computed_bytes += bytes;
+        self.on_node(move |Context { burden, .. }| {
+            burden.turns.served.insert(range);
+            burden.computed.push_back((position, bytes));
+            burden.lately.0 += bytes;
+            burden.computed_bytes += bytes;
+        });
     }
 
     /// Takes off what has been stored, and sends what can be. Call it in every turn.
@@ -187,10 +189,12 @@ impl Context {
         if bytes <= self.limits.light_bytes() || to == self.me {
             return self.send(to, message);
         }
-        let unsent = self.burden.unsent.entry(to).or_default();
-        unsent.results.push_back(Waiting { id, message, bytes, since });
-        unsent.bytes += bytes;
-        self.send_waiting_results(to);
+        self.on_node(move |context| {
+            let unsent = context.burden.unsent.entry(to).or_default();
+            unsent.results.push_back(Waiting { id, message, bytes, since });
+            unsent.bytes += bytes;
+            context.send_waiting_results(to);
+        });
     }
 
     /// Those whose calls have ended by now are dropped.
@@ -211,7 +215,7 @@ impl Context {
 
     /// Makes sure of another turn while anything waits, since an echo may be lost, and a coordinator may die.
     pub fn watch_burden(&mut self) {
-        let Burden { waiting, unsent, due, .. } = &self.burden;
+        let Burden { waiting, unsent, due, .. } = &*self.burden;
         if *due <= self.now() && !(waiting.is_empty() && unsent.is_empty()) {
             self.burden.due = self.soon();
             self.agenda.wake(self.burden.due, Timer::Burden);

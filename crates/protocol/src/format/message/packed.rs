@@ -140,13 +140,37 @@ impl Messages {
             runs.push(Sealed(rest[..rest.len() - after.0.len()].into()));
             rest = after.0;
         }
+        self.clear();
+        runs
+    }
+
+    pub fn extend(&mut self, later: &Self) {
+        self.0.extend_from_slice(&later.0);
+    }
+
+    pub fn clear(&mut self) {
         self.0.clear();
         self.0.shrink_to(CAPACITY_KEPT);
-        runs
     }
 }
 
 impl Sealed {
+    /// They are the same in memory.
+    pub fn is(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
+    /// Where one of its messages begins.
+    #[inline]
+    pub fn start_of(&self, message: Packed) -> usize {
+        message.whole.as_ptr().addr() - self.0.as_ptr().addr()
+    }
+
+    #[inline(always)]
+    pub fn at(&self, start: usize) -> Packed<'_> {
+        Packed::read(Some(&self.0), &mut Reader(&self.0[start..])).expect("a message begins there")
+    }
+
     pub fn weight(&self) -> usize {
         self.0.len()
     }

@@ -1,0 +1,72 @@
+# Lanes: several threads within a turn
+
+## The problem
+
+On 32 cores, six nodes carried about 100,000 transfers a second while twenty cores idled, because each node's one protocol thread was full. A prototype whose lanes were
+whole members under one id had given 1.35 to 1.47 times the rate with two. It had no replay, moves or restarts, and so only priced the idea.
+
+## The design that we dropped
+
+The plan was to give each lane a lasting context, coordinator and ring. Reading the code showed what that would cost:
+
+- The member calls some fifty methods of the replicas, and each would have needed a rule for several sets.
+- A merge would have had to move a replica between lanes, with its slots, unstored writes and archived records.
+- Several coordinators would split a range's bundles, the windows of admission and the repeats of a request, and would need a lane in each attempt's id.
+- Every map and checkpoint would first have had to collect the lanes' open facts.
+
+## What we built
+
+**A lane has a context only during a fork.** Between forks there is one context, one coordinator and one set of replicas, as before, so those four problems do not arise.
+The member reads only the heads of a letter's messages, and queues each for its replica's lane. The turn's loads and due timers are queued too. If enough is queued, each lane takes its
+queue in a branch of the context, and the branches join in order. Otherwise the queues are taken on the core thread, with no branch. A node with one lane has no queues.
+
+| what lanes would share | what is done |
+|---|---|
+| links, boots and quotas | They are lent for reading. A change is a closure that runs at the join (`Context::on_node`). |
+| slots | Each lane has a table, and each slot's and owner's id names its table. A merge unpins in the old tables and pins in the new, as it always did. |
+| the ring | There is one. An offset that was taken in a branch is the fork's offset, a lane and a distance, and the journal keeps where each lane's facts came to lie. |
+| messages that wait for a sync | A branch holds them all, and the join puts them behind the open batch. |
+| limits on memory | A lane sees the node's totals at the fork, plus its own. It stops after 1 MiB, and leaves heavy attempts for after the join. Loaded rows and retries are divided equally. |
+| the backlog's numbers | A replica that must spill in order to forget does so just after the join. |
+
+A map, a gap, a restart and an exposed disk first empty the queues. **The plan had missed the echo.** A read is answered once a quorum has echoed, because all earlier notices have then been read (R7).
+With queues they have not, and the read would be stale. Emptying the queues at each echo would leave a node that reads little to fork, so the echo waits behind them.
+
+The threads are a `rayon-core` pool of which the core thread is the first. It takes any lane whose thread has yet to wake, so a crowded machine costs a wasted wake-up and no wait for one.
+
+## Options that were set aside, by reasoning
+
+- **Correcting the offsets at the join** would have the core thread touch two records for each attempt, in another core's cache.
+- **A current lane in the context**, with tables swapped in, is a hidden mode. One forgotten swap would read another range's slot, with no error.
+- **Adding events changes every seed that has an ambush**, since that draws among all events. It made us think for a while that one lane had changed the digest. Ambushes now leave out the lanes' events.
+
+## What a lane takes
+
+We began with an attempt's messages to steady replicas. These are profiles of one node of three with three lanes, in a closed loop on 150 ranges, on seven cores of a busy machine. They show shares, and no speed.
+
+| | messages left for after the join | of the core thread's time, outside forks |
+|---|--:|--:|
+| steady replicas only | 10.3% | 62% |
+| also fences, floors, checks and ticks of replicas that are current and at rest | 0.9% | 49% |
+
+In the second, about a third of all the protocol's work is outside the lanes. That is the coordinator, the heads of letters, the hand-off with its loads, the ring and the join.
+So by arithmetic two lanes can give 1.5 times the rate and three 1.8, and no number gives 3.
+
+## What it gains
+
+Six nodes on 32 cores ran closed loops of a few seconds on two million accounts, with the first of those two variants. Every audit was clean. The host took one to seven cores away during the runs with a star.
+
+| lanes | 1,000 commits/s | with three nodes |
+|---|---|---|
+| 1 | 72\*, 74\*, 67 | 35, 59, 39 |
+| 2 | 54\*, 94\*, 75 | |
+| 3 | 50\*, 99, 85 | 41, 61, 44 |
+
+The one quiet round gave 1.12 and 1.27 times the rate. **While the host took most, lanes lost 30%**, probably because a join waits for a thread that has begun its lane and then lost its core.
+An open loop at 110,000/s collapsed with any number. With three lanes the core thread was 90% busy, and each of the others 30%.
+
+## What is left
+
+- The coordinator could run beside the lanes, and the loads that memory answers could run in them.
+- A replica goes to the lane that has the fewest, and stays there. A skewed load makes the others wait for the fullest, and one hot range gains nothing.
+- A lane that changed the node other than by `on_node` would end the process. The compiler does not see that; the seeds and scripts with lanes do.

@@ -25,7 +25,7 @@ use rocksdb::LiveFile;
 use tessera_budget::Work;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use self::summary::{Builder, Prefix, Suffix, Summary};
+use self::summary::{Builder, Holding, Prefix, Suffix, Summary};
 use super::{Tables, path_of};
 use crate::cell::{Bounds, Family};
 use crate::damage::{Outline, read_back_by};
@@ -33,6 +33,8 @@ use crate::rows::Rows;
 
 /// A summary costs a reading of its whole table, which a few scans do not repay.
 const SCANS_BEFORE_SUMMARIES: u32 = 256;
+/// A scan that finds fewer rows than were expected seeks again in all tables, so it expects a few more than it needs.
+const MARGIN: f32 = 1.1;
 /// Without scans, the summaries of tables that were compacted are dropped this often.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -90,20 +92,25 @@ impl Summaries {
         // Complements make a scan in reverse look like one that goes forward.
         let directed = |low: Suffix, high: Suffix| if reverse { (!high, !low) } else { (low, high) };
         let (start, _) = directed(prefix.suffix(&keys.start), prefix.suffix(&keys.end));
-        let mut ahead = Vec::new();
+        let (mut firsts, mut parts) = (Vec::new(), Vec::new());
         for (_, summary) in self.tables.read().iter().flat_map(|table| &table.summary) {
-            let Some(holding) = summary.holding(prefix) else { continue };
-            let (first, last) = directed(*holding.suffixes.start(), *holding.suffixes.end());
-            ahead.extend((start <= first).then_some((last, holding.rows)));
+            let Some(Holding { suffixes, rows, quantiles }) = summary.holding(prefix) else { continue };
+            let (first, last) = directed(*suffixes.start(), *suffixes.end());
+            if start <= first {
+                let ends = quantiles.iter().map(|&quantile| directed(quantile, quantile).0).chain([last]);
+                parts.extend(ends.map(|end| (end, rows as f32 / (quantiles.len() + 1) as f32)));
+                firsts.push(first);
+            }
         }
-        ahead.sort_unstable();
-        let mut found = 0;
-        let (last, _) = ahead.into_iter().find(|(_, more)| {
+        parts.sort_by_key(|(end, _)| *end);
+        let mut found = 0.0;
+        let (enough, _) = parts.into_iter().find(|(_, more)| {
             found += more;
-            found > rows
+            found >= (rows as f32 + 1.0) * MARGIN
         })?;
-        let beyond = last.checked_add(1)?;
-        let end = prefix.key(if reverse { !beyond } else { beyond });
+        // It costs nothing more to go on until just before the next table begins.
+        let end = firsts.into_iter().filter(|first| *first > enough).min()? - 1;
+        let end = prefix.key(directed(end, end).0);
         (keys.start < end && end < keys.end).then_some(end)
     }
 

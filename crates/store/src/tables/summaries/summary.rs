@@ -14,6 +14,9 @@ const PREFIXES_MAX: usize = 6;
 const PREFIX_BYTES_MAX: usize = 128;
 /// A bucket is a cache line. It is half full on average, and about one in 300 is full.
 const BUCKET_PREFIXES: usize = 20;
+/// Quantiles cut the suffixes into so many parts, and are taken from one key in so many.
+const PARTS: usize = 16;
+const SAMPLED_ONE_IN: usize = 13;
 
 fn prefixes(key: &[u8]) -> impl Iterator<Item = &[u8]> {
     let ends =
@@ -59,17 +62,21 @@ impl<'a> Prefix<'a> {
 }
 
 /// What a table may have under one prefix.
-pub struct Holding {
+pub struct Holding<'a> {
     /// Of its rows and its deletions.
     pub suffixes: RangeInclusive<Suffix>,
     /// An estimate, on which no answer may depend.
     pub rows: usize,
+    /// Likewise. They cut the suffixes into parts that have about as many rows each.
+    pub quantiles: &'a [Suffix],
 }
 
 pub struct Summary {
     buckets: Box<[Bucket]>,
     /// For all prefixes of each length together. Where rows are named by their time, a table has one short stretch of it.
     suffixes: Box<[Suffixes]>,
+    /// Of those. A few rows that came late make the stretch long, and hardly move these.
+    quantiles: Box<[Vec<Suffix>]>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -105,7 +112,7 @@ impl Suffixes {
 
 impl Summary {
     /// `None` if the table surely has no key with this prefix.
-    pub fn holding(&self, prefix: Prefix) -> Option<Holding> {
+    pub fn holding(&self, prefix: Prefix) -> Option<Holding<'_>> {
         let (bucket, fingerprint) = self.place(prefix.hash);
         let Bucket { fingerprints, rows, sum } = self.buckets[bucket];
         let is_sound = || fingerprints.into_iter().map(u32::from).sum::<u32>() == sum;
@@ -114,7 +121,8 @@ impl Summary {
             None if fingerprints.contains(&0) && is_sound() => return None,
             None => 0,
         };
-        Some(Holding { suffixes: self.suffixes[prefix.bytes.len() - 1].checked(), rows })
+        let length = prefix.bytes.len() - 1;
+        Some(Holding { suffixes: self.suffixes[length].checked(), rows, quantiles: &self.quantiles[length] })
     }
 
     pub fn bytes(&self) -> usize {
@@ -134,18 +142,28 @@ pub struct Builder {
     sum: u64,
     /// Where among them the prefixes of the last key are.
     latest: [usize; PREFIXES_MAX],
+    keys: usize,
+    samples: Vec<Vec<Suffix>>,
     suffixes: Box<[Suffixes]>,
 }
 
 impl Default for Builder {
     fn default() -> Self {
         let suffixes = [Suffixes::NONE; PREFIX_BYTES_MAX].into();
-        Self { found: vec![], sum: 0, latest: [0; _], suffixes }
+        Self {
+            found: vec![],
+            sum: 0,
+            latest: [0; _],
+            keys: 0,
+            samples: vec![vec![]; PREFIX_BYTES_MAX],
+            suffixes,
+        }
     }
 }
 
 impl Builder {
     pub fn add(&mut self, key: &[u8], is_row: bool) {
+        self.keys += 1;
         for (prefix, latest) in prefixes(key).map(Prefix::new).zip(&mut self.latest) {
             if self.found.get(*latest).is_none_or(|(hash, _)| *hash != prefix.hash) {
                 *latest = self.found.len();
@@ -154,15 +172,22 @@ impl Builder {
             }
             let (_, rows) = &mut self.found[*latest];
             *rows = rows.saturating_add(is_row.into());
-            self.suffixes[prefix.bytes.len() - 1].add(prefix.suffix(key));
+            let (length, suffix) = (prefix.bytes.len() - 1, prefix.suffix(key));
+            self.suffixes[length].add(suffix);
+            self.samples[length]
+                .extend((is_row && self.keys.is_multiple_of(SAMPLED_ONE_IN)).then_some(suffix));
         }
     }
 
     /// `None` if what it has gathered has changed in memory.
     pub fn finish(self) -> Option<Summary> {
-        let Self { found, mut sum, suffixes, .. } = self;
+        let Self { found, mut sum, suffixes, samples, .. } = self;
+        let quantiles = samples.into_iter().map(|mut sample| {
+            sample.sort_unstable();
+            (1..PARTS).filter_map(|part| sample.get(part * sample.len() / PARTS).copied()).collect()
+        });
         let buckets = vec![Bucket::default(); found.len() / (BUCKET_PREFIXES / 2) + 1].into();
-        let mut summary = Summary { buckets, suffixes };
+        let mut summary = Summary { buckets, suffixes, quantiles: quantiles.collect() };
         for (hash, rows) in found {
             sum = sum.wrapping_sub(hash);
             let (bucket, fingerprint) = summary.place(hash);

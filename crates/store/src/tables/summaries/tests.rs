@@ -41,7 +41,8 @@ fn scan(store: &Store, keys: &Bounds, reverse: bool, rows_max: usize) -> (Vec<(K
 }
 
 /// Each drain has a balance and four ledger rows of every even account. An odd one is in a single drain.
-fn ledgers() -> TempDir {
+/// One more row in each may be very late, as after an overload.
+fn ledgers(has_late_rows: bool) -> TempDir {
     let (folder, mut random, mut time) = (TempDir::new().unwrap(), fastrand::Rng::with_seed(1), u64::MAX);
     let store = open(&folder);
     for drain in 0..DRAINS {
@@ -52,6 +53,10 @@ fn ledgers() -> TempDir {
             let key = format!("acct/{account:08}/{time:016x}{:016x}", random.u64(..));
             write(&store, key.as_bytes(), Some(Value::new(row)));
             write(&store, format!("acct/{account:08}").as_bytes(), Some(Value::new("100")));
+        }
+        let late = format!("acct/{ACCOUNTS:08}/{:016x}{drain:016x}", u64::MAX);
+        if has_late_rows {
+            write(&store, late.as_bytes(), Some(Value::new("late")));
         }
         store.flush().unwrap();
     }
@@ -74,7 +79,7 @@ fn bytes_of_a_statement(store: &Store, first: u32, reverse: bool, rows: usize) -
 
 #[test]
 fn a_statement_reads_only_the_tables_that_have_its_rows() {
-    let folder = ledgers();
+    let folder = ledgers(false);
     let store = open(&folder);
     assert!(bytes_of_a_statement(&store, 0, false, STATEMENT_ROWS) > 40 * STATEMENT_BYTES);
     summarize(&store);
@@ -86,8 +91,17 @@ fn a_statement_reads_only_the_tables_that_have_its_rows() {
 }
 
 #[test]
+fn a_few_late_rows_in_each_table_do_not_make_the_newest_rows_dearer() {
+    let folder = ledgers(true);
+    let store = open(&folder);
+    summarize(&store);
+    let bytes = bytes_of_a_statement(&store, 0, false, STATEMENT_ROWS);
+    assert!(bytes <= 10 * STATEMENT_BYTES, "{bytes} bytes");
+}
+
+#[test]
 fn statements_bring_about_summaries_after_a_start_and_after_a_drain() {
-    let folder = ledgers();
+    let folder = ledgers(false);
     let store = open(&folder);
     let summaries = &store.rows.tables.summaries;
     let are_made = || {

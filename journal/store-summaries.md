@@ -37,6 +37,21 @@ With warm tables the p99 was 92 ms before and 120 after, which on this machine s
 The 83 MiB/s are more than the 54 that seven blocks of two pages each would take, and we did not find out why. In a run that was cold from its first statement, the first six seconds were no better than before (p99 2.8 s against 2.6),
 probably because the summaries were then being read from the disk too. The next six had 0.39 s against 3.9.
 
+## Rows that come late
+
+The 24 kB did not repeat: the next run read 60. Its three cores had carried only about 3,900 of the 5,000 transfers a second that filled it, and with the new lines of requests some committed up to 19 s after the time in their names.
+Each table's stretch then overlapped all the others, and the first rule counted a table's rows only at its far end. We had assumed that rows are never more than a moment late.
+
+A summary now also has 15 quantiles of its suffixes, and the scan counts by those, with a tenth to spare. They only choose how far it first goes, so they need no sum.
+
+| the fill | counted at the far end | by quantiles |
+|---|--:|--:|
+| it keeps up | 24, 25 kB | 25 kB |
+| it is overloaded, and a hundredth of its rows are 14 to 21 s late | 60, 61 kB | 31, 36, 37 kB |
+
+**So after such an overload a statement can still miss the aim of 32 kB**, ten times its rows. Its newest rows then probably do lie in more tables. Blocks of 2 KiB should give about 21 kB, but would cost transfers
+some 35 bytes more and double the index again, so they were not tried. The other figures on this page are from before the quantiles.
+
 ## The options
 
 Only the last was built.

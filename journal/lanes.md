@@ -65,8 +65,25 @@ Six nodes on 32 cores ran closed loops of a few seconds on two million accounts,
 The one quiet round gave 1.12 and 1.27 times the rate. **While the host took most, lanes lost 30%**, probably because a join waits for a thread that has begun its lane and then lost its core.
 An open loop at 110,000/s collapsed with any number. With three lanes the core thread was 90% busy, and each of the others 30%.
 
+## How it was tested
+
+With one lane, 48 seeds had the digests that they had before. With one to three, 968 seeds passed, among them seeds with tallies, with new addresses and at version 7.
+With three, the command tests passed, but for the three that need a bucket and were not run.
+
+We also played all scripts with lanes, twice. Lanes shift a node's random draws, and some stories depend on those.
+
+- Of 807, two failed that are not about lanes: `a_copy_comes_from_the_leaver…` and `a_change_that_is_delayed_on_its_way…`. With one lane and eight other seeds they failed five and eight times.
+- On an earlier commit, eleven stories failed that take forged letters from a second run. In the one that we traced, those letters made their reader find its own disk old, which the stories try to avoid.
+  The others use the same letters, and some ended in "decided twice". Two stories of refills failed there too, and were not traced. All thirteen passed in the later run.
+
+**The harness's `lossy-majority` failed with seed 652078786**, twice with three lanes and once with one, on shared cores. For 90 s no scan of all keys got through, while thousands were fenced. We have not found the cause.
+
 ## What is left
 
+- **One lane is still the default.** Choosing by cores needs an open loop's p99 and `one-client` with one and three lanes, on a quiet machine and on one that loses cores, and `lossy-majority` must pass.
+  The threshold of 48 inputs for a fork is a guess. No real cluster has had lanes beside `83d66be6`.
+- A node could stop forking for a while after a join that has waited long, which might remove the loss on a crowded host.
+- Emptying the queues before a map, a gap or an exposed disk has no mutant. We found no story in which a later reading does harm.
 - The coordinator could run beside the lanes, and the loads that memory answers could run in them.
 - A replica goes to the lane that has the fewest, and stays there. A skewed load makes the others wait for the fullest, and one hot range gains nothing.
 - A lane that changed the node other than by `on_node` would end the process. The compiler does not see that; the seeds and scripts with lanes do.

@@ -44,6 +44,31 @@ Those seeds often have no backlog, so that every straggler copies.
 In simulated time, with a tick of a second, the archive of idle ranges lags by less than two seconds, and by less than three when any holder loses power.
 [The backup's journal](backup.md) has the figures of real processes. While no archive is set there is no timer, message or file. A turn looks at two empty lists, and a batch of the store takes one lock; that was not timed.
 
+## A second reading of the simulator's checks
+
+The check for gaps had been loosened three times after failing seeds, and the check that the archive catches up once. Someone who had written none of this judged each.
+
+| loosened | verdict | now |
+|---|---|---|
+| A run with a halt may have any gap | The check was wrong, since a resumption is a gap on purpose. But the excuse was too wide | Only a gap that contains a resumption of its own keys is excused |
+| A gap may end where any voter's log began | The gaps are real, and are the price of a log that does not travel. The excuse was wrong both ways. It went by time alone, which idle ranges share, and one copy was enough. And it failed 2 of 1,500 seeds. In the one that was traced, all three holders' disks were wiped while the archive was away | Two nodes that should have logged those keys must have copied them as voters since, or be gone with their disks. With fewer than three replicas, one is enough |
+| A first mark counts only once it is logged | The check was wrong. A mark that a crash keeps from the log begins nothing | It stays |
+| The archive need not reach a cut that is ahead of the clocks, if there may be a gap | **The system was wrong**, as below | The excuse is gone |
+
+**Nothing fenced a range past the start of a new log but the clocks.** A new generation has only a tick's fence, so while timestamps are ahead of the clocks, an idle range was not resolved beyond a write of a retired generation.
+Each newcomer then gave up waiting after 11 s. After four ordinary moves no log covered that write, with every disk and the archive sound. With right clocks and a tick of a minute, a second move waited for the next tick, 13 s in the script.
+A replica now fences past the start of its own log (`C2-start-unfenced`), and that move takes under a second. It waits 250 ms first, as for any fence, so that no attempt under way is refused.
+
+**`backup start` waited for the clocks too.** On real nodes whose clocks were set back by an hour, it had not ended after 100 s. That fence cures it on an idle cluster. But a busy range's base ends after the time that the command was given,
+and only a question has the idle ranges fenced that far. So the command asks again every five seconds.
+
+Without the excuse, 1 of 900 seeds still failed. The logs' budget had left a gap up to the very cut, which no replica knows, so nothing followed it. A question now has the ranges fenced just past its cut.
+
+*Can one lost disk leave a gap?* None was found. A script loses each of a move's four disks at each of 16 moments, under load, with no backlog and the archive away.
+*Can a gap open with no disk lost?* Yes. A stuck attempt holds the marks, and each copy or patch ends a log at its last mark. If all three replicas take one meanwhile, the gap stays. A script shows it, and two are harmless.
+
+Two guesses were wrong. A replica that restarts between a wrong write and the comparison was outvoted in all nine stories, and shipped nothing wrong. And moves of a range with no write in them left no gap, since each log began exactly at the last fence.
+
 ## What is open
 
 - An attempt that is stuck holds its range's mark, and the node's whole log with it. Beyond the budget that leaves a gap in that range. Parking the files in the archive would avoid it.

@@ -14,13 +14,14 @@ const FENCES_MAX: usize = 8;
 #[derive(Default)]
 pub(crate) struct Ticks {
     due_at: Option<Instant>,
-    /// Someone waits for the cut at this time, which the clocks will not reach soon.
+    /// Someone waits for the cut just before this time, which the clocks will not reach soon.
     wanted: Option<Timestamp>,
 }
 
 impl Ticks {
+    /// The fences go past the cut, since it may lie at the end of a gap, which only a later slice ends.
     pub fn want(&mut self, cut: Option<Timestamp>) {
-        self.wanted = self.wanted.max(cut);
+        self.wanted = self.wanted.max(cut.map(Timestamp::next));
     }
 
     /// Sets the timer for the next of the few steps into which a tick is divided.

@@ -11,7 +11,7 @@ use serde_json::Value;
 
 use self::bank::{Bank, Rows, assert_conserved};
 use self::place::{Place, SECRET, decoded, files_under, lines_of, time};
-use crate::harness::{Dev, Process, eventually, strings};
+use crate::harness::{Dev, Process, eventually, preload, strings};
 
 /// Runs `backup start`, `now` or `stop`, whose cut must have all that was acknowledged before.
 #[track_caller]
@@ -304,4 +304,25 @@ fn a_base_that_the_slices_outweigh_is_written_anew_in_parts() {
         place.run("backup prune --keep 0s").succeeds();
         (*place.window().start() > first + 1_000_000_000).then_some(())
     });
+}
+
+#[test]
+fn no_command_waits_for_clocks_that_were_set_back() {
+    let (place, folder) = (Place::folder(), tempfile::tempdir().unwrap());
+    let (library, switch) = (preload("fast_clock", folder.path()), folder.path().join("fast"));
+    let variables = [("LD_PRELOAD", &*library), ("FAST_CLOCK", switch.to_str().unwrap())];
+    fs::write(&switch, "").unwrap();
+    let dev = Dev::start_with("--nodes 3 --ranges 2", &variables);
+    dev.run("scan").succeeds();
+    dev.run("put a 0").succeeds();
+    fs::remove_file(&switch).unwrap();
+    for line in [&format!("start --to {} --tick 200ms", place.url), "now --base"] {
+        // One range's base ends after the time that the command is given, and the other range is idle.
+        let mut command = dev.spawn(format!("backup {line} --json").split(' '));
+        eventually("it ends", || {
+            dev.run("put a 1").succeeds();
+            command.has_ended().then_some(())
+        });
+        assert!(place.export(time(&lines_of(&command.wait().succeeds())[0]["at"])).contains_key("a"));
+    }
 }

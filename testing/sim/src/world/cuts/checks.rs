@@ -1,10 +1,9 @@
 //! Every mark, slice, base and "now" is compared with the ledger of all writes, whose sums are in the order of their versions.
 
 use tessera_changelog::Slice;
-use tessera_model::{Answer, Cell, Epoch, Span, Ticket, Timestamp};
+use tessera_model::{Answer, Cell, Span, Ticket, Timestamp};
 use tessera_protocol::backup::{BaseChunk, BaseRead, Region};
-use tessera_protocol::disk::{StoreBatch, StoreEdit};
-use tessera_protocol::report::Event;
+use tessera_protocol::disk::StoreEdit;
 
 use crate::breach::{Breach, Checked};
 use crate::id::MachineId;
@@ -43,26 +42,6 @@ impl World {
             _ => {}
         }
         Ok(())
-    }
-
-    /// Notes where a voter's log begins. Returns the spans that the batch marks, which count once the log is written.
-    pub fn watch_starts(&mut self, id: MachineId, batch: &StoreBatch) -> Vec<(Epoch, Span)> {
-        let mut spans = vec![];
-        for edit in &batch.edits {
-            if let StoreEdit::Resolved(archive, mark) = edit {
-                let marked = self.archive.marked.entry((id, *archive)).or_default();
-                let newcomer =
-                    self.monitor.newest.as_ref().and_then(|map| map.range_of(&mark.span.start).newcomer());
-                if marked.gaps(&mark.span.keys()).next().is_some() && newcomer != self.machines[id].node {
-                    self.archive.fresh_starts.insert(mark.unwritten);
-                }
-                spans.push((*archive, mark.span.clone()));
-            } else if let StoreEdit::Install(_, span) = edit {
-                let ours = self.archive.marked.iter_mut().filter(|((machine, _), _)| *machine == id);
-                ours.for_each(|(_, marked)| marked.remove(span.keys()));
-            }
-        }
-        spans
     }
 
     /// C5.
@@ -145,26 +124,5 @@ impl World {
             )),
             _ => Ok(()),
         }
-    }
-
-    pub(super) fn may_have_gaps(&self) -> bool {
-        self.plan.backup.may_leave_gaps() || self.tally.contains_key(&("event", Event::RangeHalted.into()))
-    }
-
-    /// C4: no move, restart or trim leaves a gap. Voters' copies may, if all that had the writes before them are lost.
-    pub(super) fn watch_gaps(&mut self) -> Checked {
-        if !self.may_have_gaps() {
-            self.await_all(|world| {
-                let gap =
-                    world.gaps().into_iter().find(|gap| !world.archive.fresh_starts.contains(&gap.times.end));
-                gap.map(|gap| Breach::new("gap in the archive", format!("{gap:?}")))
-            })?;
-            self.count(
-                "watched",
-                if self.gaps().is_empty() { "whole-archives" } else { "gaps-before-copies" },
-                1,
-            );
-        }
-        Ok(())
     }
 }

@@ -5,8 +5,6 @@ use tessera_protocol::Overrule;
 
 use super::*;
 
-const OUTAGE: Duration = ms(600_000);
-
 fn write_for(cluster: &mut Script, ticks: u32) {
     for _ in 0..ticks * 4 {
         cluster.commit(7, &["k0"]);

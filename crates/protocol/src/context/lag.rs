@@ -7,7 +7,8 @@ use tessera_model::NodeId;
 
 use super::Context;
 use crate::flow::Lag;
-use crate::format::message::Message;
+use crate::format::attempt::Share;
+use crate::format::message::{Message, ToShare};
 use crate::peers::Liveness;
 
 impl Context {
@@ -58,6 +59,22 @@ impl Context {
         let suffices =
             |lag: &Duration| electorate.quorum(|node| self.lag_of(node) <= *lag && !self.is_absent(node));
         lags().filter(suffices).min().unwrap_or_default()
+    }
+
+    /// Call it after sending the shares. Their ranges may hear from nobody but the coordinator, which so tells them of the slowest.
+    pub fn pass_on_lag(&mut self, shares: &[(Electorate, Share)]) {
+        if shares.len() == 1 || self.map.version() < ClusterVersion::V8 {
+            return;
+        }
+        let lags = shares.iter().map(|(range, share)| (self.quorum_lag(range), share.id.generation));
+        let Some((lag, slowest)) = lags.max().filter(|(lag, _)| !lag.is_zero()) else { return };
+        let report = ToShare::Lags(slowest, lag.as_millis().try_into().unwrap_or(u16::MAX));
+        for (range, share) in shares.iter().filter(|(_, share)| share.id.generation != slowest) {
+            range
+                .holders()
+                .iter()
+                .for_each(|&node| self.send(node, Message::Share(share.id, report.clone())));
+        }
     }
 
     /// [Suspects](Self::suspect) a peer that an attempt waits for, but less often while either node is crowded.

@@ -123,8 +123,8 @@ impl Queue {
         old.any(|waiter| (writes || waiter.writes) && (waiter.may_be_slow || waiter.place.at < stuck))
     }
 
-    pub fn has_writer_up_to(&self, at: Timestamp) -> bool {
-        self.ahead(Version { at: at.next(), ..Version::default() }, false).is_some()
+    pub fn first_writer_up_to(&self, at: Timestamp) -> Option<ShareId> {
+        self.ahead(Version { at: at.next(), ..Version::default() }, false)
     }
 }
 

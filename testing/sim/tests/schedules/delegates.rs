@@ -1,5 +1,7 @@
 //! A write over several ranges goes through a delegate in each, and no fault of that costs a timeout.
 
+mod waiters;
+
 use std::cell::Cell;
 use std::rc::Rc;
 

@@ -37,14 +37,29 @@ fn wait_behind_it(mut cluster: Script) -> Duration {
     wait
 }
 
-/// With delegates they would not hear of that lag. See `journal/delegates.md`.
 #[test]
 fn prompt_replicas_leave_an_attempt_alone_while_its_other_range_lags() {
-    let mut cluster = abandon(direct(&RANGES), &[4, 5, 6], LAG);
-    cluster.append(1, &["k0"]);
-    cluster.run_for(LAG * 15);
-    assert_eq!(cluster.count(Event::RecoveryStarted), 0);
-    assert!(wait_behind_it(cluster) < ms(200));
+    for start in [direct, cluster] {
+        let mut cluster = abandon(start(&RANGES), &[4, 5, 6], LAG);
+        cluster.append(1, &["k0"]);
+        cluster.run_for(LAG * 15);
+        assert_eq!(cluster.count(Event::RecoveryStarted), 0);
+        assert!(wait_behind_it(cluster) < ms(200));
+    }
+}
+
+#[test]
+fn a_lag_that_the_coordinator_has_reported_lapses() {
+    assert!((ms(1500)..ms(2500)).contains(&wait_behind_it(abandoned(&[4, 5, 6], ms(3_600_000)))));
+}
+
+/// The replicas of a read over both ranges write to each other.
+#[test]
+fn a_lag_that_the_coordinator_has_reported_ends_when_its_range_says_so() {
+    let mut cluster = abandoned(&[4, 5, 6], ms(3_600_000));
+    (4..=6).for_each(|machine| cluster.report_wait(machine, Duration::ZERO));
+    cluster.get(4, &["k0.other", "k1.other"]);
+    assert!(wait_behind_it(cluster) < ms(100));
 }
 
 #[test]

@@ -105,7 +105,7 @@ impl Latecomers {
         }
         // A scan meets the worst of many queues, so it is refused only when there is no hope. While it
         // waited, it would hold up every later writer in its span, in all its ranges.
-        let hopeless = |queue: &Queue| queue.has_writer_up_to(time - timing.request);
+        let hopeless = |queue: &Queue| queue.first_writer_up_to(time - timing.request).is_some();
         if let Some(slot) = outlook.scanned_cells().find(|slot| hopeless(&slot.queue)) {
             return Err(Some(slot.cell.key().clone()));
         }

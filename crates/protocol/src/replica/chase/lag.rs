@@ -31,7 +31,7 @@ pub(super) fn lateness(
     let ranges =
         || route.partners(id.generation).chain([id.generation]).filter_map(|id| context.map.electorate(id));
     let lag = ranges().map(|range| context.quorum_lag(range)).fold(context.lag_of(context.me), Ord::max);
-    let explained = timing.explained_age(lag);
+    let explained = timing.explained_age(lag.max(reported_lag(context, id, route, work)));
     if age < explained {
         return Lateness::Excused((explained - age).min(timing.crowding_memory()));
     }
@@ -47,4 +47,18 @@ pub(super) fn lateness(
         && !context.is_quiet(coordinator)
         && !holds_up_others();
     if is_harmless { Lateness::Excused(timing.tick()) } else { Lateness::Unexplained(age - explained) }
+}
+
+/// What the coordinator has said of another range. It lapses as any word of lag does, or once that range has spoken for itself.
+fn reported_lag(context: &Context, id: ShareId, route: &Route, work: &Work) -> Duration {
+    if context.now() - work.since >= context.timing.lag_memory() {
+        return Duration::ZERO;
+    }
+    let is_heard = |node| {
+        node == context.me
+            || context.node.links.liveness(node).is_some_and(|peer| peer.heard_at() > work.since)
+    };
+    let is_unheard = |other| context.map.electorate(other).is_some_and(|range| !range.quorum(is_heard));
+    let unheard = route.partners(id.generation).filter(|&other| is_unheard(other));
+    unheard.map(|other| work.siblings.lag(other)).max().unwrap_or_default()
 }

@@ -11,6 +11,8 @@ use crate::delegation::Partners;
 /// A role only ever gives way to one further down.
 #[derive(Default)]
 pub(in crate::replica) enum Role {
+    /// As `Direct`, but something waits behind the attempt in this range. So a delegation is called off as soon as it comes.
+    Awaited,
     /// It gives no part, and evaluates the share only once it has the ruling.
     Bystander,
     /// In a write within one range: its part is wanted only if another is late.
@@ -40,7 +42,7 @@ struct Partner {
 
 impl Role {
     pub fn is_direct(&self) -> bool {
-        matches!(self, Self::Direct)
+        matches!(self, Self::Awaited | Self::Direct)
     }
 
     pub fn awaits_ruling(&self) -> bool {
@@ -52,7 +54,7 @@ impl Role {
         match *self {
             Self::Follower(delegate) => Some(delegate),
             Self::Delegate(_) => Some(me),
-            Self::Bystander | Self::Spare | Self::Speaker(_) | Self::Direct => None,
+            Self::Awaited | Self::Bystander | Self::Spare | Self::Speaker(_) | Self::Direct => None,
         }
     }
 

@@ -83,10 +83,50 @@ Three runs side by side then took 71 s with the changes off, 5 to 13 s with them
 - **Later floors made the summaries for a returning node larger** than a script allows. Their burst fell from 1,024 records to 896.
 - **A repair never ended** once the timing had shifted. That was [a known fault](two-parts.md): the newcomer turned to the other source after an outrun copy. It now returns to the first.
 
+## Reads behind a frozen delegate
+
+At first a read of one cell ended no delegation. Behind a delegate that had just frozen, it waited until that was found quiet, for up to 90 ms.
+The third replica could not end one even for a writer, since it lacks the decision. It relied on the seconder, which sees no queue once it has applied the attempt.
+
+| option | verdict |
+|---|---|
+| A shorter patience, after which the read goes by consensus | Not built. It is one more timer, and does nothing for the third replica's writers. |
+| Tell the third replica at once | Not built. Every transfer would pay letters for the few that are read. |
+| The third replica sends the usual `Ask` | Not built. Chases send it too, and it leaves no trace if it comes before the decision. |
+| **Whatever waits ends the delegation, or says `Awaited` to the fellows, which can** | Chosen. It is the writers' rule, and costs nothing while nobody waits. The rig still takes 9.5 letters, with a p99 of 3.65 ms. |
+
+A read does so only once a quorum has echoed, since a live delegate's echo brings the ruling. If the other fellow's echo is the first, a healthy delegation is ended for nothing.
+
+With all nodes healthy, a read of a key that has just been written takes this long in the simulator. Each figure is the median of 21, in ms, at the delegate, the seconder and the third replica.
+
+| the write | the read follows its answer by | `8a234b3a` | now |
+|---|--:|---|---|
+| exact, across ranges | 0 | 0.33, 0.34, 0.36 | 0.39, 0.56, 0.65 |
+| | 5 ms | 0.36, 0.34, 0.35 | 0.34, 0.42, 0.39 |
+| exact, in one range | 0 | 0.35, 0.38, 0.37 | 0.37, 0.36, 0.40 |
+| quiet adds, across ranges | 0 | 0.38, 0.39, 0.38 | **1.01, 1.07, 1.00** |
+| | 5 ms | 0.36, 0.34, 0.35 | 0.34, **1.06, 1.01** |
+| | 20 ms | 0.40, 0.36, 0.40 | 0.36, 0.35, 0.35 |
+| quiet adds, in one range | 0 | 0.35, 0.98, 0.96 | 0.37, 0.36, 1.02 |
+| | 5 ms | 0.36, 0.33, 0.37 | 0.32, 0.35, **1.01** |
+
+None took over 1.3 ms. Those of 1 ms go by consensus, since Q5 turns a read down while an add is unapplied. That now lasts for up to 15 ms at a replica that is told late.
+
+## The other range's lag
+
+Replicas no longer hear from an attempt's other range. So they recovered the attempt of a silent coordinator after 45 ms, where that range's lag would have excused it.
+
+| option | verdict |
+|---|---|
+| Probe the other range before recovering | Not built. It sends letters to those who lag, and needs a timer to tell a late echo from none. |
+| The coordinator passes on each node's lag, to be kept with the link | Not built. Such word would go round in circles, and outlast the lag for other attempts. |
+| **The coordinator sends the slowest quorum's lag with the share** | Chosen. It takes no letter, nothing at all while nobody lags, and ends with the attempt. |
+
+A coordinator that has not heard from a range in two seconds knows of no lag there. That a single node of the other range is crowded is not passed on either, but that never excused a silent coordinator.
+
 ## What it costs
 
-- Replicas do not know that an attempt's other range lags. So they recover the attempt of a silent coordinator after 45 ms, where that lag would have excused it. The script of that excuse runs without delegates.
-- Until it is answered, a delegated attempt depends on its coordinator, and for 15 ms more on its delegates. A writer that meets it frees it within a few round trips.
-  A read of one cell does not. Behind a delegate that has just frozen, it waits until that is found quiet, which a script bounds by 90 ms.
+- Until it is answered, a delegated attempt depends on its coordinator, and for 15 ms more on its delegates. A writer or a read that meets it frees it within a few round trips.
+  A writer at the third replica names only the first attempt in its way. If the seconder has applied several that the frozen delegate never passed on to the third, the rest wait until it is found quiet.
 - A transfer across ranges may take 230 ms to be finished, and floors come some 50 ms later.
 - Scripts that single out parts and words of the direct exchange run without delegates, since that exchange still serves every attempt that queues.

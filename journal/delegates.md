@@ -87,6 +87,7 @@ Three runs side by side then took 71 s with the changes off, 5 to 13 s with them
 
 At first a read of one cell ended no delegation. Behind a delegate that had just frozen, it waited until that was found quiet, for up to 90 ms.
 The third replica could not end one even for a writer, since it lacks the decision. It relied on the seconder, which sees no queue once it has applied the attempt.
+Without the change, the scripts show a read waiting 39 ms and a writer 58. Both now wait under 8.
 
 | option | verdict |
 |---|---|
@@ -121,6 +122,8 @@ Replicas no longer hear from an attempt's other range. So they recovered the att
 | Probe the other range before recovering | Not built. It sends letters to those who lag, and needs a timer to tell a late echo from none. |
 | The coordinator passes on each node's lag, to be kept with the link | Not built. Such word would go round in circles, and outlast the lag for other attempts. |
 | **The coordinator sends the slowest quorum's lag with the share** | Chosen. It takes no letter, nothing at all while nobody lags, and ends with the attempt. |
+
+I took the old script of this excuse, run with delegates, for the proof. But it passed with the report withheld too, so a new one has only the coordinator hear of the lag.
 
 A coordinator that has not heard from a range in two seconds knows of no lag there. That a single node of the other range is crowded is not passed on either, but that never excused a silent coordinator.
 

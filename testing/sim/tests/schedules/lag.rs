@@ -21,6 +21,24 @@ fn abandon(mut cluster: Script, lagging: &[u32], lag: Duration) -> Script {
         cluster.run_for(ms(20));
         cluster.commit(COORDINATOR, &["k0", "k1"]);
     }
+    go_silent(cluster)
+}
+
+/// The second range lags, and only the coordinator has heard from it since.
+fn abandoned_by_the_only_witness(lag: Duration) -> Script {
+    let mut plan = plan(&RANGES);
+    plan.timing.request = ms(10_000);
+    let mut cluster = Script::with(plan);
+    cluster.run_for(FORGETTING);
+    (4..=6).for_each(|machine| cluster.report_wait(machine, lag));
+    for _ in 0..4 {
+        cluster.run_for(ms(20));
+        cluster.commit(COORDINATOR, &["k1"]);
+    }
+    go_silent(cluster)
+}
+
+fn go_silent(mut cluster: Script) -> Script {
     cluster.run_for(ms(5));
     cluster.discard(|parcel| parcel.to.0 == COORDINATOR);
     cluster.append(COORDINATOR, &["k0", "k1"]);
@@ -49,14 +67,30 @@ fn prompt_replicas_leave_an_attempt_alone_while_its_other_range_lags() {
 }
 
 #[test]
+fn replicas_learn_from_the_coordinator_that_the_other_range_lags() {
+    let mut cluster = abandoned_by_the_only_witness(LAG);
+    cluster.append(1, &["k0"]);
+    cluster.run_for(LAG * 15);
+    assert_eq!(cluster.count(Event::RecoveryStarted), 0);
+    assert!(wait_behind_it(cluster) < ms(200));
+}
+
+/// The second range freezes, so that it neither speaks for itself nor recovers the attempt.
+#[test]
 fn a_lag_that_the_coordinator_has_reported_lapses() {
-    assert!((ms(1500)..ms(2500)).contains(&wait_behind_it(abandoned(&[4, 5, 6], ms(3_600_000)))));
+    let mut cluster = abandoned_by_the_only_witness(ms(3_600_000));
+    (4..=6).for_each(|machine| cluster.pause(machine, FORGETTING));
+    cluster.run_for(ms(1900));
+    assert_eq!(cluster.count(Event::RecoveryStarted), 0);
+    cluster.run_for(ms(500));
+    assert!(cluster.count(Event::RecoveryStarted) > 0);
+    cluster.finish();
 }
 
 /// The replicas of a read over both ranges write to each other.
 #[test]
 fn a_lag_that_the_coordinator_has_reported_ends_when_its_range_says_so() {
-    let mut cluster = abandoned(&[4, 5, 6], ms(3_600_000));
+    let mut cluster = abandoned_by_the_only_witness(ms(3_600_000));
     (4..=6).for_each(|machine| cluster.report_wait(machine, Duration::ZERO));
     cluster.get(4, &["k0.other", "k1.other"]);
     assert!(wait_behind_it(cluster) < ms(100));

@@ -174,7 +174,7 @@ fn heavy_attempts_of_all_lanes_take_turns_at_the_room_of_their_node() {
     calls.into_iter().for_each(|call| assert!(cluster.await_reply(call).is_ok()));
 }
 
-/// `L-late-discount`. The delegate is 5, and three of five are a quorum. It reads the word of 4 and of its restart in one turn.
+/// `L-late-discount`. The delegate is 5, and three of five are a quorum. It reads the word of 4, and of its restart, in one turn.
 #[test]
 fn a_queued_word_is_taken_back_when_its_sender_has_restarted() {
     for restarts in [false, true] {
@@ -186,15 +186,19 @@ fn a_queued_word_is_taken_back_when_its_sender_has_restarted() {
         let word = cluster.hold_messages(|parcel, message| parcel.from.0 == 4 && is_applied(message));
         let (_, last) =
             write_until(&mut cluster, |parcel, message| parcel.from.0 == 6 && is_applied(message));
-        cluster.run_for(ms(100));
-        cluster.pause(5, ms(50));
+        cluster.run_for(ms(20));
+        assert!(!cluster.held(word).is_empty());
+        cluster.pause(5, ms(130));
         cluster.lift(word);
         cluster.run_for(ms(1));
         if restarts {
             cluster.crash(4);
             cluster.start(4);
         }
-        cluster.run_for(ms(60));
+        cluster.run_for(ms(100));
+        // The new boot's own letters wait for an answer, so the news comes with the probe of this read.
+        cluster.get(2, &["k1.other"]);
+        cluster.run_for(ms(40));
         cluster.lift(last);
         cluster.run_for(ms(100));
         assert_eq!(covered.get(), usize::from(!restarts));

@@ -988,3 +988,11 @@ Each script now fails with its mutant, and passes without it.
 - **The two pinned seeds** had lost their faults before, and have scripts.
 - The tests of the decoder, of S3's errors, of the Go client and the Python driver, the openings in `reprieves.rs`, `quarantine.rs`, `false_alarms.rs` and `forks.rs`, and the count of wasted attempts keep their assertions.
   The fuzzer's contract now allows an id on a read with a premise, as the API does. A repair may have only one copy outrun, and the flooded key must now commit.
+
+## Two checks that were replaced beside the backup
+
+- **The simulator's excuses for a gap** (`world/cuts/gaps.rs`). The check now says what the promise says: nothing that befalls one of three replicas leaves a gap.
+  It is stricter than before for halts, other keys and single copies. It is looser where two replicas lost their logs, since it does not ask whether the third
+  could have filled the gap. Nothing promises that, so the change stands, but such a miss would go unseen.
+- **The promise check's crowd of writers** sent 300 through all nodes, two of which have room for 48. The contract lets a full line refuse, so the trial was wrong.
+  It now sends 500 through the other nodes with the same assertion, which is as strict.

@@ -27,6 +27,9 @@ use crate::report::{Event, Limit};
 const STALLS_DIVISOR: usize = 32;
 /// All lines together hold this share of the node's limits on requests.
 const LINES_DIVISOR: usize = 2;
+/// A request with more waits for room in only one of them. A line that stands gives each request only a chance, so it would
+/// hardly ever get through them all.
+const FEW_RANGES: usize = 3;
 /// The weight of one answer in a gate's mean.
 const MEAN_DIVISOR: u32 = 8;
 
@@ -101,6 +104,10 @@ impl Gates {
         let Some(gate) = self.first_shut(context, request, timeout, &[]) else { return false };
         context.count(Event::Waited);
         self.make_room(context);
+        // It meets the worst of many lines, so it takes turns with the crowd there, as if it had named a timeout.
+        let takes_turns =
+            self.all[gate].is_for_range() && !self.all[gate].is_stuck(context) && is_wide(context, request);
+        let timeout = timeout.or(takes_turns.then(|| context.timing.wide_line_patience()));
         let requests = Waiter { ticket, request: request.clone(), passed: GateIds::new() };
         self.line_up(
             gate,
@@ -164,7 +171,16 @@ impl Gates {
         timeout: Option<Duration>,
         passed: &[GateId],
     ) -> Option<GateId> {
-        let shut = self.find(context, request).into_iter().filter(|&id| self.all[id].holds(context, timeout));
+        let has_had_its_turn = passed.iter().any(|&id| self.all.get(id).is_some_and(Gate::is_for_range))
+            && is_wide(context, request);
+        let holds = |gate: &Gate| {
+            if has_had_its_turn && gate.is_for_range() {
+                gate.is_stuck(context)
+            } else {
+                gate.holds(context, timeout)
+            }
+        };
+        let shut = self.find(context, request).into_iter().filter(|&id| holds(&self.all[id]));
         let first = shut.filter(|id| !passed.contains(id)).max_by_key(|&id| self.all[id].suspicion());
         first.filter(|_| !places(context, request).any(|place| place.lacks_quorum(context)))
     }
@@ -362,6 +378,10 @@ impl Gates {
 }
 
 impl Gate {
+    fn is_for_range(&self) -> bool {
+        matches!(self.place, Place::Range(_))
+    }
+
     fn has_room(&self, context: &Context) -> bool {
         self.window.room() > 0 && !self.is_stuck(context)
     }
@@ -392,6 +412,10 @@ impl Gate {
     fn forecast(&self) -> Duration {
         if self.window.under_way() == 0 { Duration::ZERO } else { self.service_time * 3 / 4 }
     }
+}
+
+fn is_wide(context: &Context, request: &Body) -> bool {
+    places(context, request).filter(|place| matches!(place, PlaceView::Range(_))).count() > FEW_RANGES
 }
 
 fn stalls_max(context: &Context) -> usize {

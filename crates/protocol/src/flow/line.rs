@@ -23,6 +23,9 @@ const RESERVE_DIVISOR: u32 = 8;
 const SERVICE_MARGIN: u32 = 2;
 /// A class stands once its oldest has waited this long, and for as long after it has refused a request.
 const STANDING_WAIT: Duration = Duration::from_millis(250);
+/// For as long after a refusal, requests without a timeout wait no longer than this. Newer ones go first, so their turn
+/// would hardly come, and meanwhile they would keep the places that their connections have for answers.
+const STANDING_PATIENCE: Duration = Duration::from_millis(40);
 
 /// One or more requests that begin, or are refused, together.
 pub struct Waiting<T> {
@@ -108,7 +111,9 @@ impl<T> Line<T> {
 
     /// Moves all that would be answered too late to `late`, wherever they stand.
     pub fn sweep(&mut self, now: Instant, service_time: Duration, late: &mut Vec<Waiting<T>>) {
-        let is_late = |waiting: &Waiting<T>| waiting.is_late(now, service_time, self.patience);
+        let has_refused = now < self.classes[0].stands_until;
+        let patience = if has_refused { self.patience.min(STANDING_PATIENCE) } else { self.patience };
+        let is_late = |waiting: &Waiting<T>| waiting.is_late(now, service_time, patience);
         for class in self.classes.iter_mut().filter(|class| class.waiting.iter().any(is_late)) {
             for _ in 0..class.waiting.len() {
                 let next = class.take(VecDeque::pop_front).expect("it is counted");

@@ -213,3 +213,24 @@ fn requests_for_a_mute_range_wait_for_its_return_and_hold_up_no_other() {
     all_commit(&mut cluster, &calls);
     cluster.finish();
 }
+
+/// Each range lags, and gets several times the writes that its window lets through. No request names a timeout.
+#[test]
+fn a_read_of_many_crowded_ranges_does_not_need_luck_at_each() {
+    let mut cluster = Script::traced(unbundled(plan(&[&[1, 2, 3][..]; 8])), Trace::default());
+    for machine in 1..=3 {
+        cluster.delay(machine, ms(100));
+        cluster.report_wait(machine, ms(100));
+    }
+    let (mut rng, mut reads) = (fastrand::Rng::with_seed(0), vec![]);
+    for number in 0..8000 {
+        cluster.run_for(ms(1) / 2);
+        cluster.append(COORDINATOR, &[&format!("k{}.{number}", rng.u8(..8))]);
+        if number >= 3000 && number % 50 == 0 {
+            reads.push(cluster.get(COORDINATOR, &["k0", "k1", "k2", "k3", "k4", "k5", "k6", "k7"]));
+        }
+    }
+    assert!(waiting(&cluster, Limit::Range) > 20);
+    let answered = reads.iter().filter(|&&call| cluster.await_reply(call).is_ok()).count();
+    assert!(answered >= 8, "only {answered} reads of 100 were answered");
+}

@@ -51,6 +51,17 @@ fn a_request_without_a_timeout_does_not_wait_without_end() {
 }
 
 #[test]
+fn after_a_refusal_only_requests_with_a_timeout_wait_long() {
+    let mut intake = intake([(0, None), (1, Some(10_000)), (490, None)]);
+    assert_eq!(
+        [500, 520, 530].map(|now| turn(&mut intake, now, FULL)[1].clone()),
+        [vec![0], vec![], vec![490]]
+    );
+    assert!(intake.push(request(780, None)).is_empty());
+    assert_eq!(turn(&mut intake, 1200, FULL), [vec![], vec![]]);
+}
+
+#[test]
 fn requests_outwait_a_stall_and_begin_in_order_if_it_was_short() {
     for (stall, order) in [(200, vec![0, 1, 2]), (5000, vec![2, 1, 0])] {
         let mut intake = intake([(0, Some(10_000)), (1, Some(6000)), (2, Some(20_000))]);

@@ -996,3 +996,14 @@ Each script now fails with its mutant, and passes without it.
   could have filled the gap. Nothing promises that, so the change stands, but such a miss would go unseen.
 - **The promise check's crowd of writers** sent 300 through all nodes, two of which have room for 48. The contract lets a full line refuse, so the trial was wrong.
   It now sends 500 through the other nodes with the same assertion, which is as strict.
+
+## The changes of `606b350b`, and three more commits
+
+A third person, who wrote none of them, read these four commits. Nothing was run for these verdicts.
+
+| commit | verdict |
+|---|---|
+| `606b350b` | **Stricter, but for two scripts that are as strict about their rules.** The first of `BOTH_WAYS` is each old script with its old plan, the wait of 30 s stays beside the new one, and four scripts gain an assertion. `H8` gains a lost packet, and keeps its demands. `an_outcome_is_kept_for_a_resend…` and `a_replica_that_was_paused…` keep their assertions, but are now played *only* without delegates or bundles, and no longer as Tessera ships |
+| `4593396e` | **As strict, or stricter.** Three stories keep their limits and get their delegates back, so they no longer cover the direct exchange. The queue of quiet adds keeps both cases and gains a third |
+| `f95e8ed7` | **Stricter** in both bounds. **Looser** for three mutants, which had to fail two scripts and now must fail one, as is said above. No script asserts less |
+| `1e7dd151` | **Stricter.** The old script became a function with the same steps and demands. `W2-borne-out` still turns the whole rule off, and its name matches only the old script |

@@ -63,6 +63,7 @@ A replica now fences past the start of its own log (`C2-start-unfenced`), and th
 and only a question has the idle ranges fenced that far. So the command asks again every five seconds.
 
 Without the excuse, 1 of 900 seeds still failed. The logs' budget had left a gap up to the very cut, which no replica knows, so nothing followed it. A question now has the ranges fenced just past its cut.
+Both remedies were removed once [ticks followed the timestamps](ticks.md).
 
 *Can one lost disk leave a gap?* None was found. A script loses each of a move's four disks at each of 16 moments, under load, with no backlog and the archive away.
 *Can a gap open with no disk lost?* Yes. A stuck attempt holds the marks, and each copy or patch ends a log at its last mark. If all three replicas take one meanwhile, the gap stays. A script shows it, and two are harmless.

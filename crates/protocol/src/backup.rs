@@ -100,6 +100,8 @@ pub struct Duty {
     pub resolved: Timestamp,
     /// The latest times without a gap that the node knows to be archived. Only running holders remember that.
     pub archived: Option<Range<Timestamp>>,
+    /// The cluster's time, by which the ages of the others are measured.
+    pub now: Timestamp,
 }
 
 #[derive(Default)]
@@ -129,8 +131,11 @@ impl Backup {
     /// A node that `serves` has no cause to doubt its disk or its map.
     pub fn on_timer(&mut self, context: &mut Context, replicas: &mut Replicas, serves: bool) {
         self.inquiries.on_timer(context);
-        if self.ticks.is_due(context) && serves && self.ticks.fence_some(context, replicas) {
-            self.shipping.give_order(context, replicas);
+        if self.ticks.is_due(context) && serves {
+            ticks::follow_timestamps(context, replicas);
+            if self.ticks.fence_some(context, replicas) {
+                self.shipping.give_order(context, replicas);
+            }
         }
         self.ticks.keep_going(context);
     }

@@ -11,7 +11,7 @@ use tessera_archive::Archive;
 use tessera_model::{RangeId, Timestamp};
 use tessera_protocol::backup::Duty;
 
-use super::known::{Moment, between, now};
+use super::known::{Moment, between};
 use super::{Job, Link, ShippingError, parts};
 use crate::Meter;
 
@@ -51,11 +51,14 @@ fn note_gaps(link: &Link, duties: &[Duty], ends: &mut BTreeMap<RangeId, Timestam
 }
 
 fn round(link: &Link, archive: &Archive, duties: &[Duty]) -> Result<(), ShippingError> {
+    let (Some(Duty { now, .. }), began) = (duties.first(), Instant::now()) else { return Ok(()) };
+    let moment =
+        || Moment { time: *now + began.elapsed(), shipped_bytes: link.meters.get(Meter::ArchivedSliceBytes) };
     let forgotten = link.known.lock().forgotten();
-    let learn = |part, reaches| link.known.lock().learn(forgotten, part, reaches, moment(link));
+    let learn = |part, reaches| link.known.lock().learn(forgotten, part, reaches, moment());
     let start_of = |duty: &Duty| duty.archived.clone().unwrap_or_default().start;
 
-    let unasked = due(link, duties).into_iter().filter(|(_, is_asked)| !is_asked);
+    let unasked = due(link, duties, moment()).into_iter().filter(|(_, is_asked)| !is_asked);
     let sought: Vec<_> = unasked.map(|(duty, _)| (duty.span.clone(), start_of(duty))).collect();
     if !sought.is_empty() {
         for part in archive.newest_parts(&sought)? {
@@ -64,7 +67,7 @@ fn round(link: &Link, archive: &Archive, duties: &[Duty]) -> Result<(), Shipping
             learn(part, *reaches);
         }
     }
-    for (duty, is_asked) in due(link, duties) {
+    for (duty, is_asked) in due(link, duties, moment()) {
         let is_still_ours =
             || link.duties().into_iter().flatten().any(|it| it.span == duty.span && (is_asked || it.ships));
         parts::write_base(link, archive, &duty.span, is_still_ours, |part| learn(part, Timestamp(0)))?;
@@ -72,17 +75,13 @@ fn round(link: &Link, archive: &Archive, duties: &[Duty]) -> Result<(), Shipping
     Ok(())
 }
 
-fn moment(link: &Link) -> Moment {
-    Moment { time: now(), shipped_bytes: link.meters.get(Meter::ArchivedSliceBytes) }
-}
-
 /// Those that need a base by what the node knows, and whether it was asked for each.
 ///
 /// An object has slices of all that its node ships, and stays for as long as any of those ranges needs it. So the slices of
 /// all are weighed against the bases of all, or an idle range would keep those of the busy ones for ever.
-fn due<'a>(link: &Link, duties: &'a [Duty]) -> Vec<(&'a Duty, bool)> {
+fn due<'a>(link: &Link, duties: &'a [Duty], now: Moment) -> Vec<(&'a Duty, bool)> {
     let bytes_min = link.map.lock().settings().copy_bytes_per_second.saturating_mul(SLICE_SECONDS_MIN);
-    let (mut known, now) = (link.known.lock(), moment(link));
+    let mut known = link.known.lock();
     let shipped = duties.iter().filter(|duty| duty.ships);
     let base_bytes: u64 = shipped.filter_map(|duty| known.base(duty)).map(|base| base.bytes).sum();
     let can_read = |duty: &&Duty| duty.archived.as_ref().is_some_and(|times| times.start <= duty.resolved);

@@ -1,7 +1,7 @@
 //! What a node knows of the newest bases of its ranges, and which it has been asked to write.
 
 use std::ops::Range;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use rangemap::RangeMap;
 use tessera_archive::{FoundPart, cells_of};
@@ -13,7 +13,7 @@ const GUESS_MAX: f64 = 8.0;
 
 pub struct SpanStatus {
     pub duty: Duty,
-    /// How old the newest archived time is, by this node's clock.
+    /// How old the newest archived time is, by the cluster's time.
     pub lag: Duration,
     pub base: Option<Base>,
 }
@@ -46,16 +46,12 @@ struct Part {
 }
 
 pub(super) struct Known {
-    began: Timestamp,
+    began: Instant,
     parts: RangeMap<Cell, Part>,
     /// How often those were forgotten.
     forgotten: u64,
     /// The earliest start of a base that was asked for.
     asked: RangeMap<Key, Timestamp>,
-}
-
-pub(super) fn now() -> Timestamp {
-    Timestamp(0) + UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
 pub(super) fn between(earlier: Timestamp, later: Timestamp) -> Duration {
@@ -77,11 +73,11 @@ impl Base {
 
 impl Known {
     pub fn new() -> Self {
-        Self { began: now(), parts: RangeMap::new(), forgotten: 0, asked: RangeMap::new() }
+        Self { began: Instant::now(), parts: RangeMap::new(), forgotten: 0, asked: RangeMap::new() }
     }
 
     pub fn status(&self, duty: &Duty) -> SpanStatus {
-        let lag = between(duty.archived.as_ref().map_or(self.began, |times| times.end), now());
+        let lag = duty.archived.as_ref().map_or(self.began.elapsed(), |times| between(times.end, duty.now));
         SpanStatus { duty: duty.clone(), lag, base: self.base(duty) }
     }
 
@@ -150,6 +146,22 @@ mod tests {
     }
 
     #[test]
+    fn the_lag_goes_by_the_clusters_time_whatever_the_nodes_clock_says() {
+        for end in [Timestamp(1), Timestamp(u64::MAX / 4)] {
+            let (lag, archived) = (Duration::from_secs(7), Some(Timestamp(0)..end));
+            let duty = Duty {
+                range: RangeId(1),
+                span: Span::data(),
+                ships: true,
+                resolved: end,
+                archived,
+                now: end + lag,
+            };
+            assert_eq!(Known::new().status(&duty).lag, lag);
+        }
+    }
+
+    #[test]
     fn a_base_counts_once_it_is_whole_and_while_the_slices_continue_it() {
         let duty = |start| Duty {
             range: RangeId(1),
@@ -157,6 +169,7 @@ mod tests {
             ships: true,
             resolved: Timestamp(99),
             archived: Some(Timestamp(start)..Timestamp(90)),
+            now: Timestamp(100),
         };
         let part = |kind: usize, from| FoundPart {
             cells: cells_of(&Span::data())[kind].clone(),

@@ -31,6 +31,7 @@ impl Inquiries {
     }
 
     pub fn on_answer(&mut self, context: &mut Context, nonce: u64, span: &Span, time: Timestamp) {
+        context.clock.observe(time);
         let Some(place) = self.0.iter().position(|one| one.nonce == nonce && !span.is_empty()) else {
             return;
         };

@@ -127,6 +127,7 @@ impl Shipping {
             ships: self.ships(context, replicas, &range),
             resolved: replicas.get(range.id).resolved(context).unwrap_or_default(),
             archived: self.archived.latest(&range.span),
+            now: context.clock.common_time().unwrap_or(context.clock.time()),
         };
         context.map.archive().map_or(vec![], |_| held(context).into_iter().map(duty).collect())
     }

@@ -2,10 +2,15 @@
 //!
 //! Each holder fences its ranges at the last whole tick that is as old as a busy range's attempts are when they are fenced. All come
 //! to the same bound, so none is elected. A fence is for ever, so it goes by the median of the clocks, and never by the node's own.
+//!
+//! After most clocks were set back, timestamps lead them for long, and ticks go by those. A node learns of that from its replicas,
+//! or else from any peer, since the holders of an idle range may have seen no such timestamp (`journal/ticks.md`).
 
-use tessera_model::{Instant, Timestamp};
+use tessera_model::{Instant, Span, Timestamp};
 
+use super::held;
 use crate::context::{Context, Timer};
+use crate::message::Message;
 use crate::replica::Replicas;
 
 /// So many ranges are fenced in one turn, so that no transaction waits behind all of a node's.
@@ -14,21 +19,22 @@ const FENCES_MAX: usize = 8;
 #[derive(Default)]
 pub(crate) struct Ticks {
     due_at: Option<Instant>,
-    /// Someone waits for the cut just before this time, which the clocks will not reach soon.
+    /// Someone waits for the cut at this time, which the clocks will not reach soon.
     wanted: Option<Timestamp>,
 }
 
 impl Ticks {
-    /// The fences go past the cut, since it may lie at the end of a gap, which only a later slice ends.
     pub fn want(&mut self, cut: Option<Timestamp>) {
-        self.wanted = self.wanted.max(cut.map(Timestamp::next));
+        self.wanted = self.wanted.max(cut);
     }
 
     /// Sets the timer for the next of the few steps into which a tick is divided.
     pub(super) fn keep_going(&mut self, context: &mut Context) {
         if let Some(archive) = context.map.archive().filter(|_| self.due_at.is_none()) {
-            let (step, time) =
-                (archive.destination.tick.min(context.timing.fence), ripe_time(context).unwrap_or_default());
+            let step = archive.destination.tick.min(context.timing.fence);
+            // Timestamps that lead run slower than the timer, so the steps always go by the clocks.
+            let time =
+                context.clock.report().map_or(Timestamp(0), |clocks| clocks.median - context.timing.fence);
             self.wake(context, Instant(context.now().0 + (time.round_down(step) + step).0 - time.0));
         }
     }
@@ -56,5 +62,27 @@ impl Ticks {
 
 /// Attempts that began before this have nearly all had their votes.
 fn ripe_time(context: &Context) -> Option<Timestamp> {
-    Some(context.clock.report()?.median - context.timing.fence)
+    Some(context.clock.common_time()? - context.timing.fence)
+}
+
+/// Only times that have passed are observed and passed on, and none is rounded up, so this drags no time ahead.
+pub(super) fn follow_timestamps(context: &mut Context, replicas: &Replicas) {
+    let knew = context.clock.timestamps_lead();
+    for replica in held(context).iter().filter_map(|range| replicas.find(range.id)) {
+        context.clock.observe(replica.unwritten());
+    }
+    if !context.clock.timestamps_lead() {
+        return;
+    }
+    let members = context.map.members().map(|member| member.id);
+    let mut peers = Vec::from_iter(members.filter(|&node| node != context.me && context.map.may_speak(node)));
+    // A node that has just found out tells all before it fences, since an attempt below a floor may end as unknown.
+    if knew {
+        peers = Vec::from_iter(context.random.choice(peers));
+    }
+    for peer in peers {
+        // It speaks for no keys, and so answers no question.
+        let (no_keys, time) = (Span::from(Span::data().start..Span::data().start), context.clock.time());
+        context.send(peer, Message::Now(0, Box::new(no_keys), time));
+    }
 }

@@ -65,13 +65,9 @@ pub async fn wait_until_restorable(cluster: &mut Cluster, new_base: bool) -> Res
             shown_at = Instant::now();
             match unbased.len() {
                 0 => note(format_args!("waiting for the writes of range {}", until.1)),
-                left => note(format_args!("waiting for {left} bases, of ranges {}", some_of(&unbased))),
+                left => note(format_args!("waiting for {left} bases, of ranges {}", some_of(unbased))),
             }
             ArchiveHealth::of(&cluster.map, reports.values()).iter().filter_map(failures).for_each(note);
-            // While timestamps are ahead of the clocks, only a question has idle ranges resolved up to the end of a base.
-            if unbased.is_empty() {
-                ask_now(cluster, since).await?;
-            }
         }
         tokio::time::sleep(ASKED_EVERY + began.elapsed().min(SHOWN_EVERY)).await;
         refresh(cluster, since, reports.values().map(|report| report.epoch).max()).await?;

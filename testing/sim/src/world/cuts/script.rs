@@ -78,6 +78,11 @@ impl Script {
         self.world.process(MachineId(machine)).drive.log.bytes()
     }
 
+    /// The highest timestamp that a client has been told of.
+    pub fn latest_answered(&self) -> Timestamp {
+        self.world.latest_answered()
+    }
+
     /// What a true clock says.
     pub fn true_time(&self) -> Timestamp {
         crate::time::WALL_ORIGIN + self.world.now

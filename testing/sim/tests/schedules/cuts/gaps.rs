@@ -22,7 +22,7 @@ fn reach_a_cut(cluster: &mut Script) {
     assert!(Some(cut) <= cluster.archived_until());
 }
 
-/// `C2-start-unfenced`. The last write's generation is retired, and no tick reaches that write in a later one.
+/// The last write's generation is retired, and no tick reaches that write in a later one.
 #[test]
 fn moves_leave_no_gap_while_timestamps_are_ahead_of_the_clocks() {
     let mut cluster = ahead_of_the_clocks(one_range());
@@ -38,6 +38,7 @@ fn moves_leave_no_gap_while_timestamps_are_ahead_of_the_clocks() {
     cluster.finish();
 }
 
+/// `C2-start-unfenced`.
 #[test]
 fn a_move_does_not_wait_for_a_long_tick() {
     let mut cluster = one_range();
@@ -94,7 +95,7 @@ fn a_gap_shows_if_every_replica_takes_a_copy_while_an_attempt_is_stuck() {
     }
 }
 
-/// `C3-fence-at-the-cut`. No replica knows that its log has lost its beginning.
+/// No replica knows that its log has lost its beginning.
 #[test]
 fn a_question_ends_a_gap_that_the_clocks_will_not_pass_for_long() {
     let mut plan = plan(&[&[1, 2, 3]]);

@@ -182,10 +182,15 @@ impl LeftSources {
     }
 }
 
-/// The holders that answer, and may have the rows.
+/// Probes the other holders, and returns those that are [`answering`].
 pub(super) fn sources(context: &mut Context, group: &Group) -> Nodes {
+    group.others(context).iter().for_each(|&node| context.suspect(node));
+    answering(context, group)
+}
+
+/// The holders that answer, and may have the rows.
+pub(super) fn answering(context: &Context, group: &Group) -> Nodes {
     let mut sources = group.others(context);
-    sources.iter().for_each(|&node| context.suspect(node));
     sources.retain(|node| !context.is_quiet(*node) && Some(*node) != group.range.newcomer());
     sources
 }

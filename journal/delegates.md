@@ -133,3 +133,5 @@ A coordinator that has not heard from a range in two seconds knows of no lag the
   A writer at the third replica names only the first attempt in its way. If the seconder has applied several that the frozen delegate never passed on to the third, the rest wait until it is found quiet.
 - A transfer across ranges may take 230 ms to be finished, and floors come some 50 ms later.
 - Scripts that single out parts and words of the direct exchange run without delegates, since that exchange still serves every attempt that queues.
+
+Delegates were later [timed alone on 32 cores](timing-each-change.md).

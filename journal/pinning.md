@@ -25,3 +25,5 @@ A node whose core is not among those it may use warns and runs unpinned. A chang
 **New threads inherit the core.** The protocol thread starts the journal's and the store's threads when they are needed. It is pinned only while it takes turns, so RocksDB's pools and the replay come before that.
 At first we wrapped the four places that started threads later. Ten minutes afterwards a merge brought a fifth, for shipping to an archive. So `node/src/threads.rs` now starts all the crate's threads, each of which first
 takes back the process's cores, and Clippy refuses any other way. The brief threads that look up a peer's name are started by `access`, and still inherit the core. They spend their time asleep.
+
+Pinning was later [timed alone on 32 cores](timing-each-change.md).

@@ -7,7 +7,7 @@ optimisation and fat LTO, and to 92 with LTO alone. So we took the first and lef
 
 - It trains on reads, on Zipf transfers beside moves and statements, on a hot merchant, and on a hot payer across ranges. The loops are closed, so that a slow machine does not train on overload.
 - A second, shorter round has TLS, since code that never ran is compiled for size. We did not measure what leaving it out would cost.
-- It does not train on failures, so recovery and catching up count as cold. **They have not been timed on this build.**
+- It does not train on failures, so recovery and catching up count as cold. Only a kill has been timed on this build.
 - The counts are made anew for each build. They take 19 MB, and each change of a function voids that function's.
 - RocksDB's C++ is not profiled, since that would need a Clang of the same version as Rust's LLVM.
 - The system's `llvm-profdata` was of LLVM 14, and Rust has 22. The script takes rustup's if it is there, then Debian's of the right version, and else asks rustup for it.
@@ -23,3 +23,5 @@ Each had 150 ranges, 100,000 accounts, its data in tmpfs, and 1,024 clients of t
 | commits/s | 9,589, 11,768, 11,118 | 11,169, 14,481, 11,680 |
 
 That is 9 to 22% less CPU. The load resembles the training, though its size and its random draws differ. The whole target took 35 minutes of CPU with RocksDB already built, and the training under a minute.
+
+The optimized build was later [timed alone on 32 cores](timing-each-change.md).

@@ -55,3 +55,5 @@ The README's benchmark on two cores gave no errors in two runs of two. Two secon
 **Still open.** Callers without timeouts that resend exact adds after 20 ms still make a storm of refusals once a move takes their keys past what they carry. At 650 a second, 48% and 41% were answered within a second before, and 88% and 33% now;
 the last run was overloaded even before its move. At 1,500, this build committed about a sixth less than the old one. A hot account in doubt with exact adds needs [a new rule of safety](bug-hot-account-in-doubt.md), and a flood of small shares a bound on memory.
 What the windows cost while nothing is crowded was not timed.
+
+Windows and lines were later [timed alone on 32 cores](timing-each-change.md).

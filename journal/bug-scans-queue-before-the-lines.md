@@ -53,3 +53,19 @@ But a script for that passed without the change too, and real tries still ended 
 **Still open.** A try still has only a chance, so the time of a trial has a long tail on a starved host.
 
 **Tests.** `a_read_of_many_crowded_ranges_does_not_need_luck_at_each`, `after_a_refusal_only_requests_with_a_timeout_wait_long` and `scans_do_not_queue_without_end_in_front_of_an_overloaded_node`.
+
+## The first timeout was too short for slow disks
+
+With that fix `slow_disks_do_not_shut_out_wide_transactions` failed. Syncs take 300 ms there, and a line keeps the expected time of an answer in hand, so
+presumably little of the 2.5 s was left for waiting. Of the narrow requests, 54 to 56% were answered in every variant. These are the wide ones, in four seeds:
+
+| variant | answered, in percent |
+|---|---|
+| 2.5 s, and none at a gate that stands still | 18, 36, 26, 21 |
+| the same, with 500 ms in place of 40 after a refusal | 18, 36, 26, 21 |
+| 2.5 s at every gate | 35, 28, 19, 35 |
+| 5 s, and none at a gate that stands still | 30, 44, 35, 35 |
+| no timeout, which starves the read of many crowded ranges | 53, 53, 50, 47 |
+| **5 s at every gate** | 57, 50, 45, 61 |
+
+The last is also one condition fewer. Its price is that such a request is refused later where a range stands still but has a quorum.

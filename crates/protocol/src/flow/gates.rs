@@ -105,8 +105,7 @@ impl Gates {
         context.count(Event::Waited);
         self.make_room(context);
         // It meets the worst of many lines, so it takes turns with the crowd there, as if it had named a timeout.
-        let takes_turns =
-            self.all[gate].is_for_range() && !self.all[gate].is_stuck(context) && is_wide(context, request);
+        let takes_turns = self.all[gate].is_for_range() && is_wide(context, request);
         let timeout = timeout.or(takes_turns.then(|| context.timing.wide_line_patience()));
         let requests = Waiter { ticket, request: request.clone(), passed: GateIds::new() };
         self.line_up(

@@ -11,6 +11,75 @@ has every run, the failed ones too. The tools share no code with `testing/`, and
 
 All runs were on one machine, on four to eight cores that they often shared with each other.
 
+## 39e70f03, and three builds just before it
+
+These builds add bundles, delegates, lines, lanes, a new decoder and the archive. Someone who wrote none of the code made the runs, on a machine of 32 cores whose load was mostly 100 to 180.
+**On 39e70f03 every promise that was tested held, at the first try.** Before it, the archive stalled after a jump of all clocks. No run lost a write or gave a wrong answer, but for two controls that had to, and no log of a full run had a panic.
+
+### What was added
+
+The check for version 8 has eleven more promises, and [its patch](promise-check-for-version-8.patch) has them too. It has gone back to the check's own trial of 46.
+
+| promise | requests or fault | judgement |
+|---|---|---|
+| 63, bundles | Batches of 2 to 80 requests on two accounts, to one node. Many rest on each other's writes, and among them are resends, other bodies and expired ids | As any request. Versions must differ. It counts as tested only if some differ in just their last field |
+| 64, delegates | For some seconds of each round, one node after another is killed, frozen, made to stutter, held to 2 Mbit/s or cut off, each for a moment | All other judgements, and progress meanwhile. The nodes' counters show that attempts were delegated, and called off |
+| 65, lines | After each round, 500 writers of one key come at once, with a minute's timeout | All are answered, and none is refused in the first 30 s |
+| 66, encodings | One request in eight has shuffled, unknown, repeated or split fields and padded numbers. Some requests of a batch are malformed | As any request. A resend has another encoding than its original |
+| 67, verified writes | A wrong row, and then payments within its range | As 60 |
+| 68, added replicas | A wrong row that nothing has used, and then five replicas in place of three | `tessera check` blames one at most. Then as 60 |
+| 69, `backup now` | It runs among the faults, now and then with `--base`, and after each round | No commit that was answered before it is at or above its time. An export at that time works at once |
+| 70, exports | Of some keys at each such time. At the end, of all keys at the newest time, at one commit's timestamp, and 1 ns after another's | Every row and version is the model's |
+| 71, the feed | One consumer follows it throughout, and is killed and resumed every 2 to 25 s | Each verdict is there once, in order, with the model's values. A declined transaction must fail at just its version, which also makes 57 exact |
+| 72, no gap | All the faults, and an archive that is read-only for up to 15 s | `backup verify` finds one window and no problem |
+| 73, the archive keeps up | After each round, with one range idle | The feed passes the commit that was last answered within a minute, with no `backup now`. If that answer is a replay, the round shows little |
+
+Not played were a restore, for which there is no command, S3, `prune`, `stop`, `import`, the feed's `--prefix` and `--part`, the Go and Java clients, and TLS. Links could be throttled but not delayed, since this kernel has no `netem`.
+The long form, the power cuts and the short runs were not made.
+
+### The runs
+
+The check's own rate is 400, and the check for version 8 adds over half again to the rate that is given. Its runs had lower rates, so that the nodes would have CPU to spare.
+
+| build | run | cores | seed | calls | faults | words of an operator | verdict |
+|---|---|--:|---|--:|--:|--:|---|
+| 3e32d2cb | promises 1 to 62, with three replicas, for 5 minutes at 400 | 4 | 728073045 | 678,431 | 61 | 1 | Held. |
+| 5e233c81 | promises 1 to 72, with three and five replicas, for 6 minutes at 200 | 8 | 579352955 | 926,051 | 100 | 2 | **65 broken** ten times, and **the feed stalled**, which no trial judged yet. |
+| e19be88c | all, with the upgrade and three replicas, for 6 minutes at 200 | 4 | 563813747 | 401,176 | 74 | 2 | Held. 67 did not come up. |
+| e19be88c | all, with three lanes and three replicas, for 7 minutes at 120 | 4 | 445849629 | 323,049 | 104 | 3 | Held. |
+| 39e70f03 | the check, unchanged | 6 | 456988180 | 897,749 | 172 | 8 | All 44 promises that it tests held, 40 and 46 among them. |
+| 39e70f03 | all, with three replicas, for 8 minutes at 200 | 6, shared with the next | 2887376 | 529,205 | 86 | 3 | All 64 held. It had 41 exports, 195,127 transactions in the feed, six wrong rows, and a jump of all clocks by 48 hours. |
+| 39e70f03 | all, with the upgrade and five replicas, for 8 minutes at 200 | | 126894583 | 556,743 | 69 | 3 | All 61 that came up held. 16, 38 and 68 did not come up. |
+| 39e70f03 | the calm run that had broken 73, with its seed | the same 6 | 370345898 | 15,525 | 12 | 0 | Held. The feed was a second behind at most. |
+
+The nodes of 39e70f03 had three lanes each. Its first two runs ended with the rollback and the nearly full disk, whose calls are not counted here. The operator's words followed power cuts, and were not compared with the faults one by one.
+
+In the calm run, 523 of 2,538 delegations were called off, against 14 of 2,206 on 5e233c81. Probably that is because a read now ends a delegation, and this load reads its busy keys often. Its cost was not measured.
+
+### What was broken
+
+| promise | what happened | cause |
+|---|---|---|
+| 73, at 5e233c81 | All clocks were 48 hours ahead for one round. From then on the feed waited for an idle range, in a whole cluster. In a calm run with seed 370345898 and a jump of 20 minutes, it had not passed a commit a minute later, while `tessera status` said that the archive was "0ms behind". | Ticks and the lag went by the clocks, but timestamps stay ahead after such a jump. So an idle range got no tick until the clocks had caught up. The runs of e19be88c drew no such jump. They now go by the timestamps while those lead. |
+| 65, nine times | Patient writers were refused at once, and each example was from a node with `--requests-max 48`. | The trial's mistake. That flag bounds the line too, and a full line may refuse. The trial had 300 writers at all nodes, and now has 500 at the others. A second reader found it as strict. |
+| 65, once | 25 of 102 patient writers on streams to the other nodes were refused within half a second. | The nodes were starved, since a control shared their cores, and half of all calls were being refused. Probably replicas refused their votes, which [the protocol](../docs/protocol.md) allows. That was not traced. |
+
+A node whose own clock was 48 hours ahead also wrote 16 bases in 5 s, since it took each for a day old. That broke no promise.
+
+### Whether the new trials can fail
+
+| control | seed | result |
+|---|---|---|
+| 3e32d2cb, which has no lines, with the first form of 65 | 193200589 | 65 broken, but that form was wrong. The rest of 63 to 72 held. |
+| 8a234b3a, from before all these changes | 820360552 | **65 and 68 broken, as they must be.** An added replica copied the wrong row, and a payment of 5,000,000 made money. 67 held by chance in its one try. |
+| 5e233c81 with `--verify-all-writes false`, and 16 objects deleted from the archive | 820695072 | **67 and 72 broken, as they must be.** Three payments were confirmed and not made, which broke 71 too. |
+| 5e233c81 after a jump of all clocks, with the first form of 73 | 756618024 | Held, so that form was too weak. It left no range idle. |
+| The same with an idle range | 370345898 | **73 broken**, as above. |
+| A short upgrade to e19be88c, recorded to be falsified | 436859974 | 37 broken: a paused node of `83d66be6` died of SIGHUP, just as the shell that had started the run ended. Later builds ignore that signal. All else held. |
+
+There are now 74 ways of falsifying a record, of which 21 are new and cover 63, 64, 66, 67 and 69 to 71. They were tried on the first and the last of those records, less the events that had failed.
+The judge caught 71 on the first and 72 on the last, and each on at least one. Four of the five misses lacked what they change, such as an upgrade. In the fifth a scan was made to deny that it had more. The judge took that for a stale read, and so named 4 and 9 in place of 25.
+
 ## 7e66778e, and two builds just before it
 
 These builds have cluster version 8. Someone who wrote none of the code made the runs, on a machine of 32 cores whose load was 100 to 140. **No run lost a write or gave a wrong answer, but for one control that had to. Three of the five full runs failed a trial, and

@@ -12,7 +12,6 @@ use std::{fmt, io, thread};
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
-use tokio::net::TcpStream;
 use tracing::{info, warn};
 
 use crate::certificate::Certificate;
@@ -77,7 +76,11 @@ impl Tls {
     }
 
     /// The handshake of the side that listens. It has no time limit of its own.
-    pub async fn accept(&self, port: Port, stream: TcpStream) -> io::Result<Secured> {
+    pub async fn accept<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        port: Port,
+        stream: S,
+    ) -> io::Result<Secured<S>> {
         let credentials = self.current();
         let stream =
             credentials.acceptors[port as usize].accept(BufReader::with_capacity(READ_BYTES, stream));

@@ -1,93 +1,129 @@
-//! A second thread for the connections to peers, for as long as the core thread cannot keep up.
+//! Decides how many threads serve the connections to peers.
 //!
 //! A node answers soonest, and with the least CPU, when one thread reads its letters, runs the turn
-//! and writes the replies. But that thread is also the node's limit, and a fifth of its work can be
-//! done elsewhere. The connections stay on the one runtime, which is run by whichever thread entered it first.
+//! and writes the replies. But that thread is also the node's limit. Connections are a fifth of its work in a
+//! small cluster, and can be several cores' worth on a hot node with hundreds of peers (journal/socket-threads.md).
 
-use std::sync::mpsc;
-use std::thread::Scope;
 use std::time::{Duration, Instant};
 
-use tokio::runtime::Runtime;
-use tokio::sync::oneshot;
+use crate::Meter;
+use crate::process::Process;
 
-use crate::threads;
-
-/// Turns grow longer as the thread nears its limit, since more gathers during each.
+/// Turns grow longer as the thread nears its limit, since more gathers during each. Lanes divide these times.
 const STRAINED_TURN: Duration = Duration::from_micros(600);
 const EASY_TURN: Duration = Duration::from_micros(300);
-/// The second thread comes quickly, and leaves slowly.
+/// Shares of a thread's time that connections take.
+const STRAINED_SHARE: f64 = 0.7;
+const EASY_SHARE: f64 = 0.45;
+/// Threads come quickly, and leave slowly.
 const STRAINED_FOR: Duration = Duration::from_millis(30);
 const EASY_FOR: Duration = Duration::from_secs(1);
 
 pub struct Offload {
-    /// Dropping it ends the thread, and the core thread takes the runtime back.
-    on_duty: Option<oneshot::Sender<()>>,
+    lanes: u32,
+    short: Load,
+    long: Load,
+}
+
+struct Load {
     since: Instant,
     turns: u32,
-    spent: Duration,
+    in_turns: Duration,
+    on_connections: Duration,
 }
 
 impl Offload {
-    pub fn new(now: Instant) -> Self {
-        Self { on_duty: None, since: now, turns: 0, spent: Duration::ZERO }
+    pub fn new(now: Instant, lanes: usize) -> Self {
+        Self { lanes: lanes as u32, short: Load::new(now), long: Load::new(now) }
     }
 
-    /// Takes note of a turn, and returns whether the thread should be called.
-    pub fn after_turn(&mut self, start: Instant, end: Instant) -> bool {
-        (self.turns, self.spent) = (self.turns + 1, self.spent + (end - start));
-        let elapsed = end - self.since;
-        if elapsed < if self.on_duty.is_some() { EASY_FOR } else { STRAINED_FOR } {
-            return false;
+    pub fn after_turn(&mut self, start: Instant, end: Instant, process: &Process) {
+        let pool = process.peers.pool();
+        let threads = pool.threads();
+        let wanted = self.wanted(start, end, threads, || pool.take_busy_time());
+        let wanted = wanted.min(process.options.resources.peer_threads);
+        if wanted != threads && pool.set_threads(wanted).is_ok() {
+            process.meters.add(Meter::Offloads, wanted.saturating_sub(threads));
         }
-        let (turn, is_busy) = (self.spent / self.turns, self.spent >= elapsed / 2);
-        *self = Self { on_duty: self.on_duty.take().filter(|_| turn > EASY_TURN), ..Self::new(end) };
-        self.on_duty.is_none() && is_busy && turn >= STRAINED_TURN
     }
 
-    /// The caller must be outside the runtime. Returns once the new thread is inside, if one is to be had.
-    pub fn call<'scope>(&mut self, scope: &'scope Scope<'scope, '_>, runtime: &'scope Runtime) {
-        let ((arrived, arrival), (on_duty, dismissal)) = (mpsc::channel::<()>(), oneshot::channel());
-        let serve = || {
-            runtime.block_on(async {
-                drop(arrived);
-                _ = dismissal.await;
-            })
-        };
-        if threads::spawn_scoped(scope, "peers", serve).is_ok() {
-            _ = arrival.recv();
-            self.on_duty = Some(on_duty);
+    fn wanted(
+        &mut self,
+        start: Instant,
+        end: Instant,
+        threads: usize,
+        on_connections: impl FnOnce() -> Duration,
+    ) -> usize {
+        let is_due = end - self.short.since >= STRAINED_FOR;
+        let on_connections = if is_due { on_connections() } else { Duration::ZERO };
+        for load in [&mut self.short, &mut self.long] {
+            load.turns += 1;
+            load.in_turns += end - start;
+            load.on_connections += on_connections;
         }
+        if is_due && self.short.restart(end).needs_more_than(threads, self.lanes, end) {
+            self.long.restart(end);
+            threads + 1
+        } else if is_due && end - self.long.since >= EASY_FOR {
+            let long = self.long.restart(end);
+            threads
+                .checked_sub(1)
+                .filter(|&fewer| long.is_easy_for(fewer, self.lanes, end))
+                .unwrap_or(threads)
+        } else {
+            threads
+        }
+    }
+}
+
+impl Load {
+    fn new(since: Instant) -> Self {
+        Self { since, turns: 0, in_turns: Duration::ZERO, on_connections: Duration::ZERO }
+    }
+
+    fn restart(&mut self, now: Instant) -> Self {
+        std::mem::replace(self, Self::new(now))
+    }
+
+    fn needs_more_than(&self, threads: usize, lanes: u32, now: Instant) -> bool {
+        let (elapsed, spent) = (now - self.since, self.in_turns + self.on_connections);
+        match threads {
+            0 => spent >= elapsed / 2 && spent / self.turns >= STRAINED_TURN / lanes,
+            _ => self.on_connections >= elapsed.mul_f64(STRAINED_SHARE * threads as f64),
+        }
+    }
+
+    fn is_easy_for(&self, threads: usize, lanes: u32, now: Instant) -> bool {
+        let (elapsed, spent) = (now - self.since, self.in_turns + self.on_connections);
+        self.on_connections <= elapsed.mul_f64(EASY_SHARE * threads.max(1) as f64)
+            && (threads > 0 || spent <= elapsed / 3 || spent / self.turns <= EASY_TURN / lanes)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::thread;
-
     use super::*;
 
     #[test]
-    fn tasks_go_to_the_offload_and_come_back() {
-        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
-        let task_runs_here = || {
-            let task = runtime.spawn(async { thread::current().id() });
-            runtime.block_on(task).unwrap() == thread::current().id()
+    fn threads_follow_the_load_without_coming_and_going() {
+        let (mut now, mut threads) = (Instant::now(), 0);
+        let (mut offload, mut asked) = (Offload::new(now, 1), now);
+        // Returns each number of threads that it goes to in ten seconds.
+        let mut changes = |turn_us, cores_on_connections| {
+            let (turn, until, mut seen) = (Duration::from_micros(turn_us), now + 10 * EASY_FOR, vec![]);
+            while now < until {
+                now += turn;
+                let busy = || (now - std::mem::replace(&mut asked, now)).mul_f64(cores_on_connections);
+                let wanted = offload.wanted(now - turn, now, threads, busy);
+                seen.extend(Some(wanted).filter(|_| std::mem::replace(&mut threads, wanted) != wanted));
+            }
+            seen
         };
-        let mut now = Instant::now();
-        let mut offload = Offload::new(now);
-        let mut take_turns = |offload: &mut Offload, length: Duration| {
-            (0..20_000).any(|_| {
-                now += length;
-                offload.after_turn(now - length, now)
-            })
-        };
-        thread::scope(|scope| {
-            assert!(!take_turns(&mut offload, EASY_TURN) && take_turns(&mut offload, STRAINED_TURN));
-            offload.call(scope, &runtime);
-            assert!(!take_turns(&mut offload, STRAINED_TURN) && !task_runs_here());
-            take_turns(&mut offload, EASY_TURN);
-        });
-        assert!(task_runs_here());
+        assert!(changes(30, 0.6).is_empty(), "a lone client");
+        assert_eq!(changes(600, 0.2), [1]);
+        assert!(changes(400, 0.2).is_empty());
+        assert_eq!(changes(200, 2.0), [2, 3]);
+        assert_eq!(changes(100, 0.6), [2]);
+        assert_eq!(changes(100, 0.2), [1, 0]);
     }
 }

@@ -13,12 +13,13 @@ use crate::peers::Peers;
 use crate::{Archiver, Meters, Options};
 
 pub struct Process {
-    /// Runs the driver on the core thread, and the connections to peers.
+    /// Comes first, so that its threads end before the runtime does.
+    pub peers: Peers<Inbox>,
+    /// Runs the driver on the core thread, and the connections to peers while they have no other.
     pub runtime: Runtime,
     pub options: Options,
     pub folder: DataFolder,
     pub inbox: Arc<Inbox>,
-    pub peers: Peers<Inbox>,
     pub map: watch::Sender<Option<Map>>,
     pub meters: Arc<Meters>,
     pub archiver: Arc<Archiver>,

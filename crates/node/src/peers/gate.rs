@@ -31,7 +31,7 @@ pub enum Refusal {
 pub struct Signer(pub(super) String);
 
 impl Signer {
-    pub fn of(stream: &Secured) -> Result<Self, Refusal> {
+    pub fn of<S>(stream: &Secured<S>) -> Result<Self, Refusal> {
         let peer = stream.peer().expect("the peer port asks for a certificate");
         match peer.role {
             Role::Node => Ok(Self(peer.name.clone())),

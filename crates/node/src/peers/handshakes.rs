@@ -6,11 +6,11 @@
 use std::io;
 
 use tessera_access::{Port, Secured, Tls};
-use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::socket::Socket;
 use crate::threads;
 
 pub struct Handshakes {
@@ -22,13 +22,14 @@ pub struct Handshakes {
 
 impl Handshakes {
     pub fn start(tls: Tls) -> io::Result<Self> {
-        let (runtime, (_alive, dropped)) = (Builder::new_current_thread().build()?, oneshot::channel());
+        let (runtime, (_alive, dropped)) =
+            (Builder::new_current_thread().enable_io().build()?, oneshot::channel());
         let handle = runtime.handle().clone();
         threads::spawn("handshakes", move || runtime.block_on(dropped))?;
         Ok(Self { tls, thread: handle, _alive })
     }
 
-    pub async fn accept(&self, stream: TcpStream) -> io::Result<Secured> {
+    pub async fn accept(&self, stream: Socket) -> io::Result<Secured<Socket>> {
         let tls = self.tls.clone();
         // Boxed, so that its memory is taken on that thread too.
         let handshake = async move { Box::pin(tls.accept(Port::Peer, stream)).await };

@@ -13,6 +13,7 @@ use tracing::{error, info, warn};
 use super::frames::Frames;
 use super::gate::Signer;
 use super::outbox::Link;
+use super::socket::Socket;
 use super::wire::{self, Newest, Stream};
 use super::{Break, DISMISSAL, IDLE_MAX, PATIENCE, Recipient, Shared};
 use crate::Meter;
@@ -22,7 +23,7 @@ const BACKOFF_MAX: Duration = Duration::from_millis(200);
 /// One write takes no more messages once it has this much, so that the rest can still be dropped.
 const WRITE_BYTES: usize = 1 << 20;
 
-pub async fn serve<R: Recipient>(link: Link, shared: Arc<Shared<R>>) {
+pub async fn serve<R: Recipient>(link: Arc<Link<R::Message>>, shared: Arc<Shared<R>>) {
     let peer = &*link.address;
     // `None` while the peer is thought to be reachable.
     let mut backoff: Option<Duration> = None;
@@ -69,6 +70,7 @@ async fn dial<R: Recipient>(
     stream.set_nodelay(true)?;
     // Hanging up then drops what the kernel still holds, which would otherwise arrive stale.
     stream.set_zero_linger()?;
+    let stream = Socket::new(stream);
     let (mut stream, signer) = match &shared.tls {
         Some(tls) => {
             let stream = tls.connect(Port::Peer, peer, stream).await.map_err(Break::Handshake)?;
@@ -88,7 +90,7 @@ pub async fn pump<R: Recipient>(
     stream: impl Stream,
     newest: Newest,
     signer: Option<&Signer>,
-    link: &Link,
+    link: &Link<R::Message>,
     frames: &mut Frames,
     shared: &Shared<R>,
 ) -> Result<(), Break> {
@@ -144,7 +146,7 @@ pub async fn pump<R: Recipient>(
 }
 
 /// Returns whether there was a letter among the messages.
-fn fill<R: Recipient>(frames: &mut Vec<u8>, link: &Link, shared: &Shared<R>) -> bool {
+fn fill<R: Recipient>(frames: &mut Vec<u8>, link: &Link<R::Message>, shared: &Shared<R>) -> bool {
     let (messages, start) = (shared.outbox.take(link, WRITE_BYTES), frames.len());
     shared.meters.add(Meter::EnvelopesSent, messages.len());
     let has_letter = messages.iter().any(|message| R::addressee(message).is_some());

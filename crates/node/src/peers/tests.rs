@@ -1,8 +1,9 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::sync::mpsc;
+use std::time::SystemTime;
 
-use tessera_access::Holder;
+use tessera_access::{Authority, Holder, Identity, Role};
 use tessera_map::Candidate;
 use tessera_map::ClusterVersion;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
@@ -10,6 +11,7 @@ use tokio::time::{Instant, advance, timeout};
 
 use super::frames::Frames;
 use super::gate::Signer;
+use super::outbox::Link;
 use super::wire::Error as WireError;
 use super::*;
 
@@ -53,25 +55,28 @@ struct End {
     peers: Peers<Ear>,
     address: Address,
     heard: mpsc::Receiver<Heard>,
-    _runtime: runtime::Runtime,
+    runtime: runtime::Runtime,
 }
 
 impl End {
     fn on(address: &str) -> Self {
+        Self::run_by(runtime::Runtime::new().unwrap(), address, None)
+    }
+
+    fn run_by(runtime: runtime::Runtime, address: &str, tls: Option<Tls>) -> Self {
         let listener = TcpListener::bind(address).unwrap();
         let address = listener.local_addr().unwrap().to_string().into();
         let (ear, heard) = mpsc::channel();
-        let runtime = runtime::Runtime::new().unwrap();
         let peers = Peers::start(
             runtime.handle().clone(),
             listener,
             profile("me", "here"),
-            None,
+            tls,
             &Resources::default(),
             Arc::new(Ear(ear)),
             Arc::default(),
         );
-        Self { peers: peers.unwrap(), address, heard, _runtime: runtime }
+        Self { peers: peers.unwrap(), address, heard, runtime }
     }
 
     fn new() -> Self {
@@ -112,6 +117,15 @@ fn shared(queue_bytes_max: usize) -> Shared<Ear> {
         queue_bytes_max,
         Arc::default(),
     )
+}
+
+/// Returns the link if it is new.
+fn push(outbox: &Outbox<String>, message: String, weight: usize) -> Option<Arc<Link<String>>> {
+    match outbox.push("peer".into(), message, weight) {
+        Needs::Task(link) => return Some(link),
+        Needs::Waking(link) => link.arrival.notify_one(),
+    }
+    None
 }
 
 fn frame(message: &impl Serialize) -> Vec<u8> {
@@ -162,6 +176,58 @@ fn messages_of_any_size_arrive_in_order() {
     let message = |number: usize| number.to_string().repeat(if number == 500 { 10 << 20 } else { number });
     (0..1000).for_each(|number| sender.send(&receiver.address, &message(number)));
     (0..1000).for_each(|number| receiver.hears(&message(number)));
+}
+
+#[test]
+fn connections_keep_their_order_while_they_change_threads() {
+    change_threads_under_traffic(None);
+}
+
+#[test]
+fn connections_change_threads_under_tls_too() {
+    let (folder, expires) = (tempfile::tempdir().unwrap(), SystemTime::now() + Duration::from_secs(86_400));
+    let authority = Authority::create(&folder.path().join("certs"), expires).unwrap();
+    let issued = authority.issue(
+        &Identity { name: "me".into(), role: Role::Node, prefixes: vec![], expires },
+        &["127.0.0.1".into()],
+    );
+    change_threads_under_traffic(Some(Tls::load(issued.unwrap()).unwrap()));
+}
+
+fn change_threads_under_traffic(tls: Option<Tls>) {
+    let [hot, others @ ..] =
+        [(); 6].map(|()| End::run_by(runtime::Runtime::new().unwrap(), "127.0.0.1:0", tls.clone()));
+    others.iter().for_each(|other| other.peers.set_map(Some(&map_at(ClusterVersion::V8))));
+    let message =
+        |number: usize| number.to_string().repeat(if number.is_multiple_of(97) { 100_000 } else { 1 });
+    for round in 0..30 {
+        let numbers = round * 20..(round + 1) * 20;
+        for number in numbers.clone() {
+            for (offset, end) in others.iter().chain([&hot]).enumerate() {
+                end.peers.pool().set_threads((number / 3 + offset) % (THREADS_MAX + 1)).unwrap();
+            }
+            hot.peers.send(others.iter().map(|other| (other.address.clone(), message(number))).collect());
+        }
+        others.iter().for_each(|other| numbers.clone().for_each(|number| other.hears(&message(number))));
+    }
+    assert_eq!(hot.peers.shared.meters.get(crate::Meter::ConnectionsOpened), 5);
+}
+
+#[test]
+fn a_connection_that_has_moved_needs_its_former_thread_no_more() {
+    let core = runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let (sender, receiver) = (End::new(), End::run_by(core, "127.0.0.1:0", None));
+    let exchange = || {
+        sender.send(&receiver.address, "hello");
+        receiver.hears("hello");
+    };
+    exchange();
+    receiver.peers.pool().set_threads(1).unwrap();
+    exchange();
+    let ((began, beginning), (_ends, end)) = (mpsc::channel(), mpsc::channel::<()>());
+    receiver.runtime.spawn(async move { (began.send(()), end.recv()) });
+    beginning.recv().unwrap();
+    exchange();
 }
 
 #[test]
@@ -261,7 +327,7 @@ fn a_peer_that_dies_is_reported_and_reached_when_it_is_back() {
 async fn a_new_connection_repeats_only_the_last_moment_of_the_one_before() {
     for (pause, repeated) in [(RECEIPT_DELAY / 5, frame(&"lost")), (PATIENCE, vec![])] {
         let (shared, mut frames) = (shared(1 << 20), Frames::new());
-        let link = shared.outbox.push("peer".into(), "lost".into(), 4).unwrap();
+        let link = push(&shared.outbox, "lost".into(), 4).unwrap();
         let mut carry = async || {
             let ((near, mut far), mut bytes) = (duplex(1000), vec![]);
             let reading = async move {
@@ -273,7 +339,7 @@ async fn a_new_connection_repeats_only_the_last_moment_of_the_one_before() {
         };
         assert_eq!(carry().await, frame(&"lost"));
         advance(pause).await;
-        shared.outbox.push("peer".into(), "next".into(), 4);
+        push(&shared.outbox, "next".into(), 4);
         assert_eq!(carry().await, [repeated, frame(&"next")].concat());
     }
 }
@@ -282,7 +348,7 @@ async fn a_new_connection_repeats_only_the_last_moment_of_the_one_before() {
 async fn a_frozen_peer_is_given_up_whether_or_not_writes_block() {
     for bytes in [10, 10_000] {
         let shared = shared(1 << 20);
-        let link = shared.outbox.push("peer".into(), "x".repeat(bytes), bytes).unwrap();
+        let link = push(&shared.outbox, "x".repeat(bytes), bytes).unwrap();
         let (near, _frozen) = duplex(1000);
         let start = Instant::now();
         assert!(matches!(
@@ -296,7 +362,7 @@ async fn a_frozen_peer_is_given_up_whether_or_not_writes_block() {
 #[tokio::test(start_paused = true)]
 async fn receipts_keep_a_connection_until_it_is_idle() {
     let shared = shared(1 << 20);
-    let link = shared.outbox.push("peer".into(), "hello".into(), 5).unwrap();
+    let link = push(&shared.outbox, "hello".into(), 5).unwrap();
     let (mut near, far) = duplex(1000);
     let sending = async {
         wire::greet(&mut near, None, ClusterVersion::OLDEST).await?;
@@ -313,13 +379,13 @@ async fn receipts_keep_a_connection_until_it_is_idle() {
 async fn only_letters_keep_a_connection_for_good() {
     for (message, is_kept) in [("1/1", true), ("an application", false)] {
         let (shared, mut frames, (near, mut far)) = (shared(1 << 20), Frames::new(), duplex(1000));
-        let link = shared.outbox.push("peer".into(), message.into(), 1).unwrap();
+        let link = push(&shared.outbox, message.into(), 1).unwrap();
         let talking = async {
             for _ in 0..2 * IDLE_MAX.as_secs() {
                 assert!(far.read(&mut [0; 100]).await.unwrap() > 0);
                 far.write_all(&[RECEIPT]).await.unwrap();
                 tokio::time::sleep(Duration::from_secs(1)).await;
-                shared.outbox.push("peer".into(), message.into(), 1);
+                push(&shared.outbox, message.into(), 1);
             }
         };
         tokio::select! {
@@ -417,7 +483,7 @@ async fn a_connection_that_has_reached_the_wrong_node_is_closed() {
 #[tokio::test(start_paused = true)]
 async fn a_queue_drops_its_oldest_when_full_or_stale() {
     let outbox = shared(10).outbox;
-    let push = |message: &str| outbox.push("peer".into(), message.into(), message.len());
+    let push = |message: &str| push(&outbox, message.into(), message.len());
     let link = push("first").unwrap();
     push("2nd");
     push("third");

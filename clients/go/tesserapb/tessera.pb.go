@@ -1469,6 +1469,278 @@ func (x *Failure) GetMessage() string {
 	return ""
 }
 
+type FollowRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         string                 `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	SinceUnixNs   uint64                 `protobuf:"varint,2,opt,name=since_unix_ns,json=sinceUnixNs,proto3" json:"since_unix_ns,omitempty"`
+	Prefixes      [][]byte               `protobuf:"bytes,3,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	Part          uint32                 `protobuf:"varint,4,opt,name=part,proto3" json:"part,omitempty"`
+	Parts         uint32                 `protobuf:"varint,5,opt,name=parts,proto3" json:"parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowRequest) Reset() {
+	*x = FollowRequest{}
+	mi := &file_tessera_v1_tessera_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowRequest) ProtoMessage() {}
+
+func (x *FollowRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_tessera_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
+func (*FollowRequest) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *FollowRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *FollowRequest) GetSinceUnixNs() uint64 {
+	if x != nil {
+		return x.SinceUnixNs
+	}
+	return 0
+}
+
+func (x *FollowRequest) GetPrefixes() [][]byte {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
+func (x *FollowRequest) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *FollowRequest) GetParts() uint32 {
+	if x != nil {
+		return x.Parts
+	}
+	return 0
+}
+
+type FeedBatch struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Transactions   []*FeedTransaction     `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	Cursor         string                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	ResolvedUnixNs uint64                 `protobuf:"varint,3,opt,name=resolved_unix_ns,json=resolvedUnixNs,proto3" json:"resolved_unix_ns,omitempty"`
+	Obstacle       string                 `protobuf:"bytes,4,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FeedBatch) Reset() {
+	*x = FeedBatch{}
+	mi := &file_tessera_v1_tessera_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedBatch) ProtoMessage() {}
+
+func (x *FeedBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_tessera_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedBatch.ProtoReflect.Descriptor instead.
+func (*FeedBatch) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *FeedBatch) GetTransactions() []*FeedTransaction {
+	if x != nil {
+		return x.Transactions
+	}
+	return nil
+}
+
+func (x *FeedBatch) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *FeedBatch) GetResolvedUnixNs() uint64 {
+	if x != nil {
+		return x.ResolvedUnixNs
+	}
+	return 0
+}
+
+func (x *FeedBatch) GetObstacle() string {
+	if x != nil {
+		return x.Obstacle
+	}
+	return ""
+}
+
+type FeedTransaction struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cursor        string                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Version       []byte                 `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	Id            *RequestId             `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	Verdict       Verdict                `protobuf:"varint,4,opt,name=verdict,proto3,enum=tessera.v1.Verdict" json:"verdict,omitempty"`
+	Writes        []*FeedWrite           `protobuf:"bytes,5,rep,name=writes,proto3" json:"writes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedTransaction) Reset() {
+	*x = FeedTransaction{}
+	mi := &file_tessera_v1_tessera_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedTransaction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedTransaction) ProtoMessage() {}
+
+func (x *FeedTransaction) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_tessera_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedTransaction.ProtoReflect.Descriptor instead.
+func (*FeedTransaction) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *FeedTransaction) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *FeedTransaction) GetVersion() []byte {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *FeedTransaction) GetId() *RequestId {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *FeedTransaction) GetVerdict() Verdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return Verdict_VERDICT_UNSPECIFIED
+}
+
+func (x *FeedTransaction) GetWrites() []*FeedWrite {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+type FeedWrite struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3,oneof" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedWrite) Reset() {
+	*x = FeedWrite{}
+	mi := &file_tessera_v1_tessera_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedWrite) ProtoMessage() {}
+
+func (x *FeedWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_tessera_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedWrite.ProtoReflect.Descriptor instead.
+func (*FeedWrite) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *FeedWrite) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *FeedWrite) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
 var File_tessera_v1_tessera_proto protoreflect.FileDescriptor
 
 const file_tessera_v1_tessera_proto_rawDesc = "" +
@@ -1560,7 +1832,28 @@ const file_tessera_v1_tessera_proto_rawDesc = "" +
 	"\x06result\"7\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\x05R\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage*\x9e\x01\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\x8f\x01\n" +
+	"\rFollowRequest\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\tR\x05after\x12\"\n" +
+	"\rsince_unix_ns\x18\x02 \x01(\x04R\vsinceUnixNs\x12\x1a\n" +
+	"\bprefixes\x18\x03 \x03(\fR\bprefixes\x12\x12\n" +
+	"\x04part\x18\x04 \x01(\rR\x04part\x12\x14\n" +
+	"\x05parts\x18\x05 \x01(\rR\x05parts\"\xaa\x01\n" +
+	"\tFeedBatch\x12?\n" +
+	"\ftransactions\x18\x01 \x03(\v2\x1b.tessera.v1.FeedTransactionR\ftransactions\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12(\n" +
+	"\x10resolved_unix_ns\x18\x03 \x01(\x04R\x0eresolvedUnixNs\x12\x1a\n" +
+	"\bobstacle\x18\x04 \x01(\tR\bobstacle\"\xc8\x01\n" +
+	"\x0fFeedTransaction\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\fR\aversion\x12%\n" +
+	"\x02id\x18\x03 \x01(\v2\x15.tessera.v1.RequestIdR\x02id\x12-\n" +
+	"\averdict\x18\x04 \x01(\x0e2\x13.tessera.v1.VerdictR\averdict\x12-\n" +
+	"\x06writes\x18\x05 \x03(\v2\x15.tessera.v1.FeedWriteR\x06writes\"B\n" +
+	"\tFeedWrite\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
+	"\x05value\x18\x02 \x01(\fH\x00R\x05value\x88\x01\x01B\b\n" +
+	"\x06_value*\x9e\x01\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11VERDICT_COMMITTED\x10\x01\x12\x18\n" +
@@ -1572,7 +1865,9 @@ const file_tessera_v1_tessera_proto_rawDesc = "" +
 	"\bTransact\x12\x1b.tessera.v1.TransactRequest\x1a\x1c.tessera.v1.TransactResponse\x12K\n" +
 	"\n" +
 	"GetOutcome\x12\x1d.tessera.v1.GetOutcomeRequest\x1a\x1e.tessera.v1.GetOutcomeResponse\x12I\n" +
-	"\x0eTransactStream\x12\x18.tessera.v1.RequestBatch\x1a\x19.tessera.v1.ResponseBatch(\x010\x01B@\n" +
+	"\x0eTransactStream\x12\x18.tessera.v1.RequestBatch\x1a\x19.tessera.v1.ResponseBatch(\x010\x012D\n" +
+	"\x04Feed\x12<\n" +
+	"\x06Follow\x12\x19.tessera.v1.FollowRequest\x1a\x15.tessera.v1.FeedBatch0\x01B@\n" +
 	"\n" +
 	"tessera.v1P\x01Z0tessera.example/tessera.git/clients/go/tesserapbb\x06proto3"
 
@@ -1589,7 +1884,7 @@ func file_tessera_v1_tessera_proto_rawDescGZIP() []byte {
 }
 
 var file_tessera_v1_tessera_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessera_v1_tessera_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_tessera_v1_tessera_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_tessera_v1_tessera_proto_goTypes = []any{
 	(Verdict)(0),               // 0: tessera.v1.Verdict
 	(*RequestId)(nil),          // 1: tessera.v1.RequestId
@@ -1613,6 +1908,10 @@ var file_tessera_v1_tessera_proto_goTypes = []any{
 	(*ResponseBatch)(nil),      // 19: tessera.v1.ResponseBatch
 	(*TaggedResponse)(nil),     // 20: tessera.v1.TaggedResponse
 	(*Failure)(nil),            // 21: tessera.v1.Failure
+	(*FollowRequest)(nil),      // 22: tessera.v1.FollowRequest
+	(*FeedBatch)(nil),          // 23: tessera.v1.FeedBatch
+	(*FeedTransaction)(nil),    // 24: tessera.v1.FeedTransaction
+	(*FeedWrite)(nil),          // 25: tessera.v1.FeedWrite
 }
 var file_tessera_v1_tessera_proto_depIdxs = []int32{
 	1,  // 0: tessera.v1.TransactRequest.id:type_name -> tessera.v1.RequestId
@@ -1635,17 +1934,23 @@ var file_tessera_v1_tessera_proto_depIdxs = []int32{
 	20, // 17: tessera.v1.ResponseBatch.responses:type_name -> tessera.v1.TaggedResponse
 	12, // 18: tessera.v1.TaggedResponse.response:type_name -> tessera.v1.TransactResponse
 	21, // 19: tessera.v1.TaggedResponse.failure:type_name -> tessera.v1.Failure
-	2,  // 20: tessera.v1.Store.Transact:input_type -> tessera.v1.TransactRequest
-	15, // 21: tessera.v1.Store.GetOutcome:input_type -> tessera.v1.GetOutcomeRequest
-	17, // 22: tessera.v1.Store.TransactStream:input_type -> tessera.v1.RequestBatch
-	12, // 23: tessera.v1.Store.Transact:output_type -> tessera.v1.TransactResponse
-	16, // 24: tessera.v1.Store.GetOutcome:output_type -> tessera.v1.GetOutcomeResponse
-	19, // 25: tessera.v1.Store.TransactStream:output_type -> tessera.v1.ResponseBatch
-	23, // [23:26] is the sub-list for method output_type
-	20, // [20:23] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	24, // 20: tessera.v1.FeedBatch.transactions:type_name -> tessera.v1.FeedTransaction
+	1,  // 21: tessera.v1.FeedTransaction.id:type_name -> tessera.v1.RequestId
+	0,  // 22: tessera.v1.FeedTransaction.verdict:type_name -> tessera.v1.Verdict
+	25, // 23: tessera.v1.FeedTransaction.writes:type_name -> tessera.v1.FeedWrite
+	2,  // 24: tessera.v1.Store.Transact:input_type -> tessera.v1.TransactRequest
+	15, // 25: tessera.v1.Store.GetOutcome:input_type -> tessera.v1.GetOutcomeRequest
+	17, // 26: tessera.v1.Store.TransactStream:input_type -> tessera.v1.RequestBatch
+	22, // 27: tessera.v1.Feed.Follow:input_type -> tessera.v1.FollowRequest
+	12, // 28: tessera.v1.Store.Transact:output_type -> tessera.v1.TransactResponse
+	16, // 29: tessera.v1.Store.GetOutcome:output_type -> tessera.v1.GetOutcomeResponse
+	19, // 30: tessera.v1.Store.TransactStream:output_type -> tessera.v1.ResponseBatch
+	23, // 31: tessera.v1.Feed.Follow:output_type -> tessera.v1.FeedBatch
+	28, // [28:32] is the sub-list for method output_type
+	24, // [24:28] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_tessera_v1_tessera_proto_init() }
@@ -1674,15 +1979,16 @@ func file_tessera_v1_tessera_proto_init() {
 		(*TaggedResponse_Response)(nil),
 		(*TaggedResponse_Failure)(nil),
 	}
+	file_tessera_v1_tessera_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessera_v1_tessera_proto_rawDesc), len(file_tessera_v1_tessera_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   25,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_tessera_v1_tessera_proto_goTypes,
 		DependencyIndexes: file_tessera_v1_tessera_proto_depIdxs,

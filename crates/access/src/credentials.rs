@@ -14,20 +14,21 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::certificate::{Certificate, expiry_of};
-use crate::{Error, Identity, Role};
+use crate::{Error, Identity};
 
 /// The files of a holder's folder, named as in a Kubernetes TLS secret.
 pub const AUTHORITIES_FILE: &str = "ca.crt";
 pub const CERTIFICATE_FILE: &str = "tls.crt";
 pub const KEY_FILE: &str = "tls.key";
 
-/// The three ports of a node.
+/// The three ports of a node, and the one of a feed's server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Port {
     Client,
     Peer,
     /// The only one that completes a handshake without a certificate, for health checks.
     Http,
+    Feed,
 }
 
 #[derive(PartialEq, Eq)]
@@ -53,8 +54,8 @@ pub struct Credentials {
     pub own: CertificateDer<'static>,
     authorities: Authorities,
     /// Both by [`Port`].
-    pub acceptors: [TlsAcceptor; 3],
-    pub connectors: [TlsConnector; 3],
+    pub acceptors: [TlsAcceptor; 4],
+    pub connectors: [TlsConnector; 4],
 }
 
 /// A handshake takes an authority for a key and a name, and never looks at its dates. So each is also kept
@@ -111,10 +112,11 @@ impl Credentials {
         let expires = authorities.trusted_until(&chain).ok_or("the authority has expired");
         let expires = expires.map_err(Error::at(&trusted_path))?;
         let identity = Identity::read(&chain[0]).map_err(Error::at(&chain_path))?;
-        if identity.role == Role::Node && !Certificate::read(&chain[0]).is_some_and(|own| own.may_serve()) {
-            return Err(Error::at(&chain_path)(
-                "a node's certificate needs the extended key usage serverAuth too",
-            ));
+        if identity.role.serves() && !Certificate::read(&chain[0]).is_some_and(|own| own.may_serve()) {
+            return Err(Error::at(&chain_path)(format!(
+                "a {}'s certificate needs the extended key usage serverAuth too",
+                identity.role
+            )));
         }
         let all = chain.iter().chain(&trusted).filter_map(|der| Certificate::read(der));
         let renewal_due =
@@ -144,10 +146,11 @@ impl Credentials {
                 acceptor(verifier.clone(), "h2")?,
                 acceptor(verifier.clone(), "tessera")?,
                 acceptor(lenient, "http/1.1")?,
+                acceptor(verifier.clone(), "h2")?,
             ];
             Ok::<_, rustls::Error>((
                 acceptors,
-                [connector("h2")?, connector("tessera")?, connector("http/1.1")?],
+                [connector("h2")?, connector("tessera")?, connector("http/1.1")?, connector("h2")?],
             ))
         };
         let (acceptors, connectors) = both().map_err(Error::at(&key_path))?;

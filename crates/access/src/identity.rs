@@ -28,6 +28,15 @@ pub enum Role {
     Admin,
     ReadWrite,
     ReadOnly,
+    /// Serves the change feed. It is no member of the cluster, and nodes let it touch no key.
+    Feed,
+}
+
+impl Role {
+    /// Whether others dial its holder.
+    pub fn serves(self) -> bool {
+        matches!(self, Self::Node | Self::Feed)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,7 +59,7 @@ impl Identity {
         let name = name.ok_or("the certificate needs one name (CN)")?;
         let role =
             only(subject.iter_organizational_unit().filter_map(|unit| unit.as_str().ok()?.parse().ok()))
-                .ok_or("the certificate needs one role (OU): node, admin, read-write or read-only")?;
+                .ok_or("the certificate needs one role (OU): node, feed, admin, read-write or read-only")?;
         let names = certificate.subject_alternative_name().map_err(|_| MALFORMED)?;
         let prefixes = names.iter().flat_map(|names| &names.value.general_names).filter_map(|name| {
             let GeneralName::URI(uri) = name else { return None };
@@ -59,7 +68,7 @@ impl Identity {
         Ok(Self { name: name.into(), role, prefixes: prefixes.collect(), expires })
     }
 
-    /// The fields that [`Identity::read`] reads back. Only a node's certificate can serve.
+    /// The fields that [`Identity::read`] reads back. A client's certificate cannot serve.
     pub(crate) fn fields(&self, hosts: &[String]) -> Result<CertificateParams, rcgen::Error> {
         let mut fields = CertificateParams::new(hosts)?;
         fields.distinguished_name = DistinguishedName::new();
@@ -71,7 +80,7 @@ impl Identity {
         }
         fields.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         fields.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
-        if self.role == Role::Node {
+        if self.role.serves() {
             fields.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
         }
         fields.use_authority_key_identifier_extension = true;

@@ -37,7 +37,9 @@ impl Identity {
         };
         match self.role {
             Role::Admin => return Ok(()),
-            Role::Node => return Err(self.denied("read or write keys; use a client's certificate")),
+            Role::Node | Role::Feed => {
+                return Err(self.denied("read or write keys; use a client's certificate"));
+            }
             Role::ReadOnly if writes => {
                 return Err(self.denied("write, or close an outcome; use a read-write certificate"));
             }
@@ -54,6 +56,24 @@ impl Identity {
             }
             _ => Ok(()),
         })
+    }
+
+    /// Whether it may read this key, and so all that begin with it.
+    pub fn can_read(&self, key: &[u8]) -> bool {
+        match self.role {
+            Role::Admin => true,
+            Role::ReadWrite | Role::ReadOnly => self.prefixes.iter().any(|prefix| key.starts_with(prefix)),
+            Role::Node | Role::Feed => false,
+        }
+    }
+
+    /// A wider feed is refused, as a wider scan is.
+    pub fn may_follow(&self, prefix: &Key) -> Result<(), Denied> {
+        match self.can_read(prefix) {
+            true => Ok(()),
+            false if prefix.is_empty() => Err(self.outside("follow the feed of all keys")),
+            false => Err(self.outside(&format!("follow the feed of {prefix:?}"))),
+        }
     }
 
     /// A wider scan is refused and not narrowed, since its answer would say that other keys are absent.

@@ -87,7 +87,7 @@ impl Tls {
         Secured::new(stream.await?.into(), self.clone(), credentials)
     }
 
-    /// The handshake of the side that dialled `HOST:PORT`, where only a node may answer.
+    /// The handshake of the side that dialled `HOST:PORT`, where only a node may answer, or for the feed its server.
     pub async fn connect<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
         port: Port,
@@ -99,6 +99,7 @@ impl Tls {
         let secured = Secured::new(stream.into(), self.clone(), credentials)?;
         match secured.peer() {
             Some(peer) if peer.role == Role::Node => Ok(secured),
+            Some(peer) if (peer.role, port) == (Role::Feed, Port::Feed) => Ok(secured),
             _ => Err(io::Error::other("its certificate is not a node's")),
         }
     }

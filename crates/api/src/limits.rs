@@ -12,5 +12,7 @@ pub const SCAN_ENTRIES_MAX: u32 = 10_000;
 pub const REQUEST_BATCH_BYTES_MAX: usize = 4 << 20;
 /// Of one encoded [`ResponseBatch`](crate::pb::ResponseBatch).
 pub const RESPONSE_BATCH_BYTES_MAX: usize = 8 << 20;
+/// Of one encoded [`FeedBatch`](crate::pb::FeedBatch).
+pub const FEED_BATCH_BYTES_MAX: usize = 16 << 20;
 /// Of one message of the admin service, which may hold a whole map.
 pub const ADMIN_BYTES_MAX: usize = 64 << 20;

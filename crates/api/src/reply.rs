@@ -78,6 +78,17 @@ impl Encode for OutcomeResponse<'_> {
     }
 }
 
+impl From<Verdict> for pb::Verdict {
+    fn from(verdict: Verdict) -> Self {
+        match verdict {
+            Verdict::Committed => Self::Committed,
+            Verdict::GuardFailed(_) => Self::GuardFailed,
+            Verdict::OperationFailed(_) => Self::OperationFailed,
+            Verdict::Cancelled => Self::Cancelled,
+        }
+    }
+}
+
 /// As a [`pb::Outcome`].
 impl Encode for Answer {
     fn encode(&self, to: &mut impl Sink) {
@@ -85,13 +96,11 @@ impl Encode for Answer {
             return to.number(1, pb::Verdict::NotSeen as u64);
         };
         let Outcome { verdict, epoch, version } = *outcome;
-        let (verdict, failed_index) = match verdict {
-            Verdict::Committed => (pb::Verdict::Committed, 0),
-            Verdict::GuardFailed(index) => (pb::Verdict::GuardFailed, index),
-            Verdict::OperationFailed(index) => (pb::Verdict::OperationFailed, index),
-            Verdict::Cancelled => (pb::Verdict::Cancelled, 0),
+        let failed_index = match verdict {
+            Verdict::GuardFailed(index) | Verdict::OperationFailed(index) => index,
+            Verdict::Committed | Verdict::Cancelled => 0,
         };
-        to.number(1, verdict as u64);
+        to.number(1, pb::Verdict::from(verdict) as u64);
         to.number(2, failed_index);
         to.number(3, epoch.0);
         version.into_iter().for_each(|version| to.bytes(4, &version.to_bytes()));

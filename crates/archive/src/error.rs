@@ -58,6 +58,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether the same call may succeed later, with nobody's help.
+    pub fn may_pass(&self) -> bool {
+        matches!(self, Self::Unreachable { .. } | Self::Missing { .. })
+    }
+
     /// It says nothing about what the archive holds.
     pub(crate) fn is_of_access(&self) -> bool {
         matches!(self, Self::Unreachable { .. } | Self::Refused { .. } | Self::Scratch(_))

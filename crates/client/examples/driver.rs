@@ -4,7 +4,9 @@ use std::time::Duration;
 use std::{env, io};
 
 use anyhow::{Context, Result};
-use tessera_client::{Client, Error, Options, Reads, RequestId, Transaction, Verdict};
+use bytes::Bytes;
+use tessera_client::feed::{self, Feed};
+use tessera_client::{Client, Error, Options, Reads, RequestId, Tls, Transaction, Uuid, Verdict};
 
 async fn run(client: &Client, words: &[&str]) -> Result<Verdict, Error> {
     let &[verb, payer, payee, counter, uuid] = words else { panic!("{words:?} is no command") };
@@ -29,6 +31,19 @@ async fn run(client: &Client, words: &[&str]) -> Result<Verdict, Error> {
 async fn main() -> Result<()> {
     let addresses = env::args().nth(1).context("give the addresses")?;
     let timeout = Duration::from_millis(env::args().nth(2).context("give the timeout")?.parse()?);
+    if let [certs, after, since, part, parts, prefixes @ ..] = &Vec::from_iter(env::args().skip(3))[..] {
+        let options = feed::Options {
+            after: after.clone(),
+            since_unix_ns: since.parse()?,
+            prefixes: prefixes.iter().cloned().map(Bytes::from).collect(),
+            part: part.parse()?,
+            parts: parts.parse()?,
+            tls: Some(Tls::load(certs)?),
+            timeout,
+        };
+        println!("{}", describe(follow(Feed::new([addresses], options)?).await));
+        return Ok(());
+    }
     let client = loop {
         match Client::connect_with([&addresses], Options { timeout, ..Options::default() }).await {
             Err(Error::NotApplied(_)) => tokio::time::sleep(Duration::from_millis(50)).await,
@@ -46,13 +61,36 @@ async fn main() -> Result<()> {
 
 async fn answer(client: Client, line: String) {
     let words: Vec<_> = line.split(' ').collect();
-    let told = match run(&client, &words[1..]).await {
+    println!("{} {}", words[0], describe(run(&client, &words[1..]).await));
+}
+
+async fn follow(mut feed: Feed) -> Result<Verdict, Error> {
+    loop {
+        let batch = feed.next().await?;
+        for it in batch.transactions {
+            let id = it
+                .id
+                .as_ref()
+                .and_then(|id| Some(format!("{:x}/{}", id.home_key, Uuid::from_slice(&id.uuid).ok()?)));
+            let verdict = it.verdict().as_str_name().trim_start_matches("VERDICT_");
+            print!("{} {:x} {} {verdict}", it.cursor, it.version, id.as_deref().unwrap_or("-"));
+            for write in it.writes {
+                print!(" {:x}", write.key);
+                write.value.inspect(|value| print!("={value:x}"));
+            }
+            println!();
+        }
+        println!("resolved {}", batch.resolved_unix_ns);
+    }
+}
+
+fn describe(ending: Result<Verdict, Error>) -> String {
+    match ending {
         Ok(Verdict::Committed) => "committed".into(),
         Ok(Verdict::Cancelled) => "cancelled".into(),
         Ok(_) => "declined".into(),
         Err(Error::NotApplied(cause)) => format!("not-applied {cause}"),
         Err(Error::Rejected { message, .. }) => format!("rejected {message}"),
         Err(Error::Unknown { id, cause }) => format!("unknown {} {cause}", id.uuid),
-    };
-    println!("{} {told}", words[0]);
+    }
 }

@@ -48,6 +48,7 @@ type Dialled = BoxFuture<'static, io::Result<TokioIo<Socket>>>;
 
 /// Each connection shows the certificate that is in the folder at the time.
 fn connector(
+    port: Port,
     tls: Option<Tls>,
     gateway: Option<Channel>,
 ) -> impl Service<Uri, Response = TokioIo<Socket>, Error = io::Error, Future = Dialled> {
@@ -57,7 +58,7 @@ fn connector(
             let address = uri.authority().map_or("", |authority| authority.as_str());
             let socket = reach(address, gateway).await?;
             Ok(TokioIo::new(match tls {
-                Some(tls) => Box::pin(tls.connect(Port::Client, address, socket).await?),
+                Some(tls) => Box::pin(tls.connect(port, address, socket).await?),
                 None => socket,
             }))
         })
@@ -67,7 +68,10 @@ fn connector(
 /// Connects now, or says why not.
 pub(crate) async fn dial(address: &str, tls: Option<Tls>) -> Result<Channel, String> {
     let endpoint = endpoint(address).map_err(|error| error.to_string())?;
-    endpoint.connect_with_connector(connector(tls, None)).await.map_err(|error| root_cause(&error))
+    endpoint
+        .connect_with_connector(connector(Port::Client, tls, None))
+        .await
+        .map_err(|error| root_cause(&error))
 }
 
 /// A channel to the node at `HOST:PORT`, which connects when it is used, and again if it breaks.
@@ -78,7 +82,16 @@ pub fn channel(address: &str, tls: Option<&Tls>) -> Result<Channel, Error> {
 /// The same, but a member that cannot be dialled is reached through the node at the other end of `gateway`.
 /// That takes the right to inspect the cluster.
 pub fn channel_via(gateway: Option<Channel>, address: &str, tls: Option<&Tls>) -> Result<Channel, Error> {
-    Ok(endpoint(address)?.connect_with_connector_lazy(connector(tls.cloned(), gateway)))
+    channel_to(Port::Client, gateway, address, tls)
+}
+
+pub(crate) fn channel_to(
+    port: Port,
+    gateway: Option<Channel>,
+    address: &str,
+    tls: Option<&Tls>,
+) -> Result<Channel, Error> {
+    Ok(endpoint(address)?.connect_with_connector_lazy(connector(port, tls.cloned(), gateway)))
 }
 
 /// A channel whose calls name their cluster, so that the nodes of any other refuse them.

@@ -46,14 +46,10 @@ enum Command {
     Ca,
     /// For the node with this --name
     #[command(after_help = "Example:\n  tessera cert node db1 --host db1.internal --host 10.0.0.1")]
-    Node {
-        #[arg(value_parser = label)]
-        name: String,
-        /// A host name or IP address at which it is dialled, such as a load balancer's; may be repeated
-        #[arg(long = "host", required = true, value_name = "HOST", value_delimiter = ',')]
-        #[arg(value_parser = crate::address::certified)]
-        hosts: Vec<String>,
-    },
+    Node(Server),
+    /// For `tessera feed serve`. It cannot join the cluster, or ask a node for any key
+    #[command(after_help = "Example:\n  tessera cert feed feed1 --host feed1.internal")]
+    Feed(Server),
     /// For a person who may do everything
     #[command(after_help = "Example:\n  tessera cert admin alice --valid-for 30d")]
     Admin {
@@ -66,6 +62,21 @@ enum Command {
     /// For an application that only reads some keys
     #[command(after_help = "Example:\n  tessera cert read-only statements --prefix acct/")]
     ReadOnly(Client),
+}
+
+#[derive(clap::Args)]
+struct Server {
+    #[arg(value_parser = label)]
+    name: String,
+    /// A host name or IP address at which it is dialled, such as a load balancer's; may be repeated
+    #[arg(long = "host", required = true, value_name = "HOST", value_delimiter = ',')]
+    #[arg(value_parser = crate::address::certified)]
+    hosts: Vec<String>,
+}
+
+fn named(mut hosts: Vec<String>) -> Result<Vec<String>> {
+    hosts.retain(|host| !host.is_empty());
+    if hosts.is_empty() { Err(Exit::Invalid.because("--host names no host")) } else { Ok(hosts) }
 }
 
 #[derive(clap::Args)]
@@ -86,13 +97,8 @@ pub fn run(Args { command, dir, valid_for }: Args, common: &Common) -> Result<()
             common.print(json!({"folder": dir}), text);
             return Ok(());
         }
-        Command::Node { name, mut hosts } => {
-            hosts.retain(|host| !host.is_empty());
-            if hosts.is_empty() {
-                return Err(Exit::Invalid.because("--host names no host"));
-            }
-            (Role::Node, name, vec![], hosts)
-        }
+        Command::Node(Server { name, hosts }) => (Role::Node, name, vec![], named(hosts)?),
+        Command::Feed(Server { name, hosts }) => (Role::Feed, name, vec![], named(hosts)?),
         Command::Admin { name } => (Role::Admin, name, vec![], vec![]),
         Command::ReadWrite(Client { name, prefixes }) => (Role::ReadWrite, name, prefixes, vec![]),
         Command::ReadOnly(Client { name, prefixes }) => (Role::ReadOnly, name, prefixes, vec![]),

@@ -1,10 +1,13 @@
 //! The certificate that this process shows. A process has one for its whole life, or none.
 
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::OnceLock;
 
 use anyhow::{Result, anyhow};
 use tessera_access::Tls;
+
+use crate::exit::Exit;
 
 static TLS: OnceLock<Tls> = OnceLock::new();
 
@@ -14,6 +17,16 @@ pub fn adopt(folder: &Path) -> Result<()> {
 
 pub fn tls() -> Option<&'static Tls> {
     TLS.get()
+}
+
+/// Refuses to listen where other machines could call without a certificate.
+pub fn guard(local: SocketAddr, insecure: bool) -> Result<()> {
+    if local.ip().to_canonical().is_loopback() || insecure || tls().is_some() {
+        return Ok(());
+    }
+    Err(Exit::Invalid.because(format!(
+        "{local} is open to other machines without TLS; add --certs, or if they are trusted, --insecure"
+    )))
 }
 
 /// Ends the message that no node answered. A node with TLS cannot say why to a caller without.

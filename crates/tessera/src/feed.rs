@@ -1,5 +1,7 @@
 //! `tessera feed`: an archive's transactions, whole and in one order, as they arrive.
 
+mod serve;
+
 use std::io::Write;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -10,15 +12,15 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde_json::json;
 use tessera_archive::{Archive, Cursor, Error, Event, Feed, FeedOptions, GapKind, Transaction};
-use tessera_model::{ClusterId, Key, Timestamp};
+use tessera_model::Timestamp;
 use tessera_protocol::disk::verdict_of;
 
-use crate::backup::{Source, time, to_stdout};
+use crate::backup::{Access, time, to_stdout};
 use crate::data::{verdict_parts, version_text};
 use crate::exit::Exit;
+use crate::logging::Log;
 use crate::output::{note, unescape};
 
-const ASKED_EVERY: Duration = Duration::from_millis(100);
 /// How often a feed that makes no progress says why.
 const EXPLAINED_EVERY: Duration = Duration::from_secs(10);
 
@@ -32,9 +34,15 @@ const EXPLAINED_EVERY: Duration = Duration::from_secs(10);
 Examples:
   tessera feed --from s3://backups/ledger --since 2027-01-08T00:00:00Z
   tessera feed --from s3://backups/ledger --after \"$(cat cursor)\" --part 0/4")]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 pub struct Args {
+    #[command(subcommand)]
+    command: Option<Command>,
+    /// The archive: file:///FOLDER, or s3://BUCKET/PREFIX with the usual AWS_* variables
+    #[arg(long, value_name = "URL", required = true)]
+    from: Option<String>,
     #[command(flatten)]
-    source: Source,
+    access: Access,
     /// Begin with the first transaction that an export at this time lacks [default: the oldest time that can be exported]
     #[arg(long, value_name = "TIME", value_parser = time::parse)]
     since: Option<Timestamp>,
@@ -44,15 +52,27 @@ pub struct Args {
     /// End once every transaction below this time has been printed [default: never]
     #[arg(long, value_name = "TIME", value_parser = time::parse)]
     until: Option<Timestamp>,
-    /// Only the writes to keys that begin so, and the transactions that have such a write or home key
+    /// Only the writes to keys that begin so, and the transactions that have such a write or home key; may be repeated
     #[arg(long, value_parser = unescape)]
-    prefix: Option<Bytes>,
+    prefix: Vec<Bytes>,
     /// Only this share of the transactions, counted from 0, so that N consumers can divide the work
     #[arg(long, value_name = "I/N", default_value = "0/1", value_parser = parse_part)]
     part: (u32, u32),
     /// Go on where `tessera range resume` may have lost writes. The error that stops the feed there names the mark
     #[arg(long, value_name = "MARK", value_parser = time::parse)]
     acknowledge: Option<Timestamp>,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    Serve(Box<serve::Args>),
+}
+
+impl Args {
+    /// A server has one.
+    pub fn log(&self) -> Option<&Log> {
+        self.command.as_ref().map(|Command::Serve(args)| &args.log)
+    }
 }
 
 #[derive(Serialize)]
@@ -78,31 +98,24 @@ struct Written {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let Args { source, since, after, until, prefix, part: (part, parts), acknowledge } = args;
-    let prefix = Key::new(prefix.unwrap_or_default());
-    let options = FeedOptions { prefix, part, parts, acknowledged: acknowledge.unwrap_or_default() };
+    let Args { command, from, access, since, after, until, prefix, part: (part, parts), acknowledge } = args;
+    if let Some(Command::Serve(args)) = command {
+        return serve::run(*args).await;
+    }
+    let options = FeedOptions::of(&prefix, part, parts, acknowledge.unwrap_or_default());
     let work = move || {
-        let archive = source.open()?;
-        let start = match after {
-            Some(cursor) => cursor,
-            None => Cursor::since(archive.cluster(), since.map_or_else(|| oldest(&archive), Ok)?),
-        };
-        let (feed, until) = (archive.feed(start, options)?, until.unwrap_or(Timestamp::MAX));
-        if start >= Cursor::since(archive.cluster(), until) {
+        let archive = Archive::open(&from.expect("the flag is required"), access.options())?;
+        let start = after.or(since.map(|time| Cursor::since(archive.cluster(), time)));
+        let (feed, until) = (archive.follow(start, options)?, until.unwrap_or(Timestamp::MAX));
+        if feed.cursor().next_time() >= until {
             return Ok(());
         }
-        archive.check_begun(start)?;
-        to_stdout(|stdout| follow(feed, archive.cluster(), until, stdout))
+        to_stdout(|stdout| follow(feed, until, stdout))
     };
     tokio::task::spawn_blocking(work).await?
 }
 
-fn oldest(archive: &Archive) -> Result<Timestamp, Error> {
-    // If no time can be restored, the search for the newest says why.
-    archive.windows()?.restorable.first().map_or_else(|| archive.newest(), |window| Ok(*window.start()))
-}
-
-fn follow(mut feed: Feed, cluster: ClusterId, until: Timestamp, stdout: &mut impl Write) -> Result<()> {
+fn follow(mut feed: Feed, until: Timestamp, stdout: &mut impl Write) -> Result<()> {
     let mut news_at = Instant::now();
     loop {
         let resolved = match feed.poll() {
@@ -113,7 +126,7 @@ fn follow(mut feed: Feed, cluster: ClusterId, until: Timestamp, stdout: &mut imp
             Ok(Event::Transaction(_)) => Ok(until),
             Ok(Event::Resolved(time, _)) => Ok(time.min(until)),
             Ok(Event::Waiting(gap)) => Err(gap.to_string()),
-            Err(error @ (Error::Unreachable { .. } | Error::Missing { .. })) => Err(error.to_string()),
+            Err(error) if error.may_pass() => Err(error.to_string()),
             Err(Error::Gap(gap)) if let GapKind::Resumed(mark) = gap.kind => {
                 let advice = format!("begin again from an export, or go on with --acknowledge {mark}");
                 return Err(Exit::Refused.because(format!("{gap}; {advice}")));
@@ -121,7 +134,7 @@ fn follow(mut feed: Feed, cluster: ClusterId, until: Timestamp, stdout: &mut imp
             Err(error) => return Err(error.into()),
         };
         if let Ok(time) = resolved {
-            let cursor = Cursor::since(cluster, time).to_string();
+            let cursor = Cursor::since(feed.cursor().cluster, time).to_string();
             writeln!(stdout, "{}", json!({"resolved": time.to_string(), "cursor": cursor}))?;
         }
         stdout.flush()?;
@@ -132,7 +145,7 @@ fn follow(mut feed: Feed, cluster: ClusterId, until: Timestamp, stdout: &mut imp
                 note(format_args!("waiting, since {obstacle}"));
                 news_at = Instant::now();
             }
-            Err(_) => sleep(ASKED_EVERY),
+            Err(_) => sleep(Feed::PAUSE),
         }
     }
 }

@@ -5,12 +5,14 @@ use std::fmt;
 use std::iter::Peekable;
 use std::str::FromStr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tessera_model::{AttemptId, Cell, ClusterId, Key, RequestId, Timestamp, Value, Version};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::merge::Merge;
 use super::section::{Pace, SectionReader, ahead};
+use crate::archive::LABEL;
 use crate::error::require;
 use crate::format::head::{Slice, Stored};
 use crate::region::Coverage;
@@ -34,7 +36,7 @@ impl Cursor {
     }
 
     /// The least timestamp that a later transaction can have.
-    fn next_time(self) -> Timestamp {
+    pub fn next_time(self) -> Timestamp {
         Timestamp(self.version.at.0.saturating_add((self.version.attempt.to_bytes() == [0xFF; 16]).into()))
     }
 }
@@ -60,8 +62,8 @@ impl FromStr for Cursor {
 
 #[derive(Clone, Debug)]
 pub struct FeedOptions {
-    /// Only writes to keys that begin so are given, and only transactions that have such a write or home key.
-    pub prefix: Key,
+    /// Only writes to keys that begin with one of these are given, and only transactions that have such a write or home key.
+    pub prefixes: Vec<Key>,
     /// Only the transactions whose ids hash to this part of `parts`, counted from 0.
     pub part: u32,
     pub parts: u32,
@@ -71,7 +73,7 @@ pub struct FeedOptions {
 
 impl Default for FeedOptions {
     fn default() -> Self {
-        Self { prefix: Key::default(), part: 0, parts: 1, acknowledged: Timestamp(0) }
+        Self { prefixes: vec![Key::default()], part: 0, parts: 1, acknowledged: Timestamp(0) }
     }
 }
 
@@ -138,13 +140,19 @@ impl Stretch {
 }
 
 impl FeedOptions {
+    /// No prefixes stand for all keys.
+    pub fn of(prefixes: &[impl AsRef<[u8]>], part: u32, parts: u32, acknowledged: Timestamp) -> Self {
+        let prefixes = prefixes.iter().map(Key::new).chain(prefixes.is_empty().then(Key::default));
+        Self { prefixes: prefixes.collect(), part, parts, acknowledged }
+    }
+
     fn select(&self, mut transaction: Transaction) -> Option<Transaction> {
         let id = transaction.outcome.as_ref().map(|(id, _)| id);
         let hash =
             id.map_or_else(|| xxh3_64(&transaction.cursor.version.to_bytes()), |id| xxh3_64(&id.uuid.0));
-        transaction.writes.retain(|(key, _)| key.starts_with(&self.prefix));
-        let matches =
-            !transaction.writes.is_empty() || id.is_some_and(|id| id.home.starts_with(&self.prefix));
+        let is_wanted = |key: &Key| self.prefixes.iter().any(|prefix| key.starts_with(prefix));
+        transaction.writes.retain(|(key, _)| is_wanted(key));
+        let matches = !transaction.writes.is_empty() || id.is_some_and(|id| is_wanted(&id.home));
         (matches && hash % u64::from(self.parts) == u64::from(self.part)).then_some(transaction)
     }
 
@@ -169,13 +177,35 @@ impl Archive {
         Ok(feed)
     }
 
-    /// Refuses a cursor from before the first base of some keys, after which a feed might wait for ever.
-    pub fn check_begun(&self, after: Cursor) -> Result<()> {
-        self.bases(&cells_of(&tessera_model::Span::data()), after.next_time()).map(drop)
+    /// As [`feed`](Self::feed), by default from the oldest time that can be restored.
+    /// It refuses a cursor from before the first base of some keys, after which a feed might wait for ever.
+    pub fn follow(&self, after: Option<Cursor>, options: FeedOptions) -> Result<Feed> {
+        let oldest = || match self.windows()?.restorable.first() {
+            Some(window) => Ok(*window.start()),
+            // The search for the newest says why there is none.
+            None => self.newest(),
+        };
+        // A folder that is not mounted looks empty, which must not be taken for a lost cursor.
+        let check_present = || self.wait(self.bucket.size(LABEL));
+        check_present()?;
+        let after = after.map_or_else(|| oldest().map(|time| Cursor::since(self.cluster(), time)), Ok);
+        let feed = after.and_then(|after| {
+            let feed = self.feed(after, options)?;
+            self.bases(&cells_of(&tessera_model::Span::data()), after.next_time()).map(|_| feed)
+        });
+        feed.or_else(|error| check_present().and(Err(error)))
     }
 }
 
 impl Feed {
+    /// How long to wait after [`Event::Waiting`].
+    pub const PAUSE: Duration = Duration::from_millis(100);
+
+    /// Just after all that it has given or passed over.
+    pub fn cursor(&self) -> Cursor {
+        self.cursor
+    }
+
     /// Never waits for the archive to grow. After an error it can be called again, and skips and repeats nothing.
     pub fn poll(&mut self) -> Result<Event> {
         self.advance().inspect_err(|_| {

@@ -69,16 +69,11 @@ impl Network {
 
     fn port(&self, Local { socket: local, host }: Local, advertised: &Option<HostPort>) -> Result<Port> {
         let refuse = |problem| Err(Exit::Invalid.because(format!("{local} {problem}")));
+        if local.port() == 0 {
+            return refuse("has no fixed port, which others need to find the node");
+        }
+        certificate::guard(local, self.insecure)?;
         let advertised = match (advertised, &self.advertise) {
-            _ if local.port() == 0 => return refuse("has no fixed port, which others need to find the node"),
-            _ if !local.ip().to_canonical().is_loopback()
-                && !self.insecure
-                && certificate::tls().is_none() =>
-            {
-                return refuse(
-                    "is open to other machines without TLS; add --certs, or if they are trusted, --insecure",
-                );
-            }
             (Some(advertised), _) => advertised.clone(),
             (None, Some(host)) => HostPort { port: None, ..host.clone() },
             _ if local.ip().is_unspecified() => return refuse("cannot be dialled; add --advertise HOST"),

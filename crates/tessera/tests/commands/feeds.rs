@@ -1,0 +1,86 @@
+//! Whom `feed serve` answers. The clients' conformance suite checks what it sends.
+
+use std::fs;
+
+use tempfile::TempDir;
+use tessera_client::feed::{Feed, Options};
+use tessera_client::{Client, Error, Tls};
+use tonic::Code;
+
+use crate::harness::{Dev, Process, eventually, free_ports, tessera};
+
+/// Makes an archive that never grows, and returns the command that serves it.
+fn command(folder: &TempDir) -> String {
+    fs::write(folder.path().join("lines"), "").unwrap();
+    tessera(&format!("import {0}/lines --to file://{0}/archive", folder.path().display())).succeeds();
+    format!("feed serve --from file://{}/archive", folder.path().display())
+}
+
+fn serve(line: &str) -> (Process, String) {
+    let address = format!("127.0.0.1:{}", free_ports());
+    let server = Process::start(line.split(' ').chain(["--listen", &address]));
+    eventually("the server listens", || server.stderr().contains("serving the feed").then_some(()));
+    (server, address)
+}
+
+#[tokio::test]
+async fn a_consumer_gets_only_what_its_certificate_may_read_and_the_server_s_gives_no_keys() {
+    let (dev, folder) = (Dev::start("--nodes 3 --tls"), TempDir::new().unwrap());
+    dev.certify("feed feed1 --host 127.0.0.1");
+    dev.certify("read-only reports --prefix acct/");
+    let command = command(&folder);
+    let with = |holder| format!("{command} --certs {}", dev.certs(holder).display());
+    tessera(&format!("{command} --listen :{}", free_ports())).fails(2, "without TLS");
+    tessera(&with("admin")).fails(78, "tessera cert feed");
+    dev.run_as("feed1", "get acct/1").fails(8, "may not read");
+    dev.run_as("feed1", "status").fails(8, "may not inspect");
+
+    let (mut server, address) = serve(&with("feed1"));
+    let tls = |holder| Tls::load(dev.certs(holder)).ok();
+    let first = async |holder, prefixes: &[&'static str]| {
+        let prefixes = prefixes.iter().map(|&prefix| prefix.into()).collect();
+        let mut options = Options { tls: tls(holder), prefixes, ..Options::default() };
+        options.timeout *= options.tls.is_some().into();
+        Feed::new([&address], options).unwrap().next().await
+    };
+    for (holder, prefixes) in
+        [("admin", &[][..]), ("reports", &["acct/"]), ("reports", &["acct/1", "acct/2"])]
+    {
+        first(holder, prefixes).await.unwrap();
+    }
+    for (holder, prefixes) in [
+        ("reports", &[][..]),
+        ("reports", &["acct"]),
+        ("reports", &["acct/", "hold/"]),
+        ("n1", &["acct/"]),
+        ("feed1", &["acct/"]),
+    ] {
+        let denied = first(holder, prefixes).await;
+        assert!(matches!(denied, Err(Error::Rejected { code: Code::PermissionDenied, .. })), "{denied:?}");
+    }
+    assert!(matches!(first("nobody", &[]).await, Err(Error::NotApplied(_))));
+
+    let options = tessera_client::Options { tls: tls("admin"), ..Default::default() };
+    let mistaken = Client::connect_with([&address], options).await.err().unwrap();
+    assert!(mistaken.to_string().contains("not a node's"), "{mistaken}");
+    let ended = server.stop();
+    assert!(ended.stderr.contains(r#"audit: asked who="reports (read-only)""#), "{ended:?}");
+    assert!(ended.stderr.contains(r#"audit: denied who="n1 (node)""#), "{ended:?}");
+    ended.succeeds();
+}
+
+#[tokio::test]
+async fn a_caller_has_only_so_many_feeds_and_one_that_is_closed_makes_room() {
+    let folder = TempDir::new().unwrap();
+    let (_server, address) = serve(&command(&folder));
+    let open = |timeout| Feed::new([&address], Options { timeout, ..Options::default() }).unwrap();
+    let patience = std::time::Duration::from_secs(120);
+    let mut feeds: Vec<_> = (0..64).map(|_| open(patience)).collect();
+    futures_util::future::try_join_all(feeds.iter_mut().map(Feed::next)).await.unwrap();
+    let refused = open(Default::default()).next().await.unwrap_err();
+    assert!(refused.to_string().contains("already has 64 feeds"), "{refused}");
+
+    feeds[0] = open(patience);
+    let explained = async { while !feeds[0].next().await.unwrap().obstacle.contains("lacks the writes") {} };
+    tokio::time::timeout(patience, explained).await.unwrap();
+}

@@ -16,15 +16,20 @@ import (
 // certificates holds the last contents of a folder that fitted together. It is nil without TLS.
 type certificates struct {
 	folder string
+	// The server must have one of these.
+	roles  []string
 	config atomic.Pointer[tls.Config]
 }
 
-func loadCertificates(folder string) (*certificates, error) {
+func loadCertificates(folder string, roles ...string) (*certificates, error) {
 	if folder == "" {
 		return nil, nil
 	}
-	c := &certificates{folder: folder}
-	return c, c.reload()
+	c := &certificates{folder: folder, roles: roles}
+	if err := c.reload(); err != nil {
+		return nil, invalid("the certificates in %s cannot be used: %v", folder, err)
+	}
+	return c, nil
 }
 
 func (c *certificates) credentials() credentials.TransportCredentials {
@@ -53,15 +58,16 @@ func (c *certificates) reload() error {
 		Certificates:     []tls.Certificate{own},
 		RootCAs:          authorities,
 		MinVersion:       tls.VersionTLS13,
-		VerifyConnection: requireNode,
+		VerifyConnection: c.requireRole,
 	})
 	return nil
 }
 
-// requireNode comes on top of the usual checks, since a company's authority certifies other servers too.
-func requireNode(state tls.ConnectionState) error {
-	if !slices.Contains(state.PeerCertificates[0].Subject.OrganizationalUnit, "node") {
-		return errors.New("its certificate is not a node's")
+// requireRole comes on top of the usual checks, since a company's authority certifies other servers too.
+func (c *certificates) requireRole(state tls.ConnectionState) error {
+	isWanted := func(unit string) bool { return slices.Contains(c.roles, unit) }
+	if !slices.ContainsFunc(state.PeerCertificates[0].Subject.OrganizationalUnit, isWanted) {
+		return errors.New("its certificate is not a " + c.roles[0] + "'s")
 	}
 	return nil
 }

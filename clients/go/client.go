@@ -40,6 +40,8 @@ type Client struct {
 	cluster *cluster
 }
 
+const defaultTimeout = 10 * time.Second
+
 var clusterID = regexp.MustCompile(`^([0-9a-f]{16})?$`)
 
 // Connect learns the map from any one of the addresses, which are those of nodes or of a load balancer.
@@ -53,11 +55,11 @@ func Connect(ctx context.Context, addresses []string, options Options) (*Client,
 	} else if options.Timeout < 0 || options.Slow < 0 {
 		return nil, invalid("the options Timeout and Slow cannot be negative")
 	}
-	options.Timeout = cmp.Or(options.Timeout, 10*time.Second)
+	options.Timeout = cmp.Or(options.Timeout, defaultTimeout)
 	options.Slow = cmp.Or(options.Slow, 30*time.Millisecond)
-	certs, err := loadCertificates(options.Certs)
+	certs, err := loadCertificates(options.Certs, "node")
 	if err != nil {
-		return nil, invalid("the certificates in %s cannot be used: %v", options.Certs, err)
+		return nil, err
 	}
 
 	// A stream names its cluster as it opens, so the connections that find the id carry no transaction.

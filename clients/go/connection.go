@@ -70,7 +70,7 @@ func (c *connection) run(ctx context.Context) (codes.Code, error) {
 	}
 	defer socket.Close()
 	c.isDialled.Store(true)
-	conn, err := c.speakGRPC(countedConn{socket, &c.bytes})
+	conn, err := speakGRPC(countedConn{socket, &c.bytes}, c.link.address, c.link.cluster.certs)
 	if err != nil {
 		return codes.Unknown, err
 	}
@@ -99,7 +99,7 @@ func (c *connection) run(ctx context.Context) (codes.Code, error) {
 	}
 }
 
-func (c *connection) speakGRPC(socket net.Conn) (*grpc.ClientConn, error) {
+func speakGRPC(socket net.Conn, address string, certs *certificates) (*grpc.ClientConn, error) {
 	var isTaken atomic.Bool
 	handOver := func(context.Context, string) (net.Conn, error) {
 		if isTaken.Swap(true) {
@@ -109,8 +109,8 @@ func (c *connection) speakGRPC(socket net.Conn) (*grpc.ClientConn, error) {
 	}
 	return grpc.NewClient("passthrough:///tessera",
 		grpc.WithContextDialer(handOver),
-		grpc.WithAuthority(certifiedAddress(c.link.address)),
-		grpc.WithTransportCredentials(c.link.cluster.certs.credentials()),
+		grpc.WithAuthority(certifiedAddress(address)),
+		grpc.WithTransportCredentials(certs.credentials()),
 		grpc.WithDisableRetry(),
 		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(windowBytes),

@@ -1,9 +1,16 @@
 from collections.abc import Iterator
+from contextlib import ExitStack
 
 import pytest
 
 from cluster import PATIENCE, Cluster, started
 from tessera import Client
+
+
+@pytest.fixture
+def stack() -> Iterator[ExitStack]:
+    with ExitStack() as stack:
+        yield stack
 
 
 @pytest.fixture

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import sys
 
-from python_driver import begin, tell
+from python_driver import begin, describe, feed, show, tell
 from tessera import AsyncClient, AsyncReads, Error, NotApplied, Outcome, Transaction
 
 
@@ -40,5 +40,13 @@ async def main() -> None:
             tasks.create_task(answer(client, *line.split()))
 
 
+async def follow() -> None:
+    try:
+        async for batch in feed():
+            show(batch)
+    except Error as error:
+        print(describe(error))
+
+
 if __name__ == "__main__":
-    asyncio.run(main())
+    asyncio.run(follow() if sys.argv[3:] else main())

@@ -11,6 +11,13 @@ client, trying until that works. It runs all commands at once, each as one call,
 The id's home key is PAYER. If UUID is `-`, the client makes the id. The answer is one line, which may go on with a cause:
 
     NUMBER committed | declined | cancelled | not-applied | rejected | unknown UUID
+
+With the further arguments CERTS CURSOR SINCE PART PARTS PREFIX..., a driver follows the feed instead. It prints a line for each
+transaction, one after each batch, and one when the feed ends. Keys, values and versions are hexadecimal, and a hidden id is `-`.
+
+    CURSOR VERSION HOME/UUID VERDICT KEY=VALUE DELETED_KEY ...
+    resolved TIME
+    rejected | not-applied
 """
 
 import json

@@ -5,7 +5,19 @@ import os
 import sys
 from threading import Thread
 
-from tessera import Client, Error, NotApplied, Outcome, Reads, RequestId, Transaction, Unknown, Verdict
+from tessera import (
+    Client,
+    Error,
+    Feed,
+    FeedBatch,
+    NotApplied,
+    Outcome,
+    Reads,
+    RequestId,
+    Transaction,
+    Unknown,
+    Verdict,
+)
 
 VERDICTS = {Verdict.COMMITTED: "committed", Verdict.CANCELLED: "cancelled"}
 
@@ -28,17 +40,20 @@ def run(client: Client, verb: str, payer: str, payee: str, counter: str, uuid: s
     return client.read_then_write(decide, id=id)
 
 
-def tell(number: str, ending: Outcome | Error) -> None:
+def describe(ending: Outcome | Error) -> str:
     match ending:
         case Outcome():
-            told = VERDICTS.get(ending.verdict, "declined")
+            return VERDICTS.get(ending.verdict, "declined")
         case Unknown():
-            told = f"unknown {ending.id.uuid} {ending.cause!r}"
+            return f"unknown {ending.id.uuid} {ending.cause!r}"
         case NotApplied():
-            told = f"not-applied {ending.cause!r}"
+            return f"not-applied {ending.cause!r}"
         case _:
-            told = f"rejected {ending!r}"
-    os.write(1, f"{number} {told}\n".encode())
+            return f"rejected {ending!r}"
+
+
+def tell(number: str, ending: Outcome | Error) -> None:
+    os.write(1, f"{number} {describe(ending)}\n".encode())
 
 
 def answer(client: Client, number: str, *words: str) -> None:
@@ -54,7 +69,43 @@ def connect() -> Client:
             return Client(sys.argv[1], timeout=int(sys.argv[2]) / 1000)
 
 
-if __name__ == "__main__":
+def feed() -> Feed:
+    addresses, timeout, certs, after, *rest = sys.argv[1:]
+    since, part, parts = map(int, rest[:3])
+    return Feed(
+        addresses,
+        after=after,
+        since=since,
+        prefixes=rest[3:],
+        part=part,
+        parts=parts,
+        certs=certs,
+        timeout=int(timeout) / 1000,
+    )
+
+
+def show(batch: FeedBatch) -> None:
+    for it in batch.transactions:
+        writes = (
+            key.hex() + ("" if value is None else f"={value.hex()}") for key, value in it.writes.items()
+        )
+        print(
+            it.cursor,
+            it.version.hex(),
+            f"{it.id.home_key.hex()}/{it.id.uuid}" if it.id else "-",
+            it.verdict.name,
+            *writes,
+        )
+    print("resolved", batch.resolved, flush=True)
+
+
+if __name__ == "__main__" and sys.argv[3:]:
+    try:
+        for batch in feed():
+            show(batch)
+    except Error as error:
+        print(describe(error))
+elif __name__ == "__main__":
     client = connect()
     for line in sys.stdin:
         Thread(target=answer, args=(client, *line.split())).start()

@@ -2,24 +2,16 @@
 
 import json
 import signal
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
-
-import pytest
 
 from cluster import eventually
 from drivers import Command, broken_client, clients
 from nodes import Nodes
 from payments import Payments
 from proxy import Fault, Proxy
-
-
-@pytest.fixture
-def stack() -> Iterator[ExitStack]:
-    with ExitStack() as stack:
-        yield stack
 
 
 def pay(nodes: Nodes, stack: ExitStack, through: dict[str, Command] | None = None) -> Payments:

@@ -76,6 +76,10 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
+	if len(os.Args) > 3 {
+		follow(os.Args[1], timeout, os.Args[3:])
+		return
+	}
 	client := connect(os.Args[1], timeout)
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
 		words := strings.Fields(lines.Text())

@@ -7,6 +7,7 @@ another under the same id, so it still runs at most once. An `Error` says whethe
 from ._asyncio import AsyncClient
 from ._client import Client, Reads
 from ._errors import Error, NotApplied, Rejected, Unknown
+from ._feed import Feed, FeedBatch, FeedTransaction
 from ._receipt import Entry, OperationResult, Outcome, Receipt, Verdict
 from ._session import AsyncReads
 from ._transaction import Data, RequestId, Scan, Transaction
@@ -18,6 +19,9 @@ __all__ = [
     "Data",
     "Entry",
     "Error",
+    "Feed",
+    "FeedBatch",
+    "FeedTransaction",
     "NotApplied",
     "OperationResult",
     "Outcome",

@@ -54,6 +54,10 @@ def read_certificates(folder: Path) -> Certificates:
     return authorities, key, chain
 
 
+def is_refused(call: grpc.Call) -> bool:
+    return any(key == REFUSED for key, _ in call.trailing_metadata() or ())
+
+
 def failure_of(sending: Sending) -> tuple[grpc.StatusCode, str] | None:
     """For a sending that has ended. `None` if it has an answer.
 
@@ -61,8 +65,7 @@ def failure_of(sending: Sending) -> tuple[grpc.StatusCode, str] | None:
     """
     error = sending.exception() if not sending.cancelled() else grpc.FutureCancelledError()
     if isinstance(error, grpc.Call):
-        is_refused = any(key == REFUSED for key, _ in error.trailing_metadata() or ())
-        is_trusted = is_refused or error.code() is grpc.StatusCode.DEADLINE_EXCEEDED
+        is_trusted = is_refused(error) or error.code() is grpc.StatusCode.DEADLINE_EXCEEDED
         return error.code() if is_trusted else grpc.StatusCode.UNKNOWN, error.details() or error.code().name
     return (grpc.StatusCode.CANCELLED, "the call was cancelled") if error else None
 

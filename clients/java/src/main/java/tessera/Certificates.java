@@ -7,6 +7,7 @@ import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslProvider;
 import java.nio.file.Path;
+import java.util.Arrays;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.net.ssl.SSLException;
@@ -26,14 +27,15 @@ final class Certificates {
    * This comes on top of the usual checks, since a company's authority certifies other servers too.
    * It holds for a connection without TLS.
    */
-  static boolean isOfNode(Attributes connection) {
+  static boolean hasRole(Attributes connection, String... roles) {
     SSLSession session = connection.get(Grpc.TRANSPORT_ATTR_SSL_SESSION);
     try {
       return session == null
           || new LdapName(session.getPeerPrincipal().getName())
               .getRdns().stream()
                   .map(part -> part.toAttributes().get("OU"))
-                  .anyMatch(units -> units != null && units.contains("node"));
+                  .anyMatch(
+                      units -> units != null && Arrays.stream(roles).anyMatch(units::contains));
     } catch (InvalidNameException | SSLException e) {
       return false;
     }

@@ -6,8 +6,6 @@ import static tessera.Pace.SECOND;
 
 import io.grpc.Metadata;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
-import io.grpc.netty.shaded.io.netty.channel.nio.NioEventLoopGroup;
-import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -57,9 +55,8 @@ final class Cluster {
 
   private Cluster(List<String> seeds, Options options, Dialer.Resolver resolver) {
     this.seeds = seeds;
-    Certificates certificates = options.certs == null ? null : new Certificates(options.certs);
-    loop = new NioEventLoopGroup(1, new DefaultThreadFactory("tessera", true)).next();
-    dialer = new Dialer(loop, resolver, certificates);
+    dialer = Dialer.start(options, resolver);
+    loop = dialer.loop();
     pace = new Pace(options.slow);
     timeout = options.timeout;
     id = options.cluster;

@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import io.grpc.ManagedChannel;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
+import io.grpc.netty.shaded.io.netty.channel.nio.NioEventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
@@ -35,6 +36,13 @@ record Dialer(EventLoop loop, Resolver resolver, Certificates certificates) {
   private static final int MAP_BYTES_MAX = 64 << 20;
   private static final Executor BLOCKING =
       Executors.newCachedThreadPool(new DefaultThreadFactory("tessera-dialer", true));
+
+  /** Starts the event loop, which the caller must shut down. */
+  static Dialer start(Options options, Resolver resolver) {
+    Certificates certificates = options.certs == null ? null : new Certificates(options.certs);
+    EventLoop loop = new NioEventLoopGroup(1, new DefaultThreadFactory("tessera", true)).next();
+    return new Dialer(loop, resolver, certificates);
+  }
 
   /** Gives a way to open a channel to each of the host's IP addresses. */
   CompletableFuture<List<Supplier<ManagedChannel>>> lookUp(String address) {

@@ -9,16 +9,21 @@ package tessera;
  */
 public record Outcome(Verdict verdict, int failedIndex, long epoch, Version version) {
   static Outcome of(RequestId id, tessera.v1.Outcome told) {
-    Verdict verdict =
-        switch (told.getVerdict()) {
-          case VERDICT_COMMITTED -> Verdict.COMMITTED;
-          case VERDICT_GUARD_FAILED -> Verdict.GUARD_FAILED;
-          case VERDICT_OPERATION_FAILED -> Verdict.OPERATION_FAILED;
-          case VERDICT_CANCELLED -> Verdict.CANCELLED;
-          default -> throw Reason.STRANGE.toException(id);
-        };
     return new Outcome(
-        verdict, told.getFailedIndex(), told.getEpoch(), new Version(told.getVersion()));
+        verdictOf(id, told.getVerdict()),
+        told.getFailedIndex(),
+        told.getEpoch(),
+        new Version(told.getVersion()));
+  }
+
+  static Verdict verdictOf(RequestId id, tessera.v1.Verdict told) {
+    return switch (told) {
+      case VERDICT_COMMITTED -> Verdict.COMMITTED;
+      case VERDICT_GUARD_FAILED -> Verdict.GUARD_FAILED;
+      case VERDICT_OPERATION_FAILED -> Verdict.OPERATION_FAILED;
+      case VERDICT_CANCELLED -> Verdict.CANCELLED;
+      default -> throw Reason.STRANGE.toException(id);
+    };
   }
 
   /** Returns whether the transaction was applied. */

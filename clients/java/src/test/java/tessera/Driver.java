@@ -17,6 +17,10 @@ import java.util.function.Function;
  */
 record Driver(Client client) {
   public static void main(String[] args) {
+    if (args.length > 2) {
+      FeedDriver.follow(args);
+      return;
+    }
     Options options = new Options().timeout(Duration.ofMillis(Long.parseLong(args[1])));
     Driver driver = new Driver(connect(args[0], options));
     ExecutorService threads = Executors.newCachedThreadPool();
@@ -42,7 +46,7 @@ record Driver(Client client) {
     }
   }
 
-  private static String describe(Throwable error) {
+  static String describe(Throwable error) {
     if (error instanceof UnknownOutcomeException unknown) {
       return "unknown " + unknown.id().uuid() + " " + error;
     }

@@ -1,0 +1,111 @@
+"""Keeps a PostgreSQL table in step with Tessera, and applies each transaction exactly once.
+
+    pip install 'psycopg[binary]'
+    export PGHOST=... PGDATABASE=... TESSERA_FEED=127.0.0.1:7400
+    tessera export --from URL --at TIME > rows.jsonl
+    python mirror.py load rows.jsonl --at TIME --parts 2
+    python mirror.py follow --part 0 & python mirror.py follow --part 1
+
+A batch's rows and its cursor are one PostgreSQL transaction, so a follower can be killed at any moment, or run twice.
+With one part, the view `tessera_rows` is always a state that Tessera's transactions left. With several, it is once they have caught up.
+PostgreSQL indexes keys of up to 2,700 bytes.
+"""
+
+import argparse
+import json
+import os
+import sys
+from base64 import b64decode
+from pathlib import Path
+
+from psycopg import Connection, connect
+
+from tessera import Feed, FeedBatch, NotApplied
+
+SCHEMA = """
+-- A deleted key stays without a value, or another part's older write would bring it back.
+CREATE TABLE tessera_versions (key bytea PRIMARY KEY, value bytea, version bytea NOT NULL);
+CREATE VIEW tessera_rows AS SELECT * FROM tessera_versions WHERE value IS NOT NULL;
+CREATE TABLE tessera_parts (
+    part int PRIMARY KEY,
+    parts int NOT NULL,
+    resolved bigint NOT NULL,
+    cursor text NOT NULL DEFAULT '',
+    transactions bigint NOT NULL DEFAULT 0
+)
+"""
+ADVANCE = """
+UPDATE tessera_parts SET cursor = %s, resolved = greatest(resolved, %s), transactions = transactions + %s
+WHERE part = %s AND cursor = %s
+"""
+# All parts lock keys in the same order, so they cannot deadlock.
+WRITE = """
+INSERT INTO tessera_versions AS kept SELECT * FROM unnest(%b::bytea[], %b::bytea[], %b::bytea[]) ORDER BY 1
+ON CONFLICT (key) DO UPDATE SET value = excluded.value, version = excluded.version WHERE kept.version < excluded.version
+"""
+
+
+def load(database: Connection, export: Path, at: int, parts: int) -> None:
+    with database.transaction(), export.open() as lines:
+        database.execute(SCHEMA)
+        with database.cursor().copy("COPY tessera_versions FROM STDIN") as copy:
+            for row in map(json.loads, lines):
+                copy.write_row(
+                    (b64decode(row["key"]), b64decode(row["value"]), bytes.fromhex(row["version"]))
+                )
+        for part in range(parts):
+            database.execute("INSERT INTO tessera_parts VALUES (%s, %s, %s)", (part, parts, at))
+
+
+def apply(database: Connection, part: int, cursor: str, batch: FeedBatch) -> bool:
+    """Does nothing and returns false if another follower has moved the cursor, such as one that was killed as it committed."""
+    rows = {key: (key, value, it.version) for it in batch.transactions for key, value in it.writes.items()}
+    with database.transaction():
+        if not database.execute(
+            ADVANCE, (batch.cursor, batch.resolved, len(batch.transactions), part, cursor)
+        ).rowcount:
+            return False
+        if rows:
+            database.execute(WRITE, [list(column) for column in zip(*rows.values(), strict=True)])
+    return True
+
+
+def follow(database: Connection, part: int, prefixes: list[str]) -> None:
+    """Returns when the stored cursor must be read again."""
+    stored = database.execute(
+        "SELECT parts, resolved, cursor FROM tessera_parts WHERE part = %s", (part,)
+    ).fetchone()
+    parts, since, cursor = stored or sys.exit(f"there is no part {part}")
+    servers, certs = os.environ.get("TESSERA_FEED", "127.0.0.1:7400"), os.environ.get("TESSERA_CERTS")
+    for batch in Feed(
+        servers, after=cursor, since=since, prefixes=prefixes, part=part, parts=parts, certs=certs
+    ):
+        if batch.obstacle:
+            print("waiting, since", batch.obstacle, file=sys.stderr)
+        if batch.cursor != cursor and not apply(database, part, cursor, batch):
+            return
+        cursor = batch.cursor
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    commands = parser.add_subparsers(dest="command", required=True)
+    loading, following = commands.add_parser("load"), commands.add_parser("follow")
+    loading.add_argument("export", type=Path)
+    loading.add_argument("--at", type=int, required=True, help="the export's time, in nanoseconds")
+    loading.add_argument("--parts", type=int, default=1, help="how many followers will share the work")
+    following.add_argument("--part", type=int, default=0)
+    following.add_argument("--prefix", action="append", default=[], help="as the export had it")
+    options = parser.parse_args()
+    with connect(autocommit=True) as database:
+        if options.command == "load":
+            return load(database, options.export, options.at, options.parts)
+        while True:
+            try:
+                follow(database, options.part, options.prefix)
+            except NotApplied as error:
+                print("waiting for a server:", error.cause, file=sys.stderr)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,79 @@
+"""The example that keeps PostgreSQL in step, against a real PostgreSQL."""
+
+import json
+import os
+import random
+import subprocess
+import sys
+import time
+from base64 import b64decode
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+import psycopg
+import pytest
+
+from cluster import ROOT, Cluster, eventually, run
+from feeds import Archived, load
+from postgres import postgres
+
+MIRROR = [sys.executable, str(ROOT / "clients/python/examples/mirror.py")]
+CONNECTED = "SELECT 1 FROM pg_stat_activity WHERE application_name = %s"
+PARTS, KILLS = 3, 100
+
+
+def test_across_100_kills_the_feed_brings_the_first_export_to_the_last(
+    three: Cluster, stack: ExitStack, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    archived = Archived(three, stack)
+    for name, value in stack.enter_context(postgres(archived.spare_port)).items():
+        monkeypatch.setenv(name, value)
+    database = stack.enter_context(psycopg.connect(autocommit=True))
+
+    def state(part: int) -> Any:
+        return database.execute(
+            "SELECT transactions, resolved FROM tessera_parts WHERE part = %s", (part,)
+        ).fetchone()
+
+    def follow(part: int, name: str = "last") -> subprocess.Popen[bytes]:
+        follower = subprocess.Popen(
+            [*MIRROR, "follow", f"--part={part}"],
+            env=os.environ | {"TESSERA_FEED": archived.addresses, "PGAPPNAME": name},
+        )
+        stack.callback(follower.wait)
+        stack.callback(follower.kill)
+        return follower
+
+    def kill_at_work(turn: int) -> None:
+        # The fourth follower shares its part with another, and so races it.
+        part = turn % PARTS
+        follower = follow(part, name := str(turn))
+        eventually(lambda: database.execute(CONNECTED, (name,)).rowcount or follower.poll() is not None)
+        before, _ = state(part)
+        if turn % 25 == 10:
+            archived.restart(0)
+        if turn == KILLS // 2:
+            three.kill("n3")
+        eventually(lambda: state(part)[0] > before or follower.poll() is not None)
+        time.sleep(random.uniform(0, 0.1))
+        assert follower.poll() is None
+        follower.kill()
+
+    with load(three) as receipts, ThreadPoolExecutor(PARTS + 1) as threads:
+        eventually(lambda: len(receipts) > 100)
+        (tmp_path / "rows").write_text(archived.export(first := archived.now()))
+        run(*MIRROR, "load", tmp_path / "rows", f"--at={first}", f"--parts={PARTS}")
+        list(threads.map(kill_at_work, range(KILLS)))
+    last = archived.now()
+    for part in range(PARTS):
+        follow(part)
+    eventually(lambda: all(state(part)[1] >= last for part in range(PARTS)))
+
+    exported = map(json.loads, archived.export(last).splitlines())
+    rows = [
+        (b64decode(row["key"]), b64decode(row["value"]), bytes.fromhex(row["version"])) for row in exported
+    ]
+    assert database.execute("SELECT * FROM tessera_rows ORDER BY key").fetchall() == rows
+    assert sum(state(part)[0] for part in range(PARTS)) == len(archived.transactions(first, last)) > KILLS

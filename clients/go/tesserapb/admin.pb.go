@@ -2137,6 +2137,374 @@ func (x *StuckAttempt) GetMoreRequests() []*StuckAttempt_Id {
 	return nil
 }
 
+type TraceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Uuid          []byte                 `protobuf:"bytes,1,opt,name=uuid,proto3" json:"uuid,omitempty"`
+	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	WithinMs      *uint64                `protobuf:"varint,3,opt,name=within_ms,json=withinMs,proto3,oneof" json:"within_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TraceRequest) Reset() {
+	*x = TraceRequest{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TraceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TraceRequest) ProtoMessage() {}
+
+func (x *TraceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TraceRequest.ProtoReflect.Descriptor instead.
+func (*TraceRequest) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *TraceRequest) GetUuid() []byte {
+	if x != nil {
+		return x.Uuid
+	}
+	return nil
+}
+
+func (x *TraceRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *TraceRequest) GetWithinMs() uint64 {
+	if x != nil && x.WithinMs != nil {
+		return *x.WithinMs
+	}
+	return 0
+}
+
+type TraceResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Traces        []*RequestTrace        `protobuf:"bytes,1,rep,name=traces,proto3" json:"traces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TraceResponse) Reset() {
+	*x = TraceResponse{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TraceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TraceResponse) ProtoMessage() {}
+
+func (x *TraceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TraceResponse.ProtoReflect.Descriptor instead.
+func (*TraceResponse) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *TraceResponse) GetTraces() []*RequestTrace {
+	if x != nil {
+		return x.Traces
+	}
+	return nil
+}
+
+type RequestTrace struct {
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	Uuid          []byte                  `protobuf:"bytes,1,opt,name=uuid,proto3" json:"uuid,omitempty"`
+	Keys          [][]byte                `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	Answer        string                  `protobuf:"bytes,3,opt,name=answer,proto3" json:"answer,omitempty"`
+	ArrivedUnixNs uint64                  `protobuf:"varint,4,opt,name=arrived_unix_ns,json=arrivedUnixNs,proto3" json:"arrived_unix_ns,omitempty"`
+	TookUs        uint64                  `protobuf:"varint,5,opt,name=took_us,json=tookUs,proto3" json:"took_us,omitempty"`
+	Stages        []*TimeSpent            `protobuf:"bytes,6,rep,name=stages,proto3" json:"stages,omitempty"`
+	Attempts      []*RequestTrace_Attempt `protobuf:"bytes,7,rep,name=attempts,proto3" json:"attempts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestTrace) Reset() {
+	*x = RequestTrace{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestTrace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestTrace) ProtoMessage() {}
+
+func (x *RequestTrace) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestTrace.ProtoReflect.Descriptor instead.
+func (*RequestTrace) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *RequestTrace) GetUuid() []byte {
+	if x != nil {
+		return x.Uuid
+	}
+	return nil
+}
+
+func (x *RequestTrace) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *RequestTrace) GetAnswer() string {
+	if x != nil {
+		return x.Answer
+	}
+	return ""
+}
+
+func (x *RequestTrace) GetArrivedUnixNs() uint64 {
+	if x != nil {
+		return x.ArrivedUnixNs
+	}
+	return 0
+}
+
+func (x *RequestTrace) GetTookUs() uint64 {
+	if x != nil {
+		return x.TookUs
+	}
+	return 0
+}
+
+func (x *RequestTrace) GetStages() []*TimeSpent {
+	if x != nil {
+		return x.Stages
+	}
+	return nil
+}
+
+func (x *RequestTrace) GetAttempts() []*RequestTrace_Attempt {
+	if x != nil {
+		return x.Attempts
+	}
+	return nil
+}
+
+type TimeSpent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	On            string                 `protobuf:"bytes,1,opt,name=on,proto3" json:"on,omitempty"`
+	Us            uint64                 `protobuf:"varint,2,opt,name=us,proto3" json:"us,omitempty"`
+	Key           []byte                 `protobuf:"bytes,3,opt,name=key,proto3,oneof" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimeSpent) Reset() {
+	*x = TimeSpent{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimeSpent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimeSpent) ProtoMessage() {}
+
+func (x *TimeSpent) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimeSpent.ProtoReflect.Descriptor instead.
+func (*TimeSpent) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *TimeSpent) GetOn() string {
+	if x != nil {
+		return x.On
+	}
+	return ""
+}
+
+func (x *TimeSpent) GetUs() uint64 {
+	if x != nil {
+		return x.Us
+	}
+	return 0
+}
+
+func (x *TimeSpent) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+type WaitsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FromUnixNs    uint64                 `protobuf:"varint,1,opt,name=from_unix_ns,json=fromUnixNs,proto3" json:"from_unix_ns,omitempty"`
+	ToUnixNs      uint64                 `protobuf:"varint,2,opt,name=to_unix_ns,json=toUnixNs,proto3" json:"to_unix_ns,omitempty"`
+	Attempts      [][]byte               `protobuf:"bytes,3,rep,name=attempts,proto3" json:"attempts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitsRequest) Reset() {
+	*x = WaitsRequest{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitsRequest) ProtoMessage() {}
+
+func (x *WaitsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitsRequest.ProtoReflect.Descriptor instead.
+func (*WaitsRequest) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *WaitsRequest) GetFromUnixNs() uint64 {
+	if x != nil {
+		return x.FromUnixNs
+	}
+	return 0
+}
+
+func (x *WaitsRequest) GetToUnixNs() uint64 {
+	if x != nil {
+		return x.ToUnixNs
+	}
+	return 0
+}
+
+func (x *WaitsRequest) GetAttempts() [][]byte {
+	if x != nil {
+		return x.Attempts
+	}
+	return nil
+}
+
+type WaitsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Longest       []*TimeSpent           `protobuf:"bytes,1,rep,name=longest,proto3" json:"longest,omitempty"`
+	HeldUp        []*TimeSpent           `protobuf:"bytes,2,rep,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitsResponse) Reset() {
+	*x = WaitsResponse{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitsResponse) ProtoMessage() {}
+
+func (x *WaitsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitsResponse.ProtoReflect.Descriptor instead.
+func (*WaitsResponse) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *WaitsResponse) GetLongest() []*TimeSpent {
+	if x != nil {
+		return x.Longest
+	}
+	return nil
+}
+
+func (x *WaitsResponse) GetHeldUp() []*TimeSpent {
+	if x != nil {
+		return x.HeldUp
+	}
+	return nil
+}
+
 type ChangeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Change:
@@ -2162,7 +2530,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[26]
+	mi := &file_tessera_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2174,7 +2542,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[26]
+	mi := &file_tessera_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2187,7 +2555,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ChangeRequest) GetChange() isChangeRequest_Change {
@@ -2421,7 +2789,7 @@ type Archive struct {
 
 func (x *Archive) Reset() {
 	*x = Archive{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[27]
+	mi := &file_tessera_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2801,7 @@ func (x *Archive) String() string {
 func (*Archive) ProtoMessage() {}
 
 func (x *Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[27]
+	mi := &file_tessera_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2814,7 @@ func (x *Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archive.ProtoReflect.Descriptor instead.
 func (*Archive) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Archive) GetUrl() string {
@@ -2471,7 +2839,7 @@ type StopBackup struct {
 
 func (x *StopBackup) Reset() {
 	*x = StopBackup{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[28]
+	mi := &file_tessera_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2851,7 @@ func (x *StopBackup) String() string {
 func (*StopBackup) ProtoMessage() {}
 
 func (x *StopBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[28]
+	mi := &file_tessera_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2864,7 @@ func (x *StopBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopBackup.ProtoReflect.Descriptor instead.
 func (*StopBackup) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 type ProbeArchiveRequest struct {
@@ -2510,7 +2878,7 @@ type ProbeArchiveRequest struct {
 
 func (x *ProbeArchiveRequest) Reset() {
 	*x = ProbeArchiveRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[29]
+	mi := &file_tessera_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2522,7 +2890,7 @@ func (x *ProbeArchiveRequest) String() string {
 func (*ProbeArchiveRequest) ProtoMessage() {}
 
 func (x *ProbeArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[29]
+	mi := &file_tessera_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2535,7 +2903,7 @@ func (x *ProbeArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ProbeArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ProbeArchiveRequest) GetArchive() *Archive {
@@ -2567,7 +2935,7 @@ type ProbeArchiveResponse struct {
 
 func (x *ProbeArchiveResponse) Reset() {
 	*x = ProbeArchiveResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[30]
+	mi := &file_tessera_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2947,7 @@ func (x *ProbeArchiveResponse) String() string {
 func (*ProbeArchiveResponse) ProtoMessage() {}
 
 func (x *ProbeArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[30]
+	mi := &file_tessera_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2960,7 @@ func (x *ProbeArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ProbeArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 type CutNowRequest struct {
@@ -2603,7 +2971,7 @@ type CutNowRequest struct {
 
 func (x *CutNowRequest) Reset() {
 	*x = CutNowRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[31]
+	mi := &file_tessera_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2615,7 +2983,7 @@ func (x *CutNowRequest) String() string {
 func (*CutNowRequest) ProtoMessage() {}
 
 func (x *CutNowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[31]
+	mi := &file_tessera_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2628,7 +2996,7 @@ func (x *CutNowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutNowRequest.ProtoReflect.Descriptor instead.
 func (*CutNowRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 type CutNowResponse struct {
@@ -2640,7 +3008,7 @@ type CutNowResponse struct {
 
 func (x *CutNowResponse) Reset() {
 	*x = CutNowResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[32]
+	mi := &file_tessera_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2652,7 +3020,7 @@ func (x *CutNowResponse) String() string {
 func (*CutNowResponse) ProtoMessage() {}
 
 func (x *CutNowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[32]
+	mi := &file_tessera_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2665,7 +3033,7 @@ func (x *CutNowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutNowResponse.ProtoReflect.Descriptor instead.
 func (*CutNowResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CutNowResponse) GetAt() uint64 {
@@ -2685,7 +3053,7 @@ type WriteBaseRequest struct {
 
 func (x *WriteBaseRequest) Reset() {
 	*x = WriteBaseRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[33]
+	mi := &file_tessera_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2697,7 +3065,7 @@ func (x *WriteBaseRequest) String() string {
 func (*WriteBaseRequest) ProtoMessage() {}
 
 func (x *WriteBaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[33]
+	mi := &file_tessera_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2710,7 +3078,7 @@ func (x *WriteBaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBaseRequest.ProtoReflect.Descriptor instead.
 func (*WriteBaseRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *WriteBaseRequest) GetRange() uint64 {
@@ -2735,7 +3103,7 @@ type WriteBaseResponse struct {
 
 func (x *WriteBaseResponse) Reset() {
 	*x = WriteBaseResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[34]
+	mi := &file_tessera_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2747,7 +3115,7 @@ func (x *WriteBaseResponse) String() string {
 func (*WriteBaseResponse) ProtoMessage() {}
 
 func (x *WriteBaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[34]
+	mi := &file_tessera_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2760,7 +3128,7 @@ func (x *WriteBaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBaseResponse.ProtoReflect.Descriptor instead.
 func (*WriteBaseResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 type ConfirmRequest struct {
@@ -2772,7 +3140,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[35]
+	mi := &file_tessera_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2784,7 +3152,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[35]
+	mi := &file_tessera_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2797,7 +3165,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ConfirmRequest) GetEpoch() uint64 {
@@ -2817,7 +3185,7 @@ type ConfirmResponse struct {
 
 func (x *ConfirmResponse) Reset() {
 	*x = ConfirmResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[36]
+	mi := &file_tessera_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2829,7 +3197,7 @@ func (x *ConfirmResponse) String() string {
 func (*ConfirmResponse) ProtoMessage() {}
 
 func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[36]
+	mi := &file_tessera_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2842,7 +3210,7 @@ func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ConfirmResponse) GetMember() uint32 {
@@ -2877,7 +3245,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[37]
+	mi := &file_tessera_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2889,7 +3257,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[37]
+	mi := &file_tessera_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2902,7 +3270,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *OverruleRequest) GetRuling() isOverruleRequest_Ruling {
@@ -3031,7 +3399,7 @@ type KeptRows struct {
 
 func (x *KeptRows) Reset() {
 	*x = KeptRows{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[38]
+	mi := &file_tessera_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3043,7 +3411,7 @@ func (x *KeptRows) String() string {
 func (*KeptRows) ProtoMessage() {}
 
 func (x *KeptRows) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[38]
+	mi := &file_tessera_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3056,7 +3424,7 @@ func (x *KeptRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptRows.ProtoReflect.Descriptor instead.
 func (*KeptRows) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *KeptRows) GetName() string {
@@ -3084,7 +3452,7 @@ type TrustedLife struct {
 
 func (x *TrustedLife) Reset() {
 	*x = TrustedLife{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[39]
+	mi := &file_tessera_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3096,7 +3464,7 @@ func (x *TrustedLife) String() string {
 func (*TrustedLife) ProtoMessage() {}
 
 func (x *TrustedLife) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[39]
+	mi := &file_tessera_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3109,7 +3477,7 @@ func (x *TrustedLife) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustedLife.ProtoReflect.Descriptor instead.
 func (*TrustedLife) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *TrustedLife) GetName() string {
@@ -3143,7 +3511,7 @@ type SetAsideDisk struct {
 
 func (x *SetAsideDisk) Reset() {
 	*x = SetAsideDisk{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[40]
+	mi := &file_tessera_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3155,7 +3523,7 @@ func (x *SetAsideDisk) String() string {
 func (*SetAsideDisk) ProtoMessage() {}
 
 func (x *SetAsideDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[40]
+	mi := &file_tessera_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3168,7 +3536,7 @@ func (x *SetAsideDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAsideDisk.ProtoReflect.Descriptor instead.
 func (*SetAsideDisk) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SetAsideDisk) GetName() string {
@@ -3194,7 +3562,7 @@ type Orphans struct {
 
 func (x *Orphans) Reset() {
 	*x = Orphans{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[41]
+	mi := &file_tessera_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3206,7 +3574,7 @@ func (x *Orphans) String() string {
 func (*Orphans) ProtoMessage() {}
 
 func (x *Orphans) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[41]
+	mi := &file_tessera_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3219,7 +3587,7 @@ func (x *Orphans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orphans.ProtoReflect.Descriptor instead.
 func (*Orphans) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Orphans) GetAttempts() []string {
@@ -3238,7 +3606,7 @@ type OverruleResponse struct {
 
 func (x *OverruleResponse) Reset() {
 	*x = OverruleResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[42]
+	mi := &file_tessera_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3250,7 +3618,7 @@ func (x *OverruleResponse) String() string {
 func (*OverruleResponse) ProtoMessage() {}
 
 func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[42]
+	mi := &file_tessera_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3263,7 +3631,7 @@ func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleResponse.ProtoReflect.Descriptor instead.
 func (*OverruleResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *OverruleResponse) GetUnchanged() bool {
@@ -3283,7 +3651,7 @@ type Finalize struct {
 
 func (x *Finalize) Reset() {
 	*x = Finalize{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[43]
+	mi := &file_tessera_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3295,7 +3663,7 @@ func (x *Finalize) String() string {
 func (*Finalize) ProtoMessage() {}
 
 func (x *Finalize) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[43]
+	mi := &file_tessera_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3308,7 +3676,7 @@ func (x *Finalize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finalize.ProtoReflect.Descriptor instead.
 func (*Finalize) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Finalize) GetVersion() uint32 {
@@ -3337,7 +3705,7 @@ type MoveRange struct {
 
 func (x *MoveRange) Reset() {
 	*x = MoveRange{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[44]
+	mi := &file_tessera_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3349,7 +3717,7 @@ func (x *MoveRange) String() string {
 func (*MoveRange) ProtoMessage() {}
 
 func (x *MoveRange) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[44]
+	mi := &file_tessera_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3362,7 +3730,7 @@ func (x *MoveRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRange.ProtoReflect.Descriptor instead.
 func (*MoveRange) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *MoveRange) GetRange() uint64 {
@@ -3403,7 +3771,7 @@ type CancelMove struct {
 
 func (x *CancelMove) Reset() {
 	*x = CancelMove{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[45]
+	mi := &file_tessera_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3415,7 +3783,7 @@ func (x *CancelMove) String() string {
 func (*CancelMove) ProtoMessage() {}
 
 func (x *CancelMove) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[45]
+	mi := &file_tessera_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3428,7 +3796,7 @@ func (x *CancelMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMove.ProtoReflect.Descriptor instead.
 func (*CancelMove) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CancelMove) GetRange() uint64 {
@@ -3455,7 +3823,7 @@ type MergeRanges struct {
 
 func (x *MergeRanges) Reset() {
 	*x = MergeRanges{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[46]
+	mi := &file_tessera_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3467,7 +3835,7 @@ func (x *MergeRanges) String() string {
 func (*MergeRanges) ProtoMessage() {}
 
 func (x *MergeRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[46]
+	mi := &file_tessera_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3480,7 +3848,7 @@ func (x *MergeRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRanges.ProtoReflect.Descriptor instead.
 func (*MergeRanges) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *MergeRanges) GetLeft() uint64 {
@@ -3518,7 +3886,7 @@ type SettingsChange struct {
 
 func (x *SettingsChange) Reset() {
 	*x = SettingsChange{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[47]
+	mi := &file_tessera_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3530,7 +3898,7 @@ func (x *SettingsChange) String() string {
 func (*SettingsChange) ProtoMessage() {}
 
 func (x *SettingsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[47]
+	mi := &file_tessera_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3543,7 +3911,7 @@ func (x *SettingsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsChange.ProtoReflect.Descriptor instead.
 func (*SettingsChange) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SettingsChange) GetReplicas() uint32 {
@@ -3646,7 +4014,7 @@ type ChangeResponse struct {
 
 func (x *ChangeResponse) Reset() {
 	*x = ChangeResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[48]
+	mi := &file_tessera_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3658,7 +4026,7 @@ func (x *ChangeResponse) String() string {
 func (*ChangeResponse) ProtoMessage() {}
 
 func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[48]
+	mi := &file_tessera_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3671,7 +4039,7 @@ func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ChangeResponse) GetEpoch() uint64 {
@@ -3691,7 +4059,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[49]
+	mi := &file_tessera_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3703,7 +4071,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[49]
+	mi := &file_tessera_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3716,7 +4084,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *CompareRequest) GetStart() []byte {
@@ -3744,7 +4112,7 @@ type CompareResponse struct {
 
 func (x *CompareResponse) Reset() {
 	*x = CompareResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[50]
+	mi := &file_tessera_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3756,7 +4124,7 @@ func (x *CompareResponse) String() string {
 func (*CompareResponse) ProtoMessage() {}
 
 func (x *CompareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[50]
+	mi := &file_tessera_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3769,7 +4137,7 @@ func (x *CompareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareResponse.ProtoReflect.Descriptor instead.
 func (*CompareResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *CompareResponse) GetEnd() []byte {
@@ -3806,7 +4174,7 @@ type ComparedReplica struct {
 
 func (x *ComparedReplica) Reset() {
 	*x = ComparedReplica{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[51]
+	mi := &file_tessera_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3818,7 +4186,7 @@ func (x *ComparedReplica) String() string {
 func (*ComparedReplica) ProtoMessage() {}
 
 func (x *ComparedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[51]
+	mi := &file_tessera_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3831,7 +4199,7 @@ func (x *ComparedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComparedReplica.ProtoReflect.Descriptor instead.
 func (*ComparedReplica) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ComparedReplica) GetNode() uint32 {
@@ -3879,7 +4247,7 @@ type StuckAttempt_Id struct {
 
 func (x *StuckAttempt_Id) Reset() {
 	*x = StuckAttempt_Id{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[55]
+	mi := &file_tessera_v1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3891,7 +4259,7 @@ func (x *StuckAttempt_Id) String() string {
 func (*StuckAttempt_Id) ProtoMessage() {}
 
 func (x *StuckAttempt_Id) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[55]
+	mi := &file_tessera_v1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3919,6 +4287,134 @@ func (x *StuckAttempt_Id) GetUuid() []byte {
 		return x.Uuid
 	}
 	return nil
+}
+
+type RequestTrace_Attempt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Requests      uint32                 `protobuf:"varint,2,opt,name=requests,proto3" json:"requests,omitempty"`
+	Events        []*RequestTrace_Event  `protobuf:"bytes,3,rep,name=events,proto3" json:"events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestTrace_Attempt) Reset() {
+	*x = RequestTrace_Attempt{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestTrace_Attempt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestTrace_Attempt) ProtoMessage() {}
+
+func (x *RequestTrace_Attempt) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestTrace_Attempt.ProtoReflect.Descriptor instead.
+func (*RequestTrace_Attempt) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{28, 0}
+}
+
+func (x *RequestTrace_Attempt) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *RequestTrace_Attempt) GetRequests() uint32 {
+	if x != nil {
+		return x.Requests
+	}
+	return 0
+}
+
+func (x *RequestTrace_Attempt) GetEvents() []*RequestTrace_Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+type RequestTrace_Event struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AtUs          uint64                 `protobuf:"varint,1,opt,name=at_us,json=atUs,proto3" json:"at_us,omitempty"`
+	What          string                 `protobuf:"bytes,2,opt,name=what,proto3" json:"what,omitempty"`
+	Node          string                 `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	Range         *uint64                `protobuf:"varint,4,opt,name=range,proto3,oneof" json:"range,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestTrace_Event) Reset() {
+	*x = RequestTrace_Event{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[63]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestTrace_Event) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestTrace_Event) ProtoMessage() {}
+
+func (x *RequestTrace_Event) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[63]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestTrace_Event.ProtoReflect.Descriptor instead.
+func (*RequestTrace_Event) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{28, 1}
+}
+
+func (x *RequestTrace_Event) GetAtUs() uint64 {
+	if x != nil {
+		return x.AtUs
+	}
+	return 0
+}
+
+func (x *RequestTrace_Event) GetWhat() string {
+	if x != nil {
+		return x.What
+	}
+	return ""
+}
+
+func (x *RequestTrace_Event) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *RequestTrace_Event) GetRange() uint64 {
+	if x != nil && x.Range != nil {
+		return *x.Range
+	}
+	return 0
 }
 
 var File_tessera_v1_admin_proto protoreflect.FileDescriptor
@@ -4105,7 +4601,47 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	" \x03(\v2\x1b.tessera.v1.StuckAttempt.IdR\fmoreRequests\x1a3\n" +
 	"\x02Id\x12\x19\n" +
 	"\bhome_key\x18\x01 \x01(\fR\ahomeKey\x12\x12\n" +
-	"\x04uuid\x18\x02 \x01(\fR\x04uuid\"\xe6\x04\n" +
+	"\x04uuid\x18\x02 \x01(\fR\x04uuid\"h\n" +
+	"\fTraceRequest\x12\x12\n" +
+	"\x04uuid\x18\x01 \x01(\fR\x04uuid\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12 \n" +
+	"\twithin_ms\x18\x03 \x01(\x04H\x00R\bwithinMs\x88\x01\x01B\f\n" +
+	"\n" +
+	"_within_ms\"A\n" +
+	"\rTraceResponse\x120\n" +
+	"\x06traces\x18\x01 \x03(\v2\x18.tessera.v1.RequestTraceR\x06traces\"\xd6\x03\n" +
+	"\fRequestTrace\x12\x12\n" +
+	"\x04uuid\x18\x01 \x01(\fR\x04uuid\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
+	"\x06answer\x18\x03 \x01(\tR\x06answer\x12&\n" +
+	"\x0farrived_unix_ns\x18\x04 \x01(\x04R\rarrivedUnixNs\x12\x17\n" +
+	"\atook_us\x18\x05 \x01(\x04R\x06tookUs\x12-\n" +
+	"\x06stages\x18\x06 \x03(\v2\x15.tessera.v1.TimeSpentR\x06stages\x12<\n" +
+	"\battempts\x18\a \x03(\v2 .tessera.v1.RequestTrace.AttemptR\battempts\x1am\n" +
+	"\aAttempt\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
+	"\brequests\x18\x02 \x01(\rR\brequests\x126\n" +
+	"\x06events\x18\x03 \x03(\v2\x1e.tessera.v1.RequestTrace.EventR\x06events\x1ai\n" +
+	"\x05Event\x12\x13\n" +
+	"\x05at_us\x18\x01 \x01(\x04R\x04atUs\x12\x12\n" +
+	"\x04what\x18\x02 \x01(\tR\x04what\x12\x12\n" +
+	"\x04node\x18\x03 \x01(\tR\x04node\x12\x19\n" +
+	"\x05range\x18\x04 \x01(\x04H\x00R\x05range\x88\x01\x01B\b\n" +
+	"\x06_range\"J\n" +
+	"\tTimeSpent\x12\x0e\n" +
+	"\x02on\x18\x01 \x01(\tR\x02on\x12\x0e\n" +
+	"\x02us\x18\x02 \x01(\x04R\x02us\x12\x15\n" +
+	"\x03key\x18\x03 \x01(\fH\x00R\x03key\x88\x01\x01B\x06\n" +
+	"\x04_key\"j\n" +
+	"\fWaitsRequest\x12 \n" +
+	"\ffrom_unix_ns\x18\x01 \x01(\x04R\n" +
+	"fromUnixNs\x12\x1c\n" +
+	"\n" +
+	"to_unix_ns\x18\x02 \x01(\x04R\btoUnixNs\x12\x1a\n" +
+	"\battempts\x18\x03 \x03(\fR\battempts\"p\n" +
+	"\rWaitsResponse\x12/\n" +
+	"\alongest\x18\x01 \x03(\v2\x15.tessera.v1.TimeSpentR\alongest\x12.\n" +
+	"\aheld_up\x18\x02 \x03(\v2\x15.tessera.v1.TimeSpentR\x06heldUp\"\xe6\x04\n" +
 	"\rChangeRequest\x12+\n" +
 	"\x04move\x18\x01 \x01(\v2\x15.tessera.v1.MoveRangeH\x00R\x04move\x120\n" +
 	"\x06cancel\x18\x14 \x01(\v2\x16.tessera.v1.CancelMoveH\x00R\x06cancel\x12\x16\n" +
@@ -4257,14 +4793,16 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\rFINDING_SOUND\x10\x01\x12\x15\n" +
 	"\x11FINDING_UNCHECKED\x10\x02\x12\x13\n" +
 	"\x0fFINDING_DAMAGED\x10\x03\x12\x14\n" +
-	"\x10FINDING_DISPUTED\x10\x042\xfe\x06\n" +
+	"\x10FINDING_DISPUTED\x10\x042\xfa\a\n" +
 	"\x05Admin\x12E\n" +
 	"\bIdentify\x12\x1b.tessera.v1.IdentifyRequest\x1a\x1c.tessera.v1.IdentifyResponse\x12<\n" +
 	"\x05Found\x12\x18.tessera.v1.FoundRequest\x1a\x19.tessera.v1.FoundResponse\x12B\n" +
 	"\aRouting\x12\x1a.tessera.v1.RoutingRequest\x1a\x1b.tessera.v1.RoutingResponse\x12?\n" +
 	"\x06Status\x12\x19.tessera.v1.StatusRequest\x1a\x1a.tessera.v1.StatusResponse\x12?\n" +
 	"\x06Report\x12\x19.tessera.v1.ReportRequest\x1a\x1a.tessera.v1.ReportResponse\x12<\n" +
-	"\x05Stuck\x12\x18.tessera.v1.StuckRequest\x1a\x19.tessera.v1.StuckResponse\x12?\n" +
+	"\x05Stuck\x12\x18.tessera.v1.StuckRequest\x1a\x19.tessera.v1.StuckResponse\x12<\n" +
+	"\x05Trace\x12\x18.tessera.v1.TraceRequest\x1a\x19.tessera.v1.TraceResponse\x12<\n" +
+	"\x05Waits\x12\x18.tessera.v1.WaitsRequest\x1a\x19.tessera.v1.WaitsResponse\x12?\n" +
 	"\x06Change\x12\x19.tessera.v1.ChangeRequest\x1a\x1a.tessera.v1.ChangeResponse\x12B\n" +
 	"\aConfirm\x12\x1a.tessera.v1.ConfirmRequest\x1a\x1b.tessera.v1.ConfirmResponse\x12E\n" +
 	"\bOverrule\x12\x1b.tessera.v1.OverruleRequest\x1a\x1c.tessera.v1.OverruleResponse\x12B\n" +
@@ -4290,7 +4828,7 @@ func file_tessera_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tessera_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tessera_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_tessera_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_tessera_v1_admin_proto_goTypes = []any{
 	(DisputeState)(0),            // 0: tessera.v1.DisputeState
 	(Condition)(0),               // 1: tessera.v1.Condition
@@ -4321,47 +4859,55 @@ var file_tessera_v1_admin_proto_goTypes = []any{
 	(*StuckRequest)(nil),         // 26: tessera.v1.StuckRequest
 	(*StuckResponse)(nil),        // 27: tessera.v1.StuckResponse
 	(*StuckAttempt)(nil),         // 28: tessera.v1.StuckAttempt
-	(*ChangeRequest)(nil),        // 29: tessera.v1.ChangeRequest
-	(*Archive)(nil),              // 30: tessera.v1.Archive
-	(*StopBackup)(nil),           // 31: tessera.v1.StopBackup
-	(*ProbeArchiveRequest)(nil),  // 32: tessera.v1.ProbeArchiveRequest
-	(*ProbeArchiveResponse)(nil), // 33: tessera.v1.ProbeArchiveResponse
-	(*CutNowRequest)(nil),        // 34: tessera.v1.CutNowRequest
-	(*CutNowResponse)(nil),       // 35: tessera.v1.CutNowResponse
-	(*WriteBaseRequest)(nil),     // 36: tessera.v1.WriteBaseRequest
-	(*WriteBaseResponse)(nil),    // 37: tessera.v1.WriteBaseResponse
-	(*ConfirmRequest)(nil),       // 38: tessera.v1.ConfirmRequest
-	(*ConfirmResponse)(nil),      // 39: tessera.v1.ConfirmResponse
-	(*OverruleRequest)(nil),      // 40: tessera.v1.OverruleRequest
-	(*KeptRows)(nil),             // 41: tessera.v1.KeptRows
-	(*TrustedLife)(nil),          // 42: tessera.v1.TrustedLife
-	(*SetAsideDisk)(nil),         // 43: tessera.v1.SetAsideDisk
-	(*Orphans)(nil),              // 44: tessera.v1.Orphans
-	(*OverruleResponse)(nil),     // 45: tessera.v1.OverruleResponse
-	(*Finalize)(nil),             // 46: tessera.v1.Finalize
-	(*MoveRange)(nil),            // 47: tessera.v1.MoveRange
-	(*CancelMove)(nil),           // 48: tessera.v1.CancelMove
-	(*MergeRanges)(nil),          // 49: tessera.v1.MergeRanges
-	(*SettingsChange)(nil),       // 50: tessera.v1.SettingsChange
-	(*ChangeResponse)(nil),       // 51: tessera.v1.ChangeResponse
-	(*CompareRequest)(nil),       // 52: tessera.v1.CompareRequest
-	(*CompareResponse)(nil),      // 53: tessera.v1.CompareResponse
-	(*ComparedReplica)(nil),      // 54: tessera.v1.ComparedReplica
-	nil,                          // 55: tessera.v1.ReportResponse.CountersEntry
-	nil,                          // 56: tessera.v1.ReportResponse.AnswersEntry
-	nil,                          // 57: tessera.v1.ReportResponse.WaitingEntry
-	(*StuckAttempt_Id)(nil),      // 58: tessera.v1.StuckAttempt.Id
+	(*TraceRequest)(nil),         // 29: tessera.v1.TraceRequest
+	(*TraceResponse)(nil),        // 30: tessera.v1.TraceResponse
+	(*RequestTrace)(nil),         // 31: tessera.v1.RequestTrace
+	(*TimeSpent)(nil),            // 32: tessera.v1.TimeSpent
+	(*WaitsRequest)(nil),         // 33: tessera.v1.WaitsRequest
+	(*WaitsResponse)(nil),        // 34: tessera.v1.WaitsResponse
+	(*ChangeRequest)(nil),        // 35: tessera.v1.ChangeRequest
+	(*Archive)(nil),              // 36: tessera.v1.Archive
+	(*StopBackup)(nil),           // 37: tessera.v1.StopBackup
+	(*ProbeArchiveRequest)(nil),  // 38: tessera.v1.ProbeArchiveRequest
+	(*ProbeArchiveResponse)(nil), // 39: tessera.v1.ProbeArchiveResponse
+	(*CutNowRequest)(nil),        // 40: tessera.v1.CutNowRequest
+	(*CutNowResponse)(nil),       // 41: tessera.v1.CutNowResponse
+	(*WriteBaseRequest)(nil),     // 42: tessera.v1.WriteBaseRequest
+	(*WriteBaseResponse)(nil),    // 43: tessera.v1.WriteBaseResponse
+	(*ConfirmRequest)(nil),       // 44: tessera.v1.ConfirmRequest
+	(*ConfirmResponse)(nil),      // 45: tessera.v1.ConfirmResponse
+	(*OverruleRequest)(nil),      // 46: tessera.v1.OverruleRequest
+	(*KeptRows)(nil),             // 47: tessera.v1.KeptRows
+	(*TrustedLife)(nil),          // 48: tessera.v1.TrustedLife
+	(*SetAsideDisk)(nil),         // 49: tessera.v1.SetAsideDisk
+	(*Orphans)(nil),              // 50: tessera.v1.Orphans
+	(*OverruleResponse)(nil),     // 51: tessera.v1.OverruleResponse
+	(*Finalize)(nil),             // 52: tessera.v1.Finalize
+	(*MoveRange)(nil),            // 53: tessera.v1.MoveRange
+	(*CancelMove)(nil),           // 54: tessera.v1.CancelMove
+	(*MergeRanges)(nil),          // 55: tessera.v1.MergeRanges
+	(*SettingsChange)(nil),       // 56: tessera.v1.SettingsChange
+	(*ChangeResponse)(nil),       // 57: tessera.v1.ChangeResponse
+	(*CompareRequest)(nil),       // 58: tessera.v1.CompareRequest
+	(*CompareResponse)(nil),      // 59: tessera.v1.CompareResponse
+	(*ComparedReplica)(nil),      // 60: tessera.v1.ComparedReplica
+	nil,                          // 61: tessera.v1.ReportResponse.CountersEntry
+	nil,                          // 62: tessera.v1.ReportResponse.AnswersEntry
+	nil,                          // 63: tessera.v1.ReportResponse.WaitingEntry
+	(*StuckAttempt_Id)(nil),      // 64: tessera.v1.StuckAttempt.Id
+	(*RequestTrace_Attempt)(nil), // 65: tessera.v1.RequestTrace.Attempt
+	(*RequestTrace_Event)(nil),   // 66: tessera.v1.RequestTrace.Event
 }
 var file_tessera_v1_admin_proto_depIdxs = []int32{
 	5,  // 0: tessera.v1.IdentifyResponse.profile:type_name -> tessera.v1.Profile
 	12, // 1: tessera.v1.RoutingResponse.nodes:type_name -> tessera.v1.NodeRoute
 	13, // 2: tessera.v1.RoutingResponse.ranges:type_name -> tessera.v1.RangeRoute
-	55, // 3: tessera.v1.ReportResponse.counters:type_name -> tessera.v1.ReportResponse.CountersEntry
+	61, // 3: tessera.v1.ReportResponse.counters:type_name -> tessera.v1.ReportResponse.CountersEntry
 	22, // 4: tessera.v1.ReportResponse.quiet:type_name -> tessera.v1.QuietPeer
 	23, // 5: tessera.v1.ReportResponse.ranges:type_name -> tessera.v1.RangeReport
-	56, // 6: tessera.v1.ReportResponse.answers:type_name -> tessera.v1.ReportResponse.AnswersEntry
+	62, // 6: tessera.v1.ReportResponse.answers:type_name -> tessera.v1.ReportResponse.AnswersEntry
 	19, // 7: tessera.v1.ReportResponse.archive:type_name -> tessera.v1.ArchiveReport
-	57, // 8: tessera.v1.ReportResponse.waiting:type_name -> tessera.v1.ReportResponse.WaitingEntry
+	63, // 8: tessera.v1.ReportResponse.waiting:type_name -> tessera.v1.ReportResponse.WaitingEntry
 	18, // 9: tessera.v1.ReportResponse.hot_keys:type_name -> tessera.v1.HotKey
 	20, // 10: tessera.v1.ArchiveReport.spans:type_name -> tessera.v1.ArchivedSpan
 	21, // 11: tessera.v1.ArchivedSpan.base:type_name -> tessera.v1.Base
@@ -4370,54 +4916,64 @@ var file_tessera_v1_admin_proto_depIdxs = []int32{
 	24, // 14: tessera.v1.RangeReport.disputes:type_name -> tessera.v1.Dispute
 	0,  // 15: tessera.v1.Dispute.state:type_name -> tessera.v1.DisputeState
 	28, // 16: tessera.v1.StuckResponse.attempts:type_name -> tessera.v1.StuckAttempt
-	58, // 17: tessera.v1.StuckAttempt.more_requests:type_name -> tessera.v1.StuckAttempt.Id
-	47, // 18: tessera.v1.ChangeRequest.move:type_name -> tessera.v1.MoveRange
-	48, // 19: tessera.v1.ChangeRequest.cancel:type_name -> tessera.v1.CancelMove
-	49, // 20: tessera.v1.ChangeRequest.merge:type_name -> tessera.v1.MergeRanges
-	50, // 21: tessera.v1.ChangeRequest.configure:type_name -> tessera.v1.SettingsChange
-	46, // 22: tessera.v1.ChangeRequest.finalize:type_name -> tessera.v1.Finalize
-	30, // 23: tessera.v1.ChangeRequest.start_backup:type_name -> tessera.v1.Archive
-	31, // 24: tessera.v1.ChangeRequest.stop_backup:type_name -> tessera.v1.StopBackup
-	30, // 25: tessera.v1.ProbeArchiveRequest.archive:type_name -> tessera.v1.Archive
-	44, // 26: tessera.v1.OverruleRequest.end_orphans:type_name -> tessera.v1.Orphans
-	43, // 27: tessera.v1.OverruleRequest.reinstate:type_name -> tessera.v1.SetAsideDisk
-	42, // 28: tessera.v1.OverruleRequest.trust_life:type_name -> tessera.v1.TrustedLife
-	41, // 29: tessera.v1.OverruleRequest.keep_rows:type_name -> tessera.v1.KeptRows
-	54, // 30: tessera.v1.CompareResponse.replicas:type_name -> tessera.v1.ComparedReplica
-	2,  // 31: tessera.v1.ComparedReplica.finding:type_name -> tessera.v1.Finding
-	6,  // 32: tessera.v1.Admin.Identify:input_type -> tessera.v1.IdentifyRequest
-	8,  // 33: tessera.v1.Admin.Found:input_type -> tessera.v1.FoundRequest
-	10, // 34: tessera.v1.Admin.Routing:input_type -> tessera.v1.RoutingRequest
-	14, // 35: tessera.v1.Admin.Status:input_type -> tessera.v1.StatusRequest
-	16, // 36: tessera.v1.Admin.Report:input_type -> tessera.v1.ReportRequest
-	26, // 37: tessera.v1.Admin.Stuck:input_type -> tessera.v1.StuckRequest
-	29, // 38: tessera.v1.Admin.Change:input_type -> tessera.v1.ChangeRequest
-	38, // 39: tessera.v1.Admin.Confirm:input_type -> tessera.v1.ConfirmRequest
-	40, // 40: tessera.v1.Admin.Overrule:input_type -> tessera.v1.OverruleRequest
-	52, // 41: tessera.v1.Admin.Compare:input_type -> tessera.v1.CompareRequest
-	32, // 42: tessera.v1.Admin.ProbeArchive:input_type -> tessera.v1.ProbeArchiveRequest
-	34, // 43: tessera.v1.Admin.CutNow:input_type -> tessera.v1.CutNowRequest
-	36, // 44: tessera.v1.Admin.WriteBase:input_type -> tessera.v1.WriteBaseRequest
-	3,  // 45: tessera.v1.Gateway.Tunnel:input_type -> tessera.v1.TunnelRequest
-	7,  // 46: tessera.v1.Admin.Identify:output_type -> tessera.v1.IdentifyResponse
-	9,  // 47: tessera.v1.Admin.Found:output_type -> tessera.v1.FoundResponse
-	11, // 48: tessera.v1.Admin.Routing:output_type -> tessera.v1.RoutingResponse
-	15, // 49: tessera.v1.Admin.Status:output_type -> tessera.v1.StatusResponse
-	17, // 50: tessera.v1.Admin.Report:output_type -> tessera.v1.ReportResponse
-	27, // 51: tessera.v1.Admin.Stuck:output_type -> tessera.v1.StuckResponse
-	51, // 52: tessera.v1.Admin.Change:output_type -> tessera.v1.ChangeResponse
-	39, // 53: tessera.v1.Admin.Confirm:output_type -> tessera.v1.ConfirmResponse
-	45, // 54: tessera.v1.Admin.Overrule:output_type -> tessera.v1.OverruleResponse
-	53, // 55: tessera.v1.Admin.Compare:output_type -> tessera.v1.CompareResponse
-	33, // 56: tessera.v1.Admin.ProbeArchive:output_type -> tessera.v1.ProbeArchiveResponse
-	35, // 57: tessera.v1.Admin.CutNow:output_type -> tessera.v1.CutNowResponse
-	37, // 58: tessera.v1.Admin.WriteBase:output_type -> tessera.v1.WriteBaseResponse
-	4,  // 59: tessera.v1.Gateway.Tunnel:output_type -> tessera.v1.TunnelResponse
-	46, // [46:60] is the sub-list for method output_type
-	32, // [32:46] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	64, // 17: tessera.v1.StuckAttempt.more_requests:type_name -> tessera.v1.StuckAttempt.Id
+	31, // 18: tessera.v1.TraceResponse.traces:type_name -> tessera.v1.RequestTrace
+	32, // 19: tessera.v1.RequestTrace.stages:type_name -> tessera.v1.TimeSpent
+	65, // 20: tessera.v1.RequestTrace.attempts:type_name -> tessera.v1.RequestTrace.Attempt
+	32, // 21: tessera.v1.WaitsResponse.longest:type_name -> tessera.v1.TimeSpent
+	32, // 22: tessera.v1.WaitsResponse.held_up:type_name -> tessera.v1.TimeSpent
+	53, // 23: tessera.v1.ChangeRequest.move:type_name -> tessera.v1.MoveRange
+	54, // 24: tessera.v1.ChangeRequest.cancel:type_name -> tessera.v1.CancelMove
+	55, // 25: tessera.v1.ChangeRequest.merge:type_name -> tessera.v1.MergeRanges
+	56, // 26: tessera.v1.ChangeRequest.configure:type_name -> tessera.v1.SettingsChange
+	52, // 27: tessera.v1.ChangeRequest.finalize:type_name -> tessera.v1.Finalize
+	36, // 28: tessera.v1.ChangeRequest.start_backup:type_name -> tessera.v1.Archive
+	37, // 29: tessera.v1.ChangeRequest.stop_backup:type_name -> tessera.v1.StopBackup
+	36, // 30: tessera.v1.ProbeArchiveRequest.archive:type_name -> tessera.v1.Archive
+	50, // 31: tessera.v1.OverruleRequest.end_orphans:type_name -> tessera.v1.Orphans
+	49, // 32: tessera.v1.OverruleRequest.reinstate:type_name -> tessera.v1.SetAsideDisk
+	48, // 33: tessera.v1.OverruleRequest.trust_life:type_name -> tessera.v1.TrustedLife
+	47, // 34: tessera.v1.OverruleRequest.keep_rows:type_name -> tessera.v1.KeptRows
+	60, // 35: tessera.v1.CompareResponse.replicas:type_name -> tessera.v1.ComparedReplica
+	2,  // 36: tessera.v1.ComparedReplica.finding:type_name -> tessera.v1.Finding
+	66, // 37: tessera.v1.RequestTrace.Attempt.events:type_name -> tessera.v1.RequestTrace.Event
+	6,  // 38: tessera.v1.Admin.Identify:input_type -> tessera.v1.IdentifyRequest
+	8,  // 39: tessera.v1.Admin.Found:input_type -> tessera.v1.FoundRequest
+	10, // 40: tessera.v1.Admin.Routing:input_type -> tessera.v1.RoutingRequest
+	14, // 41: tessera.v1.Admin.Status:input_type -> tessera.v1.StatusRequest
+	16, // 42: tessera.v1.Admin.Report:input_type -> tessera.v1.ReportRequest
+	26, // 43: tessera.v1.Admin.Stuck:input_type -> tessera.v1.StuckRequest
+	29, // 44: tessera.v1.Admin.Trace:input_type -> tessera.v1.TraceRequest
+	33, // 45: tessera.v1.Admin.Waits:input_type -> tessera.v1.WaitsRequest
+	35, // 46: tessera.v1.Admin.Change:input_type -> tessera.v1.ChangeRequest
+	44, // 47: tessera.v1.Admin.Confirm:input_type -> tessera.v1.ConfirmRequest
+	46, // 48: tessera.v1.Admin.Overrule:input_type -> tessera.v1.OverruleRequest
+	58, // 49: tessera.v1.Admin.Compare:input_type -> tessera.v1.CompareRequest
+	38, // 50: tessera.v1.Admin.ProbeArchive:input_type -> tessera.v1.ProbeArchiveRequest
+	40, // 51: tessera.v1.Admin.CutNow:input_type -> tessera.v1.CutNowRequest
+	42, // 52: tessera.v1.Admin.WriteBase:input_type -> tessera.v1.WriteBaseRequest
+	3,  // 53: tessera.v1.Gateway.Tunnel:input_type -> tessera.v1.TunnelRequest
+	7,  // 54: tessera.v1.Admin.Identify:output_type -> tessera.v1.IdentifyResponse
+	9,  // 55: tessera.v1.Admin.Found:output_type -> tessera.v1.FoundResponse
+	11, // 56: tessera.v1.Admin.Routing:output_type -> tessera.v1.RoutingResponse
+	15, // 57: tessera.v1.Admin.Status:output_type -> tessera.v1.StatusResponse
+	17, // 58: tessera.v1.Admin.Report:output_type -> tessera.v1.ReportResponse
+	27, // 59: tessera.v1.Admin.Stuck:output_type -> tessera.v1.StuckResponse
+	30, // 60: tessera.v1.Admin.Trace:output_type -> tessera.v1.TraceResponse
+	34, // 61: tessera.v1.Admin.Waits:output_type -> tessera.v1.WaitsResponse
+	57, // 62: tessera.v1.Admin.Change:output_type -> tessera.v1.ChangeResponse
+	45, // 63: tessera.v1.Admin.Confirm:output_type -> tessera.v1.ConfirmResponse
+	51, // 64: tessera.v1.Admin.Overrule:output_type -> tessera.v1.OverruleResponse
+	59, // 65: tessera.v1.Admin.Compare:output_type -> tessera.v1.CompareResponse
+	39, // 66: tessera.v1.Admin.ProbeArchive:output_type -> tessera.v1.ProbeArchiveResponse
+	41, // 67: tessera.v1.Admin.CutNow:output_type -> tessera.v1.CutNowResponse
+	43, // 68: tessera.v1.Admin.WriteBase:output_type -> tessera.v1.WriteBaseResponse
+	4,  // 69: tessera.v1.Gateway.Tunnel:output_type -> tessera.v1.TunnelResponse
+	54, // [54:70] is the sub-list for method output_type
+	38, // [38:54] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_tessera_v1_admin_proto_init() }
@@ -4431,7 +4987,9 @@ func file_tessera_v1_admin_proto_init() {
 	}
 	file_tessera_v1_admin_proto_msgTypes[10].OneofWrappers = []any{}
 	file_tessera_v1_admin_proto_msgTypes[14].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[26].OneofWrappers = []any{
+	file_tessera_v1_admin_proto_msgTypes[26].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[29].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[32].OneofWrappers = []any{
 		(*ChangeRequest_Move)(nil),
 		(*ChangeRequest_Cancel)(nil),
 		(*ChangeRequest_Split)(nil),
@@ -4447,8 +5005,8 @@ func file_tessera_v1_admin_proto_init() {
 		(*ChangeRequest_StartBackup)(nil),
 		(*ChangeRequest_StopBackup)(nil),
 	}
-	file_tessera_v1_admin_proto_msgTypes[36].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[37].OneofWrappers = []any{
+	file_tessera_v1_admin_proto_msgTypes[42].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[43].OneofWrappers = []any{
 		(*OverruleRequest_TrustDisk)(nil),
 		(*OverruleRequest_Resume)(nil),
 		(*OverruleRequest_TrustReboot)(nil),
@@ -4457,15 +5015,16 @@ func file_tessera_v1_admin_proto_init() {
 		(*OverruleRequest_TrustLife)(nil),
 		(*OverruleRequest_KeepRows)(nil),
 	}
-	file_tessera_v1_admin_proto_msgTypes[47].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[51].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[53].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[57].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[63].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessera_v1_admin_proto_rawDesc), len(file_tessera_v1_admin_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   56,
+			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

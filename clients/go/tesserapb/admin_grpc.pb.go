@@ -25,6 +25,8 @@ const (
 	Admin_Status_FullMethodName       = "/tessera.v1.Admin/Status"
 	Admin_Report_FullMethodName       = "/tessera.v1.Admin/Report"
 	Admin_Stuck_FullMethodName        = "/tessera.v1.Admin/Stuck"
+	Admin_Trace_FullMethodName        = "/tessera.v1.Admin/Trace"
+	Admin_Waits_FullMethodName        = "/tessera.v1.Admin/Waits"
 	Admin_Change_FullMethodName       = "/tessera.v1.Admin/Change"
 	Admin_Confirm_FullMethodName      = "/tessera.v1.Admin/Confirm"
 	Admin_Overrule_FullMethodName     = "/tessera.v1.Admin/Overrule"
@@ -44,6 +46,8 @@ type AdminClient interface {
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
 	Report(ctx context.Context, in *ReportRequest, opts ...grpc.CallOption) (*ReportResponse, error)
 	Stuck(ctx context.Context, in *StuckRequest, opts ...grpc.CallOption) (*StuckResponse, error)
+	Trace(ctx context.Context, in *TraceRequest, opts ...grpc.CallOption) (*TraceResponse, error)
+	Waits(ctx context.Context, in *WaitsRequest, opts ...grpc.CallOption) (*WaitsResponse, error)
 	Change(ctx context.Context, in *ChangeRequest, opts ...grpc.CallOption) (*ChangeResponse, error)
 	Confirm(ctx context.Context, in *ConfirmRequest, opts ...grpc.CallOption) (*ConfirmResponse, error)
 	Overrule(ctx context.Context, in *OverruleRequest, opts ...grpc.CallOption) (*OverruleResponse, error)
@@ -115,6 +119,26 @@ func (c *adminClient) Stuck(ctx context.Context, in *StuckRequest, opts ...grpc.
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(StuckResponse)
 	err := c.cc.Invoke(ctx, Admin_Stuck_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) Trace(ctx context.Context, in *TraceRequest, opts ...grpc.CallOption) (*TraceResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TraceResponse)
+	err := c.cc.Invoke(ctx, Admin_Trace_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) Waits(ctx context.Context, in *WaitsRequest, opts ...grpc.CallOption) (*WaitsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WaitsResponse)
+	err := c.cc.Invoke(ctx, Admin_Waits_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -201,6 +225,8 @@ type AdminServer interface {
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
 	Report(context.Context, *ReportRequest) (*ReportResponse, error)
 	Stuck(context.Context, *StuckRequest) (*StuckResponse, error)
+	Trace(context.Context, *TraceRequest) (*TraceResponse, error)
+	Waits(context.Context, *WaitsRequest) (*WaitsResponse, error)
 	Change(context.Context, *ChangeRequest) (*ChangeResponse, error)
 	Confirm(context.Context, *ConfirmRequest) (*ConfirmResponse, error)
 	Overrule(context.Context, *OverruleRequest) (*OverruleResponse, error)
@@ -235,6 +261,12 @@ func (UnimplementedAdminServer) Report(context.Context, *ReportRequest) (*Report
 }
 func (UnimplementedAdminServer) Stuck(context.Context, *StuckRequest) (*StuckResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Stuck not implemented")
+}
+func (UnimplementedAdminServer) Trace(context.Context, *TraceRequest) (*TraceResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Trace not implemented")
+}
+func (UnimplementedAdminServer) Waits(context.Context, *WaitsRequest) (*WaitsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Waits not implemented")
 }
 func (UnimplementedAdminServer) Change(context.Context, *ChangeRequest) (*ChangeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Change not implemented")
@@ -382,6 +414,42 @@ func _Admin_Stuck_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).Stuck(ctx, req.(*StuckRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_Trace_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TraceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Trace(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Trace_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Trace(ctx, req.(*TraceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_Waits_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(WaitsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Waits(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Waits_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Waits(ctx, req.(*WaitsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -542,6 +610,14 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Stuck",
 			Handler:    _Admin_Stuck_Handler,
+		},
+		{
+			MethodName: "Trace",
+			Handler:    _Admin_Trace_Handler,
+		},
+		{
+			MethodName: "Waits",
+			Handler:    _Admin_Waits_Handler,
 		},
 		{
 			MethodName: "Change",

@@ -2,6 +2,8 @@
 
 use std::fmt::Display;
 
+use tessera_node::{Histogram, LATENCY_BOUNDS_US};
+
 pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 #[derive(Default)]
@@ -19,17 +21,24 @@ impl Exposition {
         self.begin(name, "gauge", help)
     }
 
-    /// Takes the count of each bucket alone, with its upper bound. The last bound is infinite.
-    pub fn histogram(&mut self, name: &str, help: &str, buckets: impl Iterator<Item = (f64, u64)>, sum: f64) {
-        self.begin(name, "histogram", help);
+    pub fn histogram(&mut self, name: &str, help: &str) -> &mut Self {
+        self.begin(name, "histogram", help)
+    }
+
+    /// Of the bounds in [`LATENCY_BOUNDS_US`], it shows those whose index is chosen.
+    pub fn buckets(&mut self, labels: &[(&str, &str)], histogram: &Histogram, is_shown: fn(usize) -> bool) {
         let mut total = 0;
-        for (bound, count) in buckets {
+        for (index, count) in histogram.counts().enumerate() {
             total += count;
-            let bound = if bound.is_finite() { bound.to_string() } else { "+Inf".into() };
-            self.line("_bucket", &[("le", &bound)], total);
+            let bound = match LATENCY_BOUNDS_US.get(index) {
+                Some(&bound) if is_shown(index) => (f64::from(bound) / 1e6).to_string(),
+                Some(_) => continue,
+                None => "+Inf".into(),
+            };
+            self.line("_bucket", &[labels, &[("le", &bound)]].concat(), total);
         }
-        self.line("_sum", &[], sum);
-        self.line("_count", &[], total);
+        self.line("_sum", labels, histogram.sum().as_secs_f64());
+        self.line("_count", labels, total);
     }
 
     pub fn value(&mut self, value: impl Display) {

@@ -1,6 +1,6 @@
 //! `/metrics`: what this node knows by itself. A scrape asks no other node.
 //!
-//! No label names a range, so a node has about a hundred series however large the cluster is.
+//! No label names a range, so a node has a few hundred series however large the cluster is.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -14,7 +14,8 @@ use tessera_api::name_of;
 use tessera_map::placement::{outage, stranded};
 use tessera_map::{Health, Map, Member, Range, Standing, Step};
 use tessera_model::{RangeId, Timestamp};
-use tessera_node::{ArchiveStatus, LATENCY_BOUNDS_US, Meters, Space, Traffic, bytes_under};
+use tessera_node::trace::Traces;
+use tessera_node::{ArchiveStatus, Meters, Space, Traffic, bytes_under};
 use tessera_protocol::disk::Headroom;
 use tessera_protocol::report::{ClockReport, Condition, Report, Stuck};
 use tessera_server::{LogWriter, process};
@@ -66,6 +67,7 @@ fn render(host: &Host, report: &Report, stuck: &[Stuck], archived: Option<Archiv
             .value(bytes);
     }
     traffic(&mut out, host.node.traffic());
+    stages(&mut out, host.node.meters().traces());
     protocol(&mut out, report, stuck);
     let map = host.node.map().borrow().clone();
     if let Some(map) = map {
@@ -90,16 +92,22 @@ fn render(host: &Host, report: &Report, stuck: &[Stuck], archived: Option<Archiv
 fn traffic(out: &mut Exposition, traffic: &Traffic) {
     out.counter("tessera_answers_total", "Answers to clients, by kind.")
         .by("kind", traffic.answers().map(|(kind, count)| (<&str>::from(kind), count)));
-    let bounds = LATENCY_BOUNDS_US.iter().map(|&bound| f64::from(bound) / 1e6).chain([f64::INFINITY]);
-    let mut unshown = 0;
-    let buckets = bounds.zip(traffic.latencies()).enumerate().filter_map(|(index, (bound, count))| {
-        unshown += count;
-        // In each decade 1, 1.5, 2.5 and 5.
-        (bound.is_infinite() || [0, 2, 4, 7].contains(&(index % 10)))
-            .then(|| (bound, std::mem::take(&mut unshown)))
-    });
     let help = "Time from a request's arrival to its answer, refusals left out.";
-    out.histogram("tessera_request_duration_seconds", help, buckets, traffic.waited().as_secs_f64());
+    // In each decade 1, 1.5, 2.5 and 5.
+    let is_shown = |index| [0, 2, 4, 7].contains(&(index % 10));
+    out.histogram("tessera_request_duration_seconds", help).buckets(&[], traffic.latencies(), is_shown);
+}
+
+fn stages(out: &mut Exposition, traces: &Traces) {
+    // In each decade 1, 2 and 5, up to a second.
+    let is_shown = |index| index <= 40 && [0, 3, 7].contains(&(index % 10));
+    out.histogram("tessera_stage_seconds", "The time of a sample of requests, by stage. Each counts in all.");
+    traces.stages().for_each(|(stage, times)| out.buckets(&[("stage", stage.into())], times, is_shown));
+    out.histogram(
+        "tessera_wait_seconds",
+        "The node's turns, rests and syncs, and the delays of its packets.",
+    );
+    traces.waits().for_each(|(wait, times)| out.buckets(&[("wait", wait.into())], times, is_shown));
 }
 
 fn protocol(out: &mut Exposition, report: &Report, stuck: &[Stuck]) {

@@ -15,11 +15,14 @@ impl Clock {
     }
 
     pub fn now(self) -> Now {
-        let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Now { monotonic: Instant(0) + self.origin.elapsed(), wall: Timestamp(0) + since_1970 }
+        Now { monotonic: Instant(0) + self.origin.elapsed(), wall: wall() }
     }
 
     pub fn deadline(self, instant: Instant) -> time::Instant {
         self.origin + Duration::from_nanos(instant.0)
     }
+}
+
+pub fn wall() -> Timestamp {
+    Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }

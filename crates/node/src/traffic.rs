@@ -8,17 +8,7 @@ use std::time::Duration;
 use strum::{EnumCount, EnumIter, IntoEnumIterator, IntoStaticStr};
 use tessera_model::{Answer, Failure, Reply, Verdict};
 
-/// The upper bounds of the latency buckets: ten to a decade, from 100 microseconds to 10 seconds.
-/// One more bucket takes all that is slower.
-pub const LATENCY_BOUNDS_US: [u32; 51] = {
-    const DECADE: [u32; 10] = [100, 125, 150, 200, 250, 300, 400, 500, 600, 800];
-    let (mut bounds, mut index) = ([0; 51], 0);
-    while index < bounds.len() {
-        bounds[index] = DECADE[index % 10] * 10u32.pow(index as u32 / 10);
-        index += 1;
-    }
-    bounds
-};
+use crate::Histogram;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount, EnumIter, IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
@@ -39,7 +29,7 @@ pub enum AnswerKind {
 }
 
 impl AnswerKind {
-    fn of(reply: &Reply) -> Self {
+    pub(crate) fn of(reply: &Reply) -> Self {
         match reply {
             Ok(Answer::Ran { outcome, .. }) => match outcome.verdict {
                 Verdict::Committed => Self::Committed,
@@ -66,18 +56,10 @@ impl AnswerKind {
     }
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Traffic {
     answers: [AtomicU64; AnswerKind::COUNT],
-    latencies: [AtomicU64; LATENCY_BOUNDS_US.len() + 1],
-    waited_us: AtomicU64,
-}
-
-impl Default for Traffic {
-    fn default() -> Self {
-        let latencies = std::array::from_fn(|_| AtomicU64::new(0));
-        Self { answers: Default::default(), latencies, waited_us: AtomicU64::new(0) }
-    }
+    latencies: Histogram,
 }
 
 impl Traffic {
@@ -86,10 +68,7 @@ impl Traffic {
         self.answers[kind as usize].fetch_add(1, Relaxed);
         // A refusal is instant, and a flood of them would make an overloaded node look fast.
         if reply.is_ok() || kind == AnswerKind::Unknown {
-            let waited_us = waited.as_micros() as u64;
-            let bucket = LATENCY_BOUNDS_US.partition_point(|&bound| u64::from(bound) < waited_us);
-            self.latencies[bucket].fetch_add(1, Relaxed);
-            self.waited_us.fetch_add(waited_us, Relaxed);
+            self.latencies.add(waited, 1);
         }
     }
 
@@ -101,13 +80,8 @@ impl Traffic {
         AnswerKind::iter().map(|kind| (kind, self.answers[kind as usize].load(Relaxed)))
     }
 
-    /// The requests in each bucket of [`LATENCY_BOUNDS_US`], refusals left out.
-    pub fn latencies(&self) -> impl Iterator<Item = u64> {
-        self.latencies.iter().map(|count| count.load(Relaxed))
-    }
-
-    /// The sum of those latencies.
-    pub fn waited(&self) -> Duration {
-        Duration::from_micros(self.waited_us.load(Relaxed))
+    /// Refusals are left out.
+    pub fn latencies(&self) -> &Histogram {
+        &self.latencies
     }
 }

@@ -119,6 +119,11 @@ impl Envelope {
         self.letter().map(|letter| (letter.cluster, letter.to))
     }
 
+    /// Its sender, and what that member's clock said when the turn began.
+    pub fn sent(&self) -> Option<(NodeId, Timestamp)> {
+        self.letter().map(|letter| (letter.from, letter.wall))
+    }
+
     /// The name under which it was written, if it has one that the map can tell.
     pub fn author<'a>(&'a self, map: Option<&'a Map>) -> Option<&'a str> {
         match &self.0 {

@@ -65,6 +65,9 @@ fn every_command_works_through_a_balancer() {
     balancer.run("put key 1");
     assert!(!balancer.wait_for_status("4 of 4 nodes serving").contains("MAJORITY"));
     balancer.run("explain");
+    eventually("all give their traces", || {
+        balancer.run("trace --json").contains(r#""silent":[]"#).then_some(())
+    });
     balancer.run("check");
     let range = dev.ranges().remove(0);
     let (holders, others) = dev.placement(&range);

@@ -1,0 +1,156 @@
+//! One slow request, for people and as JSON.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::{Duration, UNIX_EPOCH};
+
+use serde::Serialize;
+use tessera_api::pb;
+use uuid::Uuid;
+
+use crate::output::{escape, some_of};
+
+#[derive(Serialize)]
+pub struct Story {
+    uuid: Option<String>,
+    keys: Vec<String>,
+    coordinator: String,
+    answer: String,
+    arrived: String,
+    took_ms: f64,
+    stages: Vec<Spent>,
+    attempts: Vec<Attempt>,
+    /// `None` for one that did not answer.
+    nodes: BTreeMap<String, Option<Waits>>,
+}
+
+#[derive(Serialize)]
+struct Spent {
+    on: String,
+    ms: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    key: Option<String>,
+}
+
+#[derive(Serialize)]
+struct Attempt {
+    requests: u32,
+    events: Vec<Event>,
+}
+
+#[derive(Serialize)]
+struct Event {
+    at_ms: f64,
+    what: String,
+    node: Option<String>,
+    range: Option<u64>,
+}
+
+#[derive(Serialize)]
+struct Waits {
+    longest: Vec<Spent>,
+    held_up: Vec<Spent>,
+}
+
+fn ms(us: u64) -> f64 {
+    us as f64 / 1e3
+}
+
+fn spent(all: &[pb::TimeSpent]) -> Vec<Spent> {
+    let one =
+        |it: &pb::TimeSpent| Spent { on: it.on.clone(), ms: ms(it.us), key: it.key.as_deref().map(escape) };
+    all.iter().map(one).collect()
+}
+
+impl Story {
+    pub fn new(coordinator: String, trace: &pb::RequestTrace) -> Self {
+        let event = |event: &pb::request_trace::Event| Event {
+            at_ms: ms(event.at_us),
+            what: event.what.clone(),
+            node: Some(event.node.clone()).filter(|name| !name.is_empty()),
+            range: event.range,
+        };
+        let attempt = |attempt: &pb::request_trace::Attempt| Attempt {
+            requests: attempt.requests,
+            events: attempt.events.iter().map(event).collect(),
+        };
+        let arrived = UNIX_EPOCH + Duration::from_nanos(trace.arrived_unix_ns);
+        Self {
+            uuid: Uuid::from_slice(&trace.uuid).ok().map(|uuid| uuid.to_string()),
+            keys: trace.keys.iter().map(|key| escape(key)).collect(),
+            coordinator,
+            answer: trace.answer.clone(),
+            arrived: humantime::format_rfc3339_millis(arrived).to_string(),
+            took_ms: ms(trace.took_us),
+            stages: spent(&trace.stages),
+            attempts: trace.attempts.iter().map(attempt).collect(),
+            nodes: BTreeMap::new(),
+        }
+    }
+
+    pub fn add_node(&mut self, name: &str, waits: Option<&pb::WaitsResponse>) {
+        let parts = || self.attempts.iter().flat_map(|one| &one.events).filter(|event| event.what == "part");
+        // The other replicas evaluate at their leisure, and nobody waits for that.
+        let was_awaited = parts().any(|part| part.node.as_deref() == Some(name)) || self.answer == "unknown";
+        let waits = waits.map(|waits| Waits {
+            longest: spent(&waits.longest),
+            held_up: spent(if was_awaited { &waits.held_up } else { &[] }),
+        });
+        self.nodes.insert(name.into(), waits);
+    }
+}
+
+pub fn table(stories: &[Story]) -> String {
+    let rows = stories.iter().map(|Story { uuid, coordinator, answer, arrived, took_ms, stages, .. }| {
+        let longest = stages.iter().max_by(|a, b| a.ms.total_cmp(&b.ms));
+        let (uuid, longest) = (uuid.as_deref().unwrap_or("-"), some_of(longest));
+        format!("\n{took_ms:.1} ms\t{uuid}\t{arrived}\t{coordinator}\t{}\t{longest}", words(answer))
+    });
+    format!("TOOK\tUUID\tARRIVED\tNODE\tANSWER\tLONGEST STAGE{}", String::from_iter(rows))
+}
+
+fn words(name: &str) -> String {
+    name.replace('_', " ")
+}
+
+impl fmt::Display for Spent {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let key = self.key.as_ref().map(|key| format!(" of {key}")).unwrap_or_default();
+        write!(f, "{}{key} {:.1} ms", words(&self.on), self.ms)
+    }
+}
+
+impl fmt::Display for Story {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { uuid, keys, coordinator, answer, arrived, took_ms, stages, attempts, nodes } = self;
+        let (subject, answer) = (uuid.as_deref().unwrap_or("A read"), words(answer));
+        writeln!(f, "{subject} reached {coordinator} at {arrived} and took {took_ms:.1} ms: {answer}")?;
+        writeln!(f, "Keys: {}\nStages", some_of(keys))?;
+        for stage in stages.iter().filter(|stage| stage.ms > 0.0) {
+            writeln!(f, "{:9.1} ms  {}", stage.ms, words(&stage.on))?;
+        }
+        for (number, Attempt { requests, events }) in (1..).zip(attempts) {
+            let shared =
+                if *requests > 1 { format!(", shared by {requests} requests") } else { String::new() };
+            writeln!(f, "Attempt {number}{shared}")?;
+            for Event { at_ms, what, node, range } in events {
+                let node = node.as_ref().map(|node| format!(" from {node}")).unwrap_or_default();
+                let range = range.map(|range| format!(" in range {range}")).unwrap_or_default();
+                writeln!(f, "{at_ms:9.1} ms  {}{node}{range}", words(what))?;
+            }
+        }
+        writeln!(f, "Nodes")?;
+        for (name, waits) in nodes {
+            let Some(Waits { longest, held_up }) = waits else {
+                writeln!(f, "  {name}\tdoes not answer")?;
+                continue;
+            };
+            let lists = [("held it up for", held_up), ("longest at that time:", longest)];
+            let lists = lists.iter().filter(|(_, list)| !list.is_empty());
+            let said =
+                Vec::from_iter(lists.map(|(title, list)| format!("{title} {}", some_of(*list)))).join("; ");
+            writeln!(f, "  {name}\t{}", if said.is_empty() { "remembers no long wait" } else { &said })?;
+        }
+        Ok(())
+    }
+}

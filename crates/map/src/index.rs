@@ -49,6 +49,7 @@ impl Map {
 
     /// Every entry that is written copies its path in a tree, on every node, so those that stay are left alone.
     fn reindex(&mut self, old: Option<&Arc<Range>>, new: Option<&Arc<Range>>) {
+        self.lookup = Default::default();
         let holdings = |range: &Arc<Range>| {
             Vec::from_iter(range.holders().into_iter().map(|node| (node, range.span.start.clone())))
         };

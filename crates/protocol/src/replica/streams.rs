@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use tessera_map::{Electorate, Generation, Seats};
+use tessera_model::warm::warm;
 use tessera_model::{Instant, NodeId, Timestamp};
 
 pub(super) use self::listener::Listener;
@@ -114,6 +115,10 @@ impl Stream {
 impl Streams {
     pub fn new(group: &Group) -> Self {
         Self(group.holders().iter().map(|&node| Stream::new(node)).collect())
+    }
+
+    pub fn warm(&self) {
+        warm(&self.0[..]);
     }
 
     fn of(&self, node: NodeId) -> Option<&Stream> {

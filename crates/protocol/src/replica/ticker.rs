@@ -7,17 +7,22 @@ use crate::context::{Context, Timer};
 #[derive(Default)]
 pub(super) struct Ticker {
     due_at: Option<Instant>,
+    /// The time of the last timer that `tick_by` set. A replica asks for the same again whenever it falls idle.
+    latest: Instant,
 }
 
 impl Ticker {
     /// Has the replica tick at this time, or sooner.
     pub fn tick_by(&mut self, context: &mut Context, range: RangeId, at: Instant) {
-        if self.bring_forward(at) {
+        let is_set = at == self.latest && context.now() < at;
+        if self.bring_forward(at) && !is_set {
+            self.latest = at;
             context.agenda.wake(at, Timer::Replica(range));
         }
     }
 
     /// Has it tick as often as a replica that waits for something.
+    #[inline]
     pub fn tick_soon(&mut self, context: &mut Context, range: RangeId) {
         if self.bring_forward(context.soon()) {
             context.agenda.wake_in_order(context.soon(), Timer::Replica(range));

@@ -65,7 +65,7 @@ impl Electorate {
     /// Empty unless the node is a holder.
     #[inline]
     pub fn seat(&self, node: NodeId) -> Seats {
-        self.those(|holder| holder == node)
+        Seats(self.holders().iter().position(|&holder| holder == node).map_or(0, |index| 1 << index))
     }
 
     #[inline]
@@ -87,13 +87,14 @@ impl Electorate {
 
     #[inline]
     pub fn nodes(&self, seats: Seats) -> impl Iterator<Item = NodeId> {
-        (0..).zip(self.holders()).filter(move |(index, _)| seats.0 >> index & 1 != 0).map(|(_, &node)| node)
+        seats.indexes().map(|index| self.holders[index as usize])
     }
 
     /// Whether they are a majority of every set that is needed.
     #[inline]
     pub fn is_quorum(&self, seats: Seats) -> bool {
-        self.needed.iter().all(|&set| (seats & set).0.count_ones() * 2 > set.0.count_ones())
+        let [one, other] = self.needed;
+        seats.is_majority_of(one) && (one == other || seats.is_majority_of(other))
     }
 
     pub fn spares_a_set(&self) -> bool {
@@ -111,6 +112,37 @@ impl Seats {
     #[inline]
     pub fn is_empty(self) -> bool {
         self.0 == 0
+    }
+
+    /// One of them, counting round and round.
+    #[inline]
+    pub fn nth_in_turn(self, number: u64) -> Self {
+        let nth =
+            number.checked_rem(self.0.count_ones().into()).and_then(|nth| self.indexes().nth(nth as usize));
+        Self(nth.map_or(0, |index| 1 << index))
+    }
+
+    /// The seats that come before the first of these.
+    #[inline]
+    pub fn all_before(self) -> Self {
+        Self(self.0.wrapping_sub(1) & !self.0)
+    }
+
+    #[inline]
+    fn indexes(mut self) -> impl Iterator<Item = u32> {
+        std::iter::from_fn(move || {
+            let index = (!self.is_empty()).then(|| self.0.trailing_zeros())?;
+            self.0 &= self.0 - 1;
+            Some(index)
+        })
+    }
+
+    /// Those who are there outlast those who are not. Counting bits takes longer without an instruction that older processors lack.
+    #[inline]
+    fn is_majority_of(self, set: Self) -> bool {
+        let mut present = (self & set).indexes();
+        (set - self).indexes().for_each(|_| _ = present.next());
+        present.next().is_some()
     }
 }
 

@@ -34,14 +34,15 @@ pub(crate) fn suits(context: &Context, share: &Share) -> bool {
 /// The first two candidates, counting from the coordinator if it is a replica. Otherwise the count begins elsewhere for
 /// each coordinator, so that the replicas of a busy range share the work.
 pub(crate) fn choose(electorate: &Electorate, coordinator: NodeId, candidates: Seats) -> Option<Pair> {
-    let replicas: SmallVec<[_; 5]> = electorate.nodes(electorate.replicas()).collect();
-    let spread =
-        || (coordinator.0 as usize).wrapping_add(electorate.range.0 as usize).checked_rem(replicas.len());
-    let (before, after) =
-        replicas.split_at(replicas.iter().position(|&node| node == coordinator).or_else(spread)?);
+    let replicas = electorate.replicas();
+    let mut first = electorate.seat(coordinator) & replicas;
+    if first.is_empty() {
+        first = replicas.nth_in_turn(u64::from(coordinator.0).wrapping_add(electorate.range.0));
+    }
+    let fit = replicas & candidates;
     let mut fit =
-        after.iter().chain(before).filter(|&&node| !(electorate.seat(node) & candidates).is_empty());
-    Some([*fit.next()?, *fit.next()?])
+        electorate.nodes(fit - first.all_before()).chain(electorate.nodes(fit & first.all_before()));
+    Some([fit.next()?, fit.next()?])
 }
 
 /// Those who are chosen if all is well. Only they are sent notices of the attempt at once.

@@ -151,16 +151,9 @@ impl Body {
     }
 
     /// Each once, in the order of their first use. The claims' come last.
-    #[inline]
+    #[inline(always)]
     pub fn cells(&self) -> impl Iterator<Item = (CellView<'_>, Access)> {
-        let (mut cells, mut claims) = (self.checked_section(Section::Cells), self.claims());
-        iter::from_fn(move || {
-            if !cells.is_empty() {
-                return read_cell(&mut cells);
-            }
-            let Claim { home, uuid, intent } = claims.next()?;
-            Some((CellView::Outcome(home, uuid), Access { reads: true, writes: intent.writes() }))
-        })
+        Cells { keys: self.checked_section(Section::Cells), claims: self.claims() }
     }
 
     /// Those of its guards and operations, scans aside.
@@ -185,7 +178,7 @@ impl Body {
     }
 
     pub fn has_scans(&self) -> bool {
-        self.bytes()[0] & traits::SCANS != 0
+        self.traits() & traits::SCANS != 0
     }
 
     pub fn scans(&self) -> impl Iterator<Item = tessera_model::Scan> {
@@ -198,7 +191,7 @@ impl Body {
 
     /// Whether it is a transaction that writes a key, or at least its outcome.
     pub fn writes(&self) -> bool {
-        self.bytes()[0] & traits::WRITES != 0
+        self.traits() & traits::WRITES != 0
     }
 
     /// Whether it can change no cell, not even by closing an id.
@@ -208,7 +201,7 @@ impl Body {
 
     /// Whether it may leave more in a key than was there.
     pub fn grows(&self) -> bool {
-        self.bytes()[0] & traits::GROWS != 0
+        self.traits() & traits::GROWS != 0
     }
 
     /// The key by which a client chooses the node to ask.
@@ -264,6 +257,11 @@ impl Body {
         &self.whole[self.start as usize..self.end as usize]
     }
 
+    #[inline]
+    fn traits(&self) -> u8 {
+        self.whole[self.start as usize]
+    }
+
     /// Keeps one of its values, usually without a copy.
     #[inline]
     pub(crate) fn keep(&self, value: &[u8]) -> Value {
@@ -276,7 +274,7 @@ impl Body {
         cell.to_cell_within(&self.whole)
     }
 
-    #[inline]
+    #[inline(always)]
     fn section(&self, section: Section) -> Option<Reader<'_>> {
         let header: &[u8; HEADER_BYTES] = self.bytes().first_chunk()?;
         let edge = |index: usize| match index {
@@ -287,7 +285,7 @@ impl Body {
         self.bytes().get(edge(section as usize)..edge(section as usize + 1)).map(Reader)
     }
 
-    #[inline]
+    #[inline(always)]
     fn checked_section(&self, section: Section) -> Reader<'_> {
         self.section(section).expect("a body is checked where it enters")
     }
@@ -304,6 +302,25 @@ impl Body {
         }
         self.riders().try_for_each(|rider| rider.check(keys))?;
         if self.is_bundle() { self.check_table() } else { Some(()) }
+    }
+}
+
+/// It is a type of its own, as is that for steps, since nothing can make `iter::from_fn` inline.
+struct Cells<'a, Claims> {
+    keys: Reader<'a>,
+    claims: Claims,
+}
+
+impl<'a, Claims: Iterator<Item = Claim<'a>>> Iterator for Cells<'a, Claims> {
+    type Item = (CellView<'a>, Access);
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Self::Item> {
+        if !self.keys.is_empty() {
+            return read_cell(&mut self.keys);
+        }
+        let Claim { home, uuid, intent } = self.claims.next()?;
+        Some((CellView::Outcome(home, uuid), Access { reads: true, writes: intent.writes() }))
     }
 }
 

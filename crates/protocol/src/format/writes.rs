@@ -74,7 +74,7 @@ impl Writes {
     #[inline]
     pub(crate) fn begin(&mut self, version: Version) {
         self.0.push(VERSION);
-        self.0.extend(version.to_bytes());
+        self.0.extend_from_slice(&version.to_bytes());
     }
 
     /// `begun` is the version that was begun last.
@@ -84,11 +84,17 @@ impl Writes {
         let tally = delta.map_or(0, |_| if version == begun { TALLY } else { TALLY | PASSED });
         self.0.push(CELL | uuid.map_or(0, |_| OUTCOME) | value.map_or(DELETED, |_| 0) | tally);
         put_string(&mut self.0, cell.key());
-        uuid.into_iter().for_each(|uuid| self.0.extend(uuid.0));
-        value.into_iter().for_each(|value| put_string(&mut self.0, value));
-        delta.into_iter().for_each(|delta| put_signed(&mut self.0, delta));
+        if let Some(uuid) = uuid {
+            self.0.extend_from_slice(&uuid.0);
+        }
+        if let Some(value) = value {
+            put_string(&mut self.0, value);
+        }
+        if let Some(delta) = delta {
+            put_signed(&mut self.0, delta);
+        }
         if tally & PASSED != 0 {
-            self.0.extend(version.to_bytes());
+            self.0.extend_from_slice(&version.to_bytes());
         }
     }
 

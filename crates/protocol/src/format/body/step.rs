@@ -1,7 +1,5 @@
 //! One guard or operation of a body.
 
-use std::iter;
-
 use tessera_model::Action;
 use tessera_model::codec::{Reader, put_number, put_signed, put_string};
 
@@ -44,6 +42,17 @@ fn has_cell(kind: u8) -> bool {
     !matches!(kind, BEFORE | SCAN)
 }
 
+struct Steps<'a>(Reader<'a>);
+
+impl<'a> Iterator for Steps<'a> {
+    type Item = Step<'a>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Step<'a>> {
+        Step::read(&mut self.0)
+    }
+}
+
 impl<'a> Step<'a> {
     pub(super) fn write(self, buffer: &mut Vec<u8>) {
         use Action::*;
@@ -68,8 +77,8 @@ impl<'a> Step<'a> {
     }
 
     #[inline(always)]
-    pub(super) fn read_all(mut from: Reader<'a>) -> impl Iterator<Item = Self> {
-        iter::from_fn(move || Self::read(&mut from))
+    pub(super) fn read_all(from: Reader<'a>) -> impl Iterator<Item = Self> {
+        Steps(from)
     }
 
     #[inline(always)]

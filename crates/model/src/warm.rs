@@ -11,7 +11,8 @@ const BYTES_MAX: usize = 32 << 10;
 
 #[inline]
 pub fn warm<T: ?Sized>(piece: &T) {
-    warm_at(std::ptr::from_ref(piece).cast(), size_of_val(piece));
+    let (start, bytes) = (std::ptr::from_ref(piece).cast(), size_of_val(piece));
+    if align_of_val(piece) >= LINE_BYTES { warm_lines(start, bytes) } else { warm_at(start, bytes) }
 }
 
 /// What a clone or a drop changes, which lies just ahead of the bytes.
@@ -23,9 +24,14 @@ pub fn warm_count(shared: &Arc<[u8]>) {
 /// For memory that is about to be written, and so cannot be borrowed yet.
 #[inline]
 pub fn warm_at(start: *const u8, bytes: usize) {
-    let bytes = bytes.min(BYTES_MAX);
-    (0..bytes.div_ceil(LINE_BYTES)).for_each(|line| prefetch(start.wrapping_add(line * LINE_BYTES)));
-    prefetch(start.wrapping_add(bytes.saturating_sub(1)));
+    warm_lines(start, bytes);
+    prefetch(start.wrapping_add(bytes.min(BYTES_MAX).saturating_sub(1)));
+}
+
+#[inline]
+fn warm_lines(start: *const u8, bytes: usize) {
+    (0..bytes.min(BYTES_MAX).div_ceil(LINE_BYTES))
+        .for_each(|line| prefetch(start.wrapping_add(line * LINE_BYTES)));
 }
 
 #[cfg(target_arch = "x86_64")]

@@ -140,6 +140,10 @@ impl Outboxes {
         !self.loopback.is_empty()
     }
 
+    pub fn loopback(&self) -> impl Iterator<Item = &Message> {
+        self.loopback.iter()
+    }
+
     pub fn next_loopback(&mut self) -> Option<Message> {
         self.loopback.pop_front()
     }

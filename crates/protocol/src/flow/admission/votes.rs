@@ -17,6 +17,14 @@ const BODIES_DRAWN: usize = 8;
 pub(crate) fn has_room_for_attempt(context: &Context, replica: &mut Replica, share: &Share) -> bool {
     let (reserve, records) = replica.reserve_and_records();
     let is_over_limit = context.memory.bytes() > context.limits.record_bytes;
+    let is_full = is_over_limit
+        || !reserve.admit(context, share, || records.last_large())
+        || context.disk_is_swamped()
+        || spares_its_disk(context, replica, share.id.generation);
+    if !is_full {
+        return true;
+    }
+    let (reserve, records) = replica.reserve_and_records();
     reserve.winners.retain(|&id| records.stance(id).is_some());
     let has_place = reserve.winners.len() < BODIES_DRAWN && records.bodies() < BODIES_RESERVED + BODIES_DRAWN;
     if is_over_limit && reserve.is_drawn(context, share) && has_place {
@@ -24,12 +32,7 @@ pub(crate) fn has_room_for_attempt(context: &Context, replica: &mut Replica, sha
         return true;
     }
     // Attempts of one range are in no draw, so the winners must not take their places.
-    let bodies = records.bodies().saturating_sub(reserve.winners.len());
-    let full = is_over_limit
-        || !reserve.admit(context, share, || records.last_large())
-        || context.disk_is_swamped()
-        || spares_its_disk(context, replica, share.id.generation);
-    !(full && bodies >= BODIES_RESERVED) || replica.range().is_system()
+    records.bodies().saturating_sub(reserve.winners.len()) < BODIES_RESERVED || replica.range().is_system()
 }
 
 /// The coordinator would leave its attempts undecided for far longer than one among the quorum would.

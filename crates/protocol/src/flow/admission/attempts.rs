@@ -18,14 +18,9 @@ pub(crate) enum Hold {
 
 /// The peers that are in the way are probed, so that the refusals end by themselves.
 pub(crate) fn check_attempt(context: &mut Context, shares: &[(Electorate, Share)]) -> Result<(), Hold> {
-    if let Some(range) = without_quorum(context, shares, Context::may_vote) {
-        context.count(Event::NotAdmitted);
-        return Err(Hold::Refused(Failure::Unreachable(range)));
-    }
-    // An attempt holds up its keys everywhere until this node has read the votes.
-    let is_heard = |context: &Context, node, _| !context.is_absent(node) && !context.has_piled_up(node);
-    if without_quorum(context, shares, is_heard).is_some() {
-        return Err(Hold::Unheard);
+    let is_fit = |node, range| context.may_vote(node, range) && !context.has_piled_up(node);
+    if !shares.iter().all(|(electorate, _)| electorate.quorum(|node| is_fit(node, electorate.range))) {
+        check_quorums(context, shares)?;
     }
     if let Some(node) =
         shares.iter().find_map(|(electorate, share)| headroom::full_voter(context, electorate, share))
@@ -34,6 +29,16 @@ pub(crate) fn check_attempt(context: &mut Context, shares: &[(Electorate, Share)
         return Err(Hold::Refused(Failure::DiskFull(name.into())));
     }
     Ok(())
+}
+
+fn check_quorums(context: &mut Context, shares: &[(Electorate, Share)]) -> Result<(), Hold> {
+    if let Some(range) = without_quorum(context, shares, Context::may_vote) {
+        context.count(Event::NotAdmitted);
+        return Err(Hold::Refused(Failure::Unreachable(range)));
+    }
+    // An attempt holds up its keys everywhere until this node has read the votes.
+    let is_heard = |context: &Context, node, _| !context.is_absent(node) && !context.has_piled_up(node);
+    without_quorum(context, shares, is_heard).map_or(Ok(()), |_| Err(Hold::Unheard))
 }
 
 /// The first range in which no quorum passes the test.

@@ -16,7 +16,7 @@ use tessera_model::codec::{self, Reader};
 use tessera_model::warm::warm;
 use tessera_model::{AttemptId, GenerationId, Timestamp};
 
-use super::{Ballot, Decision, Message, Notice, Share, ShareId, ToProposer, ToRange, ToShare};
+use super::{Ballot, Decision, Message, Notice, Possible, Share, ShareId, ToProposer, ToRange, ToShare};
 use crate::Body;
 use crate::format::widened::Widened;
 
@@ -220,6 +220,15 @@ impl<'a> Packed<'a> {
     #[inline(always)]
     pub fn proposed(self) -> Option<AttemptId> {
         (self.head[0] < kind::WITNESSED).then(|| self.id().attempt)
+    }
+
+    /// `None` if it is malformed or impossible.
+    #[inline(always)]
+    pub fn unpack_possible(self) -> Option<Message> {
+        match self.unpack() {
+            Ok(message) if message.is_possible() => Some(message),
+            _ => None,
+        }
     }
 
     #[inline(always)]

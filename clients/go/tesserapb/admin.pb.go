@@ -3131,6 +3131,218 @@ func (*WriteBaseResponse) Descriptor() ([]byte, []int) {
 	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
+type LoadRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	Source        uint64                 `protobuf:"fixed64,2,opt,name=source,proto3" json:"source,omitempty"`
+	At            uint64                 `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
+	Horizon       uint64                 `protobuf:"varint,4,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Development   bool                   `protobuf:"varint,5,opt,name=development,proto3" json:"development,omitempty"`
+	Ranges        []*RangeToLoad         `protobuf:"bytes,6,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadRequest) Reset() {
+	*x = LoadRequest{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadRequest) ProtoMessage() {}
+
+func (x *LoadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadRequest.ProtoReflect.Descriptor instead.
+func (*LoadRequest) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *LoadRequest) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *LoadRequest) GetSource() uint64 {
+	if x != nil {
+		return x.Source
+	}
+	return 0
+}
+
+func (x *LoadRequest) GetAt() uint64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *LoadRequest) GetHorizon() uint64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
+func (x *LoadRequest) GetDevelopment() bool {
+	if x != nil {
+		return x.Development
+	}
+	return false
+}
+
+func (x *LoadRequest) GetRanges() []*RangeToLoad {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+type RangeToLoad struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	Plan          []byte                 `protobuf:"bytes,3,opt,name=plan,proto3" json:"plan,omitempty"`
+	Fingerprint   uint64                 `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangeToLoad) Reset() {
+	*x = RangeToLoad{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeToLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeToLoad) ProtoMessage() {}
+
+func (x *RangeToLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeToLoad.ProtoReflect.Descriptor instead.
+func (*RangeToLoad) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *RangeToLoad) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *RangeToLoad) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *RangeToLoad) GetPlan() []byte {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
+}
+
+func (x *RangeToLoad) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
+type LoadResponse struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	CandidateToken uint64                 `protobuf:"fixed64,1,opt,name=candidate_token,json=candidateToken,proto3" json:"candidate_token,omitempty"`
+	Ranges         uint64                 `protobuf:"varint,2,opt,name=ranges,proto3" json:"ranges,omitempty"`
+	Bytes          uint64                 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *LoadResponse) Reset() {
+	*x = LoadResponse{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadResponse) ProtoMessage() {}
+
+func (x *LoadResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadResponse.ProtoReflect.Descriptor instead.
+func (*LoadResponse) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *LoadResponse) GetCandidateToken() uint64 {
+	if x != nil {
+		return x.CandidateToken
+	}
+	return 0
+}
+
+func (x *LoadResponse) GetRanges() uint64 {
+	if x != nil {
+		return x.Ranges
+	}
+	return 0
+}
+
+func (x *LoadResponse) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 type ConfirmRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -3140,7 +3352,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[41]
+	mi := &file_tessera_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3152,7 +3364,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[41]
+	mi := &file_tessera_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3165,7 +3377,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ConfirmRequest) GetEpoch() uint64 {
@@ -3185,7 +3397,7 @@ type ConfirmResponse struct {
 
 func (x *ConfirmResponse) Reset() {
 	*x = ConfirmResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[42]
+	mi := &file_tessera_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3197,7 +3409,7 @@ func (x *ConfirmResponse) String() string {
 func (*ConfirmResponse) ProtoMessage() {}
 
 func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[42]
+	mi := &file_tessera_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3210,7 +3422,7 @@ func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ConfirmResponse) GetMember() uint32 {
@@ -3245,7 +3457,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[43]
+	mi := &file_tessera_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3257,7 +3469,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[43]
+	mi := &file_tessera_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3270,7 +3482,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *OverruleRequest) GetRuling() isOverruleRequest_Ruling {
@@ -3399,7 +3611,7 @@ type KeptRows struct {
 
 func (x *KeptRows) Reset() {
 	*x = KeptRows{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[44]
+	mi := &file_tessera_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3411,7 +3623,7 @@ func (x *KeptRows) String() string {
 func (*KeptRows) ProtoMessage() {}
 
 func (x *KeptRows) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[44]
+	mi := &file_tessera_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3424,7 +3636,7 @@ func (x *KeptRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptRows.ProtoReflect.Descriptor instead.
 func (*KeptRows) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *KeptRows) GetName() string {
@@ -3452,7 +3664,7 @@ type TrustedLife struct {
 
 func (x *TrustedLife) Reset() {
 	*x = TrustedLife{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[45]
+	mi := &file_tessera_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3464,7 +3676,7 @@ func (x *TrustedLife) String() string {
 func (*TrustedLife) ProtoMessage() {}
 
 func (x *TrustedLife) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[45]
+	mi := &file_tessera_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3477,7 +3689,7 @@ func (x *TrustedLife) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustedLife.ProtoReflect.Descriptor instead.
 func (*TrustedLife) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *TrustedLife) GetName() string {
@@ -3511,7 +3723,7 @@ type SetAsideDisk struct {
 
 func (x *SetAsideDisk) Reset() {
 	*x = SetAsideDisk{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[46]
+	mi := &file_tessera_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3523,7 +3735,7 @@ func (x *SetAsideDisk) String() string {
 func (*SetAsideDisk) ProtoMessage() {}
 
 func (x *SetAsideDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[46]
+	mi := &file_tessera_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3536,7 +3748,7 @@ func (x *SetAsideDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAsideDisk.ProtoReflect.Descriptor instead.
 func (*SetAsideDisk) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SetAsideDisk) GetName() string {
@@ -3562,7 +3774,7 @@ type Orphans struct {
 
 func (x *Orphans) Reset() {
 	*x = Orphans{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[47]
+	mi := &file_tessera_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3574,7 +3786,7 @@ func (x *Orphans) String() string {
 func (*Orphans) ProtoMessage() {}
 
 func (x *Orphans) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[47]
+	mi := &file_tessera_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3587,7 +3799,7 @@ func (x *Orphans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orphans.ProtoReflect.Descriptor instead.
 func (*Orphans) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Orphans) GetAttempts() []string {
@@ -3606,7 +3818,7 @@ type OverruleResponse struct {
 
 func (x *OverruleResponse) Reset() {
 	*x = OverruleResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[48]
+	mi := &file_tessera_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3618,7 +3830,7 @@ func (x *OverruleResponse) String() string {
 func (*OverruleResponse) ProtoMessage() {}
 
 func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[48]
+	mi := &file_tessera_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3631,7 +3843,7 @@ func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleResponse.ProtoReflect.Descriptor instead.
 func (*OverruleResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *OverruleResponse) GetUnchanged() bool {
@@ -3651,7 +3863,7 @@ type Finalize struct {
 
 func (x *Finalize) Reset() {
 	*x = Finalize{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[49]
+	mi := &file_tessera_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3663,7 +3875,7 @@ func (x *Finalize) String() string {
 func (*Finalize) ProtoMessage() {}
 
 func (x *Finalize) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[49]
+	mi := &file_tessera_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3676,7 +3888,7 @@ func (x *Finalize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finalize.ProtoReflect.Descriptor instead.
 func (*Finalize) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Finalize) GetVersion() uint32 {
@@ -3705,7 +3917,7 @@ type MoveRange struct {
 
 func (x *MoveRange) Reset() {
 	*x = MoveRange{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[50]
+	mi := &file_tessera_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3717,7 +3929,7 @@ func (x *MoveRange) String() string {
 func (*MoveRange) ProtoMessage() {}
 
 func (x *MoveRange) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[50]
+	mi := &file_tessera_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3730,7 +3942,7 @@ func (x *MoveRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRange.ProtoReflect.Descriptor instead.
 func (*MoveRange) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *MoveRange) GetRange() uint64 {
@@ -3771,7 +3983,7 @@ type CancelMove struct {
 
 func (x *CancelMove) Reset() {
 	*x = CancelMove{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[51]
+	mi := &file_tessera_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3783,7 +3995,7 @@ func (x *CancelMove) String() string {
 func (*CancelMove) ProtoMessage() {}
 
 func (x *CancelMove) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[51]
+	mi := &file_tessera_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3796,7 +4008,7 @@ func (x *CancelMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMove.ProtoReflect.Descriptor instead.
 func (*CancelMove) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *CancelMove) GetRange() uint64 {
@@ -3823,7 +4035,7 @@ type MergeRanges struct {
 
 func (x *MergeRanges) Reset() {
 	*x = MergeRanges{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[52]
+	mi := &file_tessera_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3835,7 +4047,7 @@ func (x *MergeRanges) String() string {
 func (*MergeRanges) ProtoMessage() {}
 
 func (x *MergeRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[52]
+	mi := &file_tessera_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3848,7 +4060,7 @@ func (x *MergeRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRanges.ProtoReflect.Descriptor instead.
 func (*MergeRanges) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *MergeRanges) GetLeft() uint64 {
@@ -3886,7 +4098,7 @@ type SettingsChange struct {
 
 func (x *SettingsChange) Reset() {
 	*x = SettingsChange{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[53]
+	mi := &file_tessera_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3898,7 +4110,7 @@ func (x *SettingsChange) String() string {
 func (*SettingsChange) ProtoMessage() {}
 
 func (x *SettingsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[53]
+	mi := &file_tessera_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3911,7 +4123,7 @@ func (x *SettingsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsChange.ProtoReflect.Descriptor instead.
 func (*SettingsChange) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *SettingsChange) GetReplicas() uint32 {
@@ -4014,7 +4226,7 @@ type ChangeResponse struct {
 
 func (x *ChangeResponse) Reset() {
 	*x = ChangeResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[54]
+	mi := &file_tessera_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4026,7 +4238,7 @@ func (x *ChangeResponse) String() string {
 func (*ChangeResponse) ProtoMessage() {}
 
 func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[54]
+	mi := &file_tessera_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4039,7 +4251,7 @@ func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ChangeResponse) GetEpoch() uint64 {
@@ -4059,7 +4271,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[55]
+	mi := &file_tessera_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4071,7 +4283,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[55]
+	mi := &file_tessera_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4084,7 +4296,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *CompareRequest) GetStart() []byte {
@@ -4112,7 +4324,7 @@ type CompareResponse struct {
 
 func (x *CompareResponse) Reset() {
 	*x = CompareResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[56]
+	mi := &file_tessera_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4124,7 +4336,7 @@ func (x *CompareResponse) String() string {
 func (*CompareResponse) ProtoMessage() {}
 
 func (x *CompareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[56]
+	mi := &file_tessera_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4137,7 +4349,7 @@ func (x *CompareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareResponse.ProtoReflect.Descriptor instead.
 func (*CompareResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *CompareResponse) GetEnd() []byte {
@@ -4174,7 +4386,7 @@ type ComparedReplica struct {
 
 func (x *ComparedReplica) Reset() {
 	*x = ComparedReplica{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[57]
+	mi := &file_tessera_v1_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4186,7 +4398,7 @@ func (x *ComparedReplica) String() string {
 func (*ComparedReplica) ProtoMessage() {}
 
 func (x *ComparedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[57]
+	mi := &file_tessera_v1_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4199,7 +4411,7 @@ func (x *ComparedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComparedReplica.ProtoReflect.Descriptor instead.
 func (*ComparedReplica) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{57}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ComparedReplica) GetNode() uint32 {
@@ -4247,7 +4459,7 @@ type StuckAttempt_Id struct {
 
 func (x *StuckAttempt_Id) Reset() {
 	*x = StuckAttempt_Id{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[61]
+	mi := &file_tessera_v1_admin_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4259,7 +4471,7 @@ func (x *StuckAttempt_Id) String() string {
 func (*StuckAttempt_Id) ProtoMessage() {}
 
 func (x *StuckAttempt_Id) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[61]
+	mi := &file_tessera_v1_admin_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4300,7 +4512,7 @@ type RequestTrace_Attempt struct {
 
 func (x *RequestTrace_Attempt) Reset() {
 	*x = RequestTrace_Attempt{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[62]
+	mi := &file_tessera_v1_admin_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4312,7 +4524,7 @@ func (x *RequestTrace_Attempt) String() string {
 func (*RequestTrace_Attempt) ProtoMessage() {}
 
 func (x *RequestTrace_Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[62]
+	mi := &file_tessera_v1_admin_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4361,7 +4573,7 @@ type RequestTrace_Event struct {
 
 func (x *RequestTrace_Event) Reset() {
 	*x = RequestTrace_Event{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[63]
+	mi := &file_tessera_v1_admin_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4373,7 +4585,7 @@ func (x *RequestTrace_Event) String() string {
 func (*RequestTrace_Event) ProtoMessage() {}
 
 func (x *RequestTrace_Event) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[63]
+	mi := &file_tessera_v1_admin_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4676,7 +4888,23 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\x10WriteBaseRequest\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\"\x13\n" +
-	"\x11WriteBaseResponse\"&\n" +
+	"\x11WriteBaseResponse\"\xb4\x01\n" +
+	"\vLoadRequest\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
+	"\x06source\x18\x02 \x01(\x06R\x06source\x12\x0e\n" +
+	"\x02at\x18\x03 \x01(\x04R\x02at\x12\x18\n" +
+	"\ahorizon\x18\x04 \x01(\x04R\ahorizon\x12 \n" +
+	"\vdevelopment\x18\x05 \x01(\bR\vdevelopment\x12/\n" +
+	"\x06ranges\x18\x06 \x03(\v2\x17.tessera.v1.RangeToLoadR\x06ranges\"k\n" +
+	"\vRangeToLoad\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12\x12\n" +
+	"\x04plan\x18\x03 \x01(\fR\x04plan\x12 \n" +
+	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\"e\n" +
+	"\fLoadResponse\x12'\n" +
+	"\x0fcandidate_token\x18\x01 \x01(\x06R\x0ecandidateToken\x12\x16\n" +
+	"\x06ranges\x18\x02 \x01(\x04R\x06ranges\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"&\n" +
 	"\x0eConfirmRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"V\n" +
 	"\x0fConfirmResponse\x12\x16\n" +
@@ -4793,7 +5021,7 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\rFINDING_SOUND\x10\x01\x12\x15\n" +
 	"\x11FINDING_UNCHECKED\x10\x02\x12\x13\n" +
 	"\x0fFINDING_DAMAGED\x10\x03\x12\x14\n" +
-	"\x10FINDING_DISPUTED\x10\x042\xfa\a\n" +
+	"\x10FINDING_DISPUTED\x10\x042\xb5\b\n" +
 	"\x05Admin\x12E\n" +
 	"\bIdentify\x12\x1b.tessera.v1.IdentifyRequest\x1a\x1c.tessera.v1.IdentifyResponse\x12<\n" +
 	"\x05Found\x12\x18.tessera.v1.FoundRequest\x1a\x19.tessera.v1.FoundResponse\x12B\n" +
@@ -4809,7 +5037,8 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\aCompare\x12\x1a.tessera.v1.CompareRequest\x1a\x1b.tessera.v1.CompareResponse\x12Q\n" +
 	"\fProbeArchive\x12\x1f.tessera.v1.ProbeArchiveRequest\x1a .tessera.v1.ProbeArchiveResponse\x12?\n" +
 	"\x06CutNow\x12\x19.tessera.v1.CutNowRequest\x1a\x1a.tessera.v1.CutNowResponse\x12H\n" +
-	"\tWriteBase\x12\x1c.tessera.v1.WriteBaseRequest\x1a\x1d.tessera.v1.WriteBaseResponse2N\n" +
+	"\tWriteBase\x12\x1c.tessera.v1.WriteBaseRequest\x1a\x1d.tessera.v1.WriteBaseResponse\x129\n" +
+	"\x04Load\x12\x17.tessera.v1.LoadRequest\x1a\x18.tessera.v1.LoadResponse2N\n" +
 	"\aGateway\x12C\n" +
 	"\x06Tunnel\x12\x19.tessera.v1.TunnelRequest\x1a\x1a.tessera.v1.TunnelResponse(\x010\x01B@\n" +
 	"\n" +
@@ -4828,7 +5057,7 @@ func file_tessera_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tessera_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tessera_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
+var file_tessera_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
 var file_tessera_v1_admin_proto_goTypes = []any{
 	(DisputeState)(0),            // 0: tessera.v1.DisputeState
 	(Condition)(0),               // 1: tessera.v1.Condition
@@ -4874,40 +5103,43 @@ var file_tessera_v1_admin_proto_goTypes = []any{
 	(*CutNowResponse)(nil),       // 41: tessera.v1.CutNowResponse
 	(*WriteBaseRequest)(nil),     // 42: tessera.v1.WriteBaseRequest
 	(*WriteBaseResponse)(nil),    // 43: tessera.v1.WriteBaseResponse
-	(*ConfirmRequest)(nil),       // 44: tessera.v1.ConfirmRequest
-	(*ConfirmResponse)(nil),      // 45: tessera.v1.ConfirmResponse
-	(*OverruleRequest)(nil),      // 46: tessera.v1.OverruleRequest
-	(*KeptRows)(nil),             // 47: tessera.v1.KeptRows
-	(*TrustedLife)(nil),          // 48: tessera.v1.TrustedLife
-	(*SetAsideDisk)(nil),         // 49: tessera.v1.SetAsideDisk
-	(*Orphans)(nil),              // 50: tessera.v1.Orphans
-	(*OverruleResponse)(nil),     // 51: tessera.v1.OverruleResponse
-	(*Finalize)(nil),             // 52: tessera.v1.Finalize
-	(*MoveRange)(nil),            // 53: tessera.v1.MoveRange
-	(*CancelMove)(nil),           // 54: tessera.v1.CancelMove
-	(*MergeRanges)(nil),          // 55: tessera.v1.MergeRanges
-	(*SettingsChange)(nil),       // 56: tessera.v1.SettingsChange
-	(*ChangeResponse)(nil),       // 57: tessera.v1.ChangeResponse
-	(*CompareRequest)(nil),       // 58: tessera.v1.CompareRequest
-	(*CompareResponse)(nil),      // 59: tessera.v1.CompareResponse
-	(*ComparedReplica)(nil),      // 60: tessera.v1.ComparedReplica
-	nil,                          // 61: tessera.v1.ReportResponse.CountersEntry
-	nil,                          // 62: tessera.v1.ReportResponse.AnswersEntry
-	nil,                          // 63: tessera.v1.ReportResponse.WaitingEntry
-	(*StuckAttempt_Id)(nil),      // 64: tessera.v1.StuckAttempt.Id
-	(*RequestTrace_Attempt)(nil), // 65: tessera.v1.RequestTrace.Attempt
-	(*RequestTrace_Event)(nil),   // 66: tessera.v1.RequestTrace.Event
+	(*LoadRequest)(nil),          // 44: tessera.v1.LoadRequest
+	(*RangeToLoad)(nil),          // 45: tessera.v1.RangeToLoad
+	(*LoadResponse)(nil),         // 46: tessera.v1.LoadResponse
+	(*ConfirmRequest)(nil),       // 47: tessera.v1.ConfirmRequest
+	(*ConfirmResponse)(nil),      // 48: tessera.v1.ConfirmResponse
+	(*OverruleRequest)(nil),      // 49: tessera.v1.OverruleRequest
+	(*KeptRows)(nil),             // 50: tessera.v1.KeptRows
+	(*TrustedLife)(nil),          // 51: tessera.v1.TrustedLife
+	(*SetAsideDisk)(nil),         // 52: tessera.v1.SetAsideDisk
+	(*Orphans)(nil),              // 53: tessera.v1.Orphans
+	(*OverruleResponse)(nil),     // 54: tessera.v1.OverruleResponse
+	(*Finalize)(nil),             // 55: tessera.v1.Finalize
+	(*MoveRange)(nil),            // 56: tessera.v1.MoveRange
+	(*CancelMove)(nil),           // 57: tessera.v1.CancelMove
+	(*MergeRanges)(nil),          // 58: tessera.v1.MergeRanges
+	(*SettingsChange)(nil),       // 59: tessera.v1.SettingsChange
+	(*ChangeResponse)(nil),       // 60: tessera.v1.ChangeResponse
+	(*CompareRequest)(nil),       // 61: tessera.v1.CompareRequest
+	(*CompareResponse)(nil),      // 62: tessera.v1.CompareResponse
+	(*ComparedReplica)(nil),      // 63: tessera.v1.ComparedReplica
+	nil,                          // 64: tessera.v1.ReportResponse.CountersEntry
+	nil,                          // 65: tessera.v1.ReportResponse.AnswersEntry
+	nil,                          // 66: tessera.v1.ReportResponse.WaitingEntry
+	(*StuckAttempt_Id)(nil),      // 67: tessera.v1.StuckAttempt.Id
+	(*RequestTrace_Attempt)(nil), // 68: tessera.v1.RequestTrace.Attempt
+	(*RequestTrace_Event)(nil),   // 69: tessera.v1.RequestTrace.Event
 }
 var file_tessera_v1_admin_proto_depIdxs = []int32{
 	5,  // 0: tessera.v1.IdentifyResponse.profile:type_name -> tessera.v1.Profile
 	12, // 1: tessera.v1.RoutingResponse.nodes:type_name -> tessera.v1.NodeRoute
 	13, // 2: tessera.v1.RoutingResponse.ranges:type_name -> tessera.v1.RangeRoute
-	61, // 3: tessera.v1.ReportResponse.counters:type_name -> tessera.v1.ReportResponse.CountersEntry
+	64, // 3: tessera.v1.ReportResponse.counters:type_name -> tessera.v1.ReportResponse.CountersEntry
 	22, // 4: tessera.v1.ReportResponse.quiet:type_name -> tessera.v1.QuietPeer
 	23, // 5: tessera.v1.ReportResponse.ranges:type_name -> tessera.v1.RangeReport
-	62, // 6: tessera.v1.ReportResponse.answers:type_name -> tessera.v1.ReportResponse.AnswersEntry
+	65, // 6: tessera.v1.ReportResponse.answers:type_name -> tessera.v1.ReportResponse.AnswersEntry
 	19, // 7: tessera.v1.ReportResponse.archive:type_name -> tessera.v1.ArchiveReport
-	63, // 8: tessera.v1.ReportResponse.waiting:type_name -> tessera.v1.ReportResponse.WaitingEntry
+	66, // 8: tessera.v1.ReportResponse.waiting:type_name -> tessera.v1.ReportResponse.WaitingEntry
 	18, // 9: tessera.v1.ReportResponse.hot_keys:type_name -> tessera.v1.HotKey
 	20, // 10: tessera.v1.ArchiveReport.spans:type_name -> tessera.v1.ArchivedSpan
 	21, // 11: tessera.v1.ArchivedSpan.base:type_name -> tessera.v1.Base
@@ -4916,64 +5148,67 @@ var file_tessera_v1_admin_proto_depIdxs = []int32{
 	24, // 14: tessera.v1.RangeReport.disputes:type_name -> tessera.v1.Dispute
 	0,  // 15: tessera.v1.Dispute.state:type_name -> tessera.v1.DisputeState
 	28, // 16: tessera.v1.StuckResponse.attempts:type_name -> tessera.v1.StuckAttempt
-	64, // 17: tessera.v1.StuckAttempt.more_requests:type_name -> tessera.v1.StuckAttempt.Id
+	67, // 17: tessera.v1.StuckAttempt.more_requests:type_name -> tessera.v1.StuckAttempt.Id
 	31, // 18: tessera.v1.TraceResponse.traces:type_name -> tessera.v1.RequestTrace
 	32, // 19: tessera.v1.RequestTrace.stages:type_name -> tessera.v1.TimeSpent
-	65, // 20: tessera.v1.RequestTrace.attempts:type_name -> tessera.v1.RequestTrace.Attempt
+	68, // 20: tessera.v1.RequestTrace.attempts:type_name -> tessera.v1.RequestTrace.Attempt
 	32, // 21: tessera.v1.WaitsResponse.longest:type_name -> tessera.v1.TimeSpent
 	32, // 22: tessera.v1.WaitsResponse.held_up:type_name -> tessera.v1.TimeSpent
-	53, // 23: tessera.v1.ChangeRequest.move:type_name -> tessera.v1.MoveRange
-	54, // 24: tessera.v1.ChangeRequest.cancel:type_name -> tessera.v1.CancelMove
-	55, // 25: tessera.v1.ChangeRequest.merge:type_name -> tessera.v1.MergeRanges
-	56, // 26: tessera.v1.ChangeRequest.configure:type_name -> tessera.v1.SettingsChange
-	52, // 27: tessera.v1.ChangeRequest.finalize:type_name -> tessera.v1.Finalize
+	56, // 23: tessera.v1.ChangeRequest.move:type_name -> tessera.v1.MoveRange
+	57, // 24: tessera.v1.ChangeRequest.cancel:type_name -> tessera.v1.CancelMove
+	58, // 25: tessera.v1.ChangeRequest.merge:type_name -> tessera.v1.MergeRanges
+	59, // 26: tessera.v1.ChangeRequest.configure:type_name -> tessera.v1.SettingsChange
+	55, // 27: tessera.v1.ChangeRequest.finalize:type_name -> tessera.v1.Finalize
 	36, // 28: tessera.v1.ChangeRequest.start_backup:type_name -> tessera.v1.Archive
 	37, // 29: tessera.v1.ChangeRequest.stop_backup:type_name -> tessera.v1.StopBackup
 	36, // 30: tessera.v1.ProbeArchiveRequest.archive:type_name -> tessera.v1.Archive
-	50, // 31: tessera.v1.OverruleRequest.end_orphans:type_name -> tessera.v1.Orphans
-	49, // 32: tessera.v1.OverruleRequest.reinstate:type_name -> tessera.v1.SetAsideDisk
-	48, // 33: tessera.v1.OverruleRequest.trust_life:type_name -> tessera.v1.TrustedLife
-	47, // 34: tessera.v1.OverruleRequest.keep_rows:type_name -> tessera.v1.KeptRows
-	60, // 35: tessera.v1.CompareResponse.replicas:type_name -> tessera.v1.ComparedReplica
-	2,  // 36: tessera.v1.ComparedReplica.finding:type_name -> tessera.v1.Finding
-	66, // 37: tessera.v1.RequestTrace.Attempt.events:type_name -> tessera.v1.RequestTrace.Event
-	6,  // 38: tessera.v1.Admin.Identify:input_type -> tessera.v1.IdentifyRequest
-	8,  // 39: tessera.v1.Admin.Found:input_type -> tessera.v1.FoundRequest
-	10, // 40: tessera.v1.Admin.Routing:input_type -> tessera.v1.RoutingRequest
-	14, // 41: tessera.v1.Admin.Status:input_type -> tessera.v1.StatusRequest
-	16, // 42: tessera.v1.Admin.Report:input_type -> tessera.v1.ReportRequest
-	26, // 43: tessera.v1.Admin.Stuck:input_type -> tessera.v1.StuckRequest
-	29, // 44: tessera.v1.Admin.Trace:input_type -> tessera.v1.TraceRequest
-	33, // 45: tessera.v1.Admin.Waits:input_type -> tessera.v1.WaitsRequest
-	35, // 46: tessera.v1.Admin.Change:input_type -> tessera.v1.ChangeRequest
-	44, // 47: tessera.v1.Admin.Confirm:input_type -> tessera.v1.ConfirmRequest
-	46, // 48: tessera.v1.Admin.Overrule:input_type -> tessera.v1.OverruleRequest
-	58, // 49: tessera.v1.Admin.Compare:input_type -> tessera.v1.CompareRequest
-	38, // 50: tessera.v1.Admin.ProbeArchive:input_type -> tessera.v1.ProbeArchiveRequest
-	40, // 51: tessera.v1.Admin.CutNow:input_type -> tessera.v1.CutNowRequest
-	42, // 52: tessera.v1.Admin.WriteBase:input_type -> tessera.v1.WriteBaseRequest
-	3,  // 53: tessera.v1.Gateway.Tunnel:input_type -> tessera.v1.TunnelRequest
-	7,  // 54: tessera.v1.Admin.Identify:output_type -> tessera.v1.IdentifyResponse
-	9,  // 55: tessera.v1.Admin.Found:output_type -> tessera.v1.FoundResponse
-	11, // 56: tessera.v1.Admin.Routing:output_type -> tessera.v1.RoutingResponse
-	15, // 57: tessera.v1.Admin.Status:output_type -> tessera.v1.StatusResponse
-	17, // 58: tessera.v1.Admin.Report:output_type -> tessera.v1.ReportResponse
-	27, // 59: tessera.v1.Admin.Stuck:output_type -> tessera.v1.StuckResponse
-	30, // 60: tessera.v1.Admin.Trace:output_type -> tessera.v1.TraceResponse
-	34, // 61: tessera.v1.Admin.Waits:output_type -> tessera.v1.WaitsResponse
-	57, // 62: tessera.v1.Admin.Change:output_type -> tessera.v1.ChangeResponse
-	45, // 63: tessera.v1.Admin.Confirm:output_type -> tessera.v1.ConfirmResponse
-	51, // 64: tessera.v1.Admin.Overrule:output_type -> tessera.v1.OverruleResponse
-	59, // 65: tessera.v1.Admin.Compare:output_type -> tessera.v1.CompareResponse
-	39, // 66: tessera.v1.Admin.ProbeArchive:output_type -> tessera.v1.ProbeArchiveResponse
-	41, // 67: tessera.v1.Admin.CutNow:output_type -> tessera.v1.CutNowResponse
-	43, // 68: tessera.v1.Admin.WriteBase:output_type -> tessera.v1.WriteBaseResponse
-	4,  // 69: tessera.v1.Gateway.Tunnel:output_type -> tessera.v1.TunnelResponse
-	54, // [54:70] is the sub-list for method output_type
-	38, // [38:54] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	45, // 31: tessera.v1.LoadRequest.ranges:type_name -> tessera.v1.RangeToLoad
+	53, // 32: tessera.v1.OverruleRequest.end_orphans:type_name -> tessera.v1.Orphans
+	52, // 33: tessera.v1.OverruleRequest.reinstate:type_name -> tessera.v1.SetAsideDisk
+	51, // 34: tessera.v1.OverruleRequest.trust_life:type_name -> tessera.v1.TrustedLife
+	50, // 35: tessera.v1.OverruleRequest.keep_rows:type_name -> tessera.v1.KeptRows
+	63, // 36: tessera.v1.CompareResponse.replicas:type_name -> tessera.v1.ComparedReplica
+	2,  // 37: tessera.v1.ComparedReplica.finding:type_name -> tessera.v1.Finding
+	69, // 38: tessera.v1.RequestTrace.Attempt.events:type_name -> tessera.v1.RequestTrace.Event
+	6,  // 39: tessera.v1.Admin.Identify:input_type -> tessera.v1.IdentifyRequest
+	8,  // 40: tessera.v1.Admin.Found:input_type -> tessera.v1.FoundRequest
+	10, // 41: tessera.v1.Admin.Routing:input_type -> tessera.v1.RoutingRequest
+	14, // 42: tessera.v1.Admin.Status:input_type -> tessera.v1.StatusRequest
+	16, // 43: tessera.v1.Admin.Report:input_type -> tessera.v1.ReportRequest
+	26, // 44: tessera.v1.Admin.Stuck:input_type -> tessera.v1.StuckRequest
+	29, // 45: tessera.v1.Admin.Trace:input_type -> tessera.v1.TraceRequest
+	33, // 46: tessera.v1.Admin.Waits:input_type -> tessera.v1.WaitsRequest
+	35, // 47: tessera.v1.Admin.Change:input_type -> tessera.v1.ChangeRequest
+	47, // 48: tessera.v1.Admin.Confirm:input_type -> tessera.v1.ConfirmRequest
+	49, // 49: tessera.v1.Admin.Overrule:input_type -> tessera.v1.OverruleRequest
+	61, // 50: tessera.v1.Admin.Compare:input_type -> tessera.v1.CompareRequest
+	38, // 51: tessera.v1.Admin.ProbeArchive:input_type -> tessera.v1.ProbeArchiveRequest
+	40, // 52: tessera.v1.Admin.CutNow:input_type -> tessera.v1.CutNowRequest
+	42, // 53: tessera.v1.Admin.WriteBase:input_type -> tessera.v1.WriteBaseRequest
+	44, // 54: tessera.v1.Admin.Load:input_type -> tessera.v1.LoadRequest
+	3,  // 55: tessera.v1.Gateway.Tunnel:input_type -> tessera.v1.TunnelRequest
+	7,  // 56: tessera.v1.Admin.Identify:output_type -> tessera.v1.IdentifyResponse
+	9,  // 57: tessera.v1.Admin.Found:output_type -> tessera.v1.FoundResponse
+	11, // 58: tessera.v1.Admin.Routing:output_type -> tessera.v1.RoutingResponse
+	15, // 59: tessera.v1.Admin.Status:output_type -> tessera.v1.StatusResponse
+	17, // 60: tessera.v1.Admin.Report:output_type -> tessera.v1.ReportResponse
+	27, // 61: tessera.v1.Admin.Stuck:output_type -> tessera.v1.StuckResponse
+	30, // 62: tessera.v1.Admin.Trace:output_type -> tessera.v1.TraceResponse
+	34, // 63: tessera.v1.Admin.Waits:output_type -> tessera.v1.WaitsResponse
+	60, // 64: tessera.v1.Admin.Change:output_type -> tessera.v1.ChangeResponse
+	48, // 65: tessera.v1.Admin.Confirm:output_type -> tessera.v1.ConfirmResponse
+	54, // 66: tessera.v1.Admin.Overrule:output_type -> tessera.v1.OverruleResponse
+	62, // 67: tessera.v1.Admin.Compare:output_type -> tessera.v1.CompareResponse
+	39, // 68: tessera.v1.Admin.ProbeArchive:output_type -> tessera.v1.ProbeArchiveResponse
+	41, // 69: tessera.v1.Admin.CutNow:output_type -> tessera.v1.CutNowResponse
+	43, // 70: tessera.v1.Admin.WriteBase:output_type -> tessera.v1.WriteBaseResponse
+	46, // 71: tessera.v1.Admin.Load:output_type -> tessera.v1.LoadResponse
+	4,  // 72: tessera.v1.Gateway.Tunnel:output_type -> tessera.v1.TunnelResponse
+	56, // [56:73] is the sub-list for method output_type
+	39, // [39:56] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_tessera_v1_admin_proto_init() }
@@ -5005,8 +5240,8 @@ func file_tessera_v1_admin_proto_init() {
 		(*ChangeRequest_StartBackup)(nil),
 		(*ChangeRequest_StopBackup)(nil),
 	}
-	file_tessera_v1_admin_proto_msgTypes[42].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[43].OneofWrappers = []any{
+	file_tessera_v1_admin_proto_msgTypes[45].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[46].OneofWrappers = []any{
 		(*OverruleRequest_TrustDisk)(nil),
 		(*OverruleRequest_Resume)(nil),
 		(*OverruleRequest_TrustReboot)(nil),
@@ -5015,16 +5250,16 @@ func file_tessera_v1_admin_proto_init() {
 		(*OverruleRequest_TrustLife)(nil),
 		(*OverruleRequest_KeepRows)(nil),
 	}
-	file_tessera_v1_admin_proto_msgTypes[53].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[57].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[63].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[56].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[60].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[66].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessera_v1_admin_proto_rawDesc), len(file_tessera_v1_admin_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   64,
+			NumMessages:   67,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -34,6 +34,7 @@ const (
 	Admin_ProbeArchive_FullMethodName = "/tessera.v1.Admin/ProbeArchive"
 	Admin_CutNow_FullMethodName       = "/tessera.v1.Admin/CutNow"
 	Admin_WriteBase_FullMethodName    = "/tessera.v1.Admin/WriteBase"
+	Admin_Load_FullMethodName         = "/tessera.v1.Admin/Load"
 )
 
 // AdminClient is the client API for Admin service.
@@ -55,6 +56,7 @@ type AdminClient interface {
 	ProbeArchive(ctx context.Context, in *ProbeArchiveRequest, opts ...grpc.CallOption) (*ProbeArchiveResponse, error)
 	CutNow(ctx context.Context, in *CutNowRequest, opts ...grpc.CallOption) (*CutNowResponse, error)
 	WriteBase(ctx context.Context, in *WriteBaseRequest, opts ...grpc.CallOption) (*WriteBaseResponse, error)
+	Load(ctx context.Context, in *LoadRequest, opts ...grpc.CallOption) (*LoadResponse, error)
 }
 
 type adminClient struct {
@@ -215,6 +217,16 @@ func (c *adminClient) WriteBase(ctx context.Context, in *WriteBaseRequest, opts 
 	return out, nil
 }
 
+func (c *adminClient) Load(ctx context.Context, in *LoadRequest, opts ...grpc.CallOption) (*LoadResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LoadResponse)
+	err := c.cc.Invoke(ctx, Admin_Load_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -234,6 +246,7 @@ type AdminServer interface {
 	ProbeArchive(context.Context, *ProbeArchiveRequest) (*ProbeArchiveResponse, error)
 	CutNow(context.Context, *CutNowRequest) (*CutNowResponse, error)
 	WriteBase(context.Context, *WriteBaseRequest) (*WriteBaseResponse, error)
+	Load(context.Context, *LoadRequest) (*LoadResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -288,6 +301,9 @@ func (UnimplementedAdminServer) CutNow(context.Context, *CutNowRequest) (*CutNow
 }
 func (UnimplementedAdminServer) WriteBase(context.Context, *WriteBaseRequest) (*WriteBaseResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method WriteBase not implemented")
+}
+func (UnimplementedAdminServer) Load(context.Context, *LoadRequest) (*LoadResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Load not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -580,6 +596,24 @@ func _Admin_WriteBase_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_Load_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LoadRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Load(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Load_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Load(ctx, req.(*LoadRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -646,6 +680,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "WriteBase",
 			Handler:    _Admin_WriteBase_Handler,
+		},
+		{
+			MethodName: "Load",
+			Handler:    _Admin_Load_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -10,7 +10,8 @@ use crate::format::block::{Digest, WriteView};
 use crate::read::sort::Sorter;
 use crate::{Archive, Error, Options, Origin, PartEnd, PartWriter, Result, Write, cells_of};
 
-const PART_BYTES: u64 = 256 << 20;
+/// A restore can end ranges only where parts end.
+const PART_BYTES: u64 = 32 << 20;
 
 pub struct Import {
     options: Arc<Options>,

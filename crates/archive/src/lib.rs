@@ -40,6 +40,7 @@ pub use prune::Pruned;
 pub use read::cut::Cut;
 pub use read::feed::{Cursor, Event, Feed, FeedOptions, Transaction};
 pub use read::newest_parts::FoundPart;
+pub use read::plan::Planned;
 pub use read::windows::Windows;
 pub use region::{Gap, GapKind, Region, cells_of};
 pub use verify::Verified;

@@ -23,7 +23,7 @@ pub enum NoteKind {
 pub struct Note {
     pub kind: NoteKind,
     pub number: u64,
-    hash: u128,
+    pub hash: u128,
 }
 
 impl NoteKind {
@@ -62,6 +62,10 @@ impl Archive {
         let (cluster, content): (ClusterId, _) = format::decode(&self.bucket, &name, &bytes)?;
         self.check_cluster(cluster, || self.bucket.url_of(&name))?;
         Ok(content)
+    }
+
+    pub fn decoded_note<T>(&self, note: Note, decode: impl FnOnce(&[u8]) -> Option<T>) -> Result<T> {
+        decode(&self.note(note)?).ok_or_else(|| self.bucket.damaged(&note.name(), "it cannot be decoded"))
     }
 
     /// In the order of their numbers.

@@ -6,6 +6,7 @@ pub mod feed;
 pub mod merge;
 pub mod newest_parts;
 pub mod overlay;
+pub mod plan;
 pub mod section;
 pub mod sort;
 pub mod tiling;

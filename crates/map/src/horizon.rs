@@ -26,8 +26,13 @@ impl Map {
         self.header.horizon
     }
 
+    /// Older ids are refused. After a restore that may be ahead of the horizon, until the horizon has passed it.
+    pub fn expired_before(&self) -> Timestamp {
+        self.restored().map_or(self.horizon(), |cut| cut.horizon.max(self.horizon()))
+    }
+
     pub fn has_expired(&self, request: Uuid) -> bool {
-        request.time() < self.horizon()
+        request.time() < self.expired_before()
     }
 
     /// A time that has passed, whatever a node's own clock says.

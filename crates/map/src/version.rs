@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tessera_model::{Epoch, NodeId};
 
-use crate::{ArchiveSetting, Map, Refusal};
+use crate::{ArchiveSetting, Map, Refusal, Restored};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ClusterVersion {
@@ -43,6 +43,8 @@ impl fmt::Display for ClusterVersion {
 pub(crate) struct Extension {
     pub rezoned: Option<Epoch>,
     pub v8: Option<V8>,
+    /// Only from version 8 on.
+    pub restored: Option<Arc<Restored>>,
 }
 
 /// What version 8 adds to the header.
@@ -69,23 +71,27 @@ enum Encoded {
     V7,
     V7Rezoned(Epoch),
     V8(Option<Epoch>, V8),
+    V8Restored(Option<Epoch>, V8, Arc<Restored>),
 }
 
 impl From<Encoded> for Extension {
     fn from(encoded: Encoded) -> Self {
-        match encoded {
-            Encoded::V7 => Self { rezoned: None, v8: None },
-            Encoded::V7Rezoned(epoch) => Self { rezoned: Some(epoch), v8: None },
-            Encoded::V8(rezoned, v8) => Self { rezoned, v8: Some(v8) },
-        }
+        let (rezoned, v8, restored) = match encoded {
+            Encoded::V7 => (None, None, None),
+            Encoded::V7Rezoned(epoch) => (Some(epoch), None, None),
+            Encoded::V8(rezoned, v8) => (rezoned, Some(v8), None),
+            Encoded::V8Restored(rezoned, v8, restored) => (rezoned, Some(v8), Some(restored)),
+        };
+        Self { rezoned, v8, restored }
     }
 }
 
 impl From<Extension> for Encoded {
-    fn from(Extension { rezoned, v8 }: Extension) -> Self {
-        match v8 {
-            Some(v8) => Self::V8(rezoned, v8),
-            None => rezoned.map_or(Self::V7, Self::V7Rezoned),
+    fn from(Extension { rezoned, v8, restored }: Extension) -> Self {
+        match (v8, restored) {
+            (Some(v8), Some(restored)) => Self::V8Restored(rezoned, v8, restored),
+            (Some(v8), None) => Self::V8(rezoned, v8),
+            (None, _) => rezoned.map_or(Self::V7, Self::V7Rezoned),
         }
     }
 }

@@ -29,6 +29,7 @@ use tokio::sync::{Semaphore, oneshot};
 pub use self::access::{ArchiveAccess, ShippingError};
 use self::known::Known;
 pub use self::known::{Base, SpanStatus};
+pub use self::settings::ArchivedSettings;
 use crate::inbox::{Command, Inbox};
 use crate::process::Process;
 use crate::{Error, Meters, threads};

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use tessera_map::{Address, Candidate, Map, Vacancy};
 use tessera_model::{Epoch, Instant, Now};
 
+use crate::backup::{FirstCopy, lacks_first_rows};
 use crate::format::envelope::Contents;
 use crate::member::Member;
 use crate::report::Report;
@@ -21,6 +22,7 @@ pub(crate) struct Applicant {
     pub now: Now,
     pub output: Output,
     pub apply_at: Instant,
+    pub first_copies: Vec<FirstCopy>,
     /// A member that has written to the node that was at this address before. It is the way back for a
     /// node that has no seeds, or whose seeds are gone.
     contact: Option<Address>,
@@ -53,6 +55,7 @@ impl Applicant {
             now,
             output,
             apply_at: started_at,
+            first_copies: vec![],
             contact: None,
             fellows,
             vacancy: Vacancy::default(),
@@ -98,6 +101,10 @@ impl Applicant {
     }
 
     pub fn found(&mut self, map: Map) -> Option<Box<Member>> {
+        let me = map.members().find(|member| member.token == self.candidate.token)?.id;
+        if map.held_by(me).any(|range| lacks_first_rows(&map, &self.first_copies, range)) {
+            return None;
+        }
         let mut member = self.join(map.clone(), vec![])?;
         let is_other = |other: &&Arc<tessera_map::Member>| other.token != self.candidate.token;
         let onward = map.members().skip_while(is_other).skip(1).chain(map.members().take_while(is_other));
@@ -113,9 +120,17 @@ impl Applicant {
             self.output.exit = Some(Exit::Disowned);
             return None;
         }
-        let mut member =
-            Box::new(Member::join(&self.config, me, map, earlier_maps, self.random.fork(), self.now));
+        let mut member = Box::new(Member::join(
+            &self.config,
+            me,
+            map,
+            earlier_maps,
+            &self.first_copies,
+            self.random.fork(),
+            self.now,
+        ));
         member.shelf.disks = self.shelved.clone();
+        self.output.bulk.append(&mut member.context.output.bulk);
         member.context.output = std::mem::take(&mut self.output);
         Some(member)
     }

@@ -11,6 +11,7 @@
 //! - `regions` has the sets of keys and times in which they all speak.
 
 mod bases;
+mod first_copies;
 mod now;
 mod regions;
 mod shipping;
@@ -22,6 +23,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tessera_model::{Cell, Epoch, RangeId, Row, Span, Timestamp};
 
+pub use self::first_copies::FirstCopy;
+pub(crate) use self::first_copies::lacks_first_rows;
 pub use self::regions::{Region, Regions};
 use self::{bases::Bases, now::Inquiries, now::Probes, shipping::Shipping, ticks::Ticks};
 use crate::context::Context;

@@ -5,4 +5,5 @@
 
 pub mod chunk;
 mod draft;
+pub mod first;
 pub mod staging;

@@ -74,7 +74,7 @@ impl Store {
     }
 
     /// What a copy may take without stopping the writes of the node's other ranges, now or once it is installed.
-    pub(crate) fn room_for_copies(&self) -> Result<u64, Error> {
+    pub fn room_for_copies(&self) -> Result<u64, Error> {
         self.room_beyond(self.options.reserve_bytes + self.staging.spanned_bytes())
     }
 

@@ -35,7 +35,7 @@ const HEAD_START: Duration = Duration::from_millis(200);
 const FOLLOW: Duration = Duration::from_millis(500);
 /// How long a change may take, and how long the map is watched for one whose fate is unknown.
 const CHANGE: Duration = Duration::from_secs(10);
-const CALLS_AT_ONCE: usize = 256;
+pub const CALLS_AT_ONCE: usize = 256;
 
 pub type Admin = AdminClient<ClusterChannel>;
 /// By node. A node that did not answer is missing.
@@ -60,7 +60,7 @@ fn admin_on(channel: Channel) -> Admin {
     tessera_client::admin_on(MEANT.get().copied(), channel)
 }
 
-fn channel(address: &str) -> Result<Channel, tessera_client::Error> {
+pub fn channel(address: &str) -> Result<Channel, tessera_client::Error> {
     match GATEWAY.get().cloned() {
         Some((gateway, channel)) if gateway == address => Ok(channel),
         gateway => tessera_client::channel_via(gateway.unzip().1, address, certificate::tls()),
@@ -80,7 +80,7 @@ fn invalid(error: tessera_client::Error) -> Status {
     Status::invalid_argument(error.to_string())
 }
 
-async fn ask_on<T>(
+pub async fn ask_on<T>(
     channel: Channel,
     limit: Duration,
     call: impl AsyncFnOnce(&mut Admin) -> Result<Response<T>, Status>,

@@ -17,7 +17,7 @@ pub use self::folder::Folder;
 use self::folder::{Listing, Plan};
 use crate::common::Common;
 use crate::exit::Exit;
-use crate::founding::Founding;
+use crate::founding::{self, Founding};
 use crate::output::{count, note};
 use crate::roll_call::RollCall;
 use crate::{certificate, signals};
@@ -58,17 +58,21 @@ pub struct Args {
     #[command(flatten)]
     folder: Folder,
     #[command(flatten)]
-    founding: Founding,
+    founding: founding::Args,
     /// Further options for each `tessera serve`
     #[arg(last = true, value_name = "SERVE OPTIONS")]
     serve_options: Vec<String>,
 }
 
 pub async fn run(args: Args, common: &Common) -> Result<()> {
-    let stop_requested = signals::stop_requested()?;
     let Args { nodes, zones, base_port, tls, autopilot, pin, folder, founding, serve_options } = args;
-    let autopilot = if autopilot { Autopilot::ON } else { Autopilot::OFF };
+    let mut founding = founding.resolve(Settings::default()).await?;
+    founding.settings.development = true;
+    if autopilot {
+        founding.settings.autopilot = Autopilot::ON;
+    }
     founding.check(nodes)?;
+    let stop_requested = signals::stop_requested()?;
     let (folder, _lock) = folder.claim()?;
     let plan = match folder.plan()? {
         Some(plan) => {
@@ -85,19 +89,24 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
         fleet.pin()?;
     }
     let result = tokio::select! {
-        result = tend(&mut fleet, &founding, autopilot, common) => result,
+        result = tend(&mut fleet, &founding, common) => result,
         () = stop_requested => Ok(()),
     };
     fleet.stop().await;
     result
 }
 
-async fn tend(fleet: &mut Fleet, founding: &Founding, autopilot: Autopilot, common: &Common) -> Result<()> {
+async fn tend(fleet: &mut Fleet, founding: &Founding, common: &Common) -> Result<()> {
     let addresses = fleet.start_all().await?;
     let answers = attend(fleet, RollCall::answering(&addresses)).await?.into_answers();
     if answers.iter().all(|answer| answer.token.is_some()) {
         founding.check(answers.len())?;
-        founding.found(answers, Settings { autopilot, development: true, ..Settings::default() }).await?;
+        tokio::select! {
+            founded = founding.found(answers, Duration::MAX) => drop(founded?),
+            ended = first_end(fleet) => return Err(ended),
+        }
+    } else {
+        founding.restored_earlier(&answers).await?;
     }
     attend(fleet, RollCall::serving(&fleet.addresses())).await?;
     let listing = fleet.publish()?;
@@ -123,6 +132,15 @@ async fn tend(fleet: &mut Fleet, founding: &Founding, autopilot: Autopilot, comm
                 None
             });
             newcomers = added.map(|address| RollCall::serving(&[address]));
+        }
+    }
+}
+
+async fn first_end(fleet: &mut Fleet) -> anyhow::Error {
+    loop {
+        tokio::time::sleep(TICK).await;
+        if let Some(ended) = fleet.reap().into_iter().next() {
+            return Exit::Unreachable.because(ended);
         }
     }
 }

@@ -10,7 +10,7 @@ use tessera_map::{Autopilot, Settings};
 use crate::certificate;
 use crate::common::Common;
 use crate::exit::Exit;
-use crate::founding::Founding;
+use crate::founding;
 use crate::output::{count, some_of};
 use crate::roll_call::{Answer, RollCall};
 
@@ -18,28 +18,37 @@ use crate::roll_call::{Answer, RollCall};
 ///
 /// --addr names every founder. Nodes that come later need only `serve --join`.
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  tessera init --addr db1:7401,db2:7401,db3:7401 --ranges 64")]
+#[command(after_help = "\
+Examples:
+  tessera init --addr db1:7401,db2:7401,db3:7401 --ranges 64
+  tessera init --addr db1:7401,db2:7401,db3:7401 --restore s3://backups/ledger")]
 pub struct Args {
     #[command(flatten)]
-    founding: Founding,
-    /// How long to wait for the founders to answer, and then to serve
+    founding: founding::Args,
+    /// How long to wait for the founders to answer, and then to serve. A restore may take any time while they answer
     #[arg(long, default_value = "60s", value_name = "DURATION", value_parser = humantime::parse_duration)]
     timeout: Duration,
 }
 
 pub async fn run(args: Args, common: &Common) -> Result<()> {
-    args.founding.check(common.addr.len())?;
+    let founding =
+        args.founding.resolve(Settings { autopilot: Autopilot::ON, ..Settings::default() }).await?;
+    founding.check(common.addr.len())?;
     if let Some(tls) = certificate::tls() {
         tls.identity().may(Privilege::Administer).map_err(|denied| Exit::Denied.because(denied))?;
     }
     let answers = wait_for(RollCall::answering(&common.addr), args.timeout, Exit::Unreachable).await?;
-    let map =
-        args.founding.found(answers, Settings { autopilot: Autopilot::ON, ..Settings::default() }).await?;
+    let map = match founding.restored_earlier(&answers).await? {
+        Some(map) => map,
+        None => founding.found(answers, args.timeout).await?,
+    };
     wait_for(RollCall::serving(&common.addr), args.timeout, Exit::Unknown).await?;
     let (cluster, ranges) = (format!("{:016x}", map.cluster().0), map.ranges().count() - 1);
     let nodes: Vec<_> = map.members().map(|member| &member.profile.name).collect();
+    let mut founded = json!({"cluster": cluster, "epoch": map.epoch(), "nodes": nodes, "ranges": ranges});
+    map.restored().inspect(|cut| founded["at"] = cut.at.to_string().into());
     common.print(
-        json!({"cluster": cluster, "epoch": map.epoch(), "nodes": nodes, "ranges": ranges}),
+        founded,
         format_args!("founded cluster {cluster} with {} on {}", count(ranges, "range"), some_of(&nodes)),
     );
     Ok(())

@@ -4,16 +4,13 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use rangemap::RangeMap;
-use serde::{Deserialize, Serialize};
 use tessera_model::{Cell, Row, Span, Timestamp, Version};
 
 use super::overlay::Basis;
 use super::section::SectionReader;
-use super::sort::{Sorted, Sorter};
-use super::tiling::Piece;
-use crate::error::require;
+use super::sort::Sorted;
 use crate::region::{divide, span_of};
-use crate::{Archive, Gap, GapKind, Note, NoteKind, Region, Result, Write, cells_of, format};
+use crate::{Archive, Gap, GapKind, Region, Result, Write, cells_of};
 
 /// Rows in the order of their cells: values by key, and then outcomes by id. It ends after an error.
 pub struct Cut {
@@ -25,13 +22,6 @@ pub struct Cut {
     readers: VecDeque<SectionReader>,
     /// A row that was read from the first, and waits for its turn.
     row: Option<Write>,
-}
-
-/// All that a cut reads. It is stored.
-#[derive(Serialize, Deserialize)]
-struct Plan {
-    bases: Vec<Basis>,
-    pieces: Vec<Piece>,
 }
 
 impl Archive {
@@ -63,54 +53,10 @@ impl Archive {
         };
         wanted.iter().flat_map(|cells| divide(&newest, cells)).map(basis).collect()
     }
-
-    /// The keys that the cut takes from each part of its base, with that part's stored size. Ranges can be cut by these.
-    pub fn sizes(&self, at: Timestamp) -> Result<Vec<(Span, u64)>> {
-        let bases = self.bases(&cells_of(&Span::data()), at)?;
-        Ok(bases.iter().map(|basis| (span_of(&basis.cells), basis.part.object.bytes)).collect())
-    }
-
-    /// Tiles the archive once, and stores a note for each span that names what its cut reads.
-    /// Hundreds of nodes can then each take their own cut without listing anything.
-    pub fn plan(&self, spans: &[Span], at: Timestamp) -> Result<Vec<Note>> {
-        let is_sorted = spans.is_sorted_by(|a, b| a.end <= b.start) && !spans.iter().any(Span::is_empty);
-        require(is_sorted, "a plan's spans must be in order, and neither overlap nor be empty")?;
-        let mut cells: Vec<_> = spans.iter().flat_map(cells_of).collect();
-        cells.sort_by(|a, b| a.start.cmp(&b.start));
-        let bases = self.bases(&cells, at)?;
-        let mut plans: Vec<_> =
-            spans.iter().map(|_| Plan { bases: Vec::new(), pieces: Vec::new() }).collect();
-        for basis in &bases {
-            plans[spans.partition_point(|span| span.end <= *basis.cells.start.key())]
-                .bases
-                .push(basis.clone());
-        }
-        self.each_piece(&bases, |pieces| {
-            for Piece { slice, region } in pieces {
-                let first = spans.partition_point(|span| span.end <= region.span.start);
-                for index in first..spans.partition_point(|span| span.start < region.span.end) {
-                    let region =
-                        Region { span: spans[index].intersect(&region.span), times: region.times.clone() };
-                    plans[index].pieces.push(Piece { slice: slice.clone(), region });
-                }
-            }
-            Ok(())
-        })?;
-        plans.iter().map(|plan| self.put_note(NoteKind::Plan, at.0, &format::encode(plan))).collect()
-    }
-
-    /// The cut that one note of a [`plan`](Self::plan) describes.
-    pub fn planned_cut(&self, note: Note) -> Result<Cut> {
-        require(note.kind == NoteKind::Plan, "the note must be a plan")?;
-        let Plan { bases, pieces } = format::decode(&self.bucket, &note.name(), &self.note(note)?)?;
-        let mut sorter = Sorter::new(self.options.clone());
-        self.gather(&bases, &pieces, &mut sorter)?;
-        Ok(Cut::new(self, sorter.finish()?, bases))
-    }
 }
 
 impl Cut {
-    fn new(archive: &Archive, overlay: Sorted, bases: Vec<Basis>) -> Self {
+    pub(super) fn new(archive: &Archive, overlay: Sorted, bases: Vec<Basis>) -> Self {
         let horizon = bases.iter().map(|basis| basis.part.horizon).max().unwrap_or_default();
         Self {
             archive: archive.clone(),

@@ -15,10 +15,10 @@ fn check_cuts(archive: &Archive, history: &mut History, first: u64) {
         assert_eq!(cut(archive, at).unwrap(), history.cut(&Span::data(), at));
     }
     let (spans, at) = (split(&mut history.rng), history.rng.u64(first..=END));
-    for (span, note) in spans.iter().zip(archive.plan(&spans, Timestamp(at)).unwrap()) {
+    for (span, planned) in spans.iter().zip(archive.plan(&spans, Timestamp(at)).unwrap()) {
         let mut expected = history.cut(span, at);
         assert_eq!(rows(archive.cut(span, Timestamp(at))), expected);
-        assert_eq!(rows(archive.planned_cut(note)), expected);
+        assert_eq!(rows(archive.planned_cut(planned.note)), expected);
         expected.retain(|(cell, _)| matches!(cell, Cell::Value(_)));
         assert_eq!(rows(archive.cut_of_values(span, Timestamp(at))), expected);
     }

@@ -1,8 +1,12 @@
 //! Which archives a node may write to, and the check that all nodes find the same one at a URL.
 
+use std::path::PathBuf;
+
 use tessera_archive::{Archive, Location, NoteKind, Options};
 use tessera_map::{Destination, Map};
 use tessera_protocol::disk::is_outcome_row;
+
+use crate::LoadOrder;
 
 /// The period of a new archive, in ticks.
 pub(super) const PERIOD_TICKS: u32 = 300;
@@ -42,9 +46,13 @@ impl ArchiveAccess {
 
     /// Returns the URL in the spelling that the map keeps.
     pub fn accept(&self, map: &Map, url: &str) -> Result<String, ShippingError> {
+        self.accept_in(map.settings().development, url)
+    }
+
+    fn accept_in(&self, is_development: bool, url: &str) -> Result<String, ShippingError> {
         let location: Location = url.parse()?;
         let is_accepted = self.accepted.iter().any(|outer| location.is_within(outer))
-            || self.accepted.is_empty() && map.settings().development;
+            || self.accepted.is_empty() && is_development;
         if is_accepted {
             Ok(location.to_string())
         } else {
@@ -55,6 +63,14 @@ impl ArchiveAccess {
     /// It begins no archive, which on a machine that lacks the mount would be one of its own.
     pub(super) fn open(&self, map: &Map, to: &Destination) -> Result<Archive, ShippingError> {
         Ok(Archive::open(&self.accept(map, &to.url)?, self.options(to))?.of_cluster(map.cluster())?)
+    }
+
+    /// For a restore, which sorts in the `scratch` folder.
+    pub(crate) fn open_source(&self, order: &LoadOrder, scratch: PathBuf) -> Result<Archive, ShippingError> {
+        let options =
+            Options { uses_machine_role: self.uses_machine_role, scratch, ..Options::new(is_outcome_row) };
+        Ok(Archive::open(&self.accept_in(order.is_development, &order.url)?, options)?
+            .of_cluster(order.cut.source)?)
     }
 
     /// The first node begins the archive if there is none, and writes the nonce. Each other reads it, and writes it again.

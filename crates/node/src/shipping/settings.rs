@@ -4,7 +4,7 @@
 
 use std::time::{Duration, Instant};
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tessera_archive::{Archive, NoteKind};
 use tessera_map::{Map, Settings};
 use tessera_model::Epoch;
@@ -17,11 +17,19 @@ const CHECKED_EVERY: Duration = Duration::from_secs(10);
 const EPOCH_BITS: u32 = 40;
 
 /// It is stored as JSON, so fields may be added. A removed node may still read the archive, so no seal is among them.
-#[derive(Serialize)]
-struct Kept<'a> {
-    settings: &'a Settings,
-    verify_all_writes: bool,
-    removed_names: Vec<&'a str>,
+#[derive(Serialize, Deserialize)]
+pub struct ArchivedSettings {
+    pub settings: Settings,
+    pub verify_all_writes: bool,
+    pub removed_names: Vec<String>,
+}
+
+impl ArchivedSettings {
+    /// The newest, whatever time is restored, so that no removed node comes back. An import has none.
+    pub fn read(archive: &Archive) -> tessera_archive::Result<Option<Self>> {
+        let decode = |note| archive.decoded_note(note, |content| serde_json::from_slice(content).ok());
+        archive.notes(NoteKind::Settings)?.pop().map(decode).transpose()
+    }
 }
 
 #[derive(Default)]
@@ -63,8 +71,8 @@ impl SettingsNote {
 }
 
 fn encode(map: &Map) -> Vec<u8> {
-    let (settings, removed_names) = (map.settings(), map.removed_names().collect());
-    let kept = Kept { settings, verify_all_writes: map.verifies_all_writes(), removed_names };
+    let (settings, removed_names) = (map.settings().clone(), map.removed_names().map(String::from).collect());
+    let kept = ArchivedSettings { settings, verify_all_writes: map.verifies_all_writes(), removed_names };
     serde_json::to_vec(&kept).expect("it has only names and numbers")
 }
 

@@ -98,7 +98,7 @@ impl Bases {
         else {
             return;
         };
-        let (from, horizon) = (reading.from, context.map.horizon());
+        let (from, horizon) = (reading.from, context.map.expired_before());
         let to = reading.replica(context, replicas).map(|replica| replica.unwritten().max(from));
         context
             .output

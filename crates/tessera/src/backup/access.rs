@@ -60,11 +60,7 @@ impl Source {
         self,
         work: impl FnOnce(&Archive, &Counts) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        Counts::show(|counts| {
-            let archive = self.open()?;
-            work(counts.archive.get_or_init(|| archive), counts)
-        })
-        .await
+        Counts::show(|counts| work(counts.watch(self.open()?), counts)).await
     }
 }
 
@@ -90,6 +86,11 @@ impl Counts {
                 Err(_) => note(counts.words()),
             }
         }
+    }
+
+    /// What is read of it is shown.
+    pub fn watch(&self, archive: Archive) -> &Archive {
+        self.archive.get_or_init(|| archive)
     }
 
     /// Returns its number.

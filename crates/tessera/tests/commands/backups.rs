@@ -3,6 +3,7 @@
 mod bank;
 mod place;
 mod refusals;
+mod restoring;
 
 use std::fs;
 

@@ -91,7 +91,9 @@ impl World {
     pub fn watch_expiry(&self, id: MachineId, deed: &str, time: Timestamp) -> Checked {
         let retention = self.plan.settings.retention;
         let gain = if self.monitor.clocks.wild.is_empty() { Duration::ZERO } else { self.now / 8 };
-        if time > self.time_with_skew() + gain.saturating_sub(retention / 256) - retention {
+        let restored = self.monitor.newest.as_ref().and_then(|map| map.restored());
+        let is_lacked = restored.is_some_and(|cut| time < cut.horizon);
+        if !is_lacked && time > self.time_with_skew() + gain.saturating_sub(retention / 256) - retention {
             return Err(Breach::new(
                 "false expiry",
                 format!("{id} {deed} {time:?}, with a retention of {retention:?}"),

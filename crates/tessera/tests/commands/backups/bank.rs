@@ -5,7 +5,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tessera_client::{Client, RequestId, Transaction, Version};
+use futures_util::future::join_all;
+use tessera_client::{Client, Error, Receipt, RequestId, Scan, Transaction, Version};
 use tokio::runtime::Runtime;
 use tokio::task::JoinHandle;
 
@@ -21,7 +22,7 @@ pub type Rows = BTreeMap<String, (String, String)>;
 pub struct Transfer {
     /// Accounts, and what each gains.
     legs: [(String, i64); 2],
-    name: String,
+    id: RequestId,
     pub version: Version,
 }
 
@@ -44,6 +45,11 @@ fn memo(amount: i64) -> String {
 
 impl Bank {
     pub fn open(dev: &Dev) -> Self {
+        Self::open_with_bursts(dev, 1)
+    }
+
+    /// Transfers that are sent at once may share an attempt.
+    pub fn open_with_bursts(dev: &Dev, burst: usize) -> Self {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let client = runtime.block_on(Client::connect([dev.address()])).unwrap();
@@ -57,9 +63,12 @@ impl Bank {
                 (client.clone(), bank.is_closing.clone(), bank.committed.clone());
             bank.tellers.push(bank.runtime.spawn(async move {
                 while !is_closing.load(Ordering::Relaxed) {
-                    let transfer = transfer(&client).await;
-                    committed.lock().unwrap().extend(transfer);
-                    tokio::time::sleep(Duration::from_millis(fastrand::u64(..30))).await;
+                    let one = async |_| {
+                        let transfer = transfer(&client).await;
+                        committed.lock().unwrap().extend(transfer);
+                    };
+                    join_all((0..burst).map(one)).await;
+                    tokio::time::sleep(Duration::from_millis(fastrand::u64(..30 * burst as u64))).await;
                 }
             }));
         }
@@ -93,15 +102,49 @@ impl Bank {
             (0..ACCOUNTS).map(|it| (account(it), row(OPENING_BALANCE.to_string(), self.opened))).collect();
         let mut transfers = self.committed.lock().unwrap().clone();
         transfers.sort_by_key(|transfer| transfer.version);
-        for Transfer { legs, name, version } in transfers.into_iter().take_while(|it| it.version.at.0 < at) {
+        for Transfer { legs, id, version } in transfers.into_iter().take_while(|it| it.version.at.0 < at) {
             for (account, gain) in legs {
                 let balance = rows[&account].0.parse::<i64>().unwrap() + gain;
-                rows.insert(format!("{account}/{name}"), row(memo(gain), version));
+                rows.insert(format!("{account}/{}", id.uuid), row(memo(gain), version));
                 rows.insert(account, row(balance.to_string(), version));
             }
         }
         rows
     }
+
+    /// Sends the transfers from around a cut, twice, to a cluster that began with it. Only the later ones may run, and only once.
+    pub fn resend(&self, address: &str, at: u64) {
+        let mut transfers = self.committed.lock().unwrap().clone();
+        transfers.sort_by_key(|transfer| transfer.version);
+        let edge = transfers.partition_point(|transfer| transfer.version.at.0 < at);
+        let some =
+            transfers.iter().enumerate().filter(|(place, _)| place % 16 == 0 || place.abs_diff(edge) < 50);
+        let client = self.runtime.block_on(Client::connect([address])).unwrap();
+        let send =
+            async |Transfer { legs, id, .. }: &Transfer| answer(&client, payment(legs, id), id.clone()).await;
+        self.runtime.block_on(join_all(some.map(async |(place, transfer)| {
+            let (first, second) = (send(transfer).await, send(transfer).await);
+            if place < edge {
+                assert!(first.replayed && first.version == Some(transfer.version), "{first:?}");
+            } else {
+                assert!(first.version.is_none_or(|version| version.at.0 > at && version != transfer.version));
+            }
+            assert!(second.replayed && second.version == first.version, "{second:?} after {first:?}");
+        })));
+    }
+}
+
+/// All that a cluster has.
+pub fn rows_of(address: &str) -> Rows {
+    Runtime::new().unwrap().block_on(async {
+        let (mut pages, mut rows) =
+            (Client::connect([address]).await.unwrap().scan(Scan::prefix("")), Rows::new());
+        while let Some(page) = pages.next().await.unwrap() {
+            let text = |bytes: &[u8]| String::from_utf8(bytes.to_vec()).unwrap();
+            rows.extend(page.iter().map(|it| (text(&it.key), (text(&it.value), hex::encode(&it.version)))));
+        }
+        rows
+    })
 }
 
 #[track_caller]
@@ -114,19 +157,28 @@ pub fn assert_conserved(rows: &Rows) {
 async fn transfer(client: &Client) -> Option<Transfer> {
     let payee = if fastrand::bool() { 0 } else { fastrand::u64(..ACCOUNTS) };
     let (payer, amount) = (account((payee + fastrand::u64(1..ACCOUNTS)) % ACCOUNTS), fastrand::i64(1..=40));
-    let (id, mut transaction) = (RequestId::new(&payer), Transaction::new().if_at_least(&payer, amount));
-    let (name, legs) = (id.uuid.to_string(), [(payer, -amount), (account(payee), amount)]);
-    for (account, gain) in &legs {
-        transaction = transaction.add_quietly(account, *gain).put(format!("{account}/{name}"), memo(*gain));
-    }
-    Some(Transfer { legs, name, version: commit(client, transaction, id).await? })
+    let (id, legs) = (RequestId::new(&payer), [(payer, -amount), (account(payee), amount)]);
+    Some(Transfer { version: commit(client, payment(&legs, &id), id.clone()).await?, legs, id })
+}
+
+fn payment(legs: &[(String, i64); 2], id: &RequestId) -> Transaction {
+    legs.iter().fold(Transaction::new().if_at_least(&legs[0].0, legs[1].1), |transaction, (account, gain)| {
+        transaction.add_quietly(account, *gain).put(format!("{account}/{}", id.uuid), memo(*gain))
+    })
 }
 
 /// `None` if it was declined.
 async fn commit(client: &Client, transaction: Transaction, id: RequestId) -> Option<Version> {
+    let receipt = answer(client, transaction, id).await;
+    receipt.is_committed().then(|| receipt.version.unwrap())
+}
+
+async fn answer(client: &Client, transaction: Transaction, id: RequestId) -> Receipt {
     loop {
-        if let Ok(receipt) = client.transact(transaction.clone().id(id.clone())).await {
-            return receipt.is_committed().then(|| receipt.version.unwrap());
+        match client.transact(transaction.clone().id(id.clone())).await {
+            Ok(receipt) => return receipt,
+            Err(Error::Unknown { cause, .. }) => assert!(!cause.is_lasting(), "{cause}"),
+            Err(error) => panic!("{error}"),
         }
     }
 }

@@ -30,6 +30,11 @@ impl Script {
         machine.disk.log = machine.backup.take().expect("the machine was backed up").log;
     }
 
+    /// As if another restore had been begun on the candidate.
+    pub fn drop_first_copies(&mut self, machine: u32) {
+        self.world.process(MachineId(machine)).node.set_first_copies(vec![]);
+    }
+
     /// No slice can be stored for so long.
     pub fn take_archive_away(&mut self, length: Duration) {
         self.world.archive.away_until = self.world.now + length;

@@ -1,0 +1,147 @@
+//! A candidate's part in a restore: it loads its ranges from an archive into sealed copies, before its cluster is founded (C7).
+//!
+//! Whoever restores repeats the same order until all is loaded, so nothing but the copies has to outlast a process.
+
+mod loader;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::thread::Scope;
+
+use parking_lot::Mutex;
+use tessera_map::Restored;
+use tessera_model::{CopyId, Span};
+use tessera_protocol::Node;
+use tessera_protocol::backup::FirstCopy;
+use tessera_store::Store;
+
+use self::loader::Loader;
+use crate::error::Fault;
+use crate::workers::Workers;
+use crate::{Error, Options, ShippingError};
+
+/// It has no `Debug`, since a URL that is not valid may hold keys.
+#[derive(PartialEq)]
+pub struct LoadOrder {
+    pub url: String,
+    /// As the map's settings will say.
+    pub is_development: bool,
+    pub cut: Restored,
+    pub ranges: Vec<RangeToLoad>,
+}
+
+#[derive(PartialEq)]
+pub struct RangeToLoad {
+    pub span: Span,
+    /// The hash of its plan's note.
+    pub plan: u128,
+    /// Plans that give the same rows have the same.
+    pub copy: CopyId,
+}
+
+pub struct LoadStatus {
+    /// The candidate's.
+    pub token: u64,
+    pub ranges: usize,
+    /// Of the keys, ids, values and versions that were read for this order.
+    pub bytes: u64,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum LoadError {
+    #[error("it has a cluster already; a restore needs nodes with empty data folders")]
+    HasCluster,
+    #[error(transparent)]
+    Archive(#[from] ShippingError),
+    #[error("its disk has no room for its share of the rows; give it more, or restore onto more nodes")]
+    NoRoom,
+    #[error("writing rows failed ({0}); check its disk")]
+    Store(#[from] tessera_store::Error),
+    #[error("a plan has rows of another range")]
+    WrongPlan,
+    #[error(transparent)]
+    Node(#[from] Error),
+    #[error("it was given another order")]
+    CalledOff,
+}
+
+impl LoadError {
+    /// A new plan may do without the object, if its writer has joined it with others.
+    pub fn is_of_a_missing_object(&self) -> bool {
+        matches!(self, Self::Archive(ShippingError::Archive(tessera_archive::Error::Missing { .. })))
+    }
+}
+
+/// One try at an order.
+struct Load {
+    order: LoadOrder,
+    is_called_off: AtomicBool,
+    bytes: AtomicU64,
+    copies: Mutex<Vec<FirstCopy>>,
+    failure: Mutex<Option<LoadError>>,
+}
+
+enum Job {
+    Load(Arc<Load>),
+    DiscardAllBut(Vec<CopyId>),
+}
+
+/// The core thread's end, for one life.
+pub struct Restore<'scope, 'env> {
+    thread: Workers<'scope, 'env, Job>,
+    load: Option<Arc<Load>>,
+    /// The copies that the protocol knows of. `None` if the store has none at all.
+    offered: Option<Vec<CopyId>>,
+}
+
+impl<'scope, 'env> Restore<'scope, 'env> {
+    pub(crate) fn new(
+        scope: &'scope Scope<'scope, 'env>,
+        options: &'env Options,
+        store: &'env Store,
+        node: &Node,
+    ) -> Result<Self, Fault> {
+        let left = node.candidate().map_or(Ok(vec![]), |_| store.staged_copies());
+        let left = left.map_err(|error| Fault::of_store("listing the staged copies", error))?;
+        let (offered, loader) = ((!left.is_empty()).then(Vec::new), Loader::new(options, store, left));
+        let work = move |jobs: Vec<Job>| jobs.into_iter().for_each(|job| loader.run(job));
+        Ok(Self { thread: Workers::in_order(scope, "restore", 1, work), load: None, offered })
+    }
+
+    /// A failure is told once, and the same order is then tried again.
+    pub fn load(&mut self, node: &mut Node, order: LoadOrder) -> Result<LoadStatus, LoadError> {
+        let token = node.candidate().ok_or(LoadError::HasCluster)?.token;
+        let load = match &self.load {
+            Some(load) if load.order == order => load.clone(),
+            _ => {
+                self.call_off();
+                let (is_called_off, bytes, copies, failure) = Default::default();
+                let load = Arc::new(Load { order, is_called_off, bytes, copies, failure });
+                self.thread.give([Job::Load(load.clone())])?;
+                self.load.insert(load).clone()
+            }
+        };
+        let copies = load.copies.lock().clone();
+        let status = LoadStatus { token, ranges: copies.len(), bytes: load.bytes.load(Relaxed) };
+        self.offered = Some(copies.iter().map(|copy| copy.id).collect());
+        node.set_first_copies(copies);
+        let failure = load.failure.lock().take();
+        failure.inspect(|_| self.call_off()).map_or(Ok(status), Err)
+    }
+
+    /// The node has taken a place, and the protocol sees to the copies that it knows of.
+    pub fn end(&mut self) -> Result<(), Error> {
+        self.call_off();
+        self.thread.give(self.offered.take().map(Job::DiscardAllBut))
+    }
+
+    fn call_off(&mut self) {
+        self.load.take().inspect(|load| load.is_called_off.store(true, Relaxed));
+    }
+}
+
+impl Drop for Restore<'_, '_> {
+    fn drop(&mut self) {
+        self.call_off();
+    }
+}

@@ -1,0 +1,37 @@
+//! The call behind `tessera init --restore`.
+
+use std::collections::BTreeSet;
+
+use tessera_api::{Invalid, pb};
+use tessera_map::Restored;
+use tessera_model::{ClusterId, CopyId, Key, Span, Timestamp};
+use tessera_node::{Handle, LoadOrder, LoadStatus, RangeToLoad};
+use tonic::Status;
+
+pub async fn load(node: &Handle, request: pb::LoadRequest) -> Result<pb::LoadResponse, Status> {
+    match node.load(order(request)?).await.map_err(super::not_running)? {
+        Ok(LoadStatus { token, ranges, bytes }) => {
+            Ok(pb::LoadResponse { candidate_token: token, ranges: ranges as u64, bytes })
+        }
+        Err(error) if error.is_of_a_missing_object() => Err(Status::aborted(error.to_string())),
+        Err(error) => Err(Status::failed_precondition(error.to_string())),
+    }
+}
+
+fn order(request: pb::LoadRequest) -> Result<LoadOrder, Invalid> {
+    let pb::LoadRequest { url, source, at, horizon, development, ranges } = request;
+    let (mut covered, mut copies) = (Span::data().start, BTreeSet::new());
+    let range = |pb::RangeToLoad { start, end, plan, fingerprint }| {
+        let span = Span { start: Key::new(start), end: Key::new(end) };
+        let follows = std::mem::replace(&mut covered, span.end.clone()) <= span.start;
+        let is_sound =
+            follows && !span.is_empty() && span.end <= Span::data().end && copies.insert(fingerprint);
+        let plan = u128::from_be_bytes(plan[..].try_into().ok()?);
+        is_sound.then_some(RangeToLoad { span, plan, copy: CopyId(fingerprint) })
+    };
+    let ranges = ranges.into_iter().map(range).collect::<Option<_>>().ok_or_else(|| {
+        Invalid::new("ranges", "must be in order and apart, each with a plan and a fingerprint of its own")
+    })?;
+    let cut = Restored { source: ClusterId(source), at: Timestamp(at), horizon: Timestamp(horizon) };
+    Ok(LoadOrder { url, is_development: development, cut, ranges })
+}

@@ -1,0 +1,154 @@
+//! `--restore`, for `tessera init` and `tessera dev`: a new cluster begins with a cut of an archive.
+//!
+//! The command cuts the keys into `ranges`, stores a plan for each in the archive, and has the founders `load` theirs.
+//! Only then is the cluster founded. The command keeps nothing, so running it again resumes.
+
+mod load;
+mod ranges;
+
+use std::collections::BTreeSet;
+use std::hash::{BuildHasher, RandomState};
+
+use anyhow::Result;
+use tessera_archive::{Archive, Error, Location, Planned};
+use tessera_map::{Map, Restored, Settings};
+use tessera_model::{Key, Span, Timestamp};
+use tessera_node::ArchivedSettings;
+
+use crate::backup::{Access, Counts, time};
+use crate::certificate;
+use crate::cluster::Cluster;
+use crate::exit::Exit;
+use crate::founding::CLOCK_TOLERANCE;
+use crate::output::{note, roughly};
+use crate::roll_call::Answer;
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    /// Begin with the rows, outcomes, ranges and settings of an archive: file:///FOLDER, or s3://BUCKET/PREFIX
+    ///
+    /// Stop the archive's own cluster first, unless this is a drill. Each node must accept the URL (`serve --archives`).
+    /// If the restore is interrupted, the same command resumes it.
+    #[arg(long, value_name = "URL", conflicts_with = "cluster_version")]
+    restore: Option<String>,
+    /// Restore every transaction below this time: nanoseconds since 1970, or RFC 3339 [default: the newest possible]
+    #[arg(long, value_name = "TIME", value_parser = time::parse, requires = "restore")]
+    at: Option<Timestamp>,
+    #[command(flatten)]
+    access: Access,
+}
+
+/// A cut of an archive that could be opened.
+pub struct Restore {
+    url: String,
+    archive: Archive,
+    at: Timestamp,
+    /// Else it is the newest, which moves on while the archive's cluster runs.
+    is_time_chosen: bool,
+    /// An import has none.
+    archived: Option<ArchivedSettings>,
+}
+
+impl Args {
+    pub async fn open(self) -> Result<Option<Restore>> {
+        let Self { restore: Some(url), at: chosen, access } = self else { return Ok(None) };
+        let url = url.parse::<Location>()?.to_string();
+        let open = Counts::show(move |counts| {
+            let archive = counts.watch(Archive::open(&url, access.options())?).clone();
+            let (at, archived) =
+                (chosen.map_or_else(|| archive.newest(), Ok)?, ArchivedSettings::read(&archive)?);
+            Ok(Some(Restore { url, archive, at, is_time_chosen: chosen.is_some(), archived }))
+        });
+        open.await
+    }
+}
+
+impl Restore {
+    pub fn settings(&self) -> Option<&Settings> {
+        self.archived.as_ref().map(|archived| &archived.settings)
+    }
+
+    /// The cluster that an earlier run has founded, if there is one. Fails if a node has any other.
+    pub async fn founded_earlier(&self, answers: &[Answer]) -> Result<Option<Map>> {
+        let Some(member) = answers.iter().find(|answer| answer.token.is_none()) else { return Ok(None) };
+        let map = Cluster::open(std::slice::from_ref(&member.address)).await?.map;
+        let is_ours = |cut: &Restored| {
+            cut.source == self.archive.cluster() && (cut.at == self.at || !self.is_time_chosen)
+        };
+        if !map.restored().is_some_and(is_ours) {
+            return Err(Exit::Refused.because(format!(
+                "{} has a cluster that did not begin with this cut; a restore needs nodes with empty data folders",
+                member.profile.name
+            )));
+        }
+        note("the cluster was restored earlier, and keeps all that was written to it since");
+        Ok(Some(map))
+    }
+
+    /// Where ranges begin, on so many nodes. Empty if the archive suggests nothing.
+    pub async fn boundaries(&self, nodes: usize, settings: &Settings) -> Result<BTreeSet<Key>> {
+        let (at, range_bytes_max) = (self.at, settings.autopilot.range_max.bytes);
+        note(format_args!("restoring at {at} ({}, {} ago)", time::show(at), roughly(time::age(at))));
+        self.read(move |archive| {
+            Ok(ranges::boundaries(archive.sizes(at)?, archive.range_starts(at)?, nodes, range_bytes_max))
+        })
+        .await
+    }
+
+    /// The names that the new cluster shuts out, with their seals. One of `tessera dev` has an authority of its own.
+    fn removals(&self, draft: &Map) -> Result<Vec<(String, Option<u64>)>> {
+        let archived = self.archived.iter().filter(|_| !draft.settings().development);
+        let removal = |name: &String| match certificate::tls() {
+            Some(_) if draft.member_named(name).is_some() => Err(Exit::Refused.because(format!(
+                "a node called {name} was removed from the archive's cluster, which voided its certificates; \
+                 give this one a new name"
+            ))),
+            tls => Ok((name.clone(), tls.map(|_| RandomState::new().hash_one(name)))),
+        };
+        archived.flat_map(|archived| &archived.removed_names).map(removal).collect()
+    }
+
+    /// Has the founders load their ranges of the map that `draft` makes of them, and returns the first map.
+    /// A founder that restarts meanwhile has a new token, which its answer is given.
+    pub async fn fill(
+        &self,
+        founders: &mut [Answer],
+        patience: std::time::Duration,
+        draft: impl Fn(&[Answer]) -> Result<Map>,
+    ) -> Result<Map> {
+        let layout = draft(founders)?;
+        let removals = self.removals(&layout)?;
+        let cut = load::load(self, &layout, founders, patience).await?;
+        let verifies = self.archived.as_ref().map_or(layout.verifies_all_writes(), |it| it.verify_all_writes);
+        Ok(draft(founders)?.restoring(cut, removals).verifying_all_writes(verifies))
+    }
+
+    async fn plan(&self, spans: Vec<Span>) -> Result<(Restored, Vec<Planned>)> {
+        let at = self.at;
+        let plans = self.read(move |archive| match archive.plan(&spans, at) {
+            // A node has joined small objects since they were listed.
+            Err(Error::Missing { .. }) => archive.plan(&spans, at),
+            plans => plans,
+        });
+        let plans = plans.await?;
+        let horizon = plans.iter().map(|plan| plan.horizon).max().unwrap_or_default();
+        if horizon > time::now() + CLOCK_TOLERANCE {
+            return Err(Exit::Refused.because(format!(
+                "the cluster would refuse every request id until {}, by the clock of whoever wrote {}; \
+                 set this machine's clock if that is wrong, or import the rows anew",
+                time::show(horizon),
+                self.url
+            )));
+        }
+        Ok((Restored { source: self.archive.cluster(), at, horizon }, plans))
+    }
+
+    async fn read<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Archive) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T> {
+        let archive = self.archive.clone();
+        Counts::show(|counts| Ok(work(counts.watch(archive))?)).await
+    }
+}

@@ -1,0 +1,151 @@
+//! Restores that are interrupted, or cannot go on. None founds a cluster, and each can be run again.
+
+use std::fs;
+use std::path::PathBuf;
+
+use rustix::process::{Signal, kill_process};
+use tessera_archive::{Archive, Options, Origin, PartEnd, cells_of};
+use tessera_model::{Cell, ClusterId, Epoch, Key, NodeId, Row, Span, Timestamp, Uuid, Value};
+
+use super::*;
+use crate::harness::eventually;
+
+fn largest_part(place: &Place) -> PathBuf {
+    files_under(&place.path().join("bases"))
+        .into_iter()
+        .max_by_key(|it| it.metadata().unwrap().len())
+        .unwrap()
+}
+
+/// Doing it again undoes it.
+fn flip(file: &PathBuf, percent: usize) {
+    let mut bytes = fs::read(file).unwrap();
+    let place = bytes.len() * percent / 100;
+    bytes[place] ^= 1;
+    fs::write(file, bytes).unwrap();
+}
+
+#[test]
+fn a_damaged_part_is_named_and_only_what_is_missing_or_unsound_is_loaded_after_a_restart() {
+    let place = Place::folder();
+    let (rows, part) = (import(&place, 4000, 1000), largest_part(&place));
+    let mut founders = Founders::start(3, &place);
+    flip(&part, 95);
+    founders.restore(&place, "").fails(4, &format!("{} is damaged", part.display()));
+    for node in 0..3 {
+        eventually("it gives up", || founders.nodes[node].stderr().contains("has ended").then_some(()));
+        founders.kill(node);
+    }
+    flip(&part, 95);
+    let staged = founders.staged(1);
+    flip(&staged[0], 50);
+    let dates = || Vec::from_iter(staged.iter().map(|file| file.metadata().unwrap().modified().unwrap()));
+    let before = dates();
+
+    (0..3).for_each(|node| founders.start_again(node, &[]));
+    founders.restore(&place, "").succeeds();
+    assert!(staged.len() > 2);
+    for ((file, before), after) in staged.iter().zip(before).zip(dates()) {
+        assert_eq!(before != after, file.parent() == staged[0].parent(), "{file:?}");
+    }
+    assert_same(&rows_of(&founders.address(1)), &rows, 0);
+    founders.spawn("check", &place).wait().succeeds();
+}
+
+#[test]
+fn a_restore_outlasts_its_command_and_a_node_that_hangs_on_the_archive() {
+    let place = Place::bucket();
+    let rows = import(&place, 2000, 100);
+    let mute = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoint = format!("http://{}", mute.local_addr().unwrap());
+    let mut founders = Founders::start(3, &place);
+    founders.kill(2);
+    founders.start_again(2, &[place.variables(), vec![("AWS_ENDPOINT_URL", &endpoint)]].concat());
+    let shows =
+        |command: &Process, words| eventually(words, || command.stderr().contains(words).then_some(()));
+
+    let mut command = founders.begin_restore(&place, "");
+    shows(&command, "waiting for m2\n");
+    kill_process(command.pid(), Signal::KILL).unwrap();
+    command.wait();
+    command = founders.begin_restore(&place, "");
+    shows(&command, "loaded 16 of 24 replicas");
+    founders.nodes[2].stop().succeeds();
+    founders.kill(0);
+    shows(&command, "no answer from m0");
+    [0, 2].into_iter().for_each(|node| founders.start_again(node, &place.variables()));
+    command.wait().succeeds();
+    assert_same(&rows_of(&founders.address(2)), &rows, 0);
+    founders.spawn("check", &place).wait().succeeds();
+}
+
+#[test]
+fn an_archive_that_cannot_be_used_is_named_and_the_nodes_can_still_found_an_empty_cluster() {
+    let (mut place, other) = (Place::bucket(), Place::folder());
+    let mut founders = Founders::start(3, &place);
+    founders.restore(&other, "").fails(3, &format!("there is no archive at {}", other.url));
+    import(&place, 100, 10);
+    import(&other, 100, 10);
+    founders.restore(&other, "").fails(4, "add that URL, or one above it, to its --archives");
+    founders.restore(&place, "--at 1").fails(4, "choose a time that the archive can restore");
+    founders.restore(&place, "--cluster-version 7").fails(2, "cannot be used with");
+    founders.spawn("init --at 5", &place).wait().fails(2, "--restore");
+    let with_keys = founders.spawn(&format!("init --restore s3://id:{SECRET}@bucket/archive"), &place).wait();
+    assert!(with_keys.code == Some(2) && !with_keys.stderr.contains(SECRET), "{with_keys:?}");
+
+    let foreign = place.path().join("bases").join(largest_part(&other).file_name().unwrap());
+    fs::copy(largest_part(&other), &foreign).unwrap();
+    founders
+        .restore(&place, "")
+        .fails(4, &format!("{} belongs to cluster", foreign.file_name().unwrap().display()));
+    fs::remove_file(foreign).unwrap();
+    let (part, aside) = (largest_part(&place), other.path().join("aside"));
+    fs::rename(&part, &aside).unwrap();
+    founders.restore(&place, "").fails(4, "no base");
+    fs::rename(aside, part).unwrap();
+
+    founders.kill(1);
+    founders.start_again(1, &[place.variables(), vec![("AWS_SECRET_ACCESS_KEY", "wrong")]].concat());
+    founders
+        .restore(&place, "")
+        .fails(4, "m1 cannot load its ranges: access to s3://bucket/archive/ARCHIVE was refused");
+    eventually("m0 has loaded", || founders.nodes[0].stderr().contains("has ended").then_some(()));
+    place.go_away();
+    founders.restore(&place, "").fails(3, "s3://bucket/archive/ARCHIVE cannot be reached");
+
+    assert!(!founders.staged(0).is_empty());
+    founders.spawn("init", &place).wait().succeeds();
+    assert!(rows_of(&founders.address(0)).is_empty());
+    eventually("the loaded rows are gone", || founders.staged(0).is_empty().then_some(()));
+}
+
+#[test]
+fn a_disk_that_is_too_small_is_named_before_it_is_full() {
+    let place = Place::folder();
+    import(&place, 700, 100_000);
+    let quota = |node| {
+        format!("--archives {} {}", place.url, if node == 1 { "--small --disk-quota 64MiB" } else { "" })
+    };
+    let founders = Founders::named(&["m0", "m1", "m2"], &place, quota);
+    founders.restore(&place, "").fails(4, "m1 cannot load its ranges: its disk has no room");
+    assert!(tessera_store::bytes_under(&founders.data(1)) < 64 << 20);
+}
+
+/// Loading it would end each of its replicas, whenever its id came again.
+#[test]
+fn an_outcome_that_cannot_be_decoded_is_not_restored() {
+    let (place, at) = (Place::folder(), Timestamp(5));
+    let archive = Archive::create(&place.url, ClusterId(1), Options::new(|_| true)).unwrap();
+    for cells in cells_of(&Span::data()) {
+        let origin = Origin { writer: NodeId(1), epoch: Epoch(1), map_hash: 0 };
+        let mut part = archive.part_writer(origin, cells.start.clone(), at);
+        if let Cell::Outcome(_) = cells.start {
+            let cell =
+                Cell::Outcome(tessera_model::RequestId { home: Key::new("k"), uuid: Uuid([0x7f; 16]) });
+            part.push(cell, &Row { value: Value::new([0, 7, 1]), version: Default::default() }).unwrap();
+        }
+        let end = PartEnd { cell: cells.end, to: at, resumed: Timestamp(0), horizon: at };
+        archive.put(&mut part.finish(end).unwrap()).unwrap();
+    }
+    Founders::start(3, &place).restore(&place, "").fails(4, "is damaged: an outcome cannot be decoded");
+}

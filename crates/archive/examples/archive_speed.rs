@@ -169,7 +169,10 @@ impl Load {
                     }
                 }
             }
-            Step::Verify => assert!(archive.verify(|stored| bytes += stored as usize)?.problems.is_empty()),
+            Step::Verify => {
+                assert!(archive.verify(drop)?.problems.is_empty());
+                bytes = archive.read_bytes() as usize;
+            }
             Step::Windows => assert_eq!(archive.windows()?.restorable, [START..=time(self.seconds)]),
             Step::PruneRepeats => bytes = archive.prune_repeats(START..Timestamp::MAX)?.bytes as usize,
         }

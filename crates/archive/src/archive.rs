@@ -15,7 +15,7 @@ use crate::bucket::{Bucket, Listed, READS_MAX};
 use crate::error::{OnProblem, require};
 use crate::format::head::{Contents, Head, Object, Part, Slice, Stored};
 use crate::format::{self, name};
-use crate::{Error, Result};
+use crate::{Error, Progress, Result};
 
 pub(crate) const LABEL: &str = "ARCHIVE";
 
@@ -75,6 +75,7 @@ struct Label {
 pub struct Archive {
     pub(crate) bucket: Arc<Bucket>,
     pub(crate) options: Arc<Options>,
+    progress: Arc<Progress>,
     threads: Arc<Threads>,
     label: Label,
 }
@@ -136,6 +137,7 @@ impl Archive {
         Ok(Self {
             bucket: bucket.into(),
             options: options.into(),
+            progress: Arc::default(),
             threads: Threads(Some(runtime)).into(),
             label,
         })
@@ -148,6 +150,11 @@ impl Archive {
     /// How much of its objects this and its clones have fetched.
     pub fn read_bytes(&self) -> u64 {
         self.bucket.read_bytes.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
+    /// What this and its clones are working on.
+    pub fn progress(&self) -> &Progress {
+        &self.progress
     }
 
     pub fn period(&self) -> Duration {
@@ -216,7 +223,8 @@ impl Archive {
             Contents::Part(part) => all.push(Stored::new(&object, *part)),
             Contents::Slices(_) => unreachable!("the name of slices is not among those of parts"),
         })?;
-        all.sort_by_key(|part| part.from);
+        // An import that is run again has only a later horizon to tell.
+        all.sort_by_key(|part| (part.from, part.to, part.horizon));
         Ok(all)
     }
 

@@ -1,7 +1,7 @@
 //! The folder or bucket behind a URL. This is the only module that sees credentials.
 
 use std::fs::DirBuilder;
-use std::io::Read;
+use std::io::{Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::DirBuilderExt;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -12,7 +12,9 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Setting};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use object_store::{
+    GetOptions, GetResultPayload, MultipartUpload, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use url::Url;
@@ -180,10 +182,24 @@ impl Bucket {
 
     pub async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
         let (_turn, length) = (self.reads.acquire().await, range.end - range.start);
-        let bytes =
-            self.store.get_range(&name.into(), range).await.map_err(|error| self.failed(name, error))?;
+        let bytes = self.fetch(name, range).await.map_err(|error| self.failed(name, error))?;
         self.read_bytes.fetch_add(length, Ordering::Relaxed);
         if bytes.len() as u64 == length { Ok(bytes) } else { Err(self.damaged(name, "it is cut short")) }
+    }
+
+    /// The library would make a file's buffer on the thread that reads it. Memory that is freed goes back to the thread
+    /// that made it, so each of those many threads would come to keep several megabytes.
+    async fn fetch(&self, name: &str, range: Range<u64>) -> object_store::Result<Bytes> {
+        let found = self.store.get_opts(&name.into(), GetOptions::new().with_range(Some(range))).await?;
+        let GetResultPayload::File(mut file, _) = found.payload else { return found.bytes().await };
+        let (start, length) = (found.range.start, found.range.end - found.range.start);
+        let mut buffer = Vec::with_capacity(length as usize);
+        let read = move || {
+            file.seek(SeekFrom::Start(start))?;
+            file.take(length).read_to_end(&mut buffer).map(|_| buffer.into())
+        };
+        let bytes = tokio::task::spawn_blocking(read).await?;
+        bytes.map_err(|error| object_store::Error::Generic { store: "folder", source: error.into() })
     }
 
     /// Stores the object durably, whole or not at all. If the name is taken, it changes nothing and returns `false`.

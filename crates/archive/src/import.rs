@@ -1,14 +1,16 @@
 //! Sorts rows from elsewhere into a new archive, whose one base is the cut just above their versions.
 //!
-//! The cluster's id is a hash of the rows, so an import that was stopped can be run again, and no other lands on top of it.
+//! The cluster's id is a hash of the rows, so an import that is run again finds the parts that it had stored, and no other lands on top of it.
 
 use std::sync::Arc;
+use std::thread::{self, JoinHandle};
 
+use rangemap::RangeSet;
 use tessera_model::{Cell, CellView, ClusterId, Epoch, Key, NodeId, Row, Span, Timestamp, Uuid, Version};
 
 use crate::format::block::{Digest, WriteView};
 use crate::read::sort::Sorter;
-use crate::{Archive, Error, Options, Origin, PartEnd, PartWriter, Result, Write, cells_of};
+use crate::{Archive, Error, Options, Origin, PartEnd, PartWriter, Result, Sealed, Write, cells_of};
 
 /// A restore can end ranges only where parts end.
 const PART_BYTES: u64 = 32 << 20;
@@ -18,6 +20,8 @@ pub struct Import {
     sorter: Sorter,
     digest: Digest,
     newest: Timestamp,
+    /// The last key, while all have come in order, as an export's do. None can then be a repeat.
+    ascending: Option<Vec<u8>>,
 }
 
 /// A row is sorted as an outcome whose UUID is its line, so that two with one key both come out, with their lines.
@@ -34,6 +38,7 @@ impl Import {
             options,
             digest: Digest::default(),
             newest: Timestamp(0),
+            ascending: Some(Vec::new()),
         }
     }
 
@@ -42,6 +47,10 @@ impl Import {
         let write = WriteView { version, cell: CellView::Value(key), value: Some(value) };
         self.digest.add(write);
         self.newest = self.newest.max(version.at);
+        match &mut self.ascending {
+            Some(last) if last[..] < *key => key.clone_into(last),
+            _ => self.ascending = None,
+        }
         self.sorter
             .push(WriteView { cell: CellView::Outcome(key, Uuid(u128::from(line).to_be_bytes())), ..write })
     }
@@ -49,34 +58,59 @@ impl Import {
     /// Returns the time of the cut. It has no outcomes, so ids from before `now` count as expired in it.
     /// Nothing is stored if a key came twice. `progress` is told of each row that is written.
     pub fn finish(self, url: &str, now: Timestamp, mut progress: impl FnMut()) -> Result<Timestamp> {
-        let mut rows = self.sorter.finish()?.checked(&self.options, |first, second| {
-            let [(key, first), (next_key, second)] = [first, second].map(key_and_line);
-            if key == next_key { Err(Error::RepeatedKey { first, second }) } else { Ok(()) }
-        })?;
+        let mut rows = self.sorter.finish()?;
+        if self.ascending.is_none() {
+            rows = rows.checked(&self.options, |first, second| {
+                let [(key, first), (next_key, second)] = [first, second].map(key_and_line);
+                if key == next_key { Err(Error::RepeatedKey { first, second }) } else { Ok(()) }
+            })?;
+        }
         let archive = Archive::create(url, ClusterId(self.digest.sum as u64 | 1), (*self.options).clone())?;
         let at = self.newest.next();
         let begin = |start| {
             archive.part_writer(Origin { writer: NodeId(0), epoch: Epoch(0), map_hash: 0 }, start, at)
         };
-        let store = |part: PartWriter, cell| {
-            archive.put(&mut part.finish(PartEnd {
-                cell,
-                to: at,
-                resumed: Timestamp(0),
-                horizon: now.max(at),
-            })?)
+        let seal = |part: PartWriter, cell| {
+            part.finish(PartEnd { cell, to: at, resumed: Timestamp(0), horizon: now.max(at) })
         };
-        let [values, outcomes] = cells_of(&Span::data());
-        let mut part = begin(values.start);
+        let [mut values, outcomes] = cells_of(&Span::data());
+        let stored = RangeSet::from_iter(archive.parts(at, &mut Err)?.iter().map(|part| part.cells.clone()));
+        if let Some(done) = stored.get(&values.start) {
+            values.start = done.end.clone();
+        }
+        let (mut part, mut upload) = (begin(values.start.clone()), Upload(None));
         while let Some(write) = rows.next_if(|_| true)? {
             let cell = Cell::Value(key_and_line(&write).0.clone());
             if part.bytes() >= PART_BYTES {
-                store(std::mem::replace(&mut part, begin(cell.clone())), cell.clone())?;
+                let full = std::mem::replace(&mut part, begin(cell.clone()));
+                upload.begin(&archive, seal(full, cell.clone())?)?;
             }
-            part.push(cell, &Row { value: write.value.unwrap_or_default(), version: write.version })?;
+            if cell >= values.start {
+                part.push(cell, &Row { value: write.value.unwrap_or_default(), version: write.version })?;
+            }
             progress();
         }
-        store(part, values.end)?;
-        store(begin(outcomes.start), outcomes.end).map(|()| at)
+        if !values.is_empty() {
+            upload.begin(&archive, seal(part, values.end)?)?;
+        }
+        // Nothing can be restored until this is there.
+        upload.begin(&archive, seal(begin(outcomes.start), outcomes.end)?)?;
+        upload.wait().map(|()| at)
+    }
+}
+
+/// Stores one part while the next is built.
+struct Upload(Option<JoinHandle<Result<()>>>);
+
+impl Upload {
+    fn begin(&mut self, archive: &Archive, mut part: Sealed) -> Result<()> {
+        self.wait()?;
+        let (archive, thread) = (archive.clone(), thread::Builder::new().name("archive-put".into()));
+        self.0 = Some(thread.spawn(move || archive.put(&mut part))?);
+        Ok(())
+    }
+
+    fn wait(&mut self) -> Result<()> {
+        self.0.take().map_or(Ok(()), |thread| thread.join().expect("storing does not panic"))
     }
 }

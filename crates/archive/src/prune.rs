@@ -27,11 +27,11 @@ impl Archive {
     /// The newest time that can be restored always stays, however old it is.
     pub fn prune(&self, keep_from: Timestamp) -> Result<Pruned> {
         let (parts, mut pruned) = (self.parts(Timestamp::MAX, &mut Err)?, Pruned::default());
-        let coverage = self.survey(Timestamp(0), &mut Err, |_, _| Ok(()))?;
+        let coverage = self.survey(Timestamp(0), &mut Err, |_, _, _| Ok(()))?;
         let Some(newest) = self.windows_of(&parts, &coverage)?.restorable.pop() else { return Ok(pruned) };
         let (parts, mut kept): (Vec<_>, _) =
             parts.into_iter().partition(|part| part.to <= keep_from.min(*newest.end()));
-        let verified = self.derive(&parts, &coverage, &mut Err)?;
+        let verified = self.derive(&parts, &coverage, Timestamp(0), &mut Err, drop)?;
         let Some(before) = verified.iter().map(|(_, &index)| parts[index].to).max() else {
             return Ok(pruned);
         };
@@ -53,7 +53,7 @@ impl Archive {
         // This comes first, so that a reader can tell what was pruned from what was lost.
         self.put_note(NoteKind::Pruned, before.0, &[])?;
         self.delete(superseded.iter().map(|part| &*part.object), &mut pruned)?;
-        for period in self.periods(Timestamp(0)..before)? {
+        for period in self.progress().count("pruning period", self.periods(Timestamp(0)..before)?) {
             let slices = self.slices(self.list_slices(period.start)?, &mut Err)?;
             let unneeded =
                 by_object(&slices).filter(|all| !all.iter().any(|slice| needed.touches(&slice.region)));
@@ -67,7 +67,9 @@ impl Archive {
     /// What stays is first read, and compared with what goes.
     pub fn prune_repeats(&self, times: std::ops::Range<Timestamp>) -> Result<Pruned> {
         let mut pruned = Pruned::default();
-        for period in self.periods(times.clone())?.into_iter().filter(|period| period.end <= times.end) {
+        let mut periods = self.periods(times.clone())?;
+        periods.retain(|period| period.end <= times.end);
+        for period in self.progress().count("looking for repeats in period", periods) {
             let slices = self.slices(self.list_slices(period.start)?, &mut Err)?;
             // The order depends on the objects alone, so two who prune at once never each count on what the other deletes.
             // A joined object comes before each of its sources, which its writer deletes.
@@ -87,7 +89,7 @@ impl Archive {
                 continue;
             }
             self.tile(&slices, &Region::all_keys(period))?;
-            self.keep_sound(&mut kept.concat(), &mut Err, &mut drop)?;
+            self.keep_sound(&mut kept.concat(), &mut Err, |_| ())?;
             self.delete(repeats.iter().map(|slices| &*slices[0].object), &mut pruned)?;
         }
         Ok(pruned)

@@ -2,13 +2,15 @@
 //!
 //! Only the last shows a wrong row in a replica, or a write that never reached a log.
 
+use std::fmt;
 use std::ops::Range;
+use std::str::FromStr;
 use std::sync::Arc;
 
 use rangemap::RangeMap;
 use tessera_model::{Cell, NodeId, Timestamp};
 
-use crate::error::OnProblem;
+use crate::error::{OnProblem, require};
 use crate::format::head::{Part, Stored};
 use crate::read::overlay::Basis;
 use crate::read::section::ahead;
@@ -24,6 +26,35 @@ pub struct Verified {
     pub problems: Vec<Error>,
 }
 
+/// What a verification has found sound. Each of its three passes goes by time, so that a later run also checks what is new.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Checkpoint {
+    /// The parts that begin before this.
+    parts: Timestamp,
+    /// The periods that begin before this.
+    periods: Timestamp,
+    /// The parts that end before this follow from their predecessors.
+    compared: Timestamp,
+}
+
+impl fmt::Display for Checkpoint {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:016x}{:016x}{:016x}", self.parts.0, self.periods.0, self.compared.0)
+    }
+}
+
+impl FromStr for Checkpoint {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let mut times = [[0; 8]; 3];
+        let is_whole = hex::decode_to_slice(text, times.as_flattened_mut()).is_ok();
+        require(is_whole, "that is no checkpoint; pass one exactly as a line of progress gave it")?;
+        let [parts, periods, compared] = times.map(|time| Timestamp(u64::from_be_bytes(time)));
+        Ok(Self { parts, periods, compared })
+    }
+}
+
 /// The last part that has some cells.
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Last {
@@ -35,12 +66,24 @@ struct Last {
 }
 
 impl Archive {
-    /// Fails only if the archive cannot be read at all. `progress` is told the stored bytes of each section that is checked.
-    pub fn verify(&self, mut progress: impl FnMut(u64)) -> Result<Verified> {
-        let mut problems = Vec::new();
+    /// Fails only if the archive cannot be read at all. `progress` is told each checkpoint, until there is a problem.
+    pub fn verify(&self, progress: impl FnMut(Checkpoint)) -> Result<Verified> {
+        self.verify_from(Checkpoint::default(), progress)
+    }
+
+    /// The same, but of what lies behind the checkpoint it reads only the heads.
+    pub fn verify_from(&self, start: Checkpoint, mut progress: impl FnMut(Checkpoint)) -> Result<Verified> {
+        let (mut problems, is_sound, mut reached) = (Vec::new(), std::cell::Cell::new(true), start);
+        let mut reach = |pass: fn(&mut Checkpoint) -> &mut Timestamp, time| {
+            if is_sound.get() && time > *pass(&mut reached) {
+                *pass(&mut reached) = time;
+                progress(reached);
+            }
+        };
         let on_problem: OnProblem = &mut |error| match error {
             error if error.is_of_access() => Err(error),
             problem => {
+                is_sound.set(false);
                 problems.push(problem);
                 Ok(())
             }
@@ -49,11 +92,20 @@ impl Archive {
             self.note(note).map(drop).or_else(&mut *on_problem)?;
         }
         let mut parts = self.parts(Timestamp::MAX, on_problem)?;
-        self.keep_sound(&mut parts, on_problem, &mut progress)?;
-        let coverage = self.survey(Timestamp(0), on_problem, |slices, on_problem| {
-            self.keep_sound(slices, on_problem, &mut progress)
+        let mut rest = parts.split_off(parts.partition_point(|part| part.from < start.parts));
+        let mut numbers = self.progress().count("checking part", 0..rest.len());
+        self.keep_sound(&mut rest, on_problem, |part| {
+            numbers.next();
+            reach(|it| &mut it.parts, part.from);
         })?;
-        self.derive(&parts, &coverage, on_problem)?;
+        parts.append(&mut rest);
+        let coverage = self.survey(Timestamp(0), on_problem, |period, slices, on_problem| {
+            reach(|it| &mut it.periods, period);
+            if period < start.periods { Ok(()) } else { self.keep_sound(slices, on_problem, |_| ()) }
+        })?;
+        self.derive(&parts, &coverage, start.compared, on_problem, |time| {
+            reach(|it| &mut it.compared, time)
+        })?;
         let windows = self.windows_of(&parts, &coverage)?;
         problems.extend(windows.gaps.iter().cloned().map(Error::from));
         if problems.is_empty() && windows.restorable.is_empty() {
@@ -68,11 +120,11 @@ impl Archive {
         &self,
         all: &mut Vec<Arc<Stored<T>>>,
         on_problem: OnProblem,
-        progress: &mut impl FnMut(u64),
+        mut on_begin: impl FnMut(&T),
     ) -> Result<()> {
         let open = |it: Arc<Stored<T>>| (it.section.bytes(), (self.read_all(&it.object, it.section), it));
         for (reader, stored) in ahead(std::mem::take(all).into_iter().map(open)) {
-            progress(stored.section.bytes());
+            on_begin(&stored);
             reader.check().map(|()| all.push(stored)).or_else(&mut *on_problem)?;
         }
         Ok(())
@@ -82,11 +134,14 @@ impl Archive {
     ///
     /// That is one which follows from its predecessor. Nothing follows across a gap, so after one it also takes two
     /// nodes' parts that agree. The result means nothing if there was a problem.
+    /// Parts that end before `compared` are taken to follow, and `on_compared` is told as that time rises.
     pub(crate) fn derive(
         &self,
         parts: &[Arc<Stored<Part>>],
         coverage: &Coverage,
+        compared: Timestamp,
         on_problem: OnProblem,
+        mut on_compared: impl FnMut(Timestamp),
     ) -> Result<RangeMap<Cell, usize>> {
         let (mut lasts, mut verified) = (RangeMap::<Cell, Last>::new(), RangeMap::new());
         // The comparisons of a round share no cell, so one pass over the slices serves them all.
@@ -105,7 +160,7 @@ impl Archive {
                     continue;
                 }
                 rounds.resize_with(rounds.len().max(round + 1), Vec::new);
-                rounds[round].push((basis, part));
+                rounds[round].extend((part.to >= compared).then_some((basis, part)));
                 let sole_writer = sole_writer.filter(|&sole| sole == writer);
                 if sole_writer.is_none() {
                     verified.insert(cells.clone(), index);
@@ -114,11 +169,13 @@ impl Archive {
             }
             lasts.extend(next);
         }
-        for mut round in rounds {
+        while let Some(first) = rounds.iter().flatten().map(|(_, newer)| newer.to).min() {
+            on_compared(first);
+            let mut round = rounds.remove(0);
             round.sort_by(|a, b| a.0.cells.start.cmp(&b.0.cells.start));
             let (bases, newer): (Vec<_>, Vec<_>) = round.into_iter().unzip();
             let compared = self.overlay(&bases).and_then(|mut overlay| {
-                let pairs = bases.iter().zip(newer);
+                let pairs = self.progress().count("comparing part", bases.iter().zip(newer));
                 pairs
                     .map(|(older, newer)| self.compare(older, newer, &mut overlay))
                     .collect::<Result<Vec<_>>>()

@@ -10,6 +10,7 @@ mod upkeep;
 use std::time::Duration;
 
 use anyhow::Result;
+use tessera_archive::Checkpoint;
 
 pub use self::access::{Access, Counts, Source, exit_of, to_stdout};
 pub use self::health::{ArchiveStatus, warn_of_unshipped_writes};
@@ -51,7 +52,13 @@ pub enum Command {
     /// Checks every checksum, that the writes leave no gap, that objects agree where they overlap, and that each base
     /// follows from the one before. Fails on any problem. Needs no cluster.
     #[command(after_help = "Example:\n  tessera backup verify --from s3://backups/ledger")]
-    Verify(Source),
+    Verify {
+        /// Skip what a run that was stopped had found sound. Its progress lines give this
+        #[arg(long, value_name = "CHECKPOINT")]
+        resume: Option<Checkpoint>,
+        #[command(flatten)]
+        source: Source,
+    },
     /// Delete what no recent time needs
     ///
     /// Deletes only behind a base that follows from the one before it, and never the newest time that can be restored.
@@ -71,7 +78,9 @@ pub async fn run(command: Command, common: &Common) -> Result<()> {
         Command::Start { to, tick, without } => control::start(&to, tick, &without, common).await,
         Command::Stop => control::stop(common).await,
         Command::Now { base } => control::now(base, common).await,
-        Command::Verify(source) => upkeep::verify(source, common).await,
+        Command::Verify { resume, source } => {
+            upkeep::verify(source, resume.unwrap_or_default(), common).await
+        }
         Command::Prune { keep, source } => upkeep::prune(source, keep, common).await,
     }
 }

@@ -235,7 +235,7 @@ fn failure_of(client: &Client, error: Error) -> anyhow::Error {
 }
 
 /// Any other cluster would call the id cancelled, so the advice names this one.
-fn failure(error: Error, cluster: Option<ClusterId>) -> anyhow::Error {
+pub fn failure(error: Error, cluster: Option<ClusterId>) -> anyhow::Error {
     match error {
         Error::Rejected { code: Code::PermissionDenied, .. } => Exit::Denied.because(error),
         Error::Rejected { .. } => Exit::Invalid.because(error),

@@ -47,6 +47,7 @@ pub async fn run(Args { source, at, prefix, after }: Args) -> Result<()> {
         };
         to_stdout(|stdout| {
             let mut line = String::new();
+            counts.resume_with(format_args!("--at {at} --after KEY_OF_THE_LAST_WHOLE_LINE"));
             for row in cut {
                 let (cell, row) = row?;
                 spell(&mut line, cell.key(), &row);

@@ -2,6 +2,7 @@
 
 mod serve;
 
+use std::fmt::{self, Write as _};
 use std::io::Write;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -9,14 +10,13 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
-use serde::Serialize;
 use serde_json::json;
 use tessera_archive::{Archive, Cursor, Error, Event, Feed, FeedOptions, GapKind, Transaction};
-use tessera_model::Timestamp;
+use tessera_model::{Timestamp, Version};
 use tessera_protocol::disk::verdict_of;
 
 use crate::backup::{Access, time, to_stdout};
-use crate::data::{verdict_parts, version_text};
+use crate::data::verdict_parts;
 use crate::exit::Exit;
 use crate::logging::Log;
 use crate::output::{note, unescape};
@@ -75,28 +75,6 @@ impl Args {
     }
 }
 
-#[derive(Serialize)]
-struct Line {
-    cursor: String,
-    at: String,
-    version: String,
-    id: Option<Id>,
-    verdict: &'static str,
-    writes: Vec<Written>,
-}
-
-#[derive(Serialize)]
-struct Id {
-    home_key: String,
-    uuid: String,
-}
-
-#[derive(Serialize)]
-struct Written {
-    key: String,
-    value: Option<String>,
-}
-
 pub async fn run(args: Args) -> Result<()> {
     let Args { command, from, access, since, after, until, prefix, part: (part, parts), acknowledge } = args;
     if let Some(Command::Serve(args)) = command {
@@ -116,11 +94,12 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 fn follow(mut feed: Feed, until: Timestamp, stdout: &mut impl Write) -> Result<()> {
-    let mut news_at = Instant::now();
+    let (mut news_at, mut line) = (Instant::now(), String::new());
     loop {
         let resolved = match feed.poll() {
             Ok(Event::Transaction(transaction)) if transaction.cursor.version.at < until => {
-                writeln!(stdout, "{}", serde_json::to_string(&Line::of(transaction))?)?;
+                spell(&mut line, &transaction)?;
+                stdout.write_all(line.as_bytes())?;
                 continue;
             }
             Ok(Event::Transaction(_)) => Ok(until),
@@ -150,25 +129,38 @@ fn follow(mut feed: Feed, until: Timestamp, stdout: &mut impl Write) -> Result<(
     }
 }
 
-impl Line {
-    fn of(Transaction { cursor, outcome, writes }: Transaction) -> Self {
-        let encode = |bytes: &[u8]| BASE64_STANDARD.encode(bytes);
-        let verdict = outcome.as_ref().and_then(|(_, row)| verdict_of(row));
-        let writes = writes
-            .iter()
-            .map(|(key, value)| Written { key: encode(key), value: value.as_deref().map(encode) });
-        Self {
-            cursor: cursor.to_string(),
-            at: cursor.version.at.to_string(),
-            version: version_text(cursor.version),
-            id: outcome.map(|(id, _)| Id {
-                home_key: encode(&id.home),
-                uuid: uuid::Uuid::from_bytes(id.uuid.0).to_string(),
-            }),
-            verdict: verdict.map_or("committed", |verdict| verdict_parts(verdict).0),
-            writes: writes.collect(),
+/// Nothing in a line needs escaping.
+fn spell(line: &mut String, Transaction { cursor, outcome, writes }: &Transaction) -> fmt::Result {
+    let field = |line: &mut String, start: &str, bytes: Option<&[u8]>| {
+        line.push_str(start);
+        let Some(bytes) = bytes else { return line.push_str("null") };
+        line.push('"');
+        BASE64_STANDARD.encode_string(bytes, line);
+        line.push('"');
+    };
+    line.clear();
+    write!(line, r#"{{"cursor":"{cursor}"#)?;
+    // A cursor ends with its version.
+    let version = line.len() - 2 * Version::BYTES..line.len();
+    write!(line, r#"","at":"{}","version":""#, cursor.version.at)?;
+    line.extend_from_within(version);
+    line.push_str(r#"","id":"#);
+    match outcome {
+        Some((id, _)) => {
+            field(line, r#"{"home_key":"#, Some(&id.home));
+            write!(line, r#","uuid":"{}"}}"#, uuid::Uuid::from_bytes(id.uuid.0))?;
         }
+        None => line.push_str("null"),
     }
+    let verdict = outcome.as_ref().and_then(|(_, row)| verdict_of(row));
+    let verdict = verdict.map_or("committed", |verdict| verdict_parts(verdict).0);
+    line.extend([r#","verdict":""#, verdict, r#"","writes":["#]);
+    for (index, (key, value)) in writes.iter().enumerate() {
+        field(line, if index == 0 { r#"{"key":"# } else { r#",{"key":"# }, Some(key));
+        field(line, r#","value":"#, value.as_deref());
+        line.push('}');
+    }
+    line.write_str("]}\n")
 }
 
 fn parse_part(text: &str) -> Result<(u32, u32), &'static str> {

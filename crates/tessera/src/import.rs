@@ -1,4 +1,6 @@
-//! `tessera import`: the lines of an export, made into a new archive.
+//! `tessera import`: the lines of an export, or the rows of a quiet cluster, made into a new archive.
+
+mod cluster;
 
 use std::borrow::Cow;
 use std::fs::File;
@@ -11,6 +13,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use hex::FromHex;
 use serde::Deserialize;
 use serde_json::json;
+use tessera_access::CLIENT_PORT;
 use tessera_api::checked_key;
 use tessera_archive::{Import, Location};
 use tessera_model::{Key, Timestamp, VALUE_BYTES_MAX, Version};
@@ -25,15 +28,23 @@ const LINE_BYTES_MAX: usize = 4 * VALUE_BYTES_MAX;
 /// A cluster orders every transaction after its rows' versions, so one from the far future would expire all request ids.
 const CLOCK_LEAD_MAX: Duration = Duration::from_secs(60);
 
-/// Make a new archive of the lines that `tessera export` prints
+/// Make a new archive of the lines that `tessera export` prints, or of a running cluster's rows
 ///
 /// The lines may come in any order, and may leave out the version. Nothing is written until all have been checked.
-/// An import that was stopped can be run again. Temporary files take up to twice as much as the rows.
+/// An import that is run again skips what it had stored. Temporary files take up to twice as much as the rows.
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  tessera import rows.jsonl --to s3://backups/imported")]
+#[command(after_help = "\
+Examples:
+  tessera import rows.jsonl --to s3://backups/imported
+  tessera import --from-cluster old1.internal:7401 --to s3://backups/imported")]
 pub struct Args {
     /// The lines, or - for standard input
-    file: PathBuf,
+    #[arg(required_unless_present = "from_cluster")]
+    file: Option<PathBuf>,
+    /// Read the rows from these nodes instead, which may be of any build. It fails if anything is written meanwhile
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', conflicts_with = "file")]
+    #[arg(value_parser = crate::address::listed::<CLIENT_PORT>)]
+    from_cluster: Vec<String>,
     /// Where there is no archive yet: file:///FOLDER, or s3://BUCKET/PREFIX with the usual AWS_* variables
     #[arg(long, value_name = "URL")]
     to: String,
@@ -51,11 +62,15 @@ struct Line<'a> {
     version: Option<String>,
 }
 
-pub async fn run(Args { file, to, access }: Args, common: &Common) -> Result<()> {
+pub async fn run(Args { file, from_cluster, to, access }: Args, common: &Common) -> Result<()> {
     to.parse::<Location>()?;
+    let meant = common.cluster;
     let work = Counts::show(move |counts| {
         let mut import = Import::new(access.options());
-        read(&file, &mut import, counts)?;
+        match file {
+            Some(file) => read(&file, &mut import, counts)?,
+            None => cluster::read(&from_cluster, meant, &mut import, counts)?,
+        }
         Ok((import.finish(&to, time::now(), || counts.add_row())?, counts.rows()))
     });
     let (at, rows) = work.await?;
@@ -75,7 +90,7 @@ fn read(file: &Path, import: &mut Import, counts: &Counts) -> Result<()> {
     let latest = time::now() + CLOCK_LEAD_MAX;
     while input.by_ref().take(LINE_BYTES_MAX as u64 + 1).read_until(b'\n', &mut line).map_err(unreadable)? > 0
     {
-        let number = counts.add_line();
+        let number = counts.add_input();
         let wrong = |why| Exit::Invalid.because(format!("line {number}: {why:#}; nothing was written"));
         if let Some((key, value, version)) = parse(&line, latest).map_err(wrong)? {
             import.push(number, &key, &value, version)?;

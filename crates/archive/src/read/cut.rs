@@ -18,6 +18,8 @@ pub struct Cut {
     horizon: Timestamp,
     overlay: Sorted,
     bases: VecDeque<Basis>,
+    /// How many there were at first.
+    total: usize,
     /// Those of the first two bases.
     readers: VecDeque<SectionReader>,
     /// A row that was read from the first, and waits for its turn.
@@ -62,6 +64,7 @@ impl Cut {
             archive: archive.clone(),
             horizon,
             overlay,
+            total: bases.len(),
             bases: bases.into(),
             readers: VecDeque::new(),
             row: None,
@@ -97,6 +100,7 @@ impl Cut {
                 None => {
                     self.bases.pop_front();
                     self.readers.pop_front();
+                    self.archive.progress().set("reading part", self.bases.len(), self.total);
                 }
             }
         }

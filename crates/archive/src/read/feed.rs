@@ -43,7 +43,9 @@ impl Cursor {
 
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{:016x}-{}", self.cluster.0, hex::encode(self.version.to_bytes()))
+        let mut version = [0; 2 * Version::BYTES];
+        hex::encode_to_slice(self.version.to_bytes(), &mut version).expect("a byte has two digits");
+        write!(f, "{:016x}-{}", self.cluster.0, str::from_utf8(&version).expect("digits are text"))
     }
 }
 

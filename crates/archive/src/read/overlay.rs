@@ -49,7 +49,7 @@ impl Archive {
             times: a.times.start.min(b.times.start)..a.times.end.max(b.times.end),
         });
         let Some(hull) = hull.filter(|hull| !hull.is_empty()) else { return Ok(()) };
-        for period in self.periods(hull.times.clone())? {
+        for period in self.progress().count("reading period", self.periods(hull.times.clone())?) {
             let mut slices = self.slices(self.list_slices(period.start.max(hull.times.start))?, &mut Err)?;
             slices.retain(|slice| needed.touches(&slice.region));
             let pieces = self.tile(&slices, &hull)?;

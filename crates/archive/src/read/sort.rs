@@ -39,6 +39,9 @@ impl Sorter {
     }
 
     pub fn push(&mut self, write: WriteView) -> Result<()> {
+        if self.records.bytes() == 0 {
+            self.records.reserve(self.options.sort_bytes / BUFFERS);
+        }
         self.records.push(write);
         if self.records.bytes() >= self.options.sort_bytes / BUFFERS {
             let (mut records, run) = (std::mem::take(&mut self.records), RunWriter::new(&self.options, 0));

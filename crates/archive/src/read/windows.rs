@@ -28,14 +28,14 @@ impl Archive {
     /// Reads every head, a period at a time.
     pub fn windows(&self) -> Result<Windows> {
         let parts = self.parts(Timestamp::MAX, &mut Err)?;
-        self.windows_of(&parts, &self.survey(Timestamp(0), &mut Err, |_, _| Ok(()))?)
+        self.windows_of(&parts, &self.survey(Timestamp(0), &mut Err, |_, _, _| Ok(()))?)
     }
 
     /// The newest time that can be restored. If the newest base has one, it reads no head of a slice from before that.
     pub fn newest(&self) -> Result<Timestamp> {
         let parts = self.parts(Timestamp::MAX, &mut Err)?;
         let starts: RangeMap<_, _> = parts.iter().map(|part| (part.cells.clone(), part.from)).collect();
-        let since = |time| self.windows_of(&parts, &self.survey(time, &mut Err, |_, _| Ok(()))?);
+        let since = |time| self.windows_of(&parts, &self.survey(time, &mut Err, |_, _, _| Ok(()))?);
         let last = |windows: &Windows| windows.restorable.last().map(|window| *window.end());
         let mut windows = since(starts.iter().map(|(_, &from)| from).min().unwrap_or_default())?;
         if last(&windows) < parts.iter().map(|part| part.to).max() {
@@ -46,18 +46,18 @@ impl Archive {
         newest.ok_or_else(|| windows.gaps.pop().or(windows.end).unwrap_or_else(no_base).into())
     }
 
-    /// What the slices cover from a time's period on. They are compared, after `sift` has seen them.
+    /// What the slices cover from a time's period on. They are compared, after `sift` has seen them with their period's start.
     pub(crate) fn survey(
         &self,
         since: Timestamp,
         on_problem: OnProblem,
-        mut sift: impl FnMut(&mut Vec<Arc<Stored<Slice>>>, OnProblem) -> Result<()>,
+        mut sift: impl FnMut(Timestamp, &mut Vec<Arc<Stored<Slice>>>, OnProblem) -> Result<()>,
     ) -> Result<Coverage> {
         let mut coverage = Coverage::default();
-        for period in self.periods(since..Timestamp::MAX)? {
+        for period in self.progress().count("checking period", self.periods(since..Timestamp::MAX)?) {
             let mut survey = |on_problem: OnProblem| {
                 let mut slices = self.slices(self.list_slices(period.start)?, on_problem)?;
-                sift(&mut slices, on_problem)?;
+                sift(period.start, &mut slices, on_problem)?;
                 let pieces = self.tile(&slices, &Region::all_keys(period.clone()));
                 pieces.or_else(|error| on_problem(error).map(|()| Vec::new()))
             };

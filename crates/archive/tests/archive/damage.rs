@@ -148,3 +148,36 @@ fn a_missing_archive_is_neither_read_nor_made_anew() {
     fails_with(archive.put_note(NoteKind::Probe, 1, b""), &["no archive at"]);
     assert!(!folder.path().exists());
 }
+
+#[test]
+fn a_verification_resumed_at_any_checkpoint_reads_less_and_finds_the_same_problems() {
+    let (folder, archive) = fresh();
+    let mut names = Vec::new();
+    for at in [100, 200, 300] {
+        let [values, _] = base(at).write(&archive, &[put(at - 50, "a", "1")]);
+        names.extend([values, ship(&archive, 1, all(at..at + 100), &[put(at + 50, "a", "1")])]);
+    }
+    let verify = |start| {
+        let (mut checkpoints, before) = (Vec::new(), archive.read_bytes());
+        let found =
+            archive.verify_from(start, |it| checkpoints.push(it.to_string().parse::<Checkpoint>().unwrap()));
+        (format!("{:?}", found.unwrap()), checkpoints, archive.read_bytes() - before)
+    };
+    let assert_resumes = |expected: &str| {
+        let (whole, checkpoints, _) = verify(Checkpoint::default());
+        assert!(whole.contains(expected), "{whole}");
+        checkpoints.iter().for_each(|&start| assert_eq!(verify(start).0, whole));
+        checkpoints
+    };
+    let bytes = Vec::from_iter(assert_resumes("problems: []").into_iter().map(|start| verify(start).2));
+    assert_eq!(bytes.windows(2).filter(|pair| pair[0] > pair[1]).count(), 5, "{bytes:?}");
+    for name in names {
+        let path = folder.path().join(&name);
+        let good = fs::read(&path).unwrap();
+        fs::write(&path, [&good[..good.len() - 1], &[!good[good.len() - 1]]].concat()).unwrap();
+        assert_resumes(&name);
+        fs::write(&path, good).unwrap();
+    }
+    base(250).write(&archive, &[put(150, "a", "wrong")]);
+    assert_resumes("BasesDiffer");
+}

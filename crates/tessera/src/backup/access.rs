@@ -1,9 +1,10 @@
 //! How a command gets at an archive, shows its progress, and ends if it fails.
 
+use std::fmt::Display;
 use std::io::{self, BufWriter, ErrorKind, StdoutLock, Write};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -68,8 +69,10 @@ impl Source {
 #[derive(Default)]
 pub struct Counts {
     archive: OnceLock<Archive>,
-    lines_read: AtomicU64,
+    inputs_read: AtomicU64,
     rows_written: AtomicU64,
+    /// The flags with which the command would go on from here.
+    resumption: Mutex<String>,
 }
 
 impl Counts {
@@ -93,9 +96,9 @@ impl Counts {
         self.archive.get_or_init(|| archive)
     }
 
-    /// Returns its number.
-    pub fn add_line(&self) -> u64 {
-        self.lines_read.fetch_add(1, Ordering::Relaxed) + 1
+    /// Counts a line, or a row from a cluster, and returns its number.
+    pub fn add_input(&self) -> u64 {
+        self.inputs_read.fetch_add(1, Ordering::Relaxed) + 1
     }
 
     pub fn add_row(&self) {
@@ -106,15 +109,22 @@ impl Counts {
         self.rows_written.load(Ordering::Relaxed) as usize
     }
 
+    pub fn resume_with(&self, flags: impl Display) {
+        *self.resumption.lock().unwrap_or_else(PoisonError::into_inner) = format!("resume with {flags}");
+    }
+
     fn words(&self) -> String {
-        let read = match self.archive.get() {
-            Some(archive) => ByteSize(archive.read_bytes()).to_string(),
-            None => format!("{} lines", self.lines_read.load(Ordering::Relaxed)),
+        let [step, read] = match self.archive.get() {
+            Some(archive) => {
+                [archive.progress().to_string(), format!("{} read", ByteSize(archive.read_bytes()))]
+            }
+            None => [String::new(), format!("{} rows read", self.inputs_read.load(Ordering::Relaxed))],
         };
-        match self.rows() {
-            0 => format!("{read} read"),
-            rows => format!("{read} read, {rows} rows written"),
-        }
+        let written = if self.rows() == 0 { String::new() } else { format!("{} rows written", self.rows()) };
+        let mut words =
+            vec![step, read, written, self.resumption.lock().unwrap_or_else(PoisonError::into_inner).clone()];
+        words.retain(|part| !part.is_empty());
+        words.join(", ")
     }
 }
 

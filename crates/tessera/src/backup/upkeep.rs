@@ -5,15 +5,18 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use serde_json::{Value, json};
-use tessera_archive::Verified;
+use tessera_archive::{Checkpoint, Verified};
 use tessera_model::Timestamp;
 
 use super::{Source, time};
 use crate::common::Common;
 use crate::output::{count, roughly};
 
-pub async fn verify(source: Source, common: &Common) -> Result<()> {
-    let Verified { windows, problems } = source.read(|archive, _| Ok(archive.verify(drop)?)).await?;
+pub async fn verify(source: Source, start: Checkpoint, common: &Common) -> Result<()> {
+    let work = source.read(move |archive, counts| {
+        Ok(archive.verify_from(start, |reached| counts.resume_with(format_args!("--resume {reached}")))?)
+    });
+    let Verified { windows, problems } = work.await?;
     let windows: Vec<_> = windows.restorable.into_iter().map(|window| window.into_inner()).collect();
     let problems: Vec<_> = problems.iter().map(ToString::to_string).collect();
     let in_json = windows.iter().map(|(from, to)| json!({"from": from.to_string(), "to": to.to_string()}));

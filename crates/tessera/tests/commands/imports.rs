@@ -1,12 +1,14 @@
-//! `import`, `export` and `backup verify`, with no cluster.
+//! `import`, `export` and `backup verify`.
 
 use std::fs;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 use tempfile::TempDir;
+use tessera_client::{Client, Entry, RequestId, Scan, Transaction};
+use tokio::runtime::Runtime;
 
-use crate::harness::{Ended, tessera};
+use crate::harness::{Dev, Ended, eventually, tessera};
 
 struct Place(TempDir);
 
@@ -92,4 +94,85 @@ fn a_missing_or_damaged_archive_is_named_with_what_to_do() {
     for command in ["export", "backup verify"] {
         place.run(command).fails(1, &format!("{} is damaged", part.file_name().display()));
     }
+}
+
+#[test]
+fn an_import_that_is_run_again_stores_only_the_parts_that_are_missing() {
+    let place = Place::new();
+    let noise = Vec::from_iter(std::iter::repeat_with(|| fastrand::u8(..)).take(1 << 20));
+    let lines = Vec::from_iter((0..40).map(|number| line([number], &noise, 5))).join("\n");
+    place.import(&lines).succeeds();
+    let parts = || {
+        let mut parts = Vec::from_iter(fs::read_dir(place.0.path().join("archive/bases")).unwrap().flatten());
+        parts.sort_by_key(|part| std::cmp::Reverse(part.metadata().unwrap().len()));
+        Vec::from_iter(parts.iter().map(fs::DirEntry::path))
+    };
+    for stored in [2, 1] {
+        let before = parts();
+        before[stored..].iter().try_for_each(fs::remove_file).unwrap();
+        place.run("export").fails(4, "no base");
+        place.import(&lines).succeeds();
+        assert_eq!((parts().len(), &parts()[..stored]), (3, &before[..stored]));
+        assert!(place.run("export").succeeds() == lines);
+    }
+}
+
+#[test]
+fn a_quiet_cluster_is_carried_over_whole_and_its_ids_count_as_expired() {
+    let (place, runtime, mut old) =
+        (Place::new(), Runtime::new().unwrap(), Dev::start("--nodes 3 --ranges 12"));
+    let url = format!("file://{}/archive", place.0.path().display());
+    let import = format!("import --from-cluster {} --to {url}", old.address());
+    let connect = |dev: &Dev| {
+        let options =
+            tessera_client::Options { timeout: std::time::Duration::from_secs(120), ..Default::default() };
+        runtime.block_on(Client::connect_with([dev.address()], options)).unwrap()
+    };
+    let rows_of = |client: &Client| -> Vec<Entry> {
+        let mut pages = client.scan(Scan::prefix(""));
+        std::iter::from_fn(|| runtime.block_on(pages.next()).unwrap()).flatten().collect()
+    };
+    let (client, id) = (connect(&old), RequestId::new("paid"));
+    let accounts = (0..100).map(|number| format!("acct/{number:02}000000"));
+    let keys = Vec::from_iter(accounts.chain((0..9000).map(|number| format!("row/{number}"))));
+    let small =
+        keys.chunks(1000).map(|keys| keys.iter().fold(Transaction::new(), |all, key| all.put(key, key)));
+    let large = (0..6).map(|number| Transaction::new().put([0xFE, number], vec![number; 1 << 20]));
+    let payment = Transaction::new().add("paid", 1).put([0], "").put([0xFE; 4096], "last").id(id);
+    for transaction in small.chain(large).chain([payment.clone()]) {
+        assert!(runtime.block_on(client.transact(transaction)).unwrap().is_committed());
+    }
+
+    let writers = [(); 4].map(|()| {
+        let client = client.clone();
+        runtime.spawn(async move {
+            while client
+                .transact(Transaction::new().if_absent("stop").put("busy", ""))
+                .await
+                .unwrap()
+                .is_committed()
+            {}
+        })
+    });
+    eventually("the writers are at work", || runtime.block_on(client.get("busy")).unwrap());
+    // An import is right to succeed if the writers stall for all its length.
+    let refused = eventually("a write falls within an import", || {
+        _ = fs::remove_dir_all(place.0.path().join("archive"));
+        Some(tessera(&import)).filter(|ended| ended.code != Some(0))
+    });
+    refused.fails(4, "stop all writers");
+    assert!(!place.0.path().join("archive").exists());
+    runtime.block_on(client.put("stop", "")).unwrap();
+    runtime.block_on(futures_util::future::try_join_all(writers)).unwrap();
+
+    assert_eq!(tessera(&import).succeeds(), "Imported 9111 rows.");
+    let rows = rows_of(&client);
+    old.stop();
+    tessera(&import).fails(3, "cannot reach");
+    let new = Dev::start(&format!("--nodes 3 --restore {url}"));
+    let client = connect(&new);
+    let resent = runtime.block_on(client.transact(payment)).unwrap_err();
+    assert!(resent.to_string().contains("the id is older"), "{resent}");
+    assert!(rows_of(&client) == rows);
+    runtime.block_on(client.put("paid", "2")).unwrap();
 }

@@ -66,6 +66,12 @@ impl Records {
         self.bytes.len() + size_of_val(&self.index[..])
     }
 
+    /// Makes room for about so much at once. Growing by steps would leave as much again with the allocator.
+    pub fn reserve(&mut self, bytes: usize) {
+        self.bytes.reserve(bytes + bytes / 8);
+        self.index.reserve(bytes / (Version::BYTES + size_of::<(u64, usize)>()));
+    }
+
     pub fn clear(&mut self) {
         self.bytes.clear();
         self.index.clear();

@@ -1,0 +1,92 @@
+//! The rows of a running cluster, read by the scans that every build has answered.
+//!
+//! Each page is a transaction of its own, so the pages make one state only if nothing is written. To be sure of that,
+//! all rows are read twice. Any write changes a version.
+
+use std::hash::{BuildHasher, RandomState};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tessera_archive::Import;
+use tessera_client::{Client, Entry, Options, Pages, Range, Scan};
+use tessera_model::{ClusterId, Version};
+use tokio::runtime::Handle;
+
+use super::CLOCK_LEAD_MAX;
+use crate::backup::{Counts, time};
+use crate::certificate;
+use crate::data::failure;
+use crate::exit::Exit;
+use crate::output::{escape, note};
+
+const RANGES_AT_ONCE: usize = 8;
+const PAGE_ROWS: u32 = 4000;
+
+/// It blocks.
+pub fn read(
+    addresses: &[String],
+    cluster: Option<ClusterId>,
+    import: &mut Import,
+    counts: &Counts,
+) -> Result<()> {
+    let (timeout, slow, tls) = (Duration::from_secs(30), Duration::from_secs(2), certificate::tls().cloned());
+    let options = Options { timeout, slow, tls, cluster, ..Options::default() };
+    let client = Handle::current().block_on(Client::connect_with(addresses, options));
+    let client = client.map_err(|error| failure(error, cluster))?;
+    let (routing, hasher, latest) = (client.routing(), RandomState::new(), time::now() + CLOCK_LEAD_MAX);
+    let unquiet = |sign| {
+        Exit::Refused.because(format!("{sign}; stop all writers, and run this again. Nothing was written"))
+    };
+
+    let first = scan(&client, &routing.ranges, &hasher, |Entry { key, value, version }| {
+        let version =
+            version[..].try_into().ok().map(Version::from_bytes).context("a row's version is malformed")?;
+        if version.at > latest {
+            let (key, at) = (escape(key), time::show(version.at));
+            return Err(unquiet(format!(
+                "\"{key}\" was written at {at}, which by this machine's clock is after the import began"
+            )));
+        }
+        Ok(import.push(counts.add_input(), key, value, version)?)
+    })?;
+    note("reading all rows again, to be sure that none has changed");
+    let second = scan(&client, &routing.ranges, &hasher, |_| {
+        counts.add_input();
+        Ok(())
+    })?;
+    match first.iter().zip(&second).position(|(first, second)| first != second) {
+        Some(index) => Err(unquiet(format!(
+            "the range from \"{}\" changed while it was read",
+            escape(&routing.ranges[index].start)
+        ))),
+        None => Ok(()),
+    }
+}
+
+/// Returns the sum of the hashes of each range's rows.
+fn scan(
+    client: &Client,
+    ranges: &[Range],
+    hasher: &RandomState,
+    mut take: impl FnMut(&Entry) -> Result<()>,
+) -> Result<Vec<u64>> {
+    let pages_of = |(index, range): (usize, &Range)| {
+        let end = ranges.get(index + 1).map_or(&[][..], |next| &next.start);
+        let next =
+            move |mut pages: Pages| async move { Ok(pages.next().await?.map(|page| ((index, page), pages))) };
+        stream::try_unfold(client.scan(Scan::new(&range.start, end).limit(PAGE_ROWS)), next).boxed()
+    };
+    let mut pages = stream::iter(ranges.iter().enumerate()).flat_map_unordered(RANGES_AT_ONCE, pages_of);
+    let mut sums = vec![0_u64; ranges.len()];
+    while let Some((index, page)) =
+        Handle::current().block_on(pages.try_next()).map_err(|error| failure(error, None))?
+    {
+        for entry in &page {
+            sums[index] =
+                sums[index].wrapping_add(hasher.hash_one((&entry.key, &entry.value, &entry.version)));
+            take(entry)?;
+        }
+    }
+    Ok(sums)
+}

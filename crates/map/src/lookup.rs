@@ -9,6 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
 use tessera_model::GenerationId;
+use tessera_model::warm::warm;
 
 use super::{Electorate, Map, Range};
 
@@ -26,11 +27,18 @@ struct Shared {
 }
 
 struct Tables {
-    by_generation: HashMap<GenerationId, Electorate>,
+    /// Places among the electorates.
+    by_generation: HashMap<GenerationId, usize>,
+    /// First that of each range's newest generation, in the order of the ranges.
+    electorates: Vec<Line>,
     /// The [`prefix`] of each range's first key.
     prefixes: Vec<u128>,
     ranges: Vec<Arc<Range>>,
 }
+
+/// One line of the processor's cache.
+#[repr(align(64))]
+struct Line(Electorate);
 
 impl Map {
     pub fn range_of(&self, key: &[u8]) -> &Arc<Range> {
@@ -41,7 +49,8 @@ impl Map {
     /// Of an open generation. `None` means retired, for any id from this or an older map.
     #[inline]
     pub fn electorate(&self, id: GenerationId) -> Option<&Electorate> {
-        self.tables().map_or_else(|| self.by_generation.get(&id), |tables| tables.by_generation.get(&id))
+        let Some(tables) = self.tables() else { return self.by_generation.get(&id) };
+        Some(&tables.electorates[*tables.by_generation.get(&id)?].0)
     }
 
     #[inline]
@@ -52,17 +61,28 @@ impl Map {
     #[cold]
     fn build_tables_if_due(&self) -> Option<&Tables> {
         let (Shared { tables, searches }, ranges) = (&*self.lookup.0, self.ranges.len());
-        let build = || Tables {
-            by_generation: self.by_generation.iter().map(|(&id, &electorate)| (id, electorate)).collect(),
-            prefixes: self.ranges.keys().map(|start| prefix(start)).collect(),
-            ranges: self.ranges.values().cloned().collect(),
-        };
         let is_due = ranges <= RANGES_MAX && searches.fetch_add(1, Ordering::Relaxed) >= ranges;
-        is_due.then(|| tables.get_or_init(build))
+        is_due.then(|| tables.get_or_init(|| Tables::of(self)))
     }
 }
 
 impl Tables {
+    fn of(map: &Map) -> Self {
+        let ranges = Vec::from_iter(map.ranges().cloned());
+        let newest = ranges.iter().map(|range| &range.current[0]);
+        let others = ranges.iter().flat_map(|range| range.current[1..].iter().chain(&range.closing));
+        let open = newest.chain(others).filter_map(|open| map.by_generation.get_key_value(&open.id));
+        let (by_generation, electorates) =
+            open.zip(0..).map(|((&id, &electorate), place)| ((id, place), Line(electorate))).unzip();
+        Self {
+            by_generation,
+            electorates,
+            prefixes: map.ranges.keys().map(|start| prefix(start)).collect(),
+            ranges,
+        }
+    }
+
+    /// Whoever asks will usually want its electorate next.
     fn range_of(&self, key: &[u8]) -> &Arc<Range> {
         let ours = prefix(key);
         let mut next = self.prefixes.partition_point(|&start| start <= ours);
@@ -70,6 +90,8 @@ impl Tables {
             let first = self.prefixes.partition_point(|&start| start < ours);
             next = first + self.ranges[first..next].partition_point(|range| *range.span.start <= *key);
         }
+        self.electorates.get(next - 1).into_iter().for_each(warm);
+        warm(&*self.ranges[next - 1]);
         &self.ranges[next - 1]
     }
 }

@@ -99,7 +99,10 @@ mod tests {
 
     #[test]
     fn the_block_that_was_freed_last_comes_first() {
-        let address = |bytes| black_box(Vec::<u8>::with_capacity(bytes)).as_ptr().addr();
+        let address = |bytes| {
+            let block = black_box(Vec::<u8>::with_capacity(bytes));
+            block.as_ptr().addr()
+        };
         assert_eq!(address(200), address(208));
     }
 

@@ -1,6 +1,6 @@
 //! A replica's unfinished records, in the order of their ids.
 //!
-//! Most replicas have one or two at a time, and are cold when the next comes. So a few lie in the replica itself,
+//! Most replicas have two or three at a time, and are cold when the next comes. So a few lie in the replica itself,
 //! and only the many of a hot range, or of one that is stuck, are in a tree.
 
 use std::collections::BTreeMap;
@@ -17,7 +17,7 @@ const FEW_MAX: usize = 32;
 /// One of the two is always empty.
 #[derive(Default)]
 pub(super) struct Unfinished {
-    few: SmallVec<[(ShareId, Box<Record>); 2]>,
+    few: SmallVec<[(ShareId, Box<Record>); 4]>,
     many: BTreeMap<ShareId, Box<Record>>,
 }
 

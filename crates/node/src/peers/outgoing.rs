@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tessera_access::Port;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::either::Either;
 use tracing::{error, info, warn};
@@ -14,6 +15,7 @@ use super::frames::Frames;
 use super::gate::Signer;
 use super::outbox::Link;
 use super::socket::Socket;
+use super::stall::Path;
 use super::wire::{self, Newest, Stream};
 use super::{Break, DISMISSAL, IDLE_MAX, PATIENCE, Recipient, Shared};
 use crate::Meter;
@@ -28,22 +30,36 @@ pub async fn serve<R: Recipient>(link: Arc<Link<R::Message>>, shared: Arc<Shared
     // `None` while the peer is thought to be reachable.
     let mut backoff: Option<Duration> = None;
     let mut frames = Frames::new();
+    let mut bypass = None;
     loop {
-        let end = match timeout(PATIENCE, dial(peer, &shared)).await.unwrap_or(Err(Break::Silent)) {
-            Ok((stream, newest, signer)) => {
-                shared.meters.add(Meter::ConnectionsOpened, 1);
-                if backoff.take().is_some() {
-                    info!(peer, "reached a peer again");
+        let end =
+            match timeout(PATIENCE, dial(peer, bypass.take(), &shared)).await.unwrap_or(Err(Break::Silent)) {
+                Ok((stream, path, newest, signer)) => {
+                    shared.meters.add(Meter::ConnectionsOpened, 1);
+                    if backoff.take().is_some() {
+                        info!(peer, "reached a peer again");
+                    }
+                    pump(
+                        stream,
+                        path.bypass(shared.first_beat),
+                        newest,
+                        signer.as_ref(),
+                        &link,
+                        &mut frames,
+                        &shared,
+                    )
+                    .await
                 }
-                pump(stream, newest, signer.as_ref(), &link, &mut frames, &shared).await
-            }
-            Err(reason) => {
-                shared.outbox.discard(&link);
-                frames = Frames::new();
-                Err(reason)
-            }
-        };
-        if let Err(reason) = end {
+                Err(reason) => {
+                    shared.outbox.discard(&link);
+                    frames = Frames::new();
+                    Err(reason)
+                }
+            };
+        if let Err(Break::Bypassed(stream)) = end {
+            bypass = Some(stream);
+            continue;
+        } else if let Err(reason) = end {
             shared.recipient.unreachable(&link.address);
             if backoff.is_none() {
                 warn!(peer, "cannot reach a peer: {reason}");
@@ -64,9 +80,14 @@ pub async fn serve<R: Recipient>(link: Arc<Link<R::Message>>, shared: Arc<Shared
 
 async fn dial<R: Recipient>(
     peer: &str,
+    connected: Option<TcpStream>,
     shared: &Shared<R>,
-) -> Result<(impl Stream + use<R>, Newest, Option<Signer>), Break> {
-    let stream = tessera_access::dial(peer).await?;
+) -> Result<(impl Stream + use<R>, Path, Newest, Option<Signer>), Break> {
+    let stream = match connected {
+        Some(stream) => stream,
+        None => tessera_access::dial(peer).await?,
+    };
+    let path = Path::of(&stream)?;
     stream.set_nodelay(true)?;
     // Hanging up then drops what the kernel still holds, which would otherwise arrive stale.
     stream.set_zero_linger()?;
@@ -81,13 +102,14 @@ async fn dial<R: Recipient>(
     };
     shared.gate.check_addressee(signer.as_ref())?;
     let newest = wire::greet(&mut stream, shared.gate.cluster(), shared.gate.version()).await?;
-    Ok((stream, newest, signer))
+    Ok((stream, path, newest, signer))
 }
 
 /// Writes messages as they come. Returns `Ok` when no letter has come for a long time. Other messages do not count,
 /// since a node that they reach by mistake cannot tell, and the name would never be looked up again.
 pub async fn pump<R: Recipient>(
     stream: impl Stream,
+    bypass: impl Future<Output = TcpStream>,
     newest: Newest,
     signer: Option<&Signer>,
     link: &Link<R::Message>,
@@ -99,7 +121,7 @@ pub async fn pump<R: Recipient>(
     let mut writing = !frames.are_written();
     let mut receipts = [0; 16];
     let (mut owed_receipt, mut last_letter) = (false, Instant::now());
-    let mut timer = pin!(sleep(IDLE_MAX));
+    let (mut timer, mut bypass) = (pin!(sleep(IDLE_MAX)), pin!(bypass));
     loop {
         if !writing {
             frames.trim();
@@ -141,6 +163,7 @@ pub async fn pump<R: Recipient>(
                     return Ok(());
                 }
             }
+            stream = &mut bypass, if owed_receipt => return Err(Break::Bypassed(stream)),
         }
     }
 }

@@ -1,3 +1,4 @@
+use std::future::pending;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::sync::mpsc;
@@ -139,6 +140,33 @@ const PROTOCOL: u32 = 8;
 
 fn greeting(version: u32) -> Vec<u8> {
     [&b"tessera\n"[..], &version.to_le_bytes(), &[0], &8u64.to_le_bytes()].concat()
+}
+
+#[test]
+fn a_connection_whose_packets_are_dropped_is_bypassed_before_its_peer_counts_as_unreachable() {
+    let (sender, listener) = (End::new(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let address = listener.local_addr().unwrap().to_string().into();
+    let accept_until = |message: &str| {
+        let (mut stream, mut bytes) = (listener.accept().unwrap().0, vec![]);
+        stream.write_all(&greeting(PROTOCOL)).unwrap();
+        while !bytes.ends_with(&frame(&message)) {
+            assert_eq!(Read::take(&stream, 1).read_to_end(&mut bytes).unwrap(), 1);
+        }
+        stream
+    };
+    sender.send(&address, "before");
+    let stalled = accept_until("before");
+    let drop_all = socket2::SockFilter::new(libc::BPF_RET as u16, 0, 0, 0);
+    socket2::SockRef::from(&stalled).attach_filter(&[drop_all]).unwrap();
+    let _open = std::thread::scope(|scope| {
+        let bypass = scope.spawn(|| accept_until("during"));
+        while !bypass.is_finished() {
+            sender.send(&address, "during");
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        bypass.join().unwrap()
+    });
+    assert_eq!(sender.heard.try_recv().ok(), None);
 }
 
 #[test]
@@ -334,8 +362,11 @@ async fn a_new_connection_repeats_only_the_last_moment_of_the_one_before() {
                 _ = timeout(RECEIPT_DELAY / 5, far.read_to_end(&mut bytes)).await;
                 bytes
             };
-            tokio::join!(outgoing::pump(near, wire::Newest::OURS, None, &link, &mut frames, &shared), reading)
-                .1
+            tokio::join!(
+                outgoing::pump(near, pending(), wire::Newest::OURS, None, &link, &mut frames, &shared),
+                reading
+            )
+            .1
         };
         assert_eq!(carry().await, frame(&"lost"));
         advance(pause).await;
@@ -352,7 +383,8 @@ async fn a_frozen_peer_is_given_up_whether_or_not_writes_block() {
         let (near, _frozen) = duplex(1000);
         let start = Instant::now();
         assert!(matches!(
-            outgoing::pump(near, wire::Newest::OURS, None, &link, &mut Frames::new(), &shared).await,
+            outgoing::pump(near, pending(), wire::Newest::OURS, None, &link, &mut Frames::new(), &shared)
+                .await,
             Err(Break::Silent)
         ));
         assert!(start.elapsed() < 2 * PATIENCE);
@@ -366,7 +398,7 @@ async fn receipts_keep_a_connection_until_it_is_idle() {
     let (mut near, far) = duplex(1000);
     let sending = async {
         wire::greet(&mut near, None, ClusterVersion::OLDEST).await?;
-        outgoing::pump(near, wire::Newest::OURS, None, &link, &mut Frames::new(), &shared).await
+        outgoing::pump(near, pending(), wire::Newest::OURS, None, &link, &mut Frames::new(), &shared).await
     };
     let receiving = async |account| incoming::receive(far, None, Holder::Strangers, &account, &shared).await;
     let (sent, received) = tokio::join!(sending, shared.meters.peer_budget().clone().run(receiving));
@@ -390,7 +422,7 @@ async fn only_letters_keep_a_connection_for_good() {
         };
         tokio::select! {
             () = talking => assert!(is_kept, "{message}"),
-            end = outgoing::pump(near, wire::Newest::OURS, None, &link, &mut frames, &shared) => {
+            end = outgoing::pump(near, pending(), wire::Newest::OURS, None, &link, &mut frames, &shared) => {
                 assert!(!is_kept && end.is_ok() && !shared.outbox.is_empty(&link), "{message}: {end:?}")
             }
         }

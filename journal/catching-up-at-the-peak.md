@@ -69,7 +69,7 @@ In the last one the return tipped two nearly full survivors over, with turns of 
 
 ## Still open
 
-**A link that flaps.** With a peer port's packets dropped for 250 ms in every 700, calls to that node have a p99 of 640 ms. The cause is TCP's back-off: it resends after 200 ms, and next after 600.
+**A link that flaps.** With a peer port's packets dropped for 250 ms in every 700, calls to that node have a p99 of 640 ms. The cause is TCP's back-off: it resends after 200 ms, and next after 600. [It has since been mended](flapping-links.md).
 With `net.ipv4.tcp_rto_min_us` at 40, 20 and 10 ms, the p99 was 388, 369 and 353 ms, and 376 at 40 ms with linear timeouts. None reached the 350 ms that was aimed for.
 The socket option needs a very recent kernel, and needless resends under load were not measured, so Tessera does not set it.
 

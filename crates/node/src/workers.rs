@@ -20,6 +20,7 @@ pub struct Workers<'scope, 'env, Job> {
     scope: &'scope Scope<'scope, 'env>,
     name: &'static str,
     threads_max: usize,
+    finishes: bool,
     shared: Arc<Shared<'scope, Job>>,
 }
 
@@ -47,7 +48,7 @@ impl<'scope, 'env, Job: Send + 'scope> Workers<'scope, 'env, Job> {
     ) -> Self {
         let state = Mutex::new(State { jobs: VecDeque::new(), threads: 0, busy: 0, closed: false });
         let shared = Shared { work: Box::new(work), jobs_at_once, state, arrival: Condvar::new() };
-        Self { scope, name, threads_max: 1, shared: Arc::new(shared) }
+        Self { scope, name, threads_max: 1, finishes: false, shared: Arc::new(shared) }
     }
 
     /// Several threads, each of which does one job at a time.
@@ -64,6 +65,11 @@ impl<'scope, 'env, Job: Send + 'scope> Workers<'scope, 'env, Job> {
 
     pub fn jobs_waiting(&self) -> usize {
         self.shared.state.lock().jobs.len()
+    }
+
+    /// Unlike a drop, it leaves the jobs that have not begun to be done.
+    pub fn finish(mut self) {
+        self.finishes = true;
     }
 
     /// Takes back a job that has not begun.
@@ -117,7 +123,9 @@ impl<Job> Drop for Workers<'_, '_, Job> {
     fn drop(&mut self) {
         let mut state = self.shared.state.lock();
         state.closed = true;
-        state.jobs.clear();
+        if !self.finishes {
+            state.jobs.clear();
+        }
         self.shared.arrival.notify_all();
     }
 }

@@ -5,4 +5,5 @@
 pub(crate) mod boot;
 pub(crate) mod hearsay;
 pub(crate) mod marks;
+pub(crate) mod token;
 pub(crate) mod trail;

@@ -8,9 +8,11 @@ use crate::flow::LagGauge;
 use crate::format::envelope::Plight;
 use crate::peers::Links;
 use crate::trust::boot::Chain;
+use crate::trust::token::TokenClaim;
 
 pub(crate) struct NodeState {
     pub chain: Chain,
+    pub token: TokenClaim,
     pub links: Links,
     pub quotas: Quotas,
     pub headroom: Headroom,
@@ -28,6 +30,7 @@ impl NodeState {
     pub(super) fn new(now: Instant) -> Self {
         Self {
             chain: Chain::default(),
+            token: TokenClaim::default(),
             links: Links::default(),
             quotas: Quotas::default(),
             headroom: Headroom::Ample,

@@ -27,6 +27,9 @@ impl World {
         let Some([victim, absent]) = self.begin_epilogue(Fault::Absence) else { return Ok(()) };
         let trip = self.plan.hop + self.plan.sync;
         self.jostle(victim, trip)?;
+        if self.plan.stops_cleanly && self.plan.settings.strict_restarts {
+            return self.start_twice(victim, absent);
+        }
         note!(self, victim, Fault, "has its disk copied");
         let (mut disk, map) = (self.machines[victim].disk.copy(), self.monitor.newest.clone());
         disk.store.crash(&mut self.rng);

@@ -113,11 +113,11 @@ impl World {
                 machine.crammed_until = if full { until } else { machine.crammed_until };
             }
             Fault::ClockJump | Fault::ZoneClockJump | Fault::AllClocksJump => self.jump_clocks(fault, victim),
-            Fault::Crash => self.bounce(victim),
+            Fault::Crash => self.bounce_or_restart(victim),
             Fault::CrashMany | Fault::CrashAll => {
                 for id in self.running().map(|(id, _)| id).collect::<Vec<_>>() {
                     if fault == Fault::CrashAll || self.rng.bool() {
-                        self.bounce(id);
+                        self.bounce_or_restart(id);
                     }
                 }
             }

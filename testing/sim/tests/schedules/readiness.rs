@@ -43,3 +43,15 @@ fn a_node_says_that_its_disk_has_stalled_for_as_long_as_it_has() {
     assert!(!cluster.report(3).stalled);
     cluster.finish();
 }
+
+#[test]
+fn a_node_goes_on_serving_as_the_newcomer_of_a_range_that_waits_for_an_operator() {
+    let mut cluster = strict(&[1, 2, 3]);
+    [1, 2].into_iter().for_each(|machine| cluster.crash(machine));
+    cluster.start(2);
+    cluster.begin_move(OPERATOR, 1, 1, 4);
+    assert!(serves(&mut cluster, 4) && !cluster.report(4).behind && !cluster.report(4).refilling);
+    assert_eq!(replica(&cluster, 4).unwrap().condition, tessera_protocol::report::Condition::Unvouched);
+    assert!(!cluster.report(2).serving);
+    cluster.finish();
+}

@@ -7,6 +7,11 @@ use crate::context::Context;
 use crate::replica::Replica;
 use crate::trust::boot::Trust;
 
+/// A halted range does not count against it, since the node goes on serving its others.
+fn has_started(replica: &Replica) -> bool {
+    replica.standing.is_vouched() || replica.standing.is_halted() && replica.recollection.is_none()
+}
+
 impl Replicas {
     pub fn end_replay(&mut self, context: &mut Context, trust: Trust) {
         self.all.values_mut().for_each(|replica| replica.end_replay(context, trust));
@@ -35,10 +40,18 @@ impl Replicas {
         self.reports(context).iter().any(|report| report.doubt.is_some())
     }
 
-    /// A halted range does not count, since the node goes on serving its others.
+    pub fn are_unproven(&self) -> bool {
+        self.all.values().flat_map(|replica| &replica.recollection).any(|it| it.trust() == Trust::Unproven)
+    }
+
     pub fn all_vouched(&self) -> bool {
-        let is_done = |replica: &Replica| replica.standing.is_halted() && replica.recollection.is_none();
-        self.all.values().all(|replica| replica.standing.is_vouched() || is_done(replica))
+        self.all.values().all(|replica| has_started(replica))
+    }
+
+    /// A newcomer waits for as long as its range has no quorum, which says nothing about its own node.
+    pub fn all_voters_vouched(&self, me: NodeId) -> bool {
+        let votes = |replica: &Replica| replica.group.range.generations().any(|open| open.has_voter(me));
+        self.all.values().all(|replica| has_started(replica) || !votes(replica))
     }
 
     /// This boot of the node, and those after it, ran on a disk that was rolled back. `among` is given each range's holders.

@@ -1,0 +1,227 @@
+//! The token that a clean stop leaves, which proves the disk to one later start (R14).
+//!
+//! It is the last fact of a life, so a disk that has it has all that this life promised. But a snapshot has it too. So the
+//! system range lets only one start use it up, and until then no start from that disk goes on without an absent voter,
+//! even if its anchor is there. The start that uses it up thus knows that no other has voted unseen.
+//!
+//! The token is journaled twice. The anchor cannot cover a life's last batch, so it covers an *announcement*, which binds
+//! the next start as the token does and proves nothing.
+//!
+//! `journal/clean-stops.md` has the argument.
+
+use serde::{Deserialize, Serialize};
+use tessera_model::{
+    Answer, BootId, Guard, Instant, Key, NodeId, Operation, Position, Reply, Request, Test, Transaction,
+    Value, Verdict,
+};
+
+use super::boot::Chain;
+
+const KEY_PREFIX: &[u8] = b"\xfftoken";
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct StopToken {
+    /// Of the boot that left it.
+    number: u64,
+    /// That boot has promised nothing since. Otherwise this is only the announcement.
+    is_final: bool,
+    /// An operator has said that no copy of the disk will be started.
+    is_waived: bool,
+}
+
+/// A member's row in the system range: the latest of its tokens that was used up, and by which boot. It voids all earlier ones.
+fn encode_use(number: u64, user: BootId) -> Value {
+    Value::new([&number.to_be_bytes()[..], &user.0.to_be_bytes()].concat())
+}
+
+fn decode_use(row: &[u8]) -> Option<(u64, BootId)> {
+    let (number, user) = row.split_first_chunk()?;
+    Some((u64::from_be_bytes(*number), BootId(u32::from_be_bytes(user.try_into().ok()?))))
+}
+
+/// Who has used a token up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum User {
+    ThisDisk,
+    /// So this disk has missed a life.
+    Another,
+}
+
+/// The token that a disk has, and how far this life has come in using it up.
+#[derive(Default)]
+pub(crate) struct TokenClaim {
+    unused: Option<StopToken>,
+    /// This life is the next after the clean stop. The token says nothing of what any life in between has promised.
+    follows_stop: bool,
+    /// The batch in which this life has announced a token of its own.
+    announced_at: Option<Position>,
+    next: Step,
+    is_submitted: bool,
+    resume_at: Instant,
+}
+
+#[derive(Default)]
+enum Step {
+    #[default]
+    Read,
+    /// If the row is still this.
+    Write(Option<Value>),
+}
+
+impl TokenClaim {
+    pub fn restore(&mut self, unused: Option<StopToken>) {
+        self.unused = unused;
+    }
+
+    pub fn unused(&self) -> Option<StopToken> {
+        self.unused
+    }
+
+    fn inherited(&self) -> Option<StopToken> {
+        self.unused.filter(|_| !self.is_announced())
+    }
+
+    /// Call it after the replay, before the chain has the new boot. Returns whether the token is the last life's.
+    pub fn begin_life(&mut self, chain: &Chain) -> bool {
+        let fresh = self.unused.filter(|token| token.number == chain.current().number);
+        self.follows_stop = fresh.is_some_and(|token| token.is_final);
+        fresh.is_some()
+    }
+
+    pub fn announce(&mut self, chain: &Chain, batch: Position) {
+        self.unused = Some(StopToken { number: chain.current().number, is_final: false, is_waived: false });
+        self.announced_at = Some(batch);
+    }
+
+    pub fn is_announced(&self) -> bool {
+        self.announced_at.is_some()
+    }
+
+    /// What this life may leave, if its journal is synced so far.
+    pub fn to_leave(&self, synced: Position) -> Option<StopToken> {
+        let announced = self.unused.filter(|_| self.announced_at.is_some_and(|batch| batch <= synced))?;
+        Some(StopToken { is_final: true, is_waived: false, ..announced })
+    }
+
+    /// Another start could still use the token, and so must be sure to meet a voter that has heard of this one.
+    pub fn demands_witnesses(&self) -> bool {
+        self.inherited().is_some_and(|token| !token.is_waived)
+    }
+
+    /// It stands in for the anchor.
+    pub fn proves_disk(&self) -> bool {
+        self.follows_stop && self.unused.is_none()
+    }
+
+    /// Returns whether that has changed anything. The token is still used up as soon as it can be.
+    pub fn waive(&mut self) -> bool {
+        let Some(token) = self.inherited() else { return false };
+        self.unused = Some(StopToken { is_waived: true, ..token });
+        !token.is_waived
+    }
+
+    /// The transaction to run now, if any.
+    pub fn next_request(&mut self, me: NodeId, boot: BootId, now: Instant) -> Option<Request> {
+        let token = self.inherited().filter(|_| !self.is_submitted && self.resume_at <= now)?;
+        self.is_submitted = true;
+        let key = Key::new([KEY_PREFIX, &me.0.to_be_bytes()].concat());
+        let (guards, operation) = match &self.next {
+            Step::Read => (vec![], Operation::Get(key)),
+            Step::Write(row) => {
+                let test = row.clone().map_or(Test::Exists(false), Test::Equals);
+                (vec![Guard { key: key.clone(), test }], Operation::Put(key, encode_use(token.number, boot)))
+            }
+        };
+        Some(Request::Transact(Transaction { id: None, guards, operations: vec![operation] }))
+    }
+
+    /// A write that has failed may yet commit, so the row is read again, from `retry_at` on.
+    pub fn on_reply(&mut self, reply: &Reply, chain: &Chain, retry_at: Instant) -> Option<User> {
+        self.is_submitted = false;
+        let (token, step) = (self.unused?, std::mem::take(&mut self.next));
+        let results = match reply {
+            Ok(Answer::Ran { outcome, results }) if outcome.verdict == Verdict::Committed => results,
+            _ => {
+                self.resume_at = retry_at;
+                return None;
+            }
+        };
+        let user = match step {
+            Step::Write(_) => User::ThisDisk,
+            Step::Read => {
+                let row = results.iter().flat_map(|it| &it.entries).map(|(_, row)| row.value.clone()).next();
+                match row.as_deref().map(decode_use) {
+                    Some(Some((number, user))) if number == token.number && chain.answers_for(user) => {
+                        User::ThisDisk
+                    }
+                    Some(used) if used.is_none_or(|(number, _)| number >= token.number) => User::Another,
+                    _ => {
+                        self.next = Step::Write(row);
+                        return None;
+                    }
+                }
+            }
+        };
+        self.unused = None;
+        self.follows_stop &= user == User::ThisDisk;
+        Some(user)
+    }
+}
+
+/// In a cluster, a voter of the system range that has met the first start exposes the second before the row is read.
+/// The row is for when those voters have all been replaced, so it is tested alone.
+#[cfg(test)]
+mod tests {
+    use tessera_model::{Epoch, OperationResult, Outcome, Row, Version};
+
+    use super::*;
+
+    struct Start(TokenClaim, Chain);
+
+    impl Start {
+        /// On a disk whose boot of that number has stopped cleanly.
+        fn after(number: u64, id: u32) -> Self {
+            let (mut claim, mut chain) = (TokenClaim::default(), Chain::default());
+            (0..=number).for_each(|_| chain.push(chain.successor(BootId(0), Position(1), None)));
+            claim.restore(Some(StopToken { number, is_final: true, is_waived: false }));
+            claim.begin_life(&chain);
+            chain.push(chain.successor(BootId(id), Position(2), None));
+            Self(claim, chain)
+        }
+
+        /// Runs its next transaction on the row.
+        fn step(&mut self, row: &mut Option<Value>) -> Option<User> {
+            let request = self.0.next_request(NodeId(1), self.1.current().id, Instant(0));
+            let Some(Request::Transact(Transaction { guards, operations, .. })) = request else { panic!() };
+            let holds =
+                guards.iter().all(|it| it.test == row.clone().map_or(Test::Exists(false), Test::Equals));
+            if let (true, [Operation::Put(_, value)]) = (holds, &operations[..]) {
+                *row = Some(value.clone());
+            }
+            let entry = row.clone().map(|value| (Key::new("k"), Row { value, version: Version::default() }));
+            let verdict = if holds { Verdict::Committed } else { Verdict::GuardFailed(0) };
+            let answer = Answer::Ran {
+                outcome: Outcome { verdict, epoch: Epoch(1), version: None },
+                results: vec![OperationResult { entries: Vec::from_iter(entry), more: false }],
+            };
+            self.0.on_reply(&Ok(answer), &self.1, Instant(0))
+        }
+    }
+
+    #[test]
+    fn of_two_starts_that_race_for_a_token_only_one_is_proved() {
+        let (row, mut first, mut second) = (&mut None, Start::after(3, 1), Start::after(3, 2));
+        assert_eq!([first.step(row), second.step(row)], [None, None]);
+        assert_eq!([first.step(row), second.step(row)], [Some(User::ThisDisk), None]);
+        assert_eq!(second.step(row), Some(User::Another));
+        assert!(first.0.proves_disk() && !second.0.proves_disk());
+    }
+
+    #[test]
+    fn a_token_is_void_once_a_later_one_was_used() {
+        let row = &mut Some(encode_use(4, BootId(1)));
+        assert_eq!(Start::after(3, 2).step(row), Some(User::Another));
+        let mut later = Start::after(5, 3);
+        assert_eq!([later.step(row), later.step(row)], [None, Some(User::ThisDisk)]);
+    }
+}

@@ -1,0 +1,71 @@
+# A clean stop proves the disk to one later start
+
+**Problem.** A planned reboot beside a dead node stopped their ranges until an operator said `tessera node trust --rebooted`. With six nodes and twelve ranges, the three
+ranges that the two shared committed nothing, and their repair never ended. [No rule among a range's own three replicas can help](bug-what-no-anchor-can-close.md), but the system range is a fourth party.
+Below, X is the node that stops, A the replica that is absent in the end, and P the third.
+
+**The idea as first put:** a clean stop leaves its journal's position in the system range as a token for one use, and the next start may vote only once it has used the token up, or has heard every voter.
+It is sound, but only with the six rules below. One half of it proved needless: the stop need not write to the system range.
+
+## The design
+
+The token is the last fact of the life's own journal. A journal has no holes, so a disk that has that fact has all that the life promised, and no position needs comparing.
+What the disk cannot show is whether another start has been made from it. So the next start reads its member's row in the system range, which has the number of the last token that was used and the boot
+that used it, and replaces it under a guard. If it wins, its replicas go on as if the anchor were there. If another boot has won, its disk is suspect.
+
+## The argument
+
+Let L2 be the start that uses the token, and let it go on with P alone. A write is lost only if some other life L1 has voted in that range, after the stop, and L2 does not learn of it.
+L1 has not used the token, since only one boot does. So L1 has heard both A and P first:
+
+- If its disk had the token or its announcement, that binds it to, whatever its anchor said.
+- If its disk was older than the announcement, no anchor fits it, and the usual rule binds it to.
+
+Both synced L1's boot before they answered. So P exposes L2, unless P was restored too, which makes a majority. If P has been replaced since, its successor knows of L1 as an arrival, and L2 is suspect.
+
+## The rules, and the schedule that loses a write without each
+
+Each has a script in `clean_stops.rs` and a mutant in `token.toml`.
+
+| rule | without it |
+|---|---|
+| 1. An unused token binds even a start that has its anchor, and outlasts kills and checkpoints. | X restarts without a reboot, cut off with A, and they commit. X then reboots on a snapshot from during the stop, uses the token, and goes on with P. |
+| 2. The word for reboots does not waive it. | The same, with a reboot and a true word in place of the anchor. The word for a copy does waive it, since that already demands that no other copy is ever started. |
+| 3. It is announced first, in a batch that the anchor covers. | The anchor is not raised after the last batch. A snapshot from just before that batch fits the anchor and escapes rule 1, and one from just after it uses the token. |
+| 4. The start after it is an arrival. | L1 has its anchor and hears every voter. P is replaced by a node that never meets L1. |
+| 5. It proves the disk only to the very next boot, and a life that has a doubt or an unused token leaves none. | A snapshot from the middle of L1 has the token too. And a second clean stop would launder any old disk. |
+| 6. It does nothing in the system range, or in a range whose sets all have more than three. | The system range would vouch for itself. With five replicas L1 need hear only three, and one of those may be restored too. Such ranges need no token beside one dead node. This rule is only reasoned. |
+
+## The cases that we were afraid of
+
+- *A start that hears every voter and leaves the token unused.* That is the argument. It also goes on trying to use the token.
+- *A snapshot that is started twice.* The row lets one win. In every script the loser was exposed before it read the row, by a voter of the system range that had met the winner. So the row has unit tests of its own.
+- *A write in doubt.* The stop makes none. If its last batch is lost, the announcement binds the next start and proves nothing. If the use is in doubt, the row is read again, and names the boot.
+- *A system range that needs the rebooted node.* It waits for the word as before, which is so in every cluster of three nodes, and may be so with four. One word is still enough.
+- *600 nodes in turn.* Each costs two small transactions, a row of 12 bytes and no epoch. The script has seven nodes. The row of a removed member stays.
+- *Version 7.* No token is left, so nothing changes until the upgrade is finalized.
+
+## What was weighed and dropped
+
+| option | why not |
+|---|---|
+| writing the token to the system range at the stop | The node must be silent before it knows its position, and must talk to write it. A stop would wait for the system range, and a write in doubt would count as made. |
+| the token in the map | 1,200 epochs for a rolling reboot |
+| no row, but a majority of the system range that has met the boot | Sightings do not move with the range. A row does. |
+| journaling the disk as whole once the token is used | Two clean reboots could then outrank L1's arrival before any replica had heard a peer. So the proof lasts for one life. |
+
+**Wrong guesses.** We first took the token for a pure gain that concerns only reboots, and found rule 1 while writing the argument. Rule 3 was found while wiring the stop.
+
+## What it costs
+
+- **A clean restart without a reboot now needs the system range or every voter.** If it has neither, a range waits that did not before. A node that knows the system range to be down leaves no token, which spares most such cases.
+- A kill in the second between the use of the token and the end of recollection brings back the need for a word.
+- A start that follows a clean stop is an arrival, so `is_cut_short_unnoticed` no longer sees through it. The other two signs of a machine that was set back with its memory remain.
+- A stop takes two more syncs. It took 0.11 s in all, and every range had committed again 1.7 s later, on a busy host.
+
+It also closes a hole: a folder that was stopped cleanly and left beside its anchor now waits, once its copy has used the token.
+
+## A newcomer made its node unready
+
+The repair of a waiting range gave a healthy node a replica that nobody could vouch for, and that node then failed `/readyz`. The token hides this for planned reboots, but a power cut still showed it.
+A node now counts as serving once it is vouched for in every range in which it votes. Not starting such a repair was the other way, but a range can also lose its quorum after the move has begun.

@@ -1,0 +1,318 @@
+//! The token of a clean stop. 2 is the node that stops, 1 the one that is absent in the end, and 3 the one that misses a write.
+
+use tessera_protocol::Trust;
+use tessera_protocol::report::Event;
+use tessera_sim::Versions;
+
+use super::irreparable::has_both_writes_or_refuses;
+use super::*;
+
+const SYSTEM: [u32; 5] = [8, 9, 10, 11, 12];
+
+fn shut_down(cluster: &mut Script, machine: u32) {
+    cluster.stop(machine);
+    cluster.crash(machine);
+}
+
+fn reboot(cluster: &mut Script, machine: u32) {
+    shut_down(cluster, machine);
+    cluster.start(machine);
+}
+
+/// 2 has stopped cleanly, and a snapshot was taken of its disk.
+fn with_a_snapshot(replicas: &[u32]) -> Script {
+    let mut cluster = strict(replicas);
+    cluster.run_for(ms(10));
+    cluster.stop(2);
+    cluster.back_up(2);
+    cluster
+}
+
+/// 1 dies, 2 reboots on its snapshot, and the network heals.
+fn restore(cluster: &mut Script) {
+    cluster.crash(1);
+    cluster.roll_back(2);
+    cluster.run_for(ms(10));
+    cluster.lift_all();
+    cluster.start(2);
+}
+
+#[test]
+fn a_clean_reboot_beside_a_dead_replica_needs_no_word_however_often() {
+    let mut cluster = strict(&[1, 2, 3]);
+    cluster.crash(1);
+    for machine in [2, 2, 3, 2] {
+        reboot(&mut cluster, machine);
+        assert!(serves(&mut cluster, machine));
+        cluster.commit(machine, &["k0"]);
+    }
+    assert_eq!(cluster.read(3, "k0"), "1,2,3,4,5,");
+    cluster.finish();
+}
+
+#[test]
+fn both_survivors_may_reboot_cleanly_at_once() {
+    let mut cluster = strict(&[1, 2, 3]);
+    cluster.crash(1);
+    [2, 3].into_iter().for_each(|machine| reboot(&mut cluster, machine));
+    assert!(serves(&mut cluster, 2) && serves(&mut cluster, 3));
+    assert_eq!(cluster.read(3, "k0"), "1,");
+    cluster.finish();
+}
+
+#[test]
+fn every_node_may_reboot_cleanly_in_turn_beside_a_dead_one_with_no_change_of_the_map() {
+    let mut cluster = Script::with(Plan::unattended(7, &[&[1, 2, 3], &[1, 4, 5], &[1, 6, 7]]));
+    cluster.crash(1);
+    cluster.run_for(ms(20_000));
+    let epoch = cluster.map().epoch();
+    for machine in 2..=7 {
+        reboot(&mut cluster, machine);
+        assert!(serves(&mut cluster, machine));
+        cluster.commit(machine, &["k0", "k1", "k2"]);
+    }
+    assert_eq!(cluster.map().epoch(), epoch);
+    cluster.finish();
+}
+
+#[test]
+fn a_system_range_that_needs_the_cleanly_rebooted_node_waits_for_one_word() {
+    let mut cluster = Script::with(Plan::unattended(3, &[&[1, 2, 3]]));
+    cluster.crash(1);
+    cluster.stop(2);
+    cluster.start(2);
+    assert!(serves(&mut cluster, 2), "with its anchor it needs none");
+    reboot(&mut cluster, 2);
+    assert!(!serves(&mut cluster, 2));
+    cluster.overrule(2, cluster.word_for_reboot(2));
+    assert!(serves(&mut cluster, 2));
+    cluster.finish();
+}
+
+#[test]
+fn a_clean_stop_at_version_7_leaves_no_token() {
+    let mut cluster = Script::with(Plan { versions: Versions::Oldest, ..unattended_plan(&[&[1, 2, 3]]) });
+    cluster.crash(1);
+    reboot(&mut cluster, 2);
+    assert!(!serves(&mut cluster, 2));
+    cluster.finish();
+}
+
+#[test]
+fn a_clean_stop_leaves_no_token_while_the_system_range_is_known_to_be_down() {
+    let mut cluster = Script::with(Plan::unattended(6, &[&[1, 2, 6]]));
+    [1, 3, 4].into_iter().for_each(|machine| cluster.kill(machine));
+    cluster.run_for(ms(100));
+    cluster.stop(2);
+    cluster.start(2);
+    cluster.run_for(ms(5000));
+    cluster.commit(6, &["k0"]);
+    cluster.finish();
+}
+
+#[test]
+fn a_snapshot_from_during_a_clean_stop_cannot_use_the_token_again() {
+    let mut cluster = with_a_snapshot(&[1, 2, 3]);
+    cluster.isolate(&[3]);
+    reboot(&mut cluster, 2);
+    assert!(serves(&mut cluster, 2));
+    cluster.commit(1, &["k0"]);
+    restore(&mut cluster);
+    has_both_writes_or_refuses(&mut cluster);
+    assert!(!cluster.report(2).serving);
+    cluster.finish();
+}
+
+#[test]
+fn a_start_that_hears_every_voter_leaves_a_token_that_serves_no_snapshot() {
+    let mut cluster = with_a_snapshot(&[1, 2, 3]);
+    cluster.isolate(&[1, 2, 3]);
+    reboot(&mut cluster, 2);
+    assert!(serves(&mut cluster, 2));
+    cluster.isolate(&[3]);
+    cluster.commit(1, &["k0"]);
+    restore(&mut cluster);
+    has_both_writes_or_refuses(&mut cluster);
+    cluster.finish();
+}
+
+#[test]
+fn an_unused_token_serves_no_snapshot_beside_a_later_replica() {
+    let mut cluster = with_a_snapshot(&[1, 2, 4]);
+    cluster.cut(&[2], &[3, 5, 6, 7, 8, 9, 10, 11, 12]);
+    cluster.start(2);
+    assert!(serves(&mut cluster, 2));
+    move_range(&mut cluster, 1, 4, 3);
+    cluster.run_for(FORGETTING);
+    cluster.crash(4);
+    cluster.isolate(&[3]);
+    cluster.commit(1, &["k0"]);
+    restore(&mut cluster);
+    has_both_writes_or_refuses(&mut cluster);
+    cluster.finish();
+}
+
+/// 1 and 2 are cut off from all others, so a write of theirs would leave no trace for a start on the snapshot to find.
+#[test]
+fn an_unused_token_bars_a_start_without_a_voter_whatever_else_speaks_for_the_disk() {
+    let stories: [fn(&mut Script); 5] = [
+        |_| {},
+        |cluster| cluster.kill(2),
+        |cluster| cluster.stop(2),
+        // These starts trim the journal.
+        |cluster| {
+            for _ in 0..3 {
+                cluster.kill(2);
+                cluster.start(2);
+                cluster.run_for(ms(100));
+            }
+        },
+        |cluster| {
+            reboot(cluster, 2);
+            cluster.run_for(ms(100));
+            cluster.overrule(2, cluster.word_for_reboot(2));
+        },
+    ];
+    for story in stories {
+        let mut cluster = with_a_snapshot(&[1, 2, 3]);
+        let apart = cluster.isolate(&[1, 2]);
+        cluster.kill(3);
+        cluster.start(2);
+        cluster.run_for(ms(100));
+        story(&mut cluster);
+        cluster.start(2);
+        assert!(!serves(&mut cluster, 2));
+        assert_eq!(replica(&cluster, 2).unwrap().awaited, [NodeId(3)]);
+        cluster.lift(apart);
+        assert!(serves(&mut cluster, 2));
+        cluster.finish();
+    }
+}
+
+#[test]
+fn the_word_for_a_copy_waives_a_token_and_outlasts_a_kill() {
+    let mut cluster = with_a_snapshot(&[1, 2, 3]);
+    cluster.isolate(&[1, 2]);
+    cluster.start(2);
+    assert!(!serves(&mut cluster, 2));
+    assert_eq!(replica(&cluster, 2).unwrap().doubt, Some(Trust::Suspect));
+    cluster.overrule(2, cluster.word_for(2));
+    assert!(serves(&mut cluster, 2));
+    cluster.kill(2);
+    cluster.start(2);
+    assert!(serves(&mut cluster, 2));
+    cluster.finish();
+}
+
+#[test]
+fn a_token_proves_nothing_once_another_life_has_followed_it() {
+    for stops_cleanly in [false, true] {
+        let mut cluster = with_a_snapshot(&[1, 2, 3]);
+        let apart = cluster.cut(&[2], &SYSTEM);
+        cluster.start(2);
+        assert!(serves(&mut cluster, 2));
+        cluster.isolate(&[3]);
+        cluster.isolate(&[1, 2]);
+        cluster.run_for(ms(10));
+        cluster.back_up(2);
+        cluster.commit(1, &["k0"]);
+        cluster.lift(apart);
+        restore(&mut cluster);
+        if stops_cleanly {
+            cluster.run_for(ms(500));
+            reboot(&mut cluster, 2);
+        }
+        has_both_writes_or_refuses(&mut cluster);
+        cluster.finish();
+    }
+}
+
+#[test]
+fn a_token_that_was_only_announced_proves_nothing() {
+    let mut cluster = strict(&[1, 2, 3]);
+    cluster.run_for(ms(10));
+    cluster.isolate(&[1, 2]);
+    cluster.prepare_stop(2);
+    cluster.back_up(2);
+    cluster.commit(1, &["k0"]);
+    restore(&mut cluster);
+    has_both_writes_or_refuses(&mut cluster);
+    cluster.finish();
+}
+
+/// The anchor would not show that this disk lacks the last batch, which a later snapshot has.
+#[test]
+fn a_token_that_was_only_announced_binds_the_next_start() {
+    let mut cluster = strict(&[1, 2, 3]);
+    cluster.prepare_stop(2);
+    cluster.run_for(ms(100));
+    cluster.kill(2);
+    cluster.isolate(&[1, 2]);
+    cluster.start(2);
+    assert!(!serves(&mut cluster, 2));
+    cluster.finish();
+}
+
+#[test]
+fn a_token_whose_use_is_in_doubt_still_serves_its_own_disk() {
+    for (moment, is_killed) in (0..24).map(|step| (Duration::from_micros(200) * step, step % 2 == 1)) {
+        let mut cluster = with_a_snapshot(&[1, 2, 3]);
+        cluster.crash(1);
+        if !is_killed {
+            cluster.crash(2);
+        }
+        cluster.start(2);
+        cluster.run_for(moment);
+        let apart = cluster.cut(&[2], &SYSTEM);
+        cluster.run_for(ms(4000));
+        if is_killed {
+            cluster.kill(2);
+            cluster.start(2);
+        }
+        cluster.lift(apart);
+        assert!(serves(&mut cluster, 2), "{moment:?}");
+        assert_eq!(cluster.count(Event::RangeHalted), 0);
+    }
+}
+
+/// Without a token, the first machine would [take itself for the node](super::irreparable).
+#[test]
+fn a_folder_that_was_left_beside_its_anchor_waits_once_its_snapshot_has_used_the_token() {
+    for stops_again in [false, true] {
+        let mut cluster = with_a_snapshot(&[1, 2, 3]);
+        let missed = cluster.isolate(&[3]);
+        cluster.swap_machines(2);
+        cluster.start(2);
+        assert!(serves(&mut cluster, 2));
+        cluster.commit(1, &["k0"]);
+        cluster.crash(1);
+        cluster.swap_disks(2);
+        cluster.swap_machines(2);
+        cluster.run_for(ms(10));
+        cluster.isolate(&[2, 3]);
+        cluster.lift(missed);
+        cluster.start(2);
+        if stops_again {
+            cluster.stop(2);
+            cluster.start(2);
+        }
+        has_both_writes_or_refuses(&mut cluster);
+        cluster.finish();
+    }
+}
+
+/// A snapshot may have used the first, and the number of a second would pass that one's.
+#[test]
+fn a_second_clean_stop_leaves_no_token_while_the_first_is_unused() {
+    let mut cluster = with_a_snapshot(&[1, 2, 3]);
+    cluster.crash(1);
+    let apart = cluster.isolate(&[2]);
+    cluster.start(2);
+    cluster.run_for(ms(1));
+    shut_down(&mut cluster, 2);
+    cluster.run_for(ms(10));
+    cluster.lift(apart);
+    cluster.start(2);
+    assert!(!serves(&mut cluster, 2));
+    cluster.finish();
+}

@@ -1,6 +1,6 @@
 # A clean stop proves the disk to one later start
 
-**Problem.** A planned reboot beside a dead node stopped their ranges until an operator said `tessera node trust --rebooted`. With six nodes and twelve ranges, the three
+**Problem.** A planned reboot beside a dead node stopped their ranges until an operator said `tessera node trust --rebooted`. The
 ranges that the two shared committed nothing, and their repair never ended. [No rule among a range's own three replicas can help](bug-what-no-anchor-can-close.md), but the system range is a fourth party.
 Below, X is the node that stops, A the replica that is absent in the end, and P the third.
 
@@ -25,7 +25,7 @@ Both synced L1's boot before they answered. So P exposes L2, unless P was restor
 
 ## The rules, and the schedule that loses a write without each
 
-Each has a script in `clean_stops.rs` and a mutant in `token.toml`.
+The first five have scripts in `clean_stops.rs` and mutants in `token.toml`.
 
 | rule | without it |
 |---|---|
@@ -39,7 +39,7 @@ Each has a script in `clean_stops.rs` and a mutant in `token.toml`.
 ## The cases that we were afraid of
 
 - *A start that hears every voter and leaves the token unused.* That is the argument. It also goes on trying to use the token.
-- *A snapshot that is started twice.* The row lets one win. In every script the loser was exposed before it read the row, by a voter of the system range that had met the winner. So the row has unit tests of its own.
+- *A snapshot that is started twice.* The row lets one win. Mostly the loser is exposed before it reads the row, by a voter of the system range that has met the winner. So the row has unit tests of its own.
 - *A write in doubt.* The stop makes none. If its last batch is lost, the announcement binds the next start and proves nothing. If the use is in doubt, the row is read again, and names the boot.
 - *A system range that needs the rebooted node.* It waits for the word as before, which is so in every cluster of three nodes, and may be so with four. One word is still enough.
 - *600 nodes in turn.* Each costs two small transactions, a row of 12 bytes and no epoch. The script has seven nodes. The row of a removed member stays.

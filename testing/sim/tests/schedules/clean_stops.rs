@@ -316,3 +316,15 @@ fn a_second_clean_stop_leaves_no_token_while_the_first_is_unused() {
     assert!(!serves(&mut cluster, 2));
     cluster.finish();
 }
+
+#[test]
+fn a_token_proves_nothing_until_it_is_used_up() {
+    let mut cluster = with_a_snapshot(&[1, 2, 3]);
+    let apart = cluster.isolate(&[1, 2]);
+    cluster.kill(3);
+    reboot(&mut cluster, 2);
+    assert!(!serves(&mut cluster, 2));
+    cluster.lift(apart);
+    assert!(serves(&mut cluster, 2));
+    cluster.finish();
+}

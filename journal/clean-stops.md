@@ -56,6 +56,12 @@ The first five have scripts in `clean_stops.rs` and mutants in `token.toml`.
 
 **Wrong guesses.** We first took the token for a pure gain that concerns only reboots, and found rule 1 while writing the argument. Rule 3 was found while wiring the stop.
 
+## In the simulator
+
+Two seeds in seven have clean stops. Their absence is played with a snapshot from during a stop, which is started after the disk itself was, amid partitions, further stops, moves and true words.
+With `--clean-stops --with absence`, 2,200 seeds lost nothing, 300 of them across an upgrade. In one, 1871, a node was killed just after its announcement, and the monitor did not yet know that as a cause for doubt.
+With `--only absence`, seed 4 catches a token that proves its disk before it is used, and seed 26 catches the lack of rule 1.
+
 ## What it costs
 
 - **A clean restart without a reboot now needs the system range or every voter.** If it has neither, a range waits that did not before. A node that knows the system range to be down leaves no token, which spares most such cases.

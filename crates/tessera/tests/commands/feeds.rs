@@ -1,10 +1,12 @@
-//! Whom `feed serve` answers. The clients' conformance suite checks what it sends.
+//! Whom `feed serve` answers, and where it stops. The clients' conformance suite checks what it sends.
 
 use std::fs;
 
 use tempfile::TempDir;
+use tessera_archive::{Archive, NoteKind, Origin, Region};
 use tessera_client::feed::{Feed, Options};
 use tessera_client::{Client, Error, Tls};
+use tessera_model::{Epoch, NodeId, Span, Timestamp};
 use tonic::Code;
 
 use crate::harness::{Dev, Process, eventually, free_ports, tessera};
@@ -83,4 +85,32 @@ async fn a_caller_has_only_so_many_feeds_and_one_that_is_closed_makes_room() {
     feeds[0] = open(patience);
     let explained = async { while !feeds[0].next().await.unwrap().obstacle.contains("lacks the writes") {} };
     tokio::time::timeout(patience, explained).await.unwrap();
+}
+
+#[test]
+fn a_feed_stops_where_writes_may_be_lost_until_the_operator_agrees_and_where_they_were_pruned() {
+    let (folder, runtime) = (TempDir::new().unwrap(), tokio::runtime::Runtime::new().unwrap());
+    let command = command(&folder);
+    let url = format!("file://{}/archive", folder.path().display());
+    let archive = Archive::open(&url, tessera_archive::Options::new(|_| true)).unwrap();
+    let mut object = archive.slice_writer(Origin { writer: NodeId(1), epoch: Epoch(1), map_hash: 0 });
+    for [from, to, resumed] in [[1, 10, 0], [10, 20, 7]].map(|times| times.map(Timestamp)) {
+        object.add(Region { span: Span::data(), times: from..to }, resumed, []).unwrap();
+    }
+    archive.put(&mut object.finish().unwrap()).unwrap();
+    let follow = async |address: &str| {
+        let mut feed = Feed::new([address], Options { since_unix_ns: 1, ..Options::default() })?;
+        while feed.next().await?.resolved_unix_ns < 20 {}
+        Ok(())
+    };
+    let assert_rejected = |address, expected, advice| match runtime.block_on(follow(address)) {
+        Err(Error::Rejected { code, message }) if code == expected && message.contains(advice) => {}
+        other => panic!("{other:?}"),
+    };
+    let ((_first, strict), (_second, lenient)) =
+        (serve(&command), serve(&format!("{command} --acknowledge 7")));
+    assert_rejected(&strict, Code::FailedPrecondition, "--acknowledge 7");
+    runtime.block_on(follow(&lenient)).unwrap();
+    archive.put_note(NoteKind::Pruned, 5, &[]).unwrap();
+    assert_rejected(&lenient, Code::OutOfRange, "begin again");
 }

@@ -9,3 +9,57 @@ Six nodes on one machine share nearly every letter, and a hop there takes micros
 3. Why did the median transfer take 28 ms where a bare round trip took 5?
 
 Thirty servers are the smallest cluster that can answer the first, since that is where the last measurement stopped.
+
+## The method
+
+Thirty virtual machines of four cores served, in three zones, and three of eight cores made the load. There were 600 ranges and a move a second, and a fifth of the transfers crossed ranges.
+Traffic went through tunnels on the servers' own cores, which took about 0.8 of a core on each. A bare TCP round trip under load had a median of 3 to 8 ms, and a p99 of 12 to 28.
+The hosts kept back 2 to 5% of the median server, and up to 39% of the unluckiest. **The runs below are single ones of 8 to 14 s, and were not audited.** They were for finding the limit.
+[The scale page](../docs/scale.md) has the audited ones. Times are in milliseconds, and *turns* is the share of time that the median and the busiest protocol thread spent in turns.
+
+## The first run collapsed, with threads to spare
+
+| `52815b39`, Zipf, 40 million accounts | p50 | p99 | given up | turns |
+|---|--:|--:|--:|--:|
+| 50,000/s | 34 | 211 | 0 | 51/84% |
+| 80,000/s | 73 | endless | 12,351 | 73/92% |
+| the same with a target time of 1 s | 71 | 416 | 0 | 80/97% |
+
+That was worse than the bare prototype of tallies, which had held 100,000/s. The median node had about 160 calls under way, and 4,000 in its line.
+**Our own windows had closed.** They aimed at 50 ms whenever letters waited a millisecond, and here a call takes that long however few there are. So each window fell to its least size, and the backlog only grew.
+Nothing on one machine could have shown it. The rig does once it has hops of 15 ms: it gave up 45% of the calls on nodes that were a quarter busy.
+
+With the windows out of the way, we were still slower than `83d66be6` on the same machines.
+
+| uniform, four million accounts | p50 and p99 at 100,000/s | turns | at 150,000/s |
+|---|--:|--:|--:|
+| `83d66be6` | 47, 125 | 61/91% | 71, 293 |
+| `52815b39`, with a target time of 1 s | 67, 270 | 80/96% | 124, 754 |
+| and `--last-vote 20ms --gather 8ms` | 60, 162 | 71/89% | 111, 561 |
+| or `--lanes 2` | 72, 266 | 84/96% | 160, endless |
+
+A quarter of the attempts took the slow path, and a fifth went round their delegates, because the waits for both had been set for a network a tenth as slow. With the flags, 202 a second went round their delegates, and not 15,890.
+**A second lane does harm on four cores.** The protocol thread already spent a quarter of its time waiting for a processor, since the kernel's and the tunnel's threads displaced it 1,000 to 3,000 times a second.
+
+## Four changes
+
+1. **A caller's patience sets the target.** A call is late for a window only after an eighth of its timeout, up to 250 ms. And a node is busy only if its own waits are a fifth of a round.
+2. **Patiences go by the measured round**, which is the usual time for a quorum's votes. We measure the quorum and not the decision, since the wait for the last vote would then feed on itself.
+3. **The Rust client spares a late node.** It sends that node's ranges to their next replicas, an eighth more after each late 100 ms. Choosing the quickest replica for each call would split bundles, and would swing.
+4. **A node rests between long turns**, so that they take half its time. It waits for at most a quarter of what the round takes beyond 4 ms, so little changes where packets are cheap.
+
+Each row adds one change, on a second set of machines, with Zipf and four million accounts. The rest was tried as a fixed spacing.
+
+| | p50 and p99 at 100,000/s | at 150,000/s | given up there | CPU there, µs |
+|---|--:|--:|--:|--:|
+| the caller's patience | 61, 259 | 139, 3,195 | 8,179 | 266 |
+| and the measured round | 49, 158 | 103, 782 | 0 | 253 |
+| and sparing late nodes | 47, 152 | 88, 489 | 0 | 253 |
+| and turns 2 ms apart | 55, 133 | 87, 492 | 0 | 237 |
+| or 5 ms apart | 62, 126 | 93, 221; again 96, 317 | 0 | 221 |
+| and `--protocol-cores 1` | 60, 139 | 77, 208 | 0 | 217 |
+
+At 180,000/s the last but one gave up 25,855 transfers. Pinning stays off, since a node cannot see who shares its cores.
+
+**What did not help.** A higher priority for the protocol thread, or the batch policy for all others, left the p99 at 444 and 1,155 ms, against 346 pinned and an endless one with neither.
+Those four runs followed one another on one cluster, which grew slower as its data grew, so they show little.

@@ -20,6 +20,8 @@ pub struct Timing {
     /// About how long a peer may take to answer before something seems wrong. Most other times are
     /// small multiples of it.
     pub quiet: Duration,
+    /// How long a quorum's votes usually take. It is not set: the node measures it, and waits longer where it is long.
+    pub round: Duration,
     /// The least time that a coordinator with a quorum waits for the last vote.
     pub last_vote: Duration,
     /// How long entries and messages that no client waits for are held back, to share a sync or a letter.
@@ -55,6 +57,7 @@ impl Default for Timing {
         let ms = Duration::from_millis;
         Self {
             quiet: ms(40),
+            round: Duration::ZERO,
             last_vote: ms(1),
             lazy_sync: ms(2),
             lazy_store: ms(10),

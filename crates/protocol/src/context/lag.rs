@@ -14,6 +14,12 @@ use crate::peers::Liveness;
 impl Context {
     pub fn note_wait(&mut self, wait: Duration) {
         self.node.lag_gauge.note_wait(wait, self.clock.monotonic(), &self.timing);
+        self.node.round_gauge.lapse(self.clock.monotonic(), &mut self.timing);
+    }
+
+    /// A quorum's votes for one of this node's attempts took so long.
+    pub fn note_round(&mut self, took: Duration) {
+        self.node.round_gauge.note(took, self.clock.monotonic(), &mut self.timing);
     }
 
     /// What this turn's letters say of the node's lag.

@@ -4,7 +4,7 @@ use tessera_model::{Instant, RangeId};
 
 use super::quotas::Quotas;
 use crate::disk::Headroom;
-use crate::flow::LagGauge;
+use crate::flow::{LagGauge, RoundGauge};
 use crate::format::envelope::Plight;
 use crate::peers::Links;
 use crate::trust::boot::Chain;
@@ -24,6 +24,7 @@ pub(crate) struct NodeState {
     pub stranded: Vec<(RangeId, Plight)>,
     pub(super) disturbed_at: Instant,
     pub(super) lag_gauge: LagGauge,
+    pub(super) round_gauge: RoundGauge,
 }
 
 impl NodeState {
@@ -39,6 +40,7 @@ impl NodeState {
             stranded: vec![],
             disturbed_at: now,
             lag_gauge: LagGauge::default(),
+            round_gauge: RoundGauge::default(),
         }
     }
 }

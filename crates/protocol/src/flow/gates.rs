@@ -80,6 +80,8 @@ struct Waiter {
 pub(crate) struct Took {
     pub in_all: Duration,
     pub to_decide: Duration,
+    /// Up to this it is not late, whatever the target.
+    pub allowed: Duration,
 }
 
 /// Requests that have yet to begin.
@@ -117,7 +119,7 @@ impl Gates {
     }
 
     /// A request whose turn has come. It must begin before the next is asked for.
-    pub fn release(&mut self, context: &mut Context) -> Option<(Ticket, Body)> {
+    pub fn release(&mut self, context: &mut Context) -> Option<(Ticket, Body, Option<Duration>)> {
         let (now, mut late, mut unvisited) = (context.now(), Vec::new(), self.lined.len());
         let released = loop {
             let Some(id) = self.lined.pop_front_if(|_| unvisited > 0) else { break None };
@@ -132,7 +134,7 @@ impl Gates {
             next.requests.passed.push(id);
             match self.first_shut(context, &next.requests.request, next.timeout, &next.requests.passed) {
                 Some(other) => self.line_up(other, next),
-                None => break Some((next.requests.ticket, next.requests.request)),
+                None => break Some((next.requests.ticket, next.requests.request, next.timeout)),
             }
             unvisited = self.lined.len();
         };

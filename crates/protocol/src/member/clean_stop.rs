@@ -68,7 +68,13 @@ impl Member {
         if self.takes_requests()
             && let Some(request) = self.context.node.token.next_request(me, boot, now)
         {
-            self.coordinator.submit(&mut self.context, &mut self.replicas, Caller::Token, request.into());
+            self.coordinator.submit(
+                &mut self.context,
+                &mut self.replicas,
+                Caller::Token,
+                request.into(),
+                None,
+            );
         }
     }
 

@@ -11,9 +11,9 @@ impl Timing {
         self.quiet / 4
     }
 
-    /// A node is busy if its letters wait this long on average.
+    /// A node is busy if its letters wait this long on average. Shorter waits are too small a part of a call's time.
     pub(crate) fn busy_wait(&self) -> Duration {
-        self.quiet / 40
+        (self.quiet / 40).max(self.round / 5)
     }
 
     pub(crate) fn crowding_lag(&self) -> Duration {
@@ -28,6 +28,11 @@ impl Timing {
     /// No node is believed to lag more.
     pub(crate) fn credible_lag(&self) -> Duration {
         self.straggler
+    }
+
+    /// No more is counted as a usual round.
+    pub(crate) fn credible_round(&self) -> Duration {
+        self.quiet
     }
 
     /// A peer's lag explains nothing once its last letter is this old.

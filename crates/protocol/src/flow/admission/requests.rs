@@ -3,6 +3,8 @@
 //!
 //! Calls that have stalled will not come out soon, and count only against the requests that would join them.
 
+use std::time::Duration;
+
 use tessera_model::Instant;
 
 use crate::context::Context;
@@ -42,6 +44,7 @@ pub(crate) struct Pass {
     has_stalled: bool,
     gates: GateIds,
     began: Instant,
+    allowed: Duration,
     decided_at: Option<Instant>,
     spread_bytes: usize,
     spread_at: Instant,
@@ -74,7 +77,13 @@ impl Admission {
     }
 
     /// Says whether the request may go on. Either way it must `leave`.
-    pub fn admit(&mut self, context: &Context, bytes: usize, request: &Body) -> (Pass, bool) {
+    pub fn admit(
+        &mut self,
+        context: &Context,
+        bytes: usize,
+        request: &Body,
+        timeout: Option<Duration>,
+    ) -> (Pass, bool) {
         let (limits, now) = (&context.limits, context.now());
         let (only_scans, room_bytes) = (request.has_scans() && !request.writes(), limits.request_room(bytes));
         // A burst of scans is inside before any disk's queue shows it, and must leave room for writers.
@@ -97,6 +106,7 @@ impl Admission {
             has_stalled: false,
             gates: self.gates.enter(context, request),
             began: now,
+            allowed: context.timing.allowed_time(timeout),
             decided_at: None,
             spread_bytes: 0,
             spread_at: now,
@@ -146,7 +156,11 @@ impl Admission {
             self.resting.push((now + context.timing.wide_rest(now - pass.spread_at), pass.spread_bytes));
         }
         self.gates.leave(&pass.gates, pass.has_stalled);
-        let took = Took { in_all: now - pass.began, to_decide: pass.decided_at.unwrap_or(now) - pass.began };
+        let took = Took {
+            in_all: now - pass.began,
+            to_decide: pass.decided_at.unwrap_or(now) - pass.began,
+            allowed: pass.allowed,
+        };
         if answered {
             self.gates.note_answer(context, &pass.gates, request, took);
             self.forecast.note_answer(now, took.in_all);
@@ -169,11 +183,11 @@ impl Admission {
     fn steer(&mut self, context: &Context, took: Took) {
         let (timing, usual) = (&context.timing, usual_window(&context.limits));
         let (margin, least) = if context.is_busy() {
-            (Margin::of(took.in_all, timing.target_time()), usual.min(OWN_WINDOW_MIN))
+            (Margin::of(took.in_all, timing.target_time().max(took.allowed)), usual.min(OWN_WINDOW_MIN))
         } else if self.window.size() < usual {
             (Margin::WIDEST, usual)
         } else {
-            (Margin::of(took.in_all, timing.idle_target_time()), usual)
+            (Margin::of(took.in_all, timing.idle_target_time().max(took.allowed)), usual)
         };
         let most = (self.window.under_way() * SPARE_FACTOR).min(context.limits.requests - usual).max(usual);
         self.window.steer(margin, least, most);

@@ -59,7 +59,7 @@ impl PlaceView<'_> {
     /// calls would not make those faster.
     pub fn margin(self, context: &Context, took: Took) -> Option<Margin> {
         let target = match self {
-            Self::Range(_) if self.lags(context) => context.timing.target_time_at_range(),
+            Self::Range(_) if self.lags(context) => context.timing.target_time_at_range().max(took.allowed),
             Self::Exact(_) => context.timing.target_time_at_key(took.to_decide),
             Self::Range(_) | Self::Read(_) | Self::Tally(_) => return None,
         };

@@ -46,7 +46,11 @@ pub(super) fn lateness(
         && !context.is_disturbed_since(work.since)
         && !context.is_quiet(coordinator)
         && !holds_up_others();
-    if is_harmless { Lateness::Excused(timing.tick()) } else { Lateness::Unexplained(age - explained) }
+    if is_harmless {
+        Lateness::Excused(timing.tick().max(timing.round * 4))
+    } else {
+        Lateness::Unexplained(age - explained)
+    }
 }
 
 /// What the coordinator has said of another range. It lapses as any word of lag does, or once that range has spoken for itself.

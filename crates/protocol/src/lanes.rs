@@ -2,15 +2,20 @@
 //!
 //! Most of a busy node's work is that of its replicas on attempts, and no replica needs another for that. So each
 //! belongs to one *lane*, where such input is queued. If enough is queued, the turn *forks*: each lane takes its input in a
-//! branch of the context, in which it can read the node's state and change none of it. Then the branches *join* the context in
-//! the order of the lanes. The result is the same whether the lanes run side by side or one after another.
+//! branch of the context, in which it can read the node's state and change none of it. The coordinator does the same beside them.
+//! Then the branches *join* the context in order. The result is the same whether the lanes run side by side or one after another.
 //!
 //! Between forks there is one context, one coordinator and one set of replicas. Neither the journal nor a letter shows how many
-//! lanes wrote it. `context/branch.rs` forks and joins, and `replica/set/lanes.rs` has the queues. `journal/lanes.md` has the reasons.
+//! lanes wrote it. `context/branch.rs` forks and joins, and `replica/set/lanes.rs` and `member/fork.rs` have the queues.
+//! `journal/lanes.md` has the reasons.
+
+mod inputs;
 
 use std::fmt::Debug;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
+
+pub(crate) use self::inputs::{Input, Letters};
 
 #[derive(Clone, Debug)]
 pub struct Lanes {
@@ -24,8 +29,8 @@ pub trait LaneThreads: Debug + Send + Sync {
     /// From 1 to [`Lanes::MAX`], and always the same.
     fn count(&self) -> usize;
 
-    /// Calls `work` once with the number of each lane, and returns when all have ended.
-    fn run(&self, work: &(dyn Fn(usize) + Sync));
+    /// Calls `beside` on this thread and `work` once with the number of each lane, and returns when all have ended.
+    fn run(&self, beside: &mut dyn FnMut(), work: &(dyn Fn(usize) + Sync));
 }
 
 impl Lanes {
@@ -55,7 +60,8 @@ impl LaneThreads for InOrder {
         self.0
     }
 
-    fn run(&self, work: &(dyn Fn(usize) + Sync)) {
+    fn run(&self, beside: &mut dyn FnMut(), work: &(dyn Fn(usize) + Sync)) {
+        beside();
         (0..self.0).for_each(work);
     }
 }

@@ -48,7 +48,8 @@ impl LaneThreads for Backwards {
         self.0
     }
 
-    fn run(&self, work: &(dyn Fn(usize) + Sync)) {
+    fn run(&self, beside: &mut dyn FnMut(), work: &(dyn Fn(usize) + Sync)) {
         (0..self.0).rev().for_each(work);
+        beside();
     }
 }

@@ -1,6 +1,6 @@
 //! A lane's *branch* of the context: how it forks from the node's, and how it joins that again.
 //!
-//! A branch has its lane's slots, reads what the node had at the fork, and gathers all that it would change.
+//! A branch has its lane's slots, or else the coordinator's clock and timers. It reads what the node had at the fork, and gathers all that it would change.
 
 use std::mem::take;
 use std::sync::Arc;
@@ -89,7 +89,7 @@ impl Context {
         }
     }
 
-    /// Has `work` use the branches, one for each lane, and takes in what it has done.
+    /// Has `work` use the branches, one for each lane and a last one for the coordinator, and takes in what it has done.
     pub fn fork(&mut self, branches: &mut [Self], work: impl FnOnce(&mut [Self])) {
         let (end, record_bytes) = (self.journal.end(), self.memory.totals());
         let journal = Arc::new(take(&mut self.journal));
@@ -102,15 +102,15 @@ impl Context {
                 (self.node.lend(), self.scans.lend(), self.burden.lend());
             branch.journal.branch_from(&journal, lane);
             branch.memory.set_totals(record_bytes);
-            branch.slots.take_table(&mut self.slots, lane);
         }
 
+        self.swap_parts(branches);
         work(branches);
+        self.swap_parts(branches);
 
-        for (lane, branch) in branches.iter_mut().enumerate() {
+        for branch in branches.iter_mut() {
             (branch.node, branch.scans, branch.burden) = (Shared::Absent, Shared::Absent, Shared::Absent);
             branch.journal.leave_trunk();
-            self.slots.take_table(&mut branch.slots, lane);
         }
         self.journal = Arc::into_inner(journal).expect("all lanes have ended");
         self.node.reclaim();
@@ -119,6 +119,17 @@ impl Context {
         for (lane, branch) in branches.iter_mut().enumerate() {
             self.join(branch, lane, end, record_bytes);
         }
+    }
+
+    /// Hands over, or takes back, what only one branch changes.
+    fn swap_parts(&mut self, branches: &mut [Self]) {
+        let (coordinator, lanes) = branches.split_last_mut().expect("the coordinator has a branch");
+        lanes
+            .iter_mut()
+            .enumerate()
+            .for_each(|(lane, branch)| self.slots.swap_table(&mut branch.slots, lane));
+        self.agenda.swap_call_timers(&mut coordinator.agenda);
+        std::mem::swap(&mut self.clock, &mut coordinator.clock);
     }
 
     fn join(&mut self, other: &mut Self, lane: usize, fork: Offset, record_bytes: [usize; 2]) {

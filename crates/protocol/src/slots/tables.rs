@@ -39,8 +39,8 @@ impl Slots {
         Self(std::array::from_fn(|lane| (lane < lanes).then(|| Box::new(Table::new(limits, lane, lanes)))))
     }
 
-    pub fn take_table(&mut self, from: &mut Self, lane: usize) {
-        self.0[lane] = from.0[lane].take();
+    pub fn swap_table(&mut self, other: &mut Self, lane: usize) {
+        std::mem::swap(&mut self.0[lane], &mut other.0[lane]);
     }
 
     pub fn lane_of_load(read: ReadId) -> usize {

@@ -231,6 +231,13 @@ impl<'a> Packed<'a> {
         }
     }
 
+    /// Whether it is a [`Message::Proposer`] or a [`Message::Evaluated`]. A rest begins with the number of its variant.
+    #[inline(always)]
+    pub fn is_reply(self) -> bool {
+        self.proposed().is_some()
+            || self.head[0] == kind::OTHER && matches!(self.whole.get(HEAD_BYTES), Some(2 | 3))
+    }
+
     #[inline(always)]
     pub fn unpack(self) -> Result<Message, Malformed> {
         let (id, at, first) = (self.id(), Timestamp(word(self.head, 3)), Ballot::default());

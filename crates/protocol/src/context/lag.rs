@@ -75,7 +75,10 @@ impl Context {
         let lags = shares.iter().map(|(range, share)| (self.quorum_lag(range), share.id.generation));
         let Some((lag, slowest)) = lags.max().filter(|(lag, _)| !lag.is_zero()) else { return };
         let report = ToShare::Lags(slowest, lag.as_millis().try_into().unwrap_or(u16::MAX));
-        for (range, share) in shares.iter().filter(|(_, share)| share.id.generation != slowest) {
+        let is_concerned = |share: &Share| {
+            share.id.generation != slowest && (!share.route.is_spoke() || share.route.contains(&slowest))
+        };
+        for (range, share) in shares.iter().filter(|(_, share)| is_concerned(share)) {
             range
                 .holders()
                 .iter()

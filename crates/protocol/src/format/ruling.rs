@@ -1,6 +1,7 @@
 //! What each range finds when it evaluates an attempt, and what follows from all that together.
 
 use std::borrow::Cow;
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -83,6 +84,14 @@ impl Part {
         }
     }
 
+    /// What it says of these riders, as if there were no others.
+    pub(crate) fn slice(&self, riders: Range<usize>) -> Self {
+        match self.riders().get(riders).unwrap_or_default() {
+            [only] => Self::Lone(only.clone()),
+            several => Self::Bundle(several.into()),
+        }
+    }
+
     pub(crate) fn answer_bytes(&self) -> usize {
         self.riders().iter().map(RiderPart::answer_bytes).sum()
     }
@@ -102,6 +111,14 @@ impl Ruling {
             Self::Ran(verdict) => Ok(*verdict),
             Self::Barred(bar) => Err(*bar),
             Self::Each(riders) => riders.get(rider).copied().unwrap_or(Err(Bar::Again)),
+        }
+    }
+
+    /// What it says of these riders, as if there were no others.
+    pub(crate) fn slice(&self, riders: Range<usize>) -> Self {
+        match self {
+            Self::Each(_) => Vec::from_iter(riders.map(|rider| self.of(rider))).into(),
+            Self::Ran(_) | Self::Barred(_) => self.clone(),
         }
     }
 }

@@ -84,7 +84,7 @@ impl Member {
     }
 
     pub(super) fn begin_gathered(&mut self) {
-        self.coordinator.group_gathered(&self.context, &self.replicas);
+        self.coordinator.group_gathered(&mut self.context, &self.replicas);
         if !self.replicas.have_lanes() {
             self.coordinator.begin_groups(&mut self.context, Some(&self.replicas));
         }

@@ -24,6 +24,7 @@ impl Member {
         if let Some(recovery) = self.recoveries.get_mut(&attempt) {
             if recovery.proposer.can_go_on(promised) && !recovery.proposer.asks_too_much(context) {
                 recovery.asked_at = now;
+                recovery.proposer.include(context, share);
                 if now >= recovery.repeat_at {
                     recovery.repeat_at = repeat_at;
                     recovery.proposer.repeat(context);
@@ -31,6 +32,12 @@ impl Member {
                 return;
             }
             round = round.max(recovery.proposer.highest_ballot().round);
+            // A spoke does not hear the ballots of the other spokes' replicas, and so has not given them their time.
+            if share.route.is_spoke()
+                && now - recovery.asked_at < context.timing.lost_proposer_patience(round)
+            {
+                return;
+            }
         }
         self.ballots = self.ballots.wrapping_add(1);
         let ballot = Ballot { round: round + 1, node: context.me, boot: context.boot, serial: self.ballots };

@@ -122,9 +122,10 @@ impl World {
                 }
             }
             Fault::Ambush if self.nemesis.ambushes.len() < Nemesis::AMBUSHES_MAX => {
-                let event = Cue::Event(
-                    self.rng.pick(Event::iter().filter(|event| !LanePlan::EVENTS.contains(event)))?,
-                );
+                let is_likely = |event: &Event| *event != Event::Star || self.plan.limits.busy_adds == 1;
+                let event = Cue::Event(self.rng.pick(
+                    Event::iter().filter(|event| !LanePlan::EVENTS.contains(event)).filter(is_likely),
+                )?);
                 let cues = [
                     Cue::Reply,
                     Cue::Reply,

@@ -12,18 +12,18 @@ use tessera_sim::{Fault, Trace, Versions};
 use super::tallies::{add, decision, leave_in_doubt, opened, stored, verdict};
 use super::*;
 
-const DONE: Verdict = Verdict::Committed;
-const DECLINED: Verdict = Verdict::GuardFailed(0);
+pub const DONE: Verdict = Verdict::Committed;
+pub const DECLINED: Verdict = Verdict::GuardFailed(0);
 
 fn bank() -> Script {
     opened(plan(&[&[1, 2, 3], &[5, 6, 7]]))
 }
 
-fn guard(key: &str, test: Test) -> Vec<Guard> {
+pub fn guard(key: &str, test: Test) -> Vec<Guard> {
     vec![Guard { key: Key::new(key), test }]
 }
 
-fn put(key: &str, value: i64) -> Operation {
+pub fn put(key: &str, value: i64) -> Operation {
     Operation::Put(Key::new(key), value.into())
 }
 
@@ -33,13 +33,18 @@ fn add_exactly(cluster: &mut Script, machine: u32, key: &str) -> usize {
 
 type Kind = fn(Key, i64) -> Operation;
 
-fn pay(cluster: &mut Script, machine: u32, kind: Kind, (payer, payee, amount): (&str, &str, i64)) -> usize {
+pub fn pay(
+    cluster: &mut Script,
+    machine: u32,
+    kind: Kind,
+    (payer, payee, amount): (&str, &str, i64),
+) -> usize {
     let adds = vec![kind(Key::new(payer), -amount), kind(Key::new(payee), amount)];
     cluster.write(machine, guard(payer, Test::AtLeast(amount)), adds)
 }
 
 #[track_caller]
-fn outcome(cluster: &mut Script, call: usize) -> Outcome {
+pub fn outcome(cluster: &mut Script, call: usize) -> Outcome {
     match cluster.await_reply(call) {
         Ok(Answer::Ran { outcome, .. }) => outcome,
         reply => panic!("{reply:?}"),

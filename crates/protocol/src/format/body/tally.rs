@@ -38,12 +38,13 @@ impl Tally {
         })
     }
 
-    /// Joins the tally of a later rider. It must be inside its window whichever of the earlier ones commit.
+    /// Joins the tally of a later rider. Each must be inside its window whichever of the others commit, since the riders
+    /// of a star pass one another (S3).
     #[inline]
     fn and(self, later: Self) -> Option<Self> {
         Some(Self {
-            low: self.low.max(later.low.checked_sub(self.debit)?),
-            high: self.high.min(later.high.checked_sub(self.credit)?),
+            low: self.low.checked_sub(later.debit)?.max(later.low.checked_sub(self.debit)?),
+            high: self.high.checked_sub(later.credit)?.min(later.high.checked_sub(self.credit)?),
             debit: self.debit.checked_add(later.debit)?,
             credit: self.credit.checked_add(later.credit)?,
         })

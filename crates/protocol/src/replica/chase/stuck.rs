@@ -10,6 +10,7 @@ use tessera_model::{GenerationId, Key, NodeId, RequestId};
 use super::{Evidence, is_orphan, lacks_certificate};
 use crate::context::Context;
 use crate::format::attempt::ShareId;
+use crate::format::body::Rider;
 use crate::replica::records::{Record, Records};
 use crate::report::{Stuck, Wait};
 
@@ -62,8 +63,19 @@ pub(in crate::replica) fn stuck(
         route.iter().filter_map(|&id| context.map.generation(id)).flat_map(|(_, open)| open.voters());
     let is_silent = |&node: &NodeId| context.takes_part(node) && context.is_quiet(node);
     let silent = union(voters).into_iter().filter(is_silent).collect();
-    let cells = evidence.executor.outlook(context, &work.execution).cells();
-    let claims = record.share().into_iter().flat_map(|share| share.body.claims());
+    // The other riders of a star may have committed, and must not be named as lost with an orphan.
+    let is_named = |&(number, _): &(usize, Rider)| match waits_for {
+        Wait::LostPart => (route.spokes())
+            .all(|(spoke, riders)| !riders.contains(&number) || work.siblings.is_over(context, spoke)),
+        Wait::Applied(_) => !route.is_spoke(),
+        _ => true,
+    };
+    let riders = || record.share().into_iter().flat_map(|it| it.body.riders().enumerate().filter(is_named));
+    let is_used =
+        |cell| riders().any(|(_, it)| it.guards().chain(it.operations()).any(|step| step.cell == Some(cell)));
+    let cells = (0..).zip(evidence.executor.outlook(context, &work.execution).cells());
+    let cells = cells.filter(|&(cell, _)| !route.has_spokes() || is_used(cell)).map(|(_, cell)| cell);
+    let claims = riders().filter_map(|(_, rider)| rider.claim());
     let mut requests = claims.map(|claim| RequestId { home: Key::new(claim.home), uuid: claim.uuid });
     // An operator must mend the keys of an orphan by hand.
     let orphan = record.share().filter(|_| waits_for == Wait::LostPart);
@@ -75,7 +87,7 @@ pub(in crate::replica) fn stuck(
         range: evidence.group.id(),
         keys: cells.take(keys_max).map(|(slot, _)| slot.cell.key().clone()).collect(),
         age: context.now() - work.since,
-        waits_for,
+        waits_for: waits_for.clone(),
         silent,
     })
 }

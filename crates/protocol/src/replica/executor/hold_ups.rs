@@ -36,11 +36,14 @@ impl Executor {
     }
 
     /// A key on which some riders of a bundle that is lined up, but not all, are held up. A refusal costs them all another
-    /// attempt, so an attempt that may be slow counts here only once it is late.
+    /// attempt, so an attempt that may be slow counts here only once it is late. The riders of a star seldom meet one.
     pub(super) fn divisive_key(context: &Context, share: &Share, execution: &Execution) -> Option<Key> {
-        let place = execution.place.filter(|_| share.body.is_bundle())?;
+        // The riders of any other bundle over more ranges all add exactly to one key, and would wait for each other anyway.
+        let are_apart = share.route.len() <= 2 || share.route.has_spokes();
+        let place = execution.place.filter(|_| share.body.is_bundle() && are_apart)?;
         let time = place.at - context.lag_of(context.me);
         let (late, stuck) = (time - context.timing.tally_patience(), time - context.timing.long_queue_wait());
+        let late = if share.route.has_spokes() { place.at } else { late };
         let is_used_by_all = |cell| {
             share
                 .body

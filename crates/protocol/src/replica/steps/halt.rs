@@ -51,7 +51,7 @@ impl Replica {
             if let Some(record) =
                 self.records.unfinished_mut(id).filter(|record| is_orphan(context, id, record))
             {
-                record.work_mut().into_iter().for_each(|work| work.ruling = Some(Ruling::Barred(Bar::Stale)));
+                record.end_as_orphan(context, Ruling::Barred(Bar::Stale));
                 self.executor.wake(id);
             }
         }

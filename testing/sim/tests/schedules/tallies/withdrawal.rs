@@ -35,6 +35,27 @@ fn a_scan_whose_coordinator_has_died_holds_up_no_add() {
     cluster.finish();
 }
 
+/// `Q6-ledger-rows-wait`. The statement covers the account's ledger, and not its balance.
+#[test]
+fn a_statement_behind_a_ledger_row_in_doubt_is_withdrawn_for_the_transfers_behind_it() {
+    let mut cluster = bank(&[&[1, 2, 3], &[5, 6, 7]], 1 << 20);
+    let entry = |key: &str| Operation::Put(Key::new(key), 1.into());
+    let credit = || Operation::QuietAdd(Key::new("k0"), 1);
+    cluster.hold(|parcel| (5..=7).contains(&parcel.from.0));
+    cluster.write(8, vec![], vec![entry("k1/1"), entry("k0/1"), credit()]);
+    cluster.run_for(ms(2));
+    cluster.crash(8);
+    let ledger =
+        Scan { span: Span { start: Key::new("k0/"), end: Key::new("k00") }, limit: 9, reverse: false };
+    let operations = vec![Operation::Scan(ledger)];
+    let read = cluster.submit(1, Request::Transact(Transaction { operations, ..Transaction::default() }));
+    cluster.run_for(ms(2));
+    let passer = cluster.write(2, vec![], vec![entry("k0/2"), credit()]);
+    assert!(cluster.await_wait(passer) < ms(50) && verdict(&mut cluster, passer) == Verdict::Committed);
+    assert_eq!(cluster.await_reply(read), Err(Failure::Overloaded));
+    cluster.finish();
+}
+
 fn statement() -> Operation {
     Operation::Scan(Scan {
         span: Span { start: Key::new("k0"), end: Key::new("k0z") },

@@ -19,7 +19,9 @@ impl Context {
 
     /// A quorum's votes for one of this node's attempts took so long.
     pub fn note_round(&mut self, took: Duration) {
-        self.node.round_gauge.note(took, self.clock.monotonic(), &mut self.timing);
+        self.on_node(move |context| {
+            context.node.round_gauge.note(took, context.clock.monotonic(), &mut context.timing)
+        });
     }
 
     /// What this turn's letters say of the node's lag.

@@ -9,6 +9,7 @@
 //! ARCHIVE                                   the cluster's id, and the length of a period
 //! slices/PERIOD/TO-WRITER-LENGTH-HASH       slices, none of which crosses the end of its period
 //! bases/TO-WRITER-LENGTH-HASH               one part
+//! parked/TO-CHECKSUM                        a file of a node's change log
 //! notes/KIND/NUMBER-HASH                    settings, plans, and how far the archive was pruned
 //! ```
 //!
@@ -22,6 +23,7 @@ mod import;
 mod join;
 mod location;
 mod notes;
+mod parked;
 mod progress;
 mod prune;
 mod read;

@@ -54,6 +54,7 @@ impl Archive {
         self.put_note(NoteKind::Pruned, before.0, &[])?;
         self.delete(superseded.iter().map(|part| &*part.object), &mut pruned)?;
         for period in self.progress().count("pruning period", self.periods(Timestamp(0)..before)?) {
+            self.prune_parked(before, &mut pruned)?;
             let slices = self.slices(self.list_slices(period.start)?, &mut Err)?;
             let unneeded =
                 by_object(&slices).filter(|all| !all.iter().any(|slice| needed.touches(&slice.region)));

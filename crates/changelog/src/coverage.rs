@@ -15,11 +15,13 @@ pub enum Note {
     Mark(Mark),
     /// The span was cleared or replaced by a copy, or some of its writes were left out.
     Break(Span),
+    /// All that was logged of the span so far may be false.
+    Void(Span),
 }
 
 impl Note {
     pub fn span(&self) -> &Span {
-        let (Self::Mark(Mark { span, .. }) | Self::Break(span)) = self;
+        let (Self::Mark(Mark { span, .. }) | Self::Break(span) | Self::Void(span)) = self;
         span
     }
 
@@ -61,13 +63,16 @@ impl Coverage {
                 Note::Mark(mark) if mark.resumed < times.end => {
                     self.open.insert(span.keys(), times.start..times.end.max(mark.resolved))
                 }
-                Note::Mark(_) | Note::Break(_) => {
+                Note::Mark(_) | Note::Break(_) | Note::Void(_) => {
                     self.open.remove(span.keys());
                     self.closed.add(&Region { span, times });
                 }
             }
         }
-        if let Note::Mark(mark) = note {
+        if let Note::Void(span) = note {
+            let all = Region { span: span.clone(), times: Timestamp(0)..Timestamp::MAX };
+            self.closed = self.closed.without(&Regions::from_iter([all]));
+        } else if let Note::Mark(mark) = note {
             for keys in Vec::from_iter(self.open.gaps(&keys)) {
                 self.open.insert(keys, mark.unwritten.max(mark.resumed.next())..mark.resolved);
             }

@@ -5,10 +5,11 @@
 //! head   its length (u32) | its bytes | their checksum (u64)
 //! ```
 
+use std::io;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tessera_model::{Epoch, JournalHash, Position, Timestamp, codec};
+use tessera_model::{Epoch, JournalHash, Position, Span, Timestamp, Version, codec};
 use tessera_protocol::disk::Writes;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -54,11 +55,22 @@ pub struct Body {
 }
 
 impl Frame {
+    /// Leaves out the system range's writes. They are never shipped, and the seals in a map must not be parked.
     pub fn add(&mut self, writes: &Writes) {
-        let times = writes.by_transaction().map(|(version, _)| version.at..version.at.next());
-        self.times = times.chain(self.times.take()).reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
+        let (data, mut has_others) = (Span::data(), false);
+        for (Version { at, .. }, write) in writes.by_transaction() {
+            if *write.cell.key() < *data.end {
+                let times = self.times.get_or_insert(at..at);
+                *times = times.start.min(at)..times.end.max(at.next());
+            } else {
+                has_others = true;
+            }
+        }
         if self.times.is_some() {
-            codec::encode(&mut self.body, writes);
+            codec::encode(
+                &mut self.body,
+                has_others.then(|| writes.within(&data)).as_ref().unwrap_or(writes),
+            );
         }
     }
 
@@ -97,13 +109,38 @@ impl Head {
 }
 
 impl Body {
-    pub fn decode(&self, mut bytes: &[u8]) -> Option<Vec<Writes>> {
-        let mut all = (xxh3_64(bytes) == self.checksum).then(Vec::new)?;
+    pub fn decode(&self, mut bytes: &[u8]) -> io::Result<Vec<Writes>> {
+        if xxh3_64(bytes) != self.checksum {
+            return Err(io::Error::other("a checksum is wrong"));
+        }
+        let mut all = Vec::new();
         while !bytes.is_empty() {
             let writes;
-            (writes, bytes) = postcard::take_from_bytes(bytes).ok()?;
+            (writes, bytes) = postcard::take_from_bytes(bytes).map_err(io::Error::other)?;
             all.push(writes);
         }
-        Some(all)
+        Ok(all)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tessera_model::{Cell, Key};
+
+    use super::*;
+
+    #[test]
+    fn of_a_batch_with_both_only_the_system_ranges_writes_are_left_out() {
+        let (ours, theirs) = (Key::new("k"), Span::system().start);
+        for keys in [[&ours, &theirs], [&theirs, &ours]] {
+            let writes = |keys: &[&Key]| {
+                Writes::of(Version::default(), keys.iter().map(|&key| (Cell::Value(key.clone()), None)))
+            };
+            let mut frame = Frame::default();
+            frame.add(&writes(&keys));
+            let (head, body) =
+                frame.seal(0, Stamp { archive: Epoch(1), position: Position(1), hash: None }, 0);
+            assert!(head.body.unwrap().decode(&body).unwrap() == [writes(&[&ours])]);
+        }
     }
 }

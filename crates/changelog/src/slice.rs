@@ -8,6 +8,7 @@
 mod tests;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use tessera_model::{Key, Timestamp, Version};
 use tessera_protocol::backup::Region;
@@ -47,6 +48,15 @@ impl Slicer {
             .map(|region| Slice { region, writes: spare.next().unwrap_or_default() })
             .collect();
         Self { slices, end, first_left_out: Timestamp::MAX, passed: BTreeMap::new() }
+    }
+
+    /// Whether it does without the next writes, which have these times. Hours of them may lie before a write that was stuck.
+    pub fn skips(&mut self, times: &Range<Timestamp>) -> bool {
+        let is_later = times.start >= self.end;
+        if is_later {
+            self.first_left_out = self.first_left_out.min(times.start);
+        }
+        is_later && self.passed.values().flatten().all(|late| late.line.is_none())
     }
 
     /// Takes the writes that were logged just before all that it has had.

@@ -48,7 +48,7 @@ fn ship(log: &Changelog<impl Files>) -> Vec<(u64, u64)> {
     let mut order =
         Order { archive: Epoch(1), tick: Duration::from_nanos(4), archived, left_to_others, bytes: 200 };
     loop {
-        let shipment = log.slices(&order, Duration::from_nanos(16));
+        let shipment = log.slices(&order, Duration::from_nanos(16), |_, _| Ok::<_, ()>(vec![])).unwrap();
         for slice in &shipment.slices {
             let times = slice.region.times.start.0..slice.region.times.end.0;
             assert_eq!(times.start / 16, (times.end - 1) / 16, "a slice lies within one period");

@@ -151,6 +151,15 @@ impl Backup {
     }
 }
 
+/// For a node that a removed one may have deceived. What it has logged of the ranges that it still holds goes as their quarantine does.
+pub(crate) fn void_former_ranges(context: &mut Context) {
+    let mut former = Vec::from_iter(context.map.archive().map(|_| Span::data()));
+    for range in held(context) {
+        former = former.iter().flat_map(|span| span.without(&range.span)).collect();
+    }
+    former.into_iter().for_each(|span| context.journal.void_log(span));
+}
+
 /// The node's ranges that have clients' keys.
 fn held(context: &Context) -> Vec<std::sync::Arc<tessera_map::Range>> {
     context.map.held_by(context.me).filter(|range| !range.is_system()).cloned().collect()

@@ -76,7 +76,7 @@ impl Disk {
     fn edit(&mut self, edit: &StoreEdit) {
         match edit {
             StoreEdit::Write(writes) => self.store.write(writes),
-            StoreEdit::Expire(..) | StoreEdit::Resolved(..) | StoreEdit::EndLog => {}
+            StoreEdit::Expire(..) | StoreEdit::Resolved(..) | StoreEdit::Void(_) | StoreEdit::EndLog => {}
             StoreEdit::Clear(_) | StoreEdit::Install(..) | StoreEdit::Verify(..) | StoreEdit::Keep(_) => {
                 unreachable!("{NO_MOVES}")
             }

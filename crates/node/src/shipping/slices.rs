@@ -1,10 +1,13 @@
 //! Carries out the protocol's orders, each with one object, and has the small ones joined later.
 
 use std::sync::mpsc::{Receiver, SyncSender};
+use std::time::Duration;
 
+use parking_lot::RwLockReadGuard;
 use tessera_archive::{Archive, Joiner, Receipt, WriteView};
 use tessera_model::{Span, Timestamp};
 use tessera_protocol::backup::{Ending, Order, Region};
+use tessera_store::{Changelog, Parked, Shipment};
 
 use super::access::PERIOD_TICKS;
 use super::settings::SettingsNote;
@@ -47,11 +50,14 @@ impl<'a> Shipper<'a> {
         let (link, archive) = (self.link, self.open());
         let period = archive.as_ref().map_or(order.tick * PERIOD_TICKS, |archive| archive.period());
         // Even without an archive, since this also trims what other holders have shipped.
-        let Some(shipment) = link.with_log(|log| log.slices(order, period)) else {
-            return Ok((vec![], Ending::Failed));
+        let Some(shipment) = read_slices(link, archive.as_ref().ok().copied(), order, period)? else {
+            return archive.map(|_| (vec![], Ending::Failed));
         };
         let (archive, end) = (archive?, if shipment.has_more { Ending::More } else { Ending::Done });
         let regions: Vec<_> = shipment.slices.iter().map(|slice| slice.region.clone()).collect();
+        if let Err(error) = park(link, archive) {
+            tracing::debug!(%error, "the change log's oldest file stays on the disk");
+        }
         if regions.is_empty() {
             return Ok((regions, end));
         }
@@ -75,6 +81,34 @@ impl<'a> Shipper<'a> {
         _ = self.receipts.try_send(object.receipt());
         Ok((regions, end))
     }
+}
+
+/// `None` once the life has ended, or if they need what is parked in an archive that could not be opened.
+fn read_slices(
+    link: &Link,
+    archive: Option<&Archive>,
+    order: &Order,
+    period: Duration,
+) -> tessera_archive::Result<Option<Shipment>> {
+    let mut guard = link.log.read();
+    let Some(log) = guard.clone() else { return Ok(None) };
+    let shipment = log.slices(order, period, |Parked { end, checksum }, place| {
+        let archive = archive.ok_or(None)?;
+        // The life must be free to end meanwhile.
+        let read = RwLockReadGuard::unlocked(&mut guard, || archive.read_parked((end, checksum), place));
+        guard.as_ref().ok_or(None).and(read.map_err(Some))
+    });
+    shipment.map(Some).or_else(|error| error.map_or(Ok(None), Err))
+}
+
+/// Parks one file of the log if it should be, and deletes those that are no longer needed. What it leaves is pruned.
+fn park(link: &Link, archive: &Archive) -> tessera_archive::Result<()> {
+    if let Some((name, bytes)) = link.with_log(Changelog::next_to_park).flatten() {
+        archive.park((name.end, name.checksum), &bytes)?;
+        link.with_log(|log| log.note_parked(name));
+    }
+    let unparked = link.with_log(Changelog::take_unparked).filter(|names| !names.is_empty());
+    unparked.map_or(Ok(()), |names| archive.unpark(names.iter().map(|name| (name.end, name.checksum))))
 }
 
 pub(super) fn join(link: &Link, receipts: Receiver<Receipt>) {

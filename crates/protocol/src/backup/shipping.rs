@@ -44,6 +44,9 @@ impl Shipping {
         if self.has_order || self.failed_at.is_some_and(|at| now - at < tick.max(context.timing.fence)) {
             return;
         }
+        if context.journal.is_voiding_the_log() {
+            return;
+        }
         let (ranges, mut left_to_others) = (held(context), Regions::default());
         self.shippers.retain(|&range, _| replicas.find(range).is_some());
         for range in &ranges {
@@ -51,7 +54,9 @@ impl Shipping {
             if latest.is_none() {
                 self.shippers.entry(range.id).or_insert((context.me, now));
             }
-            if !self.ships(context, replicas, range) {
+            if replicas.get(range.id).doubts_its_log() {
+                left_to_others.add(&Region { span: range.span.clone(), times: Timestamp(0)..Timestamp::MAX });
+            } else if !self.ships(context, replicas, range) {
                 let times = latest.unwrap_or_default().end..Timestamp::MAX;
                 left_to_others.add(&Region { span: range.span.clone(), times });
             }

@@ -128,7 +128,7 @@ impl Writes {
         self.0.len() + OVERHEAD_BYTES
     }
 
-    pub(crate) fn within(&self, span: &Span) -> Self {
+    pub fn within(&self, span: &Span) -> Self {
         let (mut inside, mut last) = (Self::with_capacity(self.0.len()), None);
         for (version, write) in self.by_transaction().filter(|(_, write)| span.contains(write.cell.key())) {
             if last.replace(version) != Some(version) {

@@ -1,6 +1,7 @@
 //! A cluster that ships to an archive, and the commands that read it.
 
 mod bank;
+mod parking;
 mod place;
 mod refusals;
 mod restoring;

@@ -35,6 +35,16 @@ impl Script {
         self.world.process(MachineId(machine)).node.set_first_copies(vec![]);
     }
 
+    /// From now on a node that has missed one of the removals so far ships nothing, as the archive's note of the settings has it.
+    pub fn archive_removals(&mut self) {
+        self.world.archive.removals = self.map().removals();
+    }
+
+    /// How many files are parked, and how often any was read.
+    pub fn parked(&self) -> (usize, u64) {
+        (self.world.archive.parked.len(), self.world.archive.fetches)
+    }
+
     /// No slice can be stored for so long.
     pub fn take_archive_away(&mut self, length: Duration) {
         self.world.archive.away_until = self.world.now + length;

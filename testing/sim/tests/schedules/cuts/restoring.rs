@@ -1,5 +1,7 @@
 //! Clusters that begin with a cut (C7).
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
 use tessera_map::{Change, Restored};
 use tessera_model::{Answer, Cell, ClusterId, Failure, Request, Row, Timestamp};
 
@@ -53,12 +55,12 @@ fn founders_that_have_loaded_nothing_take_a_copy_and_give_none() {
 
 /// `C7-founds-unloaded`.
 #[test]
-#[should_panic(expected = "refused a map that names it")]
 fn a_node_that_lacks_its_rows_does_not_found_the_cluster() {
     let cut = cut_with_clocks_ahead(0);
     let mut cluster = restore(&cut, &[1, 2, 3]);
     cluster.drop_first_copies(1);
-    cluster.run_for(ms(100));
+    let breach = catch_unwind(AssertUnwindSafe(|| cluster.run_for(ms(100)))).unwrap_err();
+    assert!(breach.downcast::<String>().unwrap().contains("refused a map that names it"));
 }
 
 /// `C7-votes-by-the-clock`. Every version would otherwise fall, and a guard on an old one could hold again.

@@ -1,0 +1,45 @@
+//! Files of nodes' change logs that wait here until their writes can be shipped. No reader of the archive looks at them.
+
+use std::ops::Range;
+
+use tessera_model::Timestamp;
+
+use crate::archive::LABEL;
+use crate::format::name;
+use crate::{Archive, Error, Pruned, Result};
+
+const FOLDER: &str = "parked";
+
+/// `end` is above the times of all its writes.
+fn name_of((end, checksum): (Timestamp, u64)) -> String {
+    format!("{FOLDER}/{}-{checksum:016x}", name::number(end.0))
+}
+
+impl Archive {
+    pub fn park(&self, name: (Timestamp, u64), bytes: &[u8]) -> Result<()> {
+        self.store(&name_of(name), bytes, bytes.len() as u64).map(drop)
+    }
+
+    /// Gives no bytes if they are lost, and fails if they may only be out of reach.
+    pub fn read_parked(&self, name: (Timestamp, u64), place: Range<u64>) -> Result<Vec<u8>> {
+        match self.wait(self.bucket.get_range(&name_of(name), place)) {
+            Err(Error::Missing { .. } | Error::Damaged { .. }) if self.wait(self.bucket.has(LABEL))? => {
+                Ok(vec![])
+            }
+            read => read.map(Vec::from),
+        }
+    }
+
+    pub fn unpark(&self, names: impl Iterator<Item = (Timestamp, u64)>) -> Result<()> {
+        self.wait(self.bucket.delete(names.map(name_of).collect()))
+    }
+
+    /// Deletes what nodes have left, of times that can be restored.
+    pub(crate) fn prune_parked(&self, before: Timestamp, pruned: &mut Pruned) -> Result<()> {
+        let mut listed = self.wait(self.bucket.list(FOLDER, "0"))?;
+        listed.retain(|object| object.name < name_of((before, 0)));
+        pruned.objects += listed.len() as u64;
+        pruned.bytes += listed.iter().map(|object| object.bytes).sum::<u64>();
+        self.wait(self.bucket.delete(listed.into_iter().map(|object| object.name).collect()))
+    }
+}

@@ -1,0 +1,39 @@
+//! A range without a majority holds back the whole log of its last holder.
+
+use tessera_client::{Client, Transaction};
+
+use super::*;
+
+#[test]
+fn a_log_that_is_held_back_is_parked_in_the_bucket_without_the_map_and_leaves_no_gap() {
+    let place = Place::bucket();
+    let dev = Dev::start_with("--nodes 5 --zones 1 --ranges 2 -- --disk-quota 256MiB", &place.variables());
+    for (range, wanted) in dev.ranges().iter().zip([["n1", "n2", "n3"], ["n1", "n4", "n5"]]) {
+        let holders = strings(&range["replicas"]);
+        let leavers = holders.iter().filter(|node| !wanted.contains(node));
+        for (from, to) in leavers.zip(wanted.iter().filter(|node| !holders.contains(node))) {
+            dev.run(&format!("range move {} --from {from} --to {to}", range["id"])).succeeds();
+        }
+    }
+    dev.run(&format!("backup start --to {} --tick 200ms", place.url)).succeeds();
+    ["n4", "n5"].into_iter().for_each(|node| dev.signal(node, Signal::STOP));
+    dev.run("range split acct/1-only-in-the-map").succeeds();
+
+    let (runtime, mut count) = (tokio::runtime::Runtime::new().unwrap(), 0);
+    let client = runtime.block_on(Client::connect([dev.address()])).unwrap();
+    let parked = || files_under(&place.path().join("parked"));
+    eventually("files are parked", || {
+        let write = Transaction::new().put("a", vec![b'x'; 900_000]).add("a-count", 1);
+        count += u64::from(runtime.block_on(client.transact(write)).unwrap().is_committed());
+        (parked().len() >= 4).then_some(())
+    });
+    for file in parked() {
+        assert!(!String::from_utf8_lossy(&fs::read(file).unwrap()).contains("only-in-the-map"));
+    }
+
+    ["n4", "n5"].into_iter().for_each(|node| dev.signal(node, Signal::CONT));
+    let at = time(&dev.json("backup now")["at"]);
+    eventually("they are deleted", || parked().is_empty().then_some(()));
+    assert!(place.window().contains(&at));
+    assert_eq!(place.export(at)["a-count"].0, count.to_string());
+}

@@ -1,9 +1,10 @@
-//! A range without a majority holds back the whole log of its last holder.
+//! Change logs that cannot be trimmed, on small disks.
 
 use tessera_client::{Client, Transaction};
 
 use super::*;
 
+/// A range without a majority holds back the whole log of its last holder.
 #[test]
 fn a_log_that_is_held_back_is_parked_in_the_bucket_without_the_map_and_leaves_no_gap() {
     let place = Place::bucket();
@@ -36,4 +37,22 @@ fn a_log_that_is_held_back_is_parked_in_the_bucket_without_the_map_and_leaves_no
     eventually("they are deleted", || parked().is_empty().then_some(()));
     assert!(place.window().contains(&at));
     assert_eq!(place.export(at)["a-count"].0, count.to_string());
+}
+
+#[test]
+fn an_archive_that_stays_away_fills_no_disk() {
+    const QUOTA_BYTES: usize = 128 << 20;
+    let (mut place, dev) =
+        (Place::folder(), Dev::start(&format!("--nodes 3 -- --small --disk-quota {QUOTA_BYTES}")));
+    dev.run(&format!("backup start --to {} --tick 200ms", place.url)).succeeds();
+    place.go_away();
+    let (runtime, value) = (tokio::runtime::Runtime::new().unwrap(), vec![b'x'; 200_000]);
+    let client = runtime.block_on(Client::connect([dev.address()])).unwrap();
+    for _ in 0..QUOTA_BYTES * 3 / 2 / value.len() {
+        runtime.block_on(client.put("a", &value)).unwrap();
+        assert!(tessera_store::bytes_under(dev.text("n1", "data_dir").as_ref()) < QUOTA_BYTES as u64);
+    }
+    place.come_back();
+    assert_eq!(place.export(time(&dev.json("backup now")["at"]))["a"].0.len(), value.len());
+    assert_ne!(place.run("backup verify").code, Some(0), "there is a gap");
 }

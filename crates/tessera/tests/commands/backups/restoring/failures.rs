@@ -1,6 +1,7 @@
 //! Restores that are interrupted, or cannot go on. None founds a cluster, and each can be run again.
 
 use std::fs;
+use std::net::TcpListener;
 use std::path::PathBuf;
 
 use rustix::process::{Signal, kill_process};
@@ -52,17 +53,51 @@ fn a_damaged_part_is_named_and_only_what_is_missing_or_unsound_is_loaded_after_a
     founders.spawn("check", &place).wait().succeeds();
 }
 
+/// The third node's requests go to a port that never answers.
+fn with_one_that_hangs(place: &Place) -> (Founders, TcpListener) {
+    let (mut founders, mute) = (Founders::start(3, place), TcpListener::bind("127.0.0.1:0").unwrap());
+    let endpoint = format!("http://{}", mute.local_addr().unwrap());
+    founders.kill(2);
+    founders.start_again(2, &[place.variables(), vec![("AWS_ENDPOINT_URL", &endpoint)]].concat());
+    (founders, mute)
+}
+
+fn shows(command: &Process, words: &str) {
+    eventually(words, || command.stderr().contains(words).then_some(()))
+}
+
+#[test]
+fn a_restore_plans_anew_when_the_archives_cluster_has_joined_its_objects() {
+    let place = Place::bucket();
+    let dev = Dev::start_with("--nodes 3 --ranges 1", &place.variables());
+    dev.run(&format!("backup start --to {} --tick 10ms", place.url)).succeeds();
+    // The archive keeps the short period of its first tick.
+    dev.run(&format!("backup start --to {} --tick 200ms", place.url)).succeeds();
+    let (mut founders, _mute) = with_one_that_hangs(&place);
+    for line in ["put a 1", "backup now", "put b 2", "backup now", "put c 3", "backup now"] {
+        dev.run(line).succeeds();
+    }
+    let mut command = founders.begin_restore(&place, "--timeout 2m");
+    shows(&command, "waiting for m2\n");
+    founders.kill(2);
+    let plans = || files_under(&place.path().join("notes/plan"));
+    let plan = String::from_utf8_lossy(&fs::read(&plans()[0]).unwrap()).into_owned();
+    eventually("a planned object is gone", || {
+        let kept = files_under(&place.path().join("slices"));
+        let count = |file: &PathBuf| plan.matches(file.file_name().unwrap().to_str().unwrap()).count();
+        (kept.iter().map(count).sum::<usize>() < plan.matches("slices/").count()).then_some(())
+    });
+    founders.start_again(2, &place.variables());
+    command.wait().succeeds();
+    assert!(plans().len() > 1);
+    assert_same(&rows_of(&founders.address(2)), &rows_of(&dev.address()), 0);
+}
+
 #[test]
 fn a_restore_outlasts_its_command_and_a_node_that_hangs_on_the_archive() {
     let place = Place::bucket();
     let rows = import(&place, 2000, 100);
-    let mute = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let endpoint = format!("http://{}", mute.local_addr().unwrap());
-    let mut founders = Founders::start(3, &place);
-    founders.kill(2);
-    founders.start_again(2, &[place.variables(), vec![("AWS_ENDPOINT_URL", &endpoint)]].concat());
-    let shows =
-        |command: &Process, words| eventually(words, || command.stderr().contains(words).then_some(()));
+    let (mut founders, _mute) = with_one_that_hangs(&place);
 
     let mut command = founders.begin_restore(&place, "");
     shows(&command, "waiting for m2\n");

@@ -17,7 +17,7 @@ use crate::agreement;
 use crate::context::Context;
 use crate::format::attempt::Share;
 
-/// A delegate and its seconder.
+/// A delegate and its seconder. A coordinator that has a forecast (W4) needs no seconder, and names itself twice.
 pub type Pair = [NodeId; 2];
 
 /// The delegates that one deals with. That of an attempt's first range has all the others, and they have only it.
@@ -48,4 +48,9 @@ pub(crate) fn choose(electorate: &Electorate, coordinator: NodeId, candidates: S
 /// Those who are chosen if all is well. Only they are sent notices of the attempt at once.
 pub(crate) fn usual_pair(electorate: &Electorate, coordinator: NodeId) -> Option<Pair> {
     choose(electorate, coordinator, electorate.replicas())
+}
+
+/// Whether nobody has held back a notice that this pair needs.
+pub(crate) fn is_usual(electorate: &Electorate, coordinator: NodeId, pair: Pair) -> bool {
+    pair == [coordinator; 2] || usual_pair(electorate, coordinator) == Some(pair)
 }

@@ -67,6 +67,10 @@ impl Witnesses {
         electorate.quorum(has_witnessed)
     }
 
+    pub fn include(&self, node: NodeId) -> bool {
+        self.0.iter().any(|(witness, _)| *witness == node)
+    }
+
     pub fn discount(&mut self, node: NodeId) {
         self.0.retain(|(witness, _)| *witness != node);
     }

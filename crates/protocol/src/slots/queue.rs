@@ -52,6 +52,10 @@ impl Queue {
         self.writers
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &Waiter> {
+        self.waiters.iter()
+    }
+
     pub fn first(&self) -> Option<&Waiter> {
         self.waiters.first()
     }

@@ -434,12 +434,12 @@ fn the_first_packet_of_a_stranger_is_no_gap_but_its_second_is() {
 
 /// Two shares, two votes, the decision to the seconder, and its part.
 #[test]
-fn a_write_within_one_range_has_two_parts_after_six_packets() {
+fn a_write_within_one_range_has_two_parts_after_four_packets() {
     let mut cluster = two_ranges();
     let packets = watch(&mut cluster, |_, message| !matches!(message, Message::Probe(_) | Message::Echo(_)));
     cluster.commit(1, &["k0"]);
     cluster.run_for(AT_ONCE);
-    assert_eq!(packets.get(), 6);
+    assert_eq!(packets.get(), 4);
     cluster.finish();
 }
 

@@ -124,7 +124,8 @@ fn full_lines_drop_the_oldest_of_the_longest() {
 
 /// The first range's replicas are 100 ms behind, and get 1,000 writes a second to different keys.
 fn with_a_lagging_range(lagging: &[u32], coordinator: u32) -> (Script, Vec<usize>) {
-    let mut cluster = two_ranges(Limits::default(), ms(60_000));
+    // With forecasts, a replica's own clients are answered twice as fast, and their line is gone before it is looked at.
+    let mut cluster = two_ranges(Limits { forecast_queue: 0, ..Limits::default() }, ms(60_000));
     for &machine in lagging {
         cluster.delay(machine, ms(100));
         cluster.report_wait(machine, ms(100));

@@ -208,7 +208,7 @@ fn cluster(out: &mut Exposition, map: &Map, report: &Report) {
         [
             ("quiet", flagged(|member| member.health == Health::Quiet)),
             ("down", flagged(|member| member.health == Health::Down)),
-            ("filling", flagged(|member| member.filling)),
+            ("filling", flagged(|member| member.room.filling)),
         ],
     );
     out.gauge(

@@ -2,6 +2,7 @@
 //!
 //! Every node hears of every epoch, so a figure is written down only when it has changed a lot.
 
+use std::num::NonZeroU32;
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
@@ -49,12 +50,14 @@ impl Autopilot {
         usage.bytes < self.range_max.bytes / 8 && usage.load <= self.range_max.load / 8
     }
 
-    /// Whether a reading is far enough from the map's to be worth an epoch.
-    pub fn is_news(&self, known: Gauge, read: Gauge) -> bool {
+    /// Whether a reading is far enough from the map's to be worth an epoch. `capacity` is the least among the range's
+    /// replicas, since many small loads can fill a small node.
+    pub fn is_news(&self, known: Gauge, read: Gauge, capacity: Option<NonZeroU32>) -> bool {
         let (old, new, max) = (known.usage, read.usage, self.range_max);
+        let finest = capacity.map_or(u64::MAX, |capacity| u64::from(capacity.get() / 1000));
         Gauge { usage: new, ..known } != read
             || old.bytes.abs_diff(new.bytes) > (old.bytes / 16).max(max.bytes / 1024)
-            || old.load.abs_diff(new.load) > (old.load.max(new.load) / 4).max(max.load / 100)
+            || old.load.abs_diff(new.load) > (old.load.max(new.load) / 4).max(finest.min(max.load / 100))
     }
 }
 
@@ -99,6 +102,44 @@ pub enum Indivisible {
     Bytes,
     /// It falls on keys that are used together, or on keys that only grow.
     Load,
+}
+
+/// What a node has reported of its machine.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedRoom", into = "EncodedRoom")]
+pub struct Room {
+    /// Its disk is nearly full, so the cluster gives it no more ranges.
+    pub filling: bool,
+    /// The load that would keep its protocol thread busy all the time. Since version 8.
+    pub capacity: Option<NonZeroU32>,
+}
+
+/// The first two variants have the bytes of the `bool` that version 7 reads in this place.
+#[derive(Serialize, Deserialize)]
+enum EncodedRoom {
+    Roomy,
+    Filling,
+    V8(bool, NonZeroU32),
+}
+
+impl From<EncodedRoom> for Room {
+    fn from(encoded: EncodedRoom) -> Self {
+        match encoded {
+            EncodedRoom::Roomy => Self { filling: false, capacity: None },
+            EncodedRoom::Filling => Self { filling: true, capacity: None },
+            EncodedRoom::V8(filling, capacity) => Self { filling, capacity: Some(capacity) },
+        }
+    }
+}
+
+impl From<Room> for EncodedRoom {
+    fn from(Room { filling, capacity }: Room) -> Self {
+        match capacity {
+            Some(capacity) => Self::V8(filling, capacity),
+            None if filling => Self::Filling,
+            None => Self::Roomy,
+        }
+    }
 }
 
 /// A guess, which steers moves and never decides an answer.

@@ -7,6 +7,7 @@ mod majority;
 mod members;
 mod ranges;
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -106,6 +107,8 @@ pub enum Change {
     },
     /// Begins or ends the shipping of all writes to an archive. Since version 8.
     Archive(Option<Destination>),
+    /// The member has measured its [capacity](crate::Room::capacity). Since version 8.
+    Capacity(NodeId, NonZeroU32),
 }
 
 /// The cluster as a candidate found it. An application that was delayed no longer matches, so it
@@ -236,7 +239,8 @@ impl Draft {
             Change::Gauge(current, gauge) => self.gauge(current, gauge),
             Change::Divide(current, ref key) => self.divide(current, key),
             Change::Health(node, health) => self.set_health(node, health),
-            Change::Filling(node, filling) => self.set_filling(node, filling),
+            Change::Filling(node, filling) => self.set_room(node, |room| room.filling = filling),
+            Change::Capacity(node, capacity) => self.set_room(node, |room| room.capacity = Some(capacity)),
             Change::Readdress { node, ref peer_address, ref client_address } => {
                 self.readdress(node, peer_address, client_address)
             }

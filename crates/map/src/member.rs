@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tessera_model::{BootId, Epoch, NodeId};
 
-use super::Health;
+use super::{Health, Room};
 
 /// `HOST:PORT`.
 pub type Address = Arc<str>;
@@ -49,8 +49,9 @@ pub struct Member {
     pub token: u64,
     pub standing: Standing,
     pub health: Health,
-    /// Its disk is nearly full, so the cluster gives it no more ranges.
-    pub filling: bool,
+    /// It is the `bool` of version 7, widened.
+    #[serde(rename = "filling")]
+    pub room: Room,
     /// Only a lost member has one.
     pub reprieve: Option<Reprieve>,
 }
@@ -76,7 +77,7 @@ pub struct Heir {
 
 impl Member {
     pub(super) fn new(id: NodeId, Candidate { profile, token }: Candidate, standing: Standing) -> Self {
-        Self { id, profile, token, standing, health: Health::Up, filling: false, reprieve: None }
+        Self { id, profile, token, standing, health: Health::Up, room: Room::default(), reprieve: None }
     }
 }
 

@@ -10,13 +10,15 @@
 //! among nodes, and `repair` and `welcome` decide which replicas should move at all.
 //!
 //! The autopilot's repairs are part of [`plan`]. Its optional moves come from [`steer`], by way of
-//! `balance` and `tidy`, and it makes neither kind during an `outage`.
+//! `hot`, `balance` and `tidy`, and heed `precedent`. It makes neither kind during an `outage`.
 
 mod account;
 mod balance;
 mod founding;
+mod hot;
 mod ledger;
 mod outage;
+mod precedent;
 mod repair;
 mod target;
 mod tidy;
@@ -26,7 +28,7 @@ mod zones;
 use std::cell::LazyCell;
 use std::sync::Arc;
 
-use tessera_model::{GenerationId, NodeId, RangeId};
+use tessera_model::{Epoch, GenerationId, NodeId, RangeId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::balance::Strain;
@@ -101,9 +103,11 @@ pub fn plan(map: &Map, is_down: &dyn Fn(NodeId) -> bool) -> Vec<Change> {
 
 /// What the autopilot would like to do, for when [`plan`] has nothing. It looks at a sample of the
 /// nodes and replica sets, and at another for each `seed`. It evens out only those [`strains`] that have lasted.
-pub fn steer(map: &Map, seed: u64, has_lasted: &dyn Fn(Strain) -> bool) -> Vec<Change> {
+/// It does not undo the moves that began after the epoch `recent_after`.
+pub fn steer(map: &Map, seed: u64, has_lasted: &dyn Fn(Strain) -> bool, recent_after: Epoch) -> Vec<Change> {
     let autopilot = map.settings().autopilot;
     let mut ledger = Ledger::open(map, &|_| false).with_seed(seed);
+    ledger.recent_after = recent_after;
     let welcoming = ledger.accounts.iter().any(|account| account.is_joining() && account.takes_ranges());
     if welcoming || outage(map).is_some() {
         return vec![];

@@ -4,6 +4,7 @@
 //! is added to a transaction's path. It speaks up only when the map has become wrong, or the range
 //! should be split.
 
+mod capacity;
 mod cut;
 
 use std::collections::BTreeMap;
@@ -12,6 +13,7 @@ use std::time::Duration;
 use tessera_map::{Change, Gauge, Health, Indivisible, Map, Range, Usage};
 use tessera_model::{AttemptId, Instant, Key, NodeId, RangeId, Span};
 
+pub(crate) use self::capacity::CapacityMeter;
 use self::cut::Sample;
 use crate::context::Context;
 use crate::disk::{Headroom, ReadWork, Size, Survey};
@@ -24,6 +26,8 @@ const SMOOTHING_PERIODS: u32 = 12;
 /// A node is filling up when less than the first share of its disk is free, until the second is.
 const FREE_PERCENT: (u8, u8) = (10, 15);
 const EXTENTS_SAMPLED: usize = 128;
+/// More than a half, so that a rate between two whole numbers keeps to one of them.
+const ROUNDING_MAX: f64 = 0.9;
 
 #[derive(Default)]
 pub(crate) struct Surveyor {
@@ -37,6 +41,8 @@ struct Reading {
     applied: u64,
     at: Instant,
     gauge: Gauge,
+    /// The gauge's load before it is rounded. A node can be kept busy by many ranges that each have next to none.
+    rate: f64,
     small_and_cold_since: Option<Instant>,
     /// Kept only while the range is over a limit, with the newest attempt that there was at the time.
     sample: (Sample, AttemptId),
@@ -47,7 +53,7 @@ impl Surveyor {
     pub fn begin(&mut self, context: &mut Context, replicas: &Replicas) {
         let (map, now) = (context.map.clone(), context.now());
         let autopilot = map.settings().autopilot;
-        let wanted = autopilot.is_on() || map.member(context.me).is_some_and(|me| me.filling);
+        let wanted = autopilot.is_on() || map.member(context.me).is_some_and(|me| me.room.filling);
         let mine = || map.held_by(context.me).filter(|range| surveyor(&map, range) == Some(context.me));
         let is_new = |range: &Range| {
             let unread = self.readings.get(&range.id).is_none_or(|reading| reading.span != range.span);
@@ -70,6 +76,7 @@ impl Surveyor {
                     applied,
                     at: now,
                     gauge: map.gauge(range.id),
+                    rate: map.gauge(range.id).usage.load as f64,
                     small_and_cold_since: None,
                     sample: Default::default(),
                 },
@@ -87,7 +94,7 @@ impl Surveyor {
         self.awaits_store = false;
         let (map, now) = (&context.map, context.now());
         let autopilot = map.settings().autopilot;
-        let was_filling = map.member(context.me).is_some_and(|me| me.filling);
+        let was_filling = map.member(context.me).is_some_and(|me| me.room.filling);
         let needed = if was_filling { FREE_PERCENT.1 } else { FREE_PERCENT.0 };
         let filling =
             autopilot.is_on() && (survey.free_percent < needed || context.node.headroom < Headroom::Ample);
@@ -109,7 +116,9 @@ impl Surveyor {
             let cut = reading.choose_cut(context, replicas.get(id), size, autopilot.range_max);
 
             let (current, gauge) = (range.current[0].id, reading.gauge);
-            changes.extend(autopilot.is_news(known, gauge).then_some(Change::Gauge(current, gauge)));
+            let capacity = range.replicas().iter().filter_map(|&node| map.member(node)?.room.capacity).min();
+            changes
+                .extend(autopilot.is_news(known, gauge, capacity).then_some(Change::Gauge(current, gauge)));
             changes.extend(cut.filter(|_| autopilot.split).map(|key| Change::Divide(current, key)));
         }
         changes
@@ -123,10 +132,12 @@ impl Reading {
         if now - self.at < period * PERIODS {
             return self;
         }
-        let past_micros =
-            if self.gauge.guessed { 0 } else { (period * SMOOTHING_PERIODS).as_micros() as u64 };
-        let millionths = self.gauge.usage.load * past_micros + (applied - self.applied) * 1_000_000;
-        self.gauge.usage.load = millionths / (past_micros + (now - self.at).as_micros() as u64).max(1);
+        let past = if self.gauge.guessed { Duration::ZERO } else { period * SMOOTHING_PERIODS };
+        let count = self.rate * past.as_secs_f64() + (applied - self.applied) as f64;
+        self.rate = count / (past + (now - self.at)).max(Duration::from_micros(1)).as_secs_f64();
+        if (self.rate - self.gauge.usage.load as f64).abs() > ROUNDING_MAX {
+            self.gauge.usage.load = self.rate.round() as u64;
+        }
         self.gauge.guessed = false;
         Self { applied, at: now, ..self }
     }

@@ -7,12 +7,11 @@ use tessera_model::Instant;
 use tessera_protocol::disk::{BulkWork, Completion, JournalWork, ReadWork, StoreEdit, StoreWork};
 use tessera_protocol::{Block, Output};
 
-use crate::store::Store;
+use crate::store::{RANGE_BYTES, Store};
 
 const ACCESS_TIME: Duration = Duration::from_micros(1);
 const SCAN_TIME: Duration = Duration::from_micros(50);
-const NO_MOVES: &str =
-    "the rig moves no range and drops no backlog, so nothing is measured, copied or cleared";
+const UNEXPECTED: &str = "the rig has no restarts, no wrong rows and no archive";
 
 pub struct Disk {
     pub store: Store,
@@ -58,7 +57,7 @@ impl Disk {
                     let block = self.backlog.get(block.0 as usize).cloned();
                     complete(now + SCAN_TIME, Completion::Recalled(read, block));
                 }
-                _ => unreachable!("{NO_MOVES}"),
+                work => self.store.stage(work).into_iter().for_each(|done| complete(now + SCAN_TIME, done)),
             }
         }
     }
@@ -77,9 +76,9 @@ impl Disk {
         match edit {
             StoreEdit::Write(writes) => self.store.write(writes),
             StoreEdit::Expire(..) | StoreEdit::Resolved(..) | StoreEdit::Void(_) | StoreEdit::EndLog => {}
-            StoreEdit::Clear(_) | StoreEdit::Install(..) | StoreEdit::Verify(..) | StoreEdit::Keep(_) => {
-                unreachable!("{NO_MOVES}")
-            }
+            StoreEdit::Clear(span) => self.store.clear(span),
+            StoreEdit::Install(copy, span) => self.store.install(*copy, span),
+            StoreEdit::Verify(..) | StoreEdit::Keep(_) => unreachable!("{UNEXPECTED}"),
         }
     }
 
@@ -89,7 +88,10 @@ impl Disk {
         match work {
             ReadWork::Load(cells) => Completion::Loaded(load(cells)),
             ReadWork::LoadFirst(cells) => Completion::LoadedFirst(load(cells), Vec::new()),
-            _ => unreachable!("{NO_MOVES}"),
+            ReadWork::Chunk { copy, span, .. } => self.store.chunk(copy, &span),
+            ReadWork::Measure(span) => Completion::Measured { span, bytes: RANGE_BYTES },
+            ReadWork::Survey { spans, .. } => Store::survey(spans),
+            ReadWork::Cells { .. } => unreachable!("{UNEXPECTED}"),
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Which machine is where, and which ranges it holds. Nothing moves during a run.
+//! Which machine is where, and which ranges it holds. Clients go by the newest map that any node has.
 
 use std::collections::HashSet;
 
@@ -56,6 +56,10 @@ impl Layout {
         let pairs =
             replicas.iter().flat_map(|set| set.iter().flat_map(|&a| set.iter().map(move |&b| (a, b))));
         Self { accounts, neighbours: pairs.collect(), replicas }
+    }
+
+    pub fn under(&self, map: &Map) -> Self {
+        Self::new(map, self.replicas.len() as u16)
     }
 
     /// In the order in which clients prefer them, which spreads the coordinators over the zones.

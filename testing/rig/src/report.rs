@@ -22,6 +22,10 @@ pub struct Report {
     pub letters_per_second_max: f64,
     pub busy_percent_max: f64,
     pub records_max: usize,
+    pub busy_percent_median: f64,
+    pub moves_in_warm_up: usize,
+    /// Those that began after it.
+    pub moves: usize,
     /// Of the attempts of the whole run.
     pub fast_path_percent: f64,
     pub audit_failure: Option<String>,
@@ -71,6 +75,9 @@ impl Report {
             |amount: fn(&Usage) -> f64| cluster.usage.iter().map(amount).fold(0.0, f64::max) / seconds;
         let total = |event| cluster.reports().map(|report| report.counters.get(event)).sum::<u64>() as f64;
         let (fast, slow) = (total(Event::FastPath), total(Event::SlowPath));
+        let mut busy = Vec::from_iter(cluster.usage.iter().map(|usage| usage.busy));
+        busy.sort();
+        let moves_in_warm_up = cluster.moves.partition_point(|&began| began < measured.start);
         Self {
             totals: waits(measured_calls, settings.late),
             timeline: settings
@@ -88,6 +95,9 @@ impl Report {
             letters_per_second_max: max_per_second(|usage| usage.letters as f64),
             busy_percent_max: 100.0 * max_per_second(|usage| usage.busy.as_secs_f64()),
             records_max,
+            busy_percent_median: 100.0 * busy[busy.len() / 2].as_secs_f64() / seconds,
+            moves_in_warm_up,
+            moves: cluster.moves.len() - moves_in_warm_up,
             fast_path_percent: 100.0 * fast / (fast + slow),
             audit_failure: None,
         }
@@ -147,6 +157,8 @@ impl fmt::Display for Report {
             "the most on one node: {:.0} letters a second, {:.0}% busy, {} records",
             self.letters_per_second_max, self.busy_percent_max, self.records_max
         )?;
+        writeln!(f, "the median node: {:.0}% busy", self.busy_percent_median)?;
+        writeln!(f, "moves: {} in the warm-up, {} after it", self.moves_in_warm_up, self.moves)?;
         writeln!(f, "fast path: {:.1}%", self.fast_path_percent)?;
         match &self.audit_failure {
             None => write!(f, "audit: clean"),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tessera_model::{Epoch, GenerationId, Key, NodeId, RangeId};
 
 use super::{Draft, Refusal};
-use crate::{Edit, Gauge, Health, Labels, Member, Range, Standing, Usage};
+use crate::{ClusterVersion, Edit, Gauge, Health, Labels, Member, Range, Room, Standing, Usage};
 
 impl Draft {
     pub(super) fn gauge(&mut self, current: GenerationId, gauge: Gauge) -> Result<(), Refusal> {
@@ -56,12 +56,14 @@ impl Draft {
         Ok(())
     }
 
-    pub(super) fn set_filling(&mut self, node: NodeId, filling: bool) -> Result<(), Refusal> {
+    pub(super) fn set_room(&mut self, node: NodeId, set: impl FnOnce(&mut Room)) -> Result<(), Refusal> {
         let member = self.member(node)?;
-        if member.filling == filling {
+        let mut room = member.room;
+        set(&mut room);
+        if room == member.room || room.capacity.is_some() && self.map.version() < ClusterVersion::V8 {
             return Err(Refusal::Outdated);
         }
-        self.edit(Edit::PutMember(Arc::new(Member { filling, ..(*member).clone() })));
+        self.edit(Edit::PutMember(Arc::new(Member { room, ..(*member).clone() })));
         Ok(())
     }
 

@@ -5,8 +5,13 @@ use std::collections::BTreeSet;
 
 use tessera_model::NodeId;
 
-use super::zones::{Share, Zone};
+use super::zones::{Share, Zone, Zones};
 use crate::{Member, Standing, Usage};
+
+/// No machine's share is less than this part of the fastest's. It may be busy with what no move would take away.
+const SPEEDS_MAX: u32 = 8;
+/// A node's share of the load is at least what keeps it this busy, since less is not worth uneven disks.
+const EASY_BUSYNESS: f64 = 0.4;
 
 pub(super) struct Account<'a> {
     pub member: &'a Member,
@@ -21,6 +26,12 @@ pub(super) struct Account<'a> {
     /// What those ranges take, and what its fair share would.
     pub usage: Usage,
     pub fair: Usage,
+    /// Either every node has one, or none has reported any.
+    pub capacity: Option<u32>,
+    /// Even with its share of the load it would have time to spare.
+    pub is_at_ease: bool,
+    /// A range is leaving it for its load.
+    pub is_shedding: bool,
     /// Moves that have it as their newcomer.
     pub arriving: usize,
     /// Copies of which it may be the source.
@@ -50,16 +61,40 @@ impl Account<'_> {
     }
 
     pub fn takes_ranges(&self) -> bool {
-        self.up && self.stays() && !self.member.filling
+        self.up && self.stays() && !self.member.room.filling
     }
 
     pub fn is_joining(&self) -> bool {
         self.member.standing == Standing::Joining
     }
 
+    /// How busy that load would keep it. Without capacities this only compares nodes.
+    pub fn busyness(&self, load: u64) -> f64 {
+        load as f64 / f64::from(self.capacity.unwrap_or(1))
+    }
+
     /// How far it is above its share.
     pub fn surplus(&self) -> isize {
         self.load as isize - self.share.least as isize
+    }
+}
+
+/// Shares the load out by the nodes' capacities, if any has reported one. One that has not has had little to do.
+pub(super) fn share_by_capacity(accounts: &mut [Account], zones: &Zones, load: u64, replicas: usize) {
+    let reported = |account: &Account| account.member.room.capacity.map(u32::from);
+    let Some(fastest) = accounts.iter().filter(|account| account.stays()).filter_map(reported).max() else {
+        return;
+    };
+    let capacity = |account: &Account| reported(account).unwrap_or(fastest);
+    let weight = |account: &Account| capacity(account).max(fastest / SPEEDS_MAX);
+    let mut weights = vec![0; zones.count()];
+    accounts.iter().filter(|one| one.stays()).for_each(|one| weights[one.zone] += weight(one) as usize);
+    let rates = zones.rates(load as usize, replicas, &weights);
+    for account in accounts {
+        let busyness = rates[account.zone].0 as f64 / rates[account.zone].1 as f64;
+        let (share, capacity) = (busyness * f64::from(weight(account)), capacity(account));
+        (account.capacity, account.is_at_ease) = (Some(capacity), busyness < EASY_BUSYNESS);
+        account.fair.load = share.max(EASY_BUSYNESS * f64::from(capacity)).ceil() as u64;
     }
 }
 
@@ -79,11 +114,13 @@ impl Measure {
         }
     }
 
-    /// As a part of the node's share. A joining node is filled right up to that.
+    /// As a part of the node's share. A joining node is filled right up to that, and a busy one relieved right down to it.
     pub fn band(self, account: &Account) -> f64 {
         match self {
             Self::Bytes if account.is_joining() => 0.0,
             Self::Bytes => 0.05,
+            Self::Load if account.capacity.is_some() && account.is_shedding => 0.0,
+            Self::Load if account.capacity.is_some() => 0.1,
             Self::Load => 0.2,
         }
     }
@@ -94,6 +131,11 @@ impl Measure {
             Self::Bytes => self.of(range_max) / 16.0,
             Self::Load => self.of(range_max) / 4.0,
         }
+    }
+
+    /// Whether it goes by the time that the node's thread works, and not only by counts.
+    pub fn is_timed(self, account: &Account) -> bool {
+        self == Self::Load && account.capacity.is_some()
     }
 
     pub fn surplus(self, account: &Account) -> f64 {

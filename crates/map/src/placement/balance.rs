@@ -10,6 +10,9 @@
 //! in which it weighs most: a busy one for load, and a cold one for bytes. Then neither measure undoes the
 //! other's moves, and no large range is copied for a little load. And a strain is evened out only once it
 //! has lasted, unless it is too large to be an error of the gauges.
+//!
+//! Once nodes have reported their capacities, a strain in load means a thread that is short of time. It then outweighs
+//! any in bytes, and all but cold ranges move for it. Other moves stop well short of causing one.
 
 use std::cmp::Reverse;
 
@@ -17,7 +20,7 @@ use tessera_model::{NodeId, RangeId};
 
 use super::account::{Account, Measure};
 use super::ledger::{Ledger, Prospect};
-use crate::{Range, Reason, Usage, replace};
+use crate::{Gauge, Range, Reason, Usage, replace};
 
 /// Strained nodes that one plan looks at, in each measure.
 const NODES_PER_PLAN: usize = 8;
@@ -25,6 +28,16 @@ const NODES_PER_PLAN: usize = 8;
 const PARTNERS: usize = 4;
 /// The gap between two nodes must be this many times what moves.
 const MARGIN: f64 = 1.5;
+/// A thread that is 1% too busy is as bad as a disk that has 10% too much.
+const TIMED_WEIGHT: f64 = 100.0;
+/// A busy thread gives up ranges that are up to this many times as large a part of its bytes as of its load.
+const COOLNESS_MAX: f64 = 8.0;
+/// A less busy thread can wait until its strain is sure to be no noise.
+const URGENT_BUSYNESS: f64 = 0.6;
+/// Two threads whose shares of time differ by less, as a part of the mean, may well be equally busy.
+const TIMING_NOISE: f64 = 0.15;
+/// A node that has lately been relieved is filled only to this far below its share of the load.
+const RELIEF: f64 = 0.1;
 
 /// Whether a move overshoots a share, how many strangers it brings together, whether it adds a replica set, and
 /// what it does to the strain and to the squared distances from the shares. Lower is better.
@@ -32,28 +45,68 @@ type Rank = (bool, usize, bool, f64, f64);
 
 /// A node that is outside its band in one measure.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Strain(NodeId, Measure);
+pub struct Strain {
+    node: NodeId,
+    measure: Measure,
+    is_urgent: bool,
+}
+
+impl Strain {
+    /// The node has found its thread so busy that requests wait for it.
+    pub fn is_urgent(self) -> bool {
+        self.is_urgent
+    }
+}
 
 impl<'a> Ledger<'a> {
     pub fn strains(&self) -> Vec<Strain> {
         let accounts = self.accounts.iter().filter(|account| account.up && account.stays());
-        let all = accounts.flat_map(|account| Measure::ALL.map(|measure| Strain(account.id(), measure)));
-        all.filter(|&Strain(node, measure)| self.strain_in(measure, &self[node], self[node].usage) > 0.0)
-            .collect()
+        let all = accounts.flat_map(|account| Measure::ALL.map(|measure| (account, measure)));
+        all.filter(|&(account, measure)| {
+            self.strain_in(measure, account, account.usage, measure.band(account)) > 0.0
+        })
+        .map(|(account, measure)| Strain {
+            node: account.id(),
+            measure,
+            is_urgent: measure.is_timed(account) && account.busyness(account.usage.load) > URGENT_BUSYNESS,
+        })
+        .collect()
     }
 
     pub fn balance(&mut self, has_lasted: &dyn Fn(Strain) -> bool) {
         for measure in Measure::ALL {
-            let is_real = |strain: &Strain| has_lasted(*strain) || self.is_gross(&self[strain.0]);
-            let strains = self.strains().into_iter().filter(|strain| strain.1 == measure).filter(is_real);
-            let mut nodes: Vec<_> = strains.map(|Strain(node, _)| node).collect();
+            let is_real = |strain: &Strain| {
+                has_lasted(*strain)
+                    || !measure.is_timed(&self[strain.node]) && self.is_gross(&self[strain.node])
+            };
+            let strains =
+                self.strains().into_iter().filter(|strain| strain.measure == measure).filter(is_real);
+            let mut nodes: Vec<_> = strains.map(|strain| strain.node).collect();
             nodes.sort_by_cached_key(|&node| self.lot(RangeId(0), node));
-            for node in nodes.into_iter().take(NODES_PER_PLAN) {
-                if let Some(prospect) = self.trade(&self[node], measure) {
-                    self.start(prospect);
-                }
+            nodes.truncate(NODES_PER_PLAN);
+            if let Some(prospect) = (measure == Measure::Load).then(|| self.part_hot_ranges(&nodes)).flatten()
+            {
+                self.start(prospect);
+            }
+            // A busy thread uses all its slots at once.
+            while !nodes.is_empty() {
+                nodes.retain(|&node| {
+                    let prospect = self.trade(&self[node], measure).filter(|_| !self.is_full());
+                    prospect.into_iter().for_each(|prospect| self.start(prospect));
+                    prospect.is_some() && measure.is_timed(&self[node]) && measure.surplus(&self[node]) > 0.0
+                });
             }
         }
+    }
+
+    /// With so many more bytes, it would have twice its share.
+    pub fn is_overfull(&self, account: &Account, bytes: u64) -> bool {
+        Measure::Bytes.surplus(account) + bytes as f64 >= self.scale(Measure::Bytes, account)
+    }
+
+    /// A dormant range is left to merges, which would only bring it back.
+    pub fn may_move(&self, gauge: Gauge) -> bool {
+        !(gauge.guessed || gauge.dormant && self.map.settings().autopilot.merge && self.has_ranges_to_spare())
     }
 
     /// The node holds nothing, or twice its share of bytes. Waiting would only leave more to copy.
@@ -80,7 +133,8 @@ impl<'a> Ledger<'a> {
             .filter(|other| if side > 0.0 { self.has_room(other) } else { self.can_send(other) })
             .collect();
         opposite.sort_by_cached_key(|other| {
-            (Reverse(measure.surplus(other).abs() as u64), self.lot(RangeId(0), other.id()))
+            let is_busy = side > 0.0 && Measure::Load.is_timed(other) && self.takes_no_load(other);
+            (is_busy, Reverse(measure.surplus(other).abs() as u64), self.lot(RangeId(0), other.id()))
         });
         let in_zone = opposite.iter().filter(|other| other.zone == account.zone);
         let peers = self.peers(account.id());
@@ -100,11 +154,17 @@ impl<'a> Ledger<'a> {
     ) -> Option<(Rank, Prospect<'a>)> {
         let (from, to, gauge) = (&self[donor], &self[taker], self.map.gauge(range.id));
         let weight = measure.of(gauge.usage);
-        let gap = measure.surplus(from) - measure.surplus(to);
-        // A dormant range is left to merges, which would only bring it back.
-        let spoken_for = gauge.dormant && self.map.settings().autopilot.merge && self.has_ranges_to_spare();
-        let suits = !spoken_for && !gauge.guessed && self.weighs_most_in(measure, gauge.usage, from);
-        if weight == 0.0 || gap <= weight * MARGIN || !(suits || to.is_joining()) {
+        let speed_up = if measure.is_timed(from) { from.busyness(1) / to.busyness(1) } else { 1.0 };
+        let gap = measure.surplus(from) * speed_up - measure.surplus(to);
+        let noise = if measure.is_timed(to) { TIMING_NOISE * self.scale(measure, to) } else { 0.0 };
+        let suits = self.may_move(gauge) && self.weighs_most_in(measure, gauge.usage, from);
+        let is_hot = Measure::Load.is_timed(from) && !from.is_at_ease && self.is_hot(gauge);
+        if is_hot && !to.is_joining()
+            || measure.is_timed(to) && (self.is_hot(gauge) || self.is_overfull(to, gauge.usage.bytes))
+        {
+            return None;
+        }
+        if weight == 0.0 || gap <= weight * MARGIN + noise || !(suits || to.is_joining()) {
             return None;
         }
         let reason = match measure {
@@ -131,6 +191,9 @@ impl<'a> Ledger<'a> {
         to: NodeId,
         reason: Reason,
     ) -> Option<Prospect<'a>> {
+        if self.would_undo(range, from, to, reason) {
+            return None;
+        }
         let (replicas, from, to) = (range.replicas(), Some(from), Some(to));
         let crowding = |set| self.crowding(set, self.shape(range));
         let allowed = (!range.is_system() || reason == Reason::Zones)
@@ -147,33 +210,57 @@ impl<'a> Ledger<'a> {
         account.takes_ranges() && self.can_receive(account)
     }
 
+    /// A move that is not for load has no credit for the thread that it relieves, whose strain may not have lasted.
     pub fn change_in_strain(&self, prospect: &Prospect) -> f64 {
         let moved = self.map.gauge(prospect.range.id).usage;
-        let change = |node: NodeId, usage| {
-            let strain = |usage| Measure::ALL.map(|measure| self.strain_in(measure, &self[node], usage));
-            strain(usage).iter().sum::<f64>() - strain(self[node].usage).iter().sum::<f64>()
+        let change = |node: NodeId, measure: Measure| {
+            let (account, takes) = (&self[node], prospect.to == Some(node));
+            let band = match (measure.is_timed(account) && prospect.reason != Reason::Load, takes) {
+                (false, _) => measure.band(account),
+                (true, true) => self.ceiling(account),
+                (true, false) => return 0.0,
+            };
+            let usage = if takes { account.usage + moved } else { account.usage - moved };
+            self.strain_in(measure, account, usage, band)
+                - self.strain_in(measure, account, account.usage, band)
         };
-        prospect.from.map_or(0.0, |from| change(from, self[from].usage - moved))
-            + prospect.to.map_or(0.0, |to| change(to, self[to].usage + moved))
+        let nodes = prospect.from.into_iter().chain(prospect.to);
+        nodes.flat_map(|node| Measure::ALL.map(|measure| change(node, measure))).sum()
     }
 
-    fn strain_in(&self, measure: Measure, account: &Account, usage: Usage) -> f64 {
+    /// The band of a node's load, for a move to it that has another purpose.
+    fn ceiling(&self, account: &Account) -> f64 {
+        if self.was_relieved(account) { -RELIEF } else { 0.0 }
+    }
+
+    fn takes_no_load(&self, account: &Account) -> bool {
+        account.is_at_ease && self.was_relieved(account)
+            || self.strain_in(Measure::Load, account, account.usage, self.ceiling(account)) > 0.0
+    }
+
+    fn strain_in(&self, measure: Measure, account: &Account, usage: Usage, band: f64) -> f64 {
         let deviation = (measure.of(usage) - measure.of(account.fair)) / self.scale(measure, account);
         let excess = match measure {
             Measure::Bytes => deviation.abs(),
             // An idle node harms nobody, and beside one hot key all the others are idle.
             Measure::Load => deviation,
         };
-        (excess - measure.band(account)).max(0.0).powi(2)
+        (excess - band).max(0.0).powi(2) * if measure.is_timed(account) { TIMED_WEIGHT } else { 1.0 }
     }
 
     /// Whether the range is a larger part of the node's share in this measure than in the other.
     fn weighs_most_in(&self, measure: Measure, usage: Usage, account: &Account) -> bool {
         let part = |measure: Measure| measure.of(usage) / self.scale(measure, account);
-        Measure::ALL.into_iter().all(|other| part(measure) >= part(other))
+        let bias = if measure.is_timed(account) { COOLNESS_MAX } else { 1.0 };
+        Measure::ALL.into_iter().all(|other| part(measure) * bias >= part(other))
     }
 
-    fn scale(&self, measure: Measure, account: &Account) -> f64 {
-        measure.of(account.fair).max(measure.floor(self.map.settings().autopilot.range_max))
+    pub fn scale(&self, measure: Measure, account: &Account) -> f64 {
+        let floor = if measure.is_timed(account) {
+            1.0
+        } else {
+            measure.floor(self.map.settings().autopilot.range_max)
+        };
+        measure.of(account.fair).max(floor)
     }
 }

@@ -6,9 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Index;
 
 use foldhash::HashMap;
-use tessera_model::{NodeId, RangeId};
+use tessera_model::{Epoch, NodeId, RangeId};
 
-use super::account::{Account, Measure, Succession};
+use super::account::{Account, Measure, Succession, share_by_capacity};
 use super::zones::{Share, Zone, Zones};
 use super::{Obstacle, lot, outage, system_replicas};
 use crate::{Change, Health, Map, Member, Nodes, Range, Reason, Standing, Step, Usage, majority, replace};
@@ -55,6 +55,9 @@ pub(super) struct Ledger<'a> {
     pub staying: usize,
     /// Nodes are filled by bytes, and not by the number of their ranges.
     pub weighs: bool,
+    /// The moves that began later are recent.
+    pub recent_after: Epoch,
+    pub relieved: OnceCell<BTreeSet<NodeId>>,
     moves_per_node: usize,
     seed: u64,
     /// How many ranges this plan has added to each replica set.
@@ -88,6 +91,9 @@ impl<'a> Ledger<'a> {
                 share: Share::default(),
                 usage: map.usage(member.id),
                 fair: Usage::default(),
+                capacity: None,
+                is_at_ease: false,
+                is_shedding: false,
                 arriving: 0,
                 sending: 0,
                 succession: if lost && !down { Succession::Awaited } else { Succession::Anyone },
@@ -104,6 +110,7 @@ impl<'a> Ledger<'a> {
             account.fair =
                 Usage { bytes: bytes[account.zone].least as u64, load: loads[account.zone].least as u64 };
         }
+        share_by_capacity(&mut accounts, &zones, total.load, replicas);
         let staying = accounts.iter().filter(|account| account.stays()).count();
         let slack = if staying > SMALL_CLUSTER { ranges * replicas / staying / SLACK_DIVISOR } else { 0 };
 
@@ -124,6 +131,8 @@ impl<'a> Ledger<'a> {
             weighs: autopilot.balance
                 && (total.bytes * replicas as u64) as f64
                     > Measure::Bytes.floor(autopilot.range_max) * staying as f64,
+            recent_after: map.epoch(),
+            relieved: OnceCell::new(),
             moves_per_node: map.settings().moves_per_node,
             seed: map.epoch().0,
             set_changes: BTreeMap::new(),
@@ -133,6 +142,9 @@ impl<'a> Ledger<'a> {
         ledger.find_successors();
         for range in map.moving() {
             let newcomer = range.movement.as_ref().filter(|movement| !movement.turned_back);
+            if let Some(from) = newcomer.filter(|one| one.reason == Reason::Load).and_then(|one| one.from) {
+                ledger.account(from).is_shedding = true;
+            }
             // A move that waits for a majority must not keep other ranges from being repaired.
             if let Some(newcomer) = newcomer.and_then(|movement| movement.to)
                 && ledger.has_majority(range.replicas())
@@ -205,15 +217,17 @@ impl<'a> Ledger<'a> {
         })
     }
 
-    /// How far the node is above its share, in ranges of the mean size.
+    /// How far the node is above its share, in mean ranges. One that holds little because it is busy is full all the same.
     pub fn fullness(&self, account: &Account) -> isize {
         let census = self.map.census();
-        match self.weighs {
-            true => {
-                (Measure::Bytes.surplus(account) / census.total.bytes as f64 * census.data_ranges() as f64)
-                    as isize
-            }
-            false => account.surplus(),
+        let in_ranges = |measure: Measure| {
+            (measure.surplus(account) / measure.of(census.total) * census.data_ranges() as f64) as isize
+        };
+        let held = if self.weighs { in_ranges(Measure::Bytes) } else { account.surplus() };
+        if account.capacity.is_some() && !account.is_at_ease {
+            held.max(in_ranges(Measure::Load))
+        } else {
+            held
         }
     }
 
@@ -266,6 +280,7 @@ impl<'a> Ledger<'a> {
         if let Some(from) = from {
             let owner =
                 if let Succession::Successor(successor) = self[from].succession { successor } else { from };
+            self.account(from).is_shedding |= reason == Reason::Load;
             self.account(owner).load -= load;
             self.account(owner).usage = self[owner].usage - usage;
         }

@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use tessera_model::NodeId;
 
 use super::Obstacle;
-use super::account::Account;
+use super::account::{Account, Measure};
 use super::ledger::Ledger;
 use crate::{Range, Reason, replace};
 
@@ -38,6 +38,13 @@ impl Ledger<'_> {
             return Err(Obstacle::TurnedBack);
         }
 
+        // A drain can also wait for a node that has time for the range.
+        let has_time =
+            |account: &&Account| account.capacity.is_none() || Measure::Load.surplus(account) < 0.0;
+        if reason == Reason::Drain && self.map.gauge(range.id).usage.load > 0 && targets.iter().any(has_time)
+        {
+            targets.retain(has_time);
+        }
         // What a drain gives to others while a joining node is busy would only have to move again.
         let worth_a_wait = |account: &Account| reason == Reason::Drain && account.is_joining();
         let first = targets[0];

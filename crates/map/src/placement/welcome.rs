@@ -37,7 +37,7 @@ impl<'a> Ledger<'a> {
                     return false;
                 }
                 let next = match self.donation(&self[node]) {
-                    _ if self[node].member.filling => Next::Nothing,
+                    _ if self[node].member.room.filling => Next::Nothing,
                     Next::Nothing => {
                         self.decrowding(&self[node], crowded.get_or_insert_with(|| self.crowded()))
                     }
@@ -55,7 +55,8 @@ impl<'a> Ledger<'a> {
 
     fn expects_more(&self, taker: &Account) -> bool {
         let leavers_hold_ranges = || self.accounts.iter().any(|account| !account.stays() && account.load > 0);
-        taker.arriving > 0 || (self.fullness(taker) < 0 && !taker.member.filling && leavers_hold_ranges())
+        taker.arriving > 0
+            || (self.fullness(taker) < 0 && !taker.member.room.filling && leavers_hold_ranges())
     }
 
     /// A replica from a node that has more than its share.

@@ -45,24 +45,29 @@ impl<'a> Zones<'a> {
         (1..replicas).find(enough).unwrap_or(replicas)
     }
 
-    /// The share of a node in each zone. What large zones may not take is divided among the rest.
+    /// The share of a node in each zone.
     pub fn shares(&self, ranges: usize, replicas: usize) -> Vec<Share> {
+        let share =
+            |(slots, nodes): (usize, usize)| Share { least: slots / nodes, most: slots.div_ceil(nodes) };
+        self.rates(ranges, replicas, &self.sizes).into_iter().map(share).collect()
+    }
+
+    /// What each zone takes for a unit of its weight, as a fraction. What heavy zones may not take is divided among the rest.
+    pub fn rates(&self, whole: usize, replicas: usize, weights: &[usize]) -> Vec<(usize, usize)> {
         let limit = self.limit(replicas);
-        let mut largest_first: Vec<Zone> = (0..self.count()).filter(|&zone| self.sizes[zone] > 0).collect();
-        largest_first.sort_by_key(|&zone| Reverse(self.sizes[zone]));
-        let (mut slots, mut nodes) = (ranges * replicas, self.nodes());
-        let divide = |slots: usize, nodes| Share { least: slots / nodes, most: slots.div_ceil(nodes) };
-        let mut shares = vec![Share::default(); self.count()];
-        for zone in largest_first {
-            let size = self.sizes[zone];
-            let room = ranges * limit.min(size);
-            if room * nodes <= slots * size {
-                shares[zone] = divide(room, size);
-                (slots, nodes) = (slots - room, nodes - size);
+        let mut heaviest_first: Vec<Zone> = (0..self.count()).filter(|&zone| weights[zone] > 0).collect();
+        heaviest_first.sort_by_key(|&zone| Reverse(weights[zone] * limit / limit.min(self.sizes[zone])));
+        let (mut slots, mut rest) = (whole * replicas, weights.iter().sum::<usize>());
+        let mut rates = vec![(0, 1); self.count()];
+        for zone in heaviest_first {
+            let (weight, room) = (weights[zone], whole * limit.min(self.sizes[zone]));
+            if room as u128 * rest as u128 <= slots as u128 * weight as u128 {
+                rates[zone] = (room, weight);
+                (slots, rest) = (slots - room, rest - weight);
             } else {
-                shares[zone] = divide(slots, nodes);
+                rates[zone] = (slots, rest);
             }
         }
-        shares
+        rates
     }
 }

@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 
 use tessera_map::placement::{Outage, outage, steer};
 use tessera_map::{Autopilot, Change, Gauge, Health, Map, Range, Reason, SettingsChange, Usage};
-use tessera_model::{NodeId, RangeId};
+use tessera_model::{Epoch, NodeId, RangeId};
 
 use crate::cluster::Cluster;
 
-const MEGABYTE: u64 = 1 << 20;
+pub const MEGABYTE: u64 = 1 << 20;
+const NONE_RECENT: Epoch = Epoch(u64::MAX);
 
-fn piloted(nodes: u32, ranges: usize) -> Cluster {
+pub fn piloted(nodes: u32, ranges: usize) -> Cluster {
     let mut cluster = Cluster::found(nodes, 3, ranges, 3);
     cluster.configure(Autopilot::ON);
     cluster
@@ -40,7 +41,7 @@ impl Cluster {
         }));
     }
 
-    fn gauge(&mut self, mut read: impl FnMut(&Range, Gauge) -> Gauge) {
+    pub fn gauge(&mut self, mut read: impl FnMut(&Range, Gauge) -> Gauge) {
         let change =
             |range: &Range| Change::Gauge(range.current[0].id, read(range, self.map.gauge(range.id)));
         self.offer(&Vec::from_iter(data(&self.map).map(change)));
@@ -60,11 +61,16 @@ impl Cluster {
     }
 
     /// Runs until the autopilot rests, and gives the bytes that it copied, by reason.
-    fn fly(&mut self) -> BTreeMap<String, u64> {
+    pub fn fly(&mut self) -> BTreeMap<String, u64> {
+        self.fly_minding(NONE_RECENT)
+    }
+
+    pub fn fly_minding(&mut self, recent_after: Epoch) -> BTreeMap<String, u64> {
         let (mut copied, mut rested) = (BTreeMap::new(), 0);
         for _ in 0..20_000 {
             let changes = Some(self.plan()).filter(|plan| !plan.is_empty());
-            let changes = changes.unwrap_or_else(|| steer(&self.map, self.rng.u64(..), &|_| true));
+            let changes =
+                changes.unwrap_or_else(|| steer(&self.map, self.rng.u64(..), &|_| true, recent_after));
             for change in &changes {
                 if let Change::Move { range, reason, .. } = change {
                     *copied.entry(reason.to_string()).or_default() += self.map.gauge(*range).usage.bytes;
@@ -84,7 +90,7 @@ impl Cluster {
     }
 
     /// How far the node that is furthest from the mean is, as a part of the mean.
-    fn unevenness(&self, measure: fn(Usage) -> u64) -> f64 {
+    pub fn unevenness(&self, measure: fn(Usage) -> u64) -> f64 {
         let figures: Vec<_> =
             self.staying().iter().map(|&node| measure(self.map.usage(node)) as f64).collect();
         let mean = figures.iter().sum::<f64>() / figures.len() as f64;
@@ -152,17 +158,17 @@ fn with_one_node_at(megabytes: u64, load: u64) -> Cluster {
 #[test]
 fn a_strain_is_evened_out_only_once_it_has_lasted_unless_it_is_gross() {
     for cluster in [with_one_node_at(700, 500), with_one_node_at(500, 5000)] {
-        assert_eq!(steer(&cluster.map, 1, &|_| false), []);
-        assert_ne!(steer(&cluster.map, 1, &|_| true), []);
+        assert_eq!(steer(&cluster.map, 1, &|_| false, NONE_RECENT), []);
+        assert_ne!(steer(&cluster.map, 1, &|_| true, NONE_RECENT), []);
     }
-    assert_ne!(steer(&with_one_node_at(5000, 500).map, 1, &|_| false), []);
+    assert_ne!(steer(&with_one_node_at(5000, 500).map, 1, &|_| false, NONE_RECENT), []);
 }
 
 #[test]
 fn a_range_whose_gauge_is_a_guess_stays_where_it_is() {
     let mut cluster = with_one_node_at(500, 5000);
     cluster.gauge(|_, gauge| Gauge { guessed: true, ..gauge });
-    assert_eq!(steer(&cluster.map, 1, &|_| true), []);
+    assert_eq!(steer(&cluster.map, 1, &|_| true, NONE_RECENT), []);
 }
 
 #[test]

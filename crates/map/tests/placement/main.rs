@@ -4,6 +4,7 @@ mod autopilot;
 mod changes;
 mod cluster;
 mod founding;
+mod load;
 mod random;
 mod stories;
 mod system_range;

@@ -5,7 +5,8 @@
 //! is acknowledged: a finding is sent again for as long as the map does not show it. The moves that
 //! follow are a matter for [`placement`], which reads only the map.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use tessera_map::placement::Strain;
 use tessera_map::{Change, Health, Labels, placement};
@@ -13,7 +14,7 @@ use tessera_model::{Epoch, Instant, NodeId};
 
 use super::Member;
 use crate::disk::Survey;
-use crate::survey::Surveyor;
+use crate::survey::{CapacityMeter, Surveyor};
 
 /// Findings that wait for an epoch, and suspects that wait for a verdict. More are dropped.
 const FINDINGS_MAX: usize = 512;
@@ -25,6 +26,11 @@ const FRUITLESS_MAX: u32 = 8;
 /// times, so while the load or the data changes they show strains that are not there. Twice the time over
 /// which a load is smoothed lets those pass.
 const LASTING_PERIODS: u32 = 32;
+/// The same for an urgent strain, which has already taken some periods to be measured.
+const URGENT_LASTING_PERIODS: u32 = 8;
+/// A move is recent for a week, which has the peaks that come back. That is kept track of in steps of this many gossip periods.
+const RECENT_STEP_PERIODS: u32 = 3600;
+const RECENT_STEPS: usize = 7 * 24;
 
 #[derive(Default)]
 pub(super) struct Pilot {
@@ -32,6 +38,9 @@ pub(super) struct Pilot {
     /// process is put right too.
     pub labels: Labels,
     surveyor: Surveyor,
+    capacity: CapacityMeter,
+    /// The epoch at each of the last steps, newest first. Until a node has run for all of them, every move is recent.
+    epochs: VecDeque<(Instant, Epoch)>,
     /// Peers that do not answer, and for how many gossip periods they have not.
     silent: BTreeMap<NodeId, u32>,
     // The rest is used only on the replicas of the system range.
@@ -60,10 +69,22 @@ impl Pilot {
 }
 
 impl Member {
+    pub fn note_turn(&mut self, took: Duration) {
+        self.pilot.capacity.note_turn(took);
+    }
+
     /// Once in each gossip period.
     pub(super) fn watch(&mut self) {
         self.pilot.surveyor.begin(&mut self.context, &self.replicas);
-        let (context, mut findings) = (&self.context, vec![]);
+        let (context, epochs) = (&self.context, &mut self.pilot.epochs);
+        if epochs
+            .front()
+            .is_none_or(|&(at, _)| context.now() - at >= context.timing.gossip * RECENT_STEP_PERIODS)
+        {
+            epochs.truncate(RECENT_STEPS);
+            epochs.push_front((context.now(), context.map.epoch()));
+        }
+        let mut findings = Vec::from_iter(self.pilot.capacity.read(context));
         let is_up = |node| context.map.member(node).is_some_and(|member| member.health == Health::Up);
         if !is_up(context.me) {
             findings.push(Change::Health(context.me, Health::Up));
@@ -156,14 +177,20 @@ impl Member {
         pilot.steer_at = now + context.timing.gossip;
         let dated = |strain| (strain, pilot.strained_since.get(&strain).copied().unwrap_or(now));
         pilot.strained_since = placement::strains(&context.map).into_iter().map(dated).collect();
-        let is_old = |since: &Instant| now - *since >= context.timing.gossip * LASTING_PERIODS;
-        let situation = (epoch, pilot.strained_since.values().filter(|since| is_old(since)).count());
+        let has_lasted = |strain: Strain| {
+            let periods = if strain.is_urgent() { URGENT_LASTING_PERIODS } else { LASTING_PERIODS };
+            pilot
+                .strained_since
+                .get(&strain)
+                .is_some_and(|&since| now - since >= context.timing.gossip * periods)
+        };
+        let situation = (epoch, pilot.strained_since.keys().filter(|&&strain| has_lasted(strain)).count());
         let fruitless = if pilot.fruitless.0 == situation { pilot.fruitless.1 } else { 0 };
         if fruitless >= FRUITLESS_MAX {
             return vec![];
         }
-        let has_lasted = |strain| pilot.strained_since.get(&strain).is_some_and(is_old);
-        let changes = placement::steer(&context.map, context.random.u64(..), &has_lasted);
+        let recent_after = pilot.epochs.get(RECENT_STEPS).map_or(Epoch(0), |&(_, epoch)| epoch);
+        let changes = placement::steer(&context.map, context.random.u64(..), &has_lasted, recent_after);
         pilot.fruitless = (situation, fruitless + u32::from(changes.is_empty()));
         changes
     }

@@ -140,9 +140,11 @@ impl Member {
     pub(super) fn on_change_request(&mut self, changes: Vec<Change>) {
         for change in changes {
             match change {
-                Change::Gauge(..) | Change::Divide(..) | Change::Health(..) | Change::Filling(..) => {
-                    self.on_finding(change)
-                }
+                Change::Gauge(..)
+                | Change::Divide(..)
+                | Change::Health(..)
+                | Change::Filling(..)
+                | Change::Capacity(..) => self.on_finding(change),
                 Change::ReplaceLagging(current, node) => {
                     let context = &mut self.context;
                     let replacement = placement::replace_lagging(&context.map, current, node, &|node| {

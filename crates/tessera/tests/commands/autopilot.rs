@@ -88,3 +88,30 @@ fn a_busy_payers_ledger_and_outcomes_are_split_off_behind_its_newest_rows() {
     let mut starts = ranges.iter().map(|range| text(&range["start"]));
     assert_eq!(starts.find(|start| payer < *start && *start <= newest), None);
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_slow_machine_gives_ranges_to_a_faster_one_in_its_zone() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let library = crate::harness::preload("slow_turns", folder.path());
+    let variables = [("LD_PRELOAD", &*library), ("SLOW_TURNS", folder.path().to_str().unwrap())];
+    let dev = Dev::start_with("--nodes 6 --ranges 24 --autopilot -- --gossip 250ms", &variables);
+    std::fs::write(folder.path().join(dev.node("n2")["pid"].to_string()), "").unwrap();
+    let node = |name: &str| {
+        dev.json("status")["nodes"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .find(|node| node["name"] == name)
+            .unwrap()
+            .clone()
+    };
+    let ranges = |name| node(name)["ranges"].as_u64().unwrap();
+    eventually("n5 has twice the ranges of n2", || {
+        dev.run("bench transfer --accounts 2400 --skew uniform --rate 200 --seconds 10 --timeout 60")
+            .succeeds();
+        (ranges("n5") >= 2 * ranges("n2")).then_some(())
+    });
+    assert!(node("n2")["capacity"].as_u64().unwrap() < node("n5")["capacity"].as_u64().unwrap());
+    dev.run("check").succeeds();
+}

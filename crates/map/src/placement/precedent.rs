@@ -1,0 +1,43 @@
+//! Leaving recent moves alone.
+//!
+//! The gauges show the present hour. A move for load was made for a peak that may come again, and an operator's for
+//! reasons that no gauge shows. Each range remembers its last move, and the planner says which of those are recent.
+
+use std::collections::BTreeSet;
+
+use tessera_model::NodeId;
+
+use super::account::Account;
+use super::ledger::Ledger;
+use crate::{Move, Range, Reason};
+
+impl<'a> Ledger<'a> {
+    /// Zones and merges come first, and so does a disk that has twice its share.
+    pub fn would_undo(&self, range: &'a Range, from: NodeId, to: NodeId, reason: Reason) -> bool {
+        let is_urgent = reason == Reason::Bytes && self.is_overfull(&self[from], 0);
+        if is_urgent || !matches!(reason, Reason::Bytes | Reason::Load | Reason::ReplicaSets) {
+            return false;
+        }
+        let reverses = self.recent_move(range).is_some_and(|last| match last.reason {
+            Reason::Operator => last.from == Some(to) || last.to == Some(from),
+            Reason::Load => last.from == Some(to),
+            _ => false,
+        });
+        // In a quiet hour nothing shows which ranges it could not carry at the peak.
+        reverses || reason != Reason::Load && self[to].is_at_ease && self.was_relieved(&self[to])
+    }
+
+    /// Whether it has lately given up a range because it was too busy.
+    pub fn was_relieved(&self, account: &Account) -> bool {
+        let find = || -> BTreeSet<_> {
+            let moves = self.map.ranges().filter_map(|range| self.recent_move(range));
+            moves.filter(|last| last.reason == Reason::Load).filter_map(|last| last.from).collect()
+        };
+        account.capacity.is_some() && self.relieved.get_or_init(find).contains(&account.id())
+    }
+
+    pub fn recent_move(&self, range: &'a Range) -> Option<&'a Move> {
+        let last = range.movement.as_ref().or(range.last_move.as_ref());
+        last.filter(|last| last.since > self.recent_after && !last.turned_back)
+    }
+}

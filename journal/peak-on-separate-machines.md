@@ -63,3 +63,9 @@ At 180,000/s the last but one gave up 25,855 transfers. Pinning stays off, since
 
 **What did not help.** A higher priority for the protocol thread, or the batch policy for all others, left the p99 at 444 and 1,155 ms, against 346 pinned and an endless one with neither.
 Those four runs followed one another on one cluster, which grew slower as its data grew, so they show little.
+
+## The next questions
+
+4. Does the peak hold for a minute on 40 million accounts, and through a hot node's power cut, a drain, a stalled disk and the loss of a zone?
+5. Do stars let thirty servers carry a merchant who takes half of 80,000 transfers a second?
+6. If thirty servers carry the peak, do 120 carry four times as much, and what does a transfer cost on 250 small ones? The rig has no kernel, so it cannot say what packets cost.

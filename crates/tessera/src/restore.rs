@@ -57,11 +57,24 @@ impl Args {
         let open = Counts::show(move |counts| {
             let archive = counts.watch(Archive::open(&url, access.options())?).clone();
             let (at, archived) =
-                (chosen.map_or_else(|| archive.newest(), Ok)?, ArchivedSettings::read(&archive)?);
+                (chosen.map_or_else(|| newest(&archive), Ok)?, ArchivedSettings::read(&archive)?);
+            if archived.is_none() {
+                note("the archive has no settings, as after an import, so the cluster gets the usual ones");
+            }
             Ok(Some(Restore { url, archive, at, is_time_chosen: chosen.is_some(), archived }))
         });
         open.await
     }
+}
+
+/// A lost object must not pass for the archive's end.
+fn newest(archive: &Archive) -> Result<Timestamp> {
+    let at = archive.newest()?;
+    let Some(gap) = archive.gap_after(at)? else { return Ok(at) };
+    Err(Exit::Refused.because(format!(
+        "{gap}, so the later ones cannot be restored; put the objects back below slices/, or give up all after {} with --at {at}",
+        time::show(at)
+    )))
 }
 
 impl Restore {

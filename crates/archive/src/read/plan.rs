@@ -12,7 +12,7 @@ use super::sort::Sorter;
 use super::tiling::Piece;
 use crate::error::require;
 use crate::region::span_of;
-use crate::{Archive, Cut, Note, NoteKind, Region, Result, cells_of, format};
+use crate::{Archive, Cut, Gap, Note, NoteKind, Region, Result, cells_of, format};
 
 /// Notes that are stored at once.
 const PUTS_MAX: usize = 16;
@@ -53,6 +53,14 @@ impl Archive {
             starts.extend((outcomes.start == cells.start).then(|| cells.start.key().clone()));
         }
         Ok(starts)
+    }
+
+    /// The first break from that time on in slices that later go on.
+    pub fn gap_after(&self, at: Timestamp) -> Result<Option<Gap>> {
+        let (coverage, later) =
+            (self.survey(at, &mut Err, |_, _, _| Ok(()))?, Region::all_keys(at..Timestamp::MAX));
+        let breaks = coverage.breaks(&later).into_iter().filter(|gap| gap.region.times.end < Timestamp::MAX);
+        Ok(breaks.min_by_key(|gap| gap.region.times.start))
     }
 
     /// Tiles the archive once, and stores a note for each span that names what its cut reads.

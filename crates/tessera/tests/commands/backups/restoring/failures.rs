@@ -184,3 +184,20 @@ fn an_outcome_that_cannot_be_decoded_is_not_restored() {
     }
     Founders::start(3, &place).restore(&place, "").fails(4, "is damaged: an outcome cannot be decoded");
 }
+
+#[test]
+fn lost_slices_do_not_pass_for_the_end_of_the_archive() {
+    let (place, mut dev) = (Place::folder(), Dev::start("--nodes 3 --ranges 2"));
+    let first =
+        crate::backups::time(&dev.json(&format!("backup start --to {} --tick 200ms", place.url))["at"]);
+    let [before, with_b, _] = ["a", "b", "c"].map(|key| {
+        dev.run(&format!("put {key} 1")).succeeds();
+        dev.run("backup now").succeeds();
+        files_under(&place.path().join("slices"))
+    });
+    dev.stop();
+    with_b.iter().filter(|file| !before.contains(file)).for_each(|file| drop(fs::remove_file(file)));
+    let founders = Founders::start(3, &place);
+    founders.restore(&place, "").fails(4, "the archive lacks the writes");
+    founders.restore(&place, &format!("--at {first}")).succeeds();
+}

@@ -57,7 +57,14 @@ pub fn agreed_time(map: &Map, clocks: impl IntoIterator<Item = Timestamp>) -> Ti
 
 /// Of two, the lower: a slow clock is set right by refusals, but a fast one drags all along.
 pub fn median<T: Ord + Copy>(values: impl IntoIterator<Item = T>) -> T {
-    let mut values: SmallVec<[T; 8]> = values.into_iter().collect();
-    values.sort_unstable();
-    values[(values.len() - 1) / 2]
+    // Every turn asks several times, nearly always of three values or fewer.
+    let mut values = values.into_iter();
+    let first = values.next().expect("there is a value");
+    let Some(second) = values.next() else { return first };
+    let Some(third) = values.next() else { return first.min(second) };
+    let Some(fourth) = values.next() else { return third.clamp(first.min(second), first.max(second)) };
+    let mut all = SmallVec::<[T; 8]>::from_slice(&[first, second, third, fourth]);
+    all.extend(values);
+    all.sort_unstable();
+    all[(all.len() - 1) / 2]
 }

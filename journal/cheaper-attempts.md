@@ -66,7 +66,8 @@ jemalloc does that by itself, but the bounds on a node's memory were all worked 
   Waiting up to 4 ms took 169,000 instructions to 161,600, and 8 ms to 156,100. The hot ranges are bundled already, the others have 140 requests a second, and transfers across ranges never meet. It was not built.
 - **Keeping a quiet range steady while its fence waits.** Today nearly every attempt there is followed by a tick that goes the long way. [A patch](steady-quiet-ranges.patch) ends that, and took the rig from 610,000 instructions a transfer to 598,000,
   with `--nodes 6 --ranges 100 --rate 1000`. It shifts every seed, and on `a5665f5d` two then failed: 1900 with "a wrong row stays", and 14 of the second faults in `scattered_damage` with a request that never ends.
-  Whether it caused them or uncovered them is not known, so it is not in.
+  The first is an older fault. A replica journals an effect in full if its vote came before the last checkpoint, and after a restart it has no check for that effect, so no dispute is raised.
+  In the second, both sources of a refill kept restarting. It was not traced to its end, so the patch is not in.
 - **Fences, floors and checks** were thought to matter on 600 ranges. At the peak they take about 3,500 instructions a transfer, or 2%. Rarer fences would outlast the journal's ring, which holds a second and a half there.
 - **Large enums** were blamed for `memmove`. A message has 128 bytes, and all moves of structs come to about 1% of a live thread. The rest is letters, facts and writes going to memory that is cold.
 - **Checking a message without moving it** saved nothing that shows. The instructions went into its caller.

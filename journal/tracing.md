@@ -56,3 +56,4 @@ Two hops and a sync make 14.8 and two hops 10.0, so the two histograms agree. Th
 - *A stopwatch of 16 bytes in each replica's record.* Records are charged by their size, and a script that fills a node's memory to the brim was refused. The wait is now counted from the
   time of the decision, which the record has anyway, and its cause takes two bytes of padding.
 - *Showing every replica's hold-ups.* The first real trace blamed 89 ms on a replica that nobody had waited for. Only those whose parts came are shown.
+- *A default name for answers.* When forecasts came, traces called them `other`, and so lacked a part. The match is now exhaustive.

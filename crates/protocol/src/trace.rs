@@ -91,7 +91,8 @@ impl Said {
             ToProposer::Abstains | ToProposer::Declines => Self::Abstention,
             ToProposer::Outbid(_) | ToProposer::Known(_) => Self::Recovery,
             ToProposer::Confirmed(_) => Self::Confirmation,
-            _ => Self::Other,
+            ToProposer::Forecast(_) | ToProposer::Applied(_) => Self::Part,
+            ToProposer::Promise { .. } | ToProposer::RivalsAnnounced => Self::Other,
         }
     }
 }

@@ -67,10 +67,6 @@ which is six times the rate of those transfers, and took 248 MB over long slices
 
 The crate adds `extra_traits` to the target's `libc`, which the build script of `librocksdb-sys` does not depend on. RocksDB is still compiled once.
 
-## How a restore should use it
-
-It calls `sizes` to cut ranges, and `plan`. Each founder calls `planned_cut`, and must refuse ids below its `horizon`.
-
 ## What is open
 
 - Nothing ran against a distant bucket or over a finished TLS handshake. At 20 ms a request, 64 at once read 3,200 heads a second. A follower needs 1,200 requests a second,

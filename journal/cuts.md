@@ -72,8 +72,7 @@ Two guesses were wrong. A replica that restarts between a wrong write and the co
 
 ## What is open
 
-- An attempt that is stuck holds its range's mark, and the node's whole log with it. Beyond the budget that leaves a gap in that range. Parking the files in the archive would avoid it.
 - What is archived is remembered only by running holders. After all have restarted, they ship what is left in their logs again.
 - A wrong balance under adds that always pass one another is not compared, and so can be shipped. After a resumption, too, replicas may differ until they are compared, and a base has one's rows.
-- A node that a removed one has deceived ships until its quarantine begins. Only the archive's readers can then find that slices differ.
+- A node that a removed one has deceived ships until its quarantine begins. Only the archive's readers can then find that slices differ. [What it has not shipped by then is void](parking.md#a-false-log-outlived-the-quarantine).
 - A start reads the heads of the whole log, about 5 KB for each second of it at 100 ranges, and its last 64 MiB. That was not timed on a full log.

@@ -26,10 +26,11 @@ pub struct Lanes {
 
 /// Whatever runs the lanes of a fork.
 pub trait LaneThreads: Debug + Send + Sync {
-    /// From 1 to [`Lanes::MAX`], and always the same.
+    /// Of lanes, not of threads. It is from 1 to [`Lanes::MAX`], and always the same.
     fn count(&self) -> usize;
 
-    /// Calls `beside` on this thread and `work` once with the number of each lane, and returns when all have ended.
+    /// Calls `beside` on this thread and `work` once with each number below the count, and returns when all have ended.
+    /// Lower numbers have more to do.
     fn run(&self, beside: &mut dyn FnMut(), work: &(dyn Fn(usize) + Sync));
 }
 

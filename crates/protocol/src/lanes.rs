@@ -15,7 +15,10 @@ use std::fmt::Debug;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
+use tessera_model::{Cell, Row};
+
 pub(crate) use self::inputs::{Input, Letters};
+use crate::disk::ReadId;
 
 #[derive(Clone, Debug)]
 pub struct Lanes {
@@ -32,6 +35,12 @@ pub trait LaneThreads: Debug + Send + Sync {
     /// Calls `beside` on this thread and `work` once with each number below the count, and returns when all have ended.
     /// Lower numbers have more to do.
     fn run(&self, beside: &mut dyn FnMut(), work: &(dyn Fn(usize) + Sync));
+}
+
+/// The rows that the store has in memory. A lane asks it at once, while the slots that want them are warm.
+pub trait RowCache: Sync {
+    /// Takes out the cells that it can answer without a wait, as [`ReadWork::Load`](crate::disk::ReadWork::Load) would.
+    fn load_now(&self, cells: &mut Vec<(ReadId, Cell)>) -> Vec<(ReadId, Option<Row>)>;
 }
 
 impl Lanes {

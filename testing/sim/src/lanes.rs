@@ -1,12 +1,15 @@
-//! How many lanes a simulated node has, and in which order they run.
+//! How many lanes a simulated node has, in which order they run, and which rows they find in memory.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use fastrand::Rng;
+use tessera_model::{Cell, Row};
+use tessera_protocol::disk::{ReadId, ReadWork};
 use tessera_protocol::report::Event;
-use tessera_protocol::{LaneThreads, Lanes};
+use tessera_protocol::{LaneThreads, Lanes, RowCache};
 
 use crate::dice::Dice;
+use crate::store::Store;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LanePlan {
@@ -51,5 +54,39 @@ impl LaneThreads for Backwards {
     fn run(&self, beside: &mut dyn FnMut(), work: &(dyn Fn(usize) + Sync)) {
         (0..self.0).rev().for_each(work);
         beside();
+    }
+}
+
+/// Has two in three of the small rows, if it has a store.
+pub(crate) struct Cache<'a> {
+    store: Option<&'a Store>,
+    answered: Mutex<Vec<(ReadId, Cell)>>,
+}
+
+impl<'a> Cache<'a> {
+    const VALUE_BYTES_MAX: usize = 128;
+
+    pub fn of(store: Option<&'a Store>) -> Self {
+        Self { store, answered: Mutex::default() }
+    }
+
+    /// All that it has answered, whichever lane asked first.
+    pub fn into_work(self) -> ReadWork {
+        let mut cells = self.answered.into_inner().unwrap();
+        cells.sort_by_key(|(read, _)| read.0);
+        ReadWork::Load(cells)
+    }
+}
+
+impl RowCache for Cache<'_> {
+    fn load_now(&self, cells: &mut Vec<(ReadId, Cell)>) -> Vec<(ReadId, Option<Row>)> {
+        let Some(Store { rows, .. }) = self.store else { return vec![] };
+        let is_cached = |(read, cell): &mut (ReadId, Cell)| {
+            Rng::with_seed(read.0).u8(..3) > 0
+                && rows.get(cell).is_none_or(|row| row.value.len() <= Self::VALUE_BYTES_MAX)
+        };
+        let cached = Vec::from_iter(cells.extract_if(.., is_cached));
+        self.answered.lock().unwrap().extend_from_slice(&cached);
+        cached.into_iter().map(|(read, cell)| (read, rows.get(&cell).cloned())).collect()
     }
 }

@@ -216,6 +216,15 @@ impl<'a> Packed<'a> {
         (kind::WITNESSED..=kind::TO_SHARE).contains(&self.head[0]).then(|| self.id())
     }
 
+    /// That of the replica which it is for. The rest of a [`Message::Range`] begins with 1, and then has it.
+    #[inline(always)]
+    pub fn generation(self) -> Option<GenerationId> {
+        match (self.head[0], &self.whole[HEAD_BYTES..]) {
+            (kind::OTHER, [1, rest @ ..]) => postcard::from_bytes(rest).ok(),
+            _ => Some(self.share()?.generation),
+        }
+    }
+
     /// The attempt that it is about, if it is a vote or an accept for that attempt's proposer.
     #[inline(always)]
     pub fn proposed(self) -> Option<AttemptId> {
@@ -294,5 +303,39 @@ impl<'de> Deserialize<'de> for Sealed {
 impl fmt::Debug for Sealed {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.debug_list().entries(self.iter().flat_map(Packed::unpack)).finish()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::attempt::Part;
+
+    #[test]
+    fn whom_a_message_is_for_shows_without_decoding_it() {
+        let generation = GenerationId(300);
+        let id = ShareId::bound(generation, Timestamp(1));
+        for message in [
+            Message::Share(id, ToShare::Confirm),
+            Message::Range(generation, ToRange::Recollect(2)),
+            Message::Range(
+                generation,
+                ToRange::Notice(Notice::Witnessed { id, at: Timestamp(1), voted: true }),
+            ),
+            Message::Proposer(id, ToProposer::Vote(Timestamp(1))),
+            Message::Proposer(id, ToProposer::Declines),
+            Message::Evaluated(id, Part::Lone(Default::default()), Default::default()),
+            Message::Lag(2),
+            Message::Welcome,
+        ] {
+            let mut messages = Messages::default();
+            messages.push(&message);
+            let packed = messages.iter().next().unwrap();
+            assert_eq!(packed.is_reply(), matches!(message, Message::Proposer(..) | Message::Evaluated(..)));
+            assert_eq!(
+                packed.generation(),
+                matches!(message, Message::Share(..) | Message::Range(..)).then_some(generation)
+            );
+        }
     }
 }

@@ -15,7 +15,7 @@ use crate::store::Store;
 pub enum LanePlan {
     /// So many, which fork whenever they have any input.
     Fixed(usize),
-    /// From one to three, drawn at each start together with how readily they fork.
+    /// From one to three, or the most, drawn at each start together with how readily they fork.
     Varying,
     /// The same, but the last runs first. That must change nothing.
     VaryingBackwards,
@@ -34,7 +34,7 @@ impl LanePlan {
 
     pub(crate) fn for_start(self, seed: u64) -> Lanes {
         let rng = &mut Rng::with_seed(!seed);
-        let (count, fork_inputs) = (rng.one_of(&[1, 2, 2, 3, 3]), rng.one_of(&[0, 0, 0, 1, 3]));
+        let (count, fork_inputs) = (rng.one_of(&[1, 2, 2, 3, Lanes::MAX]), rng.one_of(&[0, 0, 0, 1, 3]));
         match self {
             Self::Fixed(count) => Lanes::in_order(count, 0),
             Self::Varying => Lanes::in_order(count, fork_inputs),

@@ -108,3 +108,13 @@ fn scanned_rows_count_as_loaded_ones_do() {
     inbox.complete_read(Completion::Scanned(ReadId(0), vec![page]));
     assert_eq!(inbox.state.lock().queues.loaded_bytes, 1003);
 }
+
+#[tokio::test]
+async fn a_turn_with_lanes_takes_more() {
+    let inbox = Inbox::new(&Limits::default()).for_lanes(4);
+    inbox.open();
+    for _ in 0..4 {
+        inbox.deliver(vec![], TURN_PEER_BYTES).await;
+    }
+    assert_eq!([(); 2].map(|()| inbox.take(Capacity::ENDLESS).more), [true, false]);
+}

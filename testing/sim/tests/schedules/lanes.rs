@@ -205,3 +205,55 @@ fn a_queued_word_is_taken_back_when_its_sender_has_restarted() {
         cluster.finish();
     }
 }
+
+/// `L-late-discount`. Machine 4 reads the vote of 2, and then those that tell of its restart, in one turn.
+#[test]
+fn a_queued_vote_is_taken_back_when_its_voter_has_restarted() {
+    let mut cluster = Script::with(three_lanes());
+    commit_abreast(&mut cluster, 4);
+    cluster.run_for(FORGETTING);
+    let late = cluster.hold(|parcel| parcel.from.0 == 4 && parcel.to.0 != 2);
+    let vote = cluster.hold_messages(|_, message| matches!(message, Message::Proposer(..)));
+    let call = cluster.append(4, &["k0"]);
+    cluster.run_until(|cluster| !cluster.held(vote).is_empty());
+    cluster.pause(4, ms(130));
+    cluster.lift(vote);
+    cluster.run_for(ms(1));
+    cluster.crash(2);
+    cluster.start(2);
+    cluster.run_for(ms(100));
+    cluster.lift(late);
+    assert!(cluster.await_reply(call).is_ok());
+    assert_eq!(cluster.report(4).counters.get(Event::AnswerDiscounted), 1);
+    cluster.finish();
+}
+
+/// `L-remote-read`. Whether the replica here will have the results can be asked only between forks.
+#[test]
+fn a_read_that_came_in_a_forked_turn_is_left_to_the_replica_of_its_coordinator() {
+    let mut cluster = Script::with(Plan { versions: Versions::Newest, ..three_lanes() });
+    commit_abreast(&mut cluster, 1);
+    cluster.run_for(FORGETTING);
+    let results = watch(&mut cluster, |_, message| matches!(message, Message::Evaluated(..)));
+    let read = cluster.get(1, &LISTS);
+    assert!(cluster.await_reply(read).is_ok());
+    cluster.run_for(ms(100));
+    assert_eq!(results.get(), 0);
+    cluster.finish();
+}
+
+/// `L-deaf-recovery`.
+#[test]
+fn the_replies_to_a_recovery_are_left_for_after_the_join() {
+    let mut cluster = Script::with(three_lanes());
+    commit_abreast(&mut cluster, 4);
+    let losses = cluster
+        .discard_messages(|parcel, message| parcel.to.0 == 4 && matches!(message, Message::Proposer(..)));
+    cluster.append(4, &LISTS);
+    cluster.run_for(ms(5));
+    cluster.kill(4);
+    cluster.run_for(FORGETTING);
+    assert!(LISTS.iter().all(|list| cluster.stored_value(1, list).unwrap().matches(',').count() == 2));
+    cluster.lift(losses);
+    cluster.finish();
+}

@@ -4,6 +4,7 @@
 
 use std::mem::take;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tessera_model::NodeId;
 
@@ -23,6 +24,8 @@ pub(super) struct Branch {
     /// Those that the last fork has emptied, for their memory.
     spares: Vec<Messages>,
     changes: Vec<Change>,
+    /// For [`Context::note_round`], which is too frequent for a boxed change.
+    pub rounds: Vec<Duration>,
     lanes: usize,
     /// Of this fork.
     retries: HashMap<NodeId, usize>,
@@ -97,6 +100,7 @@ impl Context {
             if branch.map.epoch() != self.map.epoch() {
                 branch.map = self.map.clone();
             }
+            branch.timing.clone_from(&self.timing);
             (branch.clock, branch.turn) = (self.clock.clone(), self.turn);
             (branch.node, branch.scans, branch.burden) =
                 (self.node.lend(), self.scans.lend(), self.burden.lend());
@@ -159,6 +163,7 @@ impl Context {
         self.output.join(take(output));
         self.counters.add(&take(counters));
         branch.retries.clear();
+        branch.rounds.drain(..).for_each(|took| self.note_round(took));
         branch.changes.drain(..).for_each(|change| change(self));
     }
 }

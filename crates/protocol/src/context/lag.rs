@@ -19,9 +19,10 @@ impl Context {
 
     /// A quorum's votes for one of this node's attempts took so long.
     pub fn note_round(&mut self, took: Duration) {
-        self.on_node(move |context| {
-            context.node.round_gauge.note(took, context.clock.monotonic(), &mut context.timing)
-        });
+        match &mut self.branch {
+            Some(branch) => branch.rounds.push(took),
+            None => self.node.round_gauge.note(took, self.clock.monotonic(), &mut self.timing),
+        }
     }
 
     /// What this turn's letters say of the node's lag.

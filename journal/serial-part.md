@@ -1,0 +1,56 @@
+# Shrinking the part of a turn that only one thread can do
+
+## The problem
+
+With [three lanes](lanes.md), six nodes on 32 cores fell behind near 100,000 transfers a second. The core thread was 91% busy and each other lane 40%. An overloaded open loop committed less than the closed loop.
+
+A profile of one node, on crowded cores, put 49% of its protocol threads' time in the lanes. Outside them were the coordinator with 14%, the hand-off with 6.5%, the replicas' work after the join with 5%,
+and the heads of letters with 2.5%. Cutting the journal's batch took 5.6%, which we put down to the ring's first pass over fresh pages, since a later profile had 0.3%.
+
+## The options
+
+| Option | Judgement |
+|---|---|
+| The coordinator in a branch of the fork | Built. It needed the replicas for only three questions, which are now asked between forks. |
+| A fork that lasts into the next turn, so that all the rest overlaps it | By arithmetic a tenth better at most. Every use of the replicas, some fifty, would first have had to join. Not built. |
+| A smaller lane for the core thread, by fixed weights | It cannot follow skew or a late thread. Not built. |
+| More lanes than threads, taken by whichever is free | Built. |
+| Admission and grouping in the branch too | They look at replicas and slots for each request. Not built. |
+| Held messages kept by peer, to be released in one copy | It would save 1 to 2%, and cost an allocation for each peer and sync in a large cluster. Not built. |
+
+With the coordinator in the fork, its own replicas cannot answer it there. A second fork would pay for waking the threads again, and working on after the join would be serial.
+So **a turn forks once, and what its parts say to each other waits for the next turn**. No attempt gets on without a peer, which is at least a turn away.
+
+## The method
+
+Each comparison had a fresh virtual machine with 32 AMD EPYC cores, six nodes, 600 ranges and two million accounts. Each variant had a fresh cluster, and **each row lasted only 4 s**. Every audit was clean.
+Cells have every run, in order, with rates in thousands a second. [A patch](serial-part.patch) has the switches, and the clock that divides the busiest core thread's time.
+
+## The coordinator, and the number of threads
+
+All variants are `52815b39` with only these changes.
+
+| | closed loop | when 125,000 are offered | its p99, ms |
+|---|---|---|---|
+| before | 98, 107, 109 | 97, 95, 94 | over 1% given up |
+| the coordinator in the fork, and six lanes on three threads | 118, 113, 121 | 108, 109, 114 | 4,260, 3,752, 2,605 |
+| the same without rayon | 121, 113, 118 | 115, 112, 112 | 1,810, 2,982, 3,768 |
+| on two threads | 104, 106 | | |
+| on four | 110, 122, 126 | 117, 120, 124 | 1,155, 541, 160 |
+| on four, with three lanes | 116, 117 | 114, 116 | 3,949, 3,506 |
+| on four, with turns at least 1 ms apart | 120, 120 | 123, 117 | 2,376, 1,450 |
+| on four, with four times the input in a turn | 128, 129 | 124, 122 | 57, 729 |
+
+**Why the open loop had gained nothing.** A turn began no more requests once it had 64, and a full turn took 2.5 to 4 ms. That allows a node 16,000 to 25,000 a second. A closed loop sends large batches, the last of which
+may pass the limit, and an open loop small ones. Larger turns also took the closed loop's p99 from about 90 ms to 56. A node with lanes now takes up to four times the requests and letters.
+
+**A wrong guess: the lanes' extra CPU is not spinning.** Threads that sleep at once took 156 to 168 µs a transfer, as rayon's did. At 75,000 a second a node with lanes makes 1,400 to 1,700 forks a second,
+and its thread for peers alone takes twice the time that it takes at 137,000. So a node that keeps up has short turns, and pays for their letters, syncs and wake-ups.
+We dropped rayon all the same. On crowded cores, 44% of the samples of its threads were in `sched_yield`, and a core thread that yields at a join loses its place.
+
+**Another: a lane need not stay with its thread.** Three fixed lanes and six that were taken by any thread cost the same 63 µs a transfer. So threads now simply take the fullest lane that is left.
+
+## Mistakes
+
+The first commit met another that had the coordinator change `context.node`. The two merged and compiled, and every node with lanes then ended at its first busy turn. The scripts with lanes show that in seconds, but had not been run after the merge.
+The same commit had `timing` change at run time, while branches kept the copy of their first fork. No test showed that.

@@ -214,7 +214,12 @@ fn a_star_is_not_committed_on_its_votes_alone() {
 #[test]
 fn a_spoke_cannot_end_a_star_without_the_hub() {
     let mut cluster = bank(layout());
-    cluster.withhold(COORDINATOR, &[4, 5], pre_accept);
+    cluster.discard_messages(|parcel, message| {
+        parcel.from.0 == COORDINATOR
+            && FIRST.contains(&parcel.to.0)
+            && matches!(message, Message::Share(..))
+            && !pre_accept(message)
+    });
     cluster.cut(&[COORDINATOR], &[6]);
     cluster.cut(&HUB, &FIRST);
     cluster.cut(&[5], &[4, 6]);

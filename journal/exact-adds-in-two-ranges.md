@@ -25,4 +25,6 @@ Nine real nodes and the load shared five cores of a host whose load was over 100
 | 1,500 | answered within a second | 45%, 18% | 100%, 100% |
 | | most refusals in a second | 49,183 | 432 |
 
+A later build gave 100% and **87%** at 3,000, with up to 18,600 refusals a second for some seconds, and then worked its backlog off. The aim is 90%. We have not tried it on a quiet machine.
+
 `schedules/chains.rs` has the same load in virtual time. Transfers over only two ranges, with exact adds to busy keys in both, gain nothing from this. Quiet adds never had the problem.

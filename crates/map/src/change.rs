@@ -109,6 +109,12 @@ pub enum Change {
     Archive(Option<Destination>),
     /// The member has measured its [capacity](crate::Room::capacity). Since version 8.
     Capacity(NodeId, NonZeroU32),
+    /// An admin revokes a client's certificates, or takes that back. Since version 8.
+    RevokeClient {
+        name: String,
+        by: String,
+        is_revoked: bool,
+    },
 }
 
 /// The cluster as a candidate found it. An application that was delayed no longer matches, so it
@@ -164,6 +170,12 @@ pub enum Refusal {
     NotNeighbours(RangeId, RangeId),
     #[error("that move of range {0} has ended, and another is under way; see `tessera status`")]
     OtherMove(RangeId),
+    #[error("{0} is or would be revoked, and no admin might be left; use another admin's certificate")]
+    LockOut(String),
+    #[error(
+        "the list of revoked names is full; take off those whose certificates have expired, with `tessera cert revoke --undo`"
+    )]
+    TooManyRevoked,
 }
 
 impl Map {
@@ -234,6 +246,9 @@ impl Draft {
                 Ok(())
             }
             Change::Archive(ref destination) => self.map.set_archive(destination.clone()),
+            Change::RevokeClient { ref name, ref by, is_revoked } => {
+                self.map.set_revoked(name, by, is_revoked)
+            }
             Change::Filled(range, since) => self.filled(range, since),
             Change::Settled(current) => self.settled(current),
             Change::Gauge(current, gauge) => self.gauge(current, gauge),

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tessera_model::{Epoch, NodeId};
 
-use crate::{ArchiveSetting, Map, Refusal, Restored};
+use crate::{ArchiveSetting, Map, Refusal, Restored, Revoked};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ClusterVersion {
@@ -45,6 +45,8 @@ pub(crate) struct Extension {
     pub v8: Option<V8>,
     /// Only from version 8 on.
     pub restored: Option<Arc<Restored>>,
+    /// Empty before version 8.
+    pub revoked: Revoked,
 }
 
 /// What version 8 adds to the header.
@@ -72,23 +74,28 @@ enum Encoded {
     V7Rezoned(Epoch),
     V8(Option<Epoch>, V8),
     V8Restored(Option<Epoch>, V8, Arc<Restored>),
+    V8Revoked(Option<Epoch>, V8, Option<Arc<Restored>>, Revoked),
 }
 
 impl From<Encoded> for Extension {
     fn from(encoded: Encoded) -> Self {
-        let (rezoned, v8, restored) = match encoded {
-            Encoded::V7 => (None, None, None),
-            Encoded::V7Rezoned(epoch) => (Some(epoch), None, None),
-            Encoded::V8(rezoned, v8) => (rezoned, Some(v8), None),
-            Encoded::V8Restored(rezoned, v8, restored) => (rezoned, Some(v8), Some(restored)),
+        let (rezoned, v8, restored, revoked) = match encoded {
+            Encoded::V7 => (None, None, None, None),
+            Encoded::V7Rezoned(epoch) => (Some(epoch), None, None, None),
+            Encoded::V8(rezoned, v8) => (rezoned, Some(v8), None, None),
+            Encoded::V8Restored(rezoned, v8, restored) => (rezoned, Some(v8), Some(restored), None),
+            Encoded::V8Revoked(rezoned, v8, restored, revoked) => {
+                (rezoned, Some(v8), restored, Some(revoked))
+            }
         };
-        Self { rezoned, v8, restored }
+        Self { rezoned, v8, restored, revoked: revoked.unwrap_or_default() }
     }
 }
 
 impl From<Extension> for Encoded {
-    fn from(Extension { rezoned, v8, restored }: Extension) -> Self {
+    fn from(Extension { rezoned, v8, restored, revoked }: Extension) -> Self {
         match (v8, restored) {
+            (Some(v8), restored) if !revoked.is_empty() => Self::V8Revoked(rezoned, v8, restored, revoked),
             (Some(v8), Some(restored)) => Self::V8Restored(rezoned, v8, restored),
             (Some(v8), None) => Self::V8(rezoned, v8),
             (None, _) => rezoned.map_or(Self::V7, Self::V7Rezoned),

@@ -32,6 +32,7 @@ use tracing::info;
 
 use self::reader::{Reader, empty_batch, status_of};
 use crate::ingress::{Ingress, Socket};
+use crate::revocations::Revocations;
 use crate::{AUDIT, Caller, with_reflection};
 
 /// Shorter than the contract's second, and longer than the pause between a reader's own batches.
@@ -49,13 +50,15 @@ pub async fn serve(
     tls: Option<Tls>,
     stop: CancellationToken,
 ) -> io::Result<()> {
+    let source = archive.clone();
+    let revocations = tokio::task::spawn_blocking(|| Revocations::of_archive(source)).await??;
     let feed = FeedServer::new(FeedService { archive, acknowledged, calls: Mutex::default() });
     let (reporter, health) = tonic_health::server::health_reporter();
     reporter.set_serving::<FeedServer<FeedService>>().await;
     let routes = Routes::new(feed.max_decoding_message_size(REQUEST_BYTES_MAX)).add_service(health);
     let routes = with_reflection(routes, &[feed_server::SERVICE_NAME])?;
     let (budget, handshakes) = (Budget::new(CONNECTIONS_BYTES_MAX), runtime::Handle::current());
-    let ingress = Ingress { budget, tls, handshakes, stop: stop.clone() };
+    let ingress = Ingress { budget, tls, revocations, handshakes, stop: stop.clone() };
     let converse = move |socket, caller| async move {
         stop.run_until_cancelled(converse(socket, caller, routes)).await;
     };

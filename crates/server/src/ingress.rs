@@ -21,6 +21,7 @@ use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use tracing::warn;
 
 use crate::Caller;
+use crate::revocations::Revocations;
 
 pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
 /// A socket that is evicted in its handshake is closed by the thread for those, which must not fall behind.
@@ -37,6 +38,7 @@ impl<S: AsyncRead + AsyncWrite + Send> Stream for S {}
 pub struct Ingress {
     pub budget: Budget,
     pub tls: Option<Tls>,
+    pub revocations: Revocations,
     /// Where handshakes are computed. Anyone can ask for one, so it is not where requests are served.
     pub handshakes: runtime::Handle,
     pub stop: CancellationToken,
@@ -58,7 +60,11 @@ impl Ingress {
             let (ingress, converse, next_warning) = (self.clone(), converse.clone(), next_warning.clone());
             connections.spawn(self.budget.clone().run(move |account| async move {
                 match ingress.stop.run_until_cancelled(ingress.identify(stream, port, from, account)).await {
-                    Some(Ok((socket, caller))) => converse(socket, caller).await,
+                    Some(Ok((socket, caller))) => tokio::select! {
+                        biased;
+                        () = caller.outdated(&ingress.revocations) => {}
+                        () = converse(socket, caller.clone()) => {}
+                    },
                     Some(Err(reason)) => warn_of_handshake(&mut next_warning.lock(), port, from, &reason),
                     None => {}
                 }
@@ -88,7 +94,7 @@ impl Ingress {
         };
         let handshake = async move { timeout(HANDSHAKE_TIME_MAX, Box::pin(tls.accept(port, stream))).await };
         let stream = AbortOnDropHandle::new(self.handshakes.spawn(handshake)).await???;
-        let caller = Caller::showing(stream.peer().cloned(), from, account);
+        let caller = Caller::showing(stream.peer().cloned(), &self.revocations, from, account);
         Ok((Box::pin(stream), caller))
     }
 }

@@ -1,5 +1,7 @@
 //! `tessera cert`: an authority, and a folder of certificates for each node and client.
 
+mod revoke;
+
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
@@ -16,7 +18,7 @@ use crate::serve::label;
 
 pub const YEAR: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 
-/// Make a certificate authority, and certificates for nodes and clients
+/// Make a certificate authority, and make or revoke certificates
 ///
 /// Each holder gets a folder DIR/NAME, which is all that it needs: copy it to the holder's machine, and
 /// name it with --certs. The same command renews it, and a running process takes up the new files.
@@ -62,6 +64,20 @@ enum Command {
     /// For an application that only reads some keys
     #[command(after_help = "Example:\n  tessera cert read-only statements --prefix acct/")]
     ReadOnly(Client),
+    /// Have a running cluster refuse all certificates with a client's name, on open connections too
+    ///
+    /// A later certificate with that name is refused as well. An admin cannot revoke their own name.
+    #[command(after_help = "Example:\n  tessera cert revoke wallet --certs certs/alice")]
+    Revoke(revoke::Args),
+    /// List the names that a running cluster has revoked
+    #[command(after_help = "Example:\n  tessera cert revoked --certs certs/alice")]
+    Revoked,
+}
+
+impl Args {
+    pub fn calls_a_cluster(&self) -> bool {
+        matches!(self.command, Command::Revoke(_) | Command::Revoked)
+    }
 }
 
 #[derive(clap::Args)]
@@ -88,7 +104,7 @@ struct Client {
     prefixes: Vec<Bytes>,
 }
 
-pub fn run(Args { command, dir, valid_for }: Args, common: &Common) -> Result<()> {
+pub async fn run(Args { command, dir, valid_for }: Args, common: &Common) -> Result<()> {
     let expiry = |default| SystemTime::now() + valid_for.unwrap_or(default);
     let (role, name, prefixes, hosts) = match command {
         Command::Ca => {
@@ -97,6 +113,8 @@ pub fn run(Args { command, dir, valid_for }: Args, common: &Common) -> Result<()
             common.print(json!({"folder": dir}), text);
             return Ok(());
         }
+        Command::Revoke(args) => return revoke::run(args, &dir, common).await,
+        Command::Revoked => return revoke::list(common).await,
         Command::Node(Server { name, hosts }) => (Role::Node, name, vec![], named(hosts)?),
         Command::Feed(Server { name, hosts }) => (Role::Feed, name, vec![], named(hosts)?),
         Command::Admin { name } => (Role::Admin, name, vec![], vec![]),

@@ -11,7 +11,7 @@ use std::hash::{BuildHasher, RandomState};
 
 use anyhow::Result;
 use tessera_archive::{Archive, Error, Location, Planned};
-use tessera_map::{Map, Restored, Settings};
+use tessera_map::{Map, Restored, Revoked, Settings};
 use tessera_model::{Key, Span, Timestamp};
 use tessera_node::ArchivedSettings;
 
@@ -122,6 +122,18 @@ impl Restore {
         archived.flat_map(|archived| &archived.removed_names).map(removal).collect()
     }
 
+    /// The clients that it shuts out.
+    fn revoked(&self, draft: &Map) -> Result<Revoked> {
+        let archived = self.archived.as_ref().filter(|_| !draft.settings().development);
+        let revoked = archived.map(|archived| archived.revoked.clone()).unwrap_or_default();
+        match certificate::tls().map(|tls| tls.identity().name) {
+            Some(name) if revoked.contains(&name) => Err(Exit::Denied.because(format!(
+                "the archive's cluster has revoked {name}, and so would this one; use another admin's certificate"
+            ))),
+            _ => Ok(revoked),
+        }
+    }
+
     /// Has the founders load their ranges of the map that `draft` makes of them, and returns the first map.
     /// A founder that restarts meanwhile has a new token, which its answer is given.
     pub async fn fill(
@@ -131,10 +143,10 @@ impl Restore {
         draft: impl Fn(&[Answer]) -> Result<Map>,
     ) -> Result<Map> {
         let layout = draft(founders)?;
-        let removals = self.removals(&layout)?;
+        let (removals, revoked) = (self.removals(&layout)?, self.revoked(&layout)?);
         let cut = load::load(self, &layout, founders, patience).await?;
         let verifies = self.archived.as_ref().map_or(layout.verifies_all_writes(), |it| it.verify_all_writes);
-        Ok(draft(founders)?.restoring(cut, removals).verifying_all_writes(verifies))
+        Ok(draft(founders)?.restoring(cut, removals).revoking(revoked).verifying_all_writes(verifies))
     }
 
     async fn plan(&self, spans: Vec<Span>) -> Result<(Restored, Vec<Planned>)> {

@@ -1,4 +1,4 @@
-//! What the archive keeps of the map, for a restore. It also stops a node that has missed a removal.
+//! What the archive keeps of the map, for a restore and for the feed's server. It also stops a node that has missed a removal.
 //!
 //! The removed node may have given that one a false map, under which it would ship false slices.
 
@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tessera_archive::{Archive, NoteKind};
-use tessera_map::{Map, Settings};
+use tessera_map::{Map, Revoked, Settings};
 use tessera_model::Epoch;
 
 use super::ShippingError;
@@ -22,6 +22,8 @@ pub struct ArchivedSettings {
     pub settings: Settings,
     pub verify_all_writes: bool,
     pub removed_names: Vec<String>,
+    #[serde(default)]
+    pub revoked: Revoked,
 }
 
 impl ArchivedSettings {
@@ -72,7 +74,12 @@ impl SettingsNote {
 
 fn encode(map: &Map) -> Vec<u8> {
     let (settings, removed_names) = (map.settings().clone(), map.removed_names().map(String::from).collect());
-    let kept = ArchivedSettings { settings, verify_all_writes: map.verifies_all_writes(), removed_names };
+    let kept = ArchivedSettings {
+        settings,
+        verify_all_writes: map.verifies_all_writes(),
+        removed_names,
+        revoked: map.revoked().clone(),
+    };
     serde_json::to_vec(&kept).expect("it has only names and numbers")
 }
 

@@ -12,10 +12,11 @@ use super::archive;
 
 const DESCRIPTION_CHARACTERS_MAX: usize = 512;
 
+/// The admin has a name only under TLS.
 pub fn resolve(
     map: &Map,
     request: pb::ChangeRequest,
-    has_tls: bool,
+    admin: Option<&str>,
     archives: &ArchiveAccess,
 ) -> Result<Change, Status> {
     use pb::change_request::Change as Asked;
@@ -37,8 +38,10 @@ pub fn resolve(
         Asked::Remove(name) if !map.can_remove(&name) => return Err(unknown(&name)),
         Asked::Remove(name) => {
             let member = map.member_named(&name).map(|member| member.id);
-            Change::Revoke { name, member, seal: has_tls.then(|| RandomState::new().hash_one(map.epoch().0)) }
+            Change::Revoke { name, member, seal: admin.map(|_| RandomState::new().hash_one(map.epoch().0)) }
         }
+        Asked::Revoke(name) => revocation(map, name, admin, true)?,
+        Asked::Unrevoke(name) => revocation(map, name, admin, false)?,
         Asked::Condemn(node) => Change::Condemn(NodeId(node)),
         Asked::Finalize(it) => Change::Finalize { version: it.version, last_node: NodeId(it.last_node) },
         Asked::Disown(node) => Change::Disown(NodeId(node)),
@@ -52,6 +55,20 @@ pub fn resolve(
     })
 }
 
+fn revocation(map: &Map, name: String, admin: Option<&str>, is_revoked: bool) -> Result<Change, Status> {
+    let by =
+        admin.ok_or_else(|| Status::failed_precondition("a cluster without TLS asks for no certificates"))?;
+    if name.is_empty() || name.contains(char::is_control) {
+        Err(Invalid::new("name", "must be the name (CN) in a certificate").into())
+    } else if map.version() < ClusterVersion::V8 {
+        Err(Status::failed_precondition("revoking needs cluster version 8; see `tessera upgrade finalize`"))
+    } else if !is_revoked && !map.revoked().contains(&name) {
+        Err(Status::not_found(format!("{name} is not revoked; `tessera cert revoked` lists those that are")))
+    } else {
+        Ok(Change::RevokeClient { name, by: by.into(), is_revoked })
+    }
+}
+
 /// For the audit log, in the words of the command that asks for it.
 pub fn describe(request: &pb::ChangeRequest) -> String {
     use pb::change_request::Change as Asked;
@@ -63,6 +80,8 @@ pub fn describe(request: &pb::ChangeRequest) -> String {
         Some(Asked::Drain(name)) => format!("node drain {name}"),
         Some(Asked::Activate(name)) => format!("node drain {name} --cancel"),
         Some(Asked::Remove(name)) => format!("node remove {name}"),
+        Some(Asked::Revoke(name)) => format!("cert revoke {name}"),
+        Some(Asked::Unrevoke(name)) => format!("cert revoke {name} --undo"),
         Some(Asked::Condemn(node)) => format!("check or node disown, which replaces member {node}"),
         Some(Asked::Disown(node)) => format!("node disown --force, which replaces member {node}"),
         Some(Asked::Finalize(it)) => format!("upgrade finalize, to version {}", it.version),

@@ -30,6 +30,8 @@ pub enum Role {
     ReadOnly,
     /// Serves the change feed. It is no member of the cluster, and nodes let it touch no key.
     Feed,
+    /// Sees how the cluster is doing, and neither rows nor the keys that requests name.
+    Watch,
 }
 
 impl Role {
@@ -59,7 +61,9 @@ impl Identity {
         let name = name.ok_or("the certificate needs one name (CN)")?;
         let role =
             only(subject.iter_organizational_unit().filter_map(|unit| unit.as_str().ok()?.parse().ok()))
-                .ok_or("the certificate needs one role (OU): node, feed, admin, read-write or read-only")?;
+                .ok_or(
+                    "the certificate needs one role (OU): node, feed, admin, watch, read-write or read-only",
+                )?;
         let names = certificate.subject_alternative_name().map_err(|_| MALFORMED)?;
         let prefixes = names.iter().flat_map(|names| &names.value.general_names).filter_map(|name| {
             let GeneralName::URI(uri) = name else { return None };

@@ -9,6 +9,8 @@ use crate::{Identity, Role};
 pub enum Privilege {
     /// Learn where the nodes and ranges are, and read the nodes' metrics.
     Locate,
+    /// See the console, the map without its secrets, and the nodes' reports without their keys.
+    Watch,
     /// See the whole map, and what nodes are working on, which shows anyone's keys.
     Inspect,
     /// Found a cluster, or change its map.
@@ -23,6 +25,10 @@ impl Identity {
     pub fn may(&self, privilege: Privilege) -> Result<(), Denied> {
         match (privilege, self.role) {
             (Privilege::Locate, _) | (_, Role::Admin) | (Privilege::Inspect, Role::Node) => Ok(()),
+            (Privilege::Watch, Role::Watch | Role::Node) => Ok(()),
+            (Privilege::Watch, _) => {
+                Err(self.denied("inspect the cluster; use an admin's certificate, or one for watching"))
+            }
             (Privilege::Inspect, _) => Err(self.denied("inspect the cluster; use an admin's certificate")),
             (Privilege::Administer, _) => Err(self.denied("change the cluster; use an admin's certificate")),
         }
@@ -37,7 +43,7 @@ impl Identity {
         };
         match self.role {
             Role::Admin => return Ok(()),
-            Role::Node | Role::Feed => {
+            Role::Node | Role::Feed | Role::Watch => {
                 return Err(self.denied("read or write keys; use a client's certificate"));
             }
             Role::ReadOnly if writes => {
@@ -63,7 +69,7 @@ impl Identity {
         match self.role {
             Role::Admin => true,
             Role::ReadWrite | Role::ReadOnly => self.prefixes.iter().any(|prefix| key.starts_with(prefix)),
-            Role::Node | Role::Feed => false,
+            Role::Node | Role::Feed | Role::Watch => false,
         }
     }
 

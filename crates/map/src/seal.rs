@@ -6,9 +6,23 @@
 use ring::hmac;
 use tessera_model::codec;
 
-use crate::{Edit, Map};
+use crate::{Edit, Map, Member, Removal};
 
 impl Map {
+    /// For someone who only watches. It has no seal and no member's token, and no hash from which one could be worked out.
+    #[must_use]
+    pub fn without_secrets(&self) -> Self {
+        let mut map = self.clone();
+        map.header.parent = 0;
+        for member in self.members() {
+            map.edit(&Edit::PutMember(Member { token: 0, ..Member::clone(member) }.into()));
+        }
+        for (name, removal) in &self.removed_names {
+            map.edit(&Edit::PutRemoval(name.clone(), Removal { seal: None, ..removal.clone() }));
+        }
+        map
+    }
+
     /// What a delta with these edits calls this map. With a seal that takes a pass over all of it.
     pub(crate) fn as_parent_of(&self, edits: &[Edit]) -> u64 {
         let seal = |edit: &Edit| if let Edit::PutRemoval(_, removal) = edit { removal.seal } else { None };
@@ -28,7 +42,7 @@ mod tests {
     use tessera_model::{ClusterId, NodeId, Span, digest};
 
     use super::*;
-    use crate::{Candidate, Change, Member, Profile};
+    use crate::{Candidate, Change, Profile};
 
     const BITS: u32 = 17;
 

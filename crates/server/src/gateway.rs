@@ -31,7 +31,7 @@ static SOCKETS: LazyLock<Semaphore> = LazyLock::new(|| {
 });
 
 pub async fn tunnel(call: &mut Call, caller: &Caller, node: &Handle) -> Result<(), Status> {
-    caller.may(Privilege::Inspect, node)?;
+    caller.may(Privilege::Watch, node)?;
     let address = decode(call.only_message().await?)?.client_address;
     let has_it = |map: &Map| map.members().any(|member| *member.profile.client_address == address);
     if !node.map().borrow().as_ref().is_some_and(has_it) {

@@ -58,6 +58,12 @@ enum Command {
         #[arg(value_parser = label)]
         name: String,
     },
+    /// For a person or program that sees the console, the metrics and `tessera status`, and no rows
+    #[command(after_help = "Example:\n  tessera cert watch oncall")]
+    Watch {
+        #[arg(value_parser = label)]
+        name: String,
+    },
     /// For an application that reads and writes some keys
     #[command(after_help = "Example:\n  tessera cert read-write wallet --prefix acct/ --prefix hold/")]
     ReadWrite(Client),
@@ -118,6 +124,7 @@ pub async fn run(Args { command, dir, valid_for }: Args, common: &Common) -> Res
         Command::Node(Server { name, hosts }) => (Role::Node, name, vec![], named(hosts)?),
         Command::Feed(Server { name, hosts }) => (Role::Feed, name, vec![], named(hosts)?),
         Command::Admin { name } => (Role::Admin, name, vec![], vec![]),
+        Command::Watch { name } => (Role::Watch, name, vec![], vec![]),
         Command::ReadWrite(Client { name, prefixes }) => (Role::ReadWrite, name, prefixes, vec![]),
         Command::ReadOnly(Client { name, prefixes }) => (Role::ReadOnly, name, prefixes, vec![]),
     };

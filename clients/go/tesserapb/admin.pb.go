@@ -2523,6 +2523,8 @@ type ChangeRequest struct {
 	//	*ChangeRequest_Finalize
 	//	*ChangeRequest_StartBackup
 	//	*ChangeRequest_StopBackup
+	//	*ChangeRequest_Revoke
+	//	*ChangeRequest_Unrevoke
 	Change        isChangeRequest_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2691,6 +2693,24 @@ func (x *ChangeRequest) GetStopBackup() *StopBackup {
 	return nil
 }
 
+func (x *ChangeRequest) GetRevoke() string {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeRequest_Revoke); ok {
+			return x.Revoke
+		}
+	}
+	return ""
+}
+
+func (x *ChangeRequest) GetUnrevoke() string {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeRequest_Unrevoke); ok {
+			return x.Unrevoke
+		}
+	}
+	return ""
+}
+
 type isChangeRequest_Change interface {
 	isChangeRequest_Change()
 }
@@ -2751,6 +2771,14 @@ type ChangeRequest_StopBackup struct {
 	StopBackup *StopBackup `protobuf:"bytes,51,opt,name=stop_backup,json=stopBackup,proto3,oneof"`
 }
 
+type ChangeRequest_Revoke struct {
+	Revoke string `protobuf:"bytes,60,opt,name=revoke,proto3,oneof"`
+}
+
+type ChangeRequest_Unrevoke struct {
+	Unrevoke string `protobuf:"bytes,61,opt,name=unrevoke,proto3,oneof"`
+}
+
 func (*ChangeRequest_Move) isChangeRequest_Change() {}
 
 func (*ChangeRequest_Cancel) isChangeRequest_Change() {}
@@ -2778,6 +2806,10 @@ func (*ChangeRequest_Finalize) isChangeRequest_Change() {}
 func (*ChangeRequest_StartBackup) isChangeRequest_Change() {}
 
 func (*ChangeRequest_StopBackup) isChangeRequest_Change() {}
+
+func (*ChangeRequest_Revoke) isChangeRequest_Change() {}
+
+func (*ChangeRequest_Unrevoke) isChangeRequest_Change() {}
 
 type Archive struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4853,7 +4885,7 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\battempts\x18\x03 \x03(\fR\battempts\"p\n" +
 	"\rWaitsResponse\x12/\n" +
 	"\alongest\x18\x01 \x03(\v2\x15.tessera.v1.TimeSpentR\alongest\x12.\n" +
-	"\aheld_up\x18\x02 \x03(\v2\x15.tessera.v1.TimeSpentR\x06heldUp\"\xe6\x04\n" +
+	"\aheld_up\x18\x02 \x03(\v2\x15.tessera.v1.TimeSpentR\x06heldUp\"\x9e\x05\n" +
 	"\rChangeRequest\x12+\n" +
 	"\x04move\x18\x01 \x01(\v2\x15.tessera.v1.MoveRangeH\x00R\x04move\x120\n" +
 	"\x06cancel\x18\x14 \x01(\v2\x16.tessera.v1.CancelMoveH\x00R\x06cancel\x12\x16\n" +
@@ -4870,7 +4902,9 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\bfinalize\x18( \x01(\v2\x14.tessera.v1.FinalizeH\x00R\bfinalize\x128\n" +
 	"\fstart_backup\x182 \x01(\v2\x13.tessera.v1.ArchiveH\x00R\vstartBackup\x129\n" +
 	"\vstop_backup\x183 \x01(\v2\x16.tessera.v1.StopBackupH\x00R\n" +
-	"stopBackupB\b\n" +
+	"stopBackup\x12\x18\n" +
+	"\x06revoke\x18< \x01(\tH\x00R\x06revoke\x12\x1c\n" +
+	"\bunrevoke\x18= \x01(\tH\x00R\bunrevokeB\b\n" +
 	"\x06changeJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05\"4\n" +
 	"\aArchive\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x17\n" +
@@ -5239,6 +5273,8 @@ func file_tessera_v1_admin_proto_init() {
 		(*ChangeRequest_Finalize)(nil),
 		(*ChangeRequest_StartBackup)(nil),
 		(*ChangeRequest_StopBackup)(nil),
+		(*ChangeRequest_Revoke)(nil),
+		(*ChangeRequest_Unrevoke)(nil),
 	}
 	file_tessera_v1_admin_proto_msgTypes[45].OneofWrappers = []any{}
 	file_tessera_v1_admin_proto_msgTypes[46].OneofWrappers = []any{

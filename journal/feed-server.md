@@ -47,5 +47,5 @@ Three broken mirrors each failed that test: one that does not compare the stored
 
 - N consumers read the archive N times. With 600 nodes that is 1,200 requests a second for each. A shared reader at the tip is the cure, once someone needs more than a handful.
 - The feed cannot tell late slices from lost ones, so at a gap it waits, and says for what.
-- A server knows nothing of the map. A certificate is good there until it expires, or its authority is replaced.
+- A server knows nothing of the map but [the revoked names](revoking-clients.md), which it reads from the archive.
 - The server has run only on folders.

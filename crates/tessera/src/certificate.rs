@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::OnceLock;
 
 use anyhow::{Result, anyhow};
-use tessera_access::Tls;
+use tessera_access::{Privilege, Tls};
 
 use crate::exit::Exit;
 
@@ -17,6 +17,11 @@ pub fn adopt(folder: &Path) -> Result<()> {
 
 pub fn tls() -> Option<&'static Tls> {
     TLS.get()
+}
+
+/// For a command that would take the nodes' denials for silence.
+pub fn require(privilege: Privilege) -> Result<()> {
+    tls().map_or(Ok(()), |tls| tls.identity().may(privilege)).map_err(|denied| Exit::Denied.because(denied))
 }
 
 /// Refuses to listen where other machines could call without a certificate.

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use serde_json::json;
+use tessera_access::Privilege;
 use tessera_api::pb::Finding;
 use tessera_api::pb::change_request::Change;
 use tessera_api::{is_moving, name_of};
@@ -15,6 +16,7 @@ use tessera_map::{Map, Range};
 use tessera_model::{NodeId, RangeId, RequestId};
 
 use self::walk::{Checked, walk};
+use crate::certificate;
 use crate::cluster::Cluster;
 use crate::common::Common;
 use crate::exit::Exit;
@@ -41,6 +43,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, common: &Common) -> Result<()> {
+    certificate::require(Privilege::Administer)?;
     let cluster = &mut Cluster::open(&common.addr).await?;
     let only = args.range.map(|id| cluster.range(RangeId(id))).transpose()?;
     let wanted = |range: &Range| only.as_ref().is_none_or(|only| only.span.overlaps(&range.span));

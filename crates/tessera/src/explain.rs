@@ -9,11 +9,13 @@ use std::time::Duration;
 use anyhow::Result;
 use serde::Serialize;
 use serde_json::json;
+use tessera_access::Privilege;
 use tessera_api::{name_of, pb};
 use tessera_map::{Map, Range};
 use tessera_model::{NodeId, RangeId};
 
 use crate::alarms::alarms;
+use crate::certificate;
 use crate::cluster::{Cluster, Reports};
 use crate::common::Common;
 use crate::orphans::MoreRequests;
@@ -55,6 +57,7 @@ struct Wait {
 }
 
 pub async fn run(args: Args, common: &Common) -> Result<()> {
+    certificate::require(Privilege::Inspect)?;
     let cluster = Cluster::open(&common.addr).await?;
     let map = &cluster.map;
     let only = args.range.map(|id| cluster.range(RangeId(id))).transpose()?;

@@ -34,9 +34,7 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
     let founding =
         args.founding.resolve(Settings { autopilot: Autopilot::ON, ..Settings::default() }).await?;
     founding.check(common.addr.len())?;
-    if let Some(tls) = certificate::tls() {
-        tls.identity().may(Privilege::Administer).map_err(|denied| Exit::Denied.because(denied))?;
-    }
+    certificate::require(Privilege::Administer)?;
     let answers = wait_for(RollCall::answering(&common.addr), args.timeout, Exit::Unreachable).await?;
     let map = match founding.restored_earlier(&answers).await? {
         Some(map) => map,

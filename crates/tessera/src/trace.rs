@@ -9,11 +9,13 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde_json::json;
+use tessera_access::Privilege;
 use tessera_api::{name_of, pb};
 use tessera_model::{NodeId, RangeId};
 use uuid::Uuid;
 
 use self::story::Story;
+use crate::certificate;
 use crate::cluster::Cluster;
 use crate::common::Common;
 use crate::exit::Exit;
@@ -43,6 +45,7 @@ pub struct Args {
 }
 
 pub async fn run(Args { uuid, limit, since, full }: Args, common: &Common) -> Result<()> {
+    certificate::require(Privilege::Inspect)?;
     let cluster = Cluster::open(&common.addr).await?;
     let since = since.or(uuid.is_none().then_some(Duration::from_mins(5)));
     let request = pb::TraceRequest {

@@ -181,3 +181,22 @@ fn a_late_cancel_turns_no_other_move_back() {
     assert_eq!(refusal(&cluster, &cancel), Some(Refusal::OtherMove(range.id)));
     assert_eq!(refusal(&cluster, &Change::Cancel(range.id, cluster.map.epoch())), None);
 }
+
+#[test]
+fn of_two_admins_who_revoke_each_other_at_once_one_is_left_and_the_list_is_bounded() {
+    let map = Cluster::found(3, 1, 1, 3).map;
+    let change = |name: &str, by: &str, is_revoked| Change::RevokeClient {
+        name: name.into(),
+        by: by.into(),
+        is_revoked,
+    };
+    let (delta, results) = map.draft(&[
+        change("bob", "alice", true),
+        change("alice", "bob", true),
+        change("bob", "bob", false),
+        change(&"x".repeat(16 << 10), "alice", true),
+    ]);
+    let locked_out = || Err(Refusal::LockOut("bob".into()));
+    assert_eq!(results, [Ok(()), locked_out(), locked_out(), Err(Refusal::TooManyRevoked)]);
+    assert!(map.advance(&delta.unwrap()).unwrap().revoked().names().eq(["bob"]));
+}

@@ -29,7 +29,7 @@ fn start() -> Dev {
 }
 
 #[track_caller]
-fn assert_denied<T: std::fmt::Debug>(result: Result<T, Error>) {
+pub fn assert_denied<T: std::fmt::Debug>(result: Result<T, Error>) {
     assert!(matches!(result, Err(Error::Rejected { code: Code::PermissionDenied, .. })), "{result:?}");
 }
 
@@ -40,8 +40,12 @@ fn assert_not_told<T: std::fmt::Debug>(result: Result<T, Error>) {
     assert!(matches!(cause, Cause::Refused { code: Code::PermissionDenied, .. }) && cause.is_lasting());
 }
 
-/// The whole answer to one request, with the holder's certificate or with none.
-fn ask_over_tls(dev: &Dev, port: &str, holder: Option<&str>, path: &str) -> std::io::Result<String> {
+/// A connection to n1, with the holder's certificate or with none.
+pub fn dial(
+    dev: &Dev,
+    port: &str,
+    holder: Option<&str>,
+) -> std::io::Result<rustls::StreamOwned<rustls::ClientConnection, TcpStream>> {
     let certificate = |holder, file| CertificateDer::from_pem_file(dev.certs(holder).join(file)).unwrap();
     let mut roots = rustls::RootCertStore::empty();
     roots.add(certificate("", "ca.crt")).unwrap();
@@ -55,7 +59,12 @@ fn ask_over_tls(dev: &Dev, port: &str, holder: Option<&str>, path: &str) -> std:
         None => config.with_no_client_auth(),
     };
     let session = rustls::ClientConnection::new(Arc::new(config), "localhost".try_into().unwrap()).unwrap();
-    let mut stream = rustls::StreamOwned::new(session, TcpStream::connect(dev.text("n1", port))?);
+    Ok(rustls::StreamOwned::new(session, TcpStream::connect(dev.text("n1", port))?))
+}
+
+/// The whole answer to one request.
+pub fn ask_over_tls(dev: &Dev, port: &str, holder: Option<&str>, path: &str) -> std::io::Result<String> {
+    let mut stream = dial(dev, port, holder)?;
     stream.write_all(
         format!("GET {path} HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\r\n").as_bytes(),
     )?;
@@ -210,4 +219,39 @@ fn callers_that_stall_their_handshakes_keep_nobody_out() {
     let _stalled: Vec<_> = (0..100).map(|_| TcpStream::connect(dev.address()).unwrap()).collect();
     let report = dev.json("bench transfer --rate 500 --accounts 1000 --seconds 0.5");
     assert_eq!((&report["audit"], &report["errors"]), (&"ok".into(), &0.into()), "{report}");
+}
+
+#[tokio::test]
+async fn a_watcher_sees_how_the_cluster_is_doing_and_no_row_key_or_secret() {
+    let dev = Dev::start("--nodes 4 --ranges 1 --tls");
+    dev.certify("watch oncall");
+    for line in ["put acct/1 5", "node drain n4", "node remove n4"] {
+        dev.run(line).succeeds();
+    }
+    for path in ["/", "/picture.json", "/metrics"] {
+        assert!(ask_over_tls(&dev, "http", Some("oncall"), path).unwrap().starts_with("HTTP/1.1 200"));
+    }
+    assert!(dev.run_as("oncall", "status").succeeds().contains("n3"));
+    dev.run_as("oncall", "cert revoked").succeeds();
+    for line in
+        ["get acct/1", "scan", "put acct/1 6", "range split b", "cert revoke admin", "explain", "trace"]
+    {
+        dev.run_as("oncall", line).fails(8, "oncall (watch) may not");
+    }
+
+    let tls = Tls::load(dev.certs("oncall")).unwrap();
+    let mut admin = tessera_client::admin(&dev.address(), Some(&tls)).unwrap();
+    admin.report(pb::ReportRequest::default()).await.unwrap();
+    for refusal in [
+        admin.stuck(pb::StuckRequest::default()).await.err(),
+        admin.trace(pb::TraceRequest::default()).await.err(),
+        admin.waits(pb::WaitsRequest::default()).await.err(),
+        admin.compare(pb::CompareRequest::default()).await.err(),
+    ] {
+        assert_eq!(refusal.unwrap().code(), Code::PermissionDenied);
+    }
+    let status = admin.status(pb::StatusRequest::default()).await.unwrap();
+    let map = tessera_api::decode_map(&status.get_ref().map).unwrap();
+    assert!(map.has_removed("n4") && map.seals().count() == 0);
+    assert!(map.members().all(|member| member.token == 0));
 }

@@ -18,7 +18,7 @@ fn command(folder: &TempDir) -> String {
     format!("feed serve --from file://{}/archive", folder.path().display())
 }
 
-fn serve(line: &str) -> (Process, String) {
+pub fn serve(line: &str) -> (Process, String) {
     let address = format!("127.0.0.1:{}", free_ports());
     let server = Process::start(line.split(' ').chain(["--listen", &address]));
     eventually("the server listens", || server.stderr().contains("serving the feed").then_some(()));

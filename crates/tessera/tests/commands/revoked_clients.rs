@@ -1,0 +1,149 @@
+//! `tessera cert revoke`, at nodes and at the feed's server.
+
+use std::io::{Read, Write};
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use rustix::process::Signal;
+use serde_json::json;
+use tempfile::TempDir;
+use tessera_api::pb;
+use tessera_api::pb::store_client::StoreClient;
+use tessera_client::feed::{Feed, Options};
+use tessera_client::{Error, Tls, Transaction};
+use tokio::time::timeout;
+
+use crate::access::{ask_over_tls, assert_denied, connect, dial};
+use crate::feeds::serve;
+use crate::harness::{Dev, Process, eventually, free_ports, tessera};
+
+const PATIENCE: Duration = Duration::from_secs(120);
+const REVOKED: &str = "the certificates of wallet (read-write) are revoked";
+
+fn start() -> Dev {
+    let dev = Dev::start("--nodes 3 --ranges 1 --tls");
+    dev.certify("read-write wallet --prefix acct/");
+    dev.certify("admin alice");
+    dev
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn open_connections_end_on_both_ports_and_new_ones_are_told_why() {
+    let dev = start();
+    let (wallet, pay) = (connect(&dev, "wallet").await, || Transaction::new().add("acct/1", 1));
+    wallet.transact(pay()).await.unwrap();
+    let tls = Tls::load(dev.certs("wallet")).unwrap();
+    let mut store = StoreClient::new(tessera_client::channel(&dev.address(), Some(&tls)).unwrap());
+    let batch = pb::RequestBatch { requests: vec![Default::default()] };
+    let mut idle = store.transact_stream(stream::iter([batch]).chain(stream::pending())).await.unwrap();
+    idle.get_mut().message().await.unwrap().unwrap();
+    let mut http = dial(&dev, "http", Some("wallet")).unwrap();
+    http.sock.set_read_timeout(Some(PATIENCE)).unwrap();
+    http.write_all(b"GET /metrics HTTP/1.1\r\nhost: localhost\r\n\r\n").unwrap();
+    http.read_exact(&mut [0]).unwrap();
+    let payer = wallet.clone();
+    let payments = tokio::spawn(async move {
+        let (mut paid, mut unknown) = (1, 0);
+        loop {
+            match payer.transact(pay()).await {
+                Ok(_) => paid += 1,
+                Err(Error::Unknown { .. }) => unknown += 1,
+                refused => break (refused, paid..=paid + unknown),
+            }
+        }
+    });
+
+    dev.run_as("alice", "cert revoke wallet").succeeds();
+    assert!(timeout(PATIENCE, idle.into_inner().any(async |batch| batch.is_err())).await.unwrap());
+    assert_eq!(http.read_to_end(&mut vec![]).unwrap_err().kind(), std::io::ErrorKind::UnexpectedEof);
+    let (refused, possible) = timeout(PATIENCE, payments).await.unwrap().unwrap();
+    assert_denied(refused);
+    assert!(possible.contains(&dev.run("get acct/1").succeeds().parse::<u64>().unwrap()));
+    assert!(ask_over_tls(&dev, "http", Some("wallet"), "/metrics").unwrap().contains(REVOKED));
+    dev.wait_for_log("n1", r#"action="cert revoke wallet""#);
+    dev.wait_for_log("n1", r#"audit: disconnected who="wallet (read-write)""#);
+    assert_eq!(dev.run("cert revoked").succeeds(), "wallet");
+
+    dev.certify("read-write wallet --prefix acct/");
+    dev.run_as("wallet", "get acct/1").fails(8, REVOKED);
+    dev.run("cert revoke wallet --undo").succeeds();
+    timeout(PATIENCE, async { while wallet.transact(pay()).await.is_err() {} }).await.unwrap();
+    assert_eq!(dev.json("cert revoked")["revoked"], json!([]));
+}
+
+#[test]
+fn a_node_that_was_down_is_named_and_learns_of_it() {
+    let mut dev = start();
+    dev.signal("n3", Signal::KILL);
+    dev.wait_for_end("n3");
+    assert!(dev.json("cert revoke wallet")["unconfirmed"].as_array().unwrap().contains(&json!("n3")));
+    dev.revive("n3");
+    dev.via = "n3";
+    eventually("n3 refuses", || dev.run_as("wallet", "status").stderr.contains(REVOKED).then_some(()));
+    dev.stop_last_revived();
+    dev.restart();
+    dev.run_as("wallet", "get acct/1").fails(8, REVOKED);
+}
+
+#[test]
+fn slips_are_refused_and_an_admin_is_always_left() {
+    let dev = start();
+    dev.run("cert revoke admin").fails(4, "no admin might be left");
+    dev.run("cert revoke n2").fails(4, "node remove");
+    dev.run("cert revoke certs/wallet").fails(4, "looks like a path");
+    dev.run(&format!("cert revoke walet --dir {}", dev.certs("").display())).fails(4, "no certificate");
+    dev.run("cert revoke wallet --undo").fails(4, "is not revoked");
+    dev.run_as("n2", "cert revoke alice").fails(8, "may not change");
+    assert_eq!(dev.json("cert revoked")["revoked"], json!([]));
+
+    dev.run("cert revoke alice").succeeds();
+    dev.run_as("alice", "cert revoke admin").fails(8, "are revoked");
+    assert!(ask_over_tls(&dev, "http", Some("alice"), "/picture.json").unwrap().starts_with("HTTP/1.1 403"));
+    dev.run("cert revoke n2 --force").succeeds();
+    dev.run_as("n2", "status").succeeds();
+}
+
+#[test]
+fn it_needs_tls_and_version_8() {
+    Dev::start("--nodes 3").run("cert revoke wallet").fails(4, "without TLS");
+    Dev::start("--nodes 3 --tls --cluster-version 7").run("cert revoke wallet").fails(4, "upgrade finalize");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_archive_tells_the_feed_s_server_and_a_restored_cluster() {
+    let (dev, folder) = (start(), TempDir::new().unwrap());
+    let (root, certs) = (folder.path().display(), |holder: &str| dev.certs(holder).display().to_string());
+    let url = format!("file://{root}/archive");
+    dev.certify("feed feed1 --host 127.0.0.1");
+    dev.run(&format!("backup start --to {url}")).succeeds();
+    dev.run("backup now --base").succeeds();
+    let line = format!("feed serve --from {url} --certs {}", certs("feed1"));
+    let follow = |holder, address: &str| {
+        let (tls, prefixes) = (Tls::load(certs(holder)).ok(), vec!["acct/".into()]);
+        Feed::new([address], Options { tls, prefixes, ..Options::default() }).unwrap()
+    };
+    let (_server, address) = serve(&line);
+    let mut feed = follow("wallet", &address);
+    feed.next().await.unwrap();
+    dev.run("cert revoke alice").succeeds();
+    dev.run("cert revoke wallet").succeeds();
+    timeout(PATIENCE, async { while feed.next().await.is_ok() {} }).await.unwrap();
+    assert_denied(follow("wallet", &address).next().await);
+    follow("admin", &address).next().await.unwrap();
+    let (_later_server, address) = serve(&line);
+    assert_denied(follow("wallet", &address).next().await);
+
+    let port = free_ports();
+    let addresses = [0, 3, 6].map(|offset| format!("127.0.0.1:{}", port + offset));
+    let _founders = Vec::from_iter(["m1", "m2", "m3"].iter().zip(&addresses).map(|(name, address)| {
+        dev.certify(&format!("node {name} --host 127.0.0.1"));
+        let place = format!("--name {name} --data-dir {root}/{name} --listen {address}");
+        Process::start(format!("serve {place} --archives {url} --certs {}", certs(name)).split(' '))
+    }));
+    let run_as = |holder, line: &str| {
+        tessera(&format!("{line} --addr {} --certs {}", addresses.join(","), certs(holder)))
+    };
+    run_as("alice", &format!("init --restore {url}")).fails(8, "has revoked alice");
+    run_as("admin", &format!("init --restore {url}")).succeeds();
+    run_as("wallet", "get acct/1").fails(8, REVOKED);
+}

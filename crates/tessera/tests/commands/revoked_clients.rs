@@ -31,7 +31,7 @@ fn start() -> Dev {
 async fn open_connections_end_on_both_ports_and_new_ones_are_told_why() {
     let dev = start();
     let (wallet, pay) = (connect(&dev, "wallet").await, || Transaction::new().add("acct/1", 1));
-    wallet.transact(pay()).await.unwrap();
+    assert!(wallet.transact(pay()).await.unwrap().is_committed());
     let tls = Tls::load(dev.certs("wallet")).unwrap();
     let mut store = StoreClient::new(tessera_client::channel(&dev.address(), Some(&tls)).unwrap());
     let batch = pb::RequestBatch { requests: vec![Default::default()] };

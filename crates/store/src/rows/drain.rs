@@ -23,7 +23,7 @@ use tessera_budget::{DiskBudget, Work};
 use super::buffer::Buffer;
 use super::{Buffers, Rows};
 use crate::Error;
-use crate::cell::{Bounds, Family};
+use crate::cell::Family;
 use crate::tables::tuning::DeletedRuns;
 use crate::tables::{TableFile, TableFiles, Tables, Times};
 
@@ -58,13 +58,11 @@ impl Workspace {
     fn write(&self, tables: &Tables, buffer: &Buffer, family: Family) -> Result<Option<Drained>, Error> {
         self.empty()?;
         buffer.take_removals(family);
-        // Until the mark has passed a row that has gone wrong here, the journal has the right one.
-        buffer.check(family)?;
         let mut drained = Drained { paths: vec![], times: Times::default() };
         let (mut table, mut deleted_runs) = (None, DeletedRuns::default());
-        let mut unread: Bounds = Vec::new()..buffer.end(family);
-        while !unread.is_empty() {
-            let leaf = buffer.read_leaf(family, &mut unread, false);
+        for leaf in buffer.checked_leaves(family) {
+            // Until the mark has passed a row that has gone wrong here, the journal has the right one.
+            let leaf = leaf?;
             for (key, stored) in leaf.sorted().into_iter().map(|offset| leaf.at(offset)) {
                 let table = match &mut table {
                     Some(table) => table,

@@ -2,12 +2,14 @@
 
 use std::ops::{Index, IndexMut};
 
+use tessera_model::warm::warm;
 use tessera_model::{CellView, Key, Position, RangeId, Row, Spans, Timestamp};
 
 use super::loading::slot_of;
 use super::{Footprint, Need, Slot, SlotId, Table, Tenant, Touch};
 use crate::context::Reads;
 use crate::disk::ReadId;
+use crate::format::body::Access;
 use crate::{Body, Lanes, Limits};
 
 /// During a fork, each branch has only the table of its lane.
@@ -30,6 +32,11 @@ impl Owner {
 impl Footprint {
     fn lane(&self) -> Option<usize> {
         Some(self.touches.first()?.slot.lane())
+    }
+
+    #[inline(always)]
+    pub(super) fn ahead_of(&self, cell: usize) -> Option<SlotId> {
+        Some(self.touches.get(cell + SLOTS_AHEAD)?.slot)
     }
 }
 
@@ -83,6 +90,19 @@ impl Slots {
     }
 }
 
+/// How far ahead of their use the slots of a long footprint are brought into the processor's cache.
+pub(crate) const SLOTS_AHEAD: usize = 16;
+
+impl Slots {
+    /// Call it at each cell in turn, in the first pass over a share that has waited. Its slots have gone cold since.
+    #[inline(always)]
+    pub fn warm_ahead(&self, footprint: &Footprint, cell: usize) {
+        if let Some(later) = footprint.ahead_of(cell) {
+            warm(&self[later]);
+        }
+    }
+}
+
 /// Each of these is the [`Table`]'s.
 impl Slots {
     pub fn dismiss(&mut self, owner: Owner) {
@@ -105,8 +125,8 @@ impl Slots {
         self.table_mut(owner.lane()).pin_body(owner.tenant, body, footprint);
     }
 
-    pub fn find(&self, owner: Owner, cell: CellView) -> Option<&Slot> {
-        self.table(owner.lane()).find(owner.tenant, cell)
+    pub fn find_values(&self, owner: Owner, body: &Body) -> impl Iterator<Item = (usize, Access, &Slot)> {
+        self.table(owner.lane()).find_values(owner.tenant, body)
     }
 
     pub fn conflicting(&self, owner: Owner, footprint: &Footprint) -> Timestamp {

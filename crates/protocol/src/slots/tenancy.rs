@@ -1,6 +1,7 @@
 //! Which owner has each slot, laid out so that a scan finds its own range's quickly among all the node's.
 
 use slotmap::Key as _;
+use tessera_model::warm::warm;
 
 use super::{SlotId, Tenant};
 
@@ -27,6 +28,11 @@ impl Tenancy {
 
     pub fn owner(&self, id: SlotId) -> Tenant {
         self.owners[id.index()]
+    }
+
+    #[inline]
+    pub fn warm(&self, id: SlotId) {
+        warm(&self.owners[id.index()]);
     }
 
     pub fn of(&self, owner: Tenant) -> impl Iterator<Item = SlotId> {

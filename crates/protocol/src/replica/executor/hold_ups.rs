@@ -5,7 +5,7 @@
 //! would meet such attempts on the same keys. It sees only the queues of its own node, so the voters check again.
 
 use smallvec::SmallVec;
-use tessera_model::{CellView, Key, Timestamp};
+use tessera_model::{Key, Timestamp};
 
 use super::{Execution, Executor};
 use crate::Body;
@@ -23,8 +23,7 @@ impl Executor {
     pub fn hold_ups(&self, context: &Context, request: &Body) -> impl Iterator<Item = Key> {
         let stuck = context.clock.time() - context.timing.long_queue_wait();
         let mut tallies = None::<SmallVec<_>>;
-        request.cells().enumerate().filter_map(move |(number, (cell, access))| {
-            let slot = matches!(cell, CellView::Value(_)).then(|| context.slots.find(self.owner, cell))??;
+        context.slots.find_values(self.owner, request).filter_map(move |(number, access, slot)| {
             slot.queue.may_hold_up(access.writes, Timestamp::MAX, stuck).then_some(())?;
             let tallies = tallies.get_or_insert_with(|| request.tallies(request.cells().count()));
             let passes = tallies.get(number).copied().flatten().is_some_and(|tally| {

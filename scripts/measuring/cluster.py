@@ -12,6 +12,7 @@ import sys
 import tempfile
 import time
 import urllib.request
+from collections import Counter
 from contextlib import ExitStack, contextmanager, suppress
 from ipaddress import IPv4Address
 from pathlib import Path
@@ -26,6 +27,7 @@ ADDRESS_DIAL, DISK_DELAY_DIAL, DISK_STALLED_DIAL = 0, 2, 3
 SHIMMED_ADDRESS = IPv4Address("127.0.1.1")
 OWN_NETWORK = "TESSERA_BENCHMARK_OWN_NETWORK"
 LAGGING = re.compile(r'^tessera_replicas\{condition="(?:unvouched|unfilled|behind)"\} (\d+)', re.M)
+BUDGET_SPENT = re.compile(r'^tessera_disk_budget_spent_bytes_total\{work="(\w+)"\} (\d+)', re.M)
 REPLAY = re.compile(r"replayed the journal .*took=([\d.]+)(m?)s")
 
 
@@ -119,10 +121,12 @@ class Node:
             raise Failure(f"{self.name} has ended: {self.log.read_text()[-200:]}")
         return int(found[1]) >> 10
 
-    def written_bytes(self) -> int:
-        """What the process has sent to the device, compaction included."""
+    def written_bytes(self) -> Counter[str]:
+        """What the process has sent to the device in `all`, and the parts of it that the node counts itself."""
         counts = dict(line.split(": ") for line in Path(f"/proc/{self.pid}/io").read_text().splitlines())
-        return int(counts["write_bytes"]) - int(counts["cancelled_write_bytes"])
+        parts = {work: int(spent) for work, spent in BUDGET_SPENT.findall(self.metrics())}
+        in_all = int(counts["write_bytes"]) - int(counts["cancelled_write_bytes"])
+        return Counter(all=in_all, journal=int(self.gauge("journal_bytes_total")), **parts)
 
     def disk_mib(self, folder):
         du = subprocess.run(["du", "-sm", self.data / "current" / folder], capture_output=True, text=True)

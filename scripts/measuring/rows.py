@@ -4,6 +4,7 @@ import math
 import shutil
 import time
 from argparse import Namespace
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from functools import partial
@@ -76,15 +77,16 @@ def long_run(clusters: Clusters, options: Namespace, rate: int | None) -> dict[s
     if seconds < 10:
         raise Failure(f"the disk of {cluster.folder} is too full; set TMPDIR to a folder with more room")
     load = Load(cluster, rate=rate, seconds=seconds, statements_per_second=1000)
-    began, written_before, resident = load.elapsed(), sum(map(Node.written_bytes, cluster.nodes)), []
+    began, written_before, resident = load.elapsed(), sum(map(Node.written_bytes, cluster.nodes), Counter()), []
     for tenth in range(1, 11):
         load.sleep_until(seconds * tenth / 10)
         resident.append(max(map(Node.resident_mib, cluster.nodes)))
-    written = sum(map(Node.written_bytes, cluster.nodes)) - written_before
+    written = sum(map(Node.written_bytes, cluster.nodes), Counter()) - written_before
     figures = load.figures() | {"run_s": seconds, "mib_by_tenth": resident}
     commits = load.between(began, seconds)[0] * (seconds - began)
     clusters.stop()
-    return figures | {"written_bytes_each": round(written / max(1, commits))}
+    each = {part: round(count / max(1, commits)) for part, count in written.items()}
+    return figures | {"written_bytes_each": each.pop("all", 0), "disk_bytes_each_by_work": each}
 
 
 def failure(clusters, options, rate, fault, needs_shim=False):

@@ -70,7 +70,9 @@ impl Coordinator {
     }
 
     pub(super) fn begin_chain(&mut self, context: &mut Context, replicas: Option<&Replicas>, ids: &[CallId]) {
-        if ids.len() > 1 && !self.bundles.is_resting(ids.len()) {
+        // R8: an id may have expired while it waited.
+        let may_all_ride = ids.iter().all(|&id| self.may_ride(context, id));
+        if ids.len() > 1 && may_all_ride && !self.bundles.is_resting(ids.len()) {
             let requests: Vec<&Body> = ids.iter().map(|&id| &self.calls[id].request).collect();
             let route = sorted(requests.iter().flat_map(|request| ranges(&context.map, request)));
             let shares = Shares::bundle_over(&route, &requests, new_attempt(context), context, replicas);

@@ -1,5 +1,6 @@
 //! W1: one replica has a wrong row that no checksum shows, and the replicas compare what they apply.
 
+use tessera_map::Change;
 use tessera_model::{Answer, Guard, Key, Operation, Test, Value, Verdict};
 use tessera_protocol::Overrule;
 use tessera_protocol::dispute::State;
@@ -195,6 +196,62 @@ fn a_replica_that_was_away_compares_what_the_others_have_forgotten() {
     cluster.start(1);
     assert_repaired(&mut cluster, "9");
     assert_eq!(cluster.stored_value(1, NEAR).unwrap(), "0");
+}
+
+/// Node 1 applies an overdraft whose effect it must journal in full, since it has no vote or a checkpoint has followed that.
+#[test]
+fn a_check_outlasts_restarts_in_whichever_form_its_effect_was_journaled() {
+    for (votes, lives) in [(true, 1), (true, 4), (false, 1), (false, 4)] {
+        let mut cluster = with_90_on(1);
+        cluster.discard_messages(move |parcel, message| parcel.to.0 == 1 && !votes && pre_accept(message));
+        let early = cluster.hold_messages(move |parcel, message| {
+            votes && parcel.from.0 == 7 && matches!(message, Message::Share(..)) && !pre_accept(message)
+        });
+        pay(&mut cluster, Operation::Add, 7, NEAR, 50);
+        cluster.run_for(ms(5));
+        if votes {
+            cluster.kill(1);
+            cluster.start(1);
+        }
+        cluster.lift(early);
+        cluster.run_until(|cluster| cluster.stored_value(1, NEAR).unwrap() == "50");
+        // Each short life journals the record again.
+        for _ in 1..lives {
+            let apart = cluster.isolate(&[1]);
+            cluster.kill(1);
+            cluster.start(1);
+            cluster.run_for(ms(100));
+            cluster.lift(apart);
+        }
+        cluster.kill(1);
+        assert_eq!(cluster.count(Event::ChecksDiffer), 0);
+        cluster.lift_all();
+        cluster.start(1);
+        assert_repaired(&mut cluster, "10");
+        assert_eq!(cluster.stored_value(1, NEAR).unwrap(), "0");
+    }
+}
+
+/// If it returns after the merge has ended, it takes a copy anyway.
+#[test]
+fn a_replica_that_was_away_keeps_no_wrong_effect_although_its_range_is_merged() {
+    for lateness in [5, 10_000] {
+        let mut cluster = with_90_on(1);
+        cluster.propose(OPERATOR, Change::Split(Key::new("k0/z")));
+        cluster.run_for(FORGETTING);
+        pay(&mut cluster, Operation::Add, 7, NEAR, 50);
+        cluster.run_for(ms(100));
+        cluster.kill(1);
+        cluster.run_for(FORGETTING * 2);
+        cluster.propose(OPERATOR, cluster.merge_of(cluster.map().range_of(&Key::new(PAYER)).id.0));
+        cluster.run_for(ms(lateness));
+        let standstill = cluster.isolate(&[8, 9, 10, 11, OPERATOR]);
+        cluster.start(1);
+        cluster.run_for(FORGETTING);
+        cluster.lift(standstill);
+        cluster.run_for(FORGETTING * 3);
+        assert_eq!([PAYER, NEAR].map(|key| cluster.stored_value(1, key).unwrap()), ["10", "0"], "{lateness}");
+    }
 }
 
 /// The newcomer has the attempt by its copy, so it has no check to give.

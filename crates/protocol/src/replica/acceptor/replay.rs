@@ -77,6 +77,10 @@ impl Voter<'_> {
                 }
                 (id, Some(at))
             }
+            Fact::Checked(id, check) => {
+                records.restore_check(id, check);
+                (id, None)
+            }
             _ => unreachable!("other facts are not about one attempt"),
         };
         let record = &mut records[id];

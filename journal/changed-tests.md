@@ -1007,3 +1007,19 @@ A third person, who wrote none of them, read these four commits. Nothing was run
 | `4593396e` | **As strict, or stricter.** Three stories keep their limits and get their delegates back, so they no longer cover the direct exchange. The queue of quiet adds keeps both cases and gains a third |
 | `f95e8ed7` | **Stricter** in both bounds. **Looser** for three mutants, which had to fail two scripts and now must fail one, as is said above. No script asserts less |
 | `1e7dd151` | **Stricter.** The old script became a function with the same steps and demands. `W2-borne-out` still turns the whole rule off, and its name matches only the old script |
+
+## The changes beside clean stops, forecasts and the restore
+
+The reader wrote none of these changes. The mends in the last column are the reader's own, and only add demands.
+
+| commit | was the old test wrong? | verdict |
+|---|---|---|
+| `165da719` | It missed its mutant, but asserted nothing false | **Looser in one point.** `a_lag_…_lapses` came to count recoveries, and no longer demanded that a write behind the attempt is answered within 2.5 s. That demand is back, as a script of its own |
+| `cbe20ffb` | No script changed | **As strict.** Three mutants name new scripts, since ticks now follow the leads of the old ones. A fourth went with its code, and its script stays |
+| `849228d4`, `861039d6` | | **As strict.** A prefix became a list of one, and a fixture moved |
+| `5599947d` | Yes, since a token is a new cause for doubt | **Looser, and mended.** One clean stop turned "needless doubt" off for that disk for good. Now only the wait for a token is excused, and only until it is used up. `is_serving` asks what it did before. Two seeds in seven play another absence, so the old one is met less often |
+| `27ff4a2e` | Yes. In seed 14 the copy's taker restarted 12 times during the wait, which is the known issue | **Looser, and mended.** It blamed the source, whose restarts a copy is promised to outlast, and excused any stuck homecoming. Now a taker must have restarted amid a copy in the second half of the wait. The cap of one storm in 200 stays |
+| `af8ad619` | Yes, for six packets. The line that `a_lagging_replica_keeps_room…` looks at no longer forms | **Stricter** for the packets. **Looser, and mended,** for the lines: three scripts ran only without forecasts. Two run as Tessera ships again, and the third runs both ways, with twice the lag where it has forecasts |
+| `7e3c73f4` | It went with its mechanism | **As strict.** The choice of threads and the moving of connections are now tested apart. No unit test joins the two |
+| `735842f4`, and the new argument of `steer` | | **As strict.** Calls gain an argument, and an expected panic is caught and its text compared |
+| `b0bda437`, `8db3df45` | | **Stricter** for the bank, which no longer retries a lasting error. "False expiry" allows more only under a restored map, and only below its cut's horizon |

@@ -18,7 +18,6 @@ impl World {
     /// Its syncs take no time.
     pub fn prepare_stop(&mut self, id: MachineId) -> Checked {
         while self.machines[id].process.as_mut().is_some_and(|process| !process.node.prepare_stop()) {
-            self.machines[id].may_doubt = true;
             self.turn(id)?;
             self.sync_at_once(id)?;
         }

@@ -432,7 +432,7 @@ fn the_first_packet_of_a_stranger_is_no_gap_but_its_second_is() {
     }
 }
 
-/// Two shares, two votes, the decision to the seconder, and its part.
+/// Two shares, and two votes. One of those brings the forecast.
 #[test]
 fn a_write_within_one_range_has_two_parts_after_four_packets() {
     let mut cluster = two_ranges();

@@ -87,6 +87,11 @@ fn a_lag_that_the_coordinator_has_reported_lapses() {
     cluster.finish();
 }
 
+#[test]
+fn a_write_behind_an_attempt_whose_other_range_claims_an_endless_lag_is_answered_in_time() {
+    assert!((ms(1500)..ms(2500)).contains(&wait_behind_it(abandoned(&[4, 5, 6], ms(3_600_000)))));
+}
+
 /// The replicas of a read over both ranges write to each other.
 #[test]
 fn a_lag_that_the_coordinator_has_reported_ends_when_its_range_says_so() {

@@ -124,11 +124,14 @@ fn full_lines_drop_the_oldest_of_the_longest() {
 
 /// The first range's replicas are 100 ms behind, and get 1,000 writes a second to different keys.
 fn with_a_lagging_range(lagging: &[u32], coordinator: u32) -> (Script, Vec<usize>) {
-    // With forecasts, a replica's own clients are answered twice as fast, and their line is gone before it is looked at.
-    let mut cluster = two_ranges(Limits { forecast_queue: 0, ..Limits::default() }, ms(60_000));
+    with_a_lag_of(ms(100), Limits::default(), lagging, coordinator)
+}
+
+fn with_a_lag_of(lag: Duration, limits: Limits, lagging: &[u32], coordinator: u32) -> (Script, Vec<usize>) {
+    let mut cluster = two_ranges(limits, ms(60_000));
     for &machine in lagging {
-        cluster.delay(machine, ms(100));
-        cluster.report_wait(machine, ms(100));
+        cluster.delay(machine, lag);
+        cluster.report_wait(machine, lag);
     }
     let calls = Vec::from_iter((0..1000).map(|number| {
         cluster.run_for(ms(1));
@@ -168,10 +171,14 @@ fn one_replica_that_lags_makes_no_line() {
 
 #[test]
 fn a_lagging_replica_keeps_room_for_its_own_clients() {
-    let (mut cluster, _) = with_a_lagging_range(&[1, 2, 3], 1);
-    cluster.run_for(ms(1000));
-    let report = cluster.report(1);
-    assert!(!report.waiting.is_empty() && report.requests >= 64, "{report:?}");
+    // With forecasts they are answered after half the hops, so it takes twice the lag to make a line.
+    let without_forecasts = Limits { forecast_queue: 0, ..Limits::default() };
+    for (lag, limits) in [(ms(100), without_forecasts), (ms(200), Limits::default())] {
+        let (mut cluster, _) = with_a_lag_of(lag, limits, &[1, 2, 3], 1);
+        cluster.run_for(ms(1000));
+        let report = cluster.report(1);
+        assert!(!report.waiting.is_empty() && report.requests >= 64, "{report:?}");
+    }
 }
 
 #[test]

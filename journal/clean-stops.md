@@ -75,3 +75,17 @@ It also closes a hole: a folder that was stopped cleanly and left beside its anc
 
 The repair of a waiting range gave a healthy node a replica that nobody could vouch for, and that node then failed `/readyz`. The token hides this for planned reboots, but a power cut still showed it.
 A node now counts as serving once it is vouched for in every range in which it votes. Not starting such a repair was the other way, but a range can also lose its quorum after the move has begun.
+
+## A second reading
+
+The reader had written none of this, and found no schedule that loses a write. A range that the snapshot has never held was the likeliest, but its new replica begins as suspect, which no token ends.
+
+**Does anything stay down that came back before?** 400 random stories were each played at version 7, which has no tokens, and at version 8. They had 3, 4, 5 or 7 nodes, of which one died before or during the stop.
+All the others, or a majority, stopped cleanly once or twice, in any order, some with a wrong clock or low disks. In a third of the stories some machines also rebooted. The script took two minutes, and was not kept.
+
+- **Without a reboot, every range came back** that does so at version 7.
+- **In 8 stories a range stayed down that served at version 7.** In each, reboots beside the dead node had left the system range waiting for an operator, at both versions. Until the word is given, more ranges now wait with it.
+  A script shows that the same word, given to the rebooted nodes alone, brings all of them back.
+
+That wait cannot be removed whole. A start that has its anchor, and reaches neither the system range nor one fellow, cannot know that no snapshot will later use the token beside just that fellow.
+It could be narrowed: a token could name a node that was already dead at the stop, and allow every start to go without that one and no other. That does nothing for a node that dies during the stop, and is one more rule, so it was not built.

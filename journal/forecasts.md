@@ -36,3 +36,11 @@ Next to none carried only what could wait. But of the six letters of a transfer 
 
 A coordinator that froze just after its answer was now the only one to know the decision. A writer behind it waited 41 ms, where the scripts allow 8.
 Telling the seconder at once would have given back half the letters. Recovering as soon as anything waits would race healthy coordinators. So whatever waits tells the coordinator, and the seconder recovers if that stays silent for four round trips.
+
+## A second reading
+
+No answer is made of a forecast, so harm needs a wrong row on the coordinator and a forecast that is stale in just the same way. The reader, who had written none of this, found no such schedule.
+
+- That the seconder must follow the coordinator's stream had no test. It now has a script, and the mutant `W4-unfollowed`.
+- 1,500 random stories had a wrong balance on the coordinator, and four payments of which the true one covered one, amid lost and held letters, stalls and restarts. With one lane and with three, none confirmed an overdraft.
+  That is weak evidence, since a forecast seconded only 139 and 100 of their payments. They took four minutes, and were not kept.

@@ -328,3 +328,44 @@ fn a_token_proves_nothing_until_it_is_used_up() {
     assert!(serves(&mut cluster, 2));
     cluster.finish();
 }
+
+/// Node 1 is a replica of the system range too.
+fn seven_beside_node_1() -> Script {
+    let mut cluster = Script::with(Plan::unattended(7, &[&[1, 2, 3], &[1, 4, 5], &[1, 6, 7]]));
+    cluster.commit(2, &["k0", "k1", "k2"]);
+    cluster
+}
+
+#[test]
+fn all_nodes_or_most_may_stop_cleanly_at_once_beside_one_that_dies_before_or_meanwhile() {
+    for (last, dies_first) in [(7, true), (7, false), (5, true), (5, false)] {
+        let mut cluster = seven_beside_node_1();
+        if dies_first {
+            cluster.crash(1);
+            cluster.run_for(ms(1000));
+        }
+        (2..=last).rev().for_each(|machine| cluster.stop(machine));
+        cluster.crash(1);
+        for machine in (2..=last).rev() {
+            cluster.start(machine);
+            cluster.run_for(ms(1000));
+        }
+        assert!(serves(&mut cluster, last));
+        cluster.commit(last, &["k0", "k1", "k2"]);
+        cluster.finish();
+    }
+}
+
+/// With one of its five dead and two rebooted, the system range waits. So do the tokens of those that have their anchors.
+#[test]
+fn the_word_for_reboots_that_the_system_range_needs_also_ends_every_wait_for_a_token() {
+    let mut cluster = seven_beside_node_1();
+    (2..=7).rev().for_each(|machine| cluster.stop(machine));
+    (1..=3).for_each(|machine| cluster.crash(machine));
+    (2..=7).for_each(|machine| cluster.start(machine));
+    assert!(!serves(&mut cluster, 7));
+    [2, 3].into_iter().for_each(|machine| cluster.overrule(machine, cluster.word_for_reboot(machine)));
+    assert!(serves(&mut cluster, 7));
+    cluster.commit(7, &["k0", "k1", "k2"]);
+    cluster.finish();
+}

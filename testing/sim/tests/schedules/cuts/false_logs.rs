@@ -96,3 +96,24 @@ fn an_add_that_is_replayed_into_a_hole_is_not_shipped_with_a_false_sum() {
     cluster.run_for(TICK * 5);
     cluster.finish();
 }
+
+#[test]
+fn a_deceived_node_ships_nothing_false_wherever_a_crash_falls_as_it_learns_the_truth() {
+    for step in 0..12 {
+        let (mut cluster, apart) = with_false_marks();
+        match step % 3 {
+            0 => move_range(&mut cluster, 1, 3, 5),
+            1 => cluster.propose(OPERATOR, tessera_map::Change::Split(Key::new("k0.m"))),
+            _ => {}
+        }
+        cluster.run_for(FORGETTING);
+        keep_news_of_shipments_from(&mut cluster, 3);
+        cluster.stall_bulk(3, ms(10_000));
+        cluster.lift(apart);
+        cluster.run_until(|cluster| cluster.node(3).map().unwrap().has_removed("m4"));
+        cluster.run_for(Duration::from_micros([300, 1000, 3000, 20_000][step / 3]));
+        restart(&mut cluster, &[3]);
+        cluster.run_for(ms(20_000));
+        assert_eq!(cluster.archive_gaps(), []);
+    }
+}

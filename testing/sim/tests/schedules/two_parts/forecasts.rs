@@ -41,3 +41,24 @@ fn a_seconder_that_has_missed_an_earlier_payment_confirms_no_overdraft() {
         assert!(verdicts.contains(&COMMITTED) && verdicts != [COMMITTED; 2], "{head_start:?}: {verdicts:?}");
     }
 }
+
+/// The same, but the coordinator has announced the first payment. The seconder lacks its body, or that notice too.
+#[test]
+fn a_seconder_that_cannot_follow_the_coordinator_confirms_no_overdraft() {
+    for (head_start, loses_notice) in (1..=5).flat_map(|millis| [(ms(millis), false), (ms(millis), true)]) {
+        let mut cluster = with_a_wrong_balance_on(1);
+        cluster.hold(|parcel| (parcel.from.0, parcel.to.0) == (3, 2));
+        let loss = cluster.discard(move |parcel| loses_notice && (parcel.from.0, parcel.to.0) == (1, 2));
+        let first = begin_to_pay(&mut cluster, 3, NEIGHBOUR, 10);
+        cluster.run_for(head_start);
+        // The notice leaves with this.
+        cluster.append(1, &["k0"]);
+        cluster.run_for(ms(1));
+        cluster.lift(loss);
+        let second = begin_to_pay(&mut cluster, 1, "k0/third", 10);
+        cluster.run_for(AT_ONCE);
+        cluster.lift_all();
+        let verdicts = [first, second].map(|call| verdict(&mut cluster, call));
+        assert!(verdicts[0] == COMMITTED && verdicts[1] != COMMITTED, "{head_start:?}: {verdicts:?}");
+    }
+}

@@ -1023,3 +1023,5 @@ The reader wrote none of these changes. The mends in the last column are the rea
 | `7e3c73f4` | It went with its mechanism | **As strict.** The choice of threads and the moving of connections are now tested apart. No unit test joins the two |
 | `735842f4`, and the new argument of `steer` | | **As strict.** Calls gain an argument, and an expected panic is caught and its text compared |
 | `b0bda437`, `8db3df45` | | **Stricter** for the bank, which no longer retries a lasting error. "False expiry" allows more only under a restored map, and only below its cut's horizon |
+| `f472325f` | It knew no stars | **As strict** for every attempt that is no star. A hub's parts are compared between its replicas, but those for a spoke not with those for the coordinator |
+| `Buffer::checked_leaves` | It went with `Buffer::check` | **As strict.** It has the same input, and the same demand |

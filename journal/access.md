@@ -7,7 +7,7 @@ benchmark 10% at most.
 The other way is a table of users in the system range. That allows revoking one user, but adds a second thing to
 replicate and bootstrap, and `init` must be authorized before any table exists. With the rights in ordinary fields
 (CN, OU, URI names), a connection is identified once, a request costs one prefix comparison for each key, and any
-authority can issue them. The price is that one client cannot be revoked. Short lifetimes and replacing the authority
+authority can issue them. The price was that one client could not be revoked, until the map got [a list](revoking-clients.md). Short lifetimes and replacing the authority
 stand in for it, so both must also end connections that are open: each read compares one counter, and once a second
 looks further.
 

@@ -2899,6 +2899,118 @@ func (*StopBackup) Descriptor() ([]byte, []int) {
 	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
+type PurgeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Prefix        []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Rewrite       bool                   `protobuf:"varint,2,opt,name=rewrite,proto3" json:"rewrite,omitempty"`
+	KeepBacklog   bool                   `protobuf:"varint,3,opt,name=keep_backlog,json=keepBacklog,proto3" json:"keep_backlog,omitempty"`
+	PatienceMs    uint32                 `protobuf:"varint,4,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeRequest) Reset() {
+	*x = PurgeRequest{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeRequest) ProtoMessage() {}
+
+func (x *PurgeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeRequest.ProtoReflect.Descriptor instead.
+func (*PurgeRequest) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *PurgeRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *PurgeRequest) GetRewrite() bool {
+	if x != nil {
+		return x.Rewrite
+	}
+	return false
+}
+
+func (x *PurgeRequest) GetKeepBacklog() bool {
+	if x != nil {
+		return x.KeepBacklog
+	}
+	return false
+}
+
+func (x *PurgeRequest) GetPatienceMs() uint32 {
+	if x != nil {
+		return x.PatienceMs
+	}
+	return 0
+}
+
+type PurgeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kept          []string               `protobuf:"bytes,1,rep,name=kept,proto3" json:"kept,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeResponse) Reset() {
+	*x = PurgeResponse{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeResponse) ProtoMessage() {}
+
+func (x *PurgeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeResponse.ProtoReflect.Descriptor instead.
+func (*PurgeResponse) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *PurgeResponse) GetKept() []string {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
 type ProbeArchiveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Archive       *Archive               `protobuf:"bytes,1,opt,name=archive,proto3" json:"archive,omitempty"`
@@ -2910,7 +3022,7 @@ type ProbeArchiveRequest struct {
 
 func (x *ProbeArchiveRequest) Reset() {
 	*x = ProbeArchiveRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[35]
+	mi := &file_tessera_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2922,7 +3034,7 @@ func (x *ProbeArchiveRequest) String() string {
 func (*ProbeArchiveRequest) ProtoMessage() {}
 
 func (x *ProbeArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[35]
+	mi := &file_tessera_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2935,7 +3047,7 @@ func (x *ProbeArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ProbeArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ProbeArchiveRequest) GetArchive() *Archive {
@@ -2967,7 +3079,7 @@ type ProbeArchiveResponse struct {
 
 func (x *ProbeArchiveResponse) Reset() {
 	*x = ProbeArchiveResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[36]
+	mi := &file_tessera_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2979,7 +3091,7 @@ func (x *ProbeArchiveResponse) String() string {
 func (*ProbeArchiveResponse) ProtoMessage() {}
 
 func (x *ProbeArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[36]
+	mi := &file_tessera_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2992,7 +3104,7 @@ func (x *ProbeArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ProbeArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 type CutNowRequest struct {
@@ -3003,7 +3115,7 @@ type CutNowRequest struct {
 
 func (x *CutNowRequest) Reset() {
 	*x = CutNowRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[37]
+	mi := &file_tessera_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3015,7 +3127,7 @@ func (x *CutNowRequest) String() string {
 func (*CutNowRequest) ProtoMessage() {}
 
 func (x *CutNowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[37]
+	mi := &file_tessera_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3028,7 +3140,7 @@ func (x *CutNowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutNowRequest.ProtoReflect.Descriptor instead.
 func (*CutNowRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 type CutNowResponse struct {
@@ -3040,7 +3152,7 @@ type CutNowResponse struct {
 
 func (x *CutNowResponse) Reset() {
 	*x = CutNowResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[38]
+	mi := &file_tessera_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3052,7 +3164,7 @@ func (x *CutNowResponse) String() string {
 func (*CutNowResponse) ProtoMessage() {}
 
 func (x *CutNowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[38]
+	mi := &file_tessera_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3065,7 +3177,7 @@ func (x *CutNowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutNowResponse.ProtoReflect.Descriptor instead.
 func (*CutNowResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CutNowResponse) GetAt() uint64 {
@@ -3085,7 +3197,7 @@ type WriteBaseRequest struct {
 
 func (x *WriteBaseRequest) Reset() {
 	*x = WriteBaseRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[39]
+	mi := &file_tessera_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3097,7 +3209,7 @@ func (x *WriteBaseRequest) String() string {
 func (*WriteBaseRequest) ProtoMessage() {}
 
 func (x *WriteBaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[39]
+	mi := &file_tessera_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3110,7 +3222,7 @@ func (x *WriteBaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBaseRequest.ProtoReflect.Descriptor instead.
 func (*WriteBaseRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *WriteBaseRequest) GetRange() uint64 {
@@ -3135,7 +3247,7 @@ type WriteBaseResponse struct {
 
 func (x *WriteBaseResponse) Reset() {
 	*x = WriteBaseResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[40]
+	mi := &file_tessera_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3147,7 +3259,7 @@ func (x *WriteBaseResponse) String() string {
 func (*WriteBaseResponse) ProtoMessage() {}
 
 func (x *WriteBaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[40]
+	mi := &file_tessera_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3160,7 +3272,7 @@ func (x *WriteBaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBaseResponse.ProtoReflect.Descriptor instead.
 func (*WriteBaseResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 type LoadRequest struct {
@@ -3177,7 +3289,7 @@ type LoadRequest struct {
 
 func (x *LoadRequest) Reset() {
 	*x = LoadRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[41]
+	mi := &file_tessera_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3189,7 +3301,7 @@ func (x *LoadRequest) String() string {
 func (*LoadRequest) ProtoMessage() {}
 
 func (x *LoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[41]
+	mi := &file_tessera_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3202,7 +3314,7 @@ func (x *LoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadRequest.ProtoReflect.Descriptor instead.
 func (*LoadRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *LoadRequest) GetUrl() string {
@@ -3259,7 +3371,7 @@ type RangeToLoad struct {
 
 func (x *RangeToLoad) Reset() {
 	*x = RangeToLoad{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[42]
+	mi := &file_tessera_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3271,7 +3383,7 @@ func (x *RangeToLoad) String() string {
 func (*RangeToLoad) ProtoMessage() {}
 
 func (x *RangeToLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[42]
+	mi := &file_tessera_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3284,7 +3396,7 @@ func (x *RangeToLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeToLoad.ProtoReflect.Descriptor instead.
 func (*RangeToLoad) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RangeToLoad) GetStart() []byte {
@@ -3326,7 +3438,7 @@ type LoadResponse struct {
 
 func (x *LoadResponse) Reset() {
 	*x = LoadResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[43]
+	mi := &file_tessera_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3338,7 +3450,7 @@ func (x *LoadResponse) String() string {
 func (*LoadResponse) ProtoMessage() {}
 
 func (x *LoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[43]
+	mi := &file_tessera_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3351,7 +3463,7 @@ func (x *LoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadResponse.ProtoReflect.Descriptor instead.
 func (*LoadResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LoadResponse) GetCandidateToken() uint64 {
@@ -3384,7 +3496,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[44]
+	mi := &file_tessera_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3396,7 +3508,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[44]
+	mi := &file_tessera_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3409,7 +3521,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ConfirmRequest) GetEpoch() uint64 {
@@ -3429,7 +3541,7 @@ type ConfirmResponse struct {
 
 func (x *ConfirmResponse) Reset() {
 	*x = ConfirmResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[45]
+	mi := &file_tessera_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3441,7 +3553,7 @@ func (x *ConfirmResponse) String() string {
 func (*ConfirmResponse) ProtoMessage() {}
 
 func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[45]
+	mi := &file_tessera_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3454,7 +3566,7 @@ func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ConfirmResponse) GetMember() uint32 {
@@ -3489,7 +3601,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[46]
+	mi := &file_tessera_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3501,7 +3613,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[46]
+	mi := &file_tessera_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3514,7 +3626,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *OverruleRequest) GetRuling() isOverruleRequest_Ruling {
@@ -3643,7 +3755,7 @@ type KeptRows struct {
 
 func (x *KeptRows) Reset() {
 	*x = KeptRows{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[47]
+	mi := &file_tessera_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3655,7 +3767,7 @@ func (x *KeptRows) String() string {
 func (*KeptRows) ProtoMessage() {}
 
 func (x *KeptRows) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[47]
+	mi := &file_tessera_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3668,7 +3780,7 @@ func (x *KeptRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptRows.ProtoReflect.Descriptor instead.
 func (*KeptRows) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *KeptRows) GetName() string {
@@ -3696,7 +3808,7 @@ type TrustedLife struct {
 
 func (x *TrustedLife) Reset() {
 	*x = TrustedLife{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[48]
+	mi := &file_tessera_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3708,7 +3820,7 @@ func (x *TrustedLife) String() string {
 func (*TrustedLife) ProtoMessage() {}
 
 func (x *TrustedLife) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[48]
+	mi := &file_tessera_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3721,7 +3833,7 @@ func (x *TrustedLife) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustedLife.ProtoReflect.Descriptor instead.
 func (*TrustedLife) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *TrustedLife) GetName() string {
@@ -3755,7 +3867,7 @@ type SetAsideDisk struct {
 
 func (x *SetAsideDisk) Reset() {
 	*x = SetAsideDisk{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[49]
+	mi := &file_tessera_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3767,7 +3879,7 @@ func (x *SetAsideDisk) String() string {
 func (*SetAsideDisk) ProtoMessage() {}
 
 func (x *SetAsideDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[49]
+	mi := &file_tessera_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3780,7 +3892,7 @@ func (x *SetAsideDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAsideDisk.ProtoReflect.Descriptor instead.
 func (*SetAsideDisk) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SetAsideDisk) GetName() string {
@@ -3806,7 +3918,7 @@ type Orphans struct {
 
 func (x *Orphans) Reset() {
 	*x = Orphans{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[50]
+	mi := &file_tessera_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3818,7 +3930,7 @@ func (x *Orphans) String() string {
 func (*Orphans) ProtoMessage() {}
 
 func (x *Orphans) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[50]
+	mi := &file_tessera_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3831,7 +3943,7 @@ func (x *Orphans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orphans.ProtoReflect.Descriptor instead.
 func (*Orphans) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Orphans) GetAttempts() []string {
@@ -3850,7 +3962,7 @@ type OverruleResponse struct {
 
 func (x *OverruleResponse) Reset() {
 	*x = OverruleResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[51]
+	mi := &file_tessera_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3862,7 +3974,7 @@ func (x *OverruleResponse) String() string {
 func (*OverruleResponse) ProtoMessage() {}
 
 func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[51]
+	mi := &file_tessera_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3875,7 +3987,7 @@ func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleResponse.ProtoReflect.Descriptor instead.
 func (*OverruleResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *OverruleResponse) GetUnchanged() bool {
@@ -3895,7 +4007,7 @@ type Finalize struct {
 
 func (x *Finalize) Reset() {
 	*x = Finalize{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[52]
+	mi := &file_tessera_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3907,7 +4019,7 @@ func (x *Finalize) String() string {
 func (*Finalize) ProtoMessage() {}
 
 func (x *Finalize) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[52]
+	mi := &file_tessera_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3920,7 +4032,7 @@ func (x *Finalize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finalize.ProtoReflect.Descriptor instead.
 func (*Finalize) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Finalize) GetVersion() uint32 {
@@ -3949,7 +4061,7 @@ type MoveRange struct {
 
 func (x *MoveRange) Reset() {
 	*x = MoveRange{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[53]
+	mi := &file_tessera_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3961,7 +4073,7 @@ func (x *MoveRange) String() string {
 func (*MoveRange) ProtoMessage() {}
 
 func (x *MoveRange) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[53]
+	mi := &file_tessera_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3974,7 +4086,7 @@ func (x *MoveRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRange.ProtoReflect.Descriptor instead.
 func (*MoveRange) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *MoveRange) GetRange() uint64 {
@@ -4015,7 +4127,7 @@ type CancelMove struct {
 
 func (x *CancelMove) Reset() {
 	*x = CancelMove{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[54]
+	mi := &file_tessera_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4027,7 +4139,7 @@ func (x *CancelMove) String() string {
 func (*CancelMove) ProtoMessage() {}
 
 func (x *CancelMove) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[54]
+	mi := &file_tessera_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4040,7 +4152,7 @@ func (x *CancelMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMove.ProtoReflect.Descriptor instead.
 func (*CancelMove) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *CancelMove) GetRange() uint64 {
@@ -4067,7 +4179,7 @@ type MergeRanges struct {
 
 func (x *MergeRanges) Reset() {
 	*x = MergeRanges{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[55]
+	mi := &file_tessera_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4079,7 +4191,7 @@ func (x *MergeRanges) String() string {
 func (*MergeRanges) ProtoMessage() {}
 
 func (x *MergeRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[55]
+	mi := &file_tessera_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4092,7 +4204,7 @@ func (x *MergeRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRanges.ProtoReflect.Descriptor instead.
 func (*MergeRanges) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *MergeRanges) GetLeft() uint64 {
@@ -4130,7 +4242,7 @@ type SettingsChange struct {
 
 func (x *SettingsChange) Reset() {
 	*x = SettingsChange{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[56]
+	mi := &file_tessera_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4142,7 +4254,7 @@ func (x *SettingsChange) String() string {
 func (*SettingsChange) ProtoMessage() {}
 
 func (x *SettingsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[56]
+	mi := &file_tessera_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4155,7 +4267,7 @@ func (x *SettingsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsChange.ProtoReflect.Descriptor instead.
 func (*SettingsChange) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *SettingsChange) GetReplicas() uint32 {
@@ -4258,7 +4370,7 @@ type ChangeResponse struct {
 
 func (x *ChangeResponse) Reset() {
 	*x = ChangeResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[57]
+	mi := &file_tessera_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4270,7 +4382,7 @@ func (x *ChangeResponse) String() string {
 func (*ChangeResponse) ProtoMessage() {}
 
 func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[57]
+	mi := &file_tessera_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4283,7 +4395,7 @@ func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{57}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ChangeResponse) GetEpoch() uint64 {
@@ -4303,7 +4415,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[58]
+	mi := &file_tessera_v1_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4315,7 +4427,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[58]
+	mi := &file_tessera_v1_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4328,7 +4440,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{58}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *CompareRequest) GetStart() []byte {
@@ -4356,7 +4468,7 @@ type CompareResponse struct {
 
 func (x *CompareResponse) Reset() {
 	*x = CompareResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[59]
+	mi := &file_tessera_v1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4368,7 +4480,7 @@ func (x *CompareResponse) String() string {
 func (*CompareResponse) ProtoMessage() {}
 
 func (x *CompareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[59]
+	mi := &file_tessera_v1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4381,7 +4493,7 @@ func (x *CompareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareResponse.ProtoReflect.Descriptor instead.
 func (*CompareResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{59}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *CompareResponse) GetEnd() []byte {
@@ -4418,7 +4530,7 @@ type ComparedReplica struct {
 
 func (x *ComparedReplica) Reset() {
 	*x = ComparedReplica{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[60]
+	mi := &file_tessera_v1_admin_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4430,7 +4542,7 @@ func (x *ComparedReplica) String() string {
 func (*ComparedReplica) ProtoMessage() {}
 
 func (x *ComparedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[60]
+	mi := &file_tessera_v1_admin_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4443,7 +4555,7 @@ func (x *ComparedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComparedReplica.ProtoReflect.Descriptor instead.
 func (*ComparedReplica) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{60}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ComparedReplica) GetNode() uint32 {
@@ -4491,7 +4603,7 @@ type StuckAttempt_Id struct {
 
 func (x *StuckAttempt_Id) Reset() {
 	*x = StuckAttempt_Id{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[64]
+	mi := &file_tessera_v1_admin_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4503,7 +4615,7 @@ func (x *StuckAttempt_Id) String() string {
 func (*StuckAttempt_Id) ProtoMessage() {}
 
 func (x *StuckAttempt_Id) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[64]
+	mi := &file_tessera_v1_admin_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4544,7 +4656,7 @@ type RequestTrace_Attempt struct {
 
 func (x *RequestTrace_Attempt) Reset() {
 	*x = RequestTrace_Attempt{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[65]
+	mi := &file_tessera_v1_admin_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4556,7 +4668,7 @@ func (x *RequestTrace_Attempt) String() string {
 func (*RequestTrace_Attempt) ProtoMessage() {}
 
 func (x *RequestTrace_Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[65]
+	mi := &file_tessera_v1_admin_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4605,7 +4717,7 @@ type RequestTrace_Event struct {
 
 func (x *RequestTrace_Event) Reset() {
 	*x = RequestTrace_Event{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[66]
+	mi := &file_tessera_v1_admin_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4617,7 +4729,7 @@ func (x *RequestTrace_Event) String() string {
 func (*RequestTrace_Event) ProtoMessage() {}
 
 func (x *RequestTrace_Event) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[66]
+	mi := &file_tessera_v1_admin_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4910,7 +5022,15 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x17\n" +
 	"\atick_ms\x18\x02 \x01(\rR\x06tickMs\"\f\n" +
 	"\n" +
-	"StopBackup\"p\n" +
+	"StopBackup\"\x84\x01\n" +
+	"\fPurgeRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x18\n" +
+	"\arewrite\x18\x02 \x01(\bR\arewrite\x12!\n" +
+	"\fkeep_backlog\x18\x03 \x01(\bR\vkeepBacklog\x12\x1f\n" +
+	"\vpatience_ms\x18\x04 \x01(\rR\n" +
+	"patienceMs\"#\n" +
+	"\rPurgeResponse\x12\x12\n" +
+	"\x04kept\x18\x01 \x03(\tR\x04kept\"p\n" +
 	"\x13ProbeArchiveRequest\x12-\n" +
 	"\aarchive\x18\x01 \x01(\v2\x13.tessera.v1.ArchiveR\aarchive\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x14\n" +
@@ -5055,7 +5175,7 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\rFINDING_SOUND\x10\x01\x12\x15\n" +
 	"\x11FINDING_UNCHECKED\x10\x02\x12\x13\n" +
 	"\x0fFINDING_DAMAGED\x10\x03\x12\x14\n" +
-	"\x10FINDING_DISPUTED\x10\x042\xb5\b\n" +
+	"\x10FINDING_DISPUTED\x10\x042\xf3\b\n" +
 	"\x05Admin\x12E\n" +
 	"\bIdentify\x12\x1b.tessera.v1.IdentifyRequest\x1a\x1c.tessera.v1.IdentifyResponse\x12<\n" +
 	"\x05Found\x12\x18.tessera.v1.FoundRequest\x1a\x19.tessera.v1.FoundResponse\x12B\n" +
@@ -5072,7 +5192,8 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\fProbeArchive\x12\x1f.tessera.v1.ProbeArchiveRequest\x1a .tessera.v1.ProbeArchiveResponse\x12?\n" +
 	"\x06CutNow\x12\x19.tessera.v1.CutNowRequest\x1a\x1a.tessera.v1.CutNowResponse\x12H\n" +
 	"\tWriteBase\x12\x1c.tessera.v1.WriteBaseRequest\x1a\x1d.tessera.v1.WriteBaseResponse\x129\n" +
-	"\x04Load\x12\x17.tessera.v1.LoadRequest\x1a\x18.tessera.v1.LoadResponse2N\n" +
+	"\x04Load\x12\x17.tessera.v1.LoadRequest\x1a\x18.tessera.v1.LoadResponse\x12<\n" +
+	"\x05Purge\x12\x18.tessera.v1.PurgeRequest\x1a\x19.tessera.v1.PurgeResponse2N\n" +
 	"\aGateway\x12C\n" +
 	"\x06Tunnel\x12\x19.tessera.v1.TunnelRequest\x1a\x1a.tessera.v1.TunnelResponse(\x010\x01B@\n" +
 	"\n" +
@@ -5091,7 +5212,7 @@ func file_tessera_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tessera_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tessera_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
+var file_tessera_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_tessera_v1_admin_proto_goTypes = []any{
 	(DisputeState)(0),            // 0: tessera.v1.DisputeState
 	(Condition)(0),               // 1: tessera.v1.Condition
@@ -5131,49 +5252,51 @@ var file_tessera_v1_admin_proto_goTypes = []any{
 	(*ChangeRequest)(nil),        // 35: tessera.v1.ChangeRequest
 	(*Archive)(nil),              // 36: tessera.v1.Archive
 	(*StopBackup)(nil),           // 37: tessera.v1.StopBackup
-	(*ProbeArchiveRequest)(nil),  // 38: tessera.v1.ProbeArchiveRequest
-	(*ProbeArchiveResponse)(nil), // 39: tessera.v1.ProbeArchiveResponse
-	(*CutNowRequest)(nil),        // 40: tessera.v1.CutNowRequest
-	(*CutNowResponse)(nil),       // 41: tessera.v1.CutNowResponse
-	(*WriteBaseRequest)(nil),     // 42: tessera.v1.WriteBaseRequest
-	(*WriteBaseResponse)(nil),    // 43: tessera.v1.WriteBaseResponse
-	(*LoadRequest)(nil),          // 44: tessera.v1.LoadRequest
-	(*RangeToLoad)(nil),          // 45: tessera.v1.RangeToLoad
-	(*LoadResponse)(nil),         // 46: tessera.v1.LoadResponse
-	(*ConfirmRequest)(nil),       // 47: tessera.v1.ConfirmRequest
-	(*ConfirmResponse)(nil),      // 48: tessera.v1.ConfirmResponse
-	(*OverruleRequest)(nil),      // 49: tessera.v1.OverruleRequest
-	(*KeptRows)(nil),             // 50: tessera.v1.KeptRows
-	(*TrustedLife)(nil),          // 51: tessera.v1.TrustedLife
-	(*SetAsideDisk)(nil),         // 52: tessera.v1.SetAsideDisk
-	(*Orphans)(nil),              // 53: tessera.v1.Orphans
-	(*OverruleResponse)(nil),     // 54: tessera.v1.OverruleResponse
-	(*Finalize)(nil),             // 55: tessera.v1.Finalize
-	(*MoveRange)(nil),            // 56: tessera.v1.MoveRange
-	(*CancelMove)(nil),           // 57: tessera.v1.CancelMove
-	(*MergeRanges)(nil),          // 58: tessera.v1.MergeRanges
-	(*SettingsChange)(nil),       // 59: tessera.v1.SettingsChange
-	(*ChangeResponse)(nil),       // 60: tessera.v1.ChangeResponse
-	(*CompareRequest)(nil),       // 61: tessera.v1.CompareRequest
-	(*CompareResponse)(nil),      // 62: tessera.v1.CompareResponse
-	(*ComparedReplica)(nil),      // 63: tessera.v1.ComparedReplica
-	nil,                          // 64: tessera.v1.ReportResponse.CountersEntry
-	nil,                          // 65: tessera.v1.ReportResponse.AnswersEntry
-	nil,                          // 66: tessera.v1.ReportResponse.WaitingEntry
-	(*StuckAttempt_Id)(nil),      // 67: tessera.v1.StuckAttempt.Id
-	(*RequestTrace_Attempt)(nil), // 68: tessera.v1.RequestTrace.Attempt
-	(*RequestTrace_Event)(nil),   // 69: tessera.v1.RequestTrace.Event
+	(*PurgeRequest)(nil),         // 38: tessera.v1.PurgeRequest
+	(*PurgeResponse)(nil),        // 39: tessera.v1.PurgeResponse
+	(*ProbeArchiveRequest)(nil),  // 40: tessera.v1.ProbeArchiveRequest
+	(*ProbeArchiveResponse)(nil), // 41: tessera.v1.ProbeArchiveResponse
+	(*CutNowRequest)(nil),        // 42: tessera.v1.CutNowRequest
+	(*CutNowResponse)(nil),       // 43: tessera.v1.CutNowResponse
+	(*WriteBaseRequest)(nil),     // 44: tessera.v1.WriteBaseRequest
+	(*WriteBaseResponse)(nil),    // 45: tessera.v1.WriteBaseResponse
+	(*LoadRequest)(nil),          // 46: tessera.v1.LoadRequest
+	(*RangeToLoad)(nil),          // 47: tessera.v1.RangeToLoad
+	(*LoadResponse)(nil),         // 48: tessera.v1.LoadResponse
+	(*ConfirmRequest)(nil),       // 49: tessera.v1.ConfirmRequest
+	(*ConfirmResponse)(nil),      // 50: tessera.v1.ConfirmResponse
+	(*OverruleRequest)(nil),      // 51: tessera.v1.OverruleRequest
+	(*KeptRows)(nil),             // 52: tessera.v1.KeptRows
+	(*TrustedLife)(nil),          // 53: tessera.v1.TrustedLife
+	(*SetAsideDisk)(nil),         // 54: tessera.v1.SetAsideDisk
+	(*Orphans)(nil),              // 55: tessera.v1.Orphans
+	(*OverruleResponse)(nil),     // 56: tessera.v1.OverruleResponse
+	(*Finalize)(nil),             // 57: tessera.v1.Finalize
+	(*MoveRange)(nil),            // 58: tessera.v1.MoveRange
+	(*CancelMove)(nil),           // 59: tessera.v1.CancelMove
+	(*MergeRanges)(nil),          // 60: tessera.v1.MergeRanges
+	(*SettingsChange)(nil),       // 61: tessera.v1.SettingsChange
+	(*ChangeResponse)(nil),       // 62: tessera.v1.ChangeResponse
+	(*CompareRequest)(nil),       // 63: tessera.v1.CompareRequest
+	(*CompareResponse)(nil),      // 64: tessera.v1.CompareResponse
+	(*ComparedReplica)(nil),      // 65: tessera.v1.ComparedReplica
+	nil,                          // 66: tessera.v1.ReportResponse.CountersEntry
+	nil,                          // 67: tessera.v1.ReportResponse.AnswersEntry
+	nil,                          // 68: tessera.v1.ReportResponse.WaitingEntry
+	(*StuckAttempt_Id)(nil),      // 69: tessera.v1.StuckAttempt.Id
+	(*RequestTrace_Attempt)(nil), // 70: tessera.v1.RequestTrace.Attempt
+	(*RequestTrace_Event)(nil),   // 71: tessera.v1.RequestTrace.Event
 }
 var file_tessera_v1_admin_proto_depIdxs = []int32{
 	5,  // 0: tessera.v1.IdentifyResponse.profile:type_name -> tessera.v1.Profile
 	12, // 1: tessera.v1.RoutingResponse.nodes:type_name -> tessera.v1.NodeRoute
 	13, // 2: tessera.v1.RoutingResponse.ranges:type_name -> tessera.v1.RangeRoute
-	64, // 3: tessera.v1.ReportResponse.counters:type_name -> tessera.v1.ReportResponse.CountersEntry
+	66, // 3: tessera.v1.ReportResponse.counters:type_name -> tessera.v1.ReportResponse.CountersEntry
 	22, // 4: tessera.v1.ReportResponse.quiet:type_name -> tessera.v1.QuietPeer
 	23, // 5: tessera.v1.ReportResponse.ranges:type_name -> tessera.v1.RangeReport
-	65, // 6: tessera.v1.ReportResponse.answers:type_name -> tessera.v1.ReportResponse.AnswersEntry
+	67, // 6: tessera.v1.ReportResponse.answers:type_name -> tessera.v1.ReportResponse.AnswersEntry
 	19, // 7: tessera.v1.ReportResponse.archive:type_name -> tessera.v1.ArchiveReport
-	66, // 8: tessera.v1.ReportResponse.waiting:type_name -> tessera.v1.ReportResponse.WaitingEntry
+	68, // 8: tessera.v1.ReportResponse.waiting:type_name -> tessera.v1.ReportResponse.WaitingEntry
 	18, // 9: tessera.v1.ReportResponse.hot_keys:type_name -> tessera.v1.HotKey
 	20, // 10: tessera.v1.ArchiveReport.spans:type_name -> tessera.v1.ArchivedSpan
 	21, // 11: tessera.v1.ArchivedSpan.base:type_name -> tessera.v1.Base
@@ -5182,28 +5305,28 @@ var file_tessera_v1_admin_proto_depIdxs = []int32{
 	24, // 14: tessera.v1.RangeReport.disputes:type_name -> tessera.v1.Dispute
 	0,  // 15: tessera.v1.Dispute.state:type_name -> tessera.v1.DisputeState
 	28, // 16: tessera.v1.StuckResponse.attempts:type_name -> tessera.v1.StuckAttempt
-	67, // 17: tessera.v1.StuckAttempt.more_requests:type_name -> tessera.v1.StuckAttempt.Id
+	69, // 17: tessera.v1.StuckAttempt.more_requests:type_name -> tessera.v1.StuckAttempt.Id
 	31, // 18: tessera.v1.TraceResponse.traces:type_name -> tessera.v1.RequestTrace
 	32, // 19: tessera.v1.RequestTrace.stages:type_name -> tessera.v1.TimeSpent
-	68, // 20: tessera.v1.RequestTrace.attempts:type_name -> tessera.v1.RequestTrace.Attempt
+	70, // 20: tessera.v1.RequestTrace.attempts:type_name -> tessera.v1.RequestTrace.Attempt
 	32, // 21: tessera.v1.WaitsResponse.longest:type_name -> tessera.v1.TimeSpent
 	32, // 22: tessera.v1.WaitsResponse.held_up:type_name -> tessera.v1.TimeSpent
-	56, // 23: tessera.v1.ChangeRequest.move:type_name -> tessera.v1.MoveRange
-	57, // 24: tessera.v1.ChangeRequest.cancel:type_name -> tessera.v1.CancelMove
-	58, // 25: tessera.v1.ChangeRequest.merge:type_name -> tessera.v1.MergeRanges
-	59, // 26: tessera.v1.ChangeRequest.configure:type_name -> tessera.v1.SettingsChange
-	55, // 27: tessera.v1.ChangeRequest.finalize:type_name -> tessera.v1.Finalize
+	58, // 23: tessera.v1.ChangeRequest.move:type_name -> tessera.v1.MoveRange
+	59, // 24: tessera.v1.ChangeRequest.cancel:type_name -> tessera.v1.CancelMove
+	60, // 25: tessera.v1.ChangeRequest.merge:type_name -> tessera.v1.MergeRanges
+	61, // 26: tessera.v1.ChangeRequest.configure:type_name -> tessera.v1.SettingsChange
+	57, // 27: tessera.v1.ChangeRequest.finalize:type_name -> tessera.v1.Finalize
 	36, // 28: tessera.v1.ChangeRequest.start_backup:type_name -> tessera.v1.Archive
 	37, // 29: tessera.v1.ChangeRequest.stop_backup:type_name -> tessera.v1.StopBackup
 	36, // 30: tessera.v1.ProbeArchiveRequest.archive:type_name -> tessera.v1.Archive
-	45, // 31: tessera.v1.LoadRequest.ranges:type_name -> tessera.v1.RangeToLoad
-	53, // 32: tessera.v1.OverruleRequest.end_orphans:type_name -> tessera.v1.Orphans
-	52, // 33: tessera.v1.OverruleRequest.reinstate:type_name -> tessera.v1.SetAsideDisk
-	51, // 34: tessera.v1.OverruleRequest.trust_life:type_name -> tessera.v1.TrustedLife
-	50, // 35: tessera.v1.OverruleRequest.keep_rows:type_name -> tessera.v1.KeptRows
-	63, // 36: tessera.v1.CompareResponse.replicas:type_name -> tessera.v1.ComparedReplica
+	47, // 31: tessera.v1.LoadRequest.ranges:type_name -> tessera.v1.RangeToLoad
+	55, // 32: tessera.v1.OverruleRequest.end_orphans:type_name -> tessera.v1.Orphans
+	54, // 33: tessera.v1.OverruleRequest.reinstate:type_name -> tessera.v1.SetAsideDisk
+	53, // 34: tessera.v1.OverruleRequest.trust_life:type_name -> tessera.v1.TrustedLife
+	52, // 35: tessera.v1.OverruleRequest.keep_rows:type_name -> tessera.v1.KeptRows
+	65, // 36: tessera.v1.CompareResponse.replicas:type_name -> tessera.v1.ComparedReplica
 	2,  // 37: tessera.v1.ComparedReplica.finding:type_name -> tessera.v1.Finding
-	69, // 38: tessera.v1.RequestTrace.Attempt.events:type_name -> tessera.v1.RequestTrace.Event
+	71, // 38: tessera.v1.RequestTrace.Attempt.events:type_name -> tessera.v1.RequestTrace.Event
 	6,  // 39: tessera.v1.Admin.Identify:input_type -> tessera.v1.IdentifyRequest
 	8,  // 40: tessera.v1.Admin.Found:input_type -> tessera.v1.FoundRequest
 	10, // 41: tessera.v1.Admin.Routing:input_type -> tessera.v1.RoutingRequest
@@ -5213,33 +5336,35 @@ var file_tessera_v1_admin_proto_depIdxs = []int32{
 	29, // 45: tessera.v1.Admin.Trace:input_type -> tessera.v1.TraceRequest
 	33, // 46: tessera.v1.Admin.Waits:input_type -> tessera.v1.WaitsRequest
 	35, // 47: tessera.v1.Admin.Change:input_type -> tessera.v1.ChangeRequest
-	47, // 48: tessera.v1.Admin.Confirm:input_type -> tessera.v1.ConfirmRequest
-	49, // 49: tessera.v1.Admin.Overrule:input_type -> tessera.v1.OverruleRequest
-	61, // 50: tessera.v1.Admin.Compare:input_type -> tessera.v1.CompareRequest
-	38, // 51: tessera.v1.Admin.ProbeArchive:input_type -> tessera.v1.ProbeArchiveRequest
-	40, // 52: tessera.v1.Admin.CutNow:input_type -> tessera.v1.CutNowRequest
-	42, // 53: tessera.v1.Admin.WriteBase:input_type -> tessera.v1.WriteBaseRequest
-	44, // 54: tessera.v1.Admin.Load:input_type -> tessera.v1.LoadRequest
-	3,  // 55: tessera.v1.Gateway.Tunnel:input_type -> tessera.v1.TunnelRequest
-	7,  // 56: tessera.v1.Admin.Identify:output_type -> tessera.v1.IdentifyResponse
-	9,  // 57: tessera.v1.Admin.Found:output_type -> tessera.v1.FoundResponse
-	11, // 58: tessera.v1.Admin.Routing:output_type -> tessera.v1.RoutingResponse
-	15, // 59: tessera.v1.Admin.Status:output_type -> tessera.v1.StatusResponse
-	17, // 60: tessera.v1.Admin.Report:output_type -> tessera.v1.ReportResponse
-	27, // 61: tessera.v1.Admin.Stuck:output_type -> tessera.v1.StuckResponse
-	30, // 62: tessera.v1.Admin.Trace:output_type -> tessera.v1.TraceResponse
-	34, // 63: tessera.v1.Admin.Waits:output_type -> tessera.v1.WaitsResponse
-	60, // 64: tessera.v1.Admin.Change:output_type -> tessera.v1.ChangeResponse
-	48, // 65: tessera.v1.Admin.Confirm:output_type -> tessera.v1.ConfirmResponse
-	54, // 66: tessera.v1.Admin.Overrule:output_type -> tessera.v1.OverruleResponse
-	62, // 67: tessera.v1.Admin.Compare:output_type -> tessera.v1.CompareResponse
-	39, // 68: tessera.v1.Admin.ProbeArchive:output_type -> tessera.v1.ProbeArchiveResponse
-	41, // 69: tessera.v1.Admin.CutNow:output_type -> tessera.v1.CutNowResponse
-	43, // 70: tessera.v1.Admin.WriteBase:output_type -> tessera.v1.WriteBaseResponse
-	46, // 71: tessera.v1.Admin.Load:output_type -> tessera.v1.LoadResponse
-	4,  // 72: tessera.v1.Gateway.Tunnel:output_type -> tessera.v1.TunnelResponse
-	56, // [56:73] is the sub-list for method output_type
-	39, // [39:56] is the sub-list for method input_type
+	49, // 48: tessera.v1.Admin.Confirm:input_type -> tessera.v1.ConfirmRequest
+	51, // 49: tessera.v1.Admin.Overrule:input_type -> tessera.v1.OverruleRequest
+	63, // 50: tessera.v1.Admin.Compare:input_type -> tessera.v1.CompareRequest
+	40, // 51: tessera.v1.Admin.ProbeArchive:input_type -> tessera.v1.ProbeArchiveRequest
+	42, // 52: tessera.v1.Admin.CutNow:input_type -> tessera.v1.CutNowRequest
+	44, // 53: tessera.v1.Admin.WriteBase:input_type -> tessera.v1.WriteBaseRequest
+	46, // 54: tessera.v1.Admin.Load:input_type -> tessera.v1.LoadRequest
+	38, // 55: tessera.v1.Admin.Purge:input_type -> tessera.v1.PurgeRequest
+	3,  // 56: tessera.v1.Gateway.Tunnel:input_type -> tessera.v1.TunnelRequest
+	7,  // 57: tessera.v1.Admin.Identify:output_type -> tessera.v1.IdentifyResponse
+	9,  // 58: tessera.v1.Admin.Found:output_type -> tessera.v1.FoundResponse
+	11, // 59: tessera.v1.Admin.Routing:output_type -> tessera.v1.RoutingResponse
+	15, // 60: tessera.v1.Admin.Status:output_type -> tessera.v1.StatusResponse
+	17, // 61: tessera.v1.Admin.Report:output_type -> tessera.v1.ReportResponse
+	27, // 62: tessera.v1.Admin.Stuck:output_type -> tessera.v1.StuckResponse
+	30, // 63: tessera.v1.Admin.Trace:output_type -> tessera.v1.TraceResponse
+	34, // 64: tessera.v1.Admin.Waits:output_type -> tessera.v1.WaitsResponse
+	62, // 65: tessera.v1.Admin.Change:output_type -> tessera.v1.ChangeResponse
+	50, // 66: tessera.v1.Admin.Confirm:output_type -> tessera.v1.ConfirmResponse
+	56, // 67: tessera.v1.Admin.Overrule:output_type -> tessera.v1.OverruleResponse
+	64, // 68: tessera.v1.Admin.Compare:output_type -> tessera.v1.CompareResponse
+	41, // 69: tessera.v1.Admin.ProbeArchive:output_type -> tessera.v1.ProbeArchiveResponse
+	43, // 70: tessera.v1.Admin.CutNow:output_type -> tessera.v1.CutNowResponse
+	45, // 71: tessera.v1.Admin.WriteBase:output_type -> tessera.v1.WriteBaseResponse
+	48, // 72: tessera.v1.Admin.Load:output_type -> tessera.v1.LoadResponse
+	39, // 73: tessera.v1.Admin.Purge:output_type -> tessera.v1.PurgeResponse
+	4,  // 74: tessera.v1.Gateway.Tunnel:output_type -> tessera.v1.TunnelResponse
+	57, // [57:75] is the sub-list for method output_type
+	39, // [39:57] is the sub-list for method input_type
 	39, // [39:39] is the sub-list for extension type_name
 	39, // [39:39] is the sub-list for extension extendee
 	0,  // [0:39] is the sub-list for field type_name
@@ -5276,8 +5401,8 @@ func file_tessera_v1_admin_proto_init() {
 		(*ChangeRequest_Revoke)(nil),
 		(*ChangeRequest_Unrevoke)(nil),
 	}
-	file_tessera_v1_admin_proto_msgTypes[45].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[46].OneofWrappers = []any{
+	file_tessera_v1_admin_proto_msgTypes[47].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[48].OneofWrappers = []any{
 		(*OverruleRequest_TrustDisk)(nil),
 		(*OverruleRequest_Resume)(nil),
 		(*OverruleRequest_TrustReboot)(nil),
@@ -5286,16 +5411,16 @@ func file_tessera_v1_admin_proto_init() {
 		(*OverruleRequest_TrustLife)(nil),
 		(*OverruleRequest_KeepRows)(nil),
 	}
-	file_tessera_v1_admin_proto_msgTypes[56].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[60].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[66].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[58].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[62].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[68].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessera_v1_admin_proto_rawDesc), len(file_tessera_v1_admin_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   67,
+			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

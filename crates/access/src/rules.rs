@@ -84,7 +84,7 @@ impl Identity {
 
     /// A wider scan is refused and not narrowed, since its answer would say that other keys are absent.
     fn covers(&self, span: &Span) -> bool {
-        let within = |prefix: &Key| span.start.starts_with(prefix) && span.end <= end_of(prefix);
+        let within = |prefix: &Key| span.start.starts_with(prefix) && span.end <= Span::of_prefix(prefix).end;
         span.is_empty() || self.prefixes.iter().any(within)
     }
 
@@ -96,14 +96,6 @@ impl Identity {
     #[cold]
     fn denied(&self, action: &str) -> Denied {
         Denied(format!("{self} may not {action}"))
-    }
-}
-
-/// The first key after all that begin with the prefix.
-fn end_of(prefix: &[u8]) -> Key {
-    match prefix.iter().rposition(|&byte| byte != 0xFF) {
-        Some(last) => Key::new([&prefix[..last], &[prefix[last] + 1]].concat()),
-        None => Span::data().end,
     }
 }
 
@@ -136,7 +128,7 @@ mod tests {
                 let inside = keys.iter().filter(|key| span.contains(key)).all(|key| key.starts_with(prefix));
                 assert!(inside || !client.covers(&span), "{prefix:?} {span:?}");
             }
-            assert!(client.covers(&Span { start: prefix.clone(), end: end_of(prefix) }));
+            assert!(client.covers(&Span::of_prefix(prefix)));
         }
     }
 }

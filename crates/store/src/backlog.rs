@@ -33,6 +33,7 @@ pub struct Backlog {
     bytes_max: u64,
     /// Oldest first.
     runs: VecDeque<Run>,
+    cleared_below: BlockId,
     budget: DiskBudget,
 }
 
@@ -63,7 +64,7 @@ impl Backlog {
         let mut runs: Vec<_> =
             crate::folder::list(&folder)?.iter().filter_map(|path| Run::open(path)).collect();
         runs.sort_by_key(|run| run.first);
-        let mut backlog = Self { folder, bytes_max, runs: runs.into(), budget };
+        let mut backlog = Self { folder, bytes_max, runs: runs.into(), cleared_below: BlockId(0), budget };
         // Each short life leaves a small file.
         while backlog.bytes() > bytes_max || backlog.files() > 2 * FILES as usize {
             backlog.drop_oldest();
@@ -97,6 +98,9 @@ impl Backlog {
     }
 
     pub fn spill(&mut self, id: BlockId, block: &impl Serialize) {
+        if id < self.cleared_below {
+            return;
+        }
         let encoded = checksum::append(postcard::to_stdvec(block).expect("blocks can be encoded"));
         let length = u32::try_from(encoded.len()).unwrap_or_default().to_le_bytes();
         if self.append(id, &[&length[..], &encoded].concat()).is_err() {
@@ -104,6 +108,12 @@ impl Backlog {
             self.runs.iter().for_each(|run| _ = run.file.set_len(0));
             while self.drop_oldest() {}
         }
+    }
+
+    /// Drops all blocks, and those below `next` that have yet to arrive.
+    pub fn clear(&mut self, next: BlockId) {
+        self.cleared_below = next;
+        while self.drop_oldest() {}
     }
 
     pub fn recall<T: DeserializeOwned>(&self, id: BlockId) -> Option<T> {
@@ -199,6 +209,16 @@ mod tests {
         let mut backlog = open();
         assert_eq!(Vec::from_iter((0..backlog.files()).flat_map(|file| backlog.read_former(file))), kept);
         assert!(kept.iter().all(|&(id, block)| backlog.recall(id) == Some(block)));
+    }
+
+    #[test]
+    fn a_block_that_was_on_its_way_does_not_outlast_a_clearing() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut backlog = Backlog::open(directory.path().into(), 10_000, DiskBudget::default()).unwrap();
+        backlog.spill(BlockId(0), &0_u64);
+        backlog.clear(BlockId(2));
+        (1..3_u64).for_each(|id| backlog.spill(BlockId(id), &id));
+        assert_eq!([0, 1, 2].map(|id| backlog.recall::<u64>(BlockId(id))), [None, None, Some(2)]);
     }
 
     #[test]

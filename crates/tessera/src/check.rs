@@ -2,7 +2,7 @@
 //!
 //! A majority does not show who is right, since one of it may have been copied from another.
 
-mod walk;
+pub mod walk;
 
 use std::collections::{BTreeMap, BTreeSet};
 

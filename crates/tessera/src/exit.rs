@@ -18,7 +18,7 @@ Exit codes:
   7      no such key
   8      the certificate or the archive's keys do not allow it; nothing changed
   9      replicas differ, or an archive's objects do
-  10     some replicas could not be checked
+  10     some replicas could not be checked or purged
   65     the data folder is another node's, or in an unknown format; it was left as it is
   69     a port is taken
   71     out of threads, open files or memory

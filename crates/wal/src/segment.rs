@@ -30,6 +30,10 @@ fn stem(name: &str) -> Option<&str> {
     name.strip_suffix(SEGMENT_EXTENSION)?.strip_suffix('.')
 }
 
+pub fn id_in(name: &str) -> Option<u64> {
+    stem(name)?.strip_prefix(FORMAT)?.parse().ok()
+}
+
 impl<F: Folder> Segment<F> {
     /// Writes the whole file, so that later syncs have only data to carry.
     pub fn create(folder: &F, id: u64, bytes: u64) -> io::Result<Self> {
@@ -58,8 +62,7 @@ impl<F: Folder> Segment<F> {
 
     pub fn open_all(folder: &F) -> Result<Vec<Self>, Error> {
         let open = |found: String| {
-            let id = stem(&found).and_then(|stem| stem.strip_prefix(FORMAT)?.parse().ok());
-            let id = id.ok_or_else(|| Error::UnknownFormat(found.clone()))?;
+            let id = id_in(&found).ok_or_else(|| Error::UnknownFormat(found.clone()))?;
             let file = folder.open_file(&found)?;
             let pages = 0..file.size()? / F::PAGE_BYTES as u64;
             Ok(Self { id, identity: file.identity()?, file, pages, first_group: None })

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::mpsc::{self, Receiver, SyncSender, TryRecvError};
 
-use crate::segment::Segment;
+use crate::segment::{Segment, id_in};
 use crate::{Folder, Options};
 
 type Prepared<F> = io::Result<Option<Segment<F>>>;
@@ -12,6 +12,8 @@ pub struct Spares<F: Folder> {
     folder: F,
     options: Options,
     next_id: u64,
+    /// Segments with lower ids are not used again.
+    retired_below: u64,
     ready: Vec<Segment<F>>,
     /// To be removed by the next chore, or else at the next trim.
     surplus: Vec<Segment<F>>,
@@ -48,6 +50,7 @@ impl<F: Folder> Spares<F> {
             folder,
             options,
             next_id,
+            retired_below: 0,
             ready: Vec::new(),
             surplus: Vec::new(),
             chore_under_way: None,
@@ -66,7 +69,10 @@ impl<F: Folder> Spares<F> {
         match self.chore_under_way.as_ref().map(Receiver::try_recv) {
             None | Some(Err(TryRecvError::Empty)) => return Ok(()),
             Some(Err(TryRecvError::Disconnected)) => {}
-            Some(Ok(prepared)) => self.ready.extend(prepared?),
+            Some(Ok(prepared)) => match prepared? {
+                Some(segment) if self.is_retired(&segment) => self.surplus.push(segment),
+                prepared => self.ready.extend(prepared),
+            },
         }
         self.chore_under_way = None;
         Ok(())
@@ -82,13 +88,28 @@ impl<F: Folder> Spares<F> {
         Segment::create(&self.folder, id, bytes)
     }
 
+    /// Has all segments so far removed once they are free, and returns an id above theirs.
+    pub fn retire(&mut self) -> u64 {
+        self.surplus.append(&mut self.ready);
+        self.retired_below = self.next_id;
+        self.retired_below
+    }
+
+    pub fn is_retired(&self, segment: &Segment<F>) -> bool {
+        segment.id < self.retired_below
+    }
+
+    pub fn has_file_below(&self, id: u64) -> io::Result<bool> {
+        Ok(self.folder.list()?.iter().filter_map(|name| id_in(name)).any(|found| found < id))
+    }
+
     /// Takes back what a trim has freed.
     pub fn recycle(&mut self, freed: impl Iterator<Item = Segment<F>>) -> io::Result<()> {
         self.surplus.drain(..).try_for_each(|segment| segment.remove(&self.folder))?;
         self.bytes_before_trim = std::mem::take(&mut self.bytes_since_trim);
         let mut budget = self.options.spare_bytes_max.min(3 * self.pace_bytes());
         for segment in std::mem::take(&mut self.ready).into_iter().chain(freed) {
-            if segment.bytes() <= budget {
+            if segment.bytes() <= budget && !self.is_retired(&segment) {
                 budget -= segment.bytes();
                 self.ready.push(segment);
             } else {

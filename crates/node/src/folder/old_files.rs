@@ -14,6 +14,17 @@ use crate::threads;
 
 const LABEL: &str = "MEMBER";
 
+impl Halves {
+    /// The disks that were set aside in the data folder of which these are the current halves.
+    pub fn earlier_disks(&self) -> io::Result<Vec<PathBuf>> {
+        let shelf = self.store.ancestors().nth(2).expect("it lies in a data folder").join("set-aside");
+        if !shelf.try_exists()? {
+            return Ok(vec![]);
+        }
+        Ok(numbers_in(&shelf)?.iter().map(|number| shelf.join(number.to_string())).collect())
+    }
+}
+
 impl DataFolder {
     /// The current disk is a member's. If this fails, the disk is only kept for longer.
     pub fn label(&self, map: &Map) {

@@ -2,7 +2,7 @@
 
 mod bank;
 mod parking;
-mod place;
+pub mod place;
 mod refusals;
 mod restoring;
 

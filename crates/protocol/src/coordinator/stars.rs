@@ -121,6 +121,8 @@ impl Coordinator {
 impl Coordinator {
     /// Answers the riders of each spoke whose part is there, once that of the hub is (R6).
     pub(super) fn conclude_star(&mut self, context: &mut Context, replicas: Option<&Replicas>, id: CallId) {
+        let attempt = self.calls[id].attempt.as_mut().expect("an indexed call has its attempt");
+        attempt.parts.go_by_rulings_of_star(context, &attempt.shares.shares[0].1.route);
         let attempt = self.calls[id].attempt.as_ref().expect("an indexed call has its attempt");
         let (Some(at), Some((hub, results))) = (attempt.committed_at, attempt.parts.believed(0)) else {
             return;

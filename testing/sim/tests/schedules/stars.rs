@@ -2,6 +2,8 @@
 //!
 //! `k0` is that account. It, `k1`, `k2` and `k3` begin at 100, and their ranges have no node in common.
 
+mod mishaps;
+
 use tessera_model::{Answer, Guard, Key, Operation, Request, Test, Value};
 use tessera_protocol::Overrule;
 use tessera_protocol::message::ToProposer;

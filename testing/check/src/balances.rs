@@ -15,6 +15,8 @@ use crate::outcome::Run;
 use crate::{Anomaly, Kind};
 
 const COUNT: usize = 4;
+/// With a merchant, which is the first. Its customers pay or are paid one unit each, all at once.
+const COUNT_WITH_MERCHANT: usize = 9;
 /// Either way. A few transfers in flight are enough to come near it.
 const LIMIT: i64 = 40;
 const AMOUNT_MAX: i64 = 15;
@@ -23,12 +25,13 @@ const MARK: u8 = b'$';
 
 pub(crate) struct Balances {
     rng: Rng,
-    keys: [Key; COUNT],
+    keys: Vec<Key>,
+    has_merchant: bool,
 }
 
 impl Balances {
     /// Half lie before the groups with this prefix, and half behind them, so that no scan of those meets any.
-    pub fn new(prefix: &str, seed: u64) -> Self {
+    pub fn new(prefix: &str, has_merchant: bool, seed: u64) -> Self {
         let key = |number: usize| {
             Key::new(format!(
                 "{prefix}{}{}/{:x}.{number}",
@@ -37,12 +40,23 @@ impl Balances {
                 seed as u32
             ))
         };
-        Self { rng: Rng::with_seed(!seed), keys: std::array::from_fn(key) }
+        let count = if has_merchant { COUNT_WITH_MERCHANT } else { COUNT };
+        Self { rng: Rng::with_seed(!seed), keys: (0..count).map(key).collect(), has_merchant }
+    }
+
+    pub fn keys(&self) -> &[Key] {
+        &self.keys
     }
 
     /// So many times in a hundred, a few transactions to be sent at once. They have no ids yet.
     pub fn burst(&mut self, percent: u32) -> Vec<Transaction> {
-        let count = if self.rng.u32(..100) < percent { self.rng.usize(1..=4) } else { 0 };
+        if self.rng.u32(..100) >= percent {
+            return Vec::new();
+        } else if self.has_merchant {
+            let read = (self.rng.u32(..8) == 0).then(|| self.read_all());
+            return (1..self.keys.len()).map(|customer| self.trade(customer)).chain(read).collect();
+        }
+        let count = self.rng.usize(1..=4);
         (0..count).map(|_| if self.rng.u32(..6) == 0 { self.read_all() } else { self.transfer() }).collect()
     }
 
@@ -55,8 +69,17 @@ impl Balances {
 
     fn transfer(&mut self) -> Transaction {
         let (first, amount) = (self.rng.usize(..COUNT), self.rng.i64(1..=AMOUNT_MAX));
-        let [payer, payee] =
-            [first, first + self.rng.usize(1..COUNT)].map(|number| self.keys[number % COUNT].clone());
+        let second = (first + self.rng.usize(1..COUNT)) % COUNT;
+        self.payment([first, second], amount)
+    }
+
+    fn trade(&mut self, customer: usize) -> Transaction {
+        let parties = if self.rng.bool() { [customer, 0] } else { [0, customer] };
+        self.payment(parties, 1)
+    }
+
+    fn payment(&self, parties: [usize; 2], amount: i64) -> Transaction {
+        let [payer, payee] = parties.map(|number| self.keys[number].clone());
         let guards = vec![
             Guard { key: payer.clone(), test: Test::AtLeast(amount - LIMIT) },
             Guard { key: payee.clone(), test: Test::AtMost(LIMIT - amount) },
@@ -114,7 +137,7 @@ pub(crate) fn audit(runs: &[Run]) -> Result<(), Anomaly> {
             }
             seen.push(balance);
         }
-        if seen.len() == COUNT && seen.iter().sum::<i64>() != 0 {
+        if seen.len() >= COUNT && seen.iter().sum::<i64>() != 0 {
             return Err(wrong("found that the balances do not add up to zero".into()));
         }
     }

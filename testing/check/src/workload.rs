@@ -83,6 +83,8 @@ pub struct Mix {
     pub raced_percent: u32,
     /// Requests that come with a burst of quiet adds, which can pass one another.
     pub quiet_percent: u32,
+    /// All those adds have one balance in common, and so can form stars.
+    pub merchant: bool,
     /// Some transactions have the guard `before_unix_ms`, which needs cluster version 8.
     pub deadlines: bool,
 }
@@ -94,6 +96,7 @@ impl Default for Mix {
             groups_max: 3,
             raced_percent: 10,
             quiet_percent: 15,
+            merchant: false,
             deadlines: true,
         }
     }
@@ -145,7 +148,7 @@ impl Workload {
             slots: (0..keys.slots)
                 .map(|slot| Slot { round: 0, writes: 0, keys: keys.group(slot, 0) })
                 .collect(),
-            balances: Balances::new(&keys.prefix, seed),
+            balances: Balances::new(&keys.prefix, mix.merchant, seed),
             keys,
             mix,
             rng: Rng::with_seed(seed),
@@ -156,6 +159,11 @@ impl Workload {
             recent_tries: VecDeque::new(),
             recent_stale: VecDeque::new(),
         }
+    }
+
+    /// The keys of the bursts of quiet adds.
+    pub fn balances(&self) -> &[Key] {
+        self.balances.keys()
     }
 
     /// A few requests, to be sent at once to different nodes. `now` dates their ids.

@@ -6,6 +6,7 @@ mod bad_blocks;
 mod crowd;
 mod loss;
 mod majority;
+mod merchant;
 mod turnover;
 
 use std::path::Path;
@@ -40,6 +41,8 @@ pub enum Scenario {
     FrozenNode,
     /// Every replica of a range has bad blocks, in different rows, and more come while one is refilled
     BadBlocks,
+    /// One account's transfers form stars, while nodes fail and ranges move
+    Merchant,
 }
 
 pub struct Stage<'a> {
@@ -64,6 +67,7 @@ impl Scenario {
             Self::Replacement => stage.replacement().await,
             Self::FrozenNode => stage.frozen_node().await,
             Self::BadBlocks => stage.bad_blocks().await,
+            Self::Merchant => stage.merchant().await,
         }
     }
 }

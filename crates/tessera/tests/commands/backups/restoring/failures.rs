@@ -73,23 +73,32 @@ fn a_restore_plans_anew_when_the_archives_cluster_has_joined_its_objects() {
     dev.run(&format!("backup start --to {} --tick 10ms", place.url)).succeeds();
     // The archive keeps the short period of its first tick.
     dev.run(&format!("backup start --to {} --tick 200ms", place.url)).succeeds();
-    let (mut founders, _mute) = with_one_that_hangs(&place);
-    for line in ["put a 1", "backup now", "put b 2", "backup now", "put c 3", "backup now"] {
-        dev.run(line).succeeds();
-    }
-    let mut command = founders.begin_restore(&place, "--timeout 2m");
-    shows(&command, "waiting for m2\n");
-    founders.kill(2);
     let plans = || files_under(&place.path().join("notes/plan"));
-    let plan = String::from_utf8_lossy(&fs::read(&plans()[0]).unwrap()).into_owned();
-    eventually("a planned object is gone", || {
-        let kept = files_under(&place.path().join("slices"));
-        let count = |file: &PathBuf| plan.matches(file.file_name().unwrap().to_str().unwrap()).count();
-        (kept.iter().map(count).sum::<usize>() < plan.matches("slices/").count()).then_some(())
+    let periods = || fs::read_dir(place.path().join("slices")).unwrap().count();
+    // On a slow machine the writes may have been joined before the plan is made. Then it takes another.
+    let (mut founders, _mute, mut command) = eventually("a planned object is gone", || {
+        let ((mut founders, mute), earlier) = (with_one_that_hangs(&place), plans());
+        for line in ["put a 1", "backup now", "put b 2", "backup now", "put c 3", "backup now"] {
+            dev.run(line).succeeds();
+        }
+        let command = founders.begin_restore(&place, "--timeout 2m");
+        shows(&command, "waiting for m2\n");
+        founders.kill(2);
+        let plan = plans().into_iter().find(|plan| !earlier.contains(plan)).unwrap();
+        let (plan, last_period) =
+            (String::from_utf8_lossy(&fs::read(plan).unwrap()).into_owned(), periods() + 4);
+        let is_gone = eventually("the plan's period has been joined", || {
+            let kept = files_under(&place.path().join("slices"));
+            let count = |file: &PathBuf| plan.matches(file.file_name().unwrap().to_str().unwrap()).count();
+            let is_gone = kept.iter().map(count).sum::<usize>() < plan.matches("slices/").count();
+            (is_gone || periods() > last_period).then_some(is_gone)
+        });
+        is_gone.then_some((founders, mute, command))
     });
+    let outdated = plans().len();
     founders.start_again(2, &place.variables());
     command.wait().succeeds();
-    assert!(plans().len() > 1);
+    assert!(plans().len() > outdated);
     assert_same(&rows_of(&founders.address(2)), &rows_of(&dev.address()), 0);
 }
 

@@ -57,7 +57,7 @@ def pinned(cores):
 
 class Node:
     def __init__(self, entry):
-        self.name, self.address, self.peer = entry["name"], entry["addr"], entry["peer"]
+        self.name, self.zone, self.address, self.peer = entry["name"], entry["zone"], entry["addr"], entry["peer"]
         self.http, self.pid, self.argv = entry["http"], entry["pid"], entry["argv"]
         self.data, self.log = Path(entry["data_dir"]), Path(entry["log"])
         self.handle = os.pidfd_open(self.pid)

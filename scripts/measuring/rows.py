@@ -6,8 +6,9 @@ import time
 from argparse import Namespace
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import nullcontext
+from contextlib import ExitStack, nullcontext
 from functools import partial
+from itertools import pairwise
 
 from . import Failure, disks, others, scenarios, wait_until
 from .cluster import Clusters, Node
@@ -19,6 +20,8 @@ EVEN = {"skew": "uniform", "cross_range": 0}
 COPY_RATE = 5000
 # Too short for a checkpoint.
 SHORT_LIFE_SECONDS = 1.5
+# Transfers that are due this near to a failure or a return count toward it.
+FAILURE_SECONDS = 0.5
 # Added to each write and sync.
 SLOW_DISK_MS = 40
 FILL_ROW_BYTES, FILL_MB_PER_SECOND = 20_000, 30
@@ -89,23 +92,28 @@ def long_run(clusters: Clusters, options: Namespace, rate: int | None) -> dict[s
     return figures | {"written_bytes_each": each.pop("all", 0), "disk_bytes_each_by_work": each}
 
 
-def failure(clusters, options, rate, fault, needs_shim=False):
+def failure(clusters, options, rate, fault, needs_shim=False, whole_zone=False):
     """A node fails after a tenth of the run and is back at half, so the figures include its catching up."""
     cluster = clusters.get()
-    node = cluster.nodes[-1]
+    last = cluster.nodes[-1]
+    failing = [node for node in cluster.nodes if node.zone == last.zone] if whole_zone else [last]
     if needs_shim:
-        node.restart_with_shim()
+        last.restart_with_shim()
     load = Load(cluster, rate=rate or options.peak // 2)
     fails, returns = options.seconds / 10, options.seconds / 2
     load.sleep_until(fails)
-    with fault(node):
+    with ExitStack() as faults:
+        for node in failing:
+            faults.enter_context(fault(node))
         load.mark(fault.__name__.replace("_", " "))
         load.sleep_until(returns)
     load.mark("back")
-    recovery = node.await_recovery(load.remaining())
+    with ThreadPoolExecutor(len(failing)) as pool:
+        current = list(pool.map(lambda node: node.await_recovery(load.remaining())["current_s"], failing))
     figures = load.figures()
-    worst = [load.between(*part)[1] for part in ((fails - 1, returns), (returns, math.inf))]
-    return figures | {"worst_p99_down_back": worst, "current_s": recovery["current_s"]}
+    bounds = [fails - FAILURE_SECONDS, fails + FAILURE_SECONDS, returns - FAILURE_SECONDS, math.inf]
+    worst = [load.between(*part)[1] for part in pairwise(bounds)]
+    return figures | {"worst_p99_failure_absence_return": worst, "current_s": None if None in current else max(current)}
 
 
 family(failure, {
@@ -113,6 +121,7 @@ family(failure, {
     "freeze": ("a node is frozen and woken, at half of peak", {"fault": Node.frozen}),
     "cut-off": ("a node is cut off from its peers, at half of peak", {"fault": Node.cut_off, "needs_shim": True}),
     "stalled-disk": ("a node's disk stalls, at half of peak", {"fault": Node.disk_stalled, "needs_shim": True}),
+    "zone-loss": ("a zone's nodes are killed and restarted, at half of peak", {"fault": Node.killed, "whole_zone": True}),
 })  # fmt: skip
 
 

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use tessera_model::{Key, Operation, Value};
 use tessera_protocol::message::ToProposer;
 use tessera_protocol::report::{Condition, Event};
-use tessera_sim::Trace;
+use tessera_sim::{LanePlan, Trace};
 
 use super::*;
 
@@ -20,10 +20,13 @@ struct Loaded {
 
 impl Loaded {
     fn new() -> Self {
-        let cluster = Script::traced(
-            Plan { backlog_bytes: 1 << 30, ..plan(&[&[1, 2, 3][..]; RANGES]) },
-            Trace::default(),
-        );
+        Self::with(|_| {})
+    }
+
+    fn with(change: impl FnOnce(&mut Plan)) -> Self {
+        let mut plan = Plan { backlog_bytes: 1 << 30, ..plan(&[&[1, 2, 3][..]; RANGES]) };
+        change(&mut plan);
+        let cluster = Script::traced(plan, Trace::default());
         let mut loaded = Self { cluster, calls: Vec::new() };
         loaded.write(2000);
         loaded
@@ -167,4 +170,30 @@ fn a_replica_that_lacks_an_old_body_calls_no_key_jammed_and_is_not_waited_for() 
     }
     assert_eq!(cluster.count(Event::VoteRefused), 0);
     cluster.finish();
+}
+
+#[test]
+fn a_node_replays_and_passes_over_new_attempts_in_its_lanes() {
+    let mut loaded = Loaded::with(|plan| plan.lanes = LanePlan::Fixed(3));
+    let streams = Rc::new(Cell::new(0));
+    let sum = streams.clone();
+    loaded.cluster.discard(move |parcel| {
+        let is_start = |message: &Message| {
+            parcel.from.0 == 3 && matches!(message, Message::Range(_, ToRange::Subscribed { .. }))
+        };
+        sum.set(sum.get() + parcel.envelope.messages().filter(is_start).count());
+        false
+    });
+    begin_replay(&mut loaded);
+    // No lane takes the start of a stream.
+    assert!((0..100).any(|_| loaded.growth(1, |_| streams.get() as u64) == 0 && streams.get() >= 2 * RANGES));
+    let replayed = loaded.cluster.count(Event::BlockReplayed);
+    let left = loaded.growth(50, |it| it.count(Event::LeftByLane));
+    let replayed = loaded.cluster.count(Event::BlockReplayed) - replayed;
+    // Each request for a block is left, at its source.
+    assert!(replayed >= 20 && left < 2 * replayed, "{left} for {replayed} blocks");
+    loaded.write(2000);
+    assert!(loaded.has_caught_up());
+    loaded.cluster.delay(3, Duration::ZERO);
+    loaded.finish();
 }

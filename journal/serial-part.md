@@ -54,3 +54,5 @@ We dropped rayon all the same. On crowded cores, 44% of the samples of its threa
 
 The first commit met another that had the coordinator change `context.node`. The two merged and compiled, and every node with lanes then ended at its first busy turn. The scripts with lanes show that in seconds, but had not been run after the merge.
 The same commit had `timing` change at run time, while branches kept the copy of their first fork. No test showed that.
+
+Loads in the lanes at first ended the node when a row came for a replica that its lane had left for the join. One seed in 400 showed that, and the command test in five runs of 32, before it was merged.

@@ -257,3 +257,18 @@ fn the_replies_to_a_recovery_are_left_for_after_the_join() {
     cluster.lift(losses);
     cluster.finish();
 }
+
+/// `L-stale-timing`. The parts take longer than any set patience, but no longer than the votes.
+#[test]
+fn a_branch_goes_by_the_round_that_its_node_has_measured_since_the_first_fork() {
+    let mut cluster = settled(three_lanes());
+    commit_abreast(&mut cluster, 4);
+    (1..=3).for_each(|machine| cluster.delay(machine, ms(25)));
+    (0..80).for_each(|_| commit_abreast(&mut cluster, 4));
+    let [delegated, bypassed] =
+        [Event::Delegated, Event::DelegatesBypassed].map(|event| cluster.count(event));
+    commit_abreast(&mut cluster, 4);
+    assert!(cluster.count(Event::Delegated) > delegated);
+    assert_eq!(cluster.count(Event::DelegatesBypassed), bypassed);
+    cluster.finish();
+}

@@ -93,6 +93,8 @@ A `run` with seed 504224255 failed in the same way, with three lanes during a fl
 
 ## What is left
 
+[A later entry](serial-part.md) takes up the coordinator, the loads and the balance.
+
 - `one-client` has not been timed with lanes. A test shows only that a few lone writes fork no turn.
   The threshold of 48 inputs for a fork is a guess. No real cluster has had lanes beside `83d66be6`.
 - A node could stop forking for a while after a join that has waited long, which might remove the loss on a crowded host.

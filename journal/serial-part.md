@@ -50,6 +50,40 @@ We dropped rayon all the same. On crowded cores, 44% of the samples of its threa
 
 **Another: a lane need not stay with its thread.** Three fixed lanes and six that were taken by any thread cost the same 63 µs a transfer. So threads now simply take the fullest lane that is left.
 
+## Larger turns, loads in the lanes, and the fullest lane first
+
+This machine ran all of those, together with cheaper attempts, stars and forecasts. So its figures compare only with each other. The first run waited 10 s for the host.
+
+| | closed loop | when 150,000 are offered | its p99, ms |
+|---|---|---|---|
+| three threads | 110, 139, 139 | 133, 150, 148 | 1,696, 134, 220 |
+| with the old limits on a turn | | 93, 101, 94 | over 1% given up |
+| without loads in the lanes | 131, 139, 133 | | |
+| without the fullest lane first | 123, 140, 138 | | |
+| with threads that spin between forks, for 30 µs more CPU | 132, 137 | | |
+| without forecasts | 132, 147, 144 | | |
+| with forecasts believed although the turn forked | 131, 142 | 130, 145 | 2,949, 504 |
+| **four threads**, now the default | 144, 147, 144 | **150, 150, 150** | 110, 57, 67 |
+| with sixteen lanes for eight | 134, 146 | | |
+
+Larger turns gain half under overload. Loads in the lanes took the hand-off to the disk from 6% of the core thread's time to 2%, but neither they nor the order show in the rate.
+Forecasts go unused in a turn that forks, and cost 4 to 5% in the two quiet pairs. Believing them showed no gain here, where a round trip is short.
+On three threads the p99 was 42 ms at 125,000 a second and 13 ms at 75,000, for 230 µs a transfer. One thread took 138 µs there, with a p99 of 82 ms. Turns 1 ms apart took 199 µs, with 15 ms.
+
+| Each node kept to four cores | one thread | two | three |
+|---|---|---|---|
+| closed loop | 78, 78 | 110, 112 | 129, 133 |
+| its CPU, µs | 115, 116 | 126, 125 | 128, 128 |
+| p99 at 75,000, ms | 49 | 12 | |
+
+**A machine of four cores still gets one thread.** On thirty separate servers two of the earlier lanes were worse than one, and these have not run there. Nor have they run while a host took cores away.
+
+## What is left
+
+At 150,000 on four threads, the core thread spends 26% on the coordinator, 22% on lanes, 9% waiting for the last lane and 3% waking threads. The serial rest is 38%: 12% for the end of the turn with its letters and batch,
+9% for grouping and preparing the fork, 4% each for admission and the join, and about 2% each for completions, letters' heads, what lanes leave, and the hand-off.
+The end of the turn had been 6%. We suspect the dropping of ended calls' timers, which a turn now skips if the next is due at once. That was not timed.
+
 ## Mistakes
 
 The first commit met another that had the coordinator change `context.node`. The two merged and compiled, and every node with lanes then ended at its first busy turn. The scripts with lanes show that in seconds, but had not been run after the merge.

@@ -261,7 +261,7 @@ fn the_replies_to_a_recovery_are_left_for_after_the_join() {
 /// `L-stale-timing`. The parts take longer than any set patience, but no longer than the votes.
 #[test]
 fn a_branch_goes_by_the_round_that_its_node_has_measured_since_the_first_fork() {
-    let mut cluster = settled(three_lanes());
+    let mut cluster = Script::with(three_lanes());
     commit_abreast(&mut cluster, 4);
     (1..=3).for_each(|machine| cluster.delay(machine, ms(25)));
     (0..80).for_each(|_| commit_abreast(&mut cluster, 4));

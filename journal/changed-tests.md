@@ -1025,3 +1025,14 @@ The reader wrote none of these changes. The mends in the last column are the rea
 | `b0bda437`, `8db3df45` | | **Stricter** for the bank, which no longer retries a lasting error. "False expiry" allows more only under a restored map, and only below its cut's horizon |
 | `f472325f` | It knew no stars | **As strict** for every attempt that is no star. A hub's parts are compared between its replicas, but those for a spoke not with those for the coordinator |
 | `Buffer::checked_leaves` | It went with `Buffer::check` | **As strict.** It has the same input, and the same demand |
+
+## The mends of `90b2af7a`
+
+The reader wrote none of them, and judged them by reading alone. Each is at least as strict as its parent commit.
+
+| change | verdict |
+|---|---|
+| "needless doubt" | **Stricter.** Only a doubt reported as suspect is excused, from a start with a token until the journal shows its use. A wrong suspicion in that time would still pass, since the wait is reported in the same way |
+| the homecoming | **Stricter.** The excuse keeps its conditions and gains one. It is still looser than before `27ff4a2e`, and does not check that the restarted taker holds the range that is stuck |
+| `lag.rs`, `delegates.rs` | **Stricter** by one script. The rest is a comment |
+| `lines.rs` | **As strict** as before `af8ad619` for two scripts, which run with the default limits again, and no longer without forecasts. **Stricter** for the third, which keeps its case and gains one |

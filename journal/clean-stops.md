@@ -76,6 +76,35 @@ It also closes a hole: a folder that was stopped cleanly and left beside its anc
 The repair of a waiting range gave a healthy node a replica that nobody could vouch for, and that node then failed `/readyz`. The token hides this for planned reboots, but a power cut still showed it.
 A node now counts as serving once it is vouched for in every range in which it votes. Not starting such a repair was the other way, but a range can also lose its quorum after the move has begun.
 
+## A start that lost the token halted ranges
+
+**Problem.** The promise check played rule 1's schedule on real processes. L1 started cut off with A, and answered nothing. The snapshot, L2, used the token and served with P.
+A returned and showed L1's boot, and five ranges halted, after one restored disk and no word. Without tokens, L2 would have waited for A and been refilled.
+Our scripts left A dead, and the seeds let an old disk raise a halt, which their operator lifts. So neither could see it.
+
+**The fix.** A disk journals the number of each token that it uses (`Fact::TokenUsed`), before any vote that rests on it, and again after each checkpoint.
+A witness that shows a start which lost such a token still has the disk set aside, but the ranges that go by tokens do not halt. The shown boot must be none of this disk's, and one of these must hold:
+
+- It has the number of the start after the stop, so it cannot come from a later state of this disk.
+- It has a higher one, and the disk has not heard the witness since that start. This is L1 restarted. A witness that was heard since then had not met L1, and so shows a later copy.
+
+**Why that is sound.** A halt says that another life may have voted with A. By rules 1 to 3, L1 and its restarts were bound whatever their anchors or the word for reboots said, and by rule 5 they left no token of their own.
+Had they heard every voter, P or its successor (rule 4) would have stopped L2 before it voted. So L2 missed no vote. The ranges of rule 6 halt as before, as all do if `strict-restarts` is off or the machine was set back with its memory.
+
+Setting L2's disk aside is then the loss of one disk. Each of its quorums had P, A alone is no quorum, and the heir is a new member. If P is down the range waits, and R17 keeps the disk until a majority holds its ranges.
+Peers raise no halt for two boots. They discount, or pass on an arrival that makes L2 wait, and neither adds a vote.
+
+| option | why not |
+|---|---|
+| not noting `went_without` in a life that the token proved, which was our first guess | L2's next start has only its anchor, goes without A too, and would halt. It would also spare a machine that was set back before the stop. |
+| keeping the disk, and having A adopt L2's boot | It saves a refill, but A would have to believe a chain that lacks what it saw, and boot numbers could fall at every peer. |
+| sparing every higher boot | A copy from after the token's use, which an operator has trusted, would lose writes with no halt. A script has this. |
+
+**What it costs.** The halt was also a net under an operator's false word, though never a promised one. It no longer catches a waived token whose snapshot is started after all, nor a trusted copy whose witness has been unheard since the token's use.
+A disk that an operator takes back is spared nothing, so its ranges with A may halt then.
+
+The script first wrote at the instant when L2 became ready, and was refused as overloaded while the range recovered an attempt that was six seconds old. It now waits as the other scripts do.
+
 ## A second reading
 
 The reader had written none of this, and found no schedule that loses a write. A range that the snapshot has never held was the likeliest, but its new replica begins as suspect, which no token ends.

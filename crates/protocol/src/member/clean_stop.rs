@@ -48,16 +48,18 @@ impl Member {
     }
 
     pub(super) fn use_up_token(&mut self) {
-        if self.context.node.token.unused().is_none() {
-            return;
-        }
+        let Some(token) = self.context.node.token.unused() else { return };
         let now = self.context.now();
         if let Some(reply) = self.coordinator.claimed.take() {
             let retry_at = now + self.context.jitter(self.context.timing.amendment_failure_pause());
             let node = &mut *self.context.node;
             match node.token.on_reply(&reply, &node.chain, retry_at) {
                 None => self.context.agenda.wake(retry_at, Timer::Token),
-                Some(User::ThisDisk) => self.save_token(),
+                Some(User::ThisDisk) => {
+                    self.boots.used_tokens.insert(token.number());
+                    self.context.write(Fact::TokenUsed(token.number()));
+                    self.save_token();
+                }
                 Some(User::Another) => {
                     self.replicas.suspect_disk(&mut self.context);
                     self.save_token();
@@ -96,6 +98,9 @@ impl Member {
 
     /// After a checkpoint.
     pub(super) fn repeat_token(&mut self) {
+        for number in self.boots.used_tokens.keep_within(&self.context.node.chain) {
+            self.context.write(Fact::TokenUsed(number));
+        }
         if self.context.node.token.unused().is_some() {
             self.save_token();
         }

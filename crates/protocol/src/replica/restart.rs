@@ -7,5 +7,5 @@ mod doubt;
 mod recollection;
 mod standing;
 
-pub(super) use self::recollection::{Recollection, memory};
+pub(super) use self::recollection::{Recollection, goes_by_tokens, memory};
 pub(super) use self::standing::Standing;

@@ -250,6 +250,10 @@ impl Chain {
         *self.0.last().expect("a member has booted")
     }
 
+    pub(crate) fn numbered(&self, number: u64) -> Option<Boot> {
+        self.0.iter().find(|boot| boot.number == number).copied()
+    }
+
     /// The one that journaled this batch, unless that is too long ago.
     pub fn of(&self, position: Position) -> Option<Boot> {
         self.0.iter().rfind(|boot| boot.start <= position).copied()

@@ -9,13 +9,15 @@
 //!
 //! `journal/clean-stops.md` has the argument.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use tessera_model::{
     Answer, BootId, Guard, Instant, Key, NodeId, Operation, Position, Reply, Request, Test, Transaction,
     Value, Verdict,
 };
 
-use super::boot::Chain;
+use super::boot::{Chain, Sighting};
 
 const KEY_PREFIX: &[u8] = b"\xfftoken";
 
@@ -27,6 +29,39 @@ pub(crate) struct StopToken {
     is_final: bool,
     /// An operator has said that no copy of the disk will be started.
     is_waived: bool,
+}
+
+impl StopToken {
+    pub fn number(self) -> u64 {
+        self.number
+    }
+}
+
+/// The numbers of the tokens that this disk has used up.
+#[derive(Default)]
+pub(crate) struct UsedTokens(BTreeSet<u64>);
+
+impl UsedTokens {
+    pub fn insert(&mut self, number: u64) {
+        self.0.insert(number);
+    }
+
+    /// Forgets those that are older than the chain, and returns the rest.
+    pub fn keep_within(&mut self, chain: &Chain) -> BTreeSet<u64> {
+        self.0.retain(|number| chain.numbered(number + 1).is_some());
+        self.0.clone()
+    }
+
+    /// Whether a witness, last heard in that batch, has seen a start that lost a token to this disk, and so cast no vote
+    /// unseen. If it was heard after that stop, a later boot may instead come from a later copy, which no token binds.
+    pub fn explain(&self, seen: Sighting, last_heard: Position, chain: &Chain) -> bool {
+        let is_foreign = chain.numbered(seen.number).is_none_or(|ours| ours.id != seen.boot);
+        let mut starts = self.0.iter().filter_map(|number| chain.numbered(number + 1));
+        is_foreign
+            && starts.any(|ours| {
+                ours.number == seen.number || ours.number < seen.number && last_heard < ours.start
+            })
+    }
 }
 
 /// A member's row in the system range: the latest of its tokens that was used up, and by which boot. It voids all earlier ones.

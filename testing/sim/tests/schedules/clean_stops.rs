@@ -369,3 +369,96 @@ fn the_word_for_reboots_that_the_system_range_needs_also_ends_every_wait_for_a_t
     cluster.commit(7, &["k0", "k1", "k2"]);
     cluster.finish();
 }
+
+/// Only 1 meets the first starts, which cannot vote. The snapshot then uses the token, and commits without 1.
+fn beside_starts_that_never_voted(starts: usize) -> Script {
+    let mut cluster = with_a_snapshot(&[1, 2, 3]);
+    let apart = cluster.isolate(&[1, 2]);
+    for _ in 0..starts {
+        cluster.start(2);
+        assert!(!serves(&mut cluster, 2));
+        cluster.stop(2);
+    }
+    cluster.roll_back(2);
+    cluster.run_for(ms(10));
+    cluster.isolate(&[1]);
+    cluster.lift(apart);
+    cluster.start(2);
+    assert!(serves(&mut cluster, 2));
+    cluster.commit(2, &["k0"]);
+    cluster
+}
+
+#[test]
+fn a_start_that_lost_the_token_halts_nothing_when_its_witness_returns() {
+    let stories: [fn(&mut Script); 4] = [
+        |_| {},
+        |cluster| cluster.kill(2),
+        |cluster| shut_down(cluster, 2),
+        // These starts trim the journal.
+        |cluster| {
+            shut_down(cluster, 2);
+            for _ in 0..4 {
+                cluster.start(2);
+                cluster.run_until(|cluster| cluster.report(2).serving);
+                cluster.run_for(ms(100));
+                cluster.kill(2);
+            }
+        },
+    ];
+    for (story, starts) in stories.into_iter().flat_map(|story| [(story, 1), (story, 2)]) {
+        let mut cluster = beside_starts_that_never_voted(starts);
+        story(&mut cluster);
+        cluster.start(2);
+        assert!(serves(&mut cluster, 2));
+        cluster.lift_all();
+        cluster.run_for(ms(5000));
+        assert!(cluster.count(Event::RollbackFound) > 0);
+        assert_eq!(cluster.count(Event::RangeHalted), 0);
+        cluster.commit(1, &["k0"]);
+        assert_eq!(cluster.read(1, "k0"), "1,2,3,");
+        cluster.finish();
+    }
+}
+
+#[test]
+fn a_write_outlasts_the_disk_that_used_the_token_while_its_other_voter_is_down() {
+    let mut cluster = beside_starts_that_never_voted(1);
+    cluster.kill(3);
+    cluster.lift_all();
+    cluster.run_for(ms(5000));
+    assert!(cluster.count(Event::RollbackFound) > 0);
+    let read = cluster.get(1, &["k0"]);
+    assert!(cluster.await_reply(read).is_err());
+    cluster.start(3);
+    assert!(serves(&mut cluster, 3));
+    cluster.commit(1, &["k0"]);
+    assert_eq!(cluster.read(1, "k0"), "1,2,3,");
+    cluster.finish();
+}
+
+/// The copy is made after the token was used, so nothing keeps it from voting.
+#[test]
+fn a_used_token_spares_no_range_that_a_later_copy_has_written_to() {
+    let mut cluster = strict(&[1, 2, 3]);
+    reboot(&mut cluster, 2);
+    assert!(serves(&mut cluster, 2));
+    cluster.kill(2);
+    cluster.back_up(2);
+    let apart = cluster.isolate(&[1, 2]);
+    cluster.swap_machines(2);
+    cluster.start(2);
+    assert!(!serves(&mut cluster, 2));
+    cluster.overrule(2, cluster.word_for(2));
+    assert!(serves(&mut cluster, 2));
+    cluster.commit(1, &["k0"]);
+    cluster.swap_disks(2);
+    cluster.swap_machines(2);
+    cluster.run_for(ms(10));
+    cluster.isolate(&[1]);
+    cluster.lift(apart);
+    cluster.start(2);
+    assert!(serves(&mut cluster, 2));
+    cluster.lift_all();
+    cluster.run_until(|cluster| cluster.count(Event::RangeHalted) > 0);
+}

@@ -5,6 +5,7 @@ use tessera_model::{NodeId, RangeId};
 use super::Replicas;
 use crate::context::Context;
 use crate::replica::Replica;
+use crate::replica::restart::goes_by_tokens;
 use crate::trust::boot::Trust;
 
 /// A halted range does not count against it, since the node goes on serving its others.
@@ -55,13 +56,17 @@ impl Replicas {
     }
 
     /// This boot of the node, and those after it, ran on a disk that was rolled back. `among` is given each range's holders.
+    /// If the life that the disk lacks `was_barred` by a token, the ranges that go by tokens have lost nothing.
     pub fn halt_those_spoilt_since(
         &mut self,
         context: &mut Context,
         boot: u64,
+        was_barred: bool,
         among: impl Fn(&[NodeId]) -> bool,
     ) {
-        let concerned = self.all.values_mut().filter(|replica| among(replica.group.holders()));
+        let is_spared = |replica: &Replica| was_barred && goes_by_tokens(&replica.group);
+        let concerned =
+            self.all.values_mut().filter(|replica| among(replica.group.holders()) && !is_spared(replica));
         concerned.for_each(|replica| replica.halt_if_spoilt_since(context, boot));
     }
 

@@ -48,6 +48,32 @@ Against the yardstick, that is 3 to 12% of the protocol thread where bundles are
 
 **We had expected 2 µs, and got about one.** Comparing keys had been a sixth of the writer's samples, but much of that was waiting for the leaf's memory, which the next reader now does.
 
+## Nodes and clients, on 32 quiet cores
+
+These are plain builds, two million accounts and runs of 7 s, which see no compaction. The builds took turns, and differ only in the changes above. Every audit was clean, and nothing was given up.
+
+| 18 nodes, 8,192 clients | before | after |
+|---|---|---|
+| thousands a second | 234, 266, 280 | 295, 280, 306 |
+| µs, without the generator | 92, 81, 77 | 74, 76, 71 |
+| p99, ms | 148, 101, 109 | 80, 87, 74 |
+
+The other sizes each had one run of the newer build, with `perf` sampling for 1.5 s of it.
+
+| nodes | clients | thousands a second | µs | p99, ms | refusals |
+|--:|--:|--:|--:|--:|--:|
+| 12 | 6,144 | 270 | 70 | 76 | 0 |
+| 18 | 4,096 | 268 | 77 | 29 | 0 |
+| 18 | 16,384 | 319 | 70 | 293 | 186,961 |
+| 24 | 8,192 | 274 | 80 | 119 | 418 |
+| 24 | 16,384 | 293 | 74 | 307 | 39,645 |
+| 30 | 12,288 | 291 | 77 | 164 | 0 |
+
+**The row now has 18 nodes there, and reaches a little over half of its target.** The protocol takes about 36 µs, drains 10 to 14, the generator 10, the writer 9, clients 7, peers 6 and the journal 4.
+At that price all 32 cores would give about 380,000 a second. About six stayed idle at every size, while no thread was full, and we have not found out why.
+
+**A wrong guess.** We expected the 56 to 61 µs of six nodes, and so 500,000 a second. Busy cores presumably share caches and memory, but this was also another machine and a later build, and six nodes were not run on it.
+
 ## The bytes
 
 `long-run` now says what its bytes are for. **A short or crowded run overstates them**, in two ways:

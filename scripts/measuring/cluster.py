@@ -21,6 +21,7 @@ from typing import NamedTuple
 from . import ROOT, Failure, wait_until
 from .disks import capped_disk
 
+USUAL_NODES = 6
 SHIM_SOURCE = ROOT / "testing/harness/shim/faults.c"
 # Places in the shim's file of dials.
 ADDRESS_DIAL, DISK_DELAY_DIAL, DISK_STALLED_DIAL = 0, 2, 3
@@ -280,7 +281,7 @@ class Clusters:
         self.stop()
 
     def get(self, **changes):
-        shape = Shape(self.options.nodes, self.options.ranges, self.options.accounts)._replace(**changes)
+        shape = Shape(self.options.nodes or USUAL_NODES, self.options.ranges, self.options.accounts)._replace(**changes)
         if not self.current or self.current.shape != shape:
             self.stop()
             self.current = Cluster(self.options, shape)

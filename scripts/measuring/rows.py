@@ -1,6 +1,7 @@
 """The rows of docs/benchmarks.md. Each takes a rate, or None for its own, and returns its figures."""
 
 import math
+import os
 import shutil
 import time
 from argparse import Namespace
@@ -18,6 +19,8 @@ ROWS = {}
 SMALL = {"ranges": 8, "accounts": 100_000}
 EVEN = {"skew": "uniform", "cross_range": 0}
 COPY_RATE = 5000
+# More nodes gain nothing, and more clients are refused. See journal/cheaper-riders.md.
+CORES_PER_BUSY_RANGE, CLIENTS_PER_BUSY_NODE = 5, 455
 # Too short for a checkpoint.
 SHORT_LIFE_SECONDS = 1.5
 # Transfers that are due this near to a failure or a return count toward it.
@@ -66,9 +69,10 @@ def closed_loop(clusters: Clusters, _options: Namespace, clients: int | None) ->
 @row
 def few_ranges(clusters: Clusters, options: Namespace, clients: int | None) -> dict[str, object]:
     """a closed loop on one range for every three nodes, with no transfer across ranges; @N clients"""
-    cluster = clusters.get(ranges=options.nodes // 3)
+    nodes = options.nodes or 3 * max(1, len(os.sched_getaffinity(0)) // CORES_PER_BUSY_RANGE)
+    cluster, clients = clusters.get(nodes=nodes, ranges=nodes // 3), clients or nodes * CLIENTS_PER_BUSY_NODE
     holders = {name for entry in cluster.ranges() for name in entry["replicas"]}
-    return Load(cluster, clients=clients or 4096, cross_range=0).figures() | {"nodes_used": len(holders)}
+    return Load(cluster, clients=clients, cross_range=0).figures() | {"nodes_used": len(holders)}
 
 
 @row

@@ -1036,3 +1036,7 @@ The reader wrote none of them, and judged them by reading alone. Each is at leas
 | the homecoming | **Stricter.** The excuse keeps its conditions and gains one. It is still looser than before `27ff4a2e`, and does not check that the restarted taker holds the range that is stuck |
 | `lag.rs`, `delegates.rs` | **Stricter** by one script. The rest is a comment |
 | `lines.rs` | **As strict** as before `af8ad619` for two scripts, which run with the default limits again, and no longer without forecasts. **Stricter** for the third, which keeps its case and gains one |
+
+## The stale plan of `4f5420b4`
+
+**As strict,** by a reading alone, from someone who did not write it. Only the setup is repeated, and only if no planned object went. The restore must still succeed with the same rows, and must now write a plan after one has gone.

@@ -69,3 +69,37 @@ Those four runs followed one another on one cluster, which grew slower as its da
 4. Does the peak hold for a minute on 40 million accounts, and through a hot node's power cut, a drain, a stalled disk and the loss of a zone?
 5. Do stars let thirty servers carry a merchant who takes half of 80,000 transfers a second?
 6. If thirty servers carry the peak, do 120 carry four times as much, and what does a transfer cost on 250 small ones? The rig has no kernel, so it cannot say what packets cost.
+
+## Where the time goes
+
+At 150,000/s on `77d839f4`, a transfer spent a mean of 61 ms at its coordinator: 4 in the inbox, 25 until a quorum had voted, 7 for the last vote, 6 in a second round, 15 for the parts, and 4 until its answer left.
+A turn took 3.9 ms, a hop 7.0, and a sync 8.0, of which the disk had 1.4. The bare round trip was 3.4 ms. **So most of it is turns**: a letter or a sync leaves when its turn ends, and its answer waits for the next to begin.
+We have not removed that. Shorter turns cost more packets than these machines can carry. The same presumably explains the 28 ms at a third of the load, which was still 27.
+
+## A minute, and faults
+
+The first minute on `77d839f4` gave up 5 transfers, at a p99 of 373 ms, while the autopilot took most ranges off the two hottest nodes. The second gave up none, at 232, and the busiest thread was then within five points of the median.
+
+A zone's loss at 100,000/s was cheap, but its return gave up 20,762 transfers over 20 s. A few nodes stayed full and coordinated nothing. We guessed at work that grows with a hot key's queue, and [that was wrong](long-lag.md).
+With those fixes and a second protocol thread, on other machines, it gave up none. We did not try the two apart.
+
+## Lanes now help on four cores
+
+That reversed once [the coordinator ran beside them](serial-part.md). These are single runs of 8 s on `0006590b`, with Zipf and four million accounts.
+
+| threads | p50 and p99 at 150,000/s | at 190,000/s | given up |
+|---|--:|--:|--:|
+| one | 106, 1,130 | not run | 3 |
+| **two** | 82, 181 | 119, 717 | 0 |
+| three | 81, 216 | 138, 1,401 | 276 |
+
+The minute with two threads had the same p99 as the better minute with one, on other machines. So the gain that is shown is margin before the autopilot has acted.
+
+## Larger clusters
+
+**On 249 servers of one core we measured nothing.** The generator writes a note with each batch of accounts, and all notes lie in one range. So 249 coordinators flooded three small machines, which refused votes by the ten thousand,
+lost their connections to each other, and could not be moved. Windows at each coordinator are too many to steer one range, as the rig had warned, and replicas that lend places were never built. One generator alone got through at 110,000 accounts a second.
+Our second try failed by our own mistake, probably because we restarted some servers on empty folders while others still ran the old cluster. Thirty-six of them then committed 15,360 a second in a closed loop of 128 clients each,
+and gave up 200, while the hosts kept back 27%. An earlier build had 35,966 on other machines, so **a regression on small servers is not ruled out**.
+
+On 120 servers of four cores, 300,000 Zipf transfers a second took 5.2 letters each, against 1.1 on thirty. Only 463 stars formed in a second. The run was too short for the autopilot to act.

@@ -2,7 +2,7 @@
 
 **Problem.** Twelve one-core virtual machines at 250 transfers/s each had a p99 of 80 to 90 ms. Measured from outside, their cores
 were full, though Tessera's own process took a quarter. The rest went to the tunnels that carried their traffic, and to the
-hypervisor. [docs/scale.md](../docs/scale.md), section 4, has the conditions and commands. The tables' runs are single, of 10 s, with a move a second.
+hypervisor. [Another entry](earlier-separate-machines.md) has the conditions and commands. The tables' runs are single, of 10 s, with a move a second.
 
 **Cause.** [Turns are spaced](turns.md) only on a busy node, and *busy* meant what keeps several cores busy. At 250/s a node took
 its turns as fast as input came, and each turn sent packets. Votes then came late, and the slow path sent more.

@@ -68,25 +68,16 @@ def growth(runs):
 
 def machines(folder, runs):
     """Each of a run's `seconds` is the second, its commits, and the worst p99 of its tenths."""
-    sizes = (12, 24, 36)
-    by_size = lambda run, figure, unit=1: [(nodes, runs[f"{run}-{nodes}"][figure] / unit) for nodes in sizes]
-
-    def peak(title, run):
-        measured = by_size(run, "committed_per_second", 1000)
-        linear = [(nodes, measured[0][1] * nodes / sizes[0]) for nodes in sizes]
-        return panel(title, "nodes", {"measured": measured, "linear": linear})
-
-    waits = {name: by_size("steady", f"{name}_ms") for name in ("p50", "p99")}
-    across = peak("Thousands/s, a fifth across ranges", "peak")
-    within = peak("Thousands/s, none across ranges", "peak-within-ranges")
-    draw(folder / "sizes.svg", [across, within, panel("Milliseconds, at 250/s a node", "nodes", waits)])
+    measured = [(nodes, runs[f"zipf-{nodes}"]["committed_per_second"] / 1000) for nodes in (30, 120)]
+    rates = {"committed": measured, "aim": [(30, 150), (120, 600)]}
+    draw(folder / "sizes.svg", [panel("Thousands of Zipf transfers a second", "servers", rates)])
 
     column = lambda run, index: [(second[0], second[index]) for second in runs[f"{run}-seconds"]]
     commits = lambda series: panel("Commits a second", "seconds", series)
     worst = lambda name, run: panel("Worst p99 of a tenth of a second, ms", "seconds", {name: column(run, 2)})
-    skews = {"uniform": "faults-uniform", "Zipf": "faults-zipf"}
-    both = commits({name: column(run, 1) for name, run in skews.items()})
-    draw(folder / "faults.svg", [both, *(worst(name, run) for name, run in skews.items())])
+    stories = {"three faults": "faults", "a zone": "zone"}
+    both = commits({name: column(run, 1) for name, run in stories.items()})
+    draw(folder / "faults.svg", [both, *(worst(name, run) for name, run in stories.items())])
 
 
 def draw_all(folder):

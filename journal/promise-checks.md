@@ -11,6 +11,72 @@ has every run, the failed ones too. The tools share no code with `testing/`, and
 
 All runs were on one machine, on four to eight cores that they often shared with each other.
 
+## 3e0f6add, and two builds just before it
+
+These builds add stars, forecasts, the token of a clean stop, restores, the feed's server and placement by load. Someone who wrote none of the code made the runs, on a machine of 32 cores whose load was 30 to 120.
+**On 3e0f6add the unchanged check held, and the check for version 8 failed one trial of progress.** Before it, one restored disk halted ranges, which is fixed.
+No run showed a lost write or a wrong answer, though the two that halted had no final read. No log had a panic.
+
+### What was added
+
+[The patch](promise-check-for-version-8.patch) has promises 74 to 88, and tests the first nine. Those with a counter count as tested only if that has risen.
+
+| promise | requests or fault | judgement |
+|---|---|---|
+| 74, stars | Some 700 payments and refunds a second go to one node, between a merchant and eight payers' ranges, with bounds, resends and other bodies. A tenth add exactly in three ranges. Twice a round their coordinator fails, or a minority or majority of the hub or a spoke | As 54, and progress for each payer. The counter is `star` |
+| 75, forecasts | Up to three writes of one account go at once to replicas of its range, and are read back through another | As any request. The counter is `seconded_by_forecast` |
+| 76, a planned reboot | A node is stopped cleanly and loses its anchor, beside a dead fellow replica | Every range commits, with no operator's word |
+| 77, a stopped folder that is started twice | The folder runs where some replicas cannot see it. Its snapshot then runs while those that did are paused. In turn the first, the second or neither start lacks the system range | All other judgements |
+| 78, a restore | Three or four new nodes, whose clocks are behind, restore a commit's timestamp or 1 ns after it. The command is killed if it still runs, and a founder loses power | Every row and version is the model's, and later versions are greater |
+| 79, ids across a restore | The 3,000 ids around the cut and as many others are each sent twice at once, while a node is killed | Those in the cut replay or have expired, and the others run once. After a power cut, the rows are just what those runs leave |
+| 80, `feed serve` | One consumer follows throughout, drops parts of batches, and has its server killed every 2 to 25 s. Three parts and a prefix are read at the end | Each has just what the feed of 71 has |
+| 81, moves for load | One node runs for a tenth of the time or less, for up to 50 s. Another is killed when the first move shows | All other judgements, if `status` shows such a move. Placement itself is not judged |
+| 82, lanes | `TESSERA_LANES=3` | All other judgements. The counter is `turn_forked` |
+
+Not tested were 83 to 88: that balancing undoes no move, revocations and the new roles, parked logs, `import --from-cluster`, traces and purges. Neither were an upgrade, S3 and TLS. The long form, the power cuts and the short runs were not made.
+
+### The runs
+
+They had three replicas and three lanes unless the table says otherwise. The last two shared twelve cores, and up to three of the others shared five.
+
+| build | run | seed | calls | faults | words of an operator | verdict |
+|---|---|---|--:|--:|--:|---|
+| 9b8faaca | the new faults with kills and pauses, at 120 | 394385632 | 159,042 | 15 | 0 | **6, 10, 12, 17, 45 and 46 broken.** Five ranges halted. |
+| 9b8faaca | snapshots alone, with one lane, at 50 | 910495902 | 139,819 | 24 | 0 | **The same.** 23 ranges halted. The other two schedules had passed their trials. |
+| 9b8faaca | as the first, without snapshots | 221226267 | 144,847 | 41 | 0 | 78 failed by the check's mistake. The other 55 held. |
+| 9b8faaca | all but snapshots, for 7 minutes at 120 | 192853445 | 327,890 | 101 | 1 | 78 failed by the check's mistake. The other 70 held. |
+| 9b8faaca | a short one with a restore, recorded to be falsified | 125892687 | 42,014 | 17 | 0 | All 55 held. |
+| 9b8faaca | all but snapshots, with five replicas, for 6 minutes at 100 | 805919283 | 260,714 | 54 | 0 | All 67 held. |
+| 26a89637 | the first again, after the fix | 394385632 | 196,921 | 50 | 0 | All 60 held, 74 to 82 among them. It had four snapshots and five moves for load. |
+| 26a89637 | the second again | 910495902 | 52,095 | 37 | 0 | All 47 held, with five snapshots. |
+| 3e0f6add | the check, unchanged, with the default lanes | 338291723 | 1,006,191 | 106 | 4 | All 44 held. One trial took 33 s, while a node lost packets. |
+| 3e0f6add | all, with three and five replicas, for 8 minutes at 120 | 719546538 | 860,478 | 134 | 1 | **10 broken** once, and 79 by the judge's mistake. With that mended, the other 71 held on the same record. |
+
+The last run had at least 195 stars and 949 forecasts, nine clean reboots, two snapshots of the schedule that had halted, and two restores. After those, 8,740 resends were replayed, 2,034 had expired, and 5,954 ids ran.
+It made no move for load, so 81 was tested only on the earlier builds. Why none came was not traced. Five replicas make no forecasts.
+Both runs of 3e0f6add ended with the rollback and the nearly full disk, which held. They were short of CPU: in the unchanged check an operator saw only seven moves end.
+
+### What was broken
+
+| promises | what happened | cause |
+|---|---|---|
+| 6, 10, 12, 17, 45, 46, at 9b8faaca | A stopped folder was started with only one peer, so it could not use its token, and answered nothing. Its snapshot then served without that peer. When the peer woke, ranges halted for good. | The peer had seen the first start, and that was taken for a rollback that might have lost votes. Since d6817fd9, a start that lost the token halts nothing. |
+| 10, at 3e0f6add | With five replicas, a node's disk was set aside. While it was being refilled, an operator moved three ranges to it in which its lost disk was still a replica. That node and one more were then paused, and those ranges waited the minute until they woke. | `range move` refuses a member that is already a replica, but a node's new disk is another member. So one machine had two of five places, and two machines had a majority. `83d66be6` has the same test. It is not fixed in 3e0f6add. |
+| 78, twice | `init --restore` refused founders whose clocks were 20 minutes behind: first because its own clock differed, and then because they were behind the archive's horizon. | The check's mistake, and both refusals were right. The clocks now stand 30 s before the cut. |
+| 79, once | A guard that wanted no row held just after a delete. | The judge's mistake. Its new replay left a version on a deleted row. |
+
+Nobody else has yet read those two corrections of the check.
+
+### Whether the new trials can fail
+
+| control | seed | result |
+|---|---|---|
+| A clean reboot on 52815b39, which has no tokens | 260123809 | **76 broken, as it must be.** |
+| The snapshots on 52815b39 | 910495902 | Held, so the halt came with the tokens. |
+
+There are now 85 ways of falsifying a record. On the short record the judge caught 78, with all eleven new ones, which cover 74, 75 and 78 to 80. The other seven need an upgrade, a wrong row or failing delegates, which it lacked.
+That was before the correction for 79. No broken build was tried against 74, 75, 81 or 82.
+
 ## 39e70f03, and three builds just before it
 
 These builds add bundles, delegates, lines, lanes, a new decoder and the archive. Someone who wrote none of the code made the runs, on a machine of 32 cores whose load was mostly 100 to 180.

@@ -219,7 +219,7 @@ fn cluster(out: &mut Exposition, map: &Map, report: &Report) {
 
     out.gauge(
         "tessera_ranges_stranded",
-        "Ranges that must leave a node, and whose newcomers were all turned back.",
+        "Ranges that must leave a node, and whose learners were all turned back.",
     )
     .value(stranded(map).len());
 

@@ -21,8 +21,8 @@ pub(crate) struct Census {
     pub dormant: OrdSet<Key>,
     /// The ranges that are moving, the system range among them.
     pub(super) moving: OrdSet<RangeId>,
-    /// The ranges that have setbacks.
-    pub(super) set_back: OrdSet<RangeId>,
+    /// The ranges that have aborted moves.
+    pub(super) with_aborted_moves: OrdSet<RangeId>,
     /// The members that are not both active and up.
     pub(super) unsettled: OrdSet<NodeId>,
 }
@@ -54,13 +54,13 @@ impl Census {
     pub(super) fn counts_alike(one: &Range, other: &Range) -> bool {
         one.span == other.span
             && one.movement.is_some() == other.movement.is_some()
-            && one.setbacks.is_empty() == other.setbacks.is_empty()
+            && one.aborted_moves.is_empty() == other.aborted_moves.is_empty()
             && one.destination() == other.destination()
     }
 
     pub(super) fn add(&mut self, range: &Range, gauge: Gauge) {
         self.moving.extend(range.movement.as_ref().map(|_| range.id));
-        self.set_back.extend((!range.setbacks.is_empty()).then_some(range.id));
+        self.with_aborted_moves.extend((!range.aborted_moves.is_empty()).then_some(range.id));
         self.dormant.extend(gauge.dormant.then(|| range.span.start.clone()));
         self.count(range, 1);
         self.weigh(range, gauge.usage, |sum| sum + gauge.usage);
@@ -68,7 +68,7 @@ impl Census {
 
     pub(super) fn remove(&mut self, range: &Range, gauge: Gauge) {
         self.moving.remove(&range.id);
-        self.set_back.remove(&range.id);
+        self.with_aborted_moves.remove(&range.id);
         self.dormant.remove(&range.span.start);
         self.count(range, -1);
         self.weigh(range, gauge.usage, |sum| sum - gauge.usage);

@@ -15,8 +15,8 @@ use tessera_model::{Epoch, GenerationId, Key, NodeId, RangeId, Timestamp};
 
 use self::majority::IsFit;
 use super::{
-    Address, Candidate, Cause, Delta, Destination, Edit, Gauge, Health, Heir, Labels, Map, Member, Move,
-    Range, Reason, SettingsChange, Standing, Step, Usage,
+    Address, Candidate, Cause, Delta, Destination, Edit, Gauge, Health, Labels, Map, Member, Move, Range,
+    Reason, Replacement, SettingsChange, Standing, Step, Usage,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,9 +45,9 @@ pub enum Change {
     Cancel(RangeId, Epoch),
     /// The same, but only while it is still copying.
     Abandon(RangeId, Epoch),
-    /// The same, because of its newcomer, which the range then remembers. Only replicas propose it.
+    /// The same, because of its learner, which the range then remembers. Only replicas propose it.
     TurnBack(RangeId, Epoch, Cause),
-    /// Ends this round of the range's setbacks, so that every newcomer may be tried again.
+    /// Ends this round of the range's aborted moves, so that every learner may be tried again.
     Retry {
         range: RangeId,
         round: u32,
@@ -60,7 +60,7 @@ pub enum Change {
     /// and its id is never used again, so the second id names the seam.
     Merge(RangeId, RangeId),
     Configure(SettingsChange),
-    /// The newcomer of the move that began in this epoch has caught up. Only replicas propose it.
+    /// The learner of the move that began in this epoch has caught up. Only replicas propose it.
     Filled(RangeId, Epoch),
     /// The generations closing under this current one are settled. Only replicas propose it.
     Settled(GenerationId),
@@ -74,7 +74,7 @@ pub enum Change {
     Relabel(NodeId, Labels),
     /// No range crowds a zone any more, after the change of a zone in this epoch.
     Separated(Epoch),
-    /// Gives a member's disk up with a reprieve, unless one of its ranges needs it for a majority.
+    /// Gives a member's disk up with a right to rejoin, unless one of its ranges needs it for a majority.
     Condemn(NodeId),
     /// Moves the horizon on. It names the one that it replaces, so that no stretch of time counts twice.
     Expire {
@@ -86,12 +86,12 @@ pub enum Change {
         name: String,
         member: Option<NodeId>,
         /// Under TLS, a random number that the removed node never learns.
-        seal: Option<u64>,
+        removal_secret: Option<u64>,
     },
-    /// The member whose reprieve dates from this epoch runs again, and takes its name back. Only it proposes that.
+    /// The member whose right to rejoin dates from this epoch runs again, and takes its name back. Only it proposes that.
     Return(NodeId, Epoch),
-    /// Another boot now runs in the place of the member whose reprieve dates from this epoch. Only that boot proposes it.
-    Renew(NodeId, Epoch, Heir),
+    /// Another incarnation now runs in the place of the member whose right to rejoin dates from this epoch. Only that incarnation proposes it.
+    Renew(NodeId, Epoch, Replacement),
     /// Begins this cluster version. An operator has seen that the members up to `last_node` speak it, so it lapses if another joins.
     Finalize {
         version: u32,
@@ -225,9 +225,9 @@ impl Draft {
             Change::Disown(node) => self.disown(node),
             Change::Condemn(node) => self.condemn(node),
             Change::Return(node, since) => self.take_back(node, since),
-            Change::Renew(node, since, heir) => self.renew(node, since, heir),
+            Change::Renew(node, since, replacement) => self.renew(node, since, replacement),
             Change::Remove(node) => self.remove(node),
-            Change::Revoke { ref name, member, seal } => self.revoke(name, member, seal),
+            Change::Revoke { ref name, member, removal_secret } => self.revoke(name, member, removal_secret),
             Change::Move { range, from, to, reason } => {
                 self.begin_move(range, Move { from, to, since: self.map.epoch(), reason, turned_back: false })
             }

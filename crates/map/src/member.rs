@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tessera_model::{BootId, Epoch, NodeId};
+use tessera_model::{Epoch, IncarnationId, NodeId};
 
 use super::{Health, Room};
 
@@ -53,31 +53,31 @@ pub struct Member {
     #[serde(rename = "filling")]
     pub room: Room,
     /// Only a lost member has one.
-    pub reprieve: Option<Reprieve>,
+    pub rejoin_right: Option<RejoinRight>,
 }
 
 /// A lost member's disk may be intact after all, so it may take its place again for as long as it holds a range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reprieve {
+pub struct RejoinRight {
     /// What the member says under an earlier map does not count.
     pub since: Epoch,
-    /// Who had its address in that epoch. For as long as that boot runs, this member has not.
-    pub heir: Option<Heir>,
+    /// Who had its address in that epoch. For as long as that incarnation runs, this member has not.
+    pub replacement: Option<Replacement>,
     /// The epoch in which an operator gave the disk up. It then comes back only at an operator's word.
     pub condemned: Option<Epoch>,
 }
 
-/// One boot of the member that has taken a lost one's name and address.
+/// One incarnation of the member that has taken a lost one's name and address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Heir {
+pub struct Replacement {
     pub node: NodeId,
     /// `None` for its first, which has no id yet when it joins.
-    pub boot: Option<BootId>,
+    pub incarnation: Option<IncarnationId>,
 }
 
 impl Member {
     pub(super) fn new(id: NodeId, Candidate { profile, token }: Candidate, standing: Standing) -> Self {
-        Self { id, profile, token, standing, health: Health::Up, room: Room::default(), reprieve: None }
+        Self { id, profile, token, standing, health: Health::Up, room: Room::default(), rejoin_right: None }
     }
 }
 
@@ -89,7 +89,7 @@ pub enum Standing {
     /// Gives up its ranges, and takes no others.
     Draining,
     /// Its disk is taken to be gone, and another member may have its name. It speaks again only under
-    /// a [`Reprieve`], and is forgotten once it holds nothing.
+    /// a [`RejoinRight`], and is forgotten once it holds nothing.
     Lost,
 }
 
@@ -108,7 +108,7 @@ pub(super) struct Removal {
     pub fate: Fate,
     /// Drawn for a removal under TLS, which is never undone. Every later map has it, and the removed node is
     /// never told it, and so cannot forge such a map.
-    pub seal: Option<u64>,
+    pub removal_secret: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

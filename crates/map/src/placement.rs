@@ -142,10 +142,10 @@ pub fn stranded(map: &Map) -> Vec<RangeId> {
     let ledger = LazyCell::new(|| Ledger::open(map, &|_| false));
     let is_stranded = |range: &&Arc<Range>| {
         let must_move = range.replicas().iter().any(|&node| !ledger[node].stays());
-        let is_retrying = range.step().is_some() && range.setbacks.ran_out();
+        let is_retrying = range.step().is_some() && range.aborted_moves.ran_out();
         must_move && (is_retrying || matches!(ledger.remedy(range), Err(Obstacle::TurnedBack)))
     };
-    map.set_back().filter(is_stranded).map(|range| range.id).collect()
+    map.with_aborted_moves().filter(is_stranded).map(|range| range.id).collect()
 }
 
 /// The nodes that have too many or too few bytes, or too much load.
@@ -185,7 +185,7 @@ pub fn drain_obstacles(
     remaining.filter_map(|range| Some((range.id, ledger.remedy(range).err()?))).collect()
 }
 
-/// Drops a copy whose newcomer is itself leaving, whose drain was called off, or whose dead node is back.
+/// Drops a copy whose learner is itself leaving, whose drain was called off, or whose dead node is back.
 fn abandon(map: &Map, range: &Range) -> Option<Change> {
     let Move { from, to, since, reason, .. } = *range.movement.as_ref()?;
     let stays = |node: Option<NodeId>| node.and_then(|id| map.member(id)).is_some_and(|m| m.standing.stays());

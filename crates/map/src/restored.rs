@@ -22,7 +22,7 @@ impl Map {
         self.header.extension.restored.as_deref()
     }
 
-    /// The first map of a cluster that begins with a cut. The names that its source had removed stay removed, with new seals.
+    /// The first map of a cluster that begins with a cut. The names that its source had removed stay removed, with new removal secrets.
     #[must_use]
     pub fn restoring(
         mut self,
@@ -32,10 +32,10 @@ impl Map {
         assert_eq!(self.epoch(), Epoch(1), "only a new cluster is restored");
         assert!(self.version() >= ClusterVersion::V8, "no older map can say so");
         self.header.extension.restored = Some(cut.into());
-        for (name, seal) in removed {
+        for (name, removal_secret) in removed {
             let fate = if self.member_named(&name).is_some() { Fate::Reused } else { Fate::Removed };
             self.header.removals += 1;
-            self.edit(&Edit::PutRemoval(name, Removal { peer_address: "".into(), fate, seal }));
+            self.edit(&Edit::PutRemoval(name, Removal { peer_address: "".into(), fate, removal_secret }));
         }
         self
     }

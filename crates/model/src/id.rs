@@ -49,7 +49,7 @@ number! {
 }
 number! {
     /// Drawn at random each time a node starts.
-    BootId(u32)
+    IncarnationId(u32)
 }
 number! {
     /// Numbers the versions of the map, from 1.
@@ -80,7 +80,7 @@ number! {
     Ticket(u64)
 }
 number! {
-    /// Names one copy of a range, on both its ends and in the taker's store.
+    /// Names one copy of a range, on both its ends and in the receiver's store.
     CopyId(u64)
 }
 number! {
@@ -168,14 +168,14 @@ pub struct AttemptId {
     pub time: Timestamp,
     pub coordinator: NodeId,
     /// Keeps ids apart when the coordinator restarts with its clock set back.
-    pub boot: BootId,
+    pub incarnation: IncarnationId,
 }
 
 impl AttemptId {
     #[inline]
     pub fn to_bytes(self) -> [u8; 16] {
-        let Self { time, coordinator, boot } = self;
-        (u128::from(time.0) << 64 | u128::from(coordinator.0) << 32 | u128::from(boot.0)).to_be_bytes()
+        let Self { time, coordinator, incarnation } = self;
+        (u128::from(time.0) << 64 | u128::from(coordinator.0) << 32 | u128::from(incarnation.0)).to_be_bytes()
     }
 
     #[inline]
@@ -184,7 +184,7 @@ impl AttemptId {
         Self {
             time: Timestamp((all >> 64) as u64),
             coordinator: NodeId((all >> 32) as u32),
-            boot: BootId(all as u32),
+            incarnation: IncarnationId(all as u32),
         }
     }
 }
@@ -224,7 +224,7 @@ impl Version {
     #[inline]
     #[must_use]
     pub fn of_rider(mut self, rider: usize) -> Self {
-        self.attempt.boot.0 = self.attempt.boot.0.saturating_add(rider as u32);
+        self.attempt.incarnation.0 = self.attempt.incarnation.0.saturating_add(rider as u32);
         self
     }
 

@@ -14,7 +14,7 @@ pub enum Error {
     )]
     NotOurs(PathBuf),
     #[error(
-        "{0} was not written from the journal beside it, but by another node or another life of this one; put \
+        "{0} was not written from the journal beside it, but by another node or another incarnation of this one; put \
          the right store back, or move this one away to have the node's rows copied from its peers"
     )]
     Mismatched(PathBuf),
@@ -82,7 +82,7 @@ impl Error {
 #[error("the node is starting or stopping; ask again in a moment, or ask another node")]
 pub struct NotRunning;
 
-/// What ends a node's life under one identity.
+/// What ends a node's incarnation under one identity.
 #[derive(Debug)]
 pub(crate) enum Fault {
     /// The disk may have lost a promise, for this reason. The node starts again as a candidate.

@@ -1,6 +1,6 @@
 //! Decides how many threads serve the connections to peers.
 //!
-//! A node answers soonest, and with the least CPU, when one thread reads its letters, runs the turn
+//! A node answers soonest, and with the least CPU, when one thread reads its packets, runs the turn
 //! and writes the replies. But that thread is also the node's limit. Connections are a fifth of its work in a
 //! small cluster, and can be several cores' worth on a hot node with hundreds of peers (journal/socket-threads.md).
 

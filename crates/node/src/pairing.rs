@@ -1,6 +1,6 @@
 //! Whether a store was written from the journal that lies beside it.
 //!
-//! The store has the journal's running hash at its mark and at its reach, and each stands for all batches up to there.
+//! The store has the journal's running hash at its applied position and at its reach, and each stands for all batches up to there.
 //! Where the journal has neither of the two, the store's rows are never used, and it only remains to ask whose they are.
 
 use std::collections::BTreeMap;
@@ -46,12 +46,17 @@ mod tests {
     use super::*;
 
     /// Of a store beside a journal that has the batches from 86 to 200. It is from a history that is another from `fork` on.
-    fn verdict(mark: u64, reach: u64, fork: u64) -> &'static str {
+    fn verdict(applied_position: u64, reach: u64, fork: u64) -> &'static str {
         let member = Some((ClusterId(1), 1));
         let hashes = (85..=200).map(|at| (Position(at), JournalHash(at))).collect();
-        let theirs = [mark, reach].into_iter().filter(|&at| at > 0);
+        let theirs = [applied_position, reach].into_iter().filter(|&at| at > 0);
         let theirs = theirs.map(|at| (Position(at), JournalHash(if at < fork { at } else { !at }))).collect();
-        let store = Origin { member, mark: Position(mark), reach: Position(reach), hashes: theirs };
+        let store = Origin {
+            member,
+            applied_position: Position(applied_position),
+            reach: Position(reach),
+            hashes: theirs,
+        };
         match (Pairing { member, hashes }).check(&store, Path::new("store")) {
             Ok(()) => "taken",
             Err(Fault::Fatal(Error::Mismatched(_))) => "refused",
@@ -66,11 +71,11 @@ mod tests {
     }
 
     #[test]
-    fn another_history_shows_at_the_mark_or_the_reach_wherever_the_journal_has_either() {
-        for (mark, reach) in [(85, 85), (85, 200), (86, 86), (50, 85), (100, 150), (200, 200)] {
-            assert_eq!(verdict(mark, reach, reach + 1), "taken");
-            assert_eq!(verdict(mark, reach, reach), "refused");
-            assert_eq!(verdict(mark, reach, 2), "refused");
+    fn another_history_shows_at_the_applied_position_or_the_reach_wherever_the_journal_has_either() {
+        for (applied_position, reach) in [(85, 85), (85, 200), (86, 86), (50, 85), (100, 150), (200, 200)] {
+            assert_eq!(verdict(applied_position, reach, reach + 1), "taken");
+            assert_eq!(verdict(applied_position, reach, reach), "refused");
+            assert_eq!(verdict(applied_position, reach, 2), "refused");
         }
         assert_eq!(verdict(200, 201, 200), "refused");
         assert_eq!(verdict(200, 201, 201), "the journal is old");

@@ -1,4 +1,4 @@
-//! What lasts from one life to the next.
+//! What lasts from one incarnation to the next.
 
 use std::sync::Arc;
 

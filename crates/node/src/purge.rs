@@ -62,7 +62,7 @@ impl<'a> Purge<'a> {
 
     /// Call it once every node has forgotten its attempts. Returns the places that it has left alone.
     pub async fn rewrite(&self, span: Span, keep_backlog: bool) -> Result<Vec<PathBuf>> {
-        let life = self.node.call(|node| node.author()).await?;
+        let incarnation = self.node.call(|node| node.author()).await?;
         if !keep_backlog {
             let next = self.node.call(|node| node.next_block()).await?.ok_or(NotRunning)?;
             self.on_disk(move |disk| Ok(disk.store.drop_backlog(next)?)).await?;
@@ -79,7 +79,7 @@ impl<'a> Purge<'a> {
                 Ok([disk.store.unpurged(keep_backlog)?, disk.halves.earlier_disks()?].concat())
             })
             .await?;
-        if self.node.call(|node| node.author()).await? == life {
+        if self.node.call(|node| node.author()).await? == incarnation {
             Ok(kept)
         } else {
             Err(PurgeError::Restarted)

@@ -86,7 +86,7 @@ enum Job {
     DiscardAllBut(Vec<CopyId>),
 }
 
-/// The core thread's end, for one life.
+/// The core thread's end, for one incarnation.
 pub struct Restore<'scope, 'env> {
     thread: Workers<'scope, 'env, Job>,
     load: Option<Arc<Load>>,

@@ -92,7 +92,7 @@ pub enum Question {
 
 type SharedLog = Arc<RwLock<Option<Arc<Changelog>>>>;
 
-/// The core thread's end, for one life.
+/// The core thread's end, for one incarnation.
 pub struct Shipping<'a> {
     process: &'a Process,
     log: SharedLog,
@@ -192,7 +192,7 @@ fn shipped(archive: Epoch, regions: Vec<Region>, end: Ending) -> Completion {
     Completion::Shipped(Shipped { archive, regions, end })
 }
 
-/// What the threads share, for one archive and one life.
+/// What the threads share, for one archive and one incarnation.
 struct Link {
     me: NodeId,
     /// The epoch that set the archive.
@@ -229,7 +229,7 @@ impl Link {
         threads::spawn(name, move || work(&link)).map(drop).map_err(Error::Thread)
     }
 
-    /// `None` once the life has ended, since the next opens the same files.
+    /// `None` once the incarnation has ended, since the next opens the same files.
     fn with_log<T>(&self, work: impl FnOnce(&Changelog) -> T) -> Option<T> {
         self.log.read().as_deref().map(work)
     }

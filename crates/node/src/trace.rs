@@ -36,7 +36,7 @@ const HOLD_UPS_MAX: usize = 16 << 10;
 /// Longer keys are cut short.
 const KEY_BYTES_MAX: usize = 128;
 
-/// What has been found so far. It outlasts the node's lives, but not the process.
+/// What has been found so far. It outlasts the node's incarnations, but not the process.
 #[derive(Default)]
 pub struct Traces {
     stages: [Histogram; Stage::COUNT],
@@ -79,7 +79,7 @@ impl Traces {
     }
 }
 
-/// Follows the turns of one life.
+/// Follows the turns of one incarnation.
 pub(crate) struct Tracer<'a> {
     traces: &'a Traces,
     inbox: &'a Inbox,

@@ -121,12 +121,12 @@ impl Cluster {
         self.nodes.last().unwrap().0.clone()
     }
 
-    /// One more life of all nodes, in which the last executes so many writes. Their folders may be copies.
+    /// One more incarnation of all nodes, in which the last executes so many writes. Their folders may be copies.
     async fn live_again(&mut self, writes: u128) {
         let nodes = [(); 3].map(|()| self.start_one());
         for node in &nodes {
-            let life = eventually(async || node.report().await.life).await;
-            node.overrule(Overrule::TrustLife(life, Trust::Suspect)).await.unwrap();
+            let incarnation = eventually(async || node.report().await.incarnation).await;
+            node.overrule(Overrule::TrustLife(incarnation, Trust::Suspect)).await.unwrap();
         }
         for number in 1..=writes {
             put_the_key(&nodes[2], number).await;
@@ -310,7 +310,7 @@ async fn another_nodes_store_is_refused_and_so_are_its_rows_alone() {
 }
 
 #[tokio::test]
-async fn a_store_from_a_life_that_the_journal_never_had_is_refused() {
+async fn a_store_from_an_incarnation_that_the_journal_never_had_is_refused() {
     let mut cluster = Cluster::found().await;
     cluster.stop().await;
     let originals = cluster.options.clone();
@@ -319,17 +319,17 @@ async fn a_store_from_a_life_that_the_journal_never_had_is_refused() {
         (*data_dir, resources.anchors) =
             (data_dir.with_extension("fork"), data_dir.with_extension("no-anchors"));
     }
-    // A node can answer from its peers' results, and stop before its own store has had a write of that life.
+    // A node can answer from its peers' results, and stop before its own store has had a write of that incarnation.
     let has_forked = |Options { data_dir, resources, .. }: &Options| {
         let store = tessera_store::Store::open(&data_dir.join("current/store"), &resources.store).unwrap();
         store.authors().of(store.reach().unwrap()).is_some_and(|author| author.first.0 > 1)
     };
-    for lives in 1.. {
+    for incarnations in 1.. {
         cluster.live_again(2).await;
         if has_forked(&cluster.options[2]) {
             break;
         }
-        assert!(lives < 20, "the store names no later life as its author");
+        assert!(incarnations < 20, "the store names no later incarnation as its author");
     }
     let fork = std::mem::replace(&mut cluster.options, originals)[2].data_dir.join("current/store");
     cluster.live_again(300).await;
@@ -343,9 +343,9 @@ async fn an_older_store_of_the_nodes_own_is_brought_up_to_date() {
     let store = cluster.options[2].data_dir.join("current/store");
     let old = cluster.options[2].data_dir.with_extension("old");
     copy_folder(&store, &old);
-    // The journal reaches back to it after one life, and no longer after two more.
-    for lives in [1, 2] {
-        for _ in 0..lives {
+    // The journal reaches back to it after one incarnation, and no longer after two more.
+    for incarnations in [1, 2] {
+        for _ in 0..incarnations {
             cluster.live_again(2).await;
         }
         fs::remove_dir_all(&store).unwrap();

@@ -83,7 +83,7 @@ impl Applicant {
         match contents {
             Contents::Invite(map) if self.is_current(&map) => return self.join(*map, vec![]),
             Contents::InviteLate(map, hashes) if self.is_current(&map) => return self.join(*map, hashes),
-            Contents::Letter(letter) => self.contact = Some(letter.reply_to),
+            Contents::Packet(packet) => self.contact = Some(packet.reply_to),
             Contents::Offer(vacancy) if vacancy != self.vacancy => {
                 (self.vacancy, self.apply_at) = (vacancy, self.now.monotonic);
                 self.removals = self.removals.max(vacancy.removals);

@@ -5,7 +5,7 @@
 //! branch of the context, in which it can read the node's state and change none of it. The coordinator does the same beside them.
 //! Then the branches *join* the context in order. The result is the same whether the lanes run side by side or one after another.
 //!
-//! Between forks there is one context, one coordinator and one set of replicas. Neither the journal nor a letter shows how many
+//! Between forks there is one context, one coordinator and one set of replicas. Neither the journal nor a packet shows how many
 //! lanes wrote it. `context/branch.rs` forks and joins, and `replica/set/lanes.rs` and `member/fork.rs` have the queues.
 //! `journal/lanes.md` has the reasons.
 
@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use tessera_model::{Cell, Row};
 
-pub(crate) use self::inputs::{Input, Letters};
+pub(crate) use self::inputs::{Input, Packets};
 use crate::disk::ReadId;
 
 #[derive(Clone, Debug)]

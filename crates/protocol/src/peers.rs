@@ -7,5 +7,5 @@ mod session;
 
 pub(crate) use self::links::{Link, Links, Window};
 pub(crate) use self::liveness::Liveness;
-pub(crate) use self::outboxes::{Haste, Outboxes};
+pub(crate) use self::outboxes::{Outboxes, Urgency};
 pub(crate) use self::session::Session;

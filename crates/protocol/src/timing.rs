@@ -24,7 +24,7 @@ pub struct Timing {
     pub round: Duration,
     /// The least time that a coordinator with a quorum waits for the last vote.
     pub last_vote: Duration,
-    /// How long entries and messages that no client waits for are held back, to share a sync or a letter.
+    /// How long entries and messages that no client waits for are held back, to share a sync or a packet.
     /// Those that nothing at all waits for are held back up to 32 times as long.
     pub lazy_sync: Duration,
     /// How long edits that nothing waits for are held back, to share a write to the store.
@@ -44,8 +44,8 @@ pub struct Timing {
     pub request: Duration,
     /// How long writers wait for a scan, if not for as long as its request lasts.
     pub scan: Option<Duration>,
-    /// How long a move waits for a silent newcomer before it is turned back.
-    pub newcomer: Duration,
+    /// How long a move waits for a silent learner before it is turned back.
+    pub learner: Duration,
     /// The time within which each of a node's rows is compared with its other replicas.
     pub compare_all: Duration,
     /// How often a node compares its hottest keys.
@@ -68,7 +68,7 @@ impl Default for Timing {
             gossip: ms(1000),
             request: ms(5000),
             scan: None,
-            newcomer: ms(10_000),
+            learner: ms(10_000),
             compare_all: Duration::from_secs(7 * 24 * 60 * 60),
             compare_hot: ms(60_000),
         }

@@ -25,8 +25,8 @@ use crate::checksum;
 const FILES: u64 = 16;
 const EXTENSION: &str = "blocks";
 const LENGTH_BYTES: usize = size_of::<u32>();
-/// Each life has this many ids to itself, so that it need not read where the last one ended.
-const IDS_PER_LIFE: u64 = 1 << 40;
+/// Each incarnation has this many ids to itself, so that it need not read where the last one ended.
+const IDS_PER_INCARNATION: u64 = 1 << 40;
 
 pub struct Backlog {
     folder: PathBuf,
@@ -41,7 +41,7 @@ pub struct Backlog {
 struct Run {
     file: File,
     first: BlockId,
-    /// Where each block begins, and then where the last one ends. A file of an earlier life has none until it is read.
+    /// Where each block begins, and then where the last one ends. A file of an earlier incarnation has none until it is read.
     offsets: Vec<u64>,
     bytes: u64,
 }
@@ -65,7 +65,7 @@ impl Backlog {
             crate::folder::list(&folder)?.iter().filter_map(|path| Run::open(path)).collect();
         runs.sort_by_key(|run| run.first);
         let mut backlog = Self { folder, bytes_max, runs: runs.into(), cleared_below: BlockId(0), budget };
-        // Each short life leaves a small file.
+        // Each short incarnation leaves a small file.
         while backlog.bytes() > bytes_max || backlog.files() > 2 * FILES as usize {
             backlog.drop_oldest();
         }
@@ -76,11 +76,15 @@ impl Backlog {
         self.runs.len()
     }
 
-    pub fn next_life(&self) -> BlockId {
-        BlockId(self.runs.back().map_or(0, |run| (run.first.0 / IDS_PER_LIFE + 1).wrapping_mul(IDS_PER_LIFE)))
+    pub fn next_incarnation(&self) -> BlockId {
+        BlockId(
+            self.runs
+                .back()
+                .map_or(0, |run| (run.first.0 / IDS_PER_INCARNATION + 1).wrapping_mul(IDS_PER_INCARNATION)),
+        )
     }
 
-    /// The blocks of a file of an earlier life, up to the first that is damaged.
+    /// The blocks of a file of an earlier incarnation, up to the first that is damaged.
     pub fn read_former<T: DeserializeOwned>(&mut self, file: usize) -> Vec<(BlockId, T)> {
         let (run, mut blocks) = (&mut self.runs[file], Vec::new());
         let mut bytes = vec![0; run.bytes as usize];
@@ -193,18 +197,18 @@ mod tests {
     }
 
     #[test]
-    fn the_sound_blocks_of_earlier_lives_can_be_read_back() {
+    fn the_sound_blocks_of_earlier_incarnations_can_be_read_back() {
         let directory = tempfile::tempdir().unwrap();
         let open =
             || Backlog::open(directory.path().join("backlog"), 1 << 20, DiskBudget::default()).unwrap();
         let mut kept = vec![];
-        for life in 0..3 * FILES {
+        for incarnation in 0..3 * FILES {
             let mut backlog = open();
-            let ids = [0, 1, 2].map(|number| BlockId(backlog.next_life().0 + number));
+            let ids = [0, 1, 2].map(|number| BlockId(backlog.next_incarnation().0 + number));
             ids.iter().for_each(|&id| backlog.spill(id, &id.0));
             let torn = backlog.runs.back().unwrap();
             torn.file.set_len(torn.bytes - 1).unwrap();
-            kept.extend(ids[..2].iter().map(|&id| (id, id.0)).filter(|_| life >= FILES));
+            kept.extend(ids[..2].iter().map(|&id| (id, id.0)).filter(|_| incarnation >= FILES));
         }
         let mut backlog = open();
         assert_eq!(Vec::from_iter((0..backlog.files()).flat_map(|file| backlog.read_former(file))), kept);

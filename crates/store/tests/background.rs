@@ -20,7 +20,9 @@ fn open() -> (Store, TempDir) {
 }
 
 fn apply(store: &Store, edit: StoreEdit) {
-    store.write(&[StoreBatch { position: Position(store.mark().0 + 1), edits: vec![edit] }]).unwrap();
+    store
+        .write(&[StoreBatch { position: Position(store.applied_position().0 + 1), edits: vec![edit] }])
+        .unwrap();
 }
 
 fn fill(store: &Store) {
@@ -30,13 +32,13 @@ fn fill(store: &Store) {
     store.flush().unwrap();
 }
 
-fn stage_a_copy(taker: &Store) {
+fn stage_a_copy(receiver: &Store) {
     let (giver, _folder) = open();
     fill(&giver);
     let read = ReadWork::Chunk { copy: COPY, span: Span::data(), cursor: None, bytes: 2 * BYTES as usize };
     let Completion::Chunk { rows, .. } = giver.read(read).unwrap() else { panic!("it asked for a chunk") };
-    taker.bulk(BulkWork::StageChunk(COPY, rows)).unwrap();
-    taker.bulk(BulkWork::Seal(COPY)).unwrap();
+    receiver.bulk(BulkWork::StageChunk(COPY, rows)).unwrap();
+    receiver.bulk(BulkWork::Seal(COPY)).unwrap();
 }
 
 fn spent(store: &Store, work: Work) -> u64 {
@@ -67,7 +69,7 @@ fn a_large_copy_keeps_no_files_of_its_own_once_the_journal_is_trimmed() {
     let (store, folder) = open();
     stage_a_copy(&store);
     apply(&store, StoreEdit::Install(COPY, Span::data()));
-    store.flush().and_then(|()| store.release(store.mark().next())).unwrap();
+    store.flush().and_then(|()| store.release(store.applied_position().next())).unwrap();
     eventually(|| fs::read_dir(folder.path().join("staged")).unwrap().count() == 0);
 }
 

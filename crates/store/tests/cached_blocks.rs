@@ -91,8 +91,9 @@ fn a_row_beside_a_tombstone_that_changes_in_the_memtable_is_not_read_as_absent()
     // The tombstone would be flushed at once if the disk were nearly full, or the span had many of its rows.
     let quota = Some(Quota { folder: folder.path().into(), bytes: 64 << 20 });
     let open = || Store::open(folder.path(), &Options { quota: quota.clone(), ..Options::small() }).unwrap();
-    let write =
-        |store: &Store, edit| store.write(&[StoreBatch { position: store.mark().next(), edits: vec![edit] }]);
+    let write = |store: &Store, edit| {
+        store.write(&[StoreBatch { position: store.applied_position().next(), edits: vec![edit] }])
+    };
     let (store, writes) = (open(), Writes::of(Version::default(), [(cell.clone(), Some(Value::new("100")))]));
     write(&store, StoreEdit::Write(writes)).and_then(|()| store.flush()).unwrap();
     drop(store);

@@ -5,13 +5,14 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use tempfile::TempDir;
-use tessera_model::{BootId, Cell, ClusterId, JournalHash, Key, Position, Value, Version};
+use tessera_model::{Cell, ClusterId, IncarnationId, JournalHash, Key, Position, Value, Version};
 use tessera_protocol::Author;
 use tessera_protocol::disk::{Completion, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
 use tessera_store::{Error, Options, Store, repair};
 use xxhash_rust::xxh3::xxh3_64;
 
-const AUTHOR: Author = Author { member: (ClusterId(1), 1), boot: BootId(1), first: Position(1) };
+const AUTHOR: Author =
+    Author { member: (ClusterId(1), 1), incarnation: IncarnationId(1), first: Position(1) };
 /// They have one length, and so have their tables.
 const OURS: &str = "first";
 const THEIRS: &str = "other";

@@ -3,7 +3,9 @@
 
 use std::fs;
 
-use tessera_model::{BootId, Cell, ClusterId, CopyId, JournalHash, Key, Position, Span, Value, Version};
+use tessera_model::{
+    Cell, ClusterId, CopyId, IncarnationId, JournalHash, Key, Position, Span, Value, Version,
+};
 use tessera_protocol::Author;
 use tessera_protocol::disk::{BulkWork, Completion, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
 use tessera_store::{Options, Store, repair};
@@ -59,7 +61,7 @@ fn a_single_table_from_another_history_is_not_installed_although_it_has_the_same
 /// then takes back for the row, or `None` if that stays lost.
 fn take_back_with(part: Option<&str>) -> Option<Value> {
     let (folder, cell) = (tempfile::tempdir().unwrap(), Cell::Value(Key::new("key")));
-    let author = Author { member: (ClusterId(1), 1), boot: BootId(1), first: Position(1) };
+    let author = Author { member: (ClusterId(1), 1), incarnation: IncarnationId(1), first: Position(1) };
     let open = |history: &str| Store::open(&folder.path().join(history), &Options::small());
     let start = |history: &str| {
         let store = open(history).unwrap();

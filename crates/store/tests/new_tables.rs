@@ -95,7 +95,7 @@ impl Node {
     }
 
     fn save(&mut self, edit: StoreEdit) -> Result<(), Error> {
-        self.journal.push(StoreBatch { position: self.store.mark().next(), edits: vec![edit] });
+        self.journal.push(StoreBatch { position: self.store.applied_position().next(), edits: vec![edit] });
         self.store.write(&self.journal[self.journal.len() - 1..]).and_then(|()| self.store.flush())
     }
 
@@ -107,7 +107,7 @@ impl Node {
         let repaired = repair(folder.path(), &Options::small(), report);
         assert!(matches!(repaired, Err(Error::Unfounded(_))), "the changed table was adopted: {repaired:?}");
         let store = Store::open(folder.path(), &Options::small()).unwrap();
-        store.write(&journal[store.mark().0 as usize..]).unwrap();
+        store.write(&journal[store.applied_position().0 as usize..]).unwrap();
         assert_eq!(store.finish_replay().unwrap(), []);
         store.flush().unwrap();
         Self { store, folder, journal }

@@ -8,7 +8,8 @@ use tessera_protocol::Author;
 use tessera_protocol::disk::{BulkWork, Completion, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
 use tessera_store::{Options, Origin, Store, keep_unnamed_tables, repair};
 
-const AUTHOR: Author = Author { member: (ClusterId(1), 1), boot: BootId(1), first: Position(1) };
+const AUTHOR: Author =
+    Author { member: (ClusterId(1), 1), incarnation: IncarnationId(1), first: Position(1) };
 
 fn flip(file: &Path) {
     let mut bytes = fs::read(file).unwrap();
@@ -99,11 +100,11 @@ fn harm_each_record(before_open: fn(&Path), harm: fn(&mut [u8])) {
                 repair(&path, &options, &report).unwrap();
                 Store::open(&path, &options).unwrap()
             });
-            if store.mark() == Position(0) {
+            if store.applied_position() == Position(0) {
                 store.lose_all_before(Position(2)).unwrap();
             }
             store.sign(AUTHOR);
-            if store.mark() < Position(2) {
+            if store.applied_position() < Position(2) {
                 store.write(&[StoreBatch { position: Position(2), edits: vec![] }]).unwrap();
             }
             let row = read(&store);
@@ -119,7 +120,7 @@ fn harm_each_record(before_open: fn(&Path), harm: fn(&mut [u8])) {
 
 /// As a node's start does, whose journal begins after the first batch.
 fn keep_tables_if_behind(store: &Path) {
-    if Origin::peek(store).is_some_and(|origin| origin.mark == Position(0)) {
+    if Origin::peek(store).is_some_and(|origin| origin.applied_position == Position(0)) {
         keep_unnamed_tables(store).unwrap();
     }
 }
@@ -150,7 +151,7 @@ fn a_length_in_the_manifest_that_stays_wrong_costs_no_row() {
         fs::write(manifest, bytes).unwrap();
         repair(folder.path(), &options, &Store::open(folder.path(), &options).err().unwrap()).unwrap();
         let store = Store::open(folder.path(), &options).unwrap();
-        assert_eq!(store.mark(), Position(1), "the tables were given up");
+        assert_eq!(store.applied_position(), Position(1), "the tables were given up");
         assert_eq!(read(&store), Some(Value::new("saved")));
     }
 }
@@ -183,7 +184,7 @@ fn a_manifest_whose_end_is_read_as_zeros_has_no_table_of_a_recent_copy_deleted()
     let [_, row] = [harmed, sound].map(|bytes| {
         fs::write(&manifest, bytes).unwrap();
         let store = Store::open(&path, &options).unwrap();
-        if store.mark() < Position(1) {
+        if store.applied_position() < Position(1) {
             store.write(&install).unwrap();
         }
         read(&store)

@@ -15,7 +15,8 @@ use tessera_protocol::disk::{
 };
 use tessera_store::{Error, Options, Scans, Store, repair};
 
-const AUTHOR: Author = Author { member: (ClusterId(1), 1), boot: BootId(1), first: Position(1) };
+const AUTHOR: Author =
+    Author { member: (ClusterId(1), 1), incarnation: IncarnationId(1), first: Position(1) };
 /// One start may meet several damaged files, but must not meet the same one for ever.
 const REPAIRS_MAX: usize = 20;
 /// The kinds of change. Any other is a write.
@@ -155,12 +156,12 @@ impl Node {
 
     fn try_to_start(&mut self) -> Result<(), Error> {
         let store = Store::open(self.folder.path(), &options())?;
-        let mark = store.mark();
-        if let Some(first) = self.journal.first().filter(|first| first.position > mark.next()) {
+        let applied_position = store.applied_position();
+        if let Some(first) = self.journal.first().filter(|first| first.position > applied_position.next()) {
             store.lose_all_before(first.position)?;
         }
         store.sign(AUTHOR);
-        for batch in self.journal.chunks(1).filter(|batch| batch[0].position > mark) {
+        for batch in self.journal.chunks(1).filter(|batch| batch[0].position > applied_position) {
             store.write(batch)?;
         }
         self.lost = store.finish_replay_reporting(|at| (at >= AUTHOR.first).then_some(AUTHOR), drop)?;

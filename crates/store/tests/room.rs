@@ -22,7 +22,9 @@ fn open(bytes: u64) -> (Store, TempDir) {
 }
 
 fn apply(store: &Store, edit: StoreEdit) {
-    store.write(&[StoreBatch { position: Position(store.mark().0 + 1), edits: vec![edit] }]).unwrap();
+    store
+        .write(&[StoreBatch { position: Position(store.applied_position().0 + 1), edits: vec![edit] }])
+        .unwrap();
 }
 
 fn put(store: &Store, keys: impl IntoIterator<Item = Key>, bytes: u64) {
@@ -32,38 +34,38 @@ fn put(store: &Store, keys: impl IntoIterator<Item = Key>, bytes: u64) {
     store.flush().unwrap();
 }
 
-/// Returns the room that the taker has left.
-fn stage(giver: &Store, taker: &Store, copy: CopyId, span: Span) -> u64 {
+/// Returns the room that the receiver has left.
+fn stage(giver: &Store, receiver: &Store, copy: CopyId, span: Span) -> u64 {
     let read = ReadWork::Chunk { copy, span, cursor: None, bytes: 2 * MIB as usize };
     let Completion::Chunk { rows, .. } = giver.read(read).unwrap() else { panic!("it asked for a chunk") };
-    let staged = taker.bulk(BulkWork::StageChunk(copy, rows)).unwrap();
+    let staged = receiver.bulk(BulkWork::StageChunk(copy, rows)).unwrap();
     let Some(Completion::Staged { room_bytes, .. }) = staged else { panic!("it staged a chunk") };
     room_bytes
 }
 
-fn install(taker: &Store, copy: CopyId, span: Span) {
-    taker.bulk(BulkWork::Seal(copy)).unwrap();
-    apply(taker, StoreEdit::Install(copy, span));
+fn install(receiver: &Store, copy: CopyId, span: Span) {
+    receiver.bulk(BulkWork::Seal(copy)).unwrap();
+    apply(receiver, StoreEdit::Install(copy, span));
 }
 
 /// Copies rows under `m` for as long as the store has room for more. Returns their MiB, and the headroom with them.
 fn copy_all_that_fits(neighbours: [&str; 2]) -> (u8, Headroom) {
-    let ((giver, _giver), (taker, _taker)) = (open(u64::MAX), open(DISK_BYTES));
+    let ((giver, _giver), (receiver, _receiver)) = (open(u64::MAX), open(DISK_BYTES));
     let old = Span { start: Key::new(neighbours[0]), end: Key::new([neighbours[1], "~"].concat()) };
     put(&giver, neighbours.map(Key::new), 1);
     // A copy into an empty store goes straight to its last level, where old rows lie.
-    stage(&giver, &taker, CopyId(0), old.clone());
-    install(&taker, CopyId(0), old);
+    stage(&giver, &receiver, CopyId(0), old.clone());
+    install(&receiver, CopyId(0), old);
 
     let span = Span { start: Key::new("m"), end: Key::new("n") };
     let fills = |&row: &u8| {
         let key = Key::new([b'm', row]);
         put(&giver, [key.clone()], MIB);
-        stage(&giver, &taker, COPY, Span { start: key, end: span.end.clone() }) < 8 * MIB
+        stage(&giver, &receiver, COPY, Span { start: key, end: span.end.clone() }) < 8 * MIB
     };
     let rows = (1..u8::MAX).find(fills).unwrap();
-    install(&taker, COPY, span);
-    (rows, taker.measure_headroom().unwrap().headroom)
+    install(&receiver, COPY, span);
+    (rows, receiver.measure_headroom().unwrap().headroom)
 }
 
 #[test]
@@ -92,22 +94,22 @@ fn a_stores_first_flush_does_not_close_that_gap() {
 }
 
 fn copy_into_a_gap_after(flushes: u32) {
-    let ((giver, _giver), (taker, _taker)) = (open(u64::MAX), open(DISK_BYTES));
+    let ((giver, _giver), (receiver, _receiver)) = (open(u64::MAX), open(DISK_BYTES));
     let span = |start, end| Span { start: Key::new(start), end: Key::new(end) };
-    taker.set_edges(&[&span("a", "b"), &span("z", "{")]);
-    (0..flushes).for_each(|_| put(&taker, ["a1", "a2", "z"].map(Key::new), 8 << 10));
-    taker.measure_headroom().unwrap();
-    while taker.review_compaction() > 0 {
+    receiver.set_edges(&[&span("a", "b"), &span("z", "{")]);
+    (0..flushes).for_each(|_| put(&receiver, ["a1", "a2", "z"].map(Key::new), 8 << 10));
+    receiver.measure_headroom().unwrap();
+    while receiver.review_compaction() > 0 {
         thread::sleep(Duration::from_millis(10));
     }
 
-    let margin = || taker.measure_headroom().unwrap().margin_bytes;
+    let margin = || receiver.measure_headroom().unwrap().margin_bytes;
     let before = margin();
     for key in (0..8).map(|row| Key::new([b'm', row])) {
         put(&giver, [key.clone()], MIB);
-        stage(&giver, &taker, COPY, Span { start: key, end: Key::new("n") });
+        stage(&giver, &receiver, COPY, Span { start: key, end: Key::new("n") });
     }
-    install(&taker, COPY, span("m", "n"));
+    install(&receiver, COPY, span("m", "n"));
     assert!(before - margin() < 12 * MIB, "{before}, and then {}", margin());
 }
 
@@ -115,20 +117,20 @@ fn copy_into_a_gap_after(flushes: u32) {
 fn what_is_being_freed_is_room_for_a_copy() {
     const BYTES: u64 = 1 << 43;
     let ((giver, _giver), folder) = (open(u64::MAX), tempfile::tempdir().unwrap());
-    let (taker, remains) =
+    let (receiver, remains) =
         (Store::open(folder.path(), &Options::small()).unwrap(), folder.path().join("remains"));
     File::create(&remains).unwrap().set_len(BYTES).unwrap();
-    let before = stage(&giver, &taker, COPY, Span::data());
-    taker.budget().remove_file(&remains).unwrap();
-    assert!(stage(&giver, &taker, COPY, Span::data()) > before + BYTES / 1000);
+    let before = stage(&giver, &receiver, COPY, Span::data());
+    receiver.budget().remove_file(&remains).unwrap();
+    assert!(stage(&giver, &receiver, COPY, Span::data()) > before + BYTES / 1000);
 }
 
 /// The rows of long keys are compressed. These land between other rows, and so are counted twice.
 #[test]
 fn a_copy_is_reckoned_by_what_it_takes_of_the_disk() {
-    let ((giver, _giver), (taker, _taker)) = (open(u64::MAX), open(DISK_BYTES));
+    let ((giver, _giver), (receiver, _receiver)) = (open(u64::MAX), open(DISK_BYTES));
     let key = |first, row| Key::new([&[first; 50][..], &[row]].concat());
-    put(&taker, [key(b'a', 0), key(b'z', 0)], 1);
+    put(&receiver, [key(b'a', 0), key(b'z', 0)], 1);
     let mut last = None;
     for row in 0..80 {
         put(&giver, [key(b'm', row)], MIB);
@@ -137,7 +139,7 @@ fn a_copy_is_reckoned_by_what_it_takes_of_the_disk() {
         let Completion::Chunk { rows, .. } = giver.read(read).unwrap() else {
             panic!("it asked for a chunk")
         };
-        last = taker.bulk(BulkWork::StageChunk(COPY, rows)).unwrap();
+        last = receiver.bulk(BulkWork::StageChunk(COPY, rows)).unwrap();
     }
     let Some(Completion::Staged { staged_bytes, room_bytes, .. }) = last else { panic!("it staged a chunk") };
     assert!((1..MIB).contains(&staged_bytes) && room_bytes > DISK_BYTES / 2, "{staged_bytes}, {room_bytes}");

@@ -17,7 +17,9 @@ fn span(start: u8, end: u8) -> Span {
 }
 
 fn edit(store: &Store, edit: StoreEdit) {
-    store.write(&[StoreBatch { position: Position(store.mark().0 + 1), edits: vec![edit] }]).unwrap();
+    store
+        .write(&[StoreBatch { position: Position(store.applied_position().0 + 1), edits: vec![edit] }])
+        .unwrap();
 }
 
 fn write(store: &Store, key: Key, value: Option<Value>) {

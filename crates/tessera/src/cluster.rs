@@ -153,9 +153,9 @@ impl Cluster {
         self.address = members[fastrand::usize(..members.len())].profile.client_address.to_string();
     }
 
-    /// A member that has missed a removal may have been given a forged map, which lacks that seal.
+    /// A member that has missed a removal may have been given a forged map, which lacks that removal secret.
     fn may_lead_to(&self, later: &Map) -> bool {
-        later.cluster() == self.map.cluster() && later.keeps_seals_of(&self.map)
+        later.cluster() == self.map.cluster() && later.keeps_removal_secrets_of(&self.map)
     }
 
     /// Goes on through any other node that answers.
@@ -239,11 +239,11 @@ impl Cluster {
     }
 
     /// The lost members that may yet come back.
-    pub fn reprieved(&self) -> impl Iterator<Item = &Member> {
+    pub fn rejoinable(&self) -> impl Iterator<Item = &Member> {
         self.map
             .unsettled_members()
             .map(|member| &**member)
-            .filter(|member| self.map.reprieve(member.id).is_some())
+            .filter(|member| self.map.rejoin_right(member.id).is_some())
     }
 
     pub fn node(&self, name: &str) -> Result<&Member> {
@@ -275,16 +275,16 @@ impl Cluster {
         wanted: impl Fn(NodeId) -> bool,
         limit: Duration,
     ) -> (Reports, Strangers) {
-        let heirless =
-            self.reprieved().filter(|member| self.map.member_named(&member.profile.name).is_none());
-        let members: Vec<_> = self.present().chain(heirless).filter(|member| wanted(member.id)).collect();
+        let unreplaced =
+            self.rejoinable().filter(|member| self.map.member_named(&member.profile.name).is_none());
+        let members: Vec<_> = self.present().chain(unreplaced).filter(|member| wanted(member.id)).collect();
         let addresses = members.iter().map(|member| &member.profile.client_address);
         let answers =
             ask_each(addresses, limit, async |admin| admin.report(pb::ReportRequest { brief: false }).await);
         let (mut reports, mut strangers) = (Reports::new(), Strangers::new());
         for (member, answer) in members.iter().zip(answers.await) {
             let has_come_back = |report: &pb::ReportResponse| {
-                self.reprieved().any(|lost| lost.id.0 == report.member && lost.profile.name == report.name)
+                self.rejoinable().any(|lost| lost.id.0 == report.member && lost.profile.name == report.name)
             };
             match answer {
                 Ok(report) if has_come_back(&report) => _ = reports.insert(NodeId(report.member), report),

@@ -30,7 +30,7 @@ pub struct Progress {
     to: Option<String>,
     reason: Option<String>,
     turned_back: bool,
-    /// The newcomer's.
+    /// The learner's.
     copy: Option<Copy>,
     waits_for: BTreeSet<String>,
     /// Holders that did not answer this command.
@@ -135,8 +135,8 @@ impl fmt::Display for Copy {
 pub fn catching_up(map: &Map, reports: &Reports) -> Vec<String> {
     let mut lines = vec![];
     for (&node, report) in reports {
-        let is_newcomer = |id| map.range(RangeId(id)).is_some_and(|range| range.newcomer() == Some(node));
-        for replica in report.ranges.iter().filter(|replica| !is_newcomer(replica.range)) {
+        let is_learner = |id| map.range(RangeId(id)).is_some_and(|range| range.learner() == Some(node));
+        for replica in report.ranges.iter().filter(|replica| !is_learner(replica.range)) {
             let (range, name) = (replica.range, name_of(map, node));
             let copy = replica.copy.as_ref().map(Copy::from);
             lines
@@ -153,12 +153,14 @@ pub fn catching_up(map: &Map, reports: &Reports) -> Vec<String> {
 }
 
 /// One line for each move that was turned back, until its range has moved or changed shape.
-pub fn setbacks(map: &Map, wanted: impl Fn(RangeId) -> bool) -> Vec<String> {
+pub fn aborted_moves(map: &Map, wanted: impl Fn(RangeId) -> bool) -> Vec<String> {
     let line = |id, (node, cause)| {
         format!("a move of range {id} was turned back, because {} {cause}", name_of(map, node))
     };
-    let ranges = map.set_back().filter(|range| wanted(range.id));
-    ranges.flat_map(|range| range.setbacks.iter().map(|setback| line(range.id, setback))).collect()
+    let ranges = map.with_aborted_moves().filter(|range| wanted(range.id));
+    ranges
+        .flat_map(|range| range.aborted_moves.iter().map(|aborted_move| line(range.id, aborted_move)))
+        .collect()
 }
 
 impl fmt::Display for Progress {
@@ -229,7 +231,9 @@ async fn describe(cluster: &Cluster, pending: Pending) -> String {
     let moves = ranges.iter().filter_map(|range| Progress::of(map, range, Some(&reports)));
     let mut lines: Vec<_> = moves.take(RANGES_SHOWN_MAX).map(|progress| progress.to_string()).collect();
     let is_down = |node| asked(node) && !reports.contains_key(&node);
-    lines.extend(setbacks(map, |range| pending.ranges.contains(&range)).into_iter().take(RANGES_SHOWN_MAX));
+    lines.extend(
+        aborted_moves(map, |range| pending.ranges.contains(&range)).into_iter().take(RANGES_SHOWN_MAX),
+    );
     lines.extend(held_up(map, is_down, |node| pending.leaving.contains(&node)));
     match pending.summary {
         Some(summary) => lines.iter().fold(summary, |text, line| format!("{text}\n  {line}")),
@@ -254,17 +258,18 @@ pub fn held_up(map: &Map, is_down: impl Fn(NodeId) -> bool, wanted: impl Fn(Node
     reasons.into_iter().map(line).chain(beyond_the_disks(map, wanted)).collect()
 }
 
-/// Names the limit, since a taker that has no room may well show a third of its disk as free.
+/// Names the limit, since a receiver that has no room may well show a third of its disk as free.
 fn beyond_the_disks(map: &Map, wanted: impl Fn(NodeId) -> bool) -> Option<String> {
     let ranges = stranded(map).into_iter().filter_map(|id| map.range(id));
     let ranges = ranges.filter(|range| range.replicas().iter().any(|&node| wanted(node)));
-    let full = ranges.flat_map(|range| range.setbacks.iter()).filter(|(_, cause)| *cause == Cause::NoRoom);
-    let takers: BTreeSet<_> = full.map(|(node, _)| name_of(map, node)).collect();
-    (!takers.is_empty()).then(|| {
+    let full =
+        ranges.flat_map(|range| range.aborted_moves.iter()).filter(|(_, cause)| *cause == Cause::NoRoom);
+    let receivers: BTreeSet<_> = full.map(|(node, _)| name_of(map, node)).collect();
+    (!receivers.is_empty()).then(|| {
         format!(
             "what is left does not fit on {}: a node keeps its reserve and room for compaction free, and so may take \
              no range beyond about two thirds of its disk; add a node, or grow those disks",
-            some_of(&takers)
+            some_of(&receivers)
         )
     })
 }

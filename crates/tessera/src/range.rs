@@ -118,8 +118,8 @@ async fn relocate(cluster: &mut Cluster, range: &Range, from: &str, to: &str, fo
     wait(cluster, |map| under_way(map).then(|| Pending::range(id))).await;
     if !arrived(&cluster.map) {
         let (map, range) = (&cluster.map, cluster.map.range_of(start));
-        let is_ours = |(node, _): &(NodeId, _)| name_of(map, *node) == to && range.setbacks.bars(*node);
-        let why = match range.setbacks.iter().find(is_ours) {
+        let is_ours = |(node, _): &(NodeId, _)| name_of(map, *node) == to && range.aborted_moves.bars(*node);
+        let why = match range.aborted_moves.iter().find(is_ours) {
             Some((_, cause @ Cause::TooSlow)) => {
                 format!("because {to} {cause}; look at its disk, its link and `tessera settings --copy-rate`")
             }

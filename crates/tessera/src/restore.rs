@@ -109,7 +109,7 @@ impl Restore {
         .await
     }
 
-    /// The names that the new cluster shuts out, with their seals. One of `tessera dev` has an authority of its own.
+    /// The names that the new cluster shuts out, with their removal secrets. One of `tessera dev` has an authority of its own.
     fn removals(&self, draft: &Map) -> Result<Vec<(String, Option<u64>)>> {
         let archived = self.archived.iter().filter(|_| !draft.settings().development);
         let removal = |name: &String| match certificate::tls() {

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use tessera_model::{Operation, Verdict};
 
 use crate::group::{Group, Groups, list_of};
-use crate::model::{Content, Spending, Versions, apply, sighting};
+use crate::model::{Content, Spending, Versions, apply, last_seen};
 use crate::outcome::Run;
 
 /// The first thing in a run that would have gone otherwise.
@@ -78,7 +78,8 @@ pub fn fit<'a>(
             Some((_, content)) => content.as_deref(),
             None => group.content(key, writers),
         };
-        if group.keys().any(|key| sighting(operation, result, key).is_some_and(|seen| seen != content(key))) {
+        if group.keys().any(|key| last_seen(operation, result, key).is_some_and(|seen| seen != content(key)))
+        {
             return Err(Misfit::Operation(index));
         }
     }

@@ -59,7 +59,7 @@ impl<'a> Group<'a> {
         let list = self.list;
         let looks = run.transaction.operations.iter().zip(run.results);
         looks
-            .filter_map(move |(one, result)| model::sighting(one, result, list))
+            .filter_map(move |(one, result)| model::last_seen(one, result, list))
             .map(Option::unwrap_or_default)
     }
 
@@ -129,7 +129,7 @@ impl<'a> Group<'a> {
     }
 
     /// Lowers each writer's entry to the time when it was first seen here.
-    fn note_sightings(&mut self, seen: &mut [Duration]) {
+    fn note_last_seen_records(&mut self, seen: &mut [Duration]) {
         let mut readings = std::mem::take(&mut self.readings);
         readings.sort_unstable();
         let mut earliest = Duration::MAX;
@@ -192,7 +192,7 @@ impl<'a> Groups<'a> {
         groups.gather_readings(runs, births)?;
         for group in &mut groups.all {
             group.find_writers(runs)?;
-            group.note_sightings(&mut seen);
+            group.note_last_seen_records(&mut seen);
             group.replay(runs);
         }
         groups.all.iter().try_for_each(|group| group.check_latecomers(runs, &seen))?;

@@ -85,7 +85,7 @@ impl Node {
         }
     }
 
-    /// What `tessera node trust --rebooted` says, to the life that made this report alone.
+    /// What `tessera node trust --rebooted` says, to the incarnation that made this report alone.
     pub async fn trust_reboot(&self, report: &pb::ReportResponse) {
         let word = pb::TrustedLife { name: report.name.clone(), life: report.life(), rebooted: true };
         let request = pb::OverruleRequest { ruling: Some(Ruling::TrustLife(word)) };

@@ -3,11 +3,11 @@
 use tessera_protocol::Envelope;
 use tessera_protocol::message::Message;
 
-pub fn count(letter: &Envelope) -> u32 {
-    letter.messages().count() as u32
+pub fn count(packet: &Envelope) -> u32 {
+    packet.messages().count() as u32
 }
 
 /// Two nodes greet each other once in their lives, so a short run must not charge that to its calls.
-pub fn is_greeting(letter: &Envelope) -> bool {
-    letter.messages().all(|message| matches!(message, Message::Welcome))
+pub fn is_greeting(packet: &Envelope) -> bool {
+    packet.messages().all(|message| matches!(message, Message::Welcome))
 }

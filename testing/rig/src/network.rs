@@ -1,4 +1,4 @@
-//! Links that delay letters and keep their order, and that have no limit of bandwidth.
+//! Links that delay packets and keep their order, and that have no limit of bandwidth.
 
 use std::time::Duration;
 
@@ -25,7 +25,7 @@ impl Network {
         if from.zone() == to.zone() { self.settings.near } else { self.settings.far }
     }
 
-    /// Returns when the letter arrives.
+    /// Returns when the packet arrives.
     pub fn carry(&mut self, sent: Instant, from: MachineId, to: MachineId) -> Instant {
         let delay = self.delay(from, to).mul_f64(1.0 + self.settings.jitter * (self.random.f64() - 0.5));
         let arrival = &mut self.last_arrivals[from.0][to.0];

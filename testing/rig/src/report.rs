@@ -19,7 +19,7 @@ pub struct Report {
     pub timeline: Vec<Period>,
     pub per_call: Costs,
     /// The most of any one node.
-    pub letters_per_second_max: f64,
+    pub packets_per_second_max: f64,
     pub busy_percent_max: f64,
     pub records_max: usize,
     pub busy_percent_median: f64,
@@ -54,10 +54,10 @@ pub struct Waits {
 
 #[derive(Debug, PartialEq, Serialize)]
 pub struct Costs {
-    pub letters: f64,
+    pub packets: f64,
     /// Between nodes that hold no range in common.
-    pub letters_between_sets: f64,
-    pub letters_between_zones: f64,
+    pub packets_between_sets: f64,
+    pub packets_between_zones: f64,
     pub messages: f64,
     pub turns: f64,
     pub syncs: f64,
@@ -85,14 +85,14 @@ impl Report {
                 .map(|period| timeline(calls, period, settings.late))
                 .unwrap_or_default(),
             per_call: Costs {
-                letters: per_call(|usage| usage.letters),
-                letters_between_sets: per_call(|usage| usage.letters_between_sets),
-                letters_between_zones: per_call(|usage| usage.letters_between_zones),
+                packets: per_call(|usage| usage.packets),
+                packets_between_sets: per_call(|usage| usage.packets_between_sets),
+                packets_between_zones: per_call(|usage| usage.packets_between_zones),
                 messages: per_call(|usage| usage.messages),
                 turns: per_call(|usage| usage.turns),
                 syncs: per_call(|usage| usage.syncs),
             },
-            letters_per_second_max: max_per_second(|usage| usage.letters as f64),
+            packets_per_second_max: max_per_second(|usage| usage.packets as f64),
             busy_percent_max: 100.0 * max_per_second(|usage| usage.busy.as_secs_f64()),
             records_max,
             busy_percent_median: 100.0 * busy[busy.len() / 2].as_secs_f64() / seconds,
@@ -154,8 +154,8 @@ impl fmt::Display for Report {
         writeln!(f, "\nfor each call: {}", self.per_call)?;
         writeln!(
             f,
-            "the most on one node: {:.0} letters a second, {:.0}% busy, {} records",
-            self.letters_per_second_max, self.busy_percent_max, self.records_max
+            "the most on one node: {:.0} packets a second, {:.0}% busy, {} records",
+            self.packets_per_second_max, self.busy_percent_max, self.records_max
         )?;
         writeln!(f, "the median node: {:.0}% busy", self.busy_percent_median)?;
         writeln!(f, "moves: {} in the warm-up, {} after it", self.moves_in_warm_up, self.moves)?;
@@ -180,14 +180,14 @@ impl fmt::Display for Waits {
 impl fmt::Display for Costs {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Self {
-            letters,
-            letters_between_sets: sets,
-            letters_between_zones: zones,
+            packets,
+            packets_between_sets: sets,
+            packets_between_zones: zones,
             messages,
             turns,
             syncs,
         } = self;
-        write!(f, "{letters:.1} letters ({sets:.1} between sets, {zones:.1} between zones), ")?;
+        write!(f, "{packets:.1} packets ({sets:.1} between sets, {zones:.1} between zones), ")?;
         write!(f, "{messages:.1} messages, {turns:.1} turns, {syncs:.1} syncs")
     }
 }

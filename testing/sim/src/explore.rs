@@ -135,7 +135,7 @@ impl World {
                     envelope.messages().next().is_some() && envelope.messages().all(|one| routine(&one));
                 (!bare && self.machines[to].process.is_some()).then_some(Occasion::Arrival { from, to })
             }
-            Happening::Disk(id, life, Job::Sync) if self.machines[id].life == life => {
+            Happening::Disk(id, incarnation, Job::Sync) if self.machines[id].incarnation == incarnation => {
                 Some(Occasion::Sync(id))
             }
             _ => None,

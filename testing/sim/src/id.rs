@@ -14,4 +14,4 @@ impl fmt::Display for MachineId {
 
 /// Counts a machine's crashes, so that what was meant for one process does not reach the next.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Life(pub u32);
+pub struct Incarnation(pub u32);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tessera_protocol::Envelope;
 use tessera_protocol::message::{Message, ShareId};
 
-use crate::id::{Life, MachineId};
+use crate::id::{Incarnation, MachineId};
 
 /// An envelope on its way.
 #[derive(Clone, Debug)]
@@ -17,7 +17,7 @@ pub struct Parcel {
     /// Ties its lines in a trace together.
     pub(crate) number: u64,
     /// The sender's, for as long as a crash of the sender can still lose it.
-    pub(crate) life: Option<Life>,
+    pub(crate) incarnation: Option<Incarnation>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,7 +67,7 @@ impl Rule {
             self.stalled_links.push((parcel.from, parcel.to));
         }
         if self.held.len() < Self::HELD_MAX {
-            self.held.push(Parcel { life: None, ..parcel });
+            self.held.push(Parcel { incarnation: None, ..parcel });
         }
     }
 }
@@ -122,9 +122,15 @@ impl Network {
     }
 
     /// Numbers the envelope.
-    pub fn wrap(&mut self, from: MachineId, life: Life, to: MachineId, envelope: Envelope) -> Parcel {
+    pub fn wrap(
+        &mut self,
+        from: MachineId,
+        incarnation: Incarnation,
+        to: MachineId,
+        envelope: Envelope,
+    ) -> Parcel {
         self.sent += 1;
-        Parcel { from, to, envelope, number: self.sent, life: Some(life) }
+        Parcel { from, to, envelope, number: self.sent, incarnation: Some(incarnation) }
     }
 
     /// When the parcel arrives, if it overtakes no other on its link.

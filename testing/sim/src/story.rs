@@ -88,7 +88,7 @@ impl Story {
             gossip: ms(200),
             request: ms(400),
             scan: None,
-            newcomer: ms(400),
+            learner: ms(400),
             ..Timing::default()
         };
         Plan { timing, spares: 0, encoded: false, gather: us(50), ..plan }

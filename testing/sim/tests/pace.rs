@@ -30,12 +30,12 @@ fn transfer(cluster: &mut Script, nodes: RangeInclusive<u32>, rng: &mut Rng) {
     }
 }
 
-/// The moves that were asked for and have not ended, each with its newcomer.
+/// The moves that were asked for and have not ended, each with its learner.
 #[derive(Default)]
 struct Moves(BTreeMap<RangeId, NodeId>);
 
 impl Moves {
-    /// Asks its newcomer, one of the first so many nodes, for a move at random, unless every range is busy.
+    /// Asks its learner, one of the first so many nodes, for a move at random, unless every range is busy.
     fn start(&mut self, cluster: &mut Script, nodes: u32, rng: &mut Rng) -> Option<()> {
         let resting =
             cluster.map().ranges().filter(|range| !range.is_system() && !self.0.contains_key(&range.id));
@@ -97,11 +97,11 @@ fn five_ranges_a_second_move_though_one_node_hears_everything_late() {
 }
 
 /// The last node is frozen while ranges move, its own among them. Requests wait for it when it wakes.
-fn wake_after_a_thousand_epochs(seed: u64, letters_are_lost: bool) {
+fn wake_after_a_thousand_epochs(seed: u64, packets_are_lost: bool) {
     let (mut cluster, mut rng, mut moves) = (cluster(seed), Rng::with_seed(seed), Moves::default());
     let held = |cluster: &Script| Vec::from_iter(cluster.map().held_by(NodeId(NODES)).map(|range| range.id));
     let (held_before, last) = (held(&cluster), cluster.map().epoch().0 + 1000);
-    let absence = letters_are_lost.then(|| cluster.isolate(&[NODES]));
+    let absence = packets_are_lost.then(|| cluster.isolate(&[NODES]));
     cluster.pause(NODES, Duration::from_secs(3600));
     while cluster.map().epoch().0 < last {
         let settings = SettingsChange { moves_per_node: Some(rng.usize(1..100)), ..Default::default() };
@@ -126,7 +126,7 @@ fn a_node_that_missed_a_thousand_epochs_has_the_newest_within_five_seconds() {
 }
 
 #[test]
-fn a_node_that_wakes_to_the_letters_of_a_thousand_epochs_has_the_newest_within_five_seconds() {
+fn a_node_that_wakes_to_the_packets_of_a_thousand_epochs_has_the_newest_within_five_seconds() {
     wake_after_a_thousand_epochs(1, false);
 }
 

@@ -45,7 +45,7 @@ fn check_feeds(archive: &Archive, history: &mut History, first: u64) {
 }
 
 /// From the first slice to a pruned archive.
-pub fn check_life(archive: &Archive, seed: u64) {
+pub fn check_incarnation(archive: &Archive, seed: u64) {
     let history = &mut History::new(seed);
     let mut objects: Vec<_> =
         [25, 300].into_iter().flat_map(|length| history.slices(archive, length)).collect();
@@ -84,7 +84,7 @@ pub fn check_life(archive: &Archive, seed: u64) {
 fn every_reader_matches_a_serial_run() {
     each_seed(|seed| {
         let (folder, archive) = fresh();
-        check_life(&archive, seed);
+        check_incarnation(&archive, seed);
         let left = [files(&folder.path().join("slices")), files(&folder.path().join("bases"))].concat();
         assert!(left.iter().all(|path| *path.file_name().unwrap() >= *format!("{:020}", 300)), "{left:?}");
     });

@@ -85,7 +85,10 @@ fn refuse(listener: TcpListener) -> std::thread::JoinHandle<String> {
 #[test]
 fn every_reader_matches_a_serial_run_and_no_object_holds_a_secret() {
     let server = Server::start();
-    crate::histories::check_life(&Archive::create(URL, CLUSTER, at(&server.endpoint, &[])).unwrap(), 1);
+    crate::histories::check_incarnation(
+        &Archive::create(URL, CLUSTER, at(&server.endpoint, &[])).unwrap(),
+        1,
+    );
     for path in files(&server.folder.path().join("bucket/some/prefix")) {
         assert!(!std::fs::read(path).unwrap().escape_ascii().to_string().contains(SECRET));
     }

@@ -27,7 +27,7 @@ pub struct RangeView {
     id: u64,
     /// `None` for the system range.
     start: Option<String>,
-    /// Indexes into the picture's nodes, with a move's newcomer among them.
+    /// Indexes into the picture's nodes, with a move's learner among them.
     holders: Vec<usize>,
     /// Attempts applied per second.
     load: f64,
@@ -84,7 +84,7 @@ impl MoveView {
     pub(super) fn of(range: &Range, round: &Round) -> Option<Self> {
         let movement = range.movement.as_ref();
         let name = |node: Option<NodeId>| node.map(|node| name_of(round.map, node));
-        let copy = range.newcomer().and_then(|node| replica(range, node, round)?.copy.as_ref());
+        let copy = range.learner().and_then(|node| replica(range, node, round)?.copy.as_ref());
         let replicas = range.holders().into_iter().filter_map(|node| replica(range, node, round));
         Some(Self {
             range: range.id.0,

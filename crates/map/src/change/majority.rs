@@ -38,7 +38,7 @@ impl Map {
         Ok(())
     }
 
-    /// A move that has a newcomer loses nothing, since that has just caught up when it takes the vote over.
+    /// A move that has a learner loses nothing, since that has just caught up when it takes the vote over.
     fn losses(&self, change: &Change) -> Vec<Loss<'_>> {
         match change {
             Change::Condemn(node) => self.losses_with_disk(*node),

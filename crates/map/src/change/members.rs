@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tessera_model::{Epoch, NodeId};
 
 use super::{Draft, Refusal, Vacancy};
-use crate::{Address, Candidate, Edit, Fate, Heir, Member, Profile, Removal, Reprieve, Standing};
+use crate::{Address, Candidate, Edit, Fate, Member, Profile, RejoinRight, Removal, Replacement, Standing};
 
 impl Draft {
     pub(super) fn join(&mut self, candidate: &Candidate, vacancy: Vacancy) -> Result<(), Refusal> {
@@ -14,7 +14,7 @@ impl Draft {
         if self.map.vacancy(&profile.name) != vacancy || self.map.members().any(|m| m.token == *token) {
             return Err(Refusal::Outdated);
         }
-        if self.map.removed_names.get(&profile.name).is_some_and(|removal| removal.seal.is_some()) {
+        if self.map.removed_names.get(&profile.name).is_some_and(|removal| removal.removal_secret.is_some()) {
             return Err(Refusal::NameSpent(profile.name.clone()));
         }
         let mut standing = Standing::Joining;
@@ -26,13 +26,13 @@ impl Draft {
             if !namesake.standing.stays() || namesake.health != crate::Health::Down {
                 standing = namesake.standing;
             }
-            self.lose(&namesake, Some(self.fresh_reprieve()));
+            self.lose(&namesake, Some(self.fresh_rejoin_right()));
             self.note_zone(&namesake.profile.zone, &profile.zone);
         }
         let id = self.map.header.last_node.next();
         self.map.header.last_node = id;
-        for (former, reprieve) in self.reprieved(&profile.name) {
-            let renewed = self.renewed(reprieve, Heir { node: id, boot: None });
+        for (former, rejoin_right) in self.rejoinable(&profile.name) {
+            let renewed = self.renewed(rejoin_right, Replacement { node: id, incarnation: None });
             self.lose(&former, (former.profile.peer_address == profile.peer_address).then_some(renewed));
         }
         self.edit(Edit::PutMember(Arc::new(Member::new(id, candidate.clone(), standing))));
@@ -45,7 +45,7 @@ impl Draft {
 
     pub(super) fn disown(&mut self, node: NodeId) -> Result<(), Refusal> {
         let member = self.member(node)?;
-        if member.standing == Standing::Lost && member.reprieve.is_none() {
+        if member.standing == Standing::Lost && member.rejoin_right.is_none() {
             return Err(Refusal::Leaving(member.profile.name.clone()));
         }
         self.lose(&member, None);
@@ -54,26 +54,29 @@ impl Draft {
 
     pub(super) fn condemn(&mut self, node: NodeId) -> Result<(), Refusal> {
         let member = self.member(node)?;
-        if member.standing == Standing::Lost && member.reprieve.is_none_or(|it| it.condemned.is_some()) {
+        if member.standing == Standing::Lost && member.rejoin_right.is_none_or(|it| it.condemned.is_some()) {
             return Err(Refusal::Leaving(member.profile.name.clone()));
         }
-        self.lose(&member, Some(Reprieve { condemned: Some(self.map.epoch()), ..self.fresh_reprieve() }));
+        self.lose(
+            &member,
+            Some(RejoinRight { condemned: Some(self.map.epoch()), ..self.fresh_rejoin_right() }),
+        );
         Ok(())
     }
 
-    /// The namesake shares its address, or was found down. It gets a reprieve in its turn, so no range loses a disk.
+    /// The namesake shares its address, or was found down. It gets a right to rejoin in its turn, so no range loses a disk.
     pub(super) fn take_back(&mut self, node: NodeId, since: Epoch) -> Result<(), Refusal> {
         let member = self.member(node)?;
-        if self.map.reprieve(node).is_none_or(|reprieve| reprieve.since != since) {
+        if self.map.rejoin_right(node).is_none_or(|rejoin_right| rejoin_right.since != since) {
             return Err(Refusal::Outdated);
         }
         let mut standing = Standing::Active;
         if let Some(namesake) = self.map.member_named(&member.profile.name).cloned() {
             standing = namesake.standing;
-            self.lose(&namesake, Some(self.fresh_reprieve()));
+            self.lose(&namesake, Some(self.fresh_rejoin_right()));
             self.note_zone(&namesake.profile.zone, &member.profile.zone);
         }
-        self.edit(Edit::PutMember(Arc::new(Member { standing, reprieve: None, ..(*member).clone() })));
+        self.edit(Edit::PutMember(Arc::new(Member { standing, rejoin_right: None, ..(*member).clone() })));
         Ok(())
     }
 
@@ -90,7 +93,7 @@ impl Draft {
             return Err(Refusal::Outdated);
         }
         for member in
-            self.reprieved(&member.profile.name).into_iter().map(|(lost, _)| lost).chain([member.clone()])
+            self.rejoinable(&member.profile.name).into_iter().map(|(lost, _)| lost).chain([member.clone()])
         {
             let profile = Profile {
                 peer_address: peer.clone(),
@@ -102,35 +105,46 @@ impl Draft {
         Ok(())
     }
 
-    pub(super) fn renew(&mut self, node: NodeId, since: Epoch, heir: Heir) -> Result<(), Refusal> {
+    pub(super) fn renew(
+        &mut self,
+        node: NodeId,
+        since: Epoch,
+        replacement: Replacement,
+    ) -> Result<(), Refusal> {
         let member = self.member(node)?;
-        let has_its_name = self.map.member_named(&member.profile.name).is_some_and(|it| it.id == heir.node);
-        let reprieve = self.map.reprieve(node).filter(|reprieve| reprieve.since == since && has_its_name);
-        self.lose(&member, Some(self.renewed(reprieve.ok_or(Refusal::Outdated)?, heir)));
+        let has_its_name =
+            self.map.member_named(&member.profile.name).is_some_and(|it| it.id == replacement.node);
+        let rejoin_right =
+            self.map.rejoin_right(node).filter(|rejoin_right| rejoin_right.since == since && has_its_name);
+        self.lose(&member, Some(self.renewed(rejoin_right.ok_or(Refusal::Outdated)?, replacement)));
         Ok(())
     }
 
-    /// It dates from now, since the member may have run before this heir did.
-    fn renewed(&self, reprieve: Reprieve, heir: Heir) -> Reprieve {
-        Reprieve { since: self.map.epoch(), heir: Some(heir), ..reprieve }
+    /// It dates from now, since the member may have run before this replacement did.
+    fn renewed(&self, rejoin_right: RejoinRight, replacement: Replacement) -> RejoinRight {
+        RejoinRight { since: self.map.epoch(), replacement: Some(replacement), ..rejoin_right }
     }
 
-    fn fresh_reprieve(&self) -> Reprieve {
-        Reprieve { since: self.map.epoch(), heir: None, condemned: None }
+    fn fresh_rejoin_right(&self) -> RejoinRight {
+        RejoinRight { since: self.map.epoch(), replacement: None, condemned: None }
     }
 
-    fn lose(&mut self, member: &Member, reprieve: Option<Reprieve>) {
-        self.edit(Edit::PutMember(Arc::new(Member { standing: Standing::Lost, reprieve, ..member.clone() })));
+    fn lose(&mut self, member: &Member, rejoin_right: Option<RejoinRight>) {
+        self.edit(Edit::PutMember(Arc::new(Member {
+            standing: Standing::Lost,
+            rejoin_right,
+            ..member.clone()
+        })));
     }
 
-    fn reprieved(&self, name: &str) -> Vec<(Arc<Member>, Reprieve)> {
+    fn rejoinable(&self, name: &str) -> Vec<(Arc<Member>, RejoinRight)> {
         let namesakes = self.map.unsettled_members().filter(|member| member.profile.name == name);
-        namesakes.filter_map(|member| Some((member.clone(), member.reprieve?))).collect()
+        namesakes.filter_map(|member| Some((member.clone(), member.rejoin_right?))).collect()
     }
 
     /// None of the name's lost members comes back afterwards.
     fn void_name(&mut self, name: &str, removal: Removal) {
-        self.reprieved(name).iter().for_each(|(member, _)| self.lose(member, None));
+        self.rejoinable(name).iter().for_each(|(member, _)| self.lose(member, None));
         self.edit(Edit::PutRemoval(name.into(), removal));
     }
 
@@ -175,13 +189,16 @@ impl Draft {
                 }
                 self.map.header.removals += 1;
                 if self.map.is_present(node) {
-                    self.void_name(&name, Removal { peer_address, fate: Fate::Removed, seal: None });
+                    self.void_name(
+                        &name,
+                        Removal { peer_address, fate: Fate::Removed, removal_secret: None },
+                    );
                 } else if self.map.member_named(&name).is_none()
                     && self.map.removed_names.get(&name).is_none_or(|it| it.fate == Fate::Disowned)
                 {
                     self.edit(Edit::PutRemoval(
                         name,
-                        Removal { peer_address, fate: Fate::Disowned, seal: None },
+                        Removal { peer_address, fate: Fate::Disowned, removal_secret: None },
                     ));
                 }
                 self.edit(Edit::RemoveMember(node));
@@ -196,7 +213,7 @@ impl Draft {
         &mut self,
         name: &str,
         member: Option<NodeId>,
-        seal: Option<u64>,
+        removal_secret: Option<u64>,
     ) -> Result<(), Refusal> {
         if !self.map.can_remove(name) || self.map.member_named(name).map(|it| it.id) != member {
             return Err(Refusal::Outdated);
@@ -210,7 +227,7 @@ impl Draft {
             // An application that is on its way no longer matches.
             None => self.map.header.removals += 1,
         }
-        self.void_name(name, Removal { peer_address, fate: Fate::Removed, seal });
+        self.void_name(name, Removal { peer_address, fate: Fate::Removed, removal_secret });
         Ok(())
     }
 }

@@ -32,7 +32,7 @@ pub(super) struct Account<'a> {
     pub is_at_ease: bool,
     /// A range is leaving it for its load.
     pub is_shedding: bool,
-    /// Moves that have it as their newcomer.
+    /// Moves that have it as their learner.
     pub arriving: usize,
     /// Copies of which it may be the source.
     pub sending: usize,

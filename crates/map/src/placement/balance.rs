@@ -118,8 +118,8 @@ impl<'a> Ledger<'a> {
     pub fn trade(&self, account: &Account, measure: Measure) -> Option<Prospect<'a>> {
         let gives = measure.surplus(account) > 0.0;
         let offers = self.partners(account, measure).into_iter().flat_map(|partner| {
-            let (donor, taker) = if gives { (account.id(), partner) } else { (partner, account.id()) };
-            self.map.held_by(donor).filter_map(move |range| self.bargain(range, donor, taker, measure))
+            let (donor, receiver) = if gives { (account.id(), partner) } else { (partner, account.id()) };
+            self.map.held_by(donor).filter_map(move |range| self.bargain(range, donor, receiver, measure))
         });
         let best = offers.min_by(|(one, _), (other, _)| one.partial_cmp(other).expect("strains are finite"));
         best.map(|(_, prospect)| prospect)
@@ -149,10 +149,10 @@ impl<'a> Ledger<'a> {
         &self,
         range: &'a Range,
         donor: NodeId,
-        taker: NodeId,
+        receiver: NodeId,
         measure: Measure,
     ) -> Option<(Rank, Prospect<'a>)> {
-        let (from, to, gauge) = (&self[donor], &self[taker], self.map.gauge(range.id));
+        let (from, to, gauge) = (&self[donor], &self[receiver], self.map.gauge(range.id));
         let weight = measure.of(gauge.usage);
         let speed_up = if measure.is_timed(from) { from.busyness(1) / to.busyness(1) } else { 1.0 };
         let gap = measure.surplus(from) * speed_up - measure.surplus(to);
@@ -172,7 +172,7 @@ impl<'a> Ledger<'a> {
             Measure::Bytes => Reason::Bytes,
             Measure::Load => Reason::Load,
         };
-        let prospect = self.optional(range, donor, taker, reason)?;
+        let prospect = self.optional(range, donor, receiver, reason)?;
         let (change, adds_set) = (self.change_in_strain(&prospect), self.adds_set(&prospect));
         if change >= 0.0 || (adds_set && self.sets() >= self.sets_max() && !to.is_joining()) {
             return None;
@@ -198,7 +198,7 @@ impl<'a> Ledger<'a> {
         let crowding = |set| self.crowding(set, self.shape(range));
         let allowed = (!range.is_system() || reason == Reason::Zones)
             && to.is_some_and(|to| {
-                !replicas.contains(&to) && !range.setbacks.bars(to) && self.has_room(&self[to])
+                !replicas.contains(&to) && !range.aborted_moves.bars(to) && self.has_room(&self[to])
             })
             && replicas.iter().all(|&node| self[node].up && self[node].stays())
             && self.is_ready(range)

@@ -17,7 +17,7 @@ use crate::{Change, Health, Map, Member, Nodes, Range, Reason, Standing, Step, U
 pub(super) const MOVES_PER_PLAN: usize = 32;
 
 /// Any one of a range's live replicas may be the source of its copy, and there are at least two. So
-/// a node may be a possible source this many times as often as it may be a newcomer.
+/// a node may be a possible source this many times as often as it may be a learner.
 const SOURCES_PER_COPY: usize = 2;
 
 /// Up to this many nodes, most pairs share a range whatever is done, and evenness alone counts.
@@ -141,15 +141,15 @@ impl<'a> Ledger<'a> {
         };
         ledger.find_successors();
         for range in map.moving() {
-            let newcomer = range.movement.as_ref().filter(|movement| !movement.turned_back);
-            if let Some(from) = newcomer.filter(|one| one.reason == Reason::Load).and_then(|one| one.from) {
+            let learner = range.movement.as_ref().filter(|movement| !movement.turned_back);
+            if let Some(from) = learner.filter(|one| one.reason == Reason::Load).and_then(|one| one.from) {
                 ledger.account(from).is_shedding = true;
             }
             // A move that waits for a majority must not keep other ranges from being repaired.
-            if let Some(newcomer) = newcomer.and_then(|movement| movement.to)
+            if let Some(learner) = learner.and_then(|movement| movement.to)
                 && ledger.has_majority(range.replicas())
             {
-                ledger.occupy(range, newcomer);
+                ledger.occupy(range, learner);
             }
         }
         ledger
@@ -303,8 +303,8 @@ impl<'a> Ledger<'a> {
         self.changes.push(change);
     }
 
-    fn occupy(&mut self, range: &Range, newcomer: NodeId) {
-        self.account(newcomer).arriving += 1;
+    fn occupy(&mut self, range: &Range, learner: NodeId) {
+        self.account(learner).arriving += 1;
         if matches!(range.step(), None | Some(Step::Copying)) {
             range.replicas().iter().for_each(|&node| self.account(node).sending += 1);
         }

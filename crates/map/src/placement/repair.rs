@@ -53,14 +53,17 @@ impl<'a> Ledger<'a> {
             }
             None => return Ok(None),
         };
-        self.check_not_first_to_heir(&prospect)?;
+        self.check_not_first_to_replacement(&prospect)?;
         let can_end = self.has_majority(&replace(replicas, prospect.from, prospect.to));
         can_end.then_some(Some(prospect)).ok_or(Obstacle::NoMajority)
     }
 
-    /// An heir's folder is needed from when it first votes. Until then a node that was started on the wrong one can
+    /// A replacement's folder is needed from when it first votes. Until then a node that was started on the wrong one can
     /// simply go back to its own, so a system range that could not outlast a second fault does not hasten that moment.
-    fn check_not_first_to_heir(&self, &Prospect { range, from, to, .. }: &Prospect) -> Result<(), Obstacle> {
+    fn check_not_first_to_replacement(
+        &self,
+        &Prospect { range, from, to, .. }: &Prospect,
+    ) -> Result<(), Obstacle> {
         let (Some(from), Some(to)) = (from, to) else { return Ok(()) };
         let votes_on_data = |node| {
             self.map
@@ -69,7 +72,11 @@ impl<'a> Ledger<'a> {
         };
         let is_first = range.is_system()
             && range.replicas().len() < SYSTEM_REPLICAS_MAX
-            && self.map.reprieve(from).and_then(|reprieve| reprieve.heir).is_some_and(|heir| heir.node == to)
+            && self
+                .map
+                .rejoin_right(from)
+                .and_then(|rejoin_right| rejoin_right.replacement)
+                .is_some_and(|replacement| replacement.node == to)
             && votes_on_data(from)
             && !votes_on_data(to);
         if is_first { Err(Obstacle::FollowsData(self[to].member.profile.name.clone())) } else { Ok(()) }
@@ -85,7 +92,7 @@ impl<'a> Ledger<'a> {
         let (replicas, shape, from) = (range.destination(), self.shape(range), Some(node));
         let suits = |successor| {
             !replicas.contains(&successor)
-                && !range.setbacks.bars(successor)
+                && !range.aborted_moves.bars(successor)
                 && self.crowding(&replace(&replicas, from, Some(successor)), shape)
                     <= self.crowding(&replicas, shape)
         };
@@ -104,7 +111,7 @@ impl<'a> Ledger<'a> {
     fn stand_in(&self, range: &Range, lost: NodeId, suits: impl Fn(NodeId) -> bool) -> Option<&Account<'a>> {
         let is_at_risk = range.is_system()
             && range.replicas().len() < SYSTEM_REPLICAS_MAX
-            && self.map.reprieve(lost).is_some();
+            && self.map.rejoin_right(lost).is_some();
         let fits = |account: &&Account| {
             account.takes_ranges() && !self.map.takes_turns(account.id()) && suits(account.id())
         };

@@ -28,7 +28,7 @@ impl Ledger<'_> {
         let fits = |account: &&Account| zones.iter().filter(|&&zone| zone == account.zone).count() < per_zone;
         // A replica in a crowded zone is better than none, but a drain can afford to wait.
         let could_fit = targets.iter().any(fits);
-        targets.retain(|account| !range.setbacks.bars(account.id()));
+        targets.retain(|account| !range.aborted_moves.bars(account.id()));
         if targets.iter().any(fits) {
             targets.retain(fits);
         } else if !matches!(reason, Reason::LostDisk | Reason::NodeDown) && !range.is_system() {

@@ -53,27 +53,27 @@ impl<'a> Ledger<'a> {
         }
     }
 
-    fn expects_more(&self, taker: &Account) -> bool {
+    fn expects_more(&self, receiver: &Account) -> bool {
         let leavers_hold_ranges = || self.accounts.iter().any(|account| !account.stays() && account.load > 0);
-        taker.arriving > 0
-            || (self.fullness(taker) < 0 && !taker.member.room.filling && leavers_hold_ranges())
+        receiver.arriving > 0
+            || (self.fullness(receiver) < 0 && !receiver.member.room.filling && leavers_hold_ranges())
     }
 
     /// A replica from a node that has more than its share.
-    fn donation(&self, taker: &Account) -> Next<'a> {
+    fn donation(&self, receiver: &Account) -> Next<'a> {
         if self.weighs {
-            let lacks = Measure::Bytes.surplus(taker) < 0.0;
+            let lacks = Measure::Bytes.surplus(receiver) < 0.0;
             // A donor or a range that is busy now may have something to give later.
             let is_for_new_node =
                 |range: &Range| range.movement.as_ref().is_some_and(|one| one.reason == Reason::NewNode);
             let busy = self.has_changes() || self.map.moving().any(|range| is_for_new_node(range));
-            return match lacks.then(|| self.trade(taker, Measure::Bytes)).flatten() {
+            return match lacks.then(|| self.trade(receiver, Measure::Bytes)).flatten() {
                 Some(prospect) => Next::Take(prospect),
-                None if busy && self.fullness(taker) < 0 => Next::Wait,
+                None if busy && self.fullness(receiver) < 0 => Next::Wait,
                 None => Next::Nothing,
             };
         }
-        let donors = self.donors(taker);
+        let donors = self.donors(receiver);
         let (ready, busy): (Vec<_>, Vec<_>) = donors.into_iter().partition(|donor| self.can_send(donor));
         let mut tried = 0;
         for donor in ready {
@@ -82,15 +82,15 @@ impl<'a> Ledger<'a> {
                 return Next::Wait;
             }
             let offers =
-                self.map.held_by(donor.id()).filter_map(|range| self.offer(range, donor.id(), taker));
+                self.map.held_by(donor.id()).filter_map(|range| self.offer(range, donor.id(), receiver));
             let mut offers = offers.peekable();
             tried += usize::from(offers.peek().is_some());
             let best = offers.filter(|prospect| self.is_ready(prospect.range)).min_by_key(|prospect| {
                 let crowding = self.crowding(prospect.range.replicas(), self.data_shape);
-                (Reverse(crowding), self.strangers(prospect), self.lot(prospect.range.id, taker.id()))
+                (Reverse(crowding), self.strangers(prospect), self.lot(prospect.range.id, receiver.id()))
             });
             match best {
-                Some(best) => return Next::Take(self.familiar(taker, donor, &best).unwrap_or(best)),
+                Some(best) => return Next::Take(self.familiar(receiver, donor, &best).unwrap_or(best)),
                 None if tried == DONORS_TRIED => break,
                 None => {}
             }
@@ -99,19 +99,19 @@ impl<'a> Ledger<'a> {
     }
 
     /// The nodes that should give to this one, the fullest first.
-    fn donors(&self, taker: &Account) -> Vec<&Account<'a>> {
-        if taker.load >= taker.share.most {
+    fn donors(&self, receiver: &Account) -> Vec<&Account<'a>> {
+        if receiver.load >= receiver.share.most {
             return vec![];
         }
         let staying = self.accounts.iter().filter(|account| account.stays());
-        let zone_load: usize = staying.clone().filter(|a| a.zone == taker.zone).map(|a| a.load).sum();
+        let zone_load: usize = staying.clone().filter(|a| a.zone == receiver.zone).map(|a| a.load).sum();
         let zone_is_full = zone_load >= self.map.census().data_ranges() * self.data_shape.per_zone;
-        let pool = staying.filter(|account| !zone_is_full || account.zone == taker.zone);
+        let pool = staying.filter(|account| !zone_is_full || account.zone == receiver.zone);
 
         // A share is rounded up only to take an excess that the other joining nodes have no room for.
         let excess = |account: &Account| account.load.saturating_sub(account.share.most);
         let room = |account: &Account| account.share.least.saturating_sub(account.load);
-        let mut donors: Vec<_> = if room(taker) > 0 {
+        let mut donors: Vec<_> = if room(receiver) > 0 {
             pool.filter(|account| account.surplus() > 0).collect()
         } else if pool.clone().map(excess).sum::<usize>()
             > pool.clone().filter(|a| a.is_joining()).map(room).sum()
@@ -126,11 +126,11 @@ impl<'a> Ledger<'a> {
 
     /// In place of `best`, a move that brings no two nodes together for the first time, from a donor
     /// that is nearly as full.
-    fn familiar(&self, taker: &Account, fullest: &Account, best: &Prospect) -> Option<Prospect<'a>> {
+    fn familiar(&self, receiver: &Account, fullest: &Account, best: &Prospect) -> Option<Prospect<'a>> {
         if self.strangers(best) == 0 || self.crowding(best.range.replicas(), self.data_shape) > 0 {
             return None;
         }
-        let peers = self.peers(taker.id());
+        let peers = self.peers(receiver.id());
         let gives =
             |donor: &Account| !donor.is_joining() && donor.surplus() >= fullest.surplus() - self.slack;
         let nearby = peers.iter().flat_map(|&peer| self.map.held_by(peer));
@@ -139,19 +139,19 @@ impl<'a> Ledger<'a> {
             .filter(|&(range, donor)| {
                 gives(&self[donor]) && range.replicas().iter().all(|n| *n == donor || peers.contains(n))
             })
-            .filter_map(|(range, donor)| self.offer(range, donor, taker))
+            .filter_map(|(range, donor)| self.offer(range, donor, receiver))
             .find(|prospect| self.is_ready(prospect.range))
     }
 
-    /// The move of a data range from the donor to the taker, unless zones or repairs forbid it.
-    fn offer(&self, range: &'a Range, donor: NodeId, taker: &Account) -> Option<Prospect<'a>> {
+    /// The move of a data range from the donor to the receiver, unless zones or repairs forbid it.
+    fn offer(&self, range: &'a Range, donor: NodeId, receiver: &Account) -> Option<Prospect<'a>> {
         let replicas = range.destination();
-        let (from, to) = (Some(donor), Some(taker.id()));
+        let (from, to) = (Some(donor), Some(receiver.id()));
         let crowding = |set| self.crowding(set, self.data_shape);
         let allowed = !range.is_system()
             && replicas.contains(&donor)
-            && !replicas.contains(&taker.id())
-            && !range.setbacks.bars(taker.id())
+            && !replicas.contains(&receiver.id())
+            && !range.aborted_moves.bars(receiver.id())
             && replicas.iter().all(|&node| self[node].stays())
             && crowding(&replace(&replicas, from, to)) <= crowding(&replicas).saturating_sub(1);
         allowed.then_some(Prospect { range, from, to, reason: Reason::NewNode })
@@ -163,16 +163,17 @@ impl<'a> Ledger<'a> {
     }
 
     /// A replica from a zone that has too many of its range's. A new zone lowers the limit on all
-    /// others, so a range may be crowded even with the taker in it. Then another node helps out.
-    fn decrowding(&self, taker: &Account, crowded: &[&'a Range]) -> Next<'a> {
-        let is_emptier = |a: &Account| a.is_joining() && a.up && a.zone == taker.zone && a.load < taker.load;
-        let defers = LazyCell::new(|| taker.surplus() >= 0 && self.accounts.iter().any(is_emptier));
+    /// others, so a range may be crowded even with the receiver in it. Then another node helps out.
+    fn decrowding(&self, receiver: &Account, crowded: &[&'a Range]) -> Next<'a> {
+        let is_emptier =
+            |a: &Account| a.is_joining() && a.up && a.zone == receiver.zone && a.load < receiver.load;
+        let defers = LazyCell::new(|| receiver.surplus() >= 0 && self.accounts.iter().any(is_emptier));
         let mut next = Next::Nothing;
         for &range in crowded {
             let replicas = range.replicas();
-            let has_it = replicas.contains(&taker.id());
-            let has_its_zone = self.in_zone(replicas, taker.zone) >= self.shape(range).per_zone;
-            if !has_it && (has_its_zone || range.setbacks.bars(taker.id())) {
+            let has_it = replicas.contains(&receiver.id());
+            let has_its_zone = self.in_zone(replicas, receiver.zone) >= self.shape(range).per_zone;
+            if !has_it && (has_its_zone || range.aborted_moves.bars(receiver.id())) {
                 continue;
             }
             next = Next::Wait;
@@ -183,7 +184,7 @@ impl<'a> Ledger<'a> {
             let to = if has_it {
                 self.target(range, from, Reason::Zones).ok()
             } else {
-                (!*defers).then(|| taker.id())
+                (!*defers).then(|| receiver.id())
             };
             let crowding = |set| self.crowding(set, self.shape(range));
             if to.is_some() && crowding(&replace(replicas, from, to)) < crowding(replicas) {
@@ -199,10 +200,10 @@ impl<'a> Ledger<'a> {
             && range.replicas().len() == self.shape(range).replicas
     }
 
-    /// How many of the replicas would share a range with the newcomer for the first time, where that matters.
+    /// How many of the replicas would share a range with the learner for the first time, where that matters.
     pub fn strangers(&self, prospect: &Prospect) -> usize {
-        let Some(newcomer) = prospect.to.filter(|_| self.slack > 0) else { return 0 };
+        let Some(learner) = prospect.to.filter(|_| self.slack > 0) else { return 0 };
         let others = prospect.range.replicas().iter().filter(|&&node| Some(node) != prospect.from);
-        others.filter(|node| !self.peers(newcomer).contains(node)).count()
+        others.filter(|node| !self.peers(learner).contains(node)).count()
     }
 }

@@ -99,8 +99,8 @@ impl Cluster {
             assert!(!self.down.contains(&to), "{change:?} has a target that is down");
             let cap = self.map.settings().moves_per_node;
             let copies =
-                || self.map.moving().filter(|range| range.newcomer().is_some() && self.is_live(range));
-            assert!(copies().filter(|range| range.newcomer() == Some(to)).count() <= cap);
+                || self.map.moving().filter(|range| range.learner().is_some() && self.is_live(range));
+            assert!(copies().filter(|range| range.learner() == Some(to)).count() <= cap);
             for source in range.replicas().iter().filter(|&&node| self.is_up(node)) {
                 assert!(copies().filter(|range| range.replicas().contains(source)).count() <= 2 * cap);
             }
@@ -110,8 +110,8 @@ impl Cluster {
 
     /// Takes about half of the moves a step further.
     pub fn advance_moves(&mut self) {
-        let step = |range: &Range| match range.newcomer() {
-            Some(newcomer) if self.silent.contains(&newcomer) => range
+        let step = |range: &Range| match range.learner() {
+            Some(learner) if self.silent.contains(&learner) => range
                 .movement
                 .as_ref()
                 .map(|movement| Change::TurnBack(range.id, movement.since, Cause::Silent)),

@@ -207,7 +207,8 @@ fn a_disowned_node_is_removed_by_name_before_or_after_the_map_forgets_it() {
     for is_forgotten in [false, true] {
         let mut cluster = Cluster::found(4, 1, 4, 3);
         let name = cluster.map.member(FIRST).unwrap().profile.name.clone();
-        let revoke = |name: &str, member| Change::Revoke { name: name.into(), member, seal: Some(7) };
+        let revoke =
+            |name: &str, member| Change::Revoke { name: name.into(), member, removal_secret: Some(7) };
         assert!(!cluster.offer(&[revoke(&name, None), revoke(&name, Some(FIRST)), revoke("nobody", None)]));
         cluster.down.insert(FIRST);
         cluster.make(Change::Disown(FIRST));
@@ -223,38 +224,44 @@ fn a_disowned_node_is_removed_by_name_before_or_after_the_map_forgets_it() {
         assert!(cluster.map.has_removed(&name) && !cluster.offer(&[late]));
         cluster.settle();
         assert!(cluster.map.has_removed(&name) && cluster.map.member(FIRST).is_none());
-        assert!(cluster.map.keeps_seals_of(&before) && !before.keeps_seals_of(&cluster.map));
+        assert!(
+            cluster.map.keeps_removal_secrets_of(&before) && !before.keeps_removal_secrets_of(&cluster.map)
+        );
     }
 }
 
 #[test]
-fn a_lost_member_changes_places_with_its_heir_until_its_name_is_removed() {
+fn a_lost_member_changes_places_with_its_replacement_until_its_name_is_removed() {
     let mut cluster = Cluster::found(4, 1, 4, 3);
-    let heir = cluster.wipe(FIRST);
+    let replacement = cluster.wipe(FIRST);
     cluster.follow_plan();
-    let copying = cluster.map.moving().find(|range| range.newcomer() == Some(heir)).unwrap();
+    let copying = cluster.map.moving().find(|range| range.learner() == Some(replacement)).unwrap();
     let filled = Change::Filled(copying.id, copying.movement.as_ref().unwrap().since);
-    let homecoming = Change::Return(FIRST, cluster.map.reprieve(FIRST).unwrap().since);
+    let homecoming = Change::Return(FIRST, cluster.map.rejoin_right(FIRST).unwrap().since);
     cluster.make(homecoming.clone());
-    assert!(cluster.map.is_present(FIRST) && !cluster.map.is_present(heir) && cluster.map.may_speak(heir));
-    assert!(!cluster.offer(&[filled]), "a newcomer that is lost was given a vote");
+    assert!(
+        cluster.map.is_present(FIRST)
+            && !cluster.map.is_present(replacement)
+            && cluster.map.may_speak(replacement)
+    );
+    assert!(!cluster.offer(&[filled]), "a learner that is lost was given a vote");
 
     cluster.make(Change::Condemn(FIRST));
     assert!(cluster.map.may_speak(FIRST) && !cluster.offer(&[homecoming]));
-    cluster.make(Change::Revoke { name: "n1".into(), member: None, seal: None });
-    assert!(!cluster.map.may_speak(FIRST) && !cluster.map.may_speak(heir));
+    cluster.make(Change::Revoke { name: "n1".into(), member: None, removal_secret: None });
+    assert!(!cluster.map.may_speak(FIRST) && !cluster.map.may_speak(replacement));
 }
 
 /// A member that has not heard of the removal would pass on whatever application the removed node made up.
 #[test]
 fn only_a_name_that_was_removed_without_tls_is_used_again() {
-    for seal in [None, Some(7)] {
+    for removal_secret in [None, Some(7)] {
         let mut cluster = Cluster::found(3, 1, 4, 3);
         let member = Some(cluster.join(0));
-        cluster.make(Change::Revoke { name: "n4".into(), member, seal });
+        cluster.make(Change::Revoke { name: "n4".into(), member, removal_secret });
         let join = Change::Join { candidate: candidate("n4", 0, 99), vacancy: cluster.map.vacancy("n4") };
-        assert_eq!(cluster.offer(&[join]), seal.is_none());
-        assert_eq!(cluster.map.has_removed("n4"), seal.is_some());
+        assert_eq!(cluster.offer(&[join]), removal_secret.is_none());
+        assert_eq!(cluster.map.has_removed("n4"), removal_secret.is_some());
     }
 }
 

@@ -79,7 +79,7 @@ fn a_refill_ends_with_it_whole_and_spread() {
             cluster.advance_moves();
             cluster.follow_plan();
         }
-        let other = cluster.map.system_range().newcomer().filter(|node| node.0 as usize <= 3 + added.len());
+        let other = cluster.map.system_range().learner().filter(|node| node.0 as usize <= 3 + added.len());
         match (other, seed % 3) {
             (Some(other), 0) => _ = cluster.silent.insert(other),
             (Some(other), 1) => cluster.make(Change::Drain(other)),

@@ -71,7 +71,7 @@ fn requests_are_taken_only_while_a_node_runs() {
 }
 
 #[test]
-fn one_life_never_hears_from_the_disk_of_another() {
+fn one_incarnation_never_hears_from_the_disk_of_another() {
     let inbox = Inbox::new(&Limits::default());
     inbox.open();
     inbox.complete([Completion::Synced(Position(1))]);

@@ -55,7 +55,7 @@ pub struct Gate {
 #[derive(Default)]
 struct Known {
     map: Option<Map>,
-    /// The map of a life that has ended, until there is another.
+    /// The map of an incarnation that has ended, until there is another.
     former: Option<Map>,
 }
 
@@ -103,8 +103,8 @@ impl Gate {
         Ok(known.map.is_some() || was_member() || self.dialled.lock().contains(name))
     }
 
-    /// Whether the map shows that a letter for this member has come to the right place. A dead member whose address
-    /// this node has taken counts too, since the letters for both share a connection.
+    /// Whether the map shows that a packet for this member has come to the right place. A dead member whose address
+    /// this node has taken counts too, since the packets for both share a connection.
     pub fn leads_here(&self, (cluster, node): (ClusterId, NodeId)) -> bool {
         let known = self.known.read();
         let member =

@@ -105,7 +105,7 @@ async fn dial<R: Recipient>(
     Ok((stream, path, newest, signer))
 }
 
-/// Writes messages as they come. Returns `Ok` when no letter has come for a long time. Other messages do not count,
+/// Writes messages as they come. Returns `Ok` when no packet has come for a long time. Other messages do not count,
 /// since a node that they reach by mistake cannot tell, and the name would never be looked up again.
 pub async fn pump<R: Recipient>(
     stream: impl Stream,
@@ -120,13 +120,13 @@ pub async fn pump<R: Recipient>(
     frames.rewind();
     let mut writing = !frames.are_written();
     let mut receipts = [0; 16];
-    let (mut owed_receipt, mut last_letter) = (false, Instant::now());
+    let (mut owed_receipt, mut last_packet) = (false, Instant::now());
     let (mut timer, mut bypass) = (pin!(sleep(IDLE_MAX)), pin!(bypass));
     loop {
         if !writing {
             frames.trim();
             if fill(frames.bytes.get_mut(), link, shared) {
-                last_letter = Instant::now();
+                last_packet = Instant::now();
             }
             writing = !frames.are_written();
         }
@@ -159,7 +159,7 @@ pub async fn pump<R: Recipient>(
                 writing = false;
             }
             () = link.arrival.notified(), if !writing => {
-                if !owed_receipt && last_letter.elapsed() >= IDLE_MAX {
+                if !owed_receipt && last_packet.elapsed() >= IDLE_MAX {
                     return Ok(());
                 }
             }
@@ -168,16 +168,16 @@ pub async fn pump<R: Recipient>(
     }
 }
 
-/// Returns whether there was a letter among the messages.
+/// Returns whether there was a packet among the messages.
 fn fill<R: Recipient>(frames: &mut Vec<u8>, link: &Link<R::Message>, shared: &Shared<R>) -> bool {
     let (messages, start) = (shared.outbox.take(link, WRITE_BYTES), frames.len());
     shared.meters.add(Meter::EnvelopesSent, messages.len());
-    let has_letter = messages.iter().any(|message| R::addressee(message).is_some());
+    let has_packet = messages.iter().any(|message| R::addressee(message).is_some());
     for message in messages {
         if let Err(reason) = wire::encode(&message, frames) {
             error!(peer = &*link.address, "dropped an envelope: {reason}");
         }
     }
     shared.meters.add(Meter::PeerBytesSent, frames.len() - start);
-    has_letter
+    has_packet
 }

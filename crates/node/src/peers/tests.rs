@@ -35,7 +35,7 @@ impl Recipient for Ear {
         None
     }
 
-    /// A letter is written as "CLUSTER/NODE".
+    /// A packet is written as "CLUSTER/NODE".
     fn addressee(message: &String) -> Option<(ClusterId, NodeId)> {
         let (cluster, node) = message.split_once('/')?;
         Some((ClusterId(cluster.parse().ok()?), NodeId(node.parse().ok()?)))
@@ -408,7 +408,7 @@ async fn receipts_keep_a_connection_until_it_is_idle() {
 
 /// No receiver can tell whether an application, or the answer to one, was meant for it.
 #[tokio::test(start_paused = true)]
-async fn only_letters_keep_a_connection_for_good() {
+async fn only_packets_keep_a_connection_for_good() {
     for (message, is_kept) in [("1/1", true), ("an application", false)] {
         let (shared, mut frames, (near, mut far)) = (shared(1 << 20), Frames::new(), duplex(1000));
         let link = push(&shared.outbox, message.into(), 1).unwrap();

@@ -108,7 +108,8 @@ mod tests {
         let layout = [Span::data(), Span::system()].map(|span| (span, (1..=3).map(NodeId).collect()));
         let before =
             Map::found(ClusterId(1), Settings::default(), (1..=4).map(founder).collect(), layout.into());
-        let removal = Change::Revoke { name: "n4".into(), member: Some(NodeId(4)), seal: Some(SEAL) };
+        let removal =
+            Change::Revoke { name: "n4".into(), member: Some(NodeId(4)), removal_secret: Some(SEAL) };
         let after = before.advance(&before.draft([&removal]).0.unwrap()).unwrap();
         let folder = tempfile::tempdir().unwrap();
         let url = format!("file://{}", folder.path().display());

@@ -83,7 +83,7 @@ impl<'a> Shipper<'a> {
     }
 }
 
-/// `None` once the life has ended, or if they need what is parked in an archive that could not be opened.
+/// `None` once the incarnation has ended, or if they need what is parked in an archive that could not be opened.
 fn read_slices(
     link: &Link,
     archive: Option<&Archive>,
@@ -94,7 +94,7 @@ fn read_slices(
     let Some(log) = guard.clone() else { return Ok(None) };
     let shipment = log.slices(order, period, |Parked { end, checksum }, place| {
         let archive = archive.ok_or(None)?;
-        // The life must be free to end meanwhile.
+        // The incarnation must be free to end meanwhile.
         let read = RwLockReadGuard::unlocked(&mut guard, || archive.read_parked((end, checksum), place));
         guard.as_ref().ok_or(None).and(read.map_err(Some))
     });

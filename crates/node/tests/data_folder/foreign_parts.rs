@@ -6,9 +6,9 @@ use tessera_protocol::disk::{StoreBatch, StoreEdit};
 
 use super::*;
 
-/// A machine that is set back with its memory goes on in the same boot, so its two histories have one author.
+/// A machine that is set back with its memory goes on in the same incarnation, so its two histories have one author.
 #[tokio::test]
-async fn a_store_from_another_history_of_the_same_boot_is_refused() {
+async fn a_store_from_another_history_of_the_same_incarnation_is_refused() {
     let mut cluster = Cluster::found().await;
     cluster.stop().await;
     let options = cluster.options[2].clone();

@@ -11,7 +11,7 @@ use tessera_model::{Epoch, Instant, NodeId, RangeId, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Duty, Ending, Order, Region, Regions, Shipped, held};
-use crate::context::{Context, Haste};
+use crate::context::{Context, Urgency};
 use crate::message::Message;
 use crate::replica::Replicas;
 
@@ -96,7 +96,7 @@ impl Shipping {
             }
         }
         for (node, regions) in news {
-            context.send_with(Haste::Soon, node, Message::Archived(archive, regions));
+            context.send_with(Urgency::Soon, node, Message::Archived(archive, regions));
         }
         if end == Ending::More && serves {
             self.give_order(context, replicas);

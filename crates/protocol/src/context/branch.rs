@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tessera_model::NodeId;
 
-use super::{Context, Haste};
+use super::{Context, Urgency};
 use crate::HashMap;
 use crate::format::message::Messages;
 use crate::journal::Offset;
@@ -19,8 +19,8 @@ type Change = Box<dyn FnOnce(&mut Context) + Send>;
 /// What only a branch has.
 #[derive(Default)]
 pub(super) struct Branch {
-    /// For each peer, with the haste of the message that can wait least.
-    messages: HashMap<NodeId, (Haste, Messages)>,
+    /// For each peer, with the urgency of the message that can wait least.
+    messages: HashMap<NodeId, (Urgency, Messages)>,
     /// Those that the last fork has emptied, for their memory.
     spares: Vec<Messages>,
     changes: Vec<Change>,
@@ -43,10 +43,10 @@ impl Branch {
         may
     }
 
-    pub fn outbox(&mut self, haste: Haste, to: NodeId) -> &mut Messages {
-        let new = || (haste, self.spares.pop().unwrap_or_default());
+    pub fn outbox(&mut self, urgency: Urgency, to: NodeId) -> &mut Messages {
+        let new = || (urgency, self.spares.pop().unwrap_or_default());
         let (greatest, messages) = self.messages.entry(to).or_insert_with(new);
-        *greatest = haste.min(*greatest);
+        *greatest = urgency.min(*greatest);
         messages
     }
 }
@@ -69,7 +69,7 @@ impl Context {
     pub fn new_branch(&mut self, lanes: usize) -> Self {
         Self {
             me: self.me,
-            boot: self.boot,
+            incarnation: self.incarnation,
             timing: self.timing.clone(),
             limits: self.limits.clone(),
             map: self.map.clone(),
@@ -141,13 +141,13 @@ impl Context {
         #[rustfmt::skip]
         let Self {
             outboxes, journal, reads, agenda, memory, output, counters, branch: Some(branch),
-            me: _, boot: _, timing: _, limits: _, map: _, clock: _, random: _, tick: _, turn: _,
+            me: _, incarnation: _, timing: _, limits: _, map: _, clock: _, random: _, tick: _, turn: _,
             node: _, scans: _, burden: _, slots: _,
         } = other else { unreachable!("only a branch joins") };
 
         let held = self.journal.join(self.now(), fork, lane, journal);
-        for (to, (haste, mut messages)) in branch.messages.drain() {
-            self.outbox(haste, to).into_iter().for_each(|outbox| outbox.extend(&messages));
+        for (to, (urgency, mut messages)) in branch.messages.drain() {
+            self.outbox(urgency, to).into_iter().for_each(|outbox| outbox.extend(&messages));
             messages.clear();
             branch.spares.push(messages);
         }

@@ -25,7 +25,7 @@ impl Context {
         }
     }
 
-    /// What this turn's letters say of the node's lag.
+    /// What this turn's packets say of the node's lag.
     pub fn lag_report(&self) -> Option<Message> {
         let lag = self.lag_of(self.me);
         (!lag.is_zero() && self.map.version() >= ClusterVersion::V8)

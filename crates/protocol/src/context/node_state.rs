@@ -1,4 +1,4 @@
-//! The state of which a node has only one, since it follows one sequence of boots or letters, or describes one disk.
+//! The state of which a node has only one, since it follows one sequence of incarnations or packets, or describes one disk.
 
 use tessera_model::{Instant, RangeId};
 
@@ -7,7 +7,7 @@ use crate::disk::Headroom;
 use crate::flow::{LagGauge, RoundGauge};
 use crate::format::envelope::Plight;
 use crate::peers::Links;
-use crate::trust::boot::Chain;
+use crate::trust::incarnation::Chain;
 use crate::trust::token::TokenClaim;
 
 pub(crate) struct NodeState {

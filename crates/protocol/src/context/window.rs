@@ -1,6 +1,6 @@
 //! Sending a peer large messages no faster than it reads them.
 //!
-//! A link drops its oldest letters when too much waits, votes and notices among them. So once a window's worth has
+//! A link drops its oldest packets when too much waits, votes and notices among them. So once a window's worth has
 //! been sent, a probe follows, and no more goes until that is echoed. By then all before it has been read, or lost.
 
 use tessera_model::NodeId;

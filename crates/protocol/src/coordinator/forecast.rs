@@ -1,6 +1,6 @@
 //! W4: the seconder's forecast stands in for its part, in a write within a range of the coordinator's.
 //!
-//! That saves a round trip and two letters. A forecast only ever seconds the part of the coordinator's own replica,
+//! That saves a round trip and two packets. A forecast only ever seconds the part of the coordinator's own replica,
 //! so no answer is made of one.
 
 use tessera_model::{Instant, NodeId};
@@ -32,7 +32,7 @@ impl Forecast {
         }
     }
 
-    /// R14: a forecast can leave before its vote is synced, and the next boot may vote in another order.
+    /// R14: a forecast can leave before its vote is synced, and the next incarnation may vote in another order.
     pub fn on_restart(&mut self, node: NodeId) {
         self.heard.take_if(|(from, _)| *from == node);
     }

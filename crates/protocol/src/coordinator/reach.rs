@@ -9,11 +9,11 @@ use tessera_model::{GenerationId, RANGES_MAX, SCANNED_RANGES_MAX};
 
 use crate::format::body::{Action, Body, KeyedStep};
 
-/// A share is kept by its coordinator, and copied into a letter for each holder.
+/// A share is kept by its coordinator, and copied into a packet for each holder.
 const COPIES: usize = 4;
 /// What one scan takes in one share, beside the bounds of its span.
 const PIECE_BYTES: usize = 64;
-/// What one entry of one route takes in all those copies. It is short in a letter.
+/// What one entry of one route takes in all those copies. It is short in a packet.
 const HOP_BYTES: usize = 2 * size_of::<GenerationId>();
 /// So few keys make so few shares that they are not worth counting.
 const FEW_KEYS: usize = 16;

@@ -163,11 +163,11 @@ impl Coordinator {
         let Some(mut attempt) = call.attempt.take_if(|_| leaves(&id)) else { return };
         let due = call.ride();
         self.by_attempt.remove(&attempt.id);
-        if let Some(heir) = attempt.riders.pop() {
-            self.by_attempt.insert(attempt.id, heir);
-            let call = &mut self.calls[heir];
+        if let Some(replacement) = attempt.riders.pop() {
+            self.by_attempt.insert(attempt.id, replacement);
+            let call = &mut self.calls[replacement];
             (call.attempt, call.is_riding) = (Some(attempt), false);
-            call.wake(context, heir, due - context.now());
+            call.wake(context, replacement, due - context.now());
         }
     }
 }

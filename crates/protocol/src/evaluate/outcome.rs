@@ -3,7 +3,7 @@
 //! The store keeps no version beside such a row. So from cluster version 8 on, that of a committed transaction ends in one.
 
 use serde::{Deserialize, Serialize};
-use tessera_model::{AttemptId, BootId, NodeId, Row, Timestamp, Version};
+use tessera_model::{AttemptId, IncarnationId, NodeId, Row, Timestamp, Version};
 
 use crate::format::attempt::{Bar, Recorded};
 use crate::format::body::{Digest, Intent};
@@ -24,14 +24,14 @@ struct Suffix {
     /// How much earlier the attempt's own time is. Nothing, on the fast path.
     lag: u64,
     coordinator: NodeId,
-    boot: BootId,
+    incarnation: IncarnationId,
 }
 
 impl OutcomeRow {
     pub fn encode<'a>(&self, version: Option<Version>, buffer: &'a mut [u8; BYTES_MAX]) -> &'a [u8] {
         let encoded = match version {
-            Some(Version { at, attempt: AttemptId { time, coordinator, boot } }) => {
-                let suffix = Suffix { at, lag: at.0.wrapping_sub(time.0), coordinator, boot };
+            Some(Version { at, attempt: AttemptId { time, coordinator, incarnation } }) => {
+                let suffix = Suffix { at, lag: at.0.wrapping_sub(time.0), coordinator, incarnation };
                 postcard::to_slice(&(self, suffix), buffer)
             }
             None => postcard::to_slice(self, buffer),
@@ -61,8 +61,12 @@ pub(crate) fn bar(intent: Intent, row: Option<&Row>) -> Option<Bar> {
 
 /// The version of the transaction that left this outcome row, if the row has it.
 pub(crate) fn recorded_version(row: &Row) -> Option<Version> {
-    let (OutcomeRow { .. }, Suffix { at, lag, coordinator, boot }) = postcard::from_bytes(&row.value).ok()?;
-    Some(Version { at, attempt: AttemptId { time: Timestamp(at.0.wrapping_sub(lag)), coordinator, boot } })
+    let (OutcomeRow { .. }, Suffix { at, lag, coordinator, incarnation }) =
+        postcard::from_bytes(&row.value).ok()?;
+    Some(Version {
+        at,
+        attempt: AttemptId { time: Timestamp(at.0.wrapping_sub(lag)), coordinator, incarnation },
+    })
 }
 
 #[cfg(test)]
@@ -80,7 +84,8 @@ mod tests {
 
     #[test]
     fn a_version_follows_the_bytes_of_version_7() {
-        let attempt = AttemptId { time: Timestamp(255), coordinator: NodeId(4), boot: BootId(5) };
+        let attempt =
+            AttemptId { time: Timestamp(255), coordinator: NodeId(4), incarnation: IncarnationId(5) };
         let version = Some(Version { at: Timestamp(258), attempt });
         let (old, new) = (row(9, None), row(9, version));
         assert_eq!(*old.value, [&[1][..], &[7; 32], &[0, 9]].concat());
@@ -91,7 +96,11 @@ mod tests {
 
     #[test]
     fn the_longest_row_fits() {
-        let attempt = AttemptId { time: Timestamp(0), coordinator: NodeId(u32::MAX), boot: BootId(u32::MAX) };
+        let attempt = AttemptId {
+            time: Timestamp(0),
+            coordinator: NodeId(u32::MAX),
+            incarnation: IncarnationId(u32::MAX),
+        };
         let version = Some(Version { at: Timestamp::MAX, attempt });
         assert_eq!(recorded_version(&row(u64::MAX, version)), version);
     }

@@ -9,7 +9,7 @@
 //! | the coordinator | `requests` | its calls have taken their memory, it is given far more than its window, or read-only scans have half of that |
 //! | | `bulk` | it is large, and those in flight have taken the smaller room for such requests |
 //! | the same, for each attempt | `requests` | it reaches many ranges, and the shares of others that do have taken the room for that |
-//! | | `attempts` | a range has no quorum that answers and is not stranded, or the quorum's letters have piled up |
+//! | | `attempts` | a range has no quorum that answers and is not stranded, or the quorum's packets have piled up |
 //! | | `headroom` | no quorum has room on its disks for what the attempt writes |
 //! | | `scans` | the first attempt scans, and too many scans are late at every node that would read for it |
 //! | each replica | `votes` | its node's memory is full, its disk is behind, or a coordinator that hears far too late has a vote already |

@@ -1,4 +1,4 @@
-//! A node's *lag* is how long letters wait for it. It is *crowded* for a while after its lag was high.
+//! A node's *lag* is how long packets wait for it. It is *crowded* for a while after its lag was high.
 
 use std::time::Duration;
 
@@ -48,7 +48,7 @@ impl Lag {
 }
 
 impl LagGauge {
-    /// The oldest letter of this turn has waited so long.
+    /// The oldest packet of this turn has waited so long.
     pub fn note_wait(&mut self, wait: Duration, now: Instant, timing: &Timing) {
         let memory = timing.target_time();
         let elapsed = now - std::mem::replace(&mut self.noted_at, now);

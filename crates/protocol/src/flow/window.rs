@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-/// The least for calls that a node works on itself. With fewer, its turns and letters would be nearly empty.
+/// The least for calls that a node works on itself. With fewer, its turns and packets would be nearly empty.
 pub(super) const OWN_WINDOW_MIN: usize = 64;
 /// The most that one answer changes the size by, beside that gain. A round trip can thus take a quarter off.
 const STEP_MAX: f32 = 0.25;

@@ -1,6 +1,6 @@
 //! A request, or the part of one that falls in one range, as bytes.
 //!
-//! A body is encoded once, checked once where it enters a node, and from then on read in place. The letter, the
+//! A body is encoded once, checked once where it enters a node, and from then on read in place. The packet, the
 //! journal and the record all have the same bytes. It lists each of its cells once, and its steps refer to them by
 //! number, so a replica looks every cell up once and compares no keys.
 //!
@@ -64,7 +64,7 @@ mod traits {
     }
 }
 
-/// It may lie in the letter that brought it, and then keeps all of that alive until it is [detached](Self::detach).
+/// It may lie in the packet that brought it, and then keeps all of that alive until it is [detached](Self::detach).
 #[derive(Clone)]
 pub struct Body {
     whole: Arc<[u8]>,
@@ -226,7 +226,7 @@ impl Body {
         warm(&self.bytes()[..self.weight().min(WARMED_BYTES_MAX)]);
     }
 
-    /// Takes the body that lies in a letter's bytes, if it is sound.
+    /// Takes the body that lies in a packet's bytes, if it is sound.
     pub(crate) fn within(whole: &Arc<[u8]>, bytes: &[u8]) -> Option<Self> {
         let start = bytes.as_ptr().addr() - whole.as_ptr().addr();
         let body = Self {

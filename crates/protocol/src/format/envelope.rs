@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tessera_map::{Address, Candidate, Delta, Map, Refusal, Vacancy};
-use tessera_model::{BootId, ClusterId, Epoch, NodeId, RangeId, Timestamp};
+use tessera_model::{ClusterId, Epoch, IncarnationId, NodeId, RangeId, Timestamp};
 
 use crate::disk::Headroom;
 use crate::flow::admission::ScanQueue;
 use crate::format::message::{Message, Messages, Packed, Sealed};
-use crate::trust::boot::{Chain, Restarts, Sighting};
-use crate::trust::trail::{Postmark, Trail};
+use crate::trust::acknowledgement::{Acknowledgement, PacketStamp};
+use crate::trust::incarnation::{Chain, LastSeen, Restarts};
 
 /// All that one node has to say to another in one turn. Envelopes may be lost, repeated or
 /// reordered, but each such mishap costs a round trip, so a transport should keep their order.
@@ -19,7 +19,7 @@ pub struct Envelope(pub(crate) Contents);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Contents {
-    Letter(Box<Letter>),
+    Packet(Box<Packet>),
     /// A candidate asks for a place.
     Apply(Box<Candidate>, Vacancy),
     /// The same, to a member that wrote to the candidate's address or was in its last map. It may be of any cluster, so the
@@ -32,38 +32,38 @@ pub(crate) enum Contents {
     /// To a founder: the first map.
     Invite(Box<Map>),
     /// To a candidate: a map in which it has a place. To a lost member: one which says so. Each comes with the hashes of
-    /// the maps that its taker has missed, up to its own.
+    /// the maps that its receiver has missed, up to its own.
     InviteLate(Box<Map>, Vec<(Epoch, u64)>),
     /// From a member at this address that has moved or is lost, and may have lost track of the others. Since version 8, as are the next two.
     AskAddresses(ClusterId, Address),
     /// Where the sender is, and then the members that it hears elsewhere than its map says.
     Addresses(ClusterId, Vec<(NodeId, Address)>),
-    /// To a boot whose member goes on answering at another address, which is given, from the member that has found that.
-    RunsElsewhere(BootId, Address, NodeId),
+    /// To an incarnation whose member goes on answering at another address, which is given, from the member that has found that.
+    RunsElsewhere(IncarnationId, Address, NodeId),
 }
 
 /// From one member to another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Letter {
+pub(crate) struct Packet {
     pub cluster: ClusterId,
     pub from: NodeId,
     pub reply_to: Address,
     pub to: NodeId,
-    /// Counts the letters of this boot to this recipient, so that a gap shows.
+    /// Counts the packets of this incarnation to this recipient, so that a gap shows.
     pub sequence: u64,
     pub wall: Timestamp,
-    /// Where the sender is in its life.
-    pub sender: Sighting,
-    /// Sent until the recipient shows that it has met this boot.
+    /// Where the sender is in its incarnation.
+    pub sender: LastSeen,
+    /// Sent until the recipient shows that it has met this incarnation.
     pub chain: Option<Chain>,
-    /// This boot has had a letter from the recipient, and so runs at the member's address.
+    /// This incarnation has had a packet from the recipient, and so runs at the member's address.
     pub has_heard: bool,
-    /// What the sender remembers of the recipient. The boot in it is on the sender's disk.
-    pub recipient: Option<Sighting>,
-    pub trail: Trail,
-    /// The latest boots of the sender's peers. Sent until the recipient has confirmed them.
+    /// What the sender remembers of the recipient. The incarnation in it is on the sender's disk.
+    pub recipient: Option<LastSeen>,
+    pub acknowledgement: Acknowledgement,
+    /// The latest incarnations of the sender's peers. Sent until the recipient has confirmed them.
     pub restarts: Option<Box<Restarts>>,
-    /// The edition of the recipient's restarts that the sender has, with its arrivals on the sender's disk.
+    /// The edition of the recipient's restarts that the sender has, with its unproven starts on the sender's disk.
     pub restarts_heard: u64,
     /// The messages are read only under a map at least this new.
     pub epoch: Epoch,
@@ -71,7 +71,7 @@ pub(crate) struct Letter {
     pub map_hash: u64,
     /// The recipient has shown a map that is not the one which the sender had in that epoch.
     pub is_forked: bool,
-    pub seals: Seals,
+    pub removal_secrets: RemovalSecrets,
     pub news: News,
     pub wants_news: bool,
     pub headroom: Headroom,
@@ -83,7 +83,7 @@ pub(crate) struct Letter {
 
 /// Those of the sender's map, which show that no node that they removed has made it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Seals {
+pub(crate) enum RemovalSecrets {
     /// Enough for a recipient that has the same.
     Sum(u64),
     All(Vec<u64>),
@@ -97,9 +97,9 @@ pub(crate) enum News {
     Map(Box<Map>),
 }
 
-impl Letter {
-    pub fn postmark(&self) -> Postmark {
-        Postmark::new(self.sender, self.sequence, self.wall)
+impl Packet {
+    pub fn packet_stamp(&self) -> PacketStamp {
+        PacketStamp::new(self.sender, self.sequence, self.wall)
     }
 
     pub fn weight(&self) -> usize {
@@ -111,23 +111,23 @@ impl Letter {
 impl Envelope {
     /// `None` unless it is from one member to another.
     pub fn sender(&self) -> Option<(ClusterId, NodeId)> {
-        self.letter().map(|letter| (letter.cluster, letter.from))
+        self.packet().map(|packet| (packet.cluster, packet.from))
     }
 
     /// `None` unless it is from one member to another.
     pub fn addressee(&self) -> Option<(ClusterId, NodeId)> {
-        self.letter().map(|letter| (letter.cluster, letter.to))
+        self.packet().map(|packet| (packet.cluster, packet.to))
     }
 
     /// Its sender, and what that member's clock said when the turn began.
     pub fn sent(&self) -> Option<(NodeId, Timestamp)> {
-        self.letter().map(|letter| (letter.from, letter.wall))
+        self.packet().map(|packet| (packet.from, packet.wall))
     }
 
     /// The name under which it was written, if it has one that the map can tell.
     pub fn author<'a>(&'a self, map: Option<&'a Map>) -> Option<&'a str> {
         match &self.0 {
-            Contents::Letter(letter) => Some(&map?.member(letter.from)?.profile.name),
+            Contents::Packet(packet) => Some(&map?.member(packet.from)?.profile.name),
             Contents::Apply(candidate, _) | Contents::Reclaim(candidate, ..) => Some(&candidate.profile.name),
             _ => None,
         }
@@ -136,7 +136,7 @@ impl Envelope {
     /// About how many bytes it takes when encoded.
     pub fn weight(&self) -> usize {
         match &self.0 {
-            Contents::Letter(letter) => letter.weight(),
+            Contents::Packet(packet) => packet.weight(),
             Contents::Invite(map) => map.weight(),
             Contents::InviteLate(map, hashes) => map.weight() + size_of_val(&hashes[..]),
             _ => 256,
@@ -145,7 +145,7 @@ impl Envelope {
 
     /// For whoever checks a node from outside.
     pub fn messages(&self) -> impl Iterator<Item = Message> {
-        self.letter().into_iter().flat_map(|letter| letter.messages.iter()).flat_map(Packed::unpack)
+        self.packet().into_iter().flat_map(|packet| packet.messages.iter()).flat_map(Packed::unpack)
     }
 
     /// For tests: takes messages out unnoticed, as no transport can. The protocol tolerates this
@@ -158,21 +158,21 @@ impl Envelope {
     pub fn rewrite(&mut self, change: impl FnMut(Message) -> Option<Message>) {
         let mut kept = Messages::default();
         self.messages().filter_map(change).for_each(|message| kept.push(&message));
-        if let Contents::Letter(letter) = &mut self.0 {
-            letter.messages = kept.seal(usize::MAX).remove(0);
+        if let Contents::Packet(packet) = &mut self.0 {
+            packet.messages = kept.seal(usize::MAX).remove(0);
         }
     }
 
-    /// For tests: makes it a letter to another member.
+    /// For tests: makes it a packet to another member.
     pub fn readdress(&mut self, to: NodeId) {
-        if let Contents::Letter(letter) = &mut self.0 {
-            letter.to = to;
+        if let Contents::Packet(packet) = &mut self.0 {
+            packet.to = to;
         }
     }
 
-    fn letter(&self) -> Option<&Letter> {
+    fn packet(&self) -> Option<&Packet> {
         match &self.0 {
-            Contents::Letter(letter) => Some(letter),
+            Contents::Packet(packet) => Some(packet),
             _ => None,
         }
     }

@@ -3,7 +3,7 @@
 use tessera_model::NodeId;
 
 use crate::format::message::{Message, Messages, Packed};
-use crate::peers::Haste;
+use crate::peers::Urgency;
 
 /// Room is made for at most so many in advance.
 const EXPECTED_MAX: usize = 2048;
@@ -13,7 +13,7 @@ const USUAL_BYTES: usize = 48;
 /// In the order they came.
 #[derive(Default)]
 pub(crate) struct Held {
-    recipients: Vec<(Haste, NodeId)>,
+    recipients: Vec<(Urgency, NodeId)>,
     messages: Messages,
 }
 
@@ -25,8 +25,8 @@ impl Held {
     }
 
     #[inline(always)]
-    pub fn push(&mut self, haste: Haste, to: NodeId, message: &Message) {
-        self.recipients.push((haste, to));
+    pub fn push(&mut self, urgency: Urgency, to: NodeId, message: &Message) {
+        self.recipients.push((urgency, to));
         self.messages.push(message);
     }
 
@@ -39,7 +39,10 @@ impl Held {
         self.messages.extend(&later.messages);
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (Haste, NodeId, Packed<'_>)> {
-        self.recipients.iter().zip(self.messages.iter()).map(|(&(haste, to), message)| (haste, to, message))
+    pub fn iter(&self) -> impl Iterator<Item = (Urgency, NodeId, Packed<'_>)> {
+        self.recipients
+            .iter()
+            .zip(self.messages.iter())
+            .map(|(&(urgency, to), message)| (urgency, to, message))
     }
 }

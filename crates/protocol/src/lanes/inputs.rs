@@ -1,4 +1,4 @@
-//! Queued messages. Most stay in their letters, to be decoded by the thread that takes them.
+//! Queued messages. Most stay in their packets, to be decoded by the thread that takes them.
 
 use tessera_model::NodeId;
 
@@ -7,21 +7,21 @@ use crate::format::message::{Message, Packed, Sealed};
 
 /// Those that a queue refers to, with their senders.
 #[derive(Default)]
-pub(crate) struct Letters(Vec<(NodeId, Sealed)>);
+pub(crate) struct Packets(Vec<(NodeId, Sealed)>);
 
 #[derive(Clone, Copy)]
 pub(crate) enum Input {
-    Packed { letter: usize, start: usize },
+    Packed { packet: usize, start: usize },
     Decoded(usize),
 }
 
-impl Letters {
+impl Packets {
     #[inline]
-    pub fn refer_to(&mut self, from: NodeId, letter: &Sealed, message: Packed) -> Input {
-        if !self.0.last().is_some_and(|(_, last)| last.is(letter)) {
-            self.0.push((from, letter.clone()));
+    pub fn refer_to(&mut self, from: NodeId, packet: &Sealed, message: Packed) -> Input {
+        if !self.0.last().is_some_and(|(_, last)| last.is(packet)) {
+            self.0.push((from, packet.clone()));
         }
-        Input::Packed { letter: self.0.len() - 1, start: letter.start_of(message) }
+        Input::Packed { packet: self.0.len() - 1, start: packet.start_of(message) }
     }
 
     pub fn clear(&mut self) {
@@ -31,9 +31,9 @@ impl Letters {
 
 impl Input {
     #[inline]
-    pub fn share(self, letters: &Letters, decoded: &[(NodeId, Option<Message>)]) -> Option<ShareId> {
+    pub fn share(self, packets: &Packets, decoded: &[(NodeId, Option<Message>)]) -> Option<ShareId> {
         match self {
-            Self::Packed { letter, start } => letters.0[letter].1.at(start).share(),
+            Self::Packed { packet, start } => packets.0[packet].1.at(start).share(),
             Self::Decoded(index) => match decoded[index].1 {
                 Some(Message::Share(id, _)) => Some(id),
                 _ => None,
@@ -45,12 +45,12 @@ impl Input {
     #[inline(always)]
     pub fn take(
         self,
-        letters: &Letters,
+        packets: &Packets,
         decoded: &mut [(NodeId, Option<Message>)],
     ) -> (NodeId, Option<Message>) {
         match self {
-            Self::Packed { letter, start } => {
-                let (from, messages) = &letters.0[letter];
+            Self::Packed { packet, start } => {
+                let (from, messages) = &packets.0[packet];
                 (*from, messages.at(start).unpack_possible())
             }
             Self::Decoded(index) => (decoded[index].0, decoded[index].1.take()),

@@ -1,14 +1,14 @@
 //! A member that starts at other addresses than the map shows.
 //!
-//! Its letters name the new address. A peer answers there only once it finds the member down at the old one, so to the peer
+//! Its packets name the new address. A peer answers there only once it finds the member down at the old one, so to the peer
 //! this is as if the address had come to lead to another machine, and R14 judges the disk as at any start. The member then
 //! corrects the map. None of this waits for the system range, whose replicas may all have moved.
 
 use tessera_map::{Address, Change, ClusterVersion, Profile};
-use tessera_model::{BootId, ClusterId, Instant, NodeId};
+use tessera_model::{ClusterId, IncarnationId, Instant, NodeId};
 
 use crate::context::Context;
-use crate::format::envelope::{Contents, Letter};
+use crate::format::envelope::{Contents, Packet};
 use crate::{Config, Envelope, Exit, HashMap};
 
 #[derive(Default)]
@@ -19,10 +19,10 @@ pub(super) struct Addresses {
     rivals: HashMap<NodeId, Rival>,
 }
 
-/// A boot that writes from another address than its member's, and when it first did.
+/// An incarnation that writes from another address than its member's, and when it first did.
 #[derive(Clone, Copy)]
 struct Rival {
-    boot: BootId,
+    incarnation: IncarnationId,
     turn: u64,
     at: Instant,
 }
@@ -80,8 +80,14 @@ impl Addresses {
     }
 
     /// A member that was given up may be repeating what a removed node has told it.
-    pub fn on_runs_elsewhere(&self, context: &mut Context, from: NodeId, boot: BootId, address: Address) {
-        if boot == context.boot && context.map.is_present(from) {
+    pub fn on_runs_elsewhere(
+        &self,
+        context: &mut Context,
+        from: NodeId,
+        incarnation: IncarnationId,
+        address: Address,
+    ) {
+        if incarnation == context.incarnation && context.map.is_present(from) {
             context.output.exit = Some(Exit::RunsElsewhere(address));
         }
     }
@@ -89,34 +95,35 @@ impl Addresses {
 
 /// Its peers'.
 impl Addresses {
-    /// Whether the letter comes from where its sender may be. Otherwise not even its news of the map is read.
-    pub fn admit(&mut self, context: &mut Context, letter: &Letter) -> bool {
-        let (from, boot) = (letter.from, letter.sender.boot);
-        let adopted = context.node.links.get(from).and_then(|link| link.session.sighting);
-        if adopted.is_some_and(|(seen, _)| seen.boot == boot) {
+    /// Whether the packet comes from where its sender may be. Otherwise not even its news of the map is read.
+    pub fn admit(&mut self, context: &mut Context, packet: &Packet) -> bool {
+        let (from, incarnation) = (packet.from, packet.sender.incarnation);
+        let adopted = context.node.links.get(from).and_then(|link| link.session.last_seen);
+        if adopted.is_some_and(|(seen, _)| seen.incarnation == incarnation) {
             return true;
         }
-        let Some(address) = other_address(context, from, &letter.reply_to) else { return true };
-        let earlier = self.rivals.get(&from).copied().filter(|rival| rival.boot == boot);
-        let rival = earlier.unwrap_or(Rival { boot, turn: context.turn(), at: context.now() });
+        let Some(address) = other_address(context, from, &packet.reply_to) else { return true };
+        let earlier = self.rivals.get(&from).copied().filter(|rival| rival.incarnation == incarnation);
+        let rival = earlier.unwrap_or(Rival { incarnation, turn: context.turn(), at: context.now() });
         self.rivals.insert(from, rival);
         // An earlier verdict may be stale. And all peers wait alike, so that no witness is heard later than a majority.
         if context.now() - rival.at >= context.timing.down_after() && context.is_down(from) {
             return true;
         }
         context.suspect(from);
-        // A mere letter may be a late one of a life that has ended.
+        // A mere packet may be a late one of an incarnation that has ended.
         if context.node.links.liveness(from).is_some_and(|peer| peer.has_echoed(rival.turn + 1)) {
-            let refusal = Envelope(Contents::RunsElsewhere(boot, address, context.me));
-            context.output.envelopes.push((letter.reply_to.clone(), refusal));
+            let refusal = Envelope(Contents::RunsElsewhere(incarnation, address, context.me));
+            context.output.envelopes.push((packet.reply_to.clone(), refusal));
         }
         false
     }
 
-    /// For a lost member. At their common address, its own running shows that its heir does not.
-    pub fn heir_may_run(&self, context: &mut Context) -> bool {
-        let heir = context.map.member_named(&listed(context).name).map(|heir| heir.id);
-        self.has_moved(context) && heir.is_some_and(|heir| runs_apart_from(context, heir, &self.peer))
+    /// For a lost member. At their common address, its own running shows that its replacement does not.
+    pub fn replacement_may_run(&self, context: &mut Context) -> bool {
+        let replacement = context.map.member_named(&listed(context).name).map(|replacement| replacement.id);
+        self.has_moved(context)
+            && replacement.is_some_and(|replacement| runs_apart_from(context, replacement, &self.peer))
     }
 
     pub fn on_question(&self, context: &mut Context, cluster: ClusterId, asker: Address) {
@@ -149,7 +156,7 @@ fn listed(context: &Context) -> &Profile {
     &context.map.member(context.me).expect("a member is in its map").profile
 }
 
-/// Where letters to the node go.
+/// Where packets to the node go.
 fn current(context: &Context, node: NodeId) -> Option<&Address> {
     let linked = context.node.links.get(node).map(|link| link.address());
     linked.or_else(|| Some(&context.map.member(node)?.profile.peer_address))

@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::coordinator::Coordinator;
 use crate::format::attempt::ShareId;
 use crate::format::message::{Message, Packed, Sealed};
-use crate::lanes::{Input, Letters};
+use crate::lanes::{Input, Packets};
 
 /// The calls of so many replies are brought into the processor's cache together.
 const RUN: usize = 16;
@@ -26,7 +26,7 @@ const INPUTS_PER_ATTEMPT: usize = 4;
 pub(super) struct Replies {
     inputs: Vec<Input>,
     decoded: Vec<(NodeId, Option<Message>)>,
-    letters: Letters,
+    packets: Packets,
 }
 
 impl Replies {
@@ -38,7 +38,7 @@ impl Replies {
     fn clear(&mut self) {
         self.inputs.clear();
         self.decoded.clear();
-        self.letters.clear();
+        self.packets.clear();
     }
 
     /// Returns those that are malformed, or concern others too.
@@ -50,7 +50,7 @@ impl Replies {
     ) -> Vec<(NodeId, Option<Message>)> {
         let (mut run, mut left) = (SmallVec::<[_; RUN]>::new(), Vec::new());
         for inputs in self.inputs.chunks(RUN) {
-            run.extend(inputs.iter().map(|input| input.take(&self.letters, &mut self.decoded)));
+            run.extend(inputs.iter().map(|input| input.take(&self.packets, &mut self.decoded)));
             for (_, message) in &run {
                 if let Some(Message::Proposer(id, _) | Message::Evaluated(id, ..)) = message {
                     coordinator.warm(id.attempt);
@@ -74,13 +74,13 @@ impl Replies {
 }
 
 impl Member {
-    /// Leaves a message of the letter to be decoded in the fork. Returns false if it must be handled now.
+    /// Leaves a message of the packet to be decoded in the fork. Returns false if it must be handled now.
     #[inline]
-    pub(super) fn queue_packed(&mut self, from: NodeId, letter: &Sealed, message: Packed) -> bool {
+    pub(super) fn queue_packed(&mut self, from: NodeId, packet: &Sealed, message: Packed) -> bool {
         if !message.is_reply() {
-            return self.replicas.queue_packed(from, letter, message);
+            return self.replicas.queue_packed(from, packet, message);
         }
-        self.replies.inputs.push(self.replies.letters.refer_to(from, letter, message));
+        self.replies.inputs.push(self.replies.packets.refer_to(from, packet, message));
         true
     }
 
@@ -109,7 +109,7 @@ impl Member {
         self.coordinator.begin_groups(&mut self.context, Some(&self.replicas));
         let mut replies = take(&mut self.replies);
         for input in &replies.inputs {
-            self.on_queued_reply(input.take(&replies.letters, &mut replies.decoded));
+            self.on_queued_reply(input.take(&replies.packets, &mut replies.decoded));
         }
         replies.clear();
         self.replies = replies;

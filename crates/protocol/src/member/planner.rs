@@ -21,7 +21,7 @@ use crate::context::{Context, Timer};
 use crate::format::envelope::{Contents, Plight};
 use crate::format::message::Message;
 
-/// The pause between two rounds of a range's newcomers doubles this many times.
+/// The pause between two rounds of a range's learners doubles this many times.
 const DOUBLINGS_MAX: u32 = 6;
 /// The same for the pause before the system range grows again, which so comes to about an hour.
 const REGROWTH_DOUBLINGS_MAX: u32 = 12;
@@ -36,7 +36,7 @@ pub(super) struct Planner {
     lost_since: BTreeMap<NodeId, Instant>,
     /// The map's horizon, and when this node first saw it.
     horizon: Option<(Timestamp, Instant)>,
-    /// Since when each range has rested with newcomers that may not be tried.
+    /// Since when each range has rested with learners that may not be tried.
     barred_since: BTreeMap<RangeId, Instant>,
     /// Since when every plan would have shrunk the system range.
     shrinking_since: Option<Instant>,
@@ -52,7 +52,7 @@ struct Regrowth {
     /// When it grew, unless it has shrunk since.
     grown_at: Option<Instant>,
     /// How often in a row a growth was soon undone.
-    setbacks: u32,
+    aborted_moves: u32,
     not_before: Instant,
 }
 
@@ -65,8 +65,9 @@ impl Regrowth {
         let now = context.now();
         if let Some(grown_at) = self.grown_at.filter(|_| replicas < before) {
             let has_lasted = now - grown_at >= context.timing.lasting_growth();
-            self.setbacks = if has_lasted { 0 } else { (self.setbacks + 1).min(REGROWTH_DOUBLINGS_MAX) };
-            self.not_before = now + context.timing.regrowth_pause() * (1 << self.setbacks);
+            self.aborted_moves =
+                if has_lasted { 0 } else { (self.aborted_moves + 1).min(REGROWTH_DOUBLINGS_MAX) };
+            self.not_before = now + context.timing.regrowth_pause() * (1 << self.aborted_moves);
         }
         self.grown_at = (replicas > before).then_some(now);
     }
@@ -198,8 +199,8 @@ impl Member {
         // Silence lasts until a probe is answered, so the next plan knows more than this one.
         let silent: Vec<_> =
             context.node.links.iter().map(|(node, _)| node).filter(|&node| context.is_quiet(node)).collect();
-        let newcomers = map.moving().filter_map(|range| range.newcomer());
-        silent.into_iter().chain(newcomers).for_each(|node| context.suspect(node));
+        let learners = map.moving().filter_map(|range| range.learner());
+        silent.into_iter().chain(learners).for_each(|node| context.suspect(node));
         self.hold_back_resizing(&mut changes, rank == 0);
         if rank == 0 && changes.is_empty() {
             // Optional moves are drawn at random, so those of two planners would add up.
@@ -245,20 +246,20 @@ impl Member {
         Some(Change::Expire { from, to })
     }
 
-    /// Every try costs a copy, so the rounds of a range's newcomers lie further and further apart.
+    /// Every try costs a copy, so the rounds of a range's learners lie further and further apart.
     fn retries(&mut self) -> Vec<Change> {
         let (map, now, known) = (&self.context.map, self.context.now(), &mut self.planner.barred_since);
         let barred = || {
-            map.set_back().filter(|range| range.step().is_none() && range.setbacks.barred().next().is_some())
+            map.with_aborted_moves()
+                .filter(|range| range.step().is_none() && range.aborted_moves.barred().next().is_some())
         };
         *known = barred().map(|range| (range.id, known.get(&range.id).copied().unwrap_or(now))).collect();
-        let pause =
-            |round: u32| self.context.timing.barred_newcomer_pause() * (1 << round.min(DOUBLINGS_MAX));
-        let rested = barred().filter(|range| now - known[&range.id] >= pause(range.setbacks.round()));
+        let pause = |round: u32| self.context.timing.barred_learner_pause() * (1 << round.min(DOUBLINGS_MAX));
+        let rested = barred().filter(|range| now - known[&range.id] >= pause(range.aborted_moves.round()));
         let stranded = LazyCell::new(|| placement::stranded(map));
         let retry = |range: &Arc<Range>| Change::Retry {
             range: range.id,
-            round: range.setbacks.round(),
+            round: range.aborted_moves.round(),
             ran_out: stranded.contains(&range.id),
         };
         rested.map(retry).collect()
@@ -270,7 +271,7 @@ fn writers(context: &mut Context) -> Nodes {
     let system = context.map.system_range().clone();
     let (mut able, stranded): (Nodes, Nodes) =
         system.replicas().iter().copied().partition(|&node| !context.is_stranded(node, system.id));
-    // Only a letter shows that it is over.
+    // Only a packet shows that it is over.
     stranded.iter().for_each(|&node| context.suspect(node));
     able.extend(stranded);
     able

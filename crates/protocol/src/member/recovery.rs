@@ -40,7 +40,12 @@ impl Member {
             }
         }
         self.ballots = self.ballots.wrapping_add(1);
-        let ballot = Ballot { round: round + 1, node: context.me, boot: context.boot, serial: self.ballots };
+        let ballot = Ballot {
+            round: round + 1,
+            node: context.me,
+            incarnation: context.incarnation,
+            serial: self.ballots,
+        };
         let proposer = Proposer::recover(context, share, ballot);
         self.recoveries.insert(attempt, Recovery { proposer, asked_at: now, repeat_at });
     }

@@ -22,16 +22,16 @@ pub(crate) struct Links {
 pub(crate) struct Link {
     address: Address,
     sent: u64,
-    /// This boot has had a letter from the peer.
+    /// This incarnation has had a packet from the peer.
     pub is_heard: bool,
-    /// The last batch in which this node has noted a letter from the peer, in any boot of either.
+    /// The last batch in which this node has noted a packet from the peer, in any incarnation of either.
     pub last_heard: Position,
     /// The peer is lost, and has not written since. The link only keeps what was seen of its disk, in case that comes back.
     pub is_dormant: bool,
     pub liveness: Liveness,
     pub window: Window,
     pub session: Session,
-    /// As of its last letter.
+    /// As of its last packet.
     pub headroom: Headroom,
     /// Likewise.
     pub stranded: Vec<(RangeId, Plight)>,
@@ -51,15 +51,15 @@ impl Link {
         &self.address
     }
 
-    /// Messages were dropped while it was dormant, and the peer may have run all along, so it must see a letter missing.
+    /// Messages were dropped while it was dormant, and the peer may have run all along, so it must see a packet missing.
     fn wake(&mut self, node: NodeId, outboxes: &mut Outboxes) {
         if std::mem::take(&mut self.is_dormant) {
             outboxes.lose(node);
-            self.number_letter();
+            self.number_packet();
         }
     }
 
-    /// Keeps this node's side of the correspondence, and forgets what the peer's last boot said.
+    /// Keeps this node's side of the correspondence, and forgets what the peer's last incarnation said.
     pub fn begin_session(&mut self, session: Session) {
         let Self { address, sent, is_heard, last_heard, liveness, .. } = std::mem::take(self);
         *self = Self {
@@ -67,13 +67,13 @@ impl Link {
             sent,
             is_heard,
             last_heard,
-            liveness: liveness.for_new_boot(),
+            liveness: liveness.for_new_incarnation(),
             session,
             ..Self::default()
         };
     }
 
-    pub fn number_letter(&mut self) -> u64 {
+    pub fn number_packet(&mut self) -> u64 {
         self.sent += 1;
         self.sent
     }
@@ -116,7 +116,7 @@ impl Links {
     pub fn restore(&mut self, node: NodeId, map: &Map) -> &mut Link {
         let address =
             || map.member(node).map(|member| member.profile.peer_address.clone()).unwrap_or_default();
-        let is_dormant = map.reprieve(node).is_some();
+        let is_dormant = map.rejoin_right(node).is_some();
         self.by_node.entry(node).or_insert_with(|| Link { address: address(), is_dormant, ..Link::default() })
     }
 
@@ -142,11 +142,11 @@ impl Links {
         }
     }
 
-    /// Drops what has yet to leave, as if a letter to each peer had been lost.
+    /// Drops what has yet to leave, as if a packet to each peer had been lost.
     pub fn lose_outboxes(&mut self, outboxes: &mut Outboxes) {
         for (&node, link) in &mut self.by_node {
             if outboxes.lose(node) {
-                link.number_letter();
+                link.number_packet();
             }
         }
     }

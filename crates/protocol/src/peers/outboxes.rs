@@ -1,4 +1,4 @@
-//! The messages that have yet to leave, and when each peer is due a letter.
+//! The messages that have yet to leave, and when each peer is due a packet.
 
 use std::collections::VecDeque;
 
@@ -8,9 +8,9 @@ use tessera_model::{Instant, NodeId};
 use crate::format::message::{Message, Messages, Sealed};
 use crate::{HashMap, Timing};
 
-/// How long a message may wait for a letter to share.
+/// How long a message may wait for a packet to share.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Haste {
+pub(crate) enum Urgency {
     /// A client is waiting.
     #[default]
     Now,
@@ -25,7 +25,7 @@ pub(crate) enum Haste {
 #[derive(Default)]
 pub(crate) struct Outboxes {
     by_node: HashMap<NodeId, Outbox>,
-    /// The peers that have a letter due.
+    /// The peers that have a packet due.
     due: Vec<NodeId>,
     /// Those whose messages can wait, for each delay: until when, and how often each outbox had been emptied by then.
     lazy: [VecDeque<(Instant, NodeId, u64)>; 3],
@@ -36,17 +36,17 @@ pub(crate) struct Outboxes {
 #[derive(Default)]
 struct Outbox {
     messages: Messages,
-    /// A letter leaves at the end of this turn.
+    /// A packet leaves at the end of this turn.
     due: bool,
     /// If not, that of the message which can wait least.
-    haste: Haste,
+    urgency: Urgency,
     /// Until then the peer may be waiting for whatever it is sent.
     awaited_until: Instant,
     emptied: u64,
 }
 
 impl Outboxes {
-    /// Where to put what leaves this turn. The peer gets a letter even if nothing is put there.
+    /// Where to put what leaves this turn. The peer gets a packet even if nothing is put there.
     pub fn now(&mut self, to: NodeId) -> &mut Messages {
         let outbox = self.by_node.entry(to).or_default();
         if !std::mem::replace(&mut outbox.due, true) {
@@ -55,16 +55,16 @@ impl Outboxes {
         &mut outbox.messages
     }
 
-    /// Where to put what rides on the next letter, which leaves in time for this haste.
-    pub fn lazily(&mut self, now: Instant, timing: &Timing, haste: Haste, to: NodeId) -> &mut Messages {
+    /// Where to put what rides on the next packet, which leaves in time for this urgency.
+    pub fn lazily(&mut self, now: Instant, timing: &Timing, urgency: Urgency, to: NodeId) -> &mut Messages {
         let outbox = self.by_node.entry(to).or_default();
-        let haste = if now < outbox.awaited_until { Haste::Soon } else { haste };
-        if !outbox.due && (outbox.messages.is_empty() || haste < outbox.haste) {
-            outbox.haste = haste;
-            let (line, delay) = match haste {
-                Haste::Now | Haste::Soon => (0, timing.lazy_sync),
-                Haste::Later => (1, timing.hold()),
-                Haste::Eventually => (2, timing.long_hold()),
+        let urgency = if now < outbox.awaited_until { Urgency::Soon } else { urgency };
+        if !outbox.due && (outbox.messages.is_empty() || urgency < outbox.urgency) {
+            outbox.urgency = urgency;
+            let (line, delay) = match urgency {
+                Urgency::Now | Urgency::Soon => (0, timing.lazy_sync),
+                Urgency::Later => (1, timing.hold()),
+                Urgency::Eventually => (2, timing.long_hold()),
             };
             self.lazy[line].push_back((now + delay, to, outbox.emptied));
         }
@@ -102,7 +102,7 @@ impl Outboxes {
         })
     }
 
-    /// The peers that get a letter this turn.
+    /// The peers that get a packet this turn.
     pub fn take_due(&mut self) -> Vec<NodeId> {
         std::mem::take(&mut self.due)
     }
@@ -112,12 +112,12 @@ impl Outboxes {
         &mut self,
         to: NodeId,
         last: impl Iterator<Item = Message>,
-        letter_bytes: usize,
+        packet_bytes: usize,
     ) -> SmallVec<[Sealed; 1]> {
         let outbox = self.by_node.entry(to).or_default();
         (outbox.due, outbox.emptied) = (false, outbox.emptied + 1);
         last.for_each(|message| outbox.messages.push(&message));
-        outbox.messages.seal(letter_bytes)
+        outbox.messages.seal(packet_bytes)
     }
 
     /// Drops the peer's messages, and returns whether there were any.

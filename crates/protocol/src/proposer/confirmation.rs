@@ -6,14 +6,14 @@
 use tessera_map::Electorate;
 use tessera_model::{AttemptId, NodeId};
 
-use super::tally::Tally;
+use super::vote_count::VoteCount;
 use crate::context::Context;
 use crate::format::attempt::{Share, ShareId};
 use crate::format::message::{Message, ToShare};
 
 pub(crate) struct Confirmation {
     attempt: AttemptId,
-    tallies: Vec<Tally>,
+    tallies: Vec<VoteCount>,
 }
 
 impl Confirmation {
@@ -23,7 +23,7 @@ impl Confirmation {
             shares.iter().filter(|(_, share)| share.read_only || share.body.has_scans()).peekable();
         let attempt = passable.peek()?.1.id.attempt;
         let tallies =
-            passable.map(|(electorate, share)| Tally::new(share.id.generation, *electorate)).collect();
+            passable.map(|(electorate, share)| VoteCount::new(share.id.generation, *electorate)).collect();
         let confirmation = Self { attempt, tallies };
         confirmation.ask(context);
         Some(confirmation)
@@ -44,6 +44,6 @@ impl Confirmation {
         if !is_confirmed && !tally.has_quorum() {
             return Some(false);
         }
-        self.tallies.iter().all(Tally::has_quorum).then_some(true)
+        self.tallies.iter().all(VoteCount::has_quorum).then_some(true)
     }
 }

@@ -18,7 +18,7 @@ use crate::floor::{Fence, Fences};
 use crate::format::attempt::{Ballot, Decision, ShareId, Vote};
 use crate::format::message::{Notice, Stance};
 use crate::journal::Journal;
-use crate::trust::marks::{Marks, PriorMarks};
+use crate::trust::timestamp_cache::{PriorTimestamps, TimestampCache};
 
 /// What binds the replica beyond single attempts. What it has witnessed for single cells is in their slots.
 #[derive(Default)]
@@ -111,13 +111,17 @@ impl Acceptor {
     }
 
     /// What it has witnessed, cell by cell.
-    pub fn prior_marks(&self, journal: &Journal, records: &Records, span: &Span) -> PriorMarks {
+    pub fn prior_timestamps(&self, journal: &Journal, records: &Records, span: &Span) -> PriorTimestamps {
         let unvoted = records.votes().map(|(_, votes)| votes).filter(|votes| votes.vote.is_none());
-        let mut marks = Marks::new(unvoted.map(|votes| votes.witnessed).fold(self.votes_above, Ord::max));
+        let mut timestamp_cache =
+            TimestampCache::new(unvoted.map(|votes| votes.witnessed).fold(self.votes_above, Ord::max));
         records.view_all(journal, |record| {
-            record.share().into_iter().for_each(|share| marks.witness(share, record.votes.witnessed));
+            record
+                .share()
+                .into_iter()
+                .for_each(|share| timestamp_cache.witness(share, record.votes.witnessed));
         });
-        PriorMarks::new(span.clone(), marks)
+        PriorTimestamps::new(span.clone(), timestamp_cache)
     }
 
     /// Notices that stand for all that it has sent so far.

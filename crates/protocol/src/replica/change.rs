@@ -1,13 +1,13 @@
 //! Taking a range's move, split or merge the next step.
 //!
-//! A move has no driver. The newcomer says when it is filled, every holder fences a closing
+//! A move has no driver. The learner says when it is filled, every holder fences a closing
 //! generation, and any holder that sees it settled says so. Each is a change to the map that can be
 //! made only once, so it does not matter who is first, or who dies.
 //!
-//! A replica that cannot hear the newcomer may itself be the one that is failing. So it only tells the other
-//! replicas, and the move is turned back when a majority of them say the same. A newcomer that is stranded, since it
+//! A replica that cannot hear the learner may itself be the one that is failing. So it only tells the other
+//! replicas, and the move is turned back when a majority of them say the same. A learner that is stranded, since it
 //! hears too few of them, counts as silent to those that it does hear. Only time in which a replica runs, and is not
-//! stranded itself, counts against the newcomer.
+//! stranded itself, counts against the learner.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -31,11 +31,11 @@ pub(super) struct Stepper {
     due_since: Option<Instant>,
     proposed_at: Option<Instant>,
     watched_at: Instant,
-    /// For how long it has been able to judge the newcomer.
+    /// For how long it has been able to judge the learner.
     watched: Duration,
-    /// For how much of that, up to now, the newcomer has been stranded.
-    newcomer_stranded: Duration,
-    /// The replicas that have said that the newcomer is silent, this one included, and when each last did.
+    /// For how much of that, up to now, the learner has been stranded.
+    learner_stranded: Duration,
+    /// The replicas that have said that the learner is silent, this one included, and when each last did.
     silent_to: BTreeMap<NodeId, Instant>,
 }
 
@@ -47,7 +47,7 @@ impl Stepper {
             proposed_at: None,
             watched_at: now,
             watched: Duration::ZERO,
-            newcomer_stranded: Duration::ZERO,
+            learner_stranded: Duration::ZERO,
             silent_to: BTreeMap::new(),
         }
     }
@@ -57,8 +57,8 @@ impl Stepper {
         !group.range.closing.is_empty() && context.now() - self.stepped_at >= context.timing.grace
     }
 
-    /// Probes the newcomer, and tells the other replicas again and again while it stays silent.
-    pub fn watch_newcomer(&mut self, context: &mut Context, group: &Group) {
+    /// Probes the learner, and tells the other replicas again and again while it stays silent.
+    pub fn watch_learner(&mut self, context: &mut Context, group: &Group) {
         let (range, me, now) = (&group.range, context.me, context.now());
         let (Some(Step::Copying), &Some(Move { to: Some(to), since, .. })) = (range.step(), &range.movement)
         else {
@@ -69,25 +69,25 @@ impl Stepper {
         let can_judge = to != me && !context.is_stranded(me, range.id);
         let add_if = |goes_on, so_far| if goes_on { so_far + elapsed } else { Duration::ZERO };
         self.watched = add_if(can_judge, self.watched);
-        self.newcomer_stranded = add_if(context.is_stranded(to, range.id), self.newcomer_stranded);
-        let silence = context.absence(to).max(self.newcomer_stranded).min(self.watched);
-        if silence < context.timing.newcomer {
+        self.learner_stranded = add_if(context.is_stranded(to, range.id), self.learner_stranded);
+        let silence = context.absence(to).max(self.learner_stranded).min(self.watched);
+        if silence < context.timing.learner {
             self.silent_to.remove(&me);
         } else if self.silent_to.get(&me).is_none_or(|&at| now - at >= context.timing.step_pause()) {
             self.silent_to.insert(me, now);
             for &node in range.replicas().iter().filter(|&&node| node != me) {
-                context.send(node, group.address(ToRange::NewcomerSilent(since)));
+                context.send(node, group.address(ToRange::LearnerSilent(since)));
             }
         }
     }
 
-    pub fn on_newcomer_silent(&mut self, context: &Context, group: &Group, from: NodeId, since: Epoch) {
+    pub fn on_learner_silent(&mut self, context: &Context, group: &Group, from: NodeId, since: Epoch) {
         if group.range.movement.as_ref().is_some_and(|movement| movement.since == since) {
             self.silent_to.insert(from, context.now());
         }
     }
 
-    /// `is_ready` says whether this replica, if it is the newcomer, could begin to vote.
+    /// `is_ready` says whether this replica, if it is the learner, could begin to vote.
     pub fn next_change(
         &self,
         context: &Context,
@@ -151,8 +151,8 @@ impl Stepper {
             range.generations().find(|open| !open.quorum(|node| !context.is_quiet(node)))
         {
             Obstacle::Quorum(short.id, silent(short.voters()))
-        } else if let Some(newcomer) = range.newcomer().filter(|_| step == Step::Copying) {
-            shortage.map_or(Obstacle::Copy(newcomer), |bytes| Obstacle::Room(context.me, bytes))
+        } else if let Some(learner) = range.learner().filter(|_| step == Step::Copying) {
+            shortage.map_or(Obstacle::Copy(learner), |bytes| Obstacle::Room(context.me, bytes))
         } else if let Some(id) =
             records.unfinished().filter(closing).find(|&id| records[id].route().is_some())
         {

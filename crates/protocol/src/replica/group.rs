@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use tessera_map::{Electorate, Generation, Nodes, Range, Step};
 use tessera_model::{GenerationId, NodeId, RangeId};
 
-use crate::context::{Context, Haste};
+use crate::context::{Context, Urgency};
 use crate::disk::Headroom;
 use crate::format::message::{Message, Notice, ToRange};
 
@@ -101,19 +101,23 @@ impl Group {
         context: &mut Context,
         generation: GenerationId,
         notice: Notice,
-        haste: impl Fn(NodeId) -> Haste,
+        urgency: impl Fn(NodeId) -> Urgency,
     ) {
         for &node in self.holders() {
-            context.send_when_synced(haste(node), node, Message::Range(generation, ToRange::Notice(notice)));
+            context.send_when_synced(
+                urgency(node),
+                node,
+                Message::Range(generation, ToRange::Notice(notice)),
+            );
         }
     }
 
     /// A change of the range waits for its fences and floors, and so does a node whose memory is filling.
-    pub fn haste_of_floors(&self, context: &Context) -> Haste {
+    pub fn urgency_of_floors(&self, context: &Context) -> Urgency {
         if self.range.step().is_some() || context.memory.bytes() >= context.limits.record_bytes / 4 {
-            Haste::Soon
+            Urgency::Soon
         } else {
-            Haste::Later
+            Urgency::Later
         }
     }
 

@@ -1,4 +1,4 @@
-//! A replica is in *quarantine* while its records and rows may rest on the word of a removed node (`member/hearsay.rs`).
+//! A replica is in *quarantine* while its records and rows may rest on the word of a removed node (`member/trust/unconfirmed_reports.rs`).
 //!
 //! It stays unvouched, as if it were still away, and asks the other holders to fence all that it has heard of. When they
 //! have forgotten that without it, each true attempt is in their rows, and no other can ever commit. It then takes a copy,
@@ -13,7 +13,7 @@ use tessera_model::{Instant, NodeId, Timestamp};
 
 use super::Replica;
 use super::catch_up::Holdings;
-use crate::context::{Context, Haste};
+use crate::context::{Context, Urgency};
 use crate::format::message::{Message, Notice, Possible, Progress, ToRange};
 use crate::journal::Fact;
 
@@ -158,7 +158,7 @@ impl Replica {
         for generation in self.group.range.clone().generations().map(|open| open.id) {
             self.fence(context, generation, bound);
             let fence = self.acceptor.fence(generation);
-            self.group.announce(context, generation, Notice::Fenced { generation, fence }, |_| Haste::Now);
+            self.group.announce(context, generation, Notice::Fenced { generation, fence }, |_| Urgency::Now);
         }
         context.journal.hurry();
     }

@@ -2,9 +2,9 @@
 //!
 //! It waits for a witness that is absent, its range has halted, it is in quarantine, no replica has the rows to execute,
 //! it has no room for what it has missed, or it has long heard no quorum of the range. An attempt
-//! that needed it would stay in doubt, and hold its keys in healthy ranges for as long as that lasts. So each letter
+//! that needed it would stay in doubt, and hold its keys in healthy ranges for as long as that lasts. So each packet
 //! lists the ranges in which its sender is stranded, and coordinators do not count on its vote there. One that has yet
-//! to read such a letter gets a refusal, in a letter that tells it.
+//! to read such a packet gets a refusal, in a packet that tells it.
 //!
 //! One that only hears no quorum is *carried* if it hears a voter that is not stranded. That voter sees attempts through,
 //! and may need this one's votes. So it goes on voting, and gets the effects from that voter in blocks.

@@ -9,7 +9,7 @@
 //! it, and it can only have done so in that order. Its notice of X is therefore ahead of its notice
 //! of T. So whoever has followed a quorum's streams up to T has a record of X: T is *certified*.
 //!
-//! A stream that misses a letter is broken, and begins again with a summary of the sender's records
+//! A stream that misses a packet is broken, and begins again with a summary of the sender's records
 //! and floors.
 
 mod listener;
@@ -208,7 +208,7 @@ impl Streams {
     }
 
     /// Returns whether the holder may have been away: its request is a new one, and is not hard on the heels
-    /// of its last, as on a link that keeps losing letters. A holder that asks can also answer, so a request of
+    /// of its last, as on a link that keeps losing packets. A holder that asks can also answer, so a request of
     /// this replica's that it has long left unanswered is repeated at once.
     pub fn on_subscriber(&mut self, context: &Context, node: NodeId, nonce: u64) -> bool {
         let Some(stream) = self.of_mut(node).filter(|stream| stream.subscribed_with != nonce) else {

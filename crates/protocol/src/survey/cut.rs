@@ -5,7 +5,7 @@
 
 use tessera_model::Key;
 
-use crate::disk::Cut;
+use crate::disk::SplitPoint;
 
 /// The smaller side of a split takes at least one part in this many.
 const SMALLER_SIDE: usize = 8;
@@ -40,10 +40,10 @@ impl Sample {
 /// This is the *ratio cut* of graph partitioning. Transactions between unrelated keys cross a cut in
 /// proportion to the product of its sides, so they favour none. Keys that are always written together
 /// stand out.
-pub(super) fn by_bytes(cuts: &[Cut], sample: &Sample) -> Option<Key> {
+pub(super) fn by_bytes(cuts: &[SplitPoint], sample: &Sample) -> Option<Key> {
     // One transaction that was not seen stands for the rest, so an idle range is cut evenly.
     let unseen = 1.0 / (sample.0.len() + 1) as f64;
-    let costs = cuts.iter().filter_map(|Cut { key, below, above }| {
+    let costs = cuts.iter().filter_map(|SplitPoint { key, below, above }| {
         let smaller = *below.min(above) as f64 / (below + above).max(1) as f64;
         let crossing = sample.crossing_share(key);
         let worth_it =
@@ -87,7 +87,7 @@ mod tests {
 
     /// Each cut comes with the percentage of the bytes that is below it.
     fn choice(cuts: &[(&str, u64)], extents: &[(&str, &str)]) -> Option<Key> {
-        let cut = |&(key, below): &(&str, u64)| Cut { key: Key::new(key), below, above: 100 - below };
+        let cut = |&(key, below): &(&str, u64)| SplitPoint { key: Key::new(key), below, above: 100 - below };
         by_bytes(&Vec::from_iter(cuts.iter().map(cut)), &sample(extents))
     }
 

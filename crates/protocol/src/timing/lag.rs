@@ -5,13 +5,13 @@ use std::time::Duration;
 use super::Timing;
 
 impl Timing {
-    /// A node lags if its letters have waited this long in every turn, for at least as long. Shorter waits are usual at
+    /// A node lags if its packets have waited this long in every turn, for at least as long. Shorter waits are usual at
     /// a busy node, and must not slow the discovery of a failure.
     pub(crate) fn least_lag(&self) -> Duration {
         self.quiet / 4
     }
 
-    /// A node is busy if its letters wait this long on average. Shorter waits are too small a part of a call's time.
+    /// A node is busy if its packets wait this long on average. Shorter waits are too small a part of a call's time.
     pub(crate) fn busy_wait(&self) -> Duration {
         (self.quiet / 40).max(self.round / 5)
     }
@@ -35,7 +35,7 @@ impl Timing {
         self.quiet
     }
 
-    /// A peer's lag explains nothing once its last letter is this old.
+    /// A peer's lag explains nothing once its last packet is this old.
     pub(crate) fn lag_memory(&self) -> Duration {
         self.straggler * 2
     }

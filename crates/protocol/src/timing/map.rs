@@ -10,7 +10,7 @@ impl Timing {
         (waited / 8).min(self.gossip).max(self.quiet * 2)
     }
 
-    /// When another peer is asked for the map that a letter is waiting for.
+    /// When another peer is asked for the map that a packet is waiting for.
     pub(crate) fn news_patience(&self) -> Duration {
         self.quiet * 2
     }
@@ -20,7 +20,7 @@ impl Timing {
         self.quiet * 4
     }
 
-    /// For how long a replica's word holds that the newcomer is silent. It repeats that after each such pause.
+    /// For how long a replica's word holds that the learner is silent. It repeats that after each such pause.
     pub(crate) fn complaint_memory(&self) -> Duration {
         self.step_pause() * 8
     }
@@ -42,7 +42,7 @@ impl Timing {
 
     /// How long a member that has lost its disk has to come back, before its ranges go elsewhere.
     pub(crate) fn lost_member_patience(&self) -> Duration {
-        self.newcomer
+        self.learner
     }
 
     /// How long the first planner leaves the others to grow the system range. Each of them plans at least twice in it.
@@ -60,9 +60,9 @@ impl Timing {
         self.shrink_patience() * 4
     }
 
-    /// The first pause before newcomers that were turned back are tried again.
-    pub(crate) fn barred_newcomer_pause(&self) -> Duration {
-        self.newcomer
+    /// The first pause before learners that were turned back are tried again.
+    pub(crate) fn barred_learner_pause(&self) -> Duration {
+        self.learner
     }
 
     /// How long replicas have to say that they are fit, before a change that relies on them is judged.

@@ -1,10 +1,10 @@
 //! The token that a clean stop leaves, which proves the disk to one later start (R14).
 //!
-//! It is the last fact of a life, so a disk that has it has all that this life promised. But a snapshot has it too. So the
+//! It is the last fact of an incarnation, so a disk that has it has all that this incarnation promised. But a snapshot has it too. So the
 //! system range lets only one start use it up, and until then no start from that disk goes on without an absent voter,
 //! even if its anchor is there. The start that uses it up thus knows that no other has voted unseen.
 //!
-//! The token is journaled twice. The anchor cannot cover a life's last batch, so it covers an *announcement*, which binds
+//! The token is journaled twice. The anchor cannot cover an incarnation's last batch, so it covers an *announcement*, which binds
 //! the next start as the token does and proves nothing.
 //!
 //! `journal/clean-stops.md` has the argument.
@@ -13,19 +13,19 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tessera_model::{
-    Answer, BootId, Guard, Instant, Key, NodeId, Operation, Position, Reply, Request, Test, Transaction,
-    Value, Verdict,
+    Answer, Guard, IncarnationId, Instant, Key, NodeId, Operation, Position, Reply, Request, Test,
+    Transaction, Value, Verdict,
 };
 
-use super::boot::{Chain, Sighting};
+use super::incarnation::{Chain, LastSeen};
 
 const KEY_PREFIX: &[u8] = b"\xfftoken";
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct StopToken {
-    /// Of the boot that left it.
+    /// Of the incarnation that left it.
     number: u64,
-    /// That boot has promised nothing since. Otherwise this is only the announcement.
+    /// That incarnation has promised nothing since. Otherwise this is only the announcement.
     is_final: bool,
     /// An operator has said that no copy of the disk will be started.
     is_waived: bool,
@@ -53,9 +53,9 @@ impl UsedTokens {
     }
 
     /// Whether a witness, last heard in that batch, has seen a start that lost a token to this disk, and so cast no vote
-    /// unseen. If it was heard after that stop, a later boot may instead come from a later copy, which no token binds.
-    pub fn explain(&self, seen: Sighting, last_heard: Position, chain: &Chain) -> bool {
-        let is_foreign = chain.numbered(seen.number).is_none_or(|ours| ours.id != seen.boot);
+    /// unseen. If it was heard after that stop, a later incarnation may instead come from a later copy, which no token binds.
+    pub fn explain(&self, seen: LastSeen, last_heard: Position, chain: &Chain) -> bool {
+        let is_foreign = chain.numbered(seen.number).is_none_or(|ours| ours.id != seen.incarnation);
         let mut starts = self.0.iter().filter_map(|number| chain.numbered(number + 1));
         is_foreign
             && starts.any(|ours| {
@@ -64,31 +64,31 @@ impl UsedTokens {
     }
 }
 
-/// A member's row in the system range: the latest of its tokens that was used up, and by which boot. It voids all earlier ones.
-fn encode_use(number: u64, user: BootId) -> Value {
+/// A member's row in the system range: the latest of its tokens that was used up, and by which incarnation. It voids all earlier ones.
+fn encode_use(number: u64, user: IncarnationId) -> Value {
     Value::new([&number.to_be_bytes()[..], &user.0.to_be_bytes()].concat())
 }
 
-fn decode_use(row: &[u8]) -> Option<(u64, BootId)> {
+fn decode_use(row: &[u8]) -> Option<(u64, IncarnationId)> {
     let (number, user) = row.split_first_chunk()?;
-    Some((u64::from_be_bytes(*number), BootId(u32::from_be_bytes(user.try_into().ok()?))))
+    Some((u64::from_be_bytes(*number), IncarnationId(u32::from_be_bytes(user.try_into().ok()?))))
 }
 
 /// Who has used a token up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum User {
     ThisDisk,
-    /// So this disk has missed a life.
+    /// So this disk has missed an incarnation.
     Another,
 }
 
-/// The token that a disk has, and how far this life has come in using it up.
+/// The token that a disk has, and how far this incarnation has come in using it up.
 #[derive(Default)]
 pub(crate) struct TokenClaim {
     unused: Option<StopToken>,
-    /// This life is the next after the clean stop. The token says nothing of what any life in between has promised.
+    /// This incarnation is the next after the clean stop. The token says nothing of what any incarnation in between has promised.
     follows_stop: bool,
-    /// The batch in which this life has announced a token of its own.
+    /// The batch in which this incarnation has announced a token of its own.
     announced_at: Option<Position>,
     next: Step,
     is_submitted: bool,
@@ -116,8 +116,8 @@ impl TokenClaim {
         self.unused.filter(|_| !self.is_announced())
     }
 
-    /// Call it after the replay, before the chain has the new boot. Returns whether the token is the last life's.
-    pub fn begin_life(&mut self, chain: &Chain) -> bool {
+    /// Call it after the replay, before the chain has the new incarnation. Returns whether the token is the last incarnation's.
+    pub fn begin_incarnation(&mut self, chain: &Chain) -> bool {
         let fresh = self.unused.filter(|token| token.number == chain.current().number);
         self.follows_stop = fresh.is_some_and(|token| token.is_final);
         fresh.is_some()
@@ -132,7 +132,7 @@ impl TokenClaim {
         self.announced_at.is_some()
     }
 
-    /// What this life may leave, if its journal is synced so far.
+    /// What this incarnation may leave, if its journal is synced so far.
     pub fn to_leave(&self, synced: Position) -> Option<StopToken> {
         let announced = self.unused.filter(|_| self.announced_at.is_some_and(|batch| batch <= synced))?;
         Some(StopToken { is_final: true, is_waived: false, ..announced })
@@ -156,7 +156,7 @@ impl TokenClaim {
     }
 
     /// The transaction to run now, if any.
-    pub fn next_request(&mut self, me: NodeId, boot: BootId, now: Instant) -> Option<Request> {
+    pub fn next_request(&mut self, me: NodeId, incarnation: IncarnationId, now: Instant) -> Option<Request> {
         let token = self.inherited().filter(|_| !self.is_submitted && self.resume_at <= now)?;
         self.is_submitted = true;
         let key = Key::new([KEY_PREFIX, &me.0.to_be_bytes()].concat());
@@ -164,7 +164,10 @@ impl TokenClaim {
             Step::Read => (vec![], Operation::Get(key)),
             Step::Write(row) => {
                 let test = row.clone().map_or(Test::Exists(false), Test::Equals);
-                (vec![Guard { key: key.clone(), test }], Operation::Put(key, encode_use(token.number, boot)))
+                (
+                    vec![Guard { key: key.clone(), test }],
+                    Operation::Put(key, encode_use(token.number, incarnation)),
+                )
             }
         };
         Some(Request::Transact(Transaction { id: None, guards, operations: vec![operation] }))
@@ -214,13 +217,13 @@ mod tests {
     struct Start(TokenClaim, Chain);
 
     impl Start {
-        /// On a disk whose boot of that number has stopped cleanly.
+        /// On a disk whose incarnation of that number has stopped cleanly.
         fn after(number: u64, id: u32) -> Self {
             let (mut claim, mut chain) = (TokenClaim::default(), Chain::default());
-            (0..=number).for_each(|_| chain.push(chain.successor(BootId(0), Position(1), None)));
+            (0..=number).for_each(|_| chain.push(chain.successor(IncarnationId(0), Position(1), None)));
             claim.restore(Some(StopToken { number, is_final: true, is_waived: false }));
-            claim.begin_life(&chain);
-            chain.push(chain.successor(BootId(id), Position(2), None));
+            claim.begin_incarnation(&chain);
+            chain.push(chain.successor(IncarnationId(id), Position(2), None));
             Self(claim, chain)
         }
 
@@ -254,7 +257,7 @@ mod tests {
 
     #[test]
     fn a_token_is_void_once_a_later_one_was_used() {
-        let row = &mut Some(encode_use(4, BootId(1)));
+        let row = &mut Some(encode_use(4, IncarnationId(1)));
         assert_eq!(Start::after(3, 2).step(row), Some(User::Another));
         let mut later = Start::after(5, 3);
         assert_eq!([later.step(row), later.step(row)], [None, Some(User::ThisDisk)]);

@@ -38,7 +38,11 @@ pub fn resolve(
         Asked::Remove(name) if !map.can_remove(&name) => return Err(unknown(&name)),
         Asked::Remove(name) => {
             let member = map.member_named(&name).map(|member| member.id);
-            Change::Revoke { name, member, seal: admin.map(|_| RandomState::new().hash_one(map.epoch().0)) }
+            Change::Revoke {
+                name,
+                member,
+                removal_secret: admin.map(|_| RandomState::new().hash_one(map.epoch().0)),
+            }
         }
         Asked::Revoke(name) => revocation(map, name, admin, true)?,
         Asked::Unrevoke(name) => revocation(map, name, admin, false)?,

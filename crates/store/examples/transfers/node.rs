@@ -115,7 +115,7 @@ impl<'a> Node<'a> {
     }
 
     /// No transfer is drawn for the range meanwhile, so the copy has no tail.
-    pub fn give(&self, range: usize, taker: &Self, copy: CopyId) {
+    pub fn give(&self, range: usize, receiver: &Self, copy: CopyId) {
         let (span, mut next) = (self.accounts.span(range), Some(None));
         self.accounts.set_holder(range, NOBODY);
         while let Some(cursor) = next {
@@ -123,14 +123,14 @@ impl<'a> Node<'a> {
             let Completion::Chunk { rows, cursor, .. } = self.store.read(work).unwrap() else {
                 unreachable!()
             };
-            taker.store.bulk(BulkWork::StageChunk(copy, rows)).unwrap();
+            receiver.store.bulk(BulkWork::StageChunk(copy, rows)).unwrap();
             next = cursor.map(Some);
         }
-        taker.store.bulk(BulkWork::Seal(copy)).unwrap();
-        taker.write(vec![StoreEdit::Install(copy, span.clone())]);
-        self.accounts.set_holder(range, taker.id);
+        receiver.store.bulk(BulkWork::Seal(copy)).unwrap();
+        receiver.write(vec![StoreEdit::Install(copy, span.clone())]);
+        self.accounts.set_holder(range, receiver.id);
         self.write(vec![StoreEdit::Clear(span)]);
-        [self, taker].into_iter().for_each(Self::name_edges);
+        [self, receiver].into_iter().for_each(Self::name_edges);
     }
 
     fn keep_writing(&self, turns: Receiver<Vec<StoreEdit>>) -> Costs {
@@ -168,7 +168,7 @@ impl<'a> Node<'a> {
 
     fn write(&self, edits: Vec<StoreEdit>) -> [StoreBatch; 1] {
         let _writing = self.writing.lock();
-        let batches = [StoreBatch { position: self.store.mark().next(), edits }];
+        let batches = [StoreBatch { position: self.store.applied_position().next(), edits }];
         self.store.write(&batches).unwrap();
         batches
     }

@@ -3,7 +3,9 @@
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
 use fastrand::Rng;
-use tessera_model::{AttemptId, BootId, Cell, Key, NodeId, RequestId, Span, Timestamp, Uuid, Value, Version};
+use tessera_model::{
+    AttemptId, Cell, IncarnationId, Key, NodeId, RequestId, Span, Timestamp, Uuid, Value, Version,
+};
 use tessera_protocol::disk::Writes;
 
 pub const RANGES: usize = 600;
@@ -88,9 +90,9 @@ impl Accounts {
 fn version(random: &mut Rng, now: Timestamp) -> Version {
     let (time, node) = (now.0 + random.u64(..1_000_000), random.u32(1..=6));
     let at = time + if random.u8(..5) == 0 { random.u64(..500_000) } else { 0 };
-    let boot = BootId(node.wrapping_mul(0x9E37_79B9));
+    let incarnation = IncarnationId(node.wrapping_mul(0x9E37_79B9));
     Version {
         at: Timestamp(at),
-        attempt: AttemptId { time: Timestamp(time), coordinator: NodeId(node), boot },
+        attempt: AttemptId { time: Timestamp(time), coordinator: NodeId(node), incarnation },
     }
 }

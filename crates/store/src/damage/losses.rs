@@ -58,7 +58,7 @@ impl Losses {
         tables::note(db, tables::LOSSES)
     }
 
-    /// It is durable no later than the next mark.
+    /// It is durable no later than the next applied position.
     pub fn note_in(&self, tables: &Tables) -> Result<(), Error> {
         tables.note_losses(&self.spans())
     }

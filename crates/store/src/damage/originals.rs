@@ -64,7 +64,7 @@ impl Originals {
         if kept.is_empty() && !has_given_up {
             return Ok((taken, failures));
         }
-        let last = tables.reach()?.max(rows.newest().mark());
+        let last = tables.reach()?.max(rows.newest().applied_position());
         // What cannot be read now, or has no room, is tried again at the next start.
         let mut sources: Vec<_> = kept.into_iter().rev().filter_map(|kept| kept.open().ok()).collect();
         let mut authors = Authors::default();

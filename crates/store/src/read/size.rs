@@ -1,7 +1,7 @@
 //! Sizes of spans, and keys that halve them.
 
 use tessera_model::{Key, Span};
-use tessera_protocol::disk::{Cut, Size, Survey};
+use tessera_protocol::disk::{Size, SplitPoint, Survey};
 
 use super::Walk;
 use crate::Error;
@@ -25,7 +25,7 @@ pub fn survey(rows: &Rows, spans: Vec<Span>, halve_above: u64) -> Result<Survey,
 
 /// The keys that are met on the way to the span's middle, and to that of its values alone. The second
 /// matters where one key has so many outcomes that the first lies among them.
-fn cuts(rows: &Rows, span: &Span) -> Result<Vec<Cut>, Error> {
+fn cuts(rows: &Rows, span: &Span) -> Result<Vec<SplitPoint>, Error> {
     let mut keys = approach_middle(rows, span, &Family::ALL)?;
     keys.extend(approach_middle(rows, span, &Family::VALUES)?);
     keys.sort_by(|one, other| (one.len(), one).cmp(&(other.len(), other)));
@@ -33,7 +33,7 @@ fn cuts(rows: &Rows, span: &Span) -> Result<Vec<Cut>, Error> {
     let total = below(rows, span, &Family::ALL, &span.end);
     let cut = |key: Key| {
         let below = below(rows, span, &Family::ALL, &key);
-        Cut { key, below, above: total.saturating_sub(below) }
+        SplitPoint { key, below, above: total.saturating_sub(below) }
     };
     Ok(keys.into_iter().map(cut).collect())
 }

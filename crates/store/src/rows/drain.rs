@@ -4,11 +4,11 @@
 //! 1  a new buffer takes the writes
 //! 2  the *reach* is stored: the last batch of which the tables may hold rows
 //! 3  each family's file is written, and adopted
-//! 4  the mark is stored
+//! 4  the applied position is stored
 //! 5  the old buffer is dropped
 //! ```
 //!
-//! After a crash between 2 and 4 the tables hold some rows from beyond their mark. A replay writes those again, which
+//! After a crash between 2 and 4 the tables hold some rows from beyond their applied position. A replay writes those again, which
 //! is harmless because writes are absolute, provided that the journal still goes as far as the reach.
 
 #[cfg(test)]
@@ -61,7 +61,7 @@ impl Workspace {
         let mut drained = Drained { paths: vec![], times: Times::default() };
         let (mut table, mut deleted_runs) = (None, DeletedRuns::default());
         for leaf in buffer.checked_leaves(family) {
-            // Until the mark has passed a row that has gone wrong here, the journal has the right one.
+            // Until the applied position has passed a row that has gone wrong here, the journal has the right one.
             let leaf = leaf?;
             for (key, stored) in leaf.sorted().into_iter().map(|offset| leaf.at(offset)) {
                 let table = match &mut table {
@@ -118,9 +118,9 @@ impl Rows {
 
     fn drain_in_steps(&self, workspace: &Workspace, mut after_step: impl FnMut()) -> Result<(), Error> {
         let full = self.begin_buffer();
-        let mark = full[0].mark();
+        let applied_position = full[0].applied_position();
         if full.iter().any(|buffer| buffer.bytes() > 0) {
-            self.tables.store_reach(mark)?;
+            self.tables.store_reach(applied_position)?;
         }
         after_step();
         // There is more than one only after a drain that failed.
@@ -136,7 +136,7 @@ impl Rows {
             }
         }
         workspace.empty()?;
-        self.tables.store_mark(mark)?;
+        self.tables.store_applied_position(applied_position)?;
         after_step();
         let newest = [self.newest()].into();
         *self.buffers.write() = newest;
@@ -147,7 +147,7 @@ impl Rows {
     fn begin_buffer(&self) -> Buffers {
         let fresh = Arc::new(Buffer::new(self.buffer_bytes, Default::default(), self.spares.clone()));
         let (_writing, full) = (self.writing.lock(), self.buffers());
-        fresh.set_mark(full[0].mark());
+        fresh.set_applied_position(full[0].applied_position());
         let all = [fresh].into_iter().chain(full.iter().cloned()).collect();
         *self.buffers.write() = all;
         full

@@ -1,7 +1,7 @@
 //! Whose batches the tables hold.
 //!
-//! Every journal numbers its batches from 1, so a mark alone would fit any of them. The authors of all batches from
-//! the mark to the reach are stored with those two, in the same tables, where no swap of files can part them.
+//! Every journal numbers its batches from 1, so an applied position alone would fit any of them. The authors of all batches from
+//! the applied position to the reach are stored with those two, in the same tables, where no swap of files can part them.
 
 use serde::{Deserialize, Serialize};
 use tessera_model::Position;
@@ -21,7 +21,7 @@ impl Authors {
         self.0.push(author);
     }
 
-    /// Adds those that came before the oldest of these, if the other list names that one too. A boot has only one past,
+    /// Adds those that came before the oldest of these, if the other list names that one too. An incarnation has only one past,
     /// so it does not matter where that list was found. Returns whether there were any.
     pub(crate) fn reach_back(&mut self, other: &Self) -> bool {
         let earlier = other.0.iter().position(|author| Some(author) == self.0.first()).unwrap_or(0);
@@ -30,8 +30,8 @@ impl Authors {
     }
 
     /// An author beyond the reach is left out, since its first batch may not be in the journal yet.
-    pub(super) fn between(&self, mark: Position, reach: Position) -> Self {
-        let oldest = self.of(mark).map_or(mark, |author| author.first);
+    pub(super) fn between(&self, applied_position: Position, reach: Position) -> Self {
+        let oldest = self.of(applied_position).map_or(applied_position, |author| author.first);
         Self(self.0.iter().filter(|author| (oldest..=reach).contains(&author.first)).copied().collect())
     }
 }

@@ -1,6 +1,6 @@
 //! Which history of its journal the tables hold.
 //!
-//! Two histories of one boot have the same [authors](super::authors). So the journal's running hashes at the mark and
+//! Two histories of one incarnation have the same [authors](super::authors). So the journal's running hashes at the applied position and
 //! at the reach are stored with those two as well.
 
 use std::collections::BTreeMap;
@@ -11,12 +11,12 @@ use serde::{Deserialize, Serialize};
 use tessera_model::{JournalHash, Position};
 use tessera_protocol::AnchorKey;
 
-use super::{FOLDER, authors_of, manifest, mark_of, note, reach_of};
+use super::{FOLDER, applied_position_of, authors_of, manifest, note, reach_of};
 use crate::Error;
 
 pub(super) const HASHES: &[u8] = b"hashes";
 
-/// In memory, those of all batches from the mark on, since any of them may become the next mark or reach.
+/// In memory, those of all batches from the applied position on, since any of them may become the next applied position or reach.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Hashes(BTreeMap<Position, JournalHash>);
 
@@ -33,8 +33,8 @@ impl Hashes {
         Self(positions.into_iter().filter_map(|position| Some((position, *self.0.get(&position)?))).collect())
     }
 
-    pub(super) fn forget_before(&mut self, mark: Position) {
-        self.0 = self.0.split_off(&mark);
+    pub(super) fn forget_before(&mut self, applied_position: Position) {
+        self.0 = self.0.split_off(&applied_position);
     }
 }
 
@@ -42,7 +42,7 @@ impl Hashes {
 pub struct Origin {
     /// The author of the reach. `None` if the tables hold no batch.
     pub member: Option<AnchorKey>,
-    pub mark: Position,
+    pub applied_position: Position,
     pub reach: Position,
     /// At those two.
     pub hashes: BTreeMap<Position, JournalHash>,
@@ -59,15 +59,16 @@ impl Origin {
         Self::of(&DB::open_for_read_only(&options, store.join(FOLDER), false).ok()?).ok()
     }
 
-    /// Whether a journal with these hashes has the same at the mark and at the reach, wherever it has one.
+    /// Whether a journal with these hashes has the same at the applied position and at the reach, wherever it has one.
     pub fn agrees_with(&self, journal: &BTreeMap<Position, JournalHash>) -> bool {
-        let mut ends = [self.mark, self.reach].into_iter().filter(|end| *end > Position(0));
+        let mut ends = [self.applied_position, self.reach].into_iter().filter(|end| *end > Position(0));
         ends.all(|end| journal.get(&end).is_none_or(|hash| self.hashes.get(&end) == Some(hash)))
     }
 
     pub(crate) fn of(db: &DB) -> Result<Self, Error> {
-        let (mark, reach, Hashes(hashes)) = (mark_of(db)?, reach_of(db)?, note(db, HASHES)?);
+        let (applied_position, reach, Hashes(hashes)) =
+            (applied_position_of(db)?, reach_of(db)?, note(db, HASHES)?);
         let member = authors_of(db)?.of(reach).map(|author| author.member);
-        Ok(Self { member, mark, reach, hashes })
+        Ok(Self { member, applied_position, reach, hashes })
     }
 }

@@ -167,7 +167,7 @@ mod tests {
     fn a_table_is_left_out_wherever_in_its_block_the_manifest_ends() {
         let folder = tempfile::tempdir().unwrap();
         let tables = Tables::open(folder.path(), &Options::small(), &Default::default()).unwrap();
-        tables.store_mark(Default::default()).unwrap();
+        tables.store_applied_position(Default::default()).unwrap();
         drop(tables);
         let rows = folder.path().join(tables::FOLDER);
         let ((path, manifest), named) = (read(&rows).unwrap(), tables::named_in(&rows).unwrap());
@@ -187,12 +187,12 @@ mod tests {
     fn a_table_is_left_out_wherever_a_crash_has_cut_the_records_of_a_flush() {
         let folder = tempfile::tempdir().unwrap();
         let tables = Tables::open(folder.path(), &Options::small(), &Default::default()).unwrap();
-        tables.store_mark(Default::default()).unwrap();
+        tables.store_applied_position(Default::default()).unwrap();
         let (rows, first) = (tables.db.path().to_owned(), tables.db.live_files().unwrap());
         let before = read(&rows).unwrap().1.len();
         let mut batch = rocksdb::WriteBatch::default();
         Family::ALL.into_iter().for_each(|family| batch.put_cf(tables.family(family), "key", "value"));
-        tables.write(batch).and_then(|()| tables.store_mark(Default::default())).unwrap();
+        tables.write(batch).and_then(|()| tables.store_applied_position(Default::default())).unwrap();
         drop(tables);
         let (path, manifest) = read(&rows).unwrap();
         for end in (before..manifest.len()).step_by(17) {

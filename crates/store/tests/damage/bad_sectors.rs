@@ -342,7 +342,7 @@ fn tables_that_cannot_be_opened_for_a_moment_or_in_an_outage_cost_no_row() {
         assert!(matches!(repair(), Err(Error::Unfounded(_))));
     }
     disk.reopen(&[]);
-    assert_eq!((disk.count_lost(), disk.store().mark() > Position(0)), (0, true));
+    assert_eq!((disk.count_lost(), disk.store().applied_position() > Position(0)), (0, true));
 }
 
 /// An open bug: only tables and their manifest are done without. See docs/known-issues.md.

@@ -52,7 +52,7 @@ fn a_copy_whose_seal_has_a_bad_bit_is_not_taken_for_another_historys() {
         panic!("a seal gives a hash")
     };
     let edits = vec![StoreEdit::Verify(copy, hash), StoreEdit::Install(copy, Span::data())];
-    let replay = [StoreBatch { position: disk.store().mark().next(), edits }];
+    let replay = [StoreBatch { position: disk.store().applied_position().next(), edits }];
     let bad = links_to(&disk, "seal", &aside);
     bad.iter().for_each(|file| flip(file, 3));
     disk.reopen(&replay);
@@ -116,7 +116,7 @@ fn cost_of_a_lasting_flip_in_a_copy(file: &str, place: isize) -> usize {
         disk.store().bulk(work).unwrap();
     }
     let edits = vec![StoreEdit::Install(copy, Span::data())];
-    let install = [StoreBatch { position: disk.store().mark().next(), edits }];
+    let install = [StoreBatch { position: disk.store().applied_position().next(), edits }];
     flip(&disk.files("staged/1", file)[0], place);
     disk.repair(&disk.store().write(&install).unwrap_err(), &install);
     disk.store().flush().unwrap();

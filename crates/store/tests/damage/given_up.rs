@@ -9,14 +9,14 @@ use super::taking_back::{Step, span};
 use super::*;
 
 /// A journal names only so many authors.
-pub const BOOTS_MAX: usize = 4;
+pub const INCARNATIONS_MAX: usize = 4;
 
 /// A store beside a journal that is trimmed, and what the journal's batches make of a store that never fails.
 pub struct Node {
     pub disk: Disk,
     journal: Vec<StoreBatch>,
     authors: Vec<Author>,
-    boots: u32,
+    incarnations: u32,
     pub faults: Vec<Fault>,
     rows: BTreeMap<Cell, u8>,
 }
@@ -24,13 +24,19 @@ pub struct Node {
 impl Node {
     fn empty() -> Self {
         let disk = Disk { folder: tempfile::tempdir().unwrap(), store: None, lost: vec![] };
-        let mut node =
-            Self { disk, journal: vec![], authors: vec![], boots: 0, faults: vec![], rows: BTreeMap::new() };
+        let mut node = Self {
+            disk,
+            journal: vec![],
+            authors: vec![],
+            incarnations: 0,
+            faults: vec![],
+            rows: BTreeMap::new(),
+        };
         node.start();
         node
     }
 
-    /// The tables have every row, and the journal has nothing that is older than the mark.
+    /// The tables have every row, and the journal has nothing that is older than the applied position.
     pub fn new() -> Self {
         let mut node = Self::empty();
         for byte in [1, 2] {
@@ -60,23 +66,27 @@ impl Node {
 
     fn try_to_start(&mut self) -> Result<(), Error> {
         let store = Store::open(self.disk.folder.path(), &Options::small())?;
-        let (mark, reach) = (store.mark(), store.reach()?);
+        let (applied_position, reach) = (store.applied_position(), store.reach()?);
         let authors = &self.authors;
         let author_of = |position| authors.iter().rfind(|author| author.first <= position).copied();
-        if let Some(first) = self.journal.first().filter(|first| first.position > mark.next()) {
+        if let Some(first) = self.journal.first().filter(|first| first.position > applied_position.next()) {
             store.lose_all_before(first.position)?;
         }
-        for batch in self.journal.iter().filter(|batch| batch.position > mark) {
+        for batch in self.journal.iter().filter(|batch| batch.position > applied_position) {
             author_of(batch.position)
                 .filter(|_| batch.position > reach)
                 .inspect(|&author| store.sign(author));
             store.write(std::slice::from_ref(batch))?;
         }
-        let named = &authors[authors.len().saturating_sub(BOOTS_MAX)..];
+        let named = &authors[authors.len().saturating_sub(INCARNATIONS_MAX)..];
         let author_of = |position| named.iter().rfind(|author| author.first <= position).copied();
         self.disk.lost = store.finish_replay_reporting(author_of, drop)?;
-        self.boots += 1;
-        let author = Author { member: (ClusterId(1), 1), boot: BootId(self.boots), first: self.next() };
+        self.incarnations += 1;
+        let author = Author {
+            member: (ClusterId(1), 1),
+            incarnation: IncarnationId(self.incarnations),
+            first: self.next(),
+        };
         self.authors.push(author);
         store.sign(author);
         self.disk.store = Some(store);
@@ -108,7 +118,7 @@ impl Node {
 
     /// A node flushes at every other start, so its journal never forgets who wrote the live tables.
     pub fn flush_as_a_start_does(&mut self) {
-        while self.boots.is_multiple_of(2) && self.disk.store().flush().is_err() {
+        while self.incarnations.is_multiple_of(2) && self.disk.store().flush().is_err() {
             self.start();
         }
     }
@@ -135,7 +145,7 @@ fn a_table_whose_end_was_hidden_gives_its_rows_back_and_so_does_a_manifest() {
         let mut node = Node::new();
         node.write(Step::Put(10..20, 3)).unwrap();
         let outage = node.hide(name, bytes);
-        for first in 0..2 * BOOTS_MAX as u32 {
+        for first in 0..2 * INCARNATIONS_MAX as u32 {
             node.start();
             assert!(node.has_lost_rows());
             node.write(Step::Delete(15 + first..16 + first)).unwrap();
@@ -211,7 +221,7 @@ fn rows_come_back_through_the_notes_of_tables_that_were_given_up_in_turn() {
     node.disk.store = None;
     let mut faults = vec![Fault::new(&node.disk.tables()[0], SECTOR..8 * SECTOR)];
     for byte in [3, 4, 5] {
-        (0..BOOTS_MAX).for_each(|_| node.start());
+        (0..INCARNATIONS_MAX).for_each(|_| node.start());
         node.write(Step::Put(0..200 / u32::from(byte), byte)).unwrap();
         node.write(Step::Put(0..0, 0)).unwrap();
         node.trim().unwrap();
@@ -299,11 +309,11 @@ fn no_flipped_bit_in_the_end_of_a_table_makes_a_row_wrong() {
 
 /// With ten folders or more, the order of their names is not that of their ages.
 #[test]
-fn rows_come_back_through_a_dozen_folders_and_more_boots_than_any_of_them_saw() {
+fn rows_come_back_through_a_dozen_folders_and_more_incarnations_than_any_of_them_saw() {
     let mut node = Node::new();
     let mut faults = vec![node.hide("MANIFEST", b"short")];
     for byte in 3..15 {
-        (0..BOOTS_MAX).for_each(|_| node.start());
+        (0..INCARNATIONS_MAX).for_each(|_| node.start());
         node.write(Step::Put(0..200 / u32::from(byte), byte)).unwrap();
         node.write(Step::Delete(u32::from(byte)..u32::from(byte) + 1)).unwrap();
         node.write(Step::Put(0..0, 0)).unwrap();
@@ -330,12 +340,12 @@ fn a_note_of_authors_from_a_history_that_the_journal_has_lost_vouches_for_nothin
     node.journal.truncate(batches);
     (node.authors, node.rows) = (authors, rows);
     node.start();
-    // The node starts many times without these folders, and keeps no note of those boots.
+    // The node starts many times without these folders, and keeps no note of those incarnations.
     let folder = node.disk.folder.path().to_owned();
     node.disk.store = None;
     fs::remove_dir_all(folder.join("rows-v2")).unwrap();
     fs::rename(folder.join("damaged"), folder.join("aside")).unwrap();
-    (0..=BOOTS_MAX).for_each(|_| node.start());
+    (0..=INCARNATIONS_MAX).for_each(|_| node.start());
     node.disk.store = None;
     fs::remove_dir_all(folder.join("rows-v2")).unwrap();
     fs::rename(folder.join("aside"), folder.join("damaged")).unwrap();
@@ -458,12 +468,12 @@ fn rows_come_back_though_all_tables_were_given_up_four_times_since() {
     assert!(!node.has_lost_rows(), "its rows stay lost");
 }
 
-/// The second tables held no batch, and only their note of authors still has the boot that wrote the first.
+/// The second tables held no batch, and only their note of authors still has the incarnation that wrote the first.
 #[test]
 fn rows_come_back_after_many_starts_though_their_empty_successors_were_given_up_too() {
     let mut node = Node::new();
     let first = node.hide("MANIFEST", b"short");
-    (0..=BOOTS_MAX).for_each(|_| node.start());
+    (0..=INCARNATIONS_MAX).for_each(|_| node.start());
     let second = node.hide("MANIFEST", b"short");
     node.start();
     drop((first, second));
@@ -477,7 +487,7 @@ fn rows_come_back_though_the_list_of_their_tables_was_hidden_for_many_starts() {
     let outage = node.hide("MANIFEST", b"short");
     node.start();
     let list = Fault::new(&node.disk.files("damaged/1-rows-v2", "spans")[0], ALL);
-    (0..=BOOTS_MAX).for_each(|_| node.start());
+    (0..=INCARNATIONS_MAX).for_each(|_| node.start());
     drop((outage, list));
     node.start();
     assert!(!node.has_lost_rows(), "its rows stay lost");

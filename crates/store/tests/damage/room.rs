@@ -119,7 +119,7 @@ fn hide_rows_above_tombstones(disk: &mut Disk) -> Fault {
     open_without_room(disk);
     install(disk, 11, 200..530, 2);
     install(disk, 12, 10..290, 3);
-    disk.store().release(disk.store().mark().next()).unwrap();
+    disk.store().release(disk.store().applied_position().next()).unwrap();
     disk.store = None;
     let has_them = |table: &PathBuf| find(table, &label(3)).and(find(table, b"rocksdb.")).is_some();
     let fault = Fault::new(&disk.files("rows-v2", ".sst").into_iter().find(has_them).unwrap(), 0..SECTOR);
@@ -235,7 +235,7 @@ fn all_rows_come_back_from_originals_that_have_given_up_room() {
                 }
             };
             step.apply_to(&mut rows);
-            disk.store().write(&[step.batch(disk.store().mark().next())]).unwrap();
+            disk.store().write(&[step.batch(disk.store().applied_position().next())]).unwrap();
             disk.store().flush().unwrap();
         }
         for _ in 0..3 {

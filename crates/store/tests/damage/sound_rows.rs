@@ -49,7 +49,7 @@ fn copy_any_span(store: &Store, random: &mut Rng) {
 fn change_at_random(disk: &Disk, random: &mut Rng) {
     let _scans = random.bool().then(|| disk.begin_scan());
     for _ in 0..60 {
-        let now = disk.store().mark().0 + 10;
+        let now = disk.store().applied_position().0 + 10;
         disk.write(StoreEdit::Write(any_writes(random, now))).unwrap();
         disk.write(match random.u8(..8) {
             0 => StoreEdit::Clear(any_span(random)),

@@ -131,7 +131,7 @@ fn a_bad_block_among_the_later_writes_costs_only_the_way_back() {
         disk.write(StoreEdit::Write(put(0..ROWS, byte))).unwrap();
         disk.store().flush().unwrap();
     }
-    let mark = disk.store().mark();
+    let applied_position = disk.store().applied_position();
     disk.store = None;
     let has_them = |table: &PathBuf| find(table, b"written/").and(find(table, &label(4))).is_some();
     flip(&disk.files("rows-v2", ".sst").into_iter().find(has_them).unwrap(), 20_000);
@@ -139,7 +139,7 @@ fn a_bad_block_among_the_later_writes_costs_only_the_way_back() {
     repair(disk.folder.path(), &Options::small(), &Error::Corrupt("a compaction met it".into())).unwrap();
     for _ in 0..2 {
         disk.reopen(&[]);
-        assert_eq!(disk.store().mark(), mark);
+        assert_eq!(disk.store().applied_position(), applied_position);
         // The keys of that block stay lost, and all the others have their last write.
         let [left] = &disk.lost[..] else { panic!("{:?}", disk.lost) };
         assert!(lost[0].intersect(left) == *left);
@@ -195,7 +195,7 @@ fn a_start_that_ends_while_it_takes_rows_back_leaves_them_to_a_later_one() {
     fs::remove_dir(obstacle).unwrap();
 
     let store = open();
-    store.write(&[Step::Delete(50..51).batch(store.mark().next())]).unwrap();
+    store.write(&[Step::Delete(50..51).batch(store.applied_position().next())]).unwrap();
     assert_eq!(store.finish_replay().unwrap(), []);
     disk.store = Some(store);
     assert_eq!(labels(&disk, 49..52), [Some(2), None, Some(2)]);
@@ -207,9 +207,9 @@ fn a_write_that_is_noted_lies_within_the_reach() {
     let mut disk = Disk::new();
     let _fault = hide(&mut disk);
     disk.write(StoreEdit::Write(put(50..51, 3))).unwrap();
-    let position = disk.store().mark();
+    let position = disk.store().applied_position();
     disk.reopen(&[]);
-    assert!(disk.store().mark() < position && disk.store().reach().unwrap() == position);
+    assert!(disk.store().applied_position() < position && disk.store().reach().unwrap() == position);
 }
 
 /// A journal, and what its batches make of a store that never fails.
@@ -255,13 +255,14 @@ impl Model {
     fn start(&self, disk: &mut Disk) {
         loop {
             disk.store = None;
-            let life = Store::open(disk.folder.path(), &Options::small()).and_then(|store| {
-                let unstored = self.journal.iter().filter(|(position, _)| *position > store.mark());
+            let incarnation = Store::open(disk.folder.path(), &Options::small()).and_then(|store| {
+                let unstored =
+                    self.journal.iter().filter(|(position, _)| *position > store.applied_position());
                 store.write(&Vec::from_iter(unstored.map(|(position, step)| step.batch(*position))))?;
                 (disk.lost, disk.store) = (store.finish_replay()?, Some(store));
                 disk.load()
             });
-            let Err(report) = life.map(|rows| self.compare(rows, &disk.lost)) else { return };
+            let Err(report) = incarnation.map(|rows| self.compare(rows, &disk.lost)) else { return };
             disk.store = None;
             let repaired = repair(disk.folder.path(), &Options::small(), &report);
             assert!(matches!(repaired, Ok(_) | Err(Error::Unfounded(_))), "{repaired:?}");

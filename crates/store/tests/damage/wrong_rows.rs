@@ -274,12 +274,12 @@ fn a_key_that_has_changed_within_its_block_hides_no_other_rows_from_a_scan() {
 
 /// What an empty store has for the first key once it has installed the chunk, unless it refuses that.
 fn first_row_after_a_copy(chunk: Opaque) -> Result<Option<u8>, Error> {
-    let mut taker = Disk { folder: tempfile::tempdir().unwrap(), store: None, lost: vec![] };
-    taker.reopen(&[]);
-    taker.store().bulk(BulkWork::StageChunk(CopyId(1), chunk))?;
-    taker.store().bulk(BulkWork::Seal(CopyId(1)))?;
-    taker.write(StoreEdit::Install(CopyId(1), Span::data()))?;
-    Ok(taker.load()?.remove(0).1.map(|row| row.value[0]))
+    let mut receiver = Disk { folder: tempfile::tempdir().unwrap(), store: None, lost: vec![] };
+    receiver.reopen(&[]);
+    receiver.store().bulk(BulkWork::StageChunk(CopyId(1), chunk))?;
+    receiver.store().bulk(BulkWork::Seal(CopyId(1)))?;
+    receiver.write(StoreEdit::Install(CopyId(1), Span::data()))?;
+    Ok(receiver.load()?.remove(0).1.map(|row| row.value[0]))
 }
 
 /// The same open bug. The first sixteen keys have all moved beyond the span's end, so both ways miss them alike.

@@ -97,7 +97,7 @@ async fn ask_to_confirm(map: &Map) -> Result<(Members, Members)> {
             ask_each(addresses(map, &unaware), PATIENCE, async |admin| admin.confirm(request).await);
         for (node, answer) in unaware.clone().into_iter().zip(answers.await) {
             match answer {
-                // A forged map can have any epoch, but not this hash, which depends on the removal's seal.
+                // A forged map can have any epoch, but not this hash, which depends on the removal's secret.
                 Ok(answer) if (answer.member, answer.map_hash) == (node.0, Some(map.hash())) => {
                     aware.extend(unaware.take(&node))
                 }
@@ -140,7 +140,7 @@ async fn check_majorities(cluster: &mut Cluster, unaware: &Members) -> Result<()
 async fn disown(cluster: &mut Cluster, node: NodeId) -> Result<()> {
     let is_gone = |map: &Map| !map.may_speak(node);
     let is_condemned =
-        |map: &Map| is_gone(map) || map.reprieve(node).is_some_and(|it| it.condemned.is_some());
+        |map: &Map| is_gone(map) || map.rejoin_right(node).is_some_and(|it| it.condemned.is_some());
     bring_about(cluster, Change::Condemn(node.0), is_condemned).await?;
     bring_about(cluster, Change::Disown(node.0), is_gone).await
 }

@@ -20,7 +20,7 @@ pub fn is_heard(map: &Map, range: &Range, reports: &Reports) -> bool {
         };
         range.generations().all(|open| open.quorum(answers))
     };
-    // A stalled node reads no letter, and holds no peer's silence against it meanwhile.
+    // A stalled node reads no packet, and holds no peer's silence against it meanwhile.
     let holders = range.holders().into_iter().filter_map(|node| reports.get(&node));
     holders.filter(|report| !report.stalled && !report.candidate).any(hears_majority)
 }

@@ -252,6 +252,6 @@ async fn a_watcher_sees_how_the_cluster_is_doing_and_no_row_key_or_secret() {
     }
     let status = admin.status(pb::StatusRequest::default()).await.unwrap();
     let map = tessera_api::decode_map(&status.get_ref().map).unwrap();
-    assert!(map.has_removed("n4") && map.seals().count() == 0);
+    assert!(map.has_removed("n4") && map.removal_secrets().count() == 0);
     assert!(map.members().all(|member| member.token == 0));
 }

@@ -16,8 +16,8 @@ fn a_folder_stays_in_doubt_if_its_copy_was_tried_out_beside_it_and_then_moved() 
     kill(&dev, "n2");
     shell(&format!("cp -a {data} {data}.copy"));
     // It follows the checksum.
-    let number_of_the_boot = || fs::read(&anchor).unwrap()[8];
-    let left = number_of_the_boot();
+    let number_of_the_incarnation = || fs::read(&anchor).unwrap()[8];
+    let left = number_of_the_incarnation();
     let [zone, client, peer, http] = ["zone", "addr", "peer", "http"].map(|field| dev.text("n2", field));
     let line = format!(
         "serve --name n2 --zone {zone} --data-dir {data}.copy --listen 127.0.0.1:{} --small \
@@ -25,7 +25,7 @@ fn a_folder_stays_in_doubt_if_its_copy_was_tried_out_beside_it_and_then_moved() 
         free_ports()
     );
     let mut copy = Process::start(line.split_whitespace());
-    eventually("the copy has taken the anchor", || (number_of_the_boot() != left).then_some(()));
+    eventually("the copy has taken the anchor", || (number_of_the_incarnation() != left).then_some(()));
     copy.stop();
 
     kill(&dev, "n3");

@@ -84,9 +84,10 @@ impl World {
         self.boot(victim)?;
         self.keep_busy(length)?;
         // The word is true. One for a folder that was left behind would be no part of the fault model.
-        let life = self.machines[victim].process.as_ref().and_then(|process| process.report.life);
-        if let Some(life) = life.filter(|_| !is_left && self.rng.bool()) {
-            self.give(victim, Input::Overrule(Overrule::TrustLife(life, Trust::Unproven)));
+        let incarnation =
+            self.machines[victim].process.as_ref().and_then(|process| process.report.incarnation);
+        if let Some(incarnation) = incarnation.filter(|_| !is_left && self.rng.bool()) {
+            self.give(victim, Input::Overrule(Overrule::TrustLife(incarnation, Trust::Unproven)));
         }
         self.unsettle(victim)?;
         self.keep_busy(length)?;

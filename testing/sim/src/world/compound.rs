@@ -101,12 +101,12 @@ impl World {
                 .all(|(cell, past)| !span.contains(cell.key()) || is_last(cell, past))
     }
 
-    /// Returns whether it fails. It then never completes, and the node's life ends.
+    /// Returns whether it fails. It then never completes, and the node's incarnation ends.
     pub fn fail_read(&mut self, id: MachineId, work: &ReadWork) -> bool {
         let one_in = if matches!(work, ReadWork::Chunk { .. }) { 12 } else { 400 };
         let fails = self.is_stormy() && self.rng.u32(..one_in) == 0;
         if fails {
-            self.after(self.plan.access, Happening::FailedRead(id, self.machines[id].life));
+            self.after(self.plan.access, Happening::FailedRead(id, self.machines[id].incarnation));
         }
         fails
     }

@@ -29,7 +29,7 @@ pub struct Operator {
     plots: Vec<Plot>,
     /// Nodes whose removal was proposed.
     pub dismissed: Vec<NodeId>,
-    /// Names whose removal with a seal was proposed.
+    /// Names whose removal with a secret was proposed.
     pub revoked: Vec<String>,
     last_answer: Option<Result<Epoch, Refusal>>,
 }
@@ -67,7 +67,7 @@ impl World {
         if let Change::Remove(node) | Change::Revoke { member: Some(node), .. } = change {
             self.operator.dismissed.push(node);
         }
-        if let Change::Revoke { name, seal: Some(_), .. } = &change {
+        if let Change::Revoke { name, removal_secret: Some(_), .. } = &change {
             self.operator.revoked.push(name.clone());
         }
         self.operator.open.insert(ticket, (machine, change.clone()));
@@ -92,7 +92,7 @@ impl World {
         };
         note!(self, id, Client, "proposed {change:?} => {result:?}");
         self.count("reply", if result.is_ok() { "change-made" } else { "change-refused" }, 1);
-        if result.is_ok() && matches!(change, Change::Revoke { seal: Some(_), .. }) {
+        if result.is_ok() && matches!(change, Change::Revoke { removal_secret: Some(_), .. }) {
             self.count("reply", "removal-sealed", 1);
         }
         self.operator.last_answer = Some(result);
@@ -196,10 +196,14 @@ impl World {
     }
 
     fn removal(&mut self, map: &Map, node: NodeId) -> Change {
-        let Some(member) = map.member(node).filter(|_| self.plan.seals_removals) else {
+        let Some(member) = map.member(node).filter(|_| self.plan.adds_removal_secrets) else {
             return Change::Remove(node);
         };
-        Change::Revoke { name: member.profile.name.clone(), member: Some(node), seal: Some(self.rng.u64(..)) }
+        Change::Revoke {
+            name: member.profile.name.clone(),
+            member: Some(node),
+            removal_secret: Some(self.rng.u64(..)),
+        }
     }
 }
 

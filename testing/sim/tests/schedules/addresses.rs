@@ -55,13 +55,13 @@ fn an_old_disk_at_a_new_address_waits_for_its_witness() {
     assert!(!serves(&mut cluster, 2));
 }
 
-/// The copy runs in a cluster of its own, where its node is dead, and its letters are brought over.
+/// The copy runs in a cluster of its own, where its node is dead, and its packets are brought over.
 #[test]
 fn a_copy_at_another_address_is_not_taken_for_a_node_that_runs() {
-    let (mut cluster, letters) = beside_a_copy();
-    assert!(letters.len() > 1);
+    let (mut cluster, packets) = beside_a_copy();
+    assert!(packets.len() > 1);
     // An answer to any of them would go to an address that this cluster does not have, which is a breach.
-    letters.into_iter().for_each(|letter| cluster.deliver(letter));
+    packets.into_iter().for_each(|packet| cluster.deliver(packet));
     cluster.run_for(ms(3000));
     cluster.crash(1);
     cluster.commit(2, &["k0"]);
@@ -78,13 +78,13 @@ fn being_refilled() -> Script {
 
     cluster.discard_messages(|_, message| matches!(message, Message::Range(_, ToRange::WantCopy(_))));
     cluster.start(2);
-    cluster.run_until(|cluster| cluster.map().reprieve(NodeId(2)).is_some());
+    cluster.run_until(|cluster| cluster.map().rejoin_right(NodeId(2)).is_some());
     cluster.run_for(ms(200));
     cluster
 }
 
 #[test]
-fn a_disk_that_was_given_up_comes_back_where_its_heir_has_moved() {
+fn a_disk_that_was_given_up_comes_back_where_its_replacement_has_moved() {
     let mut cluster = being_refilled();
     cluster.renumber(2);
     cluster.start(2);
@@ -95,7 +95,7 @@ fn a_disk_that_was_given_up_comes_back_where_its_heir_has_moved() {
 }
 
 #[test]
-fn a_disk_that_was_given_up_comes_back_at_a_new_address_once_it_finds_its_heir_down() {
+fn a_disk_that_was_given_up_comes_back_at_a_new_address_once_it_finds_its_replacement_down() {
     let mut cluster = being_refilled();
     cluster.swap_disks(2);
     cluster.renumber(2);
@@ -108,21 +108,21 @@ fn beside_a_copy() -> (Script, Vec<Parcel>) {
     let [mut elsewhere, mut cluster] = [(); 2].map(|()| strict(&[1, 2, 3]));
     [&mut elsewhere, &mut cluster].into_iter().for_each(|one| one.run_for(ms(5000)));
     elsewhere.renumber(2);
-    let letters = elsewhere.hold(|parcel| parcel.from.0 == 2);
+    let packets = elsewhere.hold(|parcel| parcel.from.0 == 2);
     elsewhere.start(2);
     elsewhere.run_for(ms(3000));
-    let letters = elsewhere.held(letters).iter().filter(|parcel| parcel.envelope.sender().is_some());
-    (cluster, letters.cloned().collect())
+    let packets = elsewhere.held(packets).iter().filter(|parcel| parcel.envelope.sender().is_some());
+    (cluster, packets.cloned().collect())
 }
 
 /// Between idle peers, a broken connection counts as a death until one of them writes again.
 #[test]
 fn a_copy_is_not_taken_for_a_node_whose_connection_once_broke() {
-    let (mut cluster, letters) = beside_a_copy();
-    assert!(letters.len() > 1);
-    letters.iter().for_each(|letter| cluster.break_connection(letter.to.0, 2));
+    let (mut cluster, packets) = beside_a_copy();
+    assert!(packets.len() > 1);
+    packets.iter().for_each(|packet| cluster.break_connection(packet.to.0, 2));
     cluster.run_for(ms(1));
-    letters.into_iter().for_each(|letter| cluster.deliver(letter));
+    packets.into_iter().for_each(|packet| cluster.deliver(packet));
     cluster.run_for(ms(3000));
     cluster.crash(1);
     cluster.commit(2, &["k0"]);

@@ -15,7 +15,7 @@ pub fn copied(cluster: &Script) -> u64 {
     replica(cluster, 3).and_then(|report| report.copy).map_or(0, |copy| copy.bytes)
 }
 
-/// Kills 2 when it has given about a tenth of the range in this life.
+/// Kills 2 when it has given about a tenth of the range in this incarnation.
 fn interrupt(cluster: &mut Script) {
     let before = copied(cluster);
     cluster.run_until(|cluster| {
@@ -44,15 +44,15 @@ fn interrupted() -> Script {
     cluster
 }
 
-/// 1 is dead. `k0.0` is in the first chunk, and is written again in every life.
+/// 1 is dead. `k0.0` is in the first chunk, and is written again in every incarnation.
 #[test]
 fn a_copy_ends_though_its_only_source_keeps_restarting() {
     let mut cluster = interrupted();
     cluster.destroy(1);
-    let mut lives = 0;
+    let mut incarnations = 0;
     while !is_installed(&cluster) {
-        lives += 1;
-        assert!(lives < 30, "no copy ends");
+        incarnations += 1;
+        assert!(incarnations < 30, "no copy ends");
         cluster.start(2);
         cluster.run_until(|cluster| cluster.report(2).serving);
         cluster.append(2, &["k0.0"]);
@@ -64,7 +64,7 @@ fn a_copy_ends_though_its_only_source_keeps_restarting() {
 /// An open bug: what 3 has staged does not outlast its own restart. See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "no copy ends")]
-fn a_copy_ends_though_its_taker_keeps_restarting() {
+fn a_copy_ends_though_its_receiver_keeps_restarting() {
     let mut cluster = interrupted();
     cluster.destroy(1);
     cluster.start(2);
@@ -91,7 +91,7 @@ pub fn with_lists_on_disk() -> Script {
     cluster
 }
 
-/// 1 is dead, and 3 has lost these lists of a range that takes ten of its lives to copy.
+/// 1 is dead, and 3 has lost these lists of a range that takes ten of its incarnations to copy.
 fn with_a_hole(start: &str, end: &str) -> Script {
     let mut cluster = with_lists_on_disk();
     cluster.destroy(1);
@@ -108,12 +108,12 @@ fn is_repaired(cluster: &Script) -> bool {
 #[test]
 fn a_small_hole_is_mended_though_its_replica_keeps_restarting() {
     let mut cluster = with_a_hole("k0.50", "k0.52");
-    for lives in 1.. {
+    for incarnations in 1.. {
         cluster.run_until(|cluster| is_repaired(cluster) || copied(cluster) > 1000);
         if is_repaired(&cluster) {
             break;
         }
-        assert!(lives < 30, "no copy ends");
+        assert!(incarnations < 30, "no copy ends");
         cluster.kill(3);
         cluster.start(3);
     }
@@ -123,13 +123,13 @@ fn a_small_hole_is_mended_though_its_replica_keeps_restarting() {
 #[test]
 fn a_large_hole_is_mended_though_its_only_source_keeps_restarting() {
     let mut cluster = with_a_hole("k0.1", "k0.9");
-    for lives in 1.. {
+    for incarnations in 1.. {
         interrupt(&mut cluster);
         cluster.start(2);
         if is_installed(&cluster) {
             break;
         }
-        assert!(lives < 30, "no copy ends");
+        assert!(incarnations < 30, "no copy ends");
     }
     cluster.finish();
 }
@@ -141,13 +141,13 @@ fn a_patch_ends_though_its_only_source_keeps_restarting() {
     cluster.hang_chunks(3, ms(60_000));
     cluster.lose_keys(2, "k0.95", "k0.96");
     cluster.start(2);
-    for lives in 1.. {
+    for incarnations in 1.. {
         interrupt(&mut cluster);
         cluster.start(2);
         if is_installed(&cluster) {
             break;
         }
-        assert!(lives < 30, "no patch ends");
+        assert!(incarnations < 30, "no patch ends");
     }
     cluster.run_for(ms(60_000));
     cluster.finish();

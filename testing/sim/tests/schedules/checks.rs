@@ -201,7 +201,7 @@ fn a_replica_that_was_away_compares_what_the_others_have_forgotten() {
 /// Node 1 applies an overdraft whose effect it must journal in full, since it has no vote or a checkpoint has followed that.
 #[test]
 fn a_check_outlasts_restarts_in_whichever_form_its_effect_was_journaled() {
-    for (votes, lives) in [(true, 1), (true, 4), (false, 1), (false, 4)] {
+    for (votes, incarnations) in [(true, 1), (true, 4), (false, 1), (false, 4)] {
         let mut cluster = with_90_on(1);
         cluster.discard_messages(move |parcel, message| parcel.to.0 == 1 && !votes && pre_accept(message));
         let early = cluster.hold_messages(move |parcel, message| {
@@ -215,8 +215,8 @@ fn a_check_outlasts_restarts_in_whichever_form_its_effect_was_journaled() {
         }
         cluster.lift(early);
         cluster.run_until(|cluster| cluster.stored_value(1, NEAR).unwrap() == "50");
-        // Each short life journals the record again.
-        for _ in 1..lives {
+        // Each short incarnation journals the record again.
+        for _ in 1..incarnations {
             let apart = cluster.isolate(&[1]);
             cluster.kill(1);
             cluster.start(1);
@@ -254,7 +254,7 @@ fn a_replica_that_was_away_keeps_no_wrong_effect_although_its_range_is_merged() 
     }
 }
 
-/// The newcomer has the attempt by its copy, so it has no check to give.
+/// The learner has the attempt by its copy, so it has no check to give.
 #[test]
 fn the_old_set_settles_a_dispute_in_the_middle_of_a_move() {
     let mut cluster = with_90_on(1);
@@ -388,7 +388,7 @@ fn a_late_word_does_not_stop_a_repair() {
 #[test]
 fn an_attempt_that_one_replica_lacks_is_a_difference() {
     let [mut cluster, mut other] = twins();
-    let letters = other.hold(|parcel| (parcel.from.0, parcel.to.0) == (4, 3));
+    let packets = other.hold(|parcel| (parcel.from.0, parcel.to.0) == (4, 3));
     other.commit(4, &["k0"]);
     other.run_for(ms(10));
     cluster.expect_to_differ(1);
@@ -397,7 +397,7 @@ fn an_attempt_that_one_replica_lacks_is_a_difference() {
     let absence = remove_node_4(&mut cluster, &[2, 3]);
     cluster.run_for(ms(2000));
     cluster.read(3, "k0");
-    other.held(letters).iter().for_each(|letter| cluster.deliver(letter.clone()));
+    other.held(packets).iter().for_each(|packet| cluster.deliver(packet.clone()));
     cluster.run_for(ms(100));
     bring_back(&mut cluster, absence, (0, 0));
     assert_eq!(replica(&cluster, 2).unwrap().disputes[0].checks[&NodeId(1)], None);
@@ -409,9 +409,9 @@ fn an_outvoted_replica_gives_no_rows_even_after_restarts_until_an_operator_keeps
     let delay = cluster.discard_messages(|parcel, message| parcel.from.0 == 1 && wants_copy(message));
     pay(&mut cluster, Operation::Add, 7, NEAR, 1);
     cluster.run_until(|cluster| cluster.count(Event::Outvoted) == 1);
-    // Each short life writes a checkpoint, and trims the journal to it.
-    for life in [FORGETTING, ms(100), ms(100), ms(100)] {
-        cluster.run_for(life);
+    // Each short incarnation writes a checkpoint, and trims the journal to it.
+    for incarnation in [FORGETTING, ms(100), ms(100), ms(100)] {
+        cluster.run_for(incarnation);
         cluster.kill(1);
         cluster.start(1);
     }

@@ -205,7 +205,7 @@ fn the_word_for_a_copy_waives_a_token_and_outlasts_a_kill() {
 }
 
 #[test]
-fn a_token_proves_nothing_once_another_life_has_followed_it() {
+fn a_token_proves_nothing_once_another_incarnation_has_followed_it() {
     for stops_cleanly in [false, true] {
         let mut cluster = with_a_snapshot(&[1, 2, 3]);
         let apart = cluster.cut(&[2], &SYSTEM);

@@ -62,8 +62,8 @@ fn has_moved(cluster: &Script) -> bool {
     range.step().is_none() && range.replicas().contains(&NodeId(4))
 }
 
-fn setbacks(cluster: &Script) -> Vec<(NodeId, Cause)> {
-    cluster.map().range(RangeId(1)).unwrap().setbacks.iter().collect()
+fn aborted_moves(cluster: &Script) -> Vec<(NodeId, Cause)> {
+    cluster.map().range(RangeId(1)).unwrap().aborted_moves.iter().collect()
 }
 
 #[test]
@@ -72,7 +72,7 @@ fn a_copy_that_runs_short_twice_at_the_same_point_is_turned_back() {
     cluster.begin_move(1, 1, 3, 4);
     (0..2).for_each(|_| run_short_at(&mut cluster, 60));
     cluster.run_for(ms(100));
-    assert_eq!(setbacks(&cluster), [(NodeId(4), Cause::NoRoom)]);
+    assert_eq!(aborted_moves(&cluster), [(NodeId(4), Cause::NoRoom)]);
 }
 
 #[test]
@@ -95,8 +95,7 @@ fn a_copy_ends_beside_overwrites_that_are_five_times_as_fast() {
 /// Nothing is flushed, so the store's estimate is far too low, as it is for rows that compress well.
 #[test]
 fn a_drain_ends_beside_overwrites_although_the_size_of_its_range_is_underestimated() {
-    let mut cluster =
-        loaded(|plan| (plan.limits.checkpoint_bytes, plan.timing.newcomer) = (1 << 30, ms(500)));
+    let mut cluster = loaded(|plan| (plan.limits.checkpoint_bytes, plan.timing.learner) = (1 << 30, ms(500)));
     // So that each try has the same source.
     cluster.cut(&[4], &[2]);
     cluster.propose(1, Change::Drain(NodeId(3)));
@@ -175,7 +174,7 @@ fn a_drain_ends_although_its_copy_is_behind_when_it_is_installed() {
     let mut cluster = without_backlogs();
     cluster.propose(1, Change::Drain(NodeId(3)));
     write_beside_late_installs(&mut cluster, 4, |cluster| cluster.commit(1, &["k0"]));
-    assert!(has_moved(&cluster) && cluster.count(Event::CopyInstalled) == 2, "{:?}", setbacks(&cluster));
+    assert!(has_moved(&cluster) && cluster.count(Event::CopyInstalled) == 2, "{:?}", aborted_moves(&cluster));
     assert!(cluster.count(Event::BlockReplayed) > 0);
     cluster.finish();
 }
@@ -194,11 +193,11 @@ fn a_voter_catches_up_although_its_copy_is_behind_when_it_is_installed() {
 }
 
 #[test]
-fn a_source_keeps_no_more_for_a_taker_than_a_tail_may_hold() {
+fn a_source_keeps_no_more_for_a_receiver_than_a_tail_may_hold() {
     let mut cluster = without_backlogs();
     cluster.propose(1, Change::Drain(NodeId(3)));
     write_beside_late_installs(&mut cluster, 4, |cluster| extend(cluster, 1, 2000));
-    assert_eq!(setbacks(&cluster), [(NodeId(4), Cause::TooSlow)]);
+    assert_eq!(aborted_moves(&cluster), [(NodeId(4), Cause::TooSlow)]);
 }
 
 /// The rows keep the window full, so each write waits a moment. There are never two.
@@ -258,7 +257,7 @@ fn grow_until(cluster: &mut Script, pause: Duration, condition: impl Fn(&Script)
 
 #[test]
 fn a_drain_ends_although_its_range_grows_five_times_as_fast_as_the_rate_limit() {
-    let mut cluster = loaded(|plan| plan.timing.newcomer = ms(500));
+    let mut cluster = loaded(|plan| plan.timing.learner = ms(500));
     cluster.propose(1, Change::Drain(NodeId(3)));
     grow_until(&mut cluster, ms(2), has_moved);
     assert_eq!(cluster.count(Event::CopyOutrun), 1);
@@ -267,7 +266,7 @@ fn a_drain_ends_although_its_range_grows_five_times_as_fast_as_the_rate_limit() 
 /// Such a copy was not even given up.
 #[test]
 fn a_drain_ends_although_its_range_grows_a_little_faster_than_the_rate_limit() {
-    let mut cluster = loaded(|plan| plan.timing.newcomer = ms(500));
+    let mut cluster = loaded(|plan| plan.timing.learner = ms(500));
     cluster.propose(1, Change::Drain(NodeId(3)));
     grow_until(&mut cluster, ms(7), has_moved);
     assert_eq!(cluster.count(Event::CopyOutrun), 1);
@@ -276,7 +275,7 @@ fn a_drain_ends_although_its_range_grows_a_little_faster_than_the_rate_limit() {
 /// Such rows take twice as many bytes in a chunk as in the tail, so the tail seemed slower than the copy.
 #[test]
 fn a_drain_ends_although_batches_of_small_rows_outgrow_the_rate_limit() {
-    let mut cluster = loaded(|plan| plan.timing.newcomer = ms(500));
+    let mut cluster = loaded(|plan| plan.timing.learner = ms(500));
     cluster.propose(1, Change::Drain(NodeId(3)));
     for batch in 0..4000 {
         let add = |row| Operation::Append(Key::new(format!("k0.z{batch:04}{row:02}")), Value::new(","));
@@ -293,7 +292,7 @@ fn a_drain_ends_although_batches_of_small_rows_outgrow_the_rate_limit() {
 /// A chunk doubles each zero of a home, so these outcomes too are faster than the copy although their tail is slower.
 #[test]
 fn a_drain_ends_although_outcomes_with_long_homes_outgrow_the_rate_limit() {
-    let mut cluster = loaded(|plan| plan.timing.newcomer = ms(500));
+    let mut cluster = loaded(|plan| plan.timing.learner = ms(500));
     cluster.propose(1, Change::Drain(NodeId(3)));
     let home = Key::new([&b"k0"[..], &[0; 2000]].concat());
     for row in 0..3000 {
@@ -311,7 +310,7 @@ fn a_drain_ends_although_outcomes_with_long_homes_outgrow_the_rate_limit() {
 /// The leaver is dead, so the second copy may have another source than the first.
 #[test]
 fn a_repair_ends_although_its_range_grows_faster_than_the_rate_limit() {
-    let mut cluster = loaded(|plan| plan.timing.newcomer = ms(500));
+    let mut cluster = loaded(|plan| plan.timing.learner = ms(500));
     cluster.destroy(3);
     cluster.propose(1, Change::Drain(NodeId(3)));
     grow_until(&mut cluster, ms(4), has_moved);
@@ -321,8 +320,7 @@ fn a_repair_ends_although_its_range_grows_faster_than_the_rate_limit() {
 /// Nothing is flushed, and it is the sources' disks that are slow, so passing the rate limit does not help.
 #[test]
 fn a_drain_from_slow_disks_ends_beside_overwrites_although_the_size_of_its_range_is_underestimated() {
-    let mut cluster =
-        loaded(|plan| (plan.limits.checkpoint_bytes, plan.timing.newcomer) = (1 << 30, ms(500)));
+    let mut cluster = loaded(|plan| (plan.limits.checkpoint_bytes, plan.timing.learner) = (1 << 30, ms(500)));
     cluster.propose(1, Change::Drain(NodeId(3)));
     for _ in 0..600 {
         (1..=3).for_each(|machine| cluster.hang_chunks(machine, ms(100)));
@@ -334,11 +332,11 @@ fn a_drain_from_slow_disks_ends_beside_overwrites_although_the_size_of_its_range
     panic!("{} copies were given up", cluster.count(Event::CopyOutrun));
 }
 
-/// An open bug. See docs/known-issues.md. The newcomer takes every write, and so would do as a replica.
+/// An open bug. See docs/known-issues.md. The learner takes every write, and so would do as a replica.
 #[test]
 #[should_panic(expected = "the drain never ends")]
 fn a_drain_ends_although_its_range_grows_faster_than_its_sources_can_read() {
-    let mut cluster = loaded(|plan| plan.timing.newcomer = ms(500));
+    let mut cluster = loaded(|plan| plan.timing.learner = ms(500));
     cluster.propose(1, Change::Drain(NodeId(3)));
     for row in 0..10_000 {
         (1..=3).for_each(|machine| cluster.hang_chunks(machine, ms(100)));

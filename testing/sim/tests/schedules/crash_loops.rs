@@ -1,4 +1,4 @@
-//! Nodes whose lives are too short for a checkpoint in the background.
+//! Nodes whose incarnations are too short for a checkpoint in the background.
 
 use tessera_model::{Key, Operation, Request, RequestId, Transaction, Value};
 use tessera_sim::Trace;
@@ -6,13 +6,13 @@ use tessera_sim::Trace;
 use super::*;
 
 /// Crashes the machines forty times under a steady load, and returns what each round of starts replayed.
-fn replays(machines: &[u32], life_ms: u32) -> Vec<u64> {
+fn replays(machines: &[u32], incarnation_ms: u32) -> Vec<u64> {
     let mut plan = Plan::calm(3, &[&[1, 2, 3]]);
     plan.limits.checkpoint_bytes = 64 << 10;
     let mut cluster = Script::traced(plan, Trace::default());
-    let live_and_die = |life| {
-        for beat in 0..life_ms / 10 {
-            cluster.append(1, &[&format!("k0.{life}.{beat}")]);
+    let live_and_die = |incarnation| {
+        for beat in 0..incarnation_ms / 10 {
+            cluster.append(1, &[&format!("k0.{incarnation}.{beat}")]);
             cluster.run_for(ms(10));
         }
         let before = cluster.replayed_bytes();
@@ -64,7 +64,7 @@ fn alone_with_many_records() -> Script {
 const RECORDS_BYTES: u64 = 1 << 20;
 
 #[test]
-fn a_start_with_many_records_takes_no_more_memory_than_the_life_before() {
+fn a_start_with_many_records_takes_no_more_memory_than_the_incarnation_before() {
     let mut cluster = alone_with_many_records();
     let remembered = cluster.report(1).record_bytes;
     for _ in 0..4 {
@@ -78,14 +78,14 @@ fn a_start_with_many_records_takes_no_more_memory_than_the_life_before() {
 }
 
 #[test]
-fn lives_that_are_too_short_to_write_many_records_again_do_it_between_them() {
+fn incarnations_that_are_too_short_to_write_many_records_again_do_it_between_them() {
     let mut cluster = alone_with_many_records();
-    for life in 0..100 {
+    for incarnation in 0..100 {
         let before = cluster.replayed_bytes();
         cluster.crash(1);
         cluster.start(1);
         let replayed = cluster.replayed_bytes() - before;
-        assert!(replayed < 3 * RECORDS_BYTES, "start {life} replayed {replayed} bytes");
+        assert!(replayed < 3 * RECORDS_BYTES, "start {incarnation} replayed {replayed} bytes");
         let has_written = |cluster: &Script| cluster.node(1).journaled_bytes().0 > RECORDS_BYTES / 5;
         for _ in 0..1000 {
             if !has_written(&cluster) {
@@ -103,12 +103,12 @@ fn a_crash_before_the_last_records_are_written_again_loses_none() {
     for tenths in (10..25).step_by(2) {
         let mut cluster = alone_with_many_records();
         let records = |cluster: &Script| cluster.report(1).ranges[0].records;
-        let (before, life) = (records(&cluster), Plan::calm(3, &[&[1, 2, 3]]).sync * tenths / 10);
+        let (before, incarnation) = (records(&cluster), Plan::calm(3, &[&[1, 2, 3]]).sync * tenths / 10);
         for _ in 0..40 {
             cluster.crash(1);
             cluster.start(1);
-            assert_eq!(records(&cluster), before, "with lives of {life:?}");
-            cluster.run_for(life);
+            assert_eq!(records(&cluster), before, "with incarnations of {incarnation:?}");
+            cluster.run_for(incarnation);
         }
     }
 }

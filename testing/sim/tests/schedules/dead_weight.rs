@@ -47,7 +47,7 @@ fn a_straggler_without_room_drops_its_rows_and_a_restart_does_not_bring_them_bac
     cluster.finish();
 }
 
-/// Machine 3 falls behind while it gives the newcomer a copy, whose later chunks it would read from the emptied store.
+/// Machine 3 falls behind while it gives the learner a copy, whose later chunks it would read from the emptied store.
 #[test]
 fn a_replica_that_drops_its_rows_ends_the_copy_that_it_was_giving() {
     let mut plan = plan(&[&[1, 2, 3]]);

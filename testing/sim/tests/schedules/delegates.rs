@@ -10,7 +10,7 @@ use tessera_protocol::message::ToProposer;
 use tessera_protocol::report::{Condition, Event};
 use tessera_sim::{Parcel, RuleId};
 
-use super::reprieves::{stray, three_nodes};
+use super::rejoin_rights::{stray, three_nodes};
 use super::*;
 
 const RANGES: [&[u32]; 2] = [&[1, 2, 3], &[4, 5, 6]];

@@ -146,7 +146,7 @@ fn a_notice_from_before_a_restart_certifies_nothing() {
     }
 }
 
-/// 1 misses A, and the letter in which 2 tells of it. The notice of B that follows the gap must not make a certificate.
+/// 1 misses A, and the packet in which 2 tells of it. The notice of B that follows the gap must not make a certificate.
 #[test]
 fn a_notice_that_follows_a_gap_certifies_nothing() {
     for way in BOTH_WAYS {

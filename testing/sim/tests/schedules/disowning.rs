@@ -1,12 +1,12 @@
-//! A disk with a reprieve (R18) is disowned by force, while another replica doubts its own (R14). Or its fellow is.
+//! A disk with a right to rejoin (R18) is disowned by force, while another replica doubts its own (R14). Or its fellow is.
 
 use tessera_map::{Change, Refusal, Step};
 use tessera_protocol::report::Event;
 
-use super::reprieves::{is_refused, start_on_the_other_folder, stray, trust_after_the_wait};
+use super::rejoin_rights::{is_refused, start_on_the_other_folder, stray, trust_after_the_wait};
 use super::*;
 
-/// Reboots 3, whose disk has 1 as lost with a reprieve, once before and once after 1 is disowned by force. It cannot hear 2 meanwhile.
+/// Reboots 3, whose disk has 1 as lost with a right to rejoin, once before and once after 1 is disowned by force. It cannot hear 2 meanwhile.
 fn reboot_around_a_disowning(cluster: &mut Script) {
     let absence = cluster.cut(&[2], &[3]);
     cluster.crash(3);
@@ -67,7 +67,7 @@ fn a_disk_from_before_a_lost_members_return_waits_although_that_member_is_then_d
 }
 
 /// 1 holds nothing, and runs on an old disk. Only 4 can tell, once the rule is lifted.
-pub(super) fn set_back_unnoticed() -> (Script, tessera_sim::RuleId) {
+pub(super) fn roll_back_unnoticed() -> (Script, tessera_sim::RuleId) {
     let mut cluster = unattended(&[&[2, 3, 4]]);
     cluster.commit(2, &["k0"]);
     cluster.back_up(1);
@@ -87,8 +87,8 @@ pub(super) fn set_back_unnoticed() -> (Script, tessera_sim::RuleId) {
 /// 1 holds nothing when it is set back, and only 4 can tell. It is exposed just after it has asked for the joint step of a
 /// move from 3. Only force then takes the disk of 4 too, and the range is without a majority until that of 1 is taken back.
 #[test]
-fn a_newcomers_disk_that_was_exposed_late_is_taken_back_when_its_witness_is_disowned() {
-    let (mut cluster, absence) = set_back_unnoticed();
+fn a_learners_disk_that_was_exposed_late_is_taken_back_when_its_witness_is_disowned() {
+    let (mut cluster, absence) = roll_back_unnoticed();
     let request = cluster
         .hold_messages(|parcel, message| parcel.from.0 == 1 && matches!(message, Message::RequestChanges(_)));
     cluster.begin_move(OPERATOR, 1, 3, 1);

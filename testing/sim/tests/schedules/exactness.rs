@@ -1,4 +1,4 @@
-//! A replica's marks must miss nothing that it has witnessed, and add nothing that it has not.
+//! A replica's cached timestamps must miss nothing that it has witnessed, and add nothing that it has not.
 
 use tessera_map::Step;
 use tessera_model::{Key, Operation, Request, Scan, Span, Transaction};
@@ -68,7 +68,7 @@ fn a_belated_vote_for_a_scan_is_above_a_write() {
 
 /// 2 is still recollecting in the right half when it witnesses B in the left. The merge has it recollect for both.
 #[test]
-fn a_successor_has_the_marks_of_a_half_that_had_recollected() {
+fn a_successor_has_the_timestamp_cache_of_a_half_that_had_recollected() {
     let mut cluster = unfenced(&[&[1, 2, 3], &[1, 2, 3]]);
     let bodiless = cluster.withhold(6, &[2], nothing);
     cluster.commit(6, &["k1"]);
@@ -126,7 +126,7 @@ fn a_belated_vote_is_above_what_the_replica_has_forgotten() {
 
 /// The journal of 2 does not show which cells C's high timestamp is for. So A, on other cells and with a lower
 /// id, must not take the fast path: 2 loses that vote, and could not cast it again.
-fn marks_allow_every_vote_for_an_id(reaches_2: fn(&Message) -> bool) {
+fn timestamp_cache_allow_every_vote_for_an_id(reaches_2: fn(&Message) -> bool) {
     // Once the store has C's writes its slots are released, and what they had witnessed counts for every cell anyway.
     let (before_the_store_has_c, afterwards) = (ms(5), ms(20));
     lose_a_vote_after(before_the_store_has_c, reaches_2);
@@ -164,10 +164,10 @@ fn accept(message: &Message) -> bool {
 
 #[test]
 fn what_is_witnessed_through_a_decision_counts_for_every_cell() {
-    marks_allow_every_vote_for_an_id(|message| !accept(message));
+    timestamp_cache_allow_every_vote_for_an_id(|message| !accept(message));
 }
 
 #[test]
 fn what_is_witnessed_without_a_vote_counts_for_every_cell() {
-    marks_allow_every_vote_for_an_id(|message| !pre_accept(message));
+    timestamp_cache_allow_every_vote_for_an_id(|message| !pre_accept(message));
 }

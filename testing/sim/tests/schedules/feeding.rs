@@ -83,8 +83,8 @@ fn replicas(cluster: &Script) -> Vec<u32> {
     cluster.map().range(RangeId(1)).unwrap().replicas().iter().map(|node| node.0).collect()
 }
 
-fn setbacks(cluster: &Script) -> Vec<(NodeId, Cause)> {
-    cluster.map().range(RangeId(1)).unwrap().setbacks.iter().collect()
+fn aborted_moves(cluster: &Script) -> Vec<(NodeId, Cause)> {
+    cluster.map().range(RangeId(1)).unwrap().aborted_moves.iter().collect()
 }
 
 fn move_at(copy_bytes_per_second: u64) -> (Script, Writer, Duration) {
@@ -108,7 +108,10 @@ fn a_move_that_is_no_faster_than_the_writers_ends_and_refuses_nothing() {
 fn a_move_at_half_the_writers_rate_is_turned_back_and_refuses_nothing() {
     let (cluster, writer, took) = move_at(100_000);
     assert!(took < ms(40_000), "{took:?}");
-    assert_eq!((replicas(&cluster), setbacks(&cluster)), (vec![1, 2, 3], vec![(NodeId(4), Cause::TooSlow)]));
+    assert_eq!(
+        (replicas(&cluster), aborted_moves(&cluster)),
+        (vec![1, 2, 3], vec![(NodeId(4), Cause::TooSlow)])
+    );
     writer.finish(cluster);
 }
 
@@ -116,7 +119,10 @@ fn a_move_at_half_the_writers_rate_is_turned_back_and_refuses_nothing() {
 fn a_move_whose_rows_would_never_end_is_turned_back_and_refuses_nothing() {
     let (cluster, writer, took) = move_at(50_000);
     assert!(took < ms(16_000), "{took:?}");
-    assert_eq!((replicas(&cluster), setbacks(&cluster)), (vec![1, 2, 3], vec![(NodeId(4), Cause::TooSlow)]));
+    assert_eq!(
+        (replicas(&cluster), aborted_moves(&cluster)),
+        (vec![1, 2, 3], vec![(NodeId(4), Cause::TooSlow)])
+    );
     writer.finish(cluster);
 }
 
@@ -126,7 +132,7 @@ fn a_move_over_a_link_that_is_slower_than_the_writers_is_turned_back_and_refuses
     slow_link(&mut cluster, 4);
     cluster.begin_move(OPERATOR, 1, 3, 4);
     assert!(writer.write_until(&mut cluster, is_at_rest) < ms(12_000));
-    assert_eq!(setbacks(&cluster), [(NodeId(4), Cause::TooSlow)]);
+    assert_eq!(aborted_moves(&cluster), [(NodeId(4), Cause::TooSlow)]);
     cluster.delay(4, Duration::ZERO);
     writer.finish(cluster);
 }
@@ -141,7 +147,7 @@ fn a_move_is_turned_back_although_the_word_that_it_is_too_slow_was_lost() {
     cluster.lift(loss);
     writer.write_until(&mut cluster, is_at_rest);
     assert_eq!(
-        (setbacks(&cluster), cluster.count(Event::CopyOutrun)),
+        (aborted_moves(&cluster), cluster.count(Event::CopyOutrun)),
         (vec![(NodeId(4), Cause::TooSlow)], 1)
     );
     writer.finish(cluster);
@@ -161,7 +167,7 @@ fn a_new_rate_limit_holds_at_once() {
 }
 
 #[test]
-fn a_newcomers_restart_does_not_end_its_move() {
+fn a_learners_restart_does_not_end_its_move() {
     let (mut cluster, mut writer) = loaded(|plan| plan.settings.copy_bytes_per_second = 500_000);
     cluster.begin_move(OPERATOR, 1, 3, 4);
     // A refused connection once counted as silence since the start of the move.
@@ -208,29 +214,29 @@ fn move_from_behind_a_slow_link((mut cluster, mut writer): (Script, Writer)) {
     slow_link(&mut cluster, 3);
     cluster.begin_move(OPERATOR, 1, 3, 4);
     let took = writer.write_until(&mut cluster, is_at_rest);
-    assert_eq!((replicas(&cluster), setbacks(&cluster)), (vec![1, 2, 4], vec![]), "{took:?}");
+    assert_eq!((replicas(&cluster), aborted_moves(&cluster)), (vec![1, 2, 4], vec![]), "{took:?}");
     cluster.delay(3, Duration::ZERO);
     cluster.finish();
 }
 
 /// Of five nodes, two could take the range.
 #[test]
-fn a_drain_tries_each_newcomer_and_then_says_that_it_is_stranded() {
+fn a_drain_tries_each_learner_and_then_says_that_it_is_stranded() {
     let mut cluster = Script::traced(Plan::calm(5, &[&[1, 2, 3]]), Trace::default());
     cluster.commit(1, &["k0"]);
     [4, 5].into_iter().for_each(|machine| cluster.cram(machine, ms(55_000)));
     cluster.propose(1, Change::Drain(NodeId(3)));
-    cluster.run_until(|cluster| setbacks(cluster).len() == 1);
+    cluster.run_until(|cluster| aborted_moves(cluster).len() == 1);
     assert_eq!(stranded(cluster.map()), []);
-    cluster.run_until(|cluster| setbacks(cluster).len() == 2);
+    cluster.run_until(|cluster| aborted_moves(cluster).len() == 2);
     for _ in 0..40 {
         cluster.run_for(ms(1003));
         assert_eq!(stranded(cluster.map()), [RangeId(1)]);
     }
-    // Two rounds, in which each of two newcomers has tried twice.
+    // Two rounds, in which each of two learners has tried twice.
     assert_eq!(cluster.count(Event::NoRoomForCopy), 8);
     cluster.run_until(|cluster| !replicas(cluster).contains(&3) && is_at_rest(cluster));
-    assert_eq!((stranded(cluster.map()), setbacks(&cluster)), (vec![], vec![]));
+    assert_eq!((stranded(cluster.map()), aborted_moves(&cluster)), (vec![], vec![]));
     cluster.finish();
 }
 
@@ -250,7 +256,7 @@ fn four_ranges(copy_bytes_per_second: u64) -> Script {
 }
 
 #[test]
-fn copies_to_one_taker_wait_at_its_disk_and_together_put_little_on_its_link() {
+fn copies_to_one_receiver_wait_at_its_disk_and_together_put_little_on_its_link() {
     let mut cluster = four_ranges(4_000_000);
     cluster.stall_bulk(4, ms(1000));
     (1..=4).for_each(|range| cluster.begin_move(OPERATOR, range, 3, 4));
@@ -283,7 +289,7 @@ fn copies_from_one_source_take_turns() {
     let mut cluster = four_ranges(40_000);
     (1..=4).for_each(|range| cluster.begin_move(OPERATOR, range, 3, 3 + range as u32));
     let copied = |cluster: &Script| {
-        [4, 5, 6, 7].map(|taker| cluster.report(taker).ranges[0].copy.as_ref().unwrap().bytes)
+        [4, 5, 6, 7].map(|receiver| cluster.report(receiver).ranges[0].copy.as_ref().unwrap().bytes)
     };
     cluster.run_for(ms(1000));
     let before = copied(&cluster);

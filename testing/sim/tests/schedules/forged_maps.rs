@@ -50,10 +50,10 @@ fn deceived_by(forge: impl FnOnce(&Map) -> Map) -> Script {
     let mut cluster = split_at(&[]);
     revoke(&mut cluster, 6);
     cluster.run_for(ms(3000));
-    let letters = cluster.hold(|parcel| parcel.to.0 == 3);
-    cluster.run_until(|cluster| !cluster.held(letters).is_empty());
-    let mut parcel = cluster.held(letters)[0].clone();
-    cluster.lift(letters);
+    let packets = cluster.hold(|parcel| parcel.to.0 == 3);
+    cluster.run_until(|cluster| !cluster.held(packets).is_empty());
+    let mut parcel = cluster.held(packets)[0].clone();
+    cluster.lift(packets);
     let away = cluster.isolate(&[3]);
     add_epochs(&mut cluster, 1);
     cluster.run_for(ms(1000));
@@ -88,7 +88,7 @@ fn a_node_whose_forged_map_has_removed_members_stops_when_it_hears_from_them() {
         let removals = [4, 5].map(|node| Change::Revoke {
             name: format!("m{node}"),
             member: Some(NodeId(node)),
-            seal: Some(node.into()),
+            removal_secret: Some(node.into()),
         });
         let mut map = map.advance(&map.draft(&removals).0.unwrap()).unwrap();
         // The simulator would refuse two maps for one epoch.

@@ -251,7 +251,7 @@ fn a_node_without_any_room_stands_aside_and_catches_up_later() {
     cluster.finish();
 }
 
-/// A newcomer would rather copy the replica that it replaces, and that one has nothing to give.
+/// A learner would rather copy the replica that it replaces, and that one has nothing to give.
 #[test]
 fn a_range_can_leave_a_replica_that_has_no_room_to_catch_up() {
     let mut cluster = crowded_out();

@@ -7,7 +7,7 @@ use tessera_sim::Trace;
 
 use super::*;
 
-/// Longer than a move waits for a silent newcomer.
+/// Longer than a move waits for a silent learner.
 const COPY_TIME: Duration = ms(25_000);
 
 fn with_data(plan: Plan) -> Script {
@@ -21,25 +21,25 @@ fn rests_on(cluster: &Script, nodes: [u32; 3]) -> bool {
     range.step().is_none() && range.replicas()[..] == nodes.map(NodeId)
 }
 
-fn setbacks(cluster: &Script) -> Vec<(NodeId, Cause)> {
-    cluster.map().range(RangeId(1)).unwrap().setbacks.iter().collect()
+fn aborted_moves(cluster: &Script) -> Vec<(NodeId, Cause)> {
+    cluster.map().range(RangeId(1)).unwrap().aborted_moves.iter().collect()
 }
 
 #[test]
-fn a_replica_that_hears_neither_the_newcomer_nor_the_others_does_not_turn_a_move_back() {
+fn a_replica_that_hears_neither_the_learner_nor_the_others_does_not_turn_a_move_back() {
     for unheard in [&[4][..], &[1, 2, 4]] {
         let mut cluster = with_data(plan(&[&[1, 2, 3]]));
         cluster.cut(&[3], unheard);
         cluster.stall_bulk(4, COPY_TIME);
         cluster.begin_move(OPERATOR, 1, 3, 4);
         cluster.run_until(|cluster| cluster.map().moving().next().is_none());
-        assert!(rests_on(&cluster, [1, 2, 4]), "{:?}", setbacks(&cluster));
+        assert!(rests_on(&cluster, [1, 2, 4]), "{:?}", aborted_moves(&cluster));
         cluster.finish();
     }
 }
 
 #[test]
-fn replicas_do_not_hold_their_own_pause_against_the_newcomer() {
+fn replicas_do_not_hold_their_own_pause_against_the_learner() {
     for before in [ms(1000), ms(11_000)] {
         let mut cluster = with_data(plan(&[&[1, 2, 3]]));
         cluster.stall_bulk(4, COPY_TIME);
@@ -55,14 +55,14 @@ fn replicas_do_not_hold_their_own_pause_against_the_newcomer() {
         cluster.run_for(ms(12_500));
         cluster.lift(cut);
         cluster.run_until(|cluster| cluster.map().moving().next().is_none());
-        assert!(rests_on(&cluster, [1, 2, 4]), "{:?}", setbacks(&cluster));
+        assert!(rests_on(&cluster, [1, 2, 4]), "{:?}", aborted_moves(&cluster));
         cluster.finish();
     }
 }
 
-/// The newcomer rightly says that it is stranded meanwhile, and so is every replica.
+/// The learner rightly says that it is stranded meanwhile, and so is every replica.
 #[test]
-fn an_outage_of_the_range_is_not_held_against_the_newcomer() {
+fn an_outage_of_the_range_is_not_held_against_the_learner() {
     for is_paused in [true, false] {
         let mut cluster = with_data(plan(&[&[1, 2, 3]]));
         cluster.stall_bulk(4, COPY_TIME);
@@ -73,46 +73,46 @@ fn an_outage_of_the_range_is_not_held_against_the_newcomer() {
         } else {
             let cuts = [2, 3].map(|machine| cluster.isolate(&[machine]));
             cluster.run_for(ms(15_000));
-            // The replicas find each other a moment before they find the newcomer.
+            // The replicas find each other a moment before they find the learner.
             let last = cluster.cut(&[2, 3], &[4]);
             cuts.into_iter().for_each(|cut| cluster.lift(cut));
             cluster.run_for(ms(3000));
             cluster.lift(last);
         }
         cluster.run_until(|cluster| cluster.map().moving().next().is_none());
-        assert!(rests_on(&cluster, [1, 2, 4]), "{is_paused}: {:?}", setbacks(&cluster));
+        assert!(rests_on(&cluster, [1, 2, 4]), "{is_paused}: {:?}", aborted_moves(&cluster));
         cluster.finish();
     }
 }
 
 /// The two that are left cannot reach the same writer of the map.
 #[test]
-fn a_dead_newcomer_is_turned_back_by_a_bare_majority() {
+fn a_dead_learner_is_turned_back_by_a_bare_majority() {
     let mut cluster = with_data(plan(&[&[1, 2, 3]]));
     [3, 4].into_iter().for_each(|machine| cluster.crash(machine));
     cluster.cut(&[1], &[8, 9]);
     cluster.cut(&[2], &[10, 11, 12]);
     cluster.begin_move(OPERATOR, 1, 3, 4);
     cluster.run_for(ms(12_000));
-    assert_eq!(setbacks(&cluster), [(NodeId(4), Cause::Silent)]);
+    assert_eq!(aborted_moves(&cluster), [(NodeId(4), Cause::Silent)]);
     cluster.finish();
 }
 
 /// Only one replica misses it, but with 3 dead it can never be filled.
 #[test]
-fn a_newcomer_that_hears_no_majority_is_turned_back() {
+fn a_learner_that_hears_no_majority_is_turned_back() {
     let mut cluster = with_data(plan(&[&[1, 2, 3]]));
     cluster.crash(3);
     cluster.cut(&[4], &[1]);
     cluster.begin_move(OPERATOR, 1, 3, 4);
     cluster.run_for(ms(14_000));
-    assert_eq!(setbacks(&cluster), [(NodeId(4), Cause::Silent)]);
+    assert_eq!(aborted_moves(&cluster), [(NodeId(4), Cause::Silent)]);
     cluster.finish();
 }
 
-/// 1 plans first, and is a replica. So it also finds the newcomer silent, which another planner has chosen.
+/// 1 plans first, and is a replica. So it also finds the learner silent, which another planner has chosen.
 #[test]
-fn a_drain_ends_although_the_first_planner_cannot_reach_the_only_taker() {
+fn a_drain_ends_although_the_first_planner_cannot_reach_the_only_receiver() {
     let mut cluster = with_data(Plan::calm(4, &[&[1, 2, 3]]));
     cluster.cut(&[1], &[4]);
     cluster.break_connection(1, 4);
@@ -122,7 +122,7 @@ fn a_drain_ends_although_the_first_planner_cannot_reach_the_only_taker() {
     while !rests_on(&cluster, [1, 2, 4]) {
         let epoch = cluster.map().epoch();
         cluster.run_until(|cluster| cluster.map().epoch() != epoch);
-        assert_eq!(setbacks(&cluster), []);
+        assert_eq!(aborted_moves(&cluster), []);
     }
     cluster.finish();
 }
@@ -225,8 +225,8 @@ fn a_system_range_that_loses_its_fifth_node_while_it_grows_goes_back_to_three() 
     let mut plan = Plan::calm(5, &[&[1, 2, 3]]);
     plan.layout.last_mut().unwrap().1.truncate(3);
     let mut cluster = Script::traced(plan, Trace::default());
-    cluster.run_until(|cluster| cluster.map().system_range().newcomer().is_some());
-    let fifth = if cluster.map().system_range().newcomer() == Some(NodeId(4)) { 5 } else { 4 };
+    cluster.run_until(|cluster| cluster.map().system_range().learner().is_some());
+    let fifth = if cluster.map().system_range().learner() == Some(NodeId(4)) { 5 } else { 4 };
     cluster.crash(fifth);
     cluster.run_for(ms(120_000));
     for _ in 0..6000 {

@@ -28,7 +28,7 @@ fn merge_without_2(cluster: &mut Script) {
 
 /// 1 takes the left half, in which it has applied a later write that 3 has not.
 #[test]
-fn a_half_copy_keeps_what_only_the_taker_has_applied() {
+fn a_half_copy_keeps_what_only_the_receiver_has_applied() {
     let (mut cluster, unserved) = two_ranges_without_backlogs();
     cluster.withhold(4, &[1], pre_accept);
     let gap = cluster.withhold(5, &[3], pre_accept);

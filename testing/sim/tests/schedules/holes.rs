@@ -49,7 +49,7 @@ fn h1_a_generation_stays_open_until_its_attempts_are_applied_in_their_other_rang
 }
 
 /// 1 and 2 have forgotten X, so their summaries do not name it. Only their floors tell 3, and
-/// through it the newcomer, that something is missing.
+/// through it the learner, that something is missing.
 #[test]
 fn h2_a_summary_comes_with_its_floors() {
     let mut cluster = cluster(&[&[1, 2, 3]]);
@@ -106,7 +106,7 @@ fn h4_votes_stay_above_what_is_forgotten() {
 }
 
 /// No replica ever knows an attempt by its id alone, since every message names the generation. What
-/// is left of the hole is the newcomer's choice of whom to ask: 3 and 4 are a majority of the new
+/// is left of the hole is the learner's choice of whom to ask: 3 and 4 are a majority of the new
 /// set, and neither voted for X.
 #[test]
 fn h5_an_attempt_is_recovered_in_the_generation_that_it_was_stamped_with() {

@@ -1,4 +1,4 @@
-//! Letters that are well formed, but that no sound node writes.
+//! Packets that are well formed, but that no sound node writes.
 
 use tessera_model::{Key, Opaque, Operation, Request, Timestamp, Transaction, Value};
 use tessera_protocol::message::{Ballot, Decision, Notice, Piece, Share};
@@ -12,20 +12,20 @@ fn survives(forge: impl Fn(Share) -> Message) {
     let late = cluster.hold(|parcel| (parcel.from.0, parcel.to.0) == (1, 2));
     let call = cluster.append(1, &["k0"]);
     cluster.run_for(ms(5));
-    let letters = cluster.held(late).to_vec();
+    let packets = cluster.held(late).to_vec();
     let originals = cluster.discard(|_| true);
     cluster.lift(late);
     cluster.lift(originals);
     let mut forged = 0;
-    for mut letter in letters {
-        letter.envelope.rewrite(|message| match message {
+    for mut packet in packets {
+        packet.envelope.rewrite(|message| match message {
             Message::Share(_, ToShare::PreAccept(share)) => {
                 forged += 1;
                 Some(forge(share))
             }
             other => Some(other),
         });
-        cluster.deliver(letter);
+        cluster.deliver(packet);
     }
     assert_eq!(forged, 1);
     assert!(cluster.await_reply(call).is_ok());
@@ -96,12 +96,12 @@ fn a_copy_with_an_outcome_row_that_does_not_decode_ends_no_node() {
     });
     cluster.begin_move(1, 1, 3, 4);
     cluster.run_until(|cluster| !cluster.held(rows).is_empty());
-    let letters = cluster.held(rows).to_vec();
+    let packets = cluster.held(rows).to_vec();
     let originals = cluster.discard(|_| true);
     cluster.lift(rows);
     cluster.lift(originals);
-    for mut letter in letters {
-        letter.envelope.rewrite(|mut message| {
+    for mut packet in packets {
+        packet.envelope.rewrite(|mut message| {
             if let Message::Range(_, ToRange::Piece { piece, .. }) = &mut message
                 && let Piece::Rows(rows, _) = &mut **piece
             {
@@ -113,7 +113,7 @@ fn a_copy_with_an_outcome_row_that_does_not_decode_ends_no_node() {
             }
             Some(message)
         });
-        cluster.deliver(letter);
+        cluster.deliver(packet);
     }
     cluster.run_until(|cluster| cluster.map().moving().next().is_none());
     let again = cluster.submit(4, cluster.request(call));

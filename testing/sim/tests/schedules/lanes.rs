@@ -1,6 +1,6 @@
 //! Nodes whose turns fork into lanes. A story names the mutants that it catches.
 //!
-//! Machines 1 to 3 hold `k0`, `k1` and `k2`, each in a lane of its own. A pause has a machine take many letters in one turn.
+//! Machines 1 to 3 hold `k0`, `k1` and `k2`, each in a lane of its own. A pause has a machine take many packets in one turn.
 
 use tessera_map::Change;
 use tessera_model::{Answer, Key, Operation, Value};
@@ -35,7 +35,7 @@ fn assert_all_store(cluster: &mut Script, appends: usize) {
 }
 
 #[test]
-fn the_order_in_which_lanes_run_changes_no_letter_and_no_record() {
+fn the_order_in_which_lanes_run_changes_no_packet_and_no_record() {
     for seed in 0..12 {
         let [forwards, backwards] = [LanePlan::Varying, LanePlan::VaryingBackwards]
             .map(|lanes| run(Plan { lanes, ..Plan::draw(seed) }, Trace::default()));
@@ -196,7 +196,7 @@ fn a_queued_word_is_taken_back_when_its_sender_has_restarted() {
             cluster.start(4);
         }
         cluster.run_for(ms(100));
-        // The new boot's own letters wait for an answer, so the news comes with the probe of this read.
+        // The new incarnation's own packets wait for an answer, so the news comes with the probe of this read.
         cluster.get(2, &["k1.other"]);
         cluster.run_for(ms(40));
         cluster.lift(last);

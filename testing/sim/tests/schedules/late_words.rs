@@ -55,18 +55,20 @@ fn no_word_trusts_an_old_disk_that_has_started_twice() {
 }
 
 #[test]
-fn a_word_that_names_a_life_does_not_trust_an_old_disk_after_a_reboot() {
+fn a_word_that_names_an_incarnation_does_not_trust_an_old_disk_after_a_reboot() {
     let mut cluster = strict(&[1, 2, 3]);
-    let Overrule::TrustLife(life, _) = change_disks_after_the_alarm(&mut cluster) else { unreachable!() };
+    let Overrule::TrustLife(incarnation, _) = change_disks_after_the_alarm(&mut cluster) else {
+        unreachable!()
+    };
     cluster.crash(2);
     cluster.start(2);
     for worst in [Trust::Unproven, Trust::Suspect] {
-        loses_nothing_at(&mut cluster, Overrule::TrustLife(life, worst));
+        loses_nothing_at(&mut cluster, Overrule::TrustLife(incarnation, worst));
     }
 }
 
 #[test]
-fn the_right_disk_is_trusted_by_its_life_after_an_old_one_has_waited_unseen() {
+fn the_right_disk_is_trusted_by_its_incarnation_after_an_old_one_has_waited_unseen() {
     let mut cluster = strict(&[1, 2, 3]);
     change_disks_after_the_alarm(&mut cluster);
     let unseen = cluster.isolate(&[3]);
@@ -109,10 +111,10 @@ fn a_word_for_one_folder_of_a_node_that_has_two_does_not_trust_the_other() {
     assert!(doubts(&cluster), "a folder was trusted that the operator may never have seen");
 }
 
-/// The anchor is raised only once the start is synced. An alarm before that would be about a life that leaves no trace.
+/// The anchor is raised only once the start is synced. An alarm before that would be about an incarnation that leaves no trace.
 /// A lost member counts as down at once, without a probe.
 #[test]
-fn no_alarm_is_raised_about_a_life_that_has_not_raised_its_anchor() {
+fn no_alarm_is_raised_about_an_incarnation_that_has_not_raised_its_anchor() {
     let mut cluster = strict(&[1, 2, 3]);
     cluster.kill(1);
     cluster.propose(OPERATOR, Change::Condemn(NodeId(1)));

@@ -5,7 +5,7 @@ use tessera_protocol::report::{Condition, Event};
 
 use super::*;
 
-/// The range leaves 1 and begins to return, while the letters of 2 and 3 to it are late and none is lost. In
+/// The range leaves 1 and begins to return, while the packets of 2 and 3 to it are late and none is lost. In
 /// between they vote for a transfer, and owe 1 no notice. So their streams look whole at 1, and are not.
 #[test]
 fn a_node_that_skips_epochs_asks_for_its_peers_streams_again() {

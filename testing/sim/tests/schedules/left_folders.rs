@@ -4,11 +4,11 @@ use tessera_protocol::Trust;
 use tessera_protocol::report::Event;
 use tessera_sim::RuleId;
 
-use super::forks::{revoke, with_letters_of_a_removed_node};
+use super::forks::{revoke, with_packets_of_a_removed_node};
 use super::irreparable::has_both_writes_or_refuses;
 use super::*;
 
-/// 1 and 4 meet the second life of 2. The rule that is returned keeps the strangers from doing so.
+/// 1 and 4 meet the second incarnation of 2. The rule that is returned keeps the strangers from doing so.
 fn move_to_another_machine(cluster: &mut Script, strangers: &[u32]) -> RuleId {
     cluster.run_for(ms(10));
     let apart = cluster.cut(&[2], strangers);
@@ -32,7 +32,7 @@ fn write_and_move_back(cluster: &mut Script, apart: RuleId) {
     [apart, missed].into_iter().for_each(|rule| cluster.lift(rule));
 }
 
-/// 3 takes the place of 4, and never meets the second life.
+/// 3 takes the place of 4, and never meets the second incarnation.
 fn with_a_later_replica() -> Script {
     let mut cluster = strict(&[1, 2, 4]);
     let apart = move_to_another_machine(&mut cluster, &[3]);
@@ -65,7 +65,7 @@ fn a_later_replica_remembers_a_move_through_its_own_restart() {
     }
 }
 
-/// They are more than a chain of boots holds.
+/// They are more than a chain of incarnations holds.
 #[test]
 fn a_left_folder_is_suspect_however_often_it_has_started_unheard() {
     let mut cluster = with_a_later_replica();
@@ -92,7 +92,7 @@ fn a_left_folder_that_has_been_told_goes_on_waiting_after_a_kill() {
     assert!(report.doubt == Some(Trust::Suspect) && report.awaited.contains(&NodeId(1)));
 }
 
-/// The word is true, since the second life has done nothing. It must not have to be given again after each kill.
+/// The word is true, since the second incarnation has done nothing. It must not have to be given again after each kill.
 #[test]
 fn a_left_folder_that_an_operator_has_trusted_is_not_suspected_again() {
     let mut cluster = strict(&[1, 2, 4]);
@@ -115,7 +115,7 @@ fn a_left_folder_that_an_operator_has_trusted_is_not_suspected_again() {
     }
 }
 
-/// 3 hears neither from the second life nor from 1 and 4, who alone have met it.
+/// 3 hears neither from the second incarnation nor from 1 and 4, who alone have met it.
 #[test]
 fn a_node_that_has_heard_of_a_move_only_at_third_hand_passes_it_on() {
     let mut cluster = strict(&[1, 2, 4]);
@@ -136,18 +136,18 @@ fn a_node_that_has_heard_of_a_move_only_at_third_hand_passes_it_on() {
 
 /// The first machine was only paused when its disk was copied, and so its node never starts again.
 #[test]
-fn a_life_that_was_left_paused_loses_nothing_with_a_later_replica() {
+fn an_incarnation_that_was_left_paused_loses_nothing_with_a_later_replica() {
     let [paused, mut cluster] = [(); 2].map(|()| strict(&[1, 2, 4]));
     let apart = move_to_another_machine(&mut cluster, &[3]);
     move_range(&mut cluster, 1, 4, 3);
     write_and_move_back(&mut cluster, apart);
     cluster.kill(3);
     cluster.start(3);
-    cluster.set_back_to(2, paused);
+    cluster.roll_back_to(2, paused);
     has_both_writes_or_refuses(&mut cluster);
 }
 
-/// 3 loses the arrival to a power cut. All that it hears afterwards is a letter that 1 wrote to its earlier boot.
+/// 3 loses the unproven start to a power cut. All that it hears afterwards is a packet that 1 wrote to its earlier incarnation.
 #[test]
 fn a_node_is_told_of_a_move_until_it_has_synced_it() {
     let mut cluster = strict(&[1, 2, 4]);
@@ -163,8 +163,8 @@ fn a_node_is_told_of_a_move_until_it_has_synced_it() {
     let late = cluster.hold(|parcel| [1, 4].contains(&parcel.from.0) && parcel.to.0 == 3);
     cluster.get(3, &["k0"]);
     cluster.run_for(ms(20));
-    let letters = cluster.held(late).to_vec();
-    assert!(!letters.is_empty());
+    let packets = cluster.held(late).to_vec();
+    assert!(!packets.is_empty());
     cluster.crash(3);
     cluster.swap_disks(2);
     cluster.swap_machines(2);
@@ -174,7 +174,7 @@ fn a_node_is_told_of_a_move_until_it_has_synced_it() {
     cluster.run_for(ms(5000));
     cluster.start(3);
     cluster.run_for(ms(100));
-    letters.into_iter().for_each(|letter| cluster.deliver(letter));
+    packets.into_iter().for_each(|packet| cluster.deliver(packet));
     cluster.run_for(ms(100));
     cluster.lift(apart);
     cluster.start(2);
@@ -183,16 +183,16 @@ fn a_node_is_told_of_a_move_until_it_has_synced_it() {
     assert_eq!(replica(&cluster, 2).unwrap().doubt, Some(Trust::Suspect));
 }
 
-/// If 3 told 1 of the arrival, it would have to leave its quarantine to be a witness.
+/// If 3 told 1 of the unproven start, it would have to leave its quarantine to be a witness.
 #[test]
-fn made_up_votes_are_dropped_though_an_arrival_is_made_up_with_them() {
-    let (mut cluster, away, letters) = with_letters_of_a_removed_node(|other| {
+fn made_up_votes_are_dropped_though_an_unproven_start_is_made_up_with_them() {
+    let (mut cluster, away, packets) = with_packets_of_a_removed_node(|other| {
         restart(other, &[1]);
         other.run_for(ms(1000));
         other.commit(4, &["k0"]);
     });
     cluster.run_for(ms(3000));
-    letters.into_iter().for_each(|letter| cluster.deliver(letter));
+    packets.into_iter().for_each(|packet| cluster.deliver(packet));
     cluster.run_for(ms(100));
     cluster.lift(away);
     cluster.run_for(ms(20_000));
@@ -201,7 +201,7 @@ fn made_up_votes_are_dropped_though_an_arrival_is_made_up_with_them() {
 
 /// 3 has heard of the move from 4 alone, which is then removed. Those who tell it so have not heard of the move.
 #[test]
-fn a_true_arrival_from_a_removed_node_is_passed_on_if_no_other_voter_is_heard() {
+fn a_true_unproven_start_from_a_removed_node_is_passed_on_if_no_other_voter_is_heard() {
     let mut cluster = strict(&[1, 2, 3]);
     cluster.run_for(FORGETTING);
     let others = cluster.isolate(&[1, 2, 3, 4]);
@@ -229,17 +229,18 @@ fn a_true_arrival_from_a_removed_node_is_passed_on_if_no_other_voter_is_heard() 
     assert_eq!(replica(&cluster, 2).unwrap().doubt, Some(Trust::Suspect));
 }
 
-/// No later arrival of 2 can outrank the one that was made up.
-fn with_an_arrival_of_the_highest_rank() -> Script {
+/// No later unproven start of 2 can outrank the one that was made up.
+fn with_an_unproven_start_of_the_highest_rank() -> Script {
     let mut cluster = strict(&[1, 2, 4]);
-    let letters = cluster.hold(|parcel| (parcel.from.0, parcel.to.0) == (1, 2));
+    let packets = cluster.hold(|parcel| (parcel.from.0, parcel.to.0) == (1, 2));
     cluster.crash(2);
     cluster.start(2);
     cluster.run_for(ms(1000));
-    let mut lie = cluster.held(letters).last().unwrap().clone();
-    cluster.lift(letters);
-    let boot = cluster.report(2).life.unwrap();
-    let [told, made_up] = [1, u64::MAX].map(|rank| postcard::to_stdvec(&(NodeId(2), rank, boot)).unwrap());
+    let mut lie = cluster.held(packets).last().unwrap().clone();
+    cluster.lift(packets);
+    let incarnation = cluster.report(2).incarnation.unwrap();
+    let [told, made_up] =
+        [1, u64::MAX].map(|rank| postcard::to_stdvec(&(NodeId(2), rank, incarnation)).unwrap());
     let mut bytes = postcard::to_stdvec(&lie.envelope).unwrap();
     let at = bytes.windows(told.len()).rposition(|part| part == told).unwrap();
     bytes.splice(at..at + told.len(), made_up);
@@ -250,8 +251,8 @@ fn with_an_arrival_of_the_highest_rank() -> Script {
 }
 
 #[test]
-fn a_left_folder_loses_nothing_after_an_arrival_of_the_highest_rank_was_made_up() {
-    let mut cluster = with_an_arrival_of_the_highest_rank();
+fn a_left_folder_loses_nothing_after_an_unproven_start_of_the_highest_rank_was_made_up() {
+    let mut cluster = with_an_unproven_start_of_the_highest_rank();
     let apart = move_to_another_machine(&mut cluster, &[3]);
     move_range(&mut cluster, 1, 4, 3);
     write_and_move_back(&mut cluster, apart);
@@ -262,16 +263,17 @@ fn a_left_folder_loses_nothing_after_an_arrival_of_the_highest_rank_was_made_up(
     assert_eq!(cluster.read(3, "k0"), "1,2,");
 }
 
-/// A stated limit. See docs/promises.md. Without the lie, this is the story of the life that was left paused.
+/// A stated limit. See docs/promises.md. Without the lie, this is the story of the incarnation that was left paused.
 #[test]
 #[should_panic(expected = "a write is lost")]
-fn a_life_that_was_left_paused_loses_nothing_after_an_arrival_of_the_highest_rank_was_made_up() {
-    let [paused, mut cluster] = [(); 2].map(|()| with_an_arrival_of_the_highest_rank());
+fn an_incarnation_that_was_left_paused_loses_nothing_after_an_unproven_start_of_the_highest_rank_was_made_up()
+{
+    let [paused, mut cluster] = [(); 2].map(|()| with_an_unproven_start_of_the_highest_rank());
     let apart = move_to_another_machine(&mut cluster, &[3]);
     move_range(&mut cluster, 1, 4, 3);
     write_and_move_back(&mut cluster, apart);
     cluster.kill(3);
     cluster.start(3);
-    cluster.set_back_to(2, paused);
+    cluster.roll_back_to(2, paused);
     has_both_writes_or_refuses(&mut cluster);
 }

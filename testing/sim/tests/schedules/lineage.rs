@@ -9,21 +9,21 @@ fn no_asking(cluster: &mut Script) {
     cluster.discard_messages(|_, message| matches!(message, Message::AskLineage(_) | Message::AskMapHash(_)));
 }
 
-/// Machine 2 gets a letter from node 5 of another branch, which has never heard from it.
-fn pass_a_letter_of_another_branch(ahead: &mut Script) {
+/// Machine 2 gets a packet from node 5 of another branch, which has never heard from it.
+fn pass_a_packet_of_another_branch(ahead: &mut Script) {
     let mut behind = split_at(&["k0.b"]);
-    let letters = behind.hold(|parcel| (parcel.from.0, parcel.to.0) == (5, 2));
+    let packets = behind.hold(|parcel| (parcel.from.0, parcel.to.0) == (5, 2));
     behind.append(5, &["k0"]);
-    behind.run_until(|behind| !behind.held(letters).is_empty());
-    let mut letter = behind.held(letters)[0].clone();
-    letter.envelope.retain(nothing);
-    letter.envelope.readdress(ahead.report(2).id.unwrap());
-    ahead.deliver(letter);
+    behind.run_until(|behind| !behind.held(packets).is_empty());
+    let mut packet = behind.held(packets)[0].clone();
+    packet.envelope.retain(nothing);
+    packet.envelope.readdress(ahead.report(2).id.unwrap());
+    ahead.deliver(packet);
 }
 
 #[track_caller]
 fn assert_finds_the_fork(ahead: &mut Script) {
-    pass_a_letter_of_another_branch(ahead);
+    pass_a_packet_of_another_branch(ahead);
     ahead.run_for(ms(1));
     assert_eq!(ahead.report(2).forked, [NodeId(5)], "the fork goes unnoticed");
 }
@@ -42,9 +42,9 @@ fn a_fork_is_found_by_a_node_that_has_only_just_joined() {
     assert_finds_the_fork(&mut ahead);
 }
 
-/// The letter with the map is not read, because it is an old one by the time it comes.
+/// The packet with the map is not read, because it is an old one by the time it comes.
 #[test]
-fn a_fork_is_found_by_a_node_that_has_leapt_by_a_letter_which_it_did_not_read() {
+fn a_fork_is_found_by_a_node_that_has_leapt_by_a_packet_which_it_did_not_read() {
     let mut ahead = split_at(&[]);
     ahead.crash(1);
     let absence = ahead.isolate(&[2]);
@@ -53,14 +53,14 @@ fn a_fork_is_found_by_a_node_that_has_leapt_by_a_letter_which_it_did_not_read() 
     let maps = ahead.hold_messages(|_, message| matches!(message, Message::Lineage(_)));
     ahead.lift(absence);
     ahead.run_until(|ahead| !ahead.held(maps).is_empty());
-    let letter = ahead.held(maps)[0].clone();
+    let packet = ahead.held(maps)[0].clone();
     let loss = ahead.discard_messages(|_, message| matches!(message, Message::Lineage(_)));
     ahead.lift(maps);
-    restart(&mut ahead, &[letter.from.0]);
+    restart(&mut ahead, &[packet.from.0]);
     ahead.run_for(ms(3000));
     assert!(ahead.node(2).map().unwrap().epoch() < ahead.map().epoch());
     ahead.lift(loss);
-    ahead.deliver(letter);
+    ahead.deliver(packet);
     ahead.run_for(ms(1));
     assert_eq!(ahead.node(2).map().unwrap().epoch(), ahead.map().epoch());
     assert_finds_the_fork(&mut ahead);
@@ -76,13 +76,13 @@ fn a_node_asks_for_the_hashes_that_did_not_come_with_its_map() {
     let maps = ahead.hold_messages(|_, message| matches!(message, Message::Lineage(_)));
     ahead.lift(absence);
     ahead.run_until(|ahead| !ahead.held(maps).is_empty());
-    let mut letter = ahead.held(maps)[0].clone();
-    letter.envelope.retain(nothing);
+    let mut packet = ahead.held(maps)[0].clone();
+    packet.envelope.retain(nothing);
     let loss = ahead.isolate(&[2]);
     ahead.lift(maps);
     ahead.run_for(ms(1));
     ahead.lift(loss);
-    ahead.deliver(letter);
+    ahead.deliver(packet);
     ahead.run_for(ms(1));
     assert_eq!(ahead.node(2).map().unwrap().epoch(), ahead.map().epoch());
     ahead.run_for(ms(5000));
@@ -110,7 +110,7 @@ fn forget_the_first_epochs(cluster: &mut Script, machines: &[u32]) {
 fn a_fork_is_found_after_more_epochs_than_a_node_keeps_hashes_of() {
     let mut ahead = forgetful(Versions::Newest);
     forget_the_first_epochs(&mut ahead, &[2]);
-    // Shown a letter in its name that it never wrote, the true node 5 would rightly conclude that it was set back.
+    // Shown a packet in its name that it never wrote, the true node 5 would rightly conclude that it was set back.
     ahead.crash(5);
     assert_finds_the_fork(&mut ahead);
 }

@@ -1,4 +1,4 @@
-//! A node whose letters wait for a second or more does nothing that keeps them waiting.
+//! A node whose packets wait for a second or more does nothing that keeps them waiting.
 
 use std::cell::Cell;
 use std::rc::Rc;

@@ -22,7 +22,7 @@ fn a_node_that_has_missed_writes_is_behind_from_its_start_until_it_has_them() {
 }
 
 #[test]
-fn a_newcomer_that_takes_its_copy_is_not_behind() {
+fn a_learner_that_takes_its_copy_is_not_behind() {
     let mut cluster = cluster(&[&[1, 2, 3]]);
     cluster.commit(1, &["k0"]);
     cluster.discard_messages(|_, message| asks_for_help(message));
@@ -45,7 +45,7 @@ fn a_node_says_that_its_disk_has_stalled_for_as_long_as_it_has() {
 }
 
 #[test]
-fn a_node_goes_on_serving_as_the_newcomer_of_a_range_that_waits_for_an_operator() {
+fn a_node_goes_on_serving_as_the_learner_of_a_range_that_waits_for_an_operator() {
     let mut cluster = strict(&[1, 2, 3]);
     [1, 2].into_iter().for_each(|machine| cluster.crash(machine));
     cluster.start(2);

@@ -121,10 +121,10 @@ fn a_node_that_starts_long_before_the_others_still_waits_for_its_witness() {
     cluster.finish();
 }
 
-/// 4 replaces 3, and acknowledges a write with 1. It returns to a disk on which it is still a newcomer,
+/// 4 replaces 3, and acknowledges a write with 1. It returns to a disk on which it is still a learner,
 /// and is the first to start after the power cut. Its witness is up, and in reach, from when 2 is.
 #[test]
-fn a_newcomer_that_starts_long_before_the_others_still_waits_for_its_witness() {
+fn a_learner_that_starts_long_before_the_others_still_waits_for_its_witness() {
     let mut cluster = cluster(&[&[1, 2, 3]]);
     let slow = cluster.hold(|parcel| parcel.from.0 == 4 && parcel.to.0 > 7);
     cluster.begin_move(OPERATOR, 1, 3, 4);
@@ -188,7 +188,7 @@ fn a_witness_opposes_a_vote_for_the_id() {
 }
 
 #[test]
-fn a_witness_opposes_an_heirs_vote_for_the_id() {
+fn a_witness_opposes_a_replacements_vote_for_the_id() {
     a_witness_opposes(true);
 }
 

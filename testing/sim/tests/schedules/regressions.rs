@@ -78,7 +78,7 @@ fn a_delayed_application_does_not_bring_back_a_removed_node() {
 
 /// The source is alive and answers probes, but has no replica left to answer for the copy.
 #[test]
-fn a_taker_gives_up_a_source_that_has_left_the_range() {
+fn a_receiver_gives_up_a_source_that_has_left_the_range() {
     let mut cluster = Script::with(Plan { backlog_bytes: 0, ..plan(&[&[1, 2, 3]]) });
     let absence = cluster.isolate(&[3]);
     cluster.commit(1, &["k0"]);
@@ -134,7 +134,7 @@ fn two_replicas_that_are_both_behind_complete_each_other() {
     cluster.finish();
 }
 
-/// 3 asks for the second block, and loses the first in a crash. The answer reaches its next boot.
+/// 3 asks for the second block, and loses the first in a crash. The answer reaches its next incarnation.
 #[test]
 fn a_block_answers_only_the_request_that_asked_for_it() {
     let mut plan = plan(&[&[1, 2, 3]]);
@@ -340,13 +340,13 @@ fn a_node_whose_disk_has_stalled_seems_dead() {
     cluster.commit(1, &["k0"]);
     cluster.run_for(ms(1100));
     let records = cluster.report(3).records;
-    let letters = cluster.hold(|parcel| parcel.from.0 == 3);
+    let packets = cluster.hold(|parcel| parcel.from.0 == 3);
     cluster.commit(1, &["k0"]);
     assert_eq!(cluster.report(3).records, records);
     let call = cluster.append(3, &["k0"]);
     assert_eq!(cluster.await_reply(call), Err(Failure::NotServing));
     cluster.run_for(FORGETTING);
-    assert!(cluster.held(letters).is_empty());
+    assert!(cluster.held(packets).is_empty());
     cluster.finish();
 }
 
@@ -401,7 +401,7 @@ fn a_quorum_whose_floors_have_different_exceptions_forgets_what_they_share() {
 }
 
 /// 3 hears its peers again long before they hear it, so it sees the gap while it still takes them for down.
-/// Its own letters are only late. They see no gap, and so send nothing that would wake it.
+/// Its own packets are only late. They see no gap, and so send nothing that would wake it.
 #[test]
 fn an_idle_replica_catches_up_after_a_long_partition() {
     let mut cluster = cluster(&[&[1, 2, 3]]);

@@ -1,5 +1,5 @@
 //! A machine is set back with its memory, and its hypervisor says so. Without that word the same stories lose a write
-//! in `irreparable.rs`, and hide the set-back in `set_back.rs`.
+//! in `irreparable.rs`, and hide the rollback in `rollback.rs`.
 
 use super::irreparable::has_both_writes_or_refuses;
 use super::*;
@@ -18,7 +18,7 @@ fn a_restore_that_counts_as_a_reboot_loses_nothing_beside_an_absent_witness() {
     cluster.commit(1, &["k0"]);
     cluster.kill(1);
     cluster.run_for(ms(1));
-    cluster.set_back_to(2, snapshot);
+    cluster.roll_back_to(2, snapshot);
     notice_the_restore(&mut cluster, 2);
     cluster.lift(missed);
     has_both_writes_or_refuses(&mut cluster);
@@ -30,7 +30,7 @@ fn a_restore_that_counts_as_a_reboot_loses_nothing_beside_an_absent_witness() {
 #[test]
 fn a_restore_that_counts_as_a_reboot_loses_nothing_beside_a_listener_whenever_the_node_is_killed() {
     for commits in (0..400).step_by(40) {
-        let (mut cluster, [absence, missed]) = set_back::set_back_beside_a_listener();
+        let (mut cluster, [absence, missed]) = rollback::roll_back_beside_a_listener();
         notice_the_restore(&mut cluster, 2);
         (0..commits).for_each(|_| cluster.commit(4, &["k1"]));
         cluster.kill(2);

@@ -11,7 +11,7 @@ fn is_installed(cluster: &Script) -> bool {
     cluster.count(Event::HalfInstalled) > 0
 }
 
-/// Kills 2 when it has given about a tenth of the range in this life.
+/// Kills 2 when it has given about a tenth of the range in this incarnation.
 fn interrupt(cluster: &mut Script) {
     let before = copied(cluster);
     cluster
@@ -34,13 +34,13 @@ fn interrupt_four_times(cluster: &mut Script) {
 }
 
 fn restart_source_until_installed(cluster: &mut Script) {
-    for lives in 1.. {
+    for incarnations in 1.. {
         cluster.start(2);
         interrupt(cluster);
         if is_installed(cluster) {
             return cluster.start(2);
         }
-        assert!(lives < 30, "no copy ends");
+        assert!(incarnations < 30, "no copy ends");
     }
 }
 
@@ -132,14 +132,14 @@ fn intercept_offer(cluster: &mut Script, machine: u32) -> Parcel {
         parcel.from.0 == machine && matches!(message, Message::Range(_, ToRange::Holes(..)))
     });
     cluster.run_until(|cluster| !cluster.held(offers).is_empty());
-    let letter = cluster.held(offers)[0].clone();
+    let packet = cluster.held(offers)[0].clone();
     let originals = cluster.discard(|_| true);
     [offers, originals].into_iter().for_each(|rule| cluster.lift(rule));
-    letter
+    packet
 }
 
-fn edit_offer(letter: &mut Parcel, mut edit: impl FnMut(&mut Offer)) {
-    letter.envelope.rewrite(|mut message| {
+fn edit_offer(packet: &mut Parcel, mut edit: impl FnMut(&mut Offer)) {
+    packet.envelope.rewrite(|mut message| {
         if let Message::Range(_, ToRange::Holes(_, offer)) = &mut message {
             edit(offer);
         }
@@ -174,9 +174,9 @@ fn a_patch_begins_anew_if_a_copy_has_replaced_the_stale_rows_of_its_source() {
     let mut latest = None;
     edit_offer(&mut intercept_offer(&mut cluster, 3), |offer| latest = Some(offer.rows.clone()));
     for _ in 0..4 {
-        let mut letter = intercept_offer(&mut cluster, 2);
-        edit_offer(&mut letter, |offer| offer.rows = latest.clone().unwrap());
-        cluster.deliver(letter);
+        let mut packet = intercept_offer(&mut cluster, 2);
+        edit_offer(&mut packet, |offer| offer.rows = latest.clone().unwrap());
+        cluster.deliver(packet);
         interrupt(&mut cluster);
         cluster.start(2);
     }

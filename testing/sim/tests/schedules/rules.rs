@@ -165,7 +165,7 @@ fn a_generation_that_only_one_replica_has_finished_is_not_retired() {
     cluster.finish();
 }
 
-/// Other scripts have no late fences. Here 3 loses the only attempt, and then each letter that reports a floor.
+/// Other scripts have no late fences. Here 3 loses the only attempt, and then each packet that reports a floor.
 #[test]
 fn a_quiet_range_that_fences_late_still_forgets_and_mends_what_was_lost() {
     let mut cluster = Script::with(Plan { timing: Default::default(), ..plan(&[&[1, 2, 3]]) });

@@ -78,7 +78,7 @@ fn moves_splits_and_merges_neither_put_a_comparison_off_nor_bring_it_on() {
 }
 
 #[test]
-fn a_newcomer_that_is_told_no_dates_compares_at_once() {
+fn a_learner_that_is_told_no_dates_compares_at_once() {
     let mut cluster = cold();
     let rule = cluster.discard_messages(|_, message| matches!(message, Message::AskCompared(_)));
     move_range(&mut cluster, 1, 1, 4);

@@ -6,7 +6,7 @@ use super::*;
 
 #[test]
 fn a_storm_takes_no_second_disk_between_a_late_exposure_and_the_map_that_shows_it() {
-    let (mut cluster, absence) = disowning::set_back_unnoticed();
+    let (mut cluster, absence) = disowning::roll_back_unnoticed();
     cluster.count_as_storm(ms(60_000));
     assert!(serves(&mut cluster, 1) && cluster.is_dispensable(4));
     cluster.lift(absence);

@@ -71,7 +71,7 @@ fn a_straggler_that_has_missed_many_generations_gives_only_the_rows_that_are_unc
 
 /// The range leaves 2 for 4, which has never had the write that 3 lacks.
 #[test]
-fn a_newcomer_takes_only_the_unchanged_rows_of_a_straggler_that_has_missed_its_move() {
+fn a_learner_takes_only_the_unchanged_rows_of_a_straggler_that_has_missed_its_move() {
     let moved = || {
         let mut cluster = missing(|cluster| {
             move_range(cluster, 1, 2, 4);

@@ -339,7 +339,7 @@ fn an_orphan_is_ended_only_for_the_riders_of_the_spoke_that_lost_it() {
     let absence = cluster.cut(&FIRST, &HUB);
     cluster.lift(missed);
     cluster.start(5);
-    // It has seen the disk's later life.
+    // It has seen the disk's later incarnation.
     cluster.get(COORDINATOR, &["k1"]);
     cluster.run_for(ms(6000));
     cluster.trust_wrongly(5);

@@ -39,9 +39,10 @@ fn a_member_confirms_only_what_outlasts_a_power_cut() {
         cluster.propose(OPERATOR, Change::Disown(NodeId(4)));
         cluster.run_until(|cluster| !cluster.map().is_present(NodeId(4)));
     };
-    // The removal of a node that is lost already adds only a seal.
+    // The removal of a node that is lost already adds only a removal secret.
     let remove = |cluster: &mut Script| {
-        cluster.propose(OPERATOR, Change::Revoke { name: "m4".into(), member: None, seal: Some(7) });
+        cluster
+            .propose(OPERATOR, Change::Revoke { name: "m4".into(), member: None, removal_secret: Some(7) });
         cluster.run_until(|cluster| cluster.map().has_removed("m4"));
     };
     let mut cluster = strict(&[1, 2, 3]);
@@ -88,17 +89,17 @@ mod a_member_that_is_given_up_passes_on {
     #[test]
     fn no_votes_that_came_just_after_the_last_contact() {
         let [mut cluster, mut other] = quarantine::twins();
-        let letters = other.hold(|parcel| (parcel.from.0, parcel.to.0) == (4, 3));
+        let packets = other.hold(|parcel| (parcel.from.0, parcel.to.0) == (4, 3));
         other.commit(4, &["k0"]);
         other.run_for(ms(10));
         cluster.read(3, "k0");
         let away = quarantine::remove_node_4(&mut cluster, &[3]);
-        other.held(letters).iter().for_each(|letter| cluster.deliver(letter.clone()));
+        other.held(packets).iter().for_each(|packet| cluster.deliver(packet.clone()));
         give_up_node_3((cluster, away));
     }
 
     #[test]
-    fn no_restart_or_arrival() {
+    fn no_restart_or_unproven_start() {
         give_up_node_3(quarantine::with_a_made_up_restart());
     }
 
@@ -132,18 +133,18 @@ mod a_member_that_is_given_up_passes_on {
     }
 }
 
-/// A thief can have the member that it deceives tell any boot that its node runs elsewhere. That is no letter.
+/// A thief can have the member that it deceives tell any incarnation that its node runs elsewhere. That is no packet.
 #[test]
 fn a_member_that_was_given_up_ends_no_other_node() {
     let mut cluster = strict(&[1, 2, 3]);
-    let letters = cluster.hold(|parcel| (parcel.from.0, parcel.to.0) == (3, 1));
-    cluster.run_until(|cluster| !cluster.held(letters).is_empty());
-    let mut parcel = cluster.held(letters)[0].clone();
-    cluster.lift(letters);
+    let packets = cluster.hold(|parcel| (parcel.from.0, parcel.to.0) == (3, 1));
+    cluster.run_until(|cluster| !cluster.held(packets).is_empty());
+    let mut parcel = cluster.held(packets)[0].clone();
+    cluster.lift(packets);
     cluster.crash(3);
     assert_eq!(disown_the_unaware(&mut cluster), [NodeId(3)]);
     // A tuple is encoded as the variant with that number is.
-    let runs_elsewhere = (9_u8, cluster.report(1).life.unwrap(), "elsewhere", NodeId(3));
+    let runs_elsewhere = (9_u8, cluster.report(1).incarnation.unwrap(), "elsewhere", NodeId(3));
     parcel.envelope = postcard::from_bytes(&postcard::to_stdvec(&runs_elsewhere).unwrap()).unwrap();
     cluster.deliver(parcel);
     assert!(serves(&mut cluster, 1));

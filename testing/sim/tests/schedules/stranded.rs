@@ -16,7 +16,7 @@ fn two_ranges() -> Script {
     cluster
 }
 
-/// Some of the coordinators have had no letter from the stranded replicas, and so begin their first attempts.
+/// Some of the coordinators have had no packet from the stranded replicas, and so begin their first attempts.
 #[track_caller]
 fn refuses_and_spares_the_other_range(cluster: &mut Script) {
     for coordinator in 4..=OPERATOR {

@@ -5,12 +5,12 @@ use std::time::Duration;
 use tessera_map::{Change, Step};
 use tessera_protocol::disk::Headroom;
 
-use super::reprieves::{
+use super::rejoin_rights::{
     is_refused, run_to_stage, start_on_the_other_folder, stray, three_nodes, unattended_with_anchors,
 };
 use super::*;
 
-/// Range 2 and the system range have gone to the heir, so neither folder can give every range a majority.
+/// Range 2 and the system range have gone to the replacement, so neither folder can give every range a majority.
 #[test]
 fn ranges_that_need_different_folders_of_one_node_are_repaired_in_turn() {
     let mut cluster = three_nodes(&[&[1, 2, 3], &[1, 2, 3]]);
@@ -64,9 +64,9 @@ fn a_range_that_is_between_two_folders_of_one_node_outlasts_a_dead_disk() {
     }
 }
 
-/// The step may have been settled while the heir ran, and a replica may say so only now, before the planner has turned it back.
+/// The step may have been settled while the replacement ran, and a replica may say so only now, before the planner has turned it back.
 #[test]
-fn a_joint_step_does_not_go_on_to_the_heir_once_the_first_folder_is_back() {
+fn a_joint_step_does_not_go_on_to_the_replacement_once_the_first_folder_is_back() {
     for stage in 0..2 {
         let mut cluster = unattended_with_anchors();
         let slow_copy = stray(&mut cluster);
@@ -111,7 +111,7 @@ fn a_joint_step_ends_whenever_the_first_folder_comes_back() {
     }
 }
 
-/// The system range has passed to the heir, so the step must be turned back before the first folder runs.
+/// The system range has passed to the replacement, so the step must be turned back before the first folder runs.
 #[test]
 fn a_joint_step_is_turned_back_under_the_folder_that_the_system_range_needs() {
     let mut cluster = three_nodes(&[&[1, 2, 3], &[1, 2, 3]]);
@@ -129,7 +129,7 @@ fn a_joint_step_is_turned_back_under_the_folder_that_the_system_range_needs() {
     cluster.finish();
 }
 
-/// Ranges 2 and 3 have passed to the heir, and 1 and 4 have not. A write to all is under way when its coordinator's disk dies. It holds
+/// Ranges 2 and 3 have passed to the replacement, and 1 and 4 have not. A write to all is under way when its coordinator's disk dies. It holds
 /// up the moves of all, and they never have their quorums at once.
 #[test]
 fn a_write_to_ranges_that_need_different_folders_is_finished_in_turns() {

@@ -37,7 +37,7 @@ fn unix_ms(outcome: Outcome) -> u64 {
 }
 
 #[test]
-fn a_version_is_told_again_from_the_disk_of_a_newcomer() {
+fn a_version_is_told_again_from_the_disk_of_a_learner() {
     let mut cluster = cluster(&[&[1, 2, 3], &[4, 5, 6]]);
     let call = cluster.append(1, &["k0", "k1"]);
     let (first, request) = (told(&mut cluster, call), cluster.request(call));

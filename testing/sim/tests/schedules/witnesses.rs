@@ -43,7 +43,7 @@ fn a_ruling_comes_with_the_answer() {
     cluster.finish();
 }
 
-/// 4 has an accept that 2 has lost. 3 answers the recollection of 2, then loses having met that boot,
+/// 4 has an accept that 2 has lost. 3 answers the recollection of 2, then loses having met that incarnation,
 /// and recollects from 6, who has met it too.
 fn news_of_a_restart(is_lost: bool) {
     let mut cluster = cluster(&[&[1, 2, 3, 5, 6]]);

@@ -1,4 +1,4 @@
-//! Another life has run in a node's name, and its own disk must not be lost for that.
+//! Another incarnation has run in a node's name, and its own disk must not be lost for that.
 
 use tessera_map::Change;
 use tessera_protocol::report::Event;
@@ -7,17 +7,17 @@ use tessera_sim::RuleId;
 
 use super::*;
 
-/// The copy's letters are those that 2 writes as it starts in another cluster, which was the same until then.
+/// The copy's packets are those that 2 writes as it starts in another cluster, which was the same until then.
 #[test]
 fn a_copy_that_runs_beside_its_node_is_not_taken_for_it() {
     let [mut elsewhere, mut cluster] = [(); 2].map(|()| strict(&[1, 2, 3]));
     elsewhere.kill(2);
     elsewhere.discard(|parcel| parcel.to.0 == 2);
-    let letters = elsewhere.hold(|parcel| parcel.from.0 == 2);
+    let packets = elsewhere.hold(|parcel| parcel.from.0 == 2);
     elsewhere.start(2);
     elsewhere.run_for(ms(1000));
     cluster.run_for(ms(1000));
-    elsewhere.held(letters).iter().for_each(|letter| cluster.deliver(letter.clone()));
+    elsewhere.held(packets).iter().for_each(|packet| cluster.deliver(packet.clone()));
     cluster.run_for(ms(3000));
     cluster.crash(1);
     cluster.commit(2, &["k0"]);
@@ -25,7 +25,7 @@ fn a_copy_that_runs_beside_its_node_is_not_taken_for_it() {
 }
 
 #[test]
-fn the_first_letters_of_a_start_are_read_once_it_has_shown_where_it_runs() {
+fn the_first_packets_of_a_start_are_read_once_it_has_shown_where_it_runs() {
     let mut cluster = strict(&[1, 2, 3]);
     cluster.kill(2);
     cluster.start(2);
@@ -79,8 +79,8 @@ fn the_right_disk_keeps_its_place_after_an_old_one_has_only_waited() {
 #[test]
 fn a_word_for_reboots_takes_no_disk_back() {
     let mut cluster = back_on_the_right_disk();
-    let life = cluster.report(2).shelved.unwrap().label;
-    cluster.overrule(2, Overrule::TrustLife(life, Trust::Unproven));
+    let incarnation = cluster.report(2).shelved.unwrap().label;
+    cluster.overrule(2, Overrule::TrustLife(incarnation, Trust::Unproven));
     assert!(!serves(&mut cluster, 2) && cluster.report(2).candidate);
 }
 
@@ -183,16 +183,16 @@ fn a_repeated_ruling_takes_back_no_disk_that_was_set_aside_anew() {
     cluster.run_for(ms(5000));
     cluster.kill(1);
     cluster.run_until(|cluster| cluster.report(2).may_reinstate);
-    let heir = cluster.report(2).id;
-    assert!(heir > Some(NodeId(OPERATOR)), "a candidate took the disk back");
+    let replacement = cluster.report(2).id;
+    assert!(replacement > Some(NodeId(OPERATOR)), "a candidate took the disk back");
     cluster.overrule(2, ruling);
     cluster.run_for(ms(5000));
-    assert_eq!(cluster.report(2).id, heir);
+    assert_eq!(cluster.report(2).id, replacement);
 }
 
-/// 1 was found to be old, and range 2 has passed to its heir. The heir reboots while 2 is away, and is trusted.
+/// 1 was found to be old, and range 2 has passed to its replacement. The replacement reboots while 2 is away, and is trusted.
 /// Returns who runs on 1 when 2 is back, and how many replicas have halted.
-fn trust_an_heir_beside_an_old_disk(times: usize) -> (Option<NodeId>, u64) {
+fn trust_a_replacement_beside_an_old_disk(times: usize) -> (Option<NodeId>, u64) {
     let mut cluster = unattended(&[&[1, 2, 3], &[1, 2, 3]]);
     let range = cluster.map().range(RangeId(1)).unwrap().current[0].id;
     cluster.discard_messages(move |_, message| {
@@ -224,13 +224,13 @@ fn trust_an_heir_beside_an_old_disk(times: usize) -> (Option<NodeId>, u64) {
 }
 
 #[test]
-fn trusting_an_heir_leaves_its_old_disk_aside() {
-    assert_eq!(trust_an_heir_beside_an_old_disk(1), (Some(NodeId(OPERATOR + 1)), 0));
+fn trusting_a_replacement_leaves_its_old_disk_aside() {
+    assert_eq!(trust_a_replacement_beside_an_old_disk(1), (Some(NodeId(OPERATOR + 1)), 0));
 }
 
 /// The second ruling finds no doubt to end, as does one that comes just after the wait has ended by itself.
 #[test]
-fn trusting_an_heir_twice_leaves_its_old_disk_aside() {
-    let outcome = trust_an_heir_beside_an_old_disk(2);
+fn trusting_a_replacement_twice_leaves_its_old_disk_aside() {
+    let outcome = trust_a_replacement_beside_an_old_disk(2);
     assert_eq!(outcome, (Some(NodeId(OPERATOR + 1)), 0), "a repeated ruling took back an old disk");
 }

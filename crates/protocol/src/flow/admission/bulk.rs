@@ -16,7 +16,7 @@ use crate::format::attempt::{Share, ShareId};
 const SMALL_BYTES_MAX: usize = 1 << 10;
 /// A request or a share that takes more is *large*.
 const MEDIUM_BYTES_MAX: usize = 4 << 10;
-/// A request is also in a letter to each holder, and in another whenever that is late.
+/// A request is also in a packet to each holder, and in another whenever that is late.
 const REQUEST_COPIES: usize = 8;
 
 impl Limits {

@@ -1,6 +1,6 @@
 //! Refusing what disks have no room for, while giving no single disk a veto.
 //!
-//! Every letter says how much headroom its sender has, and a coordinator begins an attempt only if a quorum has room
+//! Every packet says how much headroom its sender has, and a coordinator begins an attempt only if a quorum has room
 //! for it. The other voters are outvoted, and follow at the cost of their reserve. So each also guards its own disk:
 //! with half of the reserve gone it takes on no more growth, by a vote, a fetched body or a block, and falls behind.
 //! The other half is for the deletes of its other ranges. It catches up when it has room again.

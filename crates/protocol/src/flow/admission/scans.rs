@@ -1,7 +1,7 @@
 //! Refusing scans that would only wait for a disk.
 //!
 //! A scan reaches the disk after it has been voted for and ordered, when its cost to everyone else has been
-//! paid. So every letter says how long its sender's queue of scans is, and the coordinator goes by that.
+//! paid. So every packet says how long its sender's queue of scans is, and the coordinator goes by that.
 
 use serde::{Deserialize, Serialize};
 use tessera_map::Electorate;

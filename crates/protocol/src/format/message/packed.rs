@@ -23,7 +23,7 @@ use crate::format::widened::Widened;
 const HEAD_BYTES: usize = 32;
 /// Some thirty messages.
 const RUN_BYTES: usize = 2 << 10;
-/// The memory that one large letter may leave behind.
+/// The memory that one large packet may leave behind.
 const CAPACITY_KEPT: usize = 64 << 10;
 
 mod kind {
@@ -44,14 +44,14 @@ mod kind {
 #[derive(Clone, Default)]
 pub(crate) struct Messages(Vec<u8>);
 
-/// The messages of a letter. The bodies among them stay where they are when they are read.
+/// The messages of a packet. The bodies among them stay where they are when they are read.
 #[derive(Clone)]
 pub(crate) struct Sealed(Arc<[u8]>);
 
 /// One message, not yet decoded.
 #[derive(Clone, Copy)]
 pub(crate) struct Packed<'a> {
-    letter: Option<&'a Arc<[u8]>>,
+    packet: Option<&'a Arc<[u8]>>,
     head: &'a [u8; HEAD_BYTES],
     whole: &'a [u8],
 }
@@ -198,10 +198,10 @@ impl Sealed {
 
 impl<'a> Packed<'a> {
     #[inline(always)]
-    fn read(letter: Option<&'a Arc<[u8]>>, from: &mut Reader<'a>) -> Option<Self> {
+    fn read(packet: Option<&'a Arc<[u8]>>, from: &mut Reader<'a>) -> Option<Self> {
         let head = from.0.first_chunk()?;
         let rest = if head[0] >= kind::PRE_ACCEPT { usize::try_from(word(head, 3)).ok()? } else { 0 };
-        Some(Self { letter, head, whole: from.0.split_off(..HEAD_BYTES.checked_add(rest)?)? })
+        Some(Self { packet, head, whole: from.0.split_off(..HEAD_BYTES.checked_add(rest)?)? })
     }
 
     #[inline(always)]
@@ -270,7 +270,7 @@ impl<'a> Packed<'a> {
     fn pre_accept(self) -> Result<Share, Malformed> {
         let (epoch, route, widened, bytes) = self.rest()?;
         let (local, read_only) = Widened::split(widened);
-        let body = self.letter.and_then(|letter| Body::within(letter, bytes)).ok_or(Malformed)?;
+        let body = self.packet.and_then(|packet| Body::within(packet, bytes)).ok_or(Malformed)?;
         Ok(Share { id: self.id(), epoch, route, local, read_only, body })
     }
 

@@ -1,6 +1,6 @@
 //! Which holder to copy from, and when to leave it for another.
 //!
-//! A newcomer copies the replica that it replaces. A replica may have a wrong row that no checksum shows, and a copy
+//! A learner copies the replica that it replaces. A replica may have a wrong row that no checksum shows, and a copy
 //! of one that stays would outvote the others. Only if the leaver cannot give its rows does another. Nobody knows
 //! beforehand how fast a source will be. One that turns out far too slow is left, but only once. One whose rows stop coming
 //! is left every time, after a wait that doubles. So a copy ends as long as any source can read.
@@ -26,12 +26,12 @@ const DOUBLINGS_MAX: u32 = 6;
 pub(super) struct Odometer {
     started_at: Instant,
     looked_at: Instant,
-    /// For how long the taker's disk has been idle since anything but new writes came.
+    /// For how long the receiver's disk has been idle since anything but new writes came.
     starved: Duration,
     pub row_bytes: u64,
     pub row_bytes_expected: u64,
     pub tail_bytes: u64,
-    /// For how long the taker's disk has had pieces to stage.
+    /// For how long the receiver's disk has had pieces to stage.
     staging: Duration,
     pub pace: Pace,
 }
@@ -139,7 +139,7 @@ impl LeftSources {
         has_choice: bool,
     ) -> bool {
         let mut failings = self.of(source);
-        // Even the only source is left in the end, since its tail takes ever more of the taker's disk.
+        // Even the only source is left in the end, since its tail takes ever more of the receiver's disk.
         if copy.has_stalled(context, if has_choice { failings.stalls } else { DOUBLINGS_MAX }) {
             failings.stalls += 1;
         } else if let Some(rate) =
@@ -159,7 +159,7 @@ impl LeftSources {
         self.0.entry(source).or_default().stalls += 1;
     }
 
-    /// The writers have outrun a newcomer's copy. Returns whether its leaver may be to blame, so that another source gets a try.
+    /// The writers have outrun a learner's copy. Returns whether its leaver may be to blame, so that another source gets a try.
     pub fn blame_leaver(
         &mut self,
         context: &mut Context,
@@ -167,7 +167,7 @@ impl LeftSources {
         source: NodeId,
         copy: &Odometer,
     ) -> bool {
-        let is_blamed = group.range.newcomer() == Some(context.me)
+        let is_blamed = group.range.learner() == Some(context.me)
             && group.range.movement.as_ref().is_some_and(|movement| movement.from == Some(source))
             && copy.bottleneck() == Bottleneck::Source
             && self.of(source).slowness.is_none();
@@ -191,11 +191,11 @@ pub(super) fn sources(context: &mut Context, group: &Group) -> Nodes {
 /// The holders that answer, and may have the rows.
 pub(super) fn answering(context: &Context, group: &Group) -> Nodes {
     let mut sources = group.others(context);
-    sources.retain(|node| !context.is_quiet(*node) && Some(*node) != group.range.newcomer());
+    sources.retain(|node| !context.is_quiet(*node) && Some(*node) != group.range.learner());
     sources
 }
 
-/// The replica that this newcomer replaces, for as long as it may be expected to give its rows.
+/// The replica that this learner replaces, for as long as it may be expected to give its rows.
 pub(super) fn leaver(
     context: &Context,
     group: &Group,
@@ -203,7 +203,7 @@ pub(super) fn leaver(
     refused_for: impl Fn(NodeId) -> Duration,
 ) -> Option<NodeId> {
     let &Move { from, reason, .. } = group.range.movement.as_ref()?;
-    let leaver = from.filter(|_| group.range.newcomer() == Some(context.me))?;
+    let leaver = from.filter(|_| group.range.learner() == Some(context.me))?;
     let is_expected = !matches!(reason, Reason::Damaged | Reason::Lagging)
         && context.map.is_present(leaver)
         && context.map.member(leaver)?.health == Health::Up

@@ -1,7 +1,7 @@
-//! A newcomer that has copied a replica which stays has that replica compared before it votes (W3).
+//! A learner that has copied a replica which stays has that replica compared before it votes (W3).
 //!
 //! The two would otherwise second each other's wrong row. A range that is short of a replica does not wait for this: it
-//! needs the newcomer's vote, and two survivors that differ could not say who is right.
+//! needs the learner's vote, and two survivors that differ could not say who is right.
 
 use tessera_map::{ClusterVersion, Reason};
 use tessera_model::{Instant, NodeId, Span};
@@ -9,7 +9,7 @@ use tessera_model::{Instant, NodeId, Span};
 use crate::context::Context;
 use crate::replica::group::Group;
 
-/// It is not journaled, so a newcomer that restarts begins again, and no longer knows its source.
+/// It is not journaled, so a learner that restarts begins again, and no longer knows its source.
 pub(in crate::replica) struct Vetting {
     source: Option<NodeId>,
     rest: Rest,
@@ -31,7 +31,7 @@ impl Vetting {
     /// The source, and the keys that are to be compared next. `None` if the move may go on.
     pub fn next(&self, context: &Context, group: &Group) -> Option<(Option<NodeId>, Span)> {
         let range = &group.range;
-        let movement = range.movement.as_ref().filter(|_| range.newcomer() == Some(context.me))?;
+        let movement = range.movement.as_ref().filter(|_| range.learner() == Some(context.me))?;
         let is_the_leavers = self.source.is_some() && self.source == movement.from;
         let can_judge = context.map.version() >= ClusterVersion::V8
             && movement.reason != Reason::Damaged
@@ -46,7 +46,7 @@ impl Vetting {
         }
     }
 
-    /// The time in which the newcomer catches up does not count against the comparison.
+    /// The time in which the learner catches up does not count against the comparison.
     pub fn postpone(&mut self, now: Instant) {
         self.advanced_at = now;
     }

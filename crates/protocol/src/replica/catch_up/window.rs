@@ -1,6 +1,6 @@
 //! How much of a copy may be on its way.
 //!
-//! Pieces share a link with the letters of transactions, which wait behind any that queue there. So the taker
+//! Pieces share a link with the packets of transactions, which wait behind any that queue there. So the receiver
 //! confirms each piece as it arrives, and what waits for its disk is kept apart from what is on the link.
 //!
 //! All of a node's copies together have only so many rows on their way as an empty path holds at the rate limit.
@@ -54,7 +54,7 @@ impl Room {
 }
 
 impl Window {
-    /// The link is shared by so many `copies`, and so many chunks are `staging` at the taker.
+    /// The link is shared by so many `copies`, and so many chunks are `staging` at the receiver.
     pub fn room(&self, context: &Context, copies: u32, staging: u32) -> Room {
         let chunk_bytes = context.limits.chunk_bytes;
         let path = self.quickest.unwrap_or_default().max(context.timing.least_copy_path());

@@ -7,7 +7,7 @@
 
 use super::run::{Pinned, is_heavy};
 use super::{Execution, Executor};
-use crate::context::{Context, Haste};
+use crate::context::{Context, Urgency};
 use crate::evaluate::{Evaluation, Findings};
 use crate::format::attempt::{Share, ShareId};
 use crate::format::message::{Message, ToProposer};
@@ -47,7 +47,7 @@ impl Executor {
         self.wake(id);
     }
 
-    /// It gets no letter of its own, but usually is in time for that of the vote.
+    /// It gets no packet of its own, but usually is in time for that of the vote.
     pub(super) fn forecast(
         &self,
         context: &mut Context,
@@ -69,7 +69,7 @@ impl Executor {
             if part.answer_bytes() <= context.limits.light_bytes() {
                 let forecast =
                     Message::Proposer(id, ToProposer::Forecast(Box::new((part, findings.results))));
-                context.send_with(Haste::Eventually, id.attempt.coordinator, forecast);
+                context.send_with(Urgency::Eventually, id.attempt.coordinator, forecast);
                 execution.forecast = Forecast::Given;
             }
         }

@@ -7,21 +7,21 @@ use crate::journal::Journal;
 
 impl Records {
     pub fn newest_attempt(&self) -> AttemptId {
-        let archived = self.archive.iter().next_back().map(|entry| entry.id);
-        self.in_full().map(|(id, _)| id).chain(archived).map(|id| id.attempt).max().unwrap_or_default()
+        let brief = self.finished.iter().next_back().map(|entry| entry.id);
+        self.in_full().map(|(id, _)| id).chain(brief).map(|id| id.attempt).max().unwrap_or_default()
     }
 
     /// The key of each tally in so many recent attempts.
     pub fn tallied_keys(&self, journal: &Journal, attempts: usize) -> Vec<Key> {
-        let archived = self.archive.iter().rev().map(|entry| tallied(&entry.in_full(journal)));
-        archived.chain(self.in_full().map(|(_, record)| tallied(record))).take(attempts).flatten().collect()
+        let brief = self.finished.iter().rev().map(|entry| tallied(&entry.in_full(journal)));
+        brief.chain(self.in_full().map(|(_, record)| tallied(record))).take(attempts).flatten().collect()
     }
 
     /// The lowest and the highest key of each rider of the later attempts that are not yet forgotten.
     pub fn extents_after(&self, journal: &Journal, after: AttemptId) -> impl Iterator<Item = (Key, Key)> {
-        let archived = self.archive.iter().rev().take_while(move |entry| entry.id.attempt > after);
+        let brief = self.finished.iter().rev().take_while(move |entry| entry.id.attempt > after);
         let others = self.in_full().filter(move |(id, _)| id.attempt > after);
-        archived
+        brief
             .flat_map(|entry| extents(&entry.in_full(journal)))
             .chain(others.flat_map(|(_, record)| extents(record)))
     }

@@ -4,7 +4,7 @@ use tessera_model::NodeId;
 
 use crate::context::Context;
 use crate::replica::group::Group;
-use crate::trust::boot::{Doubt, GivenUp, Trust};
+use crate::trust::incarnation::{Doubt, GivenUp, Trust};
 
 impl Doubt {
     /// A doubt about a disk that has the present map, on top of this one.
@@ -20,9 +20,9 @@ impl Doubt {
         }
     }
 
-    /// Whether the voter has said nothing since the disk in doubt learned of its loss. One with a reprieve may have, even
-    /// while its heir ran, since their address may have led to two machines.
+    /// Whether the voter has said nothing since the disk in doubt learned of its loss. One with a right to rejoin may have, even
+    /// while its replacement ran, since their address may have led to two machines.
     pub(super) fn excuses(&self, voter: NodeId) -> bool {
-        self.given_up.iter().any(|lost| lost.node == voter && lost.heir.is_none())
+        self.given_up.iter().any(|lost| lost.node == voter && lost.replacement.is_none())
     }
 }

@@ -16,7 +16,7 @@ use crate::replica::group::Group;
 #[derive(Default)]
 pub(in crate::replica) struct Standing {
     vouched: bool,
-    /// The last boot of its node in which it ended its recollection without some holder's answer.
+    /// The last incarnation of its node in which it ended its recollection without some holder's answer.
     went_without: Option<u64>,
     halt: Halt,
 }
@@ -28,7 +28,7 @@ impl Standing {
         self.vouched
     }
 
-    /// It is vouched for if a majority of each of its sets has this boot on its disk, and the range is not in doubt.
+    /// It is vouched for if a majority of each of its sets has this incarnation on its disk, and the range is not in doubt.
     /// It must have ended its recollection.
     pub fn check_vouchers(&mut self, context: &Context, group: &Group) {
         let vouches = |node| {
@@ -77,9 +77,9 @@ impl Standing {
         std::mem::replace(&mut self.halt, halt) != halt
     }
 
-    /// Whether the replica has gone on without a holder, in this boot of its node or a later one.
-    pub fn is_spoilt_since(&self, boot: u64) -> bool {
-        self.went_without.is_some_and(|last| last >= boot)
+    /// Whether the replica has gone on without a holder, in this incarnation of its node or a later one.
+    pub fn is_spoilt_since(&self, incarnation: u64) -> bool {
+        self.went_without.is_some_and(|last| last >= incarnation)
     }
 
     pub fn halt_now(&self, context: &Context) -> Halt {

@@ -6,7 +6,7 @@ use super::Replicas;
 use crate::context::Context;
 use crate::replica::Replica;
 use crate::replica::restart::goes_by_tokens;
-use crate::trust::boot::Trust;
+use crate::trust::incarnation::Trust;
 
 /// A halted range does not count against it, since the node goes on serving its others.
 fn has_started(replica: &Replica) -> bool {
@@ -49,25 +49,25 @@ impl Replicas {
         self.all.values().all(|replica| has_started(replica))
     }
 
-    /// A newcomer waits for as long as its range has no quorum, which says nothing about its own node.
+    /// A learner waits for as long as its range has no quorum, which says nothing about its own node.
     pub fn all_voters_vouched(&self, me: NodeId) -> bool {
         let votes = |replica: &Replica| replica.group.range.generations().any(|open| open.has_voter(me));
         self.all.values().all(|replica| has_started(replica) || !votes(replica))
     }
 
-    /// This boot of the node, and those after it, ran on a disk that was rolled back. `among` is given each range's holders.
-    /// If the life that the disk lacks `was_barred` by a token, the ranges that go by tokens have lost nothing.
+    /// This incarnation of the node, and those after it, ran on a disk that was rolled back. `among` is given each range's holders.
+    /// If the incarnation that the disk lacks `was_barred` by a token, the ranges that go by tokens have lost nothing.
     pub fn halt_those_spoilt_since(
         &mut self,
         context: &mut Context,
-        boot: u64,
+        incarnation: u64,
         was_barred: bool,
         among: impl Fn(&[NodeId]) -> bool,
     ) {
         let is_spared = |replica: &Replica| was_barred && goes_by_tokens(&replica.group);
         let concerned =
             self.all.values_mut().filter(|replica| among(replica.group.holders()) && !is_spared(replica));
-        concerned.for_each(|replica| replica.halt_if_spoilt_since(context, boot));
+        concerned.for_each(|replica| replica.halt_if_spoilt_since(context, incarnation));
     }
 
     pub fn could_any_do_without(&self, context: &Context, witnesses: &[NodeId]) -> bool {

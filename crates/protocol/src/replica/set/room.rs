@@ -48,11 +48,11 @@ impl Replicas {
 }
 
 impl Replica {
-    /// It needs a copy, for which there is lastingly no room beside its rows. A newcomer is turned back instead.
+    /// It needs a copy, for which there is lastingly no room beside its rows. A learner is turned back instead.
     fn is_in_its_own_way(&self, context: &Context) -> bool {
         self.standing.is_vouched()
             && !self.is_current()
             && self.catch_up.lacks_room_beside_its_rows()
-            && self.group.range.newcomer() != Some(context.me)
+            && self.group.range.learner() != Some(context.me)
     }
 }

@@ -6,12 +6,12 @@ use crate::context::Context;
 use crate::format::attempt::{Bar, Ruling, ShareId};
 use crate::format::message::Halt;
 use crate::replica::Replica;
-use crate::replica::chase::is_orphan;
+use crate::replica::retry::is_orphan;
 use crate::report::Event;
 
 impl Replica {
-    pub(in crate::replica) fn halt_if_spoilt_since(&mut self, context: &mut Context, boot: u64) {
-        if self.standing.is_spoilt_since(boot) {
+    pub(in crate::replica) fn halt_if_spoilt_since(&mut self, context: &mut Context, incarnation: u64) {
+        if self.standing.is_spoilt_since(incarnation) {
             self.halt(context);
         }
     }

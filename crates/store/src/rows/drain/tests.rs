@@ -36,7 +36,7 @@ fn writes(owners: std::ops::Range<u8>, value: u8) -> Writes {
 
 fn replay(store: &Store, journal: &[Edit]) {
     let span = || Span { start: Key::new([REPLACED.start]), end: Key::new([REPLACED.end]) };
-    for (position, edit) in (1..).map(Position).zip(journal).skip(store.mark().0 as usize) {
+    for (position, edit) in (1..).map(Position).zip(journal).skip(store.applied_position().0 as usize) {
         let edit = match *edit {
             Edit::Put(start, end, value) => StoreEdit::Write(writes(start..end, value)),
             Edit::Clear => StoreEdit::Clear(span()),
@@ -171,7 +171,7 @@ fn the_reach_survives_a_replay_that_drains_less() {
     store.rows.tables.store_reach(Position(7)).unwrap();
     replay(&store, &[Edit::Put(0, 9, 1)]);
     store.flush().unwrap();
-    assert_eq!((store.mark(), store.reach().unwrap()), (Position(1), Position(7)));
+    assert_eq!((store.applied_position(), store.reach().unwrap()), (Position(1), Position(7)));
 }
 
 #[test]

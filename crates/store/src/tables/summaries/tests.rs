@@ -20,7 +20,7 @@ fn open(folder: &TempDir) -> Store {
 }
 
 fn edit(store: &Store, edit: StoreEdit) {
-    store.write(&[StoreBatch { position: store.mark().next(), edits: vec![edit] }]).unwrap();
+    store.write(&[StoreBatch { position: store.applied_position().next(), edits: vec![edit] }]).unwrap();
 }
 
 fn write(store: &Store, key: &[u8], value: Option<Value>) {

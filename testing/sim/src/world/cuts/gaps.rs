@@ -28,7 +28,7 @@ struct Start {
     node: NodeId,
     span: Span,
     at: Timestamp,
-    is_newcomer: bool,
+    is_learner: bool,
 }
 
 impl Logs {
@@ -48,8 +48,8 @@ impl World {
                 let (node, span) = (self.machines[id].node.expect("only a member marks"), mark.span.clone());
                 let range = self.monitor.newest.as_ref().expect("it has a map").range_of(&span.start);
                 if logs.marked.entry((id, *archive)).or_default().gaps(&span.keys()).next().is_some() {
-                    let is_newcomer = range.newcomer() == Some(node);
-                    logs.starts.push(Start { node, span: span.clone(), at: mark.unwritten, is_newcomer });
+                    let is_learner = range.learner() == Some(node);
+                    logs.starts.push(Start { node, span: span.clone(), at: mark.unwritten, is_learner });
                 }
                 for node in self.machines.iter().filter_map(|machine| machine.node) {
                     let until = logs.kept_until.entry(node).or_default();
@@ -75,7 +75,7 @@ impl World {
         let logs = &self.archive.logs;
         let is_gone = |node| self.running().all(|(id, _)| self.machines[id].node != Some(node));
         let has_lost = |start: &&Start| match start.at >= gap.times.end {
-            true => !start.is_newcomer,
+            true => !start.is_learner,
             false => is_gone(start.node) && logs.kept_until[&start.node] >= gap.times.start,
         };
         let starts = logs.starts.iter().filter(|start| start.span.overlaps(&gap.span));

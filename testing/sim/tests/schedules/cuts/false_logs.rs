@@ -12,7 +12,7 @@ fn keep_news_of_shipments_from(cluster: &mut Script, machine: u32) {
 
 /// Node 3 was away while the range moved from 4 to 2, was written to, and node 4 was removed. Node 4 has then played
 /// its former self to it, and the two have resolved those times with no write in them.
-fn with_false_marks() -> (Script, RuleId) {
+fn with_false_timestamps() -> (Script, RuleId) {
     let [mut cluster, earlier] = [(); 2].map(|()| {
         let mut cluster = backed_up(plan(&[&[1, 3, 4]]));
         cluster.run_for(FORGETTING);
@@ -28,7 +28,7 @@ fn with_false_marks() -> (Script, RuleId) {
 
     let apart = cluster.isolate(&[3, 4]);
     cluster.lift(away);
-    cluster.set_back_to(4, earlier);
+    cluster.roll_back_to(4, earlier);
     cluster.run_until(|cluster| cluster.node(3).duties()[0].resolved > written_at);
     cluster.run_for(TICK);
     cluster.destroy(4);
@@ -41,7 +41,7 @@ fn a_node_that_a_removed_one_has_deceived_ships_nothing_of_that_once_it_knows() 
     for (kills, has_moved_on, epochs) in
         [(0, false, 0), (1, false, 0), (3, false, 100), (0, true, 0), (0, true, 100)]
     {
-        let (mut cluster, apart) = with_false_marks();
+        let (mut cluster, apart) = with_false_timestamps();
         if has_moved_on {
             move_range(&mut cluster, 1, 3, 5);
         }
@@ -100,7 +100,7 @@ fn an_add_that_is_replayed_into_a_hole_is_not_shipped_with_a_false_sum() {
 #[test]
 fn a_deceived_node_ships_nothing_false_wherever_a_crash_falls_as_it_learns_the_truth() {
     for step in 0..12 {
-        let (mut cluster, apart) = with_false_marks();
+        let (mut cluster, apart) = with_false_timestamps();
         match step % 3 {
             0 => move_range(&mut cluster, 1, 3, 5),
             1 => cluster.propose(OPERATOR, tessera_map::Change::Split(Key::new("k0.m"))),

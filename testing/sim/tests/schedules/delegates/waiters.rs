@@ -10,7 +10,7 @@ fn assert_read_promptly(mut cluster: Script, frozen: u32, reader: u32) {
     cluster.finish();
 }
 
-/// The delegate's letter to the seconder has left, and that to the bystander will not arrive.
+/// The delegate's packet to the seconder has left, and that to the bystander will not arrive.
 fn with_a_ruling_half_passed_on() -> Script {
     let mut cluster = with_a_ruling_held_back();
     cluster.hold_messages(|parcel, _| (parcel.from.0, parcel.to.0) == (DELEGATE, BYSTANDER));

@@ -1,4 +1,4 @@
-//! Stars that meet restarts, old disks, changes of the map and lost letters, at every step of their lives.
+//! Stars that meet restarts, old disks, changes of the map and lost packets, at every step of their lives.
 
 use tessera_map::Change;
 use tessera_model::Failure;
@@ -142,7 +142,7 @@ fn a_spoke_ends_a_star_that_its_hub_has_forgotten_or_left_behind_in_a_move() {
     }
 }
 
-/// Whole letters are lost, so the coordinator sees the gaps.
+/// Whole packets are lost, so the coordinator sees the gaps.
 fn lose_parts_of(cluster: &mut Script, machines: [u32; 2]) {
     let is_part = |message| matches!(message, Message::Evaluated(..));
     cluster

@@ -145,16 +145,16 @@ fn a_read_that_was_passed_does_not_say_which_guard_has_failed() {
     story.finish();
 }
 
-/// The coordinator's address leads to a new life while U passes R, and then to the old one again, which hears only 3.
+/// The coordinator's address leads to a new incarnation while U passes R, and then to the old one again, which hears only 3.
 #[test]
-fn the_old_life_of_a_coordinator_does_not_answer_a_read_that_was_passed_in_its_new_one() {
+fn the_old_incarnation_of_a_coordinator_does_not_answer_a_read_that_was_passed_in_its_new_one() {
     let [mut story, mut new, old] = [(); 3].map(|()| StuckRead::new(vec![]));
     new.cluster.kill(4);
     new.cluster.start(4);
     let apart = story.cluster.cut(&[4], &[3]);
-    story.cluster.set_back_to(4, new.cluster);
+    story.cluster.roll_back_to(4, new.cluster);
     story.pass();
-    story.cluster.set_back_to(4, old.cluster);
+    story.cluster.roll_back_to(4, old.cluster);
     story.cluster.lift(apart);
     story.cluster.cut(&[4], &[1, 2, 5, 6, 7, 8, 9, 10, 11, 12]);
     story.finish();

@@ -44,7 +44,7 @@ fn a_move_whose_leaver_gives_no_copy_makes_no_money() {
         cluster.hang_chunks(3, ms(15_000));
         move_range(cluster, 1, 3, 7);
     });
-    assert!(outvoted >= 2, "no newcomer has copied the wrong replica");
+    assert!(outvoted >= 2, "no learner has copied the wrong replica");
 }
 
 #[test]
@@ -54,7 +54,7 @@ fn added_replicas_make_no_money() {
         cluster.propose(OPERATOR, Change::Configure(change));
         cluster.run_until(|cluster| cluster.map().range_of(&Key::new(PAYER)).replicas().len() == 5);
     });
-    assert!(outvoted >= 2, "no newcomer has copied the wrong replica");
+    assert!(outvoted >= 2, "no learner has copied the wrong replica");
 }
 
 #[test]

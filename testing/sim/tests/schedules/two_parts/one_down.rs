@@ -36,7 +36,7 @@ fn a_survivor_that_lacks_a_body_catches_up_and_the_range_is_repaired() {
     }
 }
 
-/// The newcomer's pages are lost, so the comparison of its source is under way when the replica dies.
+/// The learner's pages are lost, so the comparison of its source is under way when the replica dies.
 #[test]
 fn a_move_does_not_wait_for_a_comparison_with_a_replica_that_has_died() {
     for dead in 1..=3 {
